@@ -8,6 +8,6 @@
 
 **Fix.** Each is counted, worked out and passed on once.
 
-**Cost.** None. A bill with such a price goes by the readings from the upgrade on.
+**Cost.** None, but see [the upgrade](an-upgraded-bill-ignored-a-corrected-diamond.md).
 
 **Tests.** `a_formula_counts_each_signal_once_and_passes_each_change_once`, and `tests/finds/readings/price_diamond_priced_by_arrival.py`.

@@ -8,7 +8,7 @@
 
 **Fix.** `register` and `energy` keep the params that they have had, and each sample names those of its time. A peak for ever keeps 1,024 candidates, and shows an error for as long as one that it dropped could be the peak.
 
-**Cost.** The states have new versions. If a reactor's first run after the upgrade is a retune, its older samples count as of the new params.
+**Cost.** The states have new versions.
 
 **Tests.** `a_reading_counts_by_the_params_of_its_time` and `a_peak_for_ever_that_is_given_a_limit_is_right_or_unknown`, and
 `tests/finds/changes/correction_after_retune_takes_back_too_little.py` and `retuned_peak_forgets_the_present.py`.

@@ -8,7 +8,7 @@
 to 8 bytes XXH3 only adds the seed to the bytes. So one character could cancel another merge.
 
 **Fix.** Under rule set 3 every part is hashed as data (`graph/src/graph/wiring.rs`). A state that has the old hash of the same wiring counts as
-current, so an upgrade runs no reactor. The hash by which `bench` compares frames had the same fault, and is mended too.
+current, but [may run once](an-upgrade-kept-a-missed-rewiring.md). The hash by which `bench` compares frames had the same fault, and is mended too.
 
 **Cost.** None. The saved hash has 32 bits, so two wirings still agree by chance once in 4 billion edits of a reactor.
 

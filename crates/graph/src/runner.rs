@@ -146,7 +146,11 @@ impl<R: Reactor> Recipe for Tuned<R> {
     }
 
     fn restore(&self, stored: &Stored) -> Result<Box<dyn Body>> {
-        Ok(self.body(stored.load(self.codec)?, stored.keys.clone()))
+        let mut state: R = stored.load(self.codec)?;
+        if stored.version != R::VERSION {
+            state.complete_upgrade(self.params.get());
+        }
+        Ok(self.body(state, stored.keys.clone()))
     }
 
     fn is_lost(&self, stored: &Stored) -> bool {
@@ -242,6 +246,8 @@ pub(crate) struct Runner {
     wiring: u32,
     /// The same as of its last run.
     wiring_seen: u32,
+    /// `wiring_seen` is what earlier rules gave to the same params and inputs.
+    awaits_new_rules: bool,
     barred: Option<Barred>,
 }
 
@@ -263,7 +269,7 @@ impl Drop for Runner {
 impl Runner {
     pub fn new(setup: &Setup, wiring: u32) -> Self {
         let body = guarded(|| Ok(setup.recipe.create())).map_err(|error| error.to_string().into());
-        Self { body, wake_ms: None, wiring, wiring_seen: wiring, barred: None }
+        Self { body, wake_ms: None, wiring, wiring_seen: wiring, awaits_new_rules: false, barred: None }
     }
 
     fn set_body(&mut self, body: Result<Box<dyn Body>, Arc<str>>) {
@@ -347,16 +353,20 @@ impl Runner {
         self.body.as_ref().ok()?.keys()
     }
 
-    /// Takes the hash that earlier rules gave to the same inputs and params for its own.
-    pub fn accept_wiring(&mut self, earlier: impl FnOnce() -> u32) {
+    /// Takes the hash that earlier rules gave to the same inputs and params for its own. If it `must_run`, that hash stays
+    /// in what is saved until it has.
+    pub fn accept_wiring(&mut self, earlier: impl FnOnce() -> u32, must_run: impl FnOnce() -> bool) {
         if self.is_outdated() && self.wiring_seen == earlier() {
-            self.wiring_seen = self.wiring;
+            self.awaits_new_rules = must_run();
+            if !self.awaits_new_rules {
+                self.wiring_seen = self.wiring;
+            }
         }
     }
 
     /// Whether its inputs or params are not those of its last run.
     pub fn is_outdated(&self) -> bool {
-        self.wiring != self.wiring_seen
+        self.wiring != self.wiring_seen && !self.awaits_new_rules
     }
 
     pub fn frozen_keys(&self, shown: &Value) -> Option<crate::FrozenKeys> {
@@ -365,7 +375,8 @@ impl Runner {
 
     /// With whether its inputs or params are other than those of its last run.
     pub fn history(&mut self) -> Option<(&mut History, bool)> {
-        Some((self.body.as_mut().ok()?.history()?, self.wiring != self.wiring_seen))
+        let is_outdated = self.is_outdated();
+        Some((self.body.as_mut().ok()?.history()?, is_outdated))
     }
 
     pub fn wake_ms(&self) -> Option<u64> {
@@ -374,7 +385,7 @@ impl Runner {
 
     /// Whether it must run in the next wave even without updates, given the value that it shows.
     pub fn is_stale(&self, value: &Value) -> bool {
-        self.is_outdated() || self.body.as_ref().is_err_and(|cause| *value != Value::Error(cause.clone()))
+        self.wiring != self.wiring_seen || self.body.as_ref().is_err_and(|cause| *value != Value::Error(cause.clone()))
     }
 
     /// The first cause stays. One that blames a [price](faulty_price) costs no state.
@@ -388,7 +399,8 @@ impl Runner {
 
     #[inline]
     pub fn run(&mut self, call: &mut Call<'_>) -> Outcome {
-        call.moment.inputs_are_new |= std::mem::replace(&mut self.wiring_seen, self.wiring) != self.wiring;
+        call.moment.inputs_are_new |= self.is_outdated();
+        self.wiring_seen = self.wiring;
         self.wake_ms.take_if(|wake_ms| call.moment.time.is_due(*wake_ms));
         match &mut self.body {
             Ok(body) => staggered(self.wiring, || barring(&self.barred, || body.react(call, &mut self.wake_ms))),

@@ -4,7 +4,22 @@ Usage: upgraded_cluster_refuses_its_own_graph_file.py PROGRAM [--control]. Needs
 as `wavefront-0.1.0`. The graph has a low-voltage alarm on a source without `initial`. The control gives that source one.
 """
 
+# Also: --up
+
 from lib import *
+
+
+def restart_up(program: str, graph: dict) -> str | None:
+    place = Cluster(program, 0)
+    flags = ["up", "--nodes", "1", "--dir", place.root + "/up", "--graph", place.file("graph.json", graph)]
+    for each in (old_program(program), program):
+        up = spawn([each, *flags], stdout=subprocess.PIPE, env={**os.environ, "RUNTIME_DIRECTORY": place.memory})
+        is_ready = up.stdout.readline().startswith(b"ready")
+        up.terminate()
+        up.wait()
+        if not is_ready and each != program:
+            raise CannotRun("0.1.0 did not start")
+    return None if is_ready else "expected `up` to start on its own data, but it ended"
 
 
 def test(program, control):
@@ -15,6 +30,8 @@ def test(program, control):
             {"name": "alarm", "kind": "threshold", "inputs": ["sag"], "params": {"on_above": 23, "off_below": 10}},
         ],
     }
+    if "--up" in sys.argv:
+        return restart_up(program, graph)
     cluster = Cluster(old_program(program), 3).found(graph)
     cluster.write("gw", 1, {"source": "volts", "value": 231})
     cluster.stop()

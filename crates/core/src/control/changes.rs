@@ -124,11 +124,17 @@ impl Changes {
 }
 
 impl Leader {
+    /// Until it has, batches and edits wait, so that none meets the bugs of an earlier release.
+    pub(super) fn has_newest_rules(&self) -> bool {
+        self.program.graph().rule_set() == RuleSet::NEWEST
+    }
+
     /// A node asks again and again until it has the outcome. One whose change must wait its turn is not remembered.
     pub(super) fn on_apply(&mut self, cx: &mut Context, from: NodeId, ticket: u64, apply: Apply) {
         self.send(cx, from, LeaderMessage::Working { ticket });
+        let must_wait = !matches!(self.changes.stage, Stage::Idle) || !self.has_newest_rules();
         let (changes, present) = (&mut self.changes, self.program.graph_id());
-        if !matches!(changes.stage, Stage::Idle) {
+        if must_wait {
             changes.askers.extend((changes.apply.as_ref() == Some(&apply)).then_some((from, ticket)));
             return;
         }
@@ -354,7 +360,7 @@ impl Leader {
         let is_unnamed = || self.checkpoints.is_collecting() && self.seeding.wants_wave() && cells().any(lacks_runner);
         let needs_wave = self.changes.is_holding() && (cells().any(hangs) || is_unnamed());
         let lacks_a_shard = self.shards() == 0 && self.needs_a_shard(cx);
-        let has_earlier_rules = self.program.graph().rule_set() < RuleSet::NEWEST;
+        let has_earlier_rules = !self.has_newest_rules();
         match &mut self.changes.stage {
             Stage::Idle if has_earlier_rules && cx.mono_us() >= self.changes.rules_due_us => {
                 self.prepare(cx, Goal::NewestRules)

@@ -50,16 +50,21 @@ impl Desk {
         }
     }
 
-    pub fn pop(&mut self) -> Option<Asked> {
-        let asked = self.asked.pop_front()?;
+    /// The place of the next question. Writes that are not taken keep their order.
+    fn next(&self, takes_writes: bool) -> Option<usize> {
+        self.asked.iter().position(|asked| takes_writes || !matches!(asked.question, Question::Writes { .. }))
+    }
+
+    pub fn pop(&mut self, takes_writes: bool) -> Option<Asked> {
+        let asked = self.asked.remove(self.next(takes_writes)?)?;
         let bytes = if let Question::Writes { entries, .. } = &asked.question { entries.len() } else { 0 };
         (self.bytes, self.admitted_bytes) =
             (self.bytes - bytes, self.admitted_bytes - if asked.has_room { bytes } else { 0 });
         Some(asked)
     }
 
-    pub fn has_questions(&self) -> bool {
-        !self.asked.is_empty()
+    pub fn has_questions(&self, takes_writes: bool) -> bool {
+        self.next(takes_writes).is_some()
     }
 
     /// Whether an answer waits for a wave after this one.

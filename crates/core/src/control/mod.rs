@@ -129,6 +129,8 @@ impl Leader {
             FollowerMessage::WantSeed(cell, process) => {
                 self.seeding.on_want_seed(cx, scene!(self), &self.inspector, from, cell, process)
             }
+            // Gateways ask again under the program that raises the rules.
+            FollowerMessage::Offer(_) if !self.has_newest_rules() => {}
             FollowerMessage::Offer(offer) => self.offers.push(from, offer, self.stamp()),
             // Unless the leader's own blocks are prompt, a primary that cannot save its blobs is not to blame.
             FollowerMessage::Stranded if self.saver.waiting_us(cx) >= LAG.base_us => {}

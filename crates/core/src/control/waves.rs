@@ -46,8 +46,9 @@ impl Leader {
     pub(super) fn wave_due_us(&self, cx: &Context) -> Micros {
         let Some(closed_us) = self.pace.closed_us() else { return 0 };
         let wants_checkpoint = self.membership.wants_checkpoint && self.checkpoints.is_idle();
-        let is_asked =
-            self.desk.has_questions() || !self.offers.is_empty() || self.desk.awaits_wave_after(self.sequencer.last);
+        let is_asked = self.desk.has_questions(self.has_newest_rules())
+            || !self.offers.is_empty()
+            || self.desk.awaits_wave_after(self.sequencer.last);
         let has_business = is_asked
             || self.checkpoints.has_chunks()
             || wants_checkpoint
@@ -81,13 +82,13 @@ impl Leader {
             .bytes_in(cx.mono_us(), BURST_US.max(2 * self.pace.cells_us))
             .clamp(WAVE_BYTES_MIN, if is_for_reactors { WAVE_BYTES_MAX.1 } else { WAVE_BYTES_MAX.0 });
         while draft.bytes < bytes_max
-            && let Some(Asked { from, ticket, question, has_room, .. }) = self.desk.pop()
+            && let Some(Asked { from, ticket, question, has_room, .. }) = self.desk.pop(self.has_newest_rules())
         {
             draft.has_room = has_room && self.pace.has_room;
             let answers = self.answer(cx, &mut draft, question);
             self.desk.answer_after(receipt.wave, from, ticket, answers);
         }
-        self.desk.has_leftovers = self.desk.has_questions();
+        self.desk.has_leftovers = self.desk.has_questions(self.has_newest_rules());
         let verdict = self.inspector.verdict(cx, scene!(self), &mut self.seeding, receipt.wave);
         self.mark_overrunning(cx);
         if let Some(verdict) = verdict {

@@ -39,6 +39,16 @@ impl Eras {
         }
     }
 
+    pub fn last(&self) -> Option<&Era> {
+        self.earlier.back()
+    }
+
+    /// Lets the present one begin earlier, but not before the last did.
+    pub fn end_last_by(&mut self, time_ms: u64) {
+        let start_ms = self.earlier.iter().nth_back(1).map_or(self.first_ms, |era| era.end_ms);
+        self.earlier.back_mut().into_iter().for_each(|era| era.end_ms = era.end_ms.min(time_ms.max(start_ms)));
+    }
+
     pub fn has_forgotten(&self, at_ms: u64) -> bool {
         at_ms < self.first_ms
     }

@@ -1,6 +1,7 @@
 //! What an input's value was at an earlier time.
 
 mod migration;
+mod upgrade;
 
 pub(crate) use migration::converting_histories;
 

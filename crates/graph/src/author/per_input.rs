@@ -44,6 +44,10 @@ impl<S: Clone + Default> PerInput<S> {
         inputs.iter().filter(|input| !known.contains(&name_hash(input.name()).to_le_bytes())).collect()
     }
 
+    pub(crate) fn states_mut(&mut self) -> &mut [S] {
+        &mut self.states
+    }
+
     pub(crate) fn map<U>(self, convert: impl FnMut(S) -> U) -> PerInput<U> {
         PerInput { name_hashes: self.name_hashes, states: self.states.into_iter().map(convert).collect() }
     }

@@ -55,6 +55,10 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
     fn upgrade(_version: u32, _state: &[u8]) -> Option<Result<Self>> {
         None
     }
+
+    /// Follows [`upgrade`](Self::upgrade), for what the earlier release did not save and the params tell.
+    #[doc(hidden)]
+    fn complete_upgrade(&mut self, _params: &Self::Params) {}
 }
 
 /// The wave in which a reactor runs, and the reactor's params.

@@ -6,10 +6,10 @@ use crate::author::ports::Port;
 use crate::author::reactor::Moment;
 use crate::chunk::{scoped, set_chunk_bytes};
 use crate::formula::{Formula, Leaf};
-use crate::graph::Wirings;
 use crate::graph::partition::{Classes, Partition};
 use crate::graph::tables::Lists;
 use crate::graph::uses::Wants;
+use crate::graph::{Wirings, has_lookalike};
 use crate::live::{Board, Live, Role, Tallied};
 use crate::runner::Runner;
 use crate::{Change, Error, Graph, GraphError, Result, RuleSet, SignalId, Value};
@@ -305,7 +305,10 @@ impl Engine {
         };
         let reactor = &mut self.reactors[place];
         reactor.runner.restore(self.graph.setup(self.ids[slot]), &saved.state, &saved.chunks)?;
-        reactor.runner.accept_wiring(|| wirings.under(RuleSet::Two, reactor.id));
+        // Rule set two may have missed a rewiring. A run without news mends that, and only an author's kind can tell.
+        let (id, is_authors) = (reactor.id, self.graph.setup(reactor.id).kind.codec.is_authors());
+        let graph = &self.graph;
+        reactor.runner.accept_wiring(|| wirings.under(RuleSet::Two, id), || !is_authors || has_lookalike(graph, id));
         reactor.outputs = saved.outputs;
         self.wakes.extend(reactor.runner.wake_ms().map(|wake_ms| (wake_ms, place as u32)));
         if reactor.runner.is_stale(&saved.value) {

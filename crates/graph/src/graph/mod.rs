@@ -23,7 +23,7 @@ mod wiring;
 
 pub(crate) use passing::Passing;
 pub(crate) use setup::{Merging, Setup, SourceSetup};
-pub(crate) use wiring::Wirings;
+pub(crate) use wiring::{Wirings, has_lookalike};
 
 use crate::author::ports::Port;
 use crate::formula::{Formula, Tuner};

@@ -1,6 +1,5 @@
 //! Hashes of reactors' kinds, params and inputs. They mean the same in another graph, and so tell who must run in it.
 
-use super::Setup;
 use crate::formula::Formula;
 use crate::{Graph, RuleSet, SignalId};
 use std::collections::BTreeMap;
@@ -23,20 +22,48 @@ impl<'a> Wirings<'a> {
 
     pub fn under(&mut self, rule_set: RuleSet, reactor: SignalId) -> u32 {
         let Self { graph, formulas } = self;
-        let (Setup { params, zone_updates, .. }, inputs) = (graph.setup(reactor), graph.inputs(reactor).iter());
-        let own = graph.shape(reactor) ^ u64::from(*zone_updates) << 32;
+        let inputs = graph.inputs(reactor).iter();
         // It must learn of a new formula in that formula's first wave, even if the value stays.
         let hash_of = |input| Formula::of(graph, input).map(|formula| formula.definition().hash());
         let formulas =
             graph.read_over_time(reactor).filter_map(|id| *formulas.entry(id).or_insert_with(|| hash_of(id)));
         if rule_set == RuleSet::Two {
-            let add = |hash, &input| xxh3_64_with_seed(graph.name(input).as_bytes(), hash ^ graph.shape(input));
-            let hash = inputs.fold(xxh3_64_with_seed(params.as_bytes(), own), add);
+            let hash = inputs.fold(first_seed(graph, reactor), |seed, &input| next_seed(graph, seed, input));
             return formulas.fold(hash, |hash, formula| hash.rotate_left(1) ^ formula) as u32;
         }
         // Nothing goes into a seed, where a short text could cancel it.
         let join = |hash: u64, word: u64| xxh3_64(&(u128::from(hash) << 64 | u128::from(word)).to_le_bytes());
         let inputs = inputs.flat_map(|&input| [xxh3_64(graph.name(input).as_bytes()), graph.shape(input)]);
-        inputs.chain(formulas).fold(join(own, xxh3_64(params.as_bytes())), join) as u32
+        let params = xxh3_64(graph.setup(reactor).params.as_bytes());
+        inputs.chain(formulas).fold(join(kind_word(graph, reactor), params), join) as u32
     }
+}
+
+fn kind_word(graph: &Graph, reactor: SignalId) -> u64 {
+    graph.shape(reactor) ^ u64::from(graph.setup(reactor).zone_updates) << 32
+}
+
+/// These two make the hash of rule set two.
+fn first_seed(graph: &Graph, reactor: SignalId) -> u64 {
+    xxh3_64_with_seed(graph.setup(reactor).params.as_bytes(), kind_word(graph, reactor))
+}
+
+fn next_seed(graph: &Graph, seed: u64, input: SignalId) -> u64 {
+    xxh3_64_with_seed(graph.name(input).as_bytes(), seed ^ graph.shape(input))
+}
+
+/// Whether rule set two gives the reactor the same hash with another of the graph's sources in place of one that it reads.
+#[cold]
+pub(crate) fn has_lookalike(graph: &Graph, reactor: SignalId) -> bool {
+    /// XXH3 only adds its seed to a text of up to this many bytes.
+    const SHORT: usize = 8;
+    let mut seed = first_seed(graph, reactor);
+    graph.inputs(reactor).iter().any(|&input| {
+        let before = seed;
+        seed = next_seed(graph, before, input);
+        let mut others = (0..graph.source_count() as u32).map(SignalId).filter(|&other| other != input);
+        graph.is_source(input)
+            && graph.name(input).len() <= SHORT
+            && others.any(|other| next_seed(graph, before, other) == seed)
+    })
 }

@@ -1,7 +1,7 @@
 //! Energy from samples of power.
 
 use super::meters::{Metering, Meters, Rule, Step};
-use crate::{Error, Reactor, Result, RuleSet, SetAside, Updates, View, Wave};
+use crate::{Error, Reactor, Result, SetAside, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
 
@@ -32,6 +32,13 @@ pub struct LenientEnergy {
     pub leave_out_forgotten: bool,
 }
 
+impl EnergyParams {
+    /// For how long a sample holds at most, if it waits for the next.
+    fn hold_ms(self) -> Option<u64> {
+        self.interval_ms.is_none().then(|| self.gap_ms.unwrap_or(HOUR_MS))
+    }
+}
+
 impl Metering<Self> for EnergyParams {
     fn tuning(&self) -> Self {
         *self
@@ -52,7 +59,7 @@ impl Metering<EnergyParams> for LenientEnergy {
 struct Power {
     /// The sample that waits for the next, with its time.
     held: Option<(u64, f64)>,
-    /// For how long at most. By rule set two, the params of the next sample say that.
+    /// For how long at most.
     gap_ms: Option<u64>,
 }
 
@@ -65,15 +72,14 @@ impl Rule<f64> for Power {
     type Increment = f64;
 
     fn step(&mut self, step: Step<f64, EnergyParams>, add: &mut dyn FnMut(u64, f64)) {
-        let Step { value: power, at_ms, tuning, rule_set } = step;
-        let alone = Self::alone(tuning, power);
-        let gap_ms = alone.is_none().then(|| tuning.gap_ms.unwrap_or(HOUR_MS));
+        let Step { value: power, at_ms, tuning, .. } = step;
+        let (alone, gap_ms) = (Self::alone(tuning, power), tuning.hold_ms());
         if let Some(gap_ms) = self.gap_ms.or(gap_ms)
             && let Some((since_ms, held)) = self.held.take()
         {
             add(since_ms, energy(held, at_ms.saturating_sub(since_ms).min(gap_ms)));
         }
-        self.gap_ms = gap_ms.filter(|_| rule_set > RuleSet::Two);
+        self.gap_ms = gap_ms;
         match alone {
             Some(increment) => add(at_ms, increment),
             None => self.held = Some((at_ms, power)),
@@ -82,6 +88,10 @@ impl Rule<f64> for Power {
 
     fn open_ms(&self) -> Option<u64> {
         self.held.map(|(since_ms, _)| since_ms)
+    }
+
+    fn retune(&mut self, tuning: EnergyParams) {
+        self.gap_ms = tuning.hold_ms();
     }
 
     fn alone(tuning: EnergyParams, power: f64) -> Option<f64> {
@@ -103,6 +113,10 @@ impl<P: Metering<EnergyParams>> Reactor for Energy<P> {
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
         let power = |held| Power { held, gap_ms: None };
         super::saved_as(0, version, state, |saved| Self(Meters::of_format_2(saved, power), PhantomData))
+    }
+
+    fn complete_upgrade(&mut self, params: &P) {
+        self.0.retune_by_rule_set_two(params.tuning());
     }
 
     fn check(params: &P, _: usize) -> Result<()> {

@@ -62,7 +62,7 @@ impl Uptime {
         let gap_ms = wave.time_ms().saturating_sub(std::mem::replace(&mut self.last_run_ms, wave.time_ms()));
         if gap_ms <= GAP_MS_MAX || was_idle {
             self.now_ms += gap_ms;
-        } else if wave.rule_set() > RuleSet::Two {
+        } else {
             self.outages.push_back((wave.time_ms(), gap_ms));
         }
         self.stale_before_ms = self.fresh_from_ms(wave);
@@ -83,7 +83,9 @@ impl Uptime {
 
     /// The uptime at which an update of this wave was taken. One that is dated ahead counts from its arrival.
     pub fn at(&self, at_ms: Option<u64>, wave: &Wave<FreshParams>) -> Option<u64> {
-        self.now_ms.checked_sub(at_ms.map_or(0, |at_ms| self.age_ms(wave.clock_ms().saturating_sub(at_ms))))
+        let elapsed_ms = at_ms.map_or(0, |at_ms| wave.clock_ms().saturating_sub(at_ms));
+        // Rule set two notes outages only for the rules that follow it, as an upgrade's own ends in one of its waves.
+        self.now_ms.checked_sub(if wave.rule_set() == RuleSet::Two { elapsed_ms } else { self.age_ms(elapsed_ms) })
     }
 
     /// Tells whether what was heard then is still fresh, and if so asks for a run to look again.

@@ -25,7 +25,7 @@ pub struct Peak<N: Number = i64> {
     ranked_ms: Option<u64>,
     /// The times of the open readings that have yet to expire.
     expiring: Table<u64, ()>,
-    /// What the clocks showed in the last run.
+    /// What the clocks showed in the last run. Rule set two leaves it at 0.
     clock_ms: u64,
 }
 
@@ -57,6 +57,10 @@ impl<N: Number> Reactor for Peak<N> {
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<Self::Params>) -> Result<N> {
         let (params, is_old) = (wave.params(), wave.rule_set() == RuleSet::Two);
         let span = Span::new(params.ms.unwrap_or(u64::MAX), wave);
+        if !is_old && self.clock_ms == 0 && params.ms.is_none() {
+            // Earlier rules kept only the highest, so any lower update up to now may be missing.
+            self.undated.dropped = self.undated.list.front().map(|&(at_ms, it)| (at_ms.max(wave.time_ms()), it));
+        }
         let ranked_ms = self.ranked_ms.replace(span.dated_from_ms());
         if !is_old && std::mem::replace(&mut self.clock_ms, span.date_ms) > span.date_ms {
             self.forget_before(ranked_ms.unwrap_or(0));

@@ -23,4 +23,5 @@ mod sections;
 mod shuffled;
 mod spans;
 mod tables;
+mod upgrades;
 mod values;

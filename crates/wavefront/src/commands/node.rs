@@ -110,10 +110,15 @@ pub fn take_signals() -> Result<()> {
 fn serve(args: &Args, app: &App) -> Result<()> {
     let options = args.options()?;
     wavefront_node::guard_authors_code(options.settings.reactor_timeout_ms);
-    let genesis = args.found.then(|| args.genesis(app)).transpose()?;
+    let genesis = args.found.then(|| args.genesis(app)).transpose()?.flatten();
     wavefront_node::run(options, app.kinds().clone(), genesis)?;
     tracing::info!(event = "left", "left the cluster");
     Ok(())
+}
+
+/// A graph that an earlier release took may be refused now. That is no reason to keep its cluster from starting.
+pub fn unused_graph(refusal: &anyhow::Error) -> String {
+    format!("going on with the graph in the data; the one given could not found a cluster: {refusal:#}")
 }
 
 /// The cluster that a backup holds, cut for so many nodes.
@@ -123,13 +128,19 @@ pub fn restore(backup: &Path, app: &App, nodes: usize) -> Result<Genesis> {
 }
 
 impl Args {
-    fn genesis(&self, app: &App) -> Result<Genesis> {
+    fn genesis(&self, app: &App) -> Result<Option<Genesis>> {
         let nodes = self.nodes.unwrap_or(1).into();
         if let Some(backup) = &self.restore {
-            return restore(backup, app, nodes);
+            return restore(backup, app, nodes).map(Some);
         }
-        let graph = app.load_graph(self.graph.as_deref())?;
-        isolated(move || Ok(Genesis::new(graph, nodes)?))
+        let graph = app.load_graph(self.graph.as_deref());
+        match graph.and_then(|graph| isolated(move || Ok(Genesis::new(graph, nodes)?))) {
+            Err(error) if crate::local::has_data(&self.dir) => {
+                tracing::warn!(event = "graph_unused", "{}", unused_graph(&error));
+                Ok(None)
+            }
+            genesis => genesis.map(Some),
+        }
     }
 
     fn options(&self) -> Result<Options> {

@@ -106,8 +106,12 @@ pub fn run(mut args: Args, app: &App) -> Result<ExitCode> {
         ensure!(is_founder, "--restore goes with --found, on the first machine");
         super::node::restore(backup, app, 1)?;
     } else if is_founder && (args.graph.is_some() || app.own_graph().is_some() || !LocalCluster::is_in(&args.dir)) {
-        let graph = app.load_graph(args.graph.as_deref())?;
-        graph_digest = Some(graph.digest());
+        match app.load_graph(args.graph.as_deref()) {
+            Err(error) if LocalCluster::is_in(&args.dir) => {
+                _ = writeln!(io::stderr(), "{}", super::node::unused_graph(&error))
+            }
+            graph => graph_digest = Some(graph?.digest()),
+        }
     }
     if args.graph.is_none() && app.own_graph().is_some() && LocalCluster::is_in(&args.dir) {
         let _ = writeln!(

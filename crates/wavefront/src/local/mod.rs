@@ -224,12 +224,17 @@ fn has_anchors(dir: &Path, nodes: usize) -> bool {
     anchors.filter_map(|anchor| anchor.metadata().ok()).any(|anchor| anchor.len() > 0)
 }
 
+/// Of one node's data folder.
+pub fn has_data(dir: &Path) -> bool {
+    fs::read_dir(dir).is_ok_and(|mut files| files.next().is_some())
+}
+
 fn nodes_with_data(dir: &Path) -> Result<Vec<usize>> {
     let mut nodes = Vec::new();
     for entry in fs::read_dir(dir)? {
         let entry = entry?;
         let index = entry.file_name().to_str().and_then(|name| name.strip_prefix('n')?.parse::<usize>().ok());
-        nodes.extend(index.filter(|_| fs::read_dir(entry.path()).is_ok_and(|mut files| files.next().is_some())));
+        nodes.extend(index.filter(|_| has_data(&entry.path())));
     }
     Ok(nodes)
 }

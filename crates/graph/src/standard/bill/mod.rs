@@ -1,6 +1,7 @@
 //! Amounts at the price of their own time.
 
 mod pools;
+mod rule_set_two;
 
 use super::accumulate::parts;
 use super::calendar::{MINUTE_MS, QUARTER_HOUR_MS};
@@ -26,6 +27,8 @@ pub struct Bill<N: Number = i64, P = ()> {
     prices: History,
     ledger: Option<Box<Ledger<N>>>,
     pools: Pools<N>,
+    /// Until it has run by later rules: whether it has charged anything by rule set two.
+    has_charged_by_rule_set_two: Option<bool>,
     #[serde(skip)]
     params: PhantomData<fn(P)>,
 }
@@ -118,8 +121,11 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
 
     #[inline]
     fn react(&mut self, (price, meters): View<Self::Inputs>, wave: &mut Wave<P>) -> Result<N> {
+        let (shift, mut growth) = (self.prices.follow(&price, wave), Growing::new(wave));
+        if wave.rule_set() > RuleSet::Two && self.has_charged_by_rule_set_two.is_some() {
+            self.leave_rule_set_two(&price, wave);
+        }
         let Self { owed, unpriced, prices, ledger, pools, .. } = self;
-        let (shift, mut growth) = (prices.follow(&price, wave), Growing::new(wave));
         let behind_ms = wave.time_ms().wrapping_sub(wave.clock_ms()) as i64;
         let mut pricing = Pricing {
             owed,
@@ -182,7 +188,10 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
         }
         growth.follows_error = price.previous().is_err();
         growth.pass_on(wave);
-        if let Some(at_ms) = ledger.as_ref().and_then(|ledger| ledger.unknown_ms) {
+        if wave.rule_set() == RuleSet::Two {
+            self.note_rule_set_two();
+        }
+        if let Some(at_ms) = self.ledger.as_ref().and_then(|ledger| ledger.unknown_ms) {
             return Err(Error::unknown(at_ms));
         }
         price.check()?;
@@ -198,6 +207,10 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
         let of_format_1 = |(owed, unpriced)| Self { owed, unpriced, ..Self::default() };
         let of_format_2 = |(owed, unpriced, prices, ledger)| Self { owed, unpriced, prices, ledger, ..Self::default() };
         super::saved_as(0, version, state, of_format_1).or_else(|| super::saved_as(1, version, state, of_format_2))
+    }
+
+    fn complete_upgrade(&mut self, _: &P) {
+        self.note_rule_set_two();
     }
 }
 

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// Samples between two marks.
-const STRETCH: usize = 48;
+pub(super) const STRETCH: usize = 48;
 /// A source bounds the readings that a meter must keep. Of updates without identity it keeps at least this many, in
 /// case a reading is dated before them, and more once it has had a date: as many as a source in a large graph.
 const LOOSE_MIN: [usize; 2] = [8, 4000];
@@ -317,7 +317,7 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
     }
 }
 
-fn mark<N, R: Rule<N>>(marks: &mut Marks<R>, key: (u64, u64), state: &mut R) {
+pub(super) fn mark<N, R: Rule<N>>(marks: &mut Marks<R>, key: (u64, u64), state: &mut R) {
     marks.insert(key, state.clone());
     state.begin_stretch();
 }

@@ -34,6 +34,9 @@ pub(super) trait Rule<N>: Clone + Default + PartialEq + Serialize + DeserializeO
         None
     }
 
+    /// By rule set two, new params hold for the readings so far too.
+    fn retune(&mut self, _tuning: Self::Tuning) {}
+
     /// Forgets what it has noted for [`skip`](Self::skip).
     fn begin_stretch(&mut self) {}
 
@@ -87,10 +90,10 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
         inputs: &View<Updates<N>>,
         wave: &mut Wave<P>,
     ) -> Result<R::Increment> {
-        let is_retuned = self.tunings.follow(wave.params().tuning(), wave);
         if wave.rule_set() == RuleSet::Two {
             self.take_by_rule_set_two(inputs, wave);
         } else {
+            let is_retuned = self.tunings.follow(wave.params().tuning(), wave);
             self.take(inputs, is_retuned, wave);
         }
         self.unknown_ms.take_if(|_| wave.params().leaves_out_forgotten());

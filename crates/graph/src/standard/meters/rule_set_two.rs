@@ -1,9 +1,9 @@
 //! The waves of [`RuleSet::Two`](crate::RuleSet::Two), in which a late sample has all of its meter's gone through again
 //! by the present params, and the state that format 2 saved.
 
-use super::meter::{Increments, Meter, Visit};
+use super::meter::{Increments, Marks, Meter, STRETCH, Visit, mark};
 use super::sample::{Origin, Sample, Tunings};
-use super::{Meters, Rule};
+use super::{Metered, Metering, Meters, Rule};
 use crate::formula::name_hash;
 use crate::series::stamp;
 use crate::{Change, Number, PerInput, SetAside, Table, Updates, View, Wave};
@@ -41,10 +41,29 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
         Self { aside, ..Self::of(total, meters.map(|meters| meters.into_iter().map(meter).collect())) }
     }
 
-    pub(super) fn take_by_rule_set_two<P>(&mut self, inputs: &View<Updates<N>>, wave: &mut Wave<P>) {
+    /// Makes these the params of all samples, and marks the meters' states by them.
+    pub fn retune_by_rule_set_two(&mut self, tuning: R::Tuning) {
+        self.tunings = Tunings::only(tuning);
+        for Metered { meters, marks } in self.inputs.states_mut() {
+            *marks = Marks::default();
+            for (&id, meter) in meters {
+                [&mut meter.base, &mut meter.head].into_iter().for_each(|state| state.retune(tuning));
+                mark_anew(meter, id, marks, &self.tunings);
+            }
+        }
+    }
+
+    pub(super) fn take_by_rule_set_two<P: Metering<R::Tuning>>(
+        &mut self,
+        inputs: &View<Updates<N>>,
+        wave: &mut Wave<P>,
+    ) {
+        if self.tunings.last() != Some(wave.params().tuning()) {
+            self.retune_by_rule_set_two(wave.params().tuning());
+        }
         let (all, by, now_ms) = (self.inputs.of(inputs, wave), &self.tunings, wave.time_ms());
         for input in inputs.changed() {
-            let (meters, mut visits) = (&mut all[input.index()].meters, BTreeMap::new());
+            let (Metered { meters, marks }, mut visits) = (&mut all[input.index()], BTreeMap::new());
             for change in input.changes() {
                 let meter = meters.entry(change.meter()).or_default();
                 match (change.at_ms, change.new.or(change.old)) {
@@ -58,6 +77,7 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
                 let meter = meters.get_mut(&id).expect("it was visited");
                 if visit.is_late {
                     (meter.head, visit.new) = replay(meter, by);
+                    mark_anew(meter, id, marks, by);
                 }
                 let final_ms = meter.forget(visit.final_ms, now_ms, LOOSE_MAX[usize::from(meter.has_had_dates)], by);
                 visit.pass_on(&mut self.total, now_ms, (key, id ^ key ^ name_hash(input.name())), final_ms, wave);
@@ -98,6 +118,34 @@ fn take<N: Number, R: Rule<N>>(
     meter.loose += usize::from(!has_identity);
     if !visit.is_late {
         meter.head.step(by.step(stamp, Sample { origin, value }), &mut |at_ms, it| visit.new.push((at_ms, it)));
+        meter.tail.1 += 1;
+    }
+}
+
+/// Gives a meter the marks that later rules start from, so that their first late sample costs no more than any other.
+fn mark_anew<N: Number, R: Rule<N>>(meter: &mut Meter<N, R>, id: u64, marks: &mut Marks<R>, by: &Tunings<R::Tuning>) {
+    let unmark = |marks: &mut Marks<R>| {
+        let keys: Vec<_> = marks.range((id, 0)..=(id, u64::MAX)).map(|(key, _)| key).collect();
+        keys.into_iter().for_each(|key| marks.remove_held(key));
+    };
+    unmark(marks);
+    let (mut state, mut tail, mut last_stamp) = (meter.base.clone(), (0, 0), 0);
+    for ((stamp, _), sample) in meter.samples.iter() {
+        if stamp > std::mem::replace(&mut last_stamp, stamp) && tail.1 >= STRETCH {
+            mark(marks, (id, stamp), &mut state);
+            tail = (stamp, 0);
+        }
+        state.step(by.step(stamp, sample), &mut |_, _| {});
+        tail.1 += 1;
+    }
+    let mut ends = [state.clone(), meter.head.clone()];
+    ends.iter_mut().for_each(R::begin_stretch);
+    if ends[0] == ends[1] {
+        (meter.head, meter.tail) = (state, tail);
+    } else {
+        // Its samples were counted by other params, and these do not lead to the state that it has.
+        unmark(marks);
+        meter.tail = (0, tail.1);
     }
 }
 

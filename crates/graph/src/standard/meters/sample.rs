@@ -50,11 +50,19 @@ pub(in crate::standard) struct Step<N, T> {
 pub(super) struct Tunings<T>(Vec<(u64, T)>);
 
 impl<T: Copy + PartialEq> Tunings<T> {
-    /// Call it first in every run. Tells whether an era begins. By rule set two, the present params are those of all samples.
+    /// Those of all samples.
+    pub fn only(tuning: T) -> Self {
+        Self(vec![(0, tuning)])
+    }
+
+    pub fn last(&self) -> Option<T> {
+        self.0.last().map(|&(_, tuning)| tuning)
+    }
+
+    /// Call it first in every run. Tells whether an era begins.
     pub fn follow<P>(&mut self, tuning: T, wave: &Wave<P>) -> bool {
-        let is_new = self.0.last().is_none_or(|&(_, last)| last != tuning);
+        let is_new = self.last() != Some(tuning);
         if is_new {
-            self.0.retain(|_| wave.rule_set() > RuleSet::Two);
             self.0.push((if self.0.is_empty() { 0 } else { wave.clock_ms() }, tuning));
         }
         is_new

@@ -80,6 +80,10 @@ impl<N: Number, P: Metering<Option<i64>>> Reactor for Register<N, P> {
         let of_format_2 = |saved| Self(Meters::of_format_2(saved, Dial::of_format_2), PhantomData);
         super::saved_as(0, version, state, of_format_1).or_else(|| super::saved_as(1, version, state, of_format_2))
     }
+
+    fn complete_upgrade(&mut self, params: &P) {
+        self.0.retune_by_rule_set_two(params.tuning());
+    }
 }
 
 impl<N: Number, P: Metering<Option<i64>>> Register<N, P> {

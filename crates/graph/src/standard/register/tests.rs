@@ -1,8 +1,11 @@
 use super::super::meters::{Meters, Rule, Step};
 use super::{Dial, RegisterParams};
-use crate::{Harness, Reactor, Reading, Result, Updates, View, Wave};
+use crate::{
+    Engine, Graph, GraphSpec, Harness, Kinds, Reactor, Reading, Result, RuleSet, SignalId, Updates, Value, View, Wave,
+};
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
+use std::collections::BTreeMap;
 
 thread_local! {
     static STEPS: Cell<u64> = const { Cell::new(0) };
@@ -75,4 +78,28 @@ fn a_late_reading_costs_a_few_dozen_steps_however_many_readings_its_meter_has() 
             assert!(STEPS.get() < 400, "{late:?} took {} steps", STEPS.get());
         }
     }
+}
+
+#[test]
+fn so_does_the_first_one_after_rule_set_two() {
+    const NOW_MS: u64 = 1_800_000_000_000;
+    let spec = r#"{"sources": [{"name": "m"}], "reactors": [{"name": "used", "kind": "counted", "inputs": ["m"]}]}"#;
+    let kinds = Kinds::standard().kind::<CountedRegister>("counted");
+    let mut saved = BTreeMap::new();
+    let mut wave = |rule_set, minutes: &[u64]| {
+        let graph = Graph::new(&GraphSpec::from_json(spec).unwrap(), &kinds).unwrap().under(rule_set);
+        let mut engine = Engine::new(graph.into(), &[SignalId(0), SignalId(1)], &mut |id| saved.remove(&id)).unwrap();
+        STEPS.set(0);
+        engine.begin(1, NOW_MS);
+        for &minute in minutes {
+            let at_ms = NOW_MS - (4000 - minute) * 60_000;
+            engine.write_int(engine.slot(SignalId(0)).unwrap(), 0, 10 * minute as i64, Some(at_ms));
+        }
+        engine.run(&mut |_, _| {});
+        assert_eq!(engine.value(SignalId(1)), Some(&Value::Int(40_000)));
+        saved = BTreeMap::from_iter(engine.save());
+    };
+    wave(RuleSet::Two, &Vec::from_iter((0..=4000).rev().filter(|&minute| minute != 2000)));
+    wave(RuleSet::NEWEST, &[2000]);
+    assert!(STEPS.get() < 400, "it took {} steps", STEPS.get());
 }

@@ -1,0 +1,140 @@
+//! Graphs that begin by rule set two, and go on by the newest.
+
+use crate::meters::retune;
+use crate::rig::{Rig, graph, reactor, source};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value as Json, json};
+use wavefront_graph::standard::ThresholdParams;
+use wavefront_graph::{Graph, Kinds, Level, Reactor, Result, RuleSet, View, Wave};
+
+const HOUR: u64 = 3_600_000;
+const NOW: u64 = 1_799_236_800_000;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Alarm;
+
+impl Reactor for Alarm {
+    type Inputs = Level<i64>;
+    type Output = bool;
+    type Params = ThresholdParams;
+
+    fn react(&mut self, level: View<Self::Inputs>, wave: &mut Wave<ThresholdParams>) -> Result<bool> {
+        Ok(level.value()? > wave.params().on_above)
+    }
+}
+
+fn old_graph(signals: &[Json]) -> Graph {
+    graph(&Kinds::standard().kind::<Alarm>("alarm"), signals).unwrap().under(RuleSet::Two)
+}
+
+/// Saves and restores once more before the next wave, as a restore from a backup does.
+fn raise(rig: &mut Rig) -> &mut Rig {
+    let old = rig.engine.graph();
+    let new = std::sync::Arc::new(Graph::decode(&old.encode(), old.kinds()).unwrap().under(RuleSet::NEWEST));
+    rig.switch_to(new.clone()).switch_to(new)
+}
+
+#[test]
+fn a_reactor_whose_rewiring_was_missed_runs_when_the_rules_are_raised() {
+    let sources = (0..10).map(|n| source(&format!("tx/{n}/kw"), ["last", "sum", "sum_by_key"][n % 3]));
+    let name = |n: usize| format!("tx/{n}/kw");
+    // The params decide which names the hash confuses.
+    let cases = Vec::from_iter((0..2000).map(|case| (case, [case % 10, case / 10 % 10])));
+    for kind in ["threshold", "alarm"] {
+        let reading = |side: usize| {
+            let alarm = |&(case, pair): &(usize, [usize; 2])| {
+                let limit = 500 * (pair[0] + pair[1]) + case / 100;
+                reactor(&case.to_string(), kind, &[&name(pair[side])], json!({"on_above": limit, "off_below": limit}))
+            };
+            old_graph(&Vec::from_iter(sources.clone().chain(cases.iter().map(alarm))))
+        };
+        let wrong = |rig: &Rig| cases.iter().filter(|(case, [a, b])| rig.get(&case.to_string()) != (b > a)).count();
+        let mut rig = Rig::of(reading(0));
+        (0..10).for_each(|n| _ = rig.write(&name(n), 1000 * n));
+        assert!(wrong(rig.wave(1).switch_to(reading(1).into()).wave(2)) > 0, "{kind}");
+        assert_eq!(wrong(raise(&mut rig).wave(3)), 0, "{kind}");
+    }
+}
+
+#[test]
+fn a_running_delay_goes_on_when_the_rules_are_raised() {
+    let alarm = reactor("alarm", "threshold", &["a"], json!({"on_above": 10, "off_below": 0, "on_delay_ms": 4000}));
+    let mut rig = Rig::of(old_graph(&[source("a", "last"), alarm]));
+    assert_eq!(raise(rig.write("a", 20).wave(1000)).wave(4000).get("alarm"), false);
+    assert_eq!(rig.wave(5000).get("alarm"), true);
+}
+
+#[test]
+fn an_outage_that_ends_by_rule_set_two_makes_no_meter_stale() {
+    let mut rig = Rig::of(old_graph(&[source("m", "last"), reactor("n", "fresh_keys", &["m"], json!({"ms": 5000}))]));
+    raise(rig.reading("m", 0, 1, Some(NOW)).wave(NOW).wave(NOW + HOUR)).wave(NOW + HOUR + 100);
+    assert_eq!(rig.reading("m", 1, 1, Some(NOW + 50)).wave(NOW + HOUR + 200).get("n"), 2);
+}
+
+#[test]
+fn a_sample_of_rule_set_two_holds_by_the_params_of_its_time() {
+    for params in [json!({"gap_ms": HOUR / 4}), json!({"interval_ms": HOUR})] {
+        let mut rig = Rig::of(old_graph(&[source("kw", "last"), reactor("kwh", "energy", &["kw"], json!({}))]));
+        retune(raise(rig.write("kw", 8).wave(NOW)).wave(NOW + 1), "kwh", params);
+        assert_eq!(rig.write("kw", 0).wave(NOW + 2 * HOUR).get("kwh"), 8.0);
+    }
+}
+
+#[test]
+fn a_peak_for_ever_knows_that_rule_set_two_kept_only_its_highest() {
+    let mut rig = Rig::of(old_graph(&[source("kw", "last"), reactor("peak", "peak", &["kw"], json!({}))]));
+    rig.write("kw", 900).wave(NOW).write("kw", 500).wave(NOW + 2 * HOUR);
+    assert_eq!(raise(&mut rig).wave(NOW + 2 * HOUR + 1).get("peak"), 900);
+    assert!(retune(&mut rig, "peak", json!({"ms": HOUR})).wave(NOW + 2 * HOUR + 2).error("peak").contains("unknown"));
+    assert_eq!(rig.write("kw", 7).wave(NOW + 3 * HOUR + 1).get("peak"), 7);
+}
+
+const ZONES: [&str; 15] = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l", "m", "n", "o"];
+
+/// Its price has too many paths to be a formula by rule set two.
+fn diamond() -> Rig {
+    let signals = [
+        source("meter", "last"),
+        reactor("high", "max", &ZONES, json!({})),
+        reactor("low", "min", &ZONES, json!({})),
+        reactor("price", "linear", &["high", "low"], json!({"weights": [1, 1], "divisor": 2})),
+        reactor("bill", "bill", &["price", "meter"], json!({})),
+    ];
+    Rig::of(old_graph(&Vec::from_iter(ZONES.map(|zone| source(zone, "last")).into_iter().chain(signals))))
+}
+
+fn price(rig: &mut Rig, value: i64, at_ms: Option<u64>) -> &mut Rig {
+    ZONES.into_iter().fold(rig, |rig, zone| rig.reading(zone, 0, value, at_ms))
+}
+
+#[test]
+fn a_diamond_goes_by_the_readings_from_before_the_upgrade() {
+    let mut rig = diamond();
+    raise(price(&mut rig, 10, Some(NOW - HOUR)).wave(NOW)).wave(NOW + HOUR);
+    assert_eq!(rig.reading("meter", 0, 5, Some(NOW - 1)).wave(NOW + HOUR).get("bill"), 50);
+    assert_eq!(price(&mut rig, 40, Some(NOW - HOUR)).wave(NOW + HOUR).get("bill"), 200);
+}
+
+#[test]
+fn a_diamond_takes_the_prices_of_the_outage_and_is_unknown_after_an_older_correction() {
+    let mut rig = diamond();
+    raise(price(&mut rig, 10, Some(NOW - HOUR)).wave(NOW).write("meter", 5).wave(NOW + 1)).wave(NOW + HOUR);
+    rig.reading("meter", 0, 1, Some(NOW + 2000)).wave(NOW + HOUR);
+    assert_eq!(price(&mut rig, 40, Some(NOW + 1000)).wave(NOW + HOUR).get("bill"), 90);
+    assert!(price(&mut rig, 20, Some(NOW - HOUR)).wave(NOW + HOUR).error("bill").contains("fallback_price"));
+}
+
+#[test]
+fn a_diamond_keeps_the_prices_that_its_formula_cannot_tell() {
+    for is_retuned in [true, false] {
+        let mut rig = diamond();
+        price(&mut rig, 10, is_retuned.then_some(NOW)).wave(NOW);
+        match is_retuned {
+            true => retune(&mut rig, "price", json!({"weights": [1, 1]})),
+            false => price(&mut rig, 20, None),
+        };
+        raise(rig.wave(NOW + HOUR)).wave(NOW + 3 * HOUR);
+        rig.reading("meter", 0, 1, Some(NOW + 1)).reading("meter", 0, 100, Some(NOW + 2 * HOUR));
+        assert_eq!(rig.wave(NOW + 3 * HOUR).get("bill"), 2010);
+    }
+}
