@@ -11,6 +11,7 @@ Its inputs do not count as new, so a running delay goes on. An author's kind can
 
 **Cost.** One wave runs nearly all reactors. For an author's reactor on sources with short names, each of those is compared with all sources, once.
 
-**Left.** If the source that an author's reactor used to read has been removed, nothing tells of the rewiring. The reactor is right from its input's next update.
+**Still open.** If the source that an author's reactor used to read has been removed, nothing tells of the rewiring. The reactor is right from its input's next update.
+Running all authors' reactors would change the values of those that count runs or read updates. `an_authors_reactor_whose_old_source_is_gone_runs_too` shows it.
 
 **Tests.** `a_reactor_whose_rewiring_was_missed_runs_when_the_rules_are_raised`, `a_running_delay_goes_on_when_the_rules_are_raised`, and `tests/finds/operator/upgrade_keeps_a_wrong_alarm.py`.

@@ -13,7 +13,8 @@ before the last one that came makes the bill unknown.
 
 **Cost.** A bill's state has one more field. That run works out the price for up to a sixteenth of the changes that the bill has room for.
 
-**Left.** The state does not tell when the last amount came. A new price that is dated between the last price and the stop leaves the amounts of that span as 7880328 charged them.
+**Still open.** The state does not tell when the last amount came. A new price that is dated between the last price and the stop leaves the amounts of that span as 7880328 charged them.
+`a_late_price_of_a_diamond_reaches_the_amounts_from_before_the_upgrade` shows it.
 An author's `History` takes such a price by its readings only from the upgrade on.
 
 **Not tried.** The amounts could be rebuilt from what the meters' sources remember, but nothing tells which of those readings a bill has counted.

@@ -34,26 +34,41 @@ fn raise(rig: &mut Rig) -> &mut Rig {
     rig.switch_to(new.clone()).switch_to(new)
 }
 
+/// How many alarms are wrong after the rules are raised, of those that were rewired from one source to another.
+fn wrong_alarms(kind: &str, removes_some: bool) -> usize {
+    let name = |n: usize| format!("tx/{n}/kw");
+    let stays = |n: &usize| !removes_some || *n >= 5;
+    // The params decide which names the hash confuses.
+    let cases = (0..2000).map(|case| (case, [case % 10, case / 10 % 10]));
+    let cases = Vec::from_iter(cases.filter(|(_, [_, to])| stays(to)));
+    let reading = |side: usize| {
+        let sources = (0..10).filter(|n| side == 0 || stays(n));
+        let sources = sources.map(|n| source(&name(n), ["last", "sum", "sum_by_key"][n % 3]));
+        let alarm = |&(case, pair): &(usize, [usize; 2])| {
+            let limit = 500 * (pair[0] + pair[1]) + case / 100;
+            reactor(&case.to_string(), kind, &[&name(pair[side])], json!({"on_above": limit, "off_below": limit}))
+        };
+        old_graph(&Vec::from_iter(sources.chain(cases.iter().map(alarm))))
+    };
+    let wrong = |rig: &Rig| cases.iter().filter(|(case, [a, b])| rig.get(&case.to_string()) != (b > a)).count();
+    let mut rig = Rig::of(reading(0));
+    (0..10).for_each(|n| _ = rig.write(&name(n), 1000 * n));
+    assert!(wrong(rig.wave(1).switch_to(reading(1).into()).wave(2)) > 0, "rule set two missed no {kind}");
+    wrong(raise(&mut rig).wave(3))
+}
+
 #[test]
 fn a_reactor_whose_rewiring_was_missed_runs_when_the_rules_are_raised() {
-    let sources = (0..10).map(|n| source(&format!("tx/{n}/kw"), ["last", "sum", "sum_by_key"][n % 3]));
-    let name = |n: usize| format!("tx/{n}/kw");
-    // The params decide which names the hash confuses.
-    let cases = Vec::from_iter((0..2000).map(|case| (case, [case % 10, case / 10 % 10])));
-    for kind in ["threshold", "alarm"] {
-        let reading = |side: usize| {
-            let alarm = |&(case, pair): &(usize, [usize; 2])| {
-                let limit = 500 * (pair[0] + pair[1]) + case / 100;
-                reactor(&case.to_string(), kind, &[&name(pair[side])], json!({"on_above": limit, "off_below": limit}))
-            };
-            old_graph(&Vec::from_iter(sources.clone().chain(cases.iter().map(alarm))))
-        };
-        let wrong = |rig: &Rig| cases.iter().filter(|(case, [a, b])| rig.get(&case.to_string()) != (b > a)).count();
-        let mut rig = Rig::of(reading(0));
-        (0..10).for_each(|n| _ = rig.write(&name(n), 1000 * n));
-        assert!(wrong(rig.wave(1).switch_to(reading(1).into()).wave(2)) > 0, "{kind}");
-        assert_eq!(wrong(raise(&mut rig).wave(3)), 0, "{kind}");
-    }
+    assert_eq!(
+        [wrong_alarms("threshold", false), wrong_alarms("threshold", true), wrong_alarms("alarm", false)],
+        [0; 3]
+    );
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn an_authors_reactor_whose_old_source_is_gone_runs_too() {
+    assert_eq!(wrong_alarms("alarm", true), 0, "a known issue");
 }
 
 #[test]
@@ -137,4 +152,12 @@ fn a_diamond_keeps_the_prices_that_its_formula_cannot_tell() {
         rig.reading("meter", 0, 1, Some(NOW + 1)).reading("meter", 0, 100, Some(NOW + 2 * HOUR));
         assert_eq!(rig.wave(NOW + 3 * HOUR).get("bill"), 2010);
     }
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_late_price_of_a_diamond_reaches_the_amounts_from_before_the_upgrade() {
+    let mut rig = diamond();
+    raise(price(&mut rig, 10, Some(NOW)).wave(NOW).write("meter", 5).wave(NOW + 2000)).wave(NOW + HOUR);
+    assert_eq!(price(&mut rig, 40, Some(NOW + 1000)).wave(NOW + HOUR).get("bill"), 200, "a known issue");
 }
