@@ -308,6 +308,20 @@ fn a_value_that_an_appended_row_revised_returns_only_if_that_row_is_removed() {
 }
 
 #[test]
+fn a_last_line_without_a_line_break_waits_while_the_file_is_open_for_writing() {
+    let (site, text) = (Site::start(1), numbered(1..=100));
+    let mut writer = std::fs::File::create(site.shell.0.join("a.csv")).unwrap();
+    let _reader = std::fs::File::open(site.shell.0.join("a.csv")).unwrap();
+    writer.write_all(text.trim_end().as_bytes()).unwrap();
+    site.shell.fails("import a.csv", "still writing");
+    site.assert_counted(99);
+    drop(writer);
+    // A child that another test is starting may hold it for a moment.
+    eventually("an import", || site.shell.command("import a.csv").output().unwrap().status.success().then_some(()));
+    site.assert_counted(100);
+}
+
+#[test]
 fn an_unchanged_file_says_so_if_a_part_of_a_copy_elsewhere_may_have_changed_its_readings() {
     let site = Site::start(1);
     std::fs::create_dir(site.shell.0.join("copy")).unwrap();

@@ -1,10 +1,16 @@
 #!/usr/bin/env python3
-"""A file is imported while its last line is being written, and 81 of 812 counts. The control cuts it between two lines."""
+"""A file is imported while its last line is being written, and 81 of 812 counts. The control cuts it between two lines.
 
+The writer closes the file in between. With --open it keeps it open, as a logger with a buffer does.
+"""
+
+# Also: --open
 from lib import *
 
 TEXT = "source,value\nm,1\nm,812\n"
-with node():
+with node(), contextlib.ExitStack() as writer:
+    if "--open" in sys.argv:
+        writer.enter_context(file("a.csv", "").open("a"))
     for text in TEXT[: -6 if CONTROL else -2], TEXT:
         command("import", file("a.csv", text))
     total = call("/v1/read?signals=total")["values"]["total"]

@@ -2,7 +2,7 @@
 
 use super::target::Target;
 use crate::import::{self, Import, Options, Sheet};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -33,10 +33,10 @@ pub struct Args {
 }
 
 pub fn run(Args { file, name, play, all_new, dry_run, target, options }: Args) -> Result<ExitCode> {
-    let bytes = import::load(&file).with_context(|| format!("cannot read {}", file.display()))?;
+    let (bytes, is_being_written) = import::load(&file).with_context(|| format!("cannot read {}", file.display()))?;
     target.with_client(async |client: Client| {
         let (signals, graph) = client.signals(&["*"]).await?;
-        let rows = import::read(&bytes, &options, &signals);
+        let rows = import::read(&bytes, is_being_written, &options, &signals);
         let rows = rows.with_context(|| format!("nothing of {} was imported", file.display()))?;
         let content = xxh3_64(&bytes);
         drop(bytes);
@@ -65,7 +65,14 @@ pub fn run(Args { file, name, play, all_new, dry_run, target, options }: Args) -
         let mut summary = format!("imported {} of {} rows", tally.new, sheet.updates.len());
         summary.extend(tally.wave.map(|wave| format!(", the last in wave {wave}")));
         summary.extend((tally.earlier > 0).then(|| format!("; {} were imported before, as {name:?}", tally.earlier)));
-        super::print::finish(writeln!(io::stdout(), "{summary}{}", left_out(&sheet)))
+        let printed = writeln!(io::stdout(), "{summary}{}", left_out(&sheet));
+        ensure!(
+            !sheet.is_cut,
+            "the last line of {} was left out, as it has no line break and a program is still writing the file.\n\
+             Run the same command again when that program has ended the line or closed the file.",
+            file.display()
+        );
+        super::print::finish(printed)
     })
 }
 
@@ -75,6 +82,7 @@ fn left_out(sheet: &Sheet) -> String {
         (sheet.gaps, "gaps with no value"),
         (sheet.superseded, "repeated or revised by another row"),
         (sheet.unwanted, "left out by --only"),
+        (sheet.is_cut.into(), "lines that are still being written"),
     ];
     counts.iter().filter(|(count, _)| *count > 0).map(|(count, what)| format!("; {what}: {count}")).collect()
 }

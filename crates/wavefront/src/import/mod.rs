@@ -23,6 +23,7 @@ mod table;
 mod tests;
 mod text;
 mod times;
+mod unfinished;
 mod units;
 mod values;
 mod versions;
@@ -39,14 +40,22 @@ use wavefront_client::SignalInfo;
 const EXCERPT_CHARS_MAX: usize = 60;
 
 /// The rows that a file means, or what is wrong with it. `signals` are in rising order.
-pub fn read<'a>(bytes: &[u8], options: &Options, signals: &'a [SignalInfo]) -> Result<rows::Rows<'a>> {
+pub fn read<'a>(
+    bytes: &[u8],
+    is_being_written: bool,
+    options: &Options,
+    signals: &'a [SignalInfo],
+) -> Result<rows::Rows<'a>> {
     let text = text::decode(bytes, options.encoding)?;
+    let whole = if is_being_written { text.rfind(['\n', '\r']).map_or(0, |end| end + 1) } else { text.len() };
+    let (is_cut, text) = (whole < text.len(), &text[..whole]);
     let (mut meters, mut draft) = (meters::Meters::new(options, signals), sheet::Draft::default());
-    match nem12::separator(&text) {
-        Some(separator) => nem12::read(&text, separator, options, &mut meters, &mut draft)?,
-        None => table::read(&text, options, &mut meters, &mut draft)?,
+    match nem12::separator(text) {
+        Some(separator) => nem12::read(text, separator, options, &mut meters, &mut draft)?,
+        None => table::read(text, options, &mut meters, &mut draft)?,
     }
-    let rows = draft.finish(signals)?;
+    let mut rows = draft.finish(signals)?;
+    rows.sheet.is_cut = is_cut;
     meters.check_keys().map(|()| rows)
 }
 

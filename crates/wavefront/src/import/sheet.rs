@@ -65,6 +65,8 @@ pub struct Sheet<'a> {
     pub ignored_meters: BTreeSet<String>,
     /// How many readings were left out, as another of the file has the same identity and stands.
     pub superseded: usize,
+    /// The last line was left out, as it is still being written.
+    pub is_cut: bool,
     /// Rising.
     pub(super) signals: &'a [SignalInfo],
 }
@@ -98,7 +100,8 @@ impl Draft {
         let all = entries.len();
         entries.retain(|entry| entry.value.is_some());
         let (updates, lines, revised, gaps) = (Vec::new(), Vec::new(), HashMap::new(), all - entries.len());
-        let sheet = Sheet { updates, lines, revised, gaps, unwanted, ignored_meters, superseded: 0, signals };
+        let sheet =
+            Sheet { updates, lines, revised, gaps, unwanted, ignored_meters, superseded: 0, is_cut: false, signals };
         Ok(Rows { entries, sheet })
     }
 

@@ -1,5 +1,6 @@
 //! From a file to rows of cells.
 
+use super::unfinished::is_being_written;
 use anyhow::{Context, Result, bail, ensure};
 use csv::{ReaderBuilder, StringRecord};
 use encoding_rs::Encoding;
@@ -16,18 +17,19 @@ const FILE_BYTES_MAX: u64 = 512 << 20;
 const NOT_ONE_TABLE: &str = "this is a workbook, or an archive that does not hold just one file: \
                              save the sheet as CSV, or unpack the archive";
 
-/// The bytes of a file, or of the one file in a zip archive.
-pub fn load(path: &Path) -> Result<Vec<u8>> {
+/// The bytes of a file, or of the one file in a zip archive, and whether its last line may still be being written.
+pub fn load(path: &Path) -> Result<(Vec<u8>, bool)> {
     let file = File::open(path)?;
     let bytes = read_within_limit(file.metadata()?.len(), file)?;
     ensure!(!bytes.starts_with(b"\xd0\xcf\x11\xe0"), NOT_ONE_TABLE);
     if !bytes.starts_with(b"PK\x03\x04") {
-        return Ok(bytes);
+        let is_unfinished = !bytes.ends_with(b"\n") && is_being_written(path, bytes.len() as u64);
+        return Ok((bytes, is_unfinished));
     }
     let mut archive = ZipArchive::new(Cursor::new(bytes)).context(NOT_ONE_TABLE)?;
     ensure!(archive.len() == 1, NOT_ONE_TABLE);
     let packed = archive.by_index(0)?;
-    read_within_limit(packed.size(), packed)
+    Ok((read_within_limit(packed.size(), packed)?, false))
 }
 
 /// A pipe claims no length, and an archive may claim a wrong one.
