@@ -11,9 +11,12 @@ ones. Key 4 of `feeder` and the signal `feeder/4` shared a retained topic.
 broker the old keys are read from the wave before, and sent as removed or erased. A key whose topic is a signal's gets its first digit
 percent-encoded.
 
-**Left.** Old keys are not known, and stay retained, after `--from-snapshot` and for a signal with too many keys for a snapshot. A signal `feeder/4`
-that is added later hides the retained key 4 until that changes.
-`mqtt_retains_what_went_in_a_gap.py` and `mqtt_added_signal_hides_a_retained_key.py` show these, and are expected to fail.
+**Two gaps in that fix.** What went in a gap before `--from-snapshot` stayed retained, and a signal `feeder/4` that was added later hid the retained key 4.
+Now `--from-snapshot` asks the broker what it retains of this connector, and erases what the snapshot lacks. For that, retained messages carry the connector's name as a user property.
+When such a signal comes or goes, the key is sent again under its new topic, and erased from the one that it leaves.
+See `mqtt_retains_what_went_in_a_gap.py`, `mqtt_added_signal_hides_a_retained_key.py`, `mqtt_escaped_key_stays_retained.py` and `test_a_key_stays_retained_once_while_a_signal_of_its_topic_comes_and_goes`.
+
+**Left.** Old keys are not known, and stay retained, for a signal with too many keys for a snapshot. What an earlier release published has no name, and is not erased.
 
 **Cost.** Consumers of retained MQTT topics now see empty messages. An edit that ends keys costs a read of the past.
 

@@ -189,6 +189,30 @@ def test_a_new_subscriber_gets_the_keys_that_are_there_and_no_others(lab: Lab) -
     assert retained("b") == {("all/used", None): 0, ("all/used/4", None): 77}
 
 
+def test_a_key_stays_retained_once_while_a_signal_of_its_topic_comes_and_goes(lab: Lab) -> None:
+    def retained(name: str) -> Json:
+        late = Device(lab, broker, name)
+        late.client.publish("out/end", "{}", qos=1)
+        until(lambda: {} in late.heard)
+        return [it["value"] for it in late.heard if "key" in it]
+
+    def write(value: int, key: int) -> None:
+        cluster.run("write", "m/1", value, "--key", key)
+        connector.while_running(lambda: any(it.get("key") == key and it["value"] >= value for it in device.heard))
+
+    graph: Json = {"sources": [{"name": "m/1"}], "reactors": KEYED["reactors"][:1]}
+    broker, cluster = Mosquitto(lab), Cluster(lab, graph)
+    device, connector = Device(lab, broker), cluster.connect("mqtt", head(broker) + OUT)
+    write(5, 4)
+    cluster.run("edit", "--source", "all/used/4")
+    write(100, 7)
+    assert sorted(retained("a")) == [5, 100]
+    write(10, 4)
+    cluster.apply(graph)
+    write(200, 7)
+    assert sorted(retained("b")) == [15, 300]
+
+
 def test_a_commit_that_comes_late_skips_nothing(lab: Lab) -> None:
     broker, cluster = Mosquitto(lab), Cluster(lab, {"sources": [{"name": "all/\uffff"}]})
     device, connector = Device(lab, broker), cluster.connect("mqtt", head(broker) + OUT)

@@ -26,6 +26,8 @@ pub struct Change<'a> {
     was_keyed: bool,
     /// This key went with all others, which consumers are told otherwise. What a broker retains of it must go.
     pub is_erased: bool,
+    /// This signal came or went, and is named as a key of another, which gives way to it. Of that key: it had given way.
+    pub moves_key: bool,
 }
 
 /// What a broker does with the messages of keys.
@@ -39,9 +41,14 @@ pub enum OldKeys {
 pub fn changes<'a>(previous: Option<&Frame>, frames: &'a [Frame]) -> Result<Vec<Change<'a>>> {
     let mut changes = vec![];
     for (frame, previous) in frames.iter().zip(std::iter::once(previous).chain(frames.iter().map(Some))) {
-        let of = |signal, value| {
+        let of = |signal, value: Option<Value>| {
             let was_keyed = previous.is_some_and(|previous| is_keyed(previous, signal));
-            Change { frame, signal, key: None, value, clears_keys: false, was_keyed, is_erased: false }
+            let is_new = || previous.map_or(!frame.snapshot, |previous| previous.value_type(signal).is_none());
+            let moves_key = as_key(signal).is_some_and(|(other, _)| match value {
+                Some(_) => is_keyed(frame, other) && is_new(),
+                None => is_keyed(previous.unwrap_or(frame), other),
+            });
+            Change { frame, signal, key: None, value, clears_keys: false, was_keyed, is_erased: false, moves_key }
         };
         changes.extend(frame.removed.iter().map(|signal| Change { clears_keys: true, ..of(signal, None) }));
         for (signal, value) in frame.iter() {
@@ -63,7 +70,7 @@ pub fn changes<'a>(previous: Option<&Frame>, frames: &'a [Frame]) -> Result<Vec<
             }
             for (key, json) in keys {
                 let value = (!json.is_null()).then(|| Value::from_json(&json));
-                changes.push(Change { key: Some(key.parse()?), ..of(signal, value) });
+                changes.push(Change { key: Some(key.parse()?), moves_key: false, ..of(signal, value) });
             }
         }
     }
@@ -72,6 +79,36 @@ pub fn changes<'a>(previous: Option<&Frame>, frames: &'a [Frame]) -> Result<Vec<
 
 fn is_keyed(frame: &Frame, signal: &str) -> bool {
     frame.value_type(signal) == Some("keyed")
+}
+
+/// The signal and the key whose MQTT topic this name would have.
+fn as_key(name: &str) -> Option<(&str, u64)> {
+    let (signal, digits) = name.rsplit_once('/')?;
+    Some((signal, digits.parse().ok().filter(|key: &u64| key.to_string() == digits)?))
+}
+
+/// Repeats each key that gets another MQTT topic, and erases it from one that is left unused.
+#[cfg(feature = "mqtt")]
+pub async fn with_moved_keys<'a>(connector: &Connector, changes: Vec<Change<'a>>) -> Result<Vec<Change<'a>>> {
+    let (mut all, mut read) = (Vec::with_capacity(changes.len()), HashMap::new());
+    for change in changes {
+        let Some((signal, key)) = change.moves_key.then(|| as_key(change.signal)).flatten() else {
+            all.push(change);
+            continue;
+        };
+        let (frame, is_removed) = (change.frame, change.value.is_none());
+        let moved = Change { signal, key: Some(key), value: None, clears_keys: false, moves_key: false, ..change };
+        all.push(change);
+        all.extend(is_removed.then_some(Change { value: None, is_erased: true, moves_key: true, ..moved }));
+        if is_keyed(frame, signal) && !read.contains_key(&(frame.wave, signal)) {
+            let present = read_before(connector, vec![signal], frame.wave + 1).await?;
+            let values = self::changes(None, present.as_slice())?.into_iter().map(|it| (it.key, it.value));
+            read.insert((frame.wave, signal), values.collect::<HashMap<_, _>>());
+        }
+        let value = read.get_mut(&(frame.wave, signal)).and_then(|values| values.remove(&Some(key)));
+        all.extend(value.map(|value| Change { value, ..moved }));
+    }
+    Ok(all)
 }
 
 /// Adds a change for each key that went with all others, where a broker's consumers would otherwise keep it.
@@ -95,8 +132,14 @@ pub async fn with_old_keys<'a>(
     let mut all = Vec::with_capacity(changes.len());
     for change in changes {
         let keys = change.clears_keys.then(|| old_keys.remove(&(change.frame.wave, change.signal.into()))).flatten();
-        let gone =
-            |key| Change { key: Some(key), value: None, clears_keys: false, is_erased: !is_plain(&change), ..change };
+        let gone = |key| Change {
+            key: Some(key),
+            value: None,
+            clears_keys: false,
+            is_erased: !is_plain(&change),
+            moves_key: false,
+            ..change
+        };
         all.extend(keys.into_iter().flatten().map(gone));
         all.push(change);
     }

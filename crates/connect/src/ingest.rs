@@ -49,7 +49,12 @@ impl<'a> Ingest<'a> {
     /// Names the sources that hold Kafka's positions, and makes sure that they are still this process's to write.
     pub async fn keep_positions(&mut self, names: impl Iterator<Item = String>) -> Result<()> {
         self.writer.check().await?;
-        self.positions = names.map(|name| (name, SignalId(0))).collect();
+        let positions: BTreeMap<_, _> = names.map(|name| (name, SignalId(0))).collect();
+        if positions.keys().eq(self.positions.keys()) {
+            // On a slow link, loading all sources for each session would take longer than the session lasts.
+            return self.follow_graph().await.map(drop);
+        }
+        self.positions = positions;
         self.load_catalog().await
     }
 

@@ -17,16 +17,19 @@ from ._values import Frame
 STREAMS_MAX = 3
 # Beside a busy thread, each hand-over costs some milliseconds, so it must bring many frames.
 BYTES_AHEAD_MAX = 4 << 20
+READ_BYTES_MAX = 1 << 20
 
 
-def _frames(response: BaseHTTPResponse) -> Iterator[bytearray]:
+def _frames(response: BaseHTTPResponse, hear: Callable[[], None]) -> Iterator[bytearray]:
     buffer = bytearray()
     try:
-        for chunk in response.stream(None):
+        while chunk := response.read1(READ_BYTES_MAX):
             buffer += chunk
             if b"\n" in chunk:
                 *lines, buffer = buffer.split(b"\n")
                 yield from (line[5:] for line in lines if line.startswith(b"data:"))
+            if buffer.startswith(b"data:"):
+                hear()
     except HTTPError as error:
         raise Failure(error) from error
     raise Failure("it ended the stream", 503)
@@ -37,6 +40,8 @@ class _Stream:
 
     def __init__(self, node: str) -> None:
         self.node = node
+        self.heard_at = 0.0
+        """When a part of a frame last came."""
         self._bytes_ahead = 0
         self._changed = threading.Condition()
         self._is_closed = False
@@ -46,7 +51,7 @@ class _Stream:
         try:
             with subscribe() as response:
                 self._socket = getattr(response.connection, "sock", None)
-                frames = _frames(response)
+                frames = _frames(response, self._hear)
                 while self._wait_for_room():
                     text = next(frames)
                     self.count(len(text))
@@ -55,6 +60,9 @@ class _Stream:
             # The connection may be back in the pool.
             self._socket = None
             events.put((self, error))
+
+    def _hear(self) -> None:
+        self.heard_at = time.monotonic()
 
     def _wait_for_room(self) -> bool:
         with self._changed:
@@ -107,6 +115,10 @@ class Streams:
             try:
                 stream, event = self._events.get(timeout=max(deadline - time.monotonic(), 0))
             except Empty:
+                # A frame that is still arriving is no silence, and another subscription would only share its link.
+                deadline = max((stream.heard_at for stream in self._open), default=0) + patience_s
+                if deadline > time.monotonic():
+                    continue
                 raise Failure(TimeoutError(f"no frame came for {patience_s:.1f} s")) from None
             if stream not in self._open:
                 continue

@@ -8,6 +8,7 @@
 
 use super::log::{Log, compacted};
 use super::partition::Partition;
+use super::position::Position;
 use super::{Partitions, settings};
 use crate::Connector;
 use crate::ingest::Ingest;
@@ -132,8 +133,14 @@ impl Session {
         let saved = saved_positions(connector, &names).await?;
         let (firsts, ends) = (log.offsets(&all, Offset::Beginning).await?, log.offsets(&all, Offset::End).await?);
         let (mut partitions, mut causes) = (vec![], vec![]);
-        for (at, (name, (topic, _))) in names.into_iter().zip(&all).enumerate() {
-            match Partition::resume(name, saved[at], firsts[at]..ends[at], compacted.contains(topic)) {
+        // The library wants a group's name, but no group is joined and no offset is committed to it.
+        let group = format!("wavefront-{}", connector.config.name);
+        for (at, (name, place @ (topic, _))) in names.into_iter().zip(&all).enumerate() {
+            let mut held = firsts[at]..ends[at];
+            if let Some(Position { next, .. }) = Position::decode(saved[at]).filter(|it| it.next > held.end) {
+                held.end = log.end_by_reading(place, held.clone(), next, &group).await?;
+            }
+            match Partition::resume(name, saved[at], held, compacted.contains(topic)) {
                 Ok(partition) => partitions.push(partition),
                 Err(cause) => causes.push(cause.to_string()),
             }
@@ -147,8 +154,7 @@ impl Session {
             ("queued.max.messages.kbytes", &ahead_kib),
         ];
         let mut settings = settings(&connector.config, &defaults)?;
-        // The library wants a group's name, but no group is joined and no offset is committed to it.
-        settings.set("group.id", format!("wavefront-{}", connector.config.name)).set("enable.auto.commit", "false");
+        settings.set("group.id", group).set("enable.auto.commit", "false");
         settings.set("isolation.level", "read_committed").set("auto.offset.reset", "error");
         let consumer =
             Arc::new(settings.set("enable.partition.eof", "true").create_with_context::<_, StreamConsumer<_>>(Quiet)?);

@@ -5,21 +5,27 @@ use crate::retry::Lost;
 use anyhow::{Context, Result};
 use rdkafka::admin::{AdminClient, AdminOptions, OwnedResourceSpecifier, ResourceSpecifier};
 use rdkafka::consumer::{BaseConsumer, Consumer};
-use rdkafka::error::RDKafkaErrorCode as Code;
+use rdkafka::error::{KafkaError, RDKafkaErrorCode as Code};
+use rdkafka::message::Message as _;
 use rdkafka::{ClientConfig, Offset, TopicPartitionList};
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+/// A fetch that finds a record returns long before this.
+const NO_MORE_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Log {
     client: Arc<BaseConsumer>,
+    settings: ClientConfig,
     topics: BTreeSet<String>,
 }
 
 impl Log {
     /// Fails if no broker answers.
     pub async fn open(settings: &ClientConfig, topics: &BTreeSet<String>) -> Result<Self> {
-        let log = Self { client: Arc::new(settings.create()?), topics: topics.clone() };
+        let log = Self { client: Arc::new(settings.create()?), settings: settings.clone(), topics: topics.clone() };
         match log.list().await {
             Err(error) if !is_final(&error) => Err(error),
             _ => Ok(log),
@@ -43,6 +49,37 @@ impl Log {
             offset.with_context(|| format!("no offset came for partition {} of {:?}", place.partition(), place.topic()))
         };
         found.elements().iter().map(number).collect::<Result<_>>().context(Lost)
+    }
+
+    /// Some brokers report too early an end. This reads on from the last record of `reported`, no further than `needed`.
+    pub async fn end_by_reading(
+        &self,
+        place: &(String, i32),
+        reported: Range<i64>,
+        needed: i64,
+        group: &str,
+    ) -> Result<i64> {
+        let mut settings = self.settings.clone();
+        settings.set("group.id", group).set("enable.auto.commit", "false").set("auto.offset.reset", "error");
+        let reader: BaseConsumer =
+            settings.set("enable.partition.eof", "true").set("fetch.wait.max.ms", "100").create()?;
+        let mut assignment = TopicPartitionList::new();
+        assignment.add_partition_offset(&place.0, place.1, Offset::Offset(reported.start.max(reported.end - 1)))?;
+        reader.assign(&assignment)?;
+        let blocking = move || {
+            let (mut end, mut heard_at, mut patience) = (reported.end, Instant::now(), CALL_TIMEOUT);
+            while end < needed && heard_at.elapsed() < patience {
+                match reader.poll(NO_MORE_AFTER) {
+                    Some(Ok(record)) => end = end.max(record.offset() + 1),
+                    Some(Err(KafkaError::PartitionEOF(_))) => {}
+                    None | Some(Err(KafkaError::MessageConsumption(Code::GroupAuthorizationFailed))) => continue,
+                    Some(Err(error)) => return Err(error).context(Lost),
+                }
+                (heard_at, patience) = (Instant::now(), NO_MORE_AFTER);
+            }
+            Ok(end)
+        };
+        tokio::task::spawn_blocking(blocking).await?
     }
 
     async fn list(&self) -> Result<Partitions> {

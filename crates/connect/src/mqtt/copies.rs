@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 /// The copies for several subscriptions come close together.
 const COPIED_MAX: usize = 16_384;
 const SUBSCRIPTION_ID_MAX: u64 = (1 << 28) - 1;
+const UNNUMBERED: usize = 0;
 
 /// It stays the same from one run to the next, whatever else the file holds.
 pub fn subscription_id(filter: &str) -> usize {
@@ -24,7 +25,8 @@ pub struct Copies<'a> {
     routes: Vec<(&'a Route, usize)>,
     /// For each content, how often each subscription has brought it.
     counts: Recent<Vec<(usize, u64)>, COPIED_MAX>,
-    heard: HashSet<usize>,
+    /// Subscriptions, each with whether it has brought a packet of QoS 0. Those overtake what is queued.
+    heard: HashSet<(usize, bool)>,
     received: &'a mut Received,
     /// A cluster that was restored may lack what its original had received.
     cluster: u64,
@@ -52,19 +54,21 @@ impl<'a> Copies<'a> {
             self.received.entry(packet);
         }
         let is_resent = packet.is_some() && self.is_resending;
-        (self.is_first_copy(message, content, subscriptions) && !is_resent, packet)
+        (self.is_first_copy(message, content, number == 0, subscriptions) && !is_resent, packet)
     }
 
     /// No subscription is ever ended, so a content was published as often as the busiest one has brought it.
-    fn is_first_copy(&mut self, message: &Message, content: u64, subscriptions: &[usize]) -> bool {
-        if subscriptions.is_empty() {
-            // It was queued before the subscriptions had numbers, or else one of those brings it too.
-            return !self.routes.iter().any(|(route, id)| self.heard.contains(id) && route.takes(&message.topic));
+    fn is_first_copy(&mut self, message: &Message, content: u64, is_qos_0: bool, subscriptions: &[usize]) -> bool {
+        let is_heard =
+            |&(route, id): &(&Route, usize)| self.heard.contains(&(id, is_qos_0)) && route.takes(&message.topic);
+        if subscriptions.is_empty() && !self.routes.iter().any(is_heard) {
+            // It was queued before the subscriptions had numbers.
+            return true;
         }
         let counts = self.counts.entry(content);
         let most = counts.iter().map(|&(_, count)| count).max();
-        for &id in subscriptions {
-            self.heard.insert(id);
+        for &id in if subscriptions.is_empty() { &[UNNUMBERED] } else { subscriptions } {
+            self.heard.insert((id, is_qos_0));
             match counts.iter_mut().find(|(known, _)| *known == id) {
                 Some((_, count)) => *count += 1,
                 None => counts.push((id, 1)),
@@ -104,6 +108,14 @@ mod tests {
         let mut copies = Copies::new(&routes, "", &mut received, true);
         let are_new = [&[][..], &[], &[own], &[], &[own, 7], &[]].map(|ids| copies.judge(&message("1"), 1, ids).0);
         assert_eq!(are_new, [true, true, true, false, true, false]);
+    }
+
+    #[test]
+    fn an_unnumbered_backlog_counts_whatever_overtakes_it() {
+        let (routes, own, mut received) = (routes(""), subscription_id("m/#"), Received::default());
+        let mut copies = Copies::new(&routes, "", &mut received, true);
+        let packets = [("1", 0, &[own][..]), ("1", 1, &[]), ("2", 2, &[own]), ("3", 3, &[])];
+        assert_eq!(packets.map(|(text, number, ids)| copies.judge(&message(text), number, ids).0), [true; 4]);
     }
 
     #[test]

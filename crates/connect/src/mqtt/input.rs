@@ -52,6 +52,7 @@ pub async fn input(connector: &Connector) -> Result<()> {
     reconnecting(&config.server, connect, async |Connection { client, events, accepted }| {
         if !accepted.session_present {
             tracing::warn!(event = "new_session", "the broker has no session of this name, so it has kept no messages");
+            received = file.clear()?;
         }
         let subscriptions = subscribe(&client, &config.routes, &accepted).await?;
         let (inbox, unsaved) = mpsc::unbounded_channel();

@@ -9,6 +9,7 @@ mod output;
 mod prompt;
 mod received;
 mod recent;
+mod retained;
 
 pub use input::input;
 pub use output::output;

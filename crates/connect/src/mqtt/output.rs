@@ -4,9 +4,10 @@
 //! it on its topic.
 
 use super::prompt::PromptStream;
+use super::retained::{own_topics, signature};
 use super::{Connection, OVERHEAD_BYTES, options};
 use crate::Connector;
-use crate::change::{Change, OldKeys, with_old_keys};
+use crate::change::{Change, OldKeys, with_moved_keys, with_old_keys};
 use crate::config::Out;
 use crate::feed::{Feed, Start};
 use crate::retry::{Lost, reconnecting};
@@ -16,7 +17,7 @@ use rumqttc::{
     AsyncClient, ConnectionError, DisconnectReasonCode, PubAckReason, PublishNotice, PublishNoticeError,
     PublishOptions, StateError,
 };
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 
 /// mosquitto answers so for its `message_size_limit`, though MQTT has that reason only for ending a connection.
 const PACKET_TOO_LARGE: u8 = DisconnectReasonCode::PacketTooLarge as u8;
@@ -51,7 +52,13 @@ pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
         options.set_socket_connector(PromptStream::connect);
         Connection::open(options).await
     };
-    let mut refused_bytes = None;
+    let (mut refused_bytes, mut retained) = (None, BTreeSet::new());
+    if retain && connector.from_snapshot {
+        match own_topics(&connector.config, template).await {
+            Ok(topics) => retained = topics,
+            Err(error) => tracing::warn!(event = "retained_unknown", "signals that are gone stay retained: {error:#}"),
+        }
+    }
     reconnecting(&connector.config.server, connect, async |Connection { client, mut events, accepted }| {
         let packet_bytes_max = accepted.properties.and_then(|it| it.max_packet_size).unwrap_or(u32::MAX) as usize;
         // It holds for one connection, since a broker that was restarted may take more.
@@ -67,8 +74,12 @@ pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
             tried_bytes,
         };
         let feeding = Feed::new(connector, out).run(Start::Committed, async |_, changes| {
-            let old_keys = if retain { OldKeys::Retained } else { OldKeys::Passing };
-            publisher.publish(&with_old_keys(connector, changes, old_keys).await?).await
+            let changes = match retain {
+                true => with_moved_keys(connector, with_old_keys(connector, changes, OldKeys::Retained).await?).await?,
+                false => with_old_keys(connector, changes, OldKeys::Passing).await?,
+            };
+            publisher.publish(&changes).await?;
+            publisher.erase_others(&mut retained, &changes).await
         });
         let driving = async {
             loop {
@@ -117,7 +128,10 @@ impl Publisher<'_> {
             let may_stay = if is_largest { 0 } else { in_flight.sent_since_forerunner(change) };
             self.settle(&mut in_flight, may_stay).await?;
             self.tried_bytes = is_largest.then_some(bytes);
-            let options = PublishOptions::at_least_once().retain(self.retain);
+            let options = match self.retain {
+                true => PublishOptions::at_least_once().retained().properties(signature(&self.connector.config)),
+                false => PublishOptions::at_least_once(),
+            };
             in_flight.add(change, self.client.publish_tracked(topic, payload, options).await?);
             if is_largest {
                 self.settle(&mut in_flight, 0).await?;
@@ -125,6 +139,27 @@ impl Publisher<'_> {
             }
         }
         self.settle(&mut in_flight, 0).await
+    }
+
+    /// Empties those of the topics that a snapshot does not have.
+    async fn erase_others(&self, topics: &mut BTreeSet<String>, snapshot: &[Change<'_>]) -> Result<()> {
+        if topics.is_empty() {
+            return Ok(());
+        }
+        snapshot.iter().for_each(|change| _ = topics.remove(&self.topic(change)));
+        let mut notices = vec![];
+        for topic in topics.iter() {
+            let options = PublishOptions::at_least_once().retained();
+            notices.push(self.client.publish_tracked(topic.as_str(), "", options).await?);
+        }
+        for (topic, notice) in topics.iter().zip(notices) {
+            match notice.wait_completion_async().await {
+                Err(PublishNoticeError::V5PubAck(reason)) => bail!("the broker does not erase {topic:?}: {reason:?}"),
+                outcome => outcome.context(Lost)?,
+            }
+        }
+        topics.clear();
+        Ok(())
     }
 
     /// Waits for the answers to all but the newest.
@@ -154,7 +189,7 @@ impl Publisher<'_> {
     fn topic(&self, change: &Change) -> String {
         let name = change.name('/');
         // Key 4 of `feeder` gives way to a signal `feeder/4`.
-        let is_taken = change.key.is_some() && change.frame.value_type(&name).is_some();
+        let is_taken = change.key.is_some() && (change.moves_key || change.frame.value_type(&name).is_some());
         let mut encoded = String::new();
         for (at, letter) in name.char_indices() {
             let is_forbidden = matches!(letter, '\u{fdd0}'..='\u{fdef}') || u32::from(letter) & 0xfffe == 0xfffe;

@@ -30,6 +30,15 @@ impl ReceivedFile {
         Ok(received)
     }
 
+    /// A new session numbers its packets afresh, and repeats none of an earlier one.
+    pub fn clear(&self) -> Result<Received> {
+        for file in [&self.older(), &self.0].into_iter().filter(|file| file.exists()) {
+            let emptied = File::create(file).and_then(|file| file.sync_all());
+            emptied.with_context(|| format!("cannot write {file:?}"))?;
+        }
+        Ok(Received::default())
+    }
+
     /// Returns once they are on the disk.
     pub fn append(&self, packets: &[u64]) -> Result<()> {
         self.write(packets).with_context(|| format!("cannot write {:?}: choose another `set_aside_file`", self.0))

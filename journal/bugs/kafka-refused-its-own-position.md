@@ -1,0 +1,15 @@
+# A Kafka input refused its own position, and its remedy counted records twice
+
+**Found by** a model tester of the fixes.
+
+**How it showed.** Tansu with its store in memory held 100 records, and reported the end 1. After a pause the connector stopped, and the command that it printed made the total 199.
+
+**Cause.** A session read past a reported end, but the next one believed that end.
+
+**Fix.** If a position lies past the reported end, the connector reads on from there to see where the log ends. It stops only if that too is before the position, and prints that end.
+
+**What is left.** If such a broker's log was also replaced by a longer one, the printed end can still be too early. No test has shown that.
+
+**Cost.** A log that is really too short is refused about a second later.
+
+**Test.** `tests/finds/connectors/kafka_early_end_stops_and_remedy_counts_twice.py`.
