@@ -1,14 +1,29 @@
-# After a meter is moved, a correction goes to the wrong bill
+# After a meter was moved, a correction went to the wrong bill
 
-**Open.** Found by a model tester of changes.
+**Found by** a model tester of changes. **Fixed for the kinds that add up,** and open for those that follow each meter.
 
-**How it shows.** A reading of 1,000 is billed to a. The meter moves to b, and the reading is corrected to 100. The bills are 2,000 and −1,800, for 200 and 0. Their sum is right if they have one price.
+**How it showed.** A reading of 1,000 was billed to a. The meter moved to b, and the reading was corrected to 100. The bills were 2,000 and −1,800, for 200 and 0.
+A `total` that was added later went negative in the same way.
 
-**Cause.** A change goes to a source's present readers, and an input has no dates.
+**Cause.** A change went to a source's present readers, and nothing knew who had counted a reading.
 
-**What a fix needs.** The old reader must go on getting the source's readings from before the move. So a graph must keep retired inputs, placement must route them, and the tallies, which add up many sources
-before any reactor sees them, must be split by the time for which each was an input. No code was written for that.
+**Fix.** An edit notes a *tenure* in the graph for each source, `register` or `energy` that joins or leaves a reactor's list. The cut, the routes and replays treat it as an edge.
+The reactor's state has the newest date at each such change, and the readings that came out of that order. So it knows how often it counted each. Tallies stay as they were:
+the reactor gets *amends* beside them, which give it a correction or take one back. The oracle has a model of its own.
 
-**Ruled out.** A new reader that ignores what is dated before the move would hide the negative bill, and leave the correction out of both.
+**Cost.** A former input is sent to the reactor's cell until either is removed or replaced. Dated readings of such a source take the engine's slower way. For a minute after
+a `register` has moved, its readers note each increment. Graphs and states of format 3 may have a new part.
 
-**Test.** `tests/finds/changes/correction_goes_to_the_new_feeder.py`.
+**Still open.**
+- A `register`, `energy` or `peak` keeps its state by input, and drops that with the input. It misses a correction, and the new reader takes it. So do users' kinds that read each input's `changes()` apart.
+- Increments of users' kinds have no identity, so they go to the present readers.
+- Nothing is known of moves under earlier releases. A tenure also ends if its `register` is rewired to depend on the former reader.
+
+**Ruled out.** To route by date alone would send a reading that was counted a little ahead of its time to the wrong reader, and would keep imported history from a reactor that was added for it.
+
+**Wrong turns.** The first version gave the amends an input of their own, which only a `Tally` can hide. A statement's first `start_ms` then differed from the oracle's, and I blamed
+amends that cancel. The cause was older: a bill dated its growth by a term that cost nothing. Such terms are now left out. One simulated seed in 150 showed that a `register`
+revises increments which it never passed on, after it takes a meter over. Those go by their date.
+
+**Tests.** `tests/finds/changes/correction_goes_to_the_new_feeder.py` and `correction_misses_a_former_bill_of_a_register.py`, `crates/graph/tests/graph/tenures.rs`,
+and `they_agree_on_corrections_after_meters_have_moved`. `correction_misses_a_former_register.py` shows what is open.

@@ -10,8 +10,7 @@
 bars that kind for that reader, whose state stays. The reader goes by the value that the price showed at the time. If a dated reading of the price's
 sources may have moved that, the price counts as forgotten, and a bill is unknown until it has a `fallback_price`.
 
-**Cost.** Each reader finds out for itself, which holds up its cell for one time-out, as its quarantine did. A bar for the whole graph could reach a
-wave that another cell has released. Readers of a price of a user's kind also keep its values by wave. Saved states may begin with a list of kinds.
+**Cost.** At first each reader found out for itself, which [stalled them in turn](a-hanging-price-stalled-bill-after-bill.md). Readers of a price of a user's kind also keep its values by wave. Saved states may begin with a list of kinds.
 
 **Left out.** To blame the price itself: it may never have seen these inputs, and may be gone from the graph. To bar only the inputs that hung:
 every other bad input would cost one more time-out.

@@ -1,15 +1,20 @@
-# An edit can add an alarm that is on before any reading
+# An edit could add an alarm that was on before any reading
 
 **Found by** the author of the check of alarms, and listed in the manual.
 
-**How it shows.** A source has no `initial` and was never written, so it shows 0. An edit adds a low-voltage alarm on it, and that is on at once.
+**How it showed.** A source has no `initial` and was never written, so it shows 0. An edit adds a low-voltage alarm on it, and that is on at once.
 
 **Cause.** An edit checked only the sources that it lists, and only alarms that rest on up to 4,096 reactors.
 
-**Fixed.** The limit is gone, which costs an edit that adds such a source a start of all that its alarms rest on.
+**First fix.** The limit is gone, which costs an edit that adds such a source a start of all that its alarms rest on.
 `an_edit_checks_an_alarm_however_much_it_rests_on` tests it.
 
-**Still open.** A stored graph has `initial = 0` whether or not the file said so, and the check cannot see what has been written. To take every 0 for a
-default would refuse sound edits of running clusters, with no remedy. A fix needs a mark for such sources in the stored graph, which `GET /v1/graph` and the
-difference of two graphs must keep, and the states of an alarm's sources at the leader. It was not built.
-`tests/finds/operator/added_alarm_takes_no_reading_for_zero.py` shows it. `apply` of a whole file refuses such an alarm.
+**Second fix.** A stored graph has `initial = 0` whether or not the file said so. So an edit doubts each alarm that it affects, and that is on at the start because of
+a zero which the edit does not list. The leader gets those sources' present values with the transfers of the change. It refuses the edit if the alarm is on by
+them, and one of those zeros has never changed. The edit for a whole file lists the zeros that the file states.
+
+**Cost.** A stated 0 that has never changed must be stated again in such an edit. A dry run does not make this check. Defaults of `Custom` types are not doubted.
+
+**Ruled out.** A mark in the stored graph would miss all graphs of earlier releases, and alone it would refuse alarms on sources that have long had readings.
+
+**Tests.** `tests/finds/operator/added_alarm_takes_no_reading_for_zero.py`, and `an_added_alarm_is_refused_while_its_source_has_shown_only_a_zero_that_nobody_stated`.

@@ -109,7 +109,7 @@ impl Instance {
         self.passed.clear();
         let is_due =
             self.runner.wake_ms().is_some_and(|wake_ms| time.is_due(wake_ms)) || self.runner.is_stale(&self.value);
-        if is_due || !changed.is_empty() {
+        if is_due || !changed.is_empty() || !self.board.amends.is_empty() {
             self.run(&changed, Moment::wave(wave, time));
         }
         self.end_wave();
@@ -120,6 +120,12 @@ impl Instance {
     #[doc(hidden)]
     pub fn offer_recent(&mut self, input: usize, changes: Vec<Change<Value>>) {
         self.board.recent.insert(input as u32, Box::new(move || changes.clone()));
+    }
+
+    /// Before a step: what makes up for the corrections of readings that it counted more or less often than it gets them.
+    #[doc(hidden)]
+    pub fn amend(&mut self, changes: &[Change<Value>]) {
+        self.board.amends.extend_from_slice(changes);
     }
 
     /// Gives the inputs that have news.
@@ -161,6 +167,7 @@ impl Instance {
     fn end_wave(&mut self) {
         self.board.signals.iter_mut().for_each(Live::end_wave);
         self.board.log.clear();
+        self.board.amends.clear();
         self.board.recent.clear();
     }
 

@@ -33,6 +33,7 @@ mod append;
 mod aside;
 mod author;
 mod chunk;
+mod counted;
 mod dating;
 mod edit;
 mod engine;
@@ -82,6 +83,8 @@ pub use error::GraphError;
 pub use exact::{ExactSum, FloatSum, IntSum, Number};
 #[doc(hidden)]
 pub use folded::{Folded, IdRuns};
+#[doc(hidden)]
+pub use graph::alarms::Doubted;
 pub use graph::change::ChangePlan;
 #[doc(hidden)]
 pub use graph::codec::{Extras, FoldedGraph};
@@ -91,6 +94,8 @@ pub use graph::lineage::RuleSet;
 pub use graph::pattern::{PatternSet, pattern_matches};
 #[doc(hidden)]
 pub use graph::tables::Lists;
+#[doc(hidden)]
+pub use graph::tenures::Tenure;
 #[doc(hidden)]
 pub use graph::uses::Use;
 pub use graph::{Graph, limits};

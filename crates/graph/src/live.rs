@@ -17,6 +17,8 @@ pub struct Board {
     pub amounts: Vec<Vec<Amount<i64>>>,
     /// The changes of those sources whose readers want each one, and those that reactors pass on, chained by signal.
     pub log: Vec<Logged>,
+    /// For the list of the reactor that runs: see [`counted`](crate::counted).
+    pub(crate) amends: Vec<Change<Value>>,
     /// False only if no date counts in this wave.
     pub has_dates: bool,
     /// By slot, for the inputs that are read over time.
@@ -156,8 +158,12 @@ impl Board {
 
     #[inline(never)]
     fn logged_sum(&self, source: &Live) -> i128 {
-        let int = |value: &Option<Value>| i128::from(value.as_ref().map_or(0, as_int));
-        self.changes(source).map(|change| int(&change.new) - int(&change.old)).sum()
+        self.changes(source).map(added).sum()
+    }
+
+    #[inline]
+    pub fn amends_sum(&self) -> i128 {
+        self.amends.iter().map(added).sum()
     }
 }
 
@@ -236,6 +242,11 @@ impl Live {
         (self.update_count, self.has_changed, self.first_logged, self.last_logged) = (0, false, NONE, NONE);
         self.passed = Wants::default();
     }
+}
+
+fn added(change: &Change<Value>) -> i128 {
+    let int = |value: &Option<Value>| i128::from(value.as_ref().map_or(0, as_int));
+    int(&change.new) - int(&change.old)
 }
 
 #[inline]

@@ -63,6 +63,11 @@ impl Memory {
         !self.readings.is_empty() || self.rare.is_some()
     }
 
+    /// The date of its newest reading that has counted.
+    pub fn newest_ms(&self) -> Option<u64> {
+        self.readings.newest_ms()
+    }
+
     /// The usual case of [`take`](Self::take): an int that is due, and the newest of a low key. False if it is not that.
     #[inline(always)]
     pub fn take_newest(&mut self, key: u64, at_ms: u64, int: i64, rules: Rules, clock_ms: u64) -> bool {

@@ -5,6 +5,7 @@ use crate::author::history::converting_histories;
 use crate::author::keyed::Keys;
 use crate::author::reactor::{Moment, Passed};
 use crate::chunk::{scoped, staggered};
+use crate::counted::Counted;
 use crate::error::excerpt;
 use crate::formula::{Barred, barring};
 use crate::graph::Setup;
@@ -249,6 +250,7 @@ pub(crate) struct Runner {
     /// `wiring_seen` is what earlier rules gave to the same params and inputs.
     awaits_new_rules: bool,
     barred: Option<Barred>,
+    pub counted: Option<Box<Counted>>,
 }
 
 /// Comes before the [`Form`] and the reactor's own bytes.
@@ -269,7 +271,7 @@ impl Drop for Runner {
 impl Runner {
     pub fn new(setup: &Setup, wiring: u32) -> Self {
         let body = guarded(|| Ok(setup.recipe.create())).map_err(|error| error.to_string().into());
-        Self { body, wake_ms: None, wiring, wiring_seen: wiring, awaits_new_rules: false, barred: None }
+        Self { body, wake_ms: None, wiring, wiring_seen: wiring, awaits_new_rules: false, barred: None, counted: None }
     }
 
     fn set_body(&mut self, body: Result<Box<dyn Body>, Arc<str>>) {
@@ -284,6 +286,10 @@ impl Runner {
         let (header, state) = postcard::take_from_bytes::<Header>(bytes)?;
         let (barred, state) = match postcard::take_from_bytes(state)? {
             (Form::Barred(kinds), rest) => (Some(Arc::new(kinds)), rest),
+            _ => (None, state),
+        };
+        let (counted, state) = match postcard::take_from_bytes(state)? {
+            (Form::Counted, rest) => postcard::take_from_bytes(rest).map(|(counted, rest)| (Some(counted), rest))?,
             _ => (None, state),
         };
         let saved_kind = u32::from_le_bytes(header.kind);
@@ -314,7 +320,7 @@ impl Runner {
             }
         };
         self.set_body(body);
-        self.barred = barred;
+        (self.barred, self.counted) = (barred, counted);
         (self.wake_ms, self.wiring_seen) = (header.wake_ms, u32::from_le_bytes(header.wiring));
         Ok(())
     }
@@ -325,6 +331,7 @@ impl Runner {
         let header = Header { kind, version: setup.kind.version, wiring, wake_ms: self.wake_ms };
         append(out, &header).expect("a header encodes");
         self.barred.iter().for_each(|kinds| append(out, &Form::Barred(kinds.to_vec())).expect("text encodes"));
+        self.counted.iter().for_each(|counted| append(out, &(Form::Counted, counted)).expect("numbers encode"));
         let start = out.len();
         let (cause, outcome) =
             match self.body.as_ref().map(|body| setup.kind.codec.call(Activity::State, || body.save(out))) {
@@ -391,7 +398,10 @@ impl Runner {
     /// The first cause stays. One that blames a [price](faulty_price) costs no state.
     pub fn quarantine(&mut self, cause: &str) {
         if let Some(kind) = faulty_price(cause) {
-            Arc::make_mut(self.barred.get_or_insert_default()).push(kind.to_owned());
+            let barred = Arc::make_mut(self.barred.get_or_insert_default());
+            if !barred.iter().any(|known| known == kind) {
+                barred.push(kind.to_owned());
+            }
         } else if self.body.is_ok() {
             self.set_body(Err(cause.into()));
         }

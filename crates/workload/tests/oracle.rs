@@ -200,6 +200,31 @@ fn they_agree_on_extreme_readings_of_rewired_registers_and_peaks() {
     });
 }
 
+#[test]
+fn they_agree_on_corrections_after_meters_have_moved() {
+    let rewire = |pair: &mut Pair, random: &mut Xoshiro256PlusPlus| {
+        if !random.random_ratio(1, 8) {
+            return;
+        }
+        let graph = &pair.graph;
+        let mut spec = if random.random_ratio(1, 3) { with_other_meters(graph, random) } else { graph.to_spec() };
+        let is_meter = |id: &SignalId| graph.is_source(*id) || graph.kind(*id) == "register";
+        let meters = Vec::from_iter(graph.ids().filter(is_meter).filter(|&id| graph.value_type(id).name() == "int"));
+        let kinds = ["total", "total_by_key", "window", "bill"];
+        for reactor in spec.reactors.iter_mut().filter(|it| kinds.contains(&it.kind.as_str())) {
+            let (first, meter) = (usize::from(reactor.kind == "bill"), *meters.choose(random).unwrap());
+            let is_alike = |input: &&mut String| meters.contains(&graph.find(input).unwrap());
+            if let Some(input) = reactor.inputs[first..].choose_mut(random).filter(is_alike) {
+                *input = graph.name(meter).into();
+            }
+        }
+        if let Ok(new) = Graph::new(&spec, graph.kinds()) {
+            pair.change(graph.edited(&graph.edit_to(&new)).unwrap().graph);
+        }
+    };
+    play_readings(rewire, |random| random.random_range(-50..100));
+}
+
 /// A register gets any source, and a peak any register.
 fn with_other_meters(graph: &Graph, random: &mut impl Rng) -> GraphSpec {
     let mut spec = graph.to_spec();

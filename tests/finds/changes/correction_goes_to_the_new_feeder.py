@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Needs the standard program. Usage: SCRIPT PROGRAM [--control]
-# A meter's reading is billed to customer a. An edit moves the meter to customer b. Then the reading is corrected, and
-# another from before the move comes late. The control sends the same two updates just before the edit.
+# A meter's reading is billed to customer a. An edit moves the meter to customer b. Then the reading is corrected.
+# The control sends the correction just before the edit.
 from lib import *
 
 

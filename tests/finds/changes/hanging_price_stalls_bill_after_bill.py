@@ -2,11 +2,11 @@
 # Needs the program of reactors.rs. Usage: SCRIPT PROGRAM [--control]
 # A user's price hangs, and is quarantined. Each of its 200 bills then gets a reading of that time, and must work out the
 # price. That may stop a cell once, but not once for each bill. In the control the price does not hang.
+import re
+
 from lib import *
 
 BILLS = 200
-# Each cell finds out for itself.
-STOPS_MAX = 20
 
 
 def test() -> int:
@@ -24,12 +24,14 @@ def test() -> int:
     c.write(("spot", 4))
     c.write(*((f"meter/{i}", 10, 0, bad_ms + 1) for i in range(BILLS)))
 
+    cells = int(re.search(r"(\d+) cells", c.log(0))[1])
+
     def stops() -> int:
-        return sum(c.log(i).count("for a time in the past") for i in range(c.n))
+        return sum(c.log(i).count("for a time in the past event=quarantined") for i in range(c.n))
 
     def answer() -> tuple[int, dict] | None:
         code, body = c.request(0, "GET", "/v1/read?signals=bill/*", timeout=2)
-        return (code, body) if code == 200 or stops() > STOPS_MAX else None
+        return (code, body) if code == 200 or stops() > cells else None
 
     code, body = until(answer, 120, "the bills")
     print("stops:", stops())
@@ -38,7 +40,7 @@ def test() -> int:
         c.must_edit(reactors=[reactor("price", "max", ["spot"])])
         body = {"values": c.read("bill/*")}
     bills = {json.dumps(bill) for bill in body.get("values", {}).values()}
-    return judge("few stops, and the bills", (True, {"4040"}), (stops() <= STOPS_MAX, bills))
+    return judge("at most one stop for each cell, and the bills", (True, {"4040"}), (stops() <= cells, bills))
 
 
 main(test)

@@ -14,6 +14,13 @@ def test(program: str, control: bool) -> str | None:
     code, _ = cluster.ask("POST", "/v1/graph", {"edit": edit})
     if code == 200 and cluster.read("alarm")["alarm"] is True:
         return "nothing was ever written; expected a refusal, got an alarm that is on"
+    if control:
+        return None
+    cluster.write("gw", 1, {"source": "volts", "value": 230})
+    code, answer = cluster.ask("POST", "/v1/graph", {"edit": edit})
+    if code != 200 or cluster.read("alarm")["alarm"] is not False:
+        return f"after a reading, expected the alarm to be added and off, got {code} {answer}"
+    return None
 
 
 main(test)

@@ -44,7 +44,7 @@ impl Leader {
     pub(super) fn send_to_roots(&mut self, cx: &mut Context, wave: Wave, mut spreads: Spreads) {
         if !spreads.is_empty()
             && self.sequencer.shares.last() == wave
-            && self.dedup_table.quarantines.iter().all(|it| it.from != wave)
+            && self.dedup_table.quarantines.iter().all(|it| !it.strikes_in(wave))
         {
             let course = self.course();
             let is_current = |root| self.peers.get(root).is_some_and(|peer| peer.generation == Some(course.generation));

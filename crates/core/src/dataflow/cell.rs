@@ -153,8 +153,8 @@ impl Cell {
     fn take_share(&mut self, share: &[u8]) {
         for run in batch::runs(share) {
             let Some(slots) = self.routes.get(&run.route) else {
-                let (reactor, cause) = super::shares::read_quarantine(run.updates);
-                self.engine.quarantine(reactor, cause);
+                let (reactors, cause) = super::shares::read_quarantine(run.updates);
+                reactors.to_vec().into_iter().for_each(|reactor| self.engine.quarantine(reactor, cause));
                 continue;
             };
             write_run(&mut self.engine, run.updates, |place| Some(slots[place]));

@@ -5,13 +5,13 @@ use crate::program::plan::CellId;
 use crate::program::{Program, batch, codec};
 use crate::protocol::blob::BlobRef;
 use crate::protocol::block::{Block, Quarantine};
-use wavefront_graph::{SignalId, WaveTime};
+use crate::types::Wave;
+use std::collections::BTreeMap;
+use wavefront_graph::{IdRuns, SignalId, WaveTime};
 
 /// A record with one part for each cell, and then the references for each shard's deduplicator.
 pub fn deal(program: &Program, shards: usize, block: &Block, quarantines: &[Quarantine]) -> Record {
-    let starting = quarantines.iter().filter(|quarantine| quarantine.from == block.wave);
-    let starting = starting.filter_map(|quarantine| Some((program.graph().find(&quarantine.reactor)?, quarantine)));
-    let notices = starting.map(|(id, quarantine)| ([program.cell_of(id)], notice(program, id, &quarantine.cause)));
+    let notices = quarantines.iter().flat_map(|quarantine| notices(program, quarantine, block.wave));
     let blob_refs = block
         .blobs
         .batches
@@ -65,13 +65,19 @@ fn sort<'a>(parts: usize, time: WaveTime, runs: impl Iterator<Item = (&'a [CellI
 }
 
 /// A quarantine travels as a run on a route that does not exist, so every runner meets it in the same wave.
-fn notice(program: &Program, reactor: SignalId, cause: &str) -> Vec<u8> {
-    let mut run = vec![];
-    codec::put_varint(&mut run, program.routes.len() as u64);
-    codec::put_bytes(&mut run, &crate::types::encode(&(reactor, cause)));
-    run
+fn notices(program: &Program, quarantine: &Quarantine, wave: Wave) -> impl Iterator<Item = ([CellId; 1], Vec<u8>)> {
+    let mut by_cell = BTreeMap::<CellId, Vec<SignalId>>::new();
+    for reactor in quarantine.struck(program, wave) {
+        by_cell.entry(program.cell_of(reactor)).or_default().push(reactor);
+    }
+    by_cell.into_iter().map(|(cell, reactors)| {
+        let mut run = vec![];
+        codec::put_varint(&mut run, program.routes.len() as u64);
+        codec::put_bytes(&mut run, &crate::types::encode(&(IdRuns::new(&reactors), &quarantine.cause)));
+        ([cell], run)
+    })
 }
 
-pub fn read_quarantine(notice: &[u8]) -> (SignalId, &str) {
+pub fn read_quarantine(notice: &[u8]) -> (IdRuns, &str) {
     postcard::from_bytes(notice).expect("a run on no route is a notice")
 }

@@ -16,6 +16,8 @@ const WORK_NS_PER_WAVE: u64 = 200;
 const WORK_NS_PER_BYTE: u64 = 4;
 
 pub struct Evaluator {
+    /// That of the blocks.
+    program: Arc<Program>,
     engine: Engine,
     /// For each route of the program that packed the blocks, where its sources are. Empty if none is held.
     feeds: Vec<Vec<Option<Slot>>>,
@@ -78,7 +80,7 @@ pub fn cone(graph: &Graph, signals: impl IntoIterator<Item = SignalId>) -> Vec<S
     signals.into_iter().for_each(|signal| is_needed[signal.index()] = true);
     for signal in graph.ids().rev() {
         if is_needed[signal.index()] {
-            graph.inputs(signal).iter().for_each(|input| is_needed[input.index()] = true);
+            graph.uses(signal).for_each(|(input, _)| is_needed[input.index()] = true);
         }
     }
     graph.ids().filter(|signal| is_needed[signal.index()]).collect()
@@ -86,15 +88,22 @@ pub fn cone(graph: &Graph, signals: impl IntoIterator<Item = SignalId>) -> Vec<S
 
 impl Evaluator {
     /// `graph` may differ from the program's. Sources then get the updates of their namesakes.
-    pub fn new(graph: &Arc<Graph>, owned: &[SignalId], states: &States, program: &Program) -> Result<Self, String> {
+    pub fn new(
+        graph: &Arc<Graph>,
+        owned: &[SignalId],
+        states: &States,
+        program: &Arc<Program>,
+    ) -> Result<Self, String> {
         let engine = Engine::new(graph.clone(), owned, &mut |signal| states.get(graph, signal).cloned());
-        let mut evaluator = Self { engine: engine.map_err(|error| error.to_string())?, feeds: vec![] };
+        let mut evaluator =
+            Self { program: program.clone(), engine: engine.map_err(|error| error.to_string())?, feeds: vec![] };
         evaluator.listen_to(program)?;
         Ok(evaluator)
     }
 
     /// Takes the blocks that this program packed from now on.
-    pub fn listen_to(&mut self, program: &Program) -> Result<(), String> {
+    pub fn listen_to(&mut self, program: &Arc<Program>) -> Result<(), String> {
+        self.program = program.clone();
         let (own, theirs) = (self.engine.graph(), program.graph());
         let slot = |&source: &SignalId| {
             if Arc::ptr_eq(own, theirs) {
@@ -148,9 +157,11 @@ impl Evaluator {
 
     /// Runs one wave, and reports the owned signals that changed, rising.
     pub fn step(&mut self, block: &Block, bench: &mut Bench, mut changed: impl FnMut(SignalId)) {
-        for quarantine in bench.quarantines.iter().filter(|quarantine| quarantine.from == block.wave) {
-            if let Some(reactor) = self.graph().find(&quarantine.reactor) {
-                self.engine.quarantine(reactor, &quarantine.cause);
+        for quarantine in bench.quarantines {
+            for struck in quarantine.struck(&self.program, block.wave) {
+                if let Some(reactor) = self.graph().find(self.program.graph().name(struck)) {
+                    self.engine.quarantine(reactor, &quarantine.cause);
+                }
             }
         }
         bench.work_ns += WORK_NS_PER_WAVE;

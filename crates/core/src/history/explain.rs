@@ -50,7 +50,9 @@ fn explain(name: &str, block: &Block, scene: &mut Scene, bench: &mut Bench) -> R
     let mut listed = IndexSet::<SignalId, FxBuildHasher>::from_iter([target]);
     while let Some(&signal) = listed.get_index(accounts.len()) {
         let (mut causes, mut steady) = (vec![], vec![]);
-        let inputs: IndexSet<SignalId, FxBuildHasher> = graph.inputs(signal).iter().copied().collect();
+        let mut inputs: IndexSet<SignalId, FxBuildHasher> = graph.inputs(signal).iter().copied().collect();
+        // A former input may have had a correction.
+        inputs.extend(graph.tenured(signal).filter(|it| has_news[signal.index()] && has_news[it.index()]));
         for &input in &inputs {
             if !has_news[input.index()] {
                 let shown = || Steady { name: graph.name(input).into(), value: value(input) };

@@ -98,8 +98,10 @@ impl Scope {
 
 /// The cells that have these signals or their inputs.
 fn cells_around(program: &Program, signals: &[SignalId]) -> Vec<CellId> {
-    let inputs = signals.iter().flat_map(|&signal| program.graph().inputs(signal));
-    BTreeSet::from_iter(signals.iter().chain(inputs).map(|&signal| program.cell_of(signal))).into_iter().collect()
+    let inputs = signals.iter().flat_map(|&signal| program.graph().uses(signal)).map(|(input, _)| input);
+    BTreeSet::from_iter(signals.iter().copied().chain(inputs).map(|signal| program.cell_of(signal)))
+        .into_iter()
+        .collect()
 }
 
 impl Playback {

@@ -39,8 +39,12 @@ impl Withheld {
                 continue;
             }
             // Under an earlier graph, any signal may have depended on it.
-            let reactor = graph.find(&quarantine.reactor).filter(|_| quarantine.from > cluster_state.view.since);
-            if reactor.is_none_or(|reactor| cone(graph, signals().as_ref().iter().copied()).contains(&reactor)) {
+            let struck = quarantine.struck(&cluster_state.program, quarantine.from);
+            let is_struck = |signal: &SignalId| struck.binary_search(signal).is_ok();
+            if struck.is_empty()
+                || quarantine.from <= cluster_state.view.since
+                || cone(graph, signals().as_ref().iter().copied()).iter().any(is_struck)
+            {
                 return Err(Refusal::HistoryGone { oldest: quarantine.logged });
             }
             self.cleared.push(quarantine.logged);

@@ -6,7 +6,7 @@ use super::plan::CellId;
 use super::{PackedProgram, Program};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use wavefront_graph::{GraphError, SignalId, Update};
+use wavefront_graph::{Doubted, GraphError, SignalId, Update};
 
 /// Two programs, and how their signals correspond.
 pub struct Bridge {
@@ -24,6 +24,7 @@ pub struct Bridge {
     pub(super) started: Vec<SignalId>,
     /// The reactors that read another formula over time.
     pub(super) repriced: Vec<SignalId>,
+    pub(super) doubted: Doubted,
 }
 
 /// The heirs of old signals: for each run of them, its first old and first new number, and its length.
@@ -68,6 +69,7 @@ impl Bridge {
         origins: Vec<CellId>,
         namesakes: &[Option<SignalId>],
         migrated: &[String],
+        doubted: Doubted,
     ) -> Self {
         let graph = &new.graph;
         let predecessor = |id: SignalId| namesakes[id.index()].filter(|&was| graph.inherits(id, &old.graph, was));
@@ -80,7 +82,8 @@ impl Bridge {
         let mut started: Vec<_> = fresh.chain(migrated.iter().filter_map(|name| graph.find(name))).collect();
         started.sort_unstable();
         let (packed, renumbering, new, moves) = (new.pack(), Renumbering::of(&heirs), Arc::new(new), Moves::default());
-        let bridge = Self { old, new, packed, origins, moves, renumbering, heirs, predecessors, started, repriced };
+        let bridge =
+            Self { old, new, packed, origins, moves, renumbering, heirs, predecessors, started, repriced, doubted };
         Self { moves: Moves::of(&bridge), ..bridge }
     }
 

@@ -81,6 +81,7 @@ impl Moves {
             new.graph.inputs(signal).iter().for_each(|&input| order(input, false, true));
             new.graph.formula_sources(signal).into_iter().for_each(|source| order(source, true, true));
         }
+        bridge.doubted.sources(&new.graph).for_each(|source| order(source, false, true));
         let mut repriced = vec![BTreeSet::new(); new.cells.len()];
         for &reactor in &bridge.repriced {
             repriced[new.cell_of(reactor) as usize].extend(new.graph.formula_sources(reactor));
@@ -197,6 +198,7 @@ impl Bridge {
                 *state = carried.map_err(|error| error.to_string())?;
             }
         }
+        self.doubted.check(graph, &given).map_err(|error| error.to_string())?;
         let mut saved = |signal| given.get(&signal).cloned();
         let engine = Engine::new(graph.clone(), &self.started, &mut saved);
         let mut states = engine.map_err(|error| error.to_string())?.save();

@@ -6,7 +6,7 @@ use super::plan::{self, CellId, Kept};
 use super::{Apply, Program};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use wavefront_graph::{Edited, PatternSet, RuleSet, SignalId};
+use wavefront_graph::{Doubted, Edited, PatternSet, RuleSet, SignalId};
 
 /// An edit that adds and removes more than this part of the signals would leave the cells uneven.
 const LARGE_EDIT_PART: usize = 4;
@@ -68,7 +68,7 @@ impl Prepare {
             }
         };
         let new = Program::new(self.epoch(), graph, &cut, nodes, vec![]);
-        Ok(Bridge::new(old.clone(), new, origins, &namesakes(), &[]))
+        Ok(Bridge::new(old.clone(), new, origins, &namesakes(), &[], Doubted::default()))
     }
 
     fn epoch(&self) -> u64 {
@@ -82,7 +82,7 @@ impl Prepare {
 
     fn edit(&self, apply: &Apply) -> Result<Bridge, String> {
         let Self { old, leader, .. } = self;
-        let Edited { graph, plan, namesakes } = (old.graph.edited_as_packed(&apply.edit))
+        let Edited { graph, plan, namesakes, doubted } = (old.graph.edited_as_packed(&apply.edit))
             .map_err(|error| format!("on {leader}, the node's reactor code cannot run the graph: {error}"))?;
         if Apply::id_of(&graph) != apply.graph_id() {
             return Err(STALE_PLAN.into());
@@ -104,7 +104,7 @@ impl Prepare {
             Some(anew) => (program(&anew, self.nodes), vec![]),
             None => (new, kept.origins),
         };
-        Ok(Bridge::new(old.clone(), new, origins, &namesakes, &plan.migrated))
+        Ok(Bridge::new(old.clone(), new, origins, &namesakes, &plan.migrated, doubted))
     }
 }
 

@@ -3,12 +3,13 @@
 use super::blob::BlobRef;
 use super::checkpoint::Bookmark;
 use super::sharding::Shard;
+use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::types::roster::Incarnation;
 use crate::types::{Term, Wave};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use wavefront_graph::{Clocks, WaveTime};
+use wavefront_graph::{Clocks, SignalId, WaveTime};
 
 /// One wave. `(wave, origin)` names it, and with it all blocks before it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -119,6 +120,24 @@ impl Quarantine {
     /// The kind that the reactor gives up running for earlier prices, if that is all. It then keeps its state.
     pub fn faulty_price(&self) -> Option<&str> {
         wavefront_graph::guard::faulty_price(&self.cause)
+    }
+
+    pub fn strikes_in(&self, wave: Wave) -> bool {
+        wave == self.from || (wave == self.logged && self.faulty_price().is_some())
+    }
+
+    /// The reactors that it takes effect on in this wave, rising.
+    ///
+    /// All readers of a faulty price give it up, or each would cost a time-out. Other cells may have released the waves
+    /// before `logged`, so their readers do so only then.
+    pub fn struck(&self, program: &Program, wave: Wave) -> Vec<SignalId> {
+        let Some(reactor) = self.strikes_in(wave).then(|| program.graph().find(&self.reactor)).flatten() else {
+            return vec![];
+        };
+        let Some(kind) = self.faulty_price() else { return vec![reactor] };
+        let mut readers = program.graph().fellow_readers(reactor, kind);
+        readers.retain(|&reader| wave == self.logged || program.cell_of(reader) == program.cell_of(reactor));
+        readers
     }
 
     /// Whether the reactor is an error by it, in the graph that is in force.

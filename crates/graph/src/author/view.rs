@@ -5,6 +5,7 @@ use super::ports::reads::{self, Reads};
 use crate::formula::{Formula, Leaf, Tuner};
 use crate::live::{Board, Live, Role, SlotNames, Wires};
 use crate::{Amount, Change, Data, Error, Growth, Number, Result, RuleSet, Value};
+use std::collections::BTreeSet;
 use std::marker::PhantomData;
 
 /// An update with all that its writer said about it. A reactor's update has key 0 and no time.
@@ -274,20 +275,20 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
         R: reads::Sum,
     {
         // A wave has under 2^32 updates, and a list under 2^31 inputs, so this cannot overflow.
-        T::sum_of_tally(|| self.changed_slots().map(|slot| self.wires.board.update_sum(slot)).sum()).unwrap_or_else(
-            || {
-                let mut sum = T::Sum::default();
-                let changes = InputsView::<T>::new(self.wires).changes();
-                changes.flat_map(Change::amounts).for_each(|amount| amount.add_to(&mut sum));
-                sum
-            },
-        )
+        let board = self.wires.board;
+        let ints = || self.changed_slots().map(|slot| board.update_sum(slot)).sum::<i128>() + board.amends_sum();
+        T::sum_of_tally(ints).unwrap_or_else(|| {
+            let mut sum = T::Sum::default();
+            let changes = InputsView::<T>::new(self.wires).changes();
+            changes.flat_map(Change::amounts).for_each(|amount| amount.add_to(&mut sum));
+            sum
+        })
     }
 
     /// Visits the part of [`update_sum`](Self::update_sum) that has dates, and gives the sum of the rest.
     /// A `Tally` of ints gives one amount for each date, oldest first, or more if their sum does not fit a value.
     #[inline]
-    pub fn split_sum(&self, dated: impl FnMut(Amount<T>)) -> T::Sum
+    pub fn split_sum(&self, mut dated: impl FnMut(Amount<T>)) -> T::Sum
     where
         T: Number,
         R: reads::Sum,
@@ -298,7 +299,13 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
         }
         let mut amounts = Vec::new();
         let undated = self.split_as_held(|amount| amounts.push(amount));
-        crate::standard::join_by_date(amounts, dated);
+        // The correction of what it never counted leaves no trace.
+        let amended = BTreeSet::from_iter(board.amends.iter().map(|amend| amend.at_ms));
+        crate::standard::join_by_date(amounts, |amount| {
+            if amount.value != T::default() || !amended.contains(&amount.at_ms) {
+                dated(amount);
+            }
+        });
         undated
     }
 
@@ -331,6 +338,7 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
                 .flat_map(Change::amounts)
                 .for_each(&mut each);
         }
+        board.amends.iter().filter(|it| it.at_ms.is_some()).map(typed).flat_map(Change::amounts).for_each(each);
         sum
     }
 
@@ -403,10 +411,13 @@ impl<'a, T: Data, R: reads::EachInput> InputsView<'a, T, R> {
     }
 
     /// This wave's updates and revisions, input by input.
+    ///
+    /// After a change of the graph, they end with the revisions of what it counted of former inputs, and with those
+    /// that undo the revisions of what it never counted.
     pub fn changes(&self) -> impl Iterator<Item = Change<T>> + use<'a, T, R>
     where
         R: reads::EachUpdate,
     {
-        self.changed().flat_map(|input| input.changes())
+        self.changed().flat_map(|input| input.changes()).chain(self.wires.board.amends.iter().map(typed))
     }
 }

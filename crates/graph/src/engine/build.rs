@@ -1,7 +1,7 @@
 //! Lays out an engine for a part of a graph, and starts each signal from its saved state or from scratch.
 
 use super::source::Restored;
-use super::{Alarm, Engine, Inlet, Marks, Owned, SignalState, Source, on_reactor};
+use super::{Alarm, Amends, Engine, Inlet, Marks, Owned, SignalState, Source, on_reactor};
 use crate::author::ports::Port;
 use crate::author::reactor::Moment;
 use crate::chunk::{scoped, set_chunk_bytes};
@@ -94,7 +94,7 @@ impl Engine {
     /// Fills in all but the reactors and the values.
     fn lay_out(graph: Arc<Graph>, owned: &[SignalId]) -> Self {
         let mut ids: IndexSet<_, _> = owned.iter().copied().collect();
-        owned.iter().for_each(|&id| ids.extend(graph.inputs(id)));
+        owned.iter().for_each(|&id| ids.extend(graph.inputs(id).iter().copied().chain(graph.tenured(id))));
         ids.sort_unstable();
         ids.shrink_to_fit();
         let slot_of = |id: SignalId| ids.get_index_of(&id).expect("all that is owned or read is held");
@@ -186,6 +186,7 @@ impl Engine {
             dates: Default::default(),
             memories: Vec::new(),
             held: BTreeSet::new(),
+            amends: Amends::new(&graph, &reactors, slot_of),
             incrementing,
             wave: 0,
             time: Default::default(),

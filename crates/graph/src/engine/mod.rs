@@ -7,6 +7,7 @@
 //! Sources that the same `Tally` lists read are counted together as they are written. Such a list has one edge for
 //! each of these *tallies*, and none for the sources.
 
+mod amends;
 mod build;
 mod dates;
 mod joining;
@@ -24,6 +25,7 @@ use crate::guard::{Watch, faulty_price, name_subject, on_signal};
 use crate::live::{Board, SlotNames, Tallied, Wires};
 use crate::runner::{Call, Outcome, Runner};
 use crate::{Change, Graph, SetAside, SignalId, Table, Value, WaveTime};
+use amends::Amends;
 use dates::DateTable;
 use indexmap::IndexSet;
 use marks::Marks;
@@ -59,6 +61,7 @@ pub struct Engine {
     memories: Vec<Remembered>,
     /// The times from which sources have held readings due, each with the source's slot.
     held: BTreeSet<(u64, u32)>,
+    amends: Amends,
     /// The slots of the reactors whose updates are increments.
     incrementing: Vec<u32>,
     /// The owned ones, rising.
@@ -163,6 +166,7 @@ impl Engine {
     /// Runs the open wave, and reports each owned signal that changed, in rising order.
     pub fn run(&mut self, changed: &mut dyn FnMut(SignalId, &Value)) {
         let (wave, time, watch) = (self.wave, self.time, Watch::of_this_thread());
+        self.amend_imports();
         self.settle_sources(changed);
         self.dates.end_wave(self.stamp);
         for due in time.due() {
@@ -178,7 +182,11 @@ impl Engine {
             self.changed_edges.clear();
             self.marked.drain_below(edge, end_edge, |edge| self.changed_edges.push(edge));
             watch.set_signal(Some(id));
+            if self.amends.are_waiting() {
+                self.board.amends = self.amends.take(place);
+            }
             let has_changed = self.evaluate(place, Moment::wave(wave, time));
+            self.board.amends.clear();
             if has_changed {
                 self.announce(slot);
                 let value = &self.board.signals[slot as usize].value;
@@ -217,6 +225,7 @@ impl Engine {
             self.passed_on.push((id, change));
         }
         self.passed = passed;
+        self.amend_increments(slot);
     }
 
     /// The dated changes that owned reactors passed on in the last wave, for the engines that read those reactors.

@@ -14,6 +14,7 @@ pub(super) struct Remembered {
     pub memory: Memory,
     /// Filled in at the first reading.
     rules: Rules,
+    has_tenures: bool,
 }
 
 impl Engine {
@@ -22,6 +23,7 @@ impl Engine {
         (self.wave, self.time) = (wave, time.into());
         self.passed_on.clear();
         set_chunk_bytes(self.graph.kinds().chunk_bytes());
+        self.follow_tenures();
         let has_old_rules = self.time.clocks.is_none();
         if has_old_rules != (self.stamp == 0) {
             let role = if has_old_rules { Role::Values } else { Role::Increments };
@@ -147,7 +149,10 @@ impl Engine {
         self.unsaved.insert(slot);
         let (inlet, clock_ms) = (self.inlets[slot as usize], self.time.clock_ms());
         let is_usual = |it: &mut Remembered| {
-            !inlet.is_logged && it.rules.has_identity && it.memory.take_newest(key, at_ms, int, it.rules, clock_ms)
+            !inlet.is_logged
+                && !it.has_tenures
+                && it.rules.has_identity
+                && it.memory.take_newest(key, at_ms, int, it.rules, clock_ms)
         };
         if !self.memories.get_mut(slot as usize).is_some_and(is_usual) {
             return self.write_dated(slot, Dated { key, at_ms, value: Value::Int(int), revision: 0 });
@@ -193,8 +198,9 @@ impl Engine {
         }
         if self.remembered(slot).rules.remember == 0 {
             self.memories[slot as usize].rules = self.graph.rules(self.ids[slot as usize]);
+            self.memories[slot as usize].has_tenures = self.amends.follows(slot);
         }
-        let Remembered { memory, rules } = &mut self.memories[slot as usize];
+        let Remembered { memory, rules, .. } = &mut self.memories[slot as usize];
         let change = match memory.take(reading, *rules, self.wave, self.time.clock_ms()) {
             Taken::Changed(change) => change,
             Taken::Held => return self.held.extend([(at_ms, slot)]),
@@ -204,6 +210,9 @@ impl Engine {
             && self.count_reading(slot, key, at_ms, change.old.as_ref().map(as_int), as_int(new))
         {
             self.sources[slot as usize].merge(key, new);
+        }
+        if self.memories[slot as usize].has_tenures {
+            self.amend(slot, &[&change]);
         }
         if self.inlets[slot as usize].is_logged {
             self.board.log(slot, change);

@@ -4,6 +4,7 @@ use super::assemble::Assembly;
 use super::lineage::{Lineage, RuleSet};
 use super::packed::{NameReader, read_inputs};
 use super::section::{FoldedSection, add_run, each_setup};
+use super::tenures::Tenure;
 use super::{Merging, Setup, Signals, SourceSetup};
 use crate::zones::{Atlas, Zones};
 use crate::{Graph, GraphError, Kinds, Value};
@@ -41,6 +42,7 @@ pub struct FoldedGraph {
 pub struct Extras {
     pub(super) zones: Zones,
     lineage: Lineage,
+    tenures: Vec<Tenure>,
 }
 
 /// Stored, so variants may only be appended.
@@ -48,6 +50,7 @@ pub struct Extras {
 enum Extra {
     Zones(Zones),
     Lineage(RuleSet, u64),
+    Tenures(Vec<Tenure>),
 }
 
 impl Default for Extras {
@@ -58,7 +61,7 @@ impl Default for Extras {
 
 impl Extras {
     pub(super) fn of_zones(zones: Zones) -> Self {
-        Self { zones, lineage: Lineage::UNSTATED }
+        Self { zones, lineage: Lineage::UNSTATED, tenures: Vec::new() }
     }
 
     /// Of the encoding that they end. It tells of a lineage, so that one which was cut off is missed.
@@ -70,7 +73,8 @@ impl Extras {
         let zones = (!self.zones.is_empty()).then(|| Extra::Zones(self.zones.clone()));
         let Lineage { rule_set, edits } = self.lineage;
         let lineage = (self.lineage != Lineage::UNSTATED).then_some(Extra::Lineage(rule_set, edits));
-        for extra in [zones, lineage].iter().flatten() {
+        let tenures = (!self.tenures.is_empty()).then(|| Extra::Tenures(self.tenures.clone()));
+        for extra in [zones, tenures, lineage].iter().flatten() {
             crate::append::append(out, extra).expect("text and numbers encode");
         }
     }
@@ -83,6 +87,7 @@ impl Extras {
             match extra {
                 Extra::Zones(zones) => extras.zones = zones,
                 Extra::Lineage(rule_set, edits) => extras.lineage = Lineage { rule_set, edits },
+                Extra::Tenures(tenures) => extras.tenures = tenures,
             }
         }
         Ok(extras)
@@ -101,7 +106,8 @@ impl FoldedGraph {
         let source_setups = self.source_setups.into_iter().map(source_setup).collect::<Result<_, _>>();
         let setups = self.setups.into_iter().map(setup).collect::<Result<_, _>>();
         let (source_setups, setups) = (source_setups.map_err(refusal)?, setups.map_err(refusal)?);
-        Ok(Graph::of(kinds, atlas.into_used(), source_setups, setups, self.signals).with_lineage(self.extras.lineage))
+        let graph = Graph::of(kinds, atlas.into_used(), source_setups, setups, self.signals);
+        Ok(Graph { tenures: self.extras.tenures, ..graph }.with_lineage(self.extras.lineage))
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -138,7 +144,7 @@ impl Graph {
             source_setups: self.source_setups.iter().map(source_setup).collect(),
             setups: self.setups.iter().map(|it| (it.kind.name.clone(), it.kind_hash, it.params.to_string())).collect(),
             signals: self.signals.clone(),
-            extras: Extras { zones: self.zones.clone(), lineage: self.lineage },
+            extras: Extras { zones: self.zones.clone(), lineage: self.lineage, tenures: self.tenures.clone() },
         }
     }
 
@@ -194,7 +200,10 @@ impl Graph {
             let (kind, params) = encoded.setups.get(setup as usize).ok_or_else(damaged)?;
             assembly.reactor(name, kind, params, &inputs)?;
         }
-        if encoded.inputs.is_empty() { Ok(assembly.finish()?.with_lineage(extras.lineage)) } else { Err(damaged()) }
+        if !encoded.inputs.is_empty() {
+            return Err(damaged());
+        }
+        Ok(assembly.finish()?.with_lineage(extras.lineage).with_tenures(extras.tenures))
     }
 }
 

@@ -1,5 +1,6 @@
 //! Works out the edit between two graphs.
 
+use super::alarms::Doubted;
 use crate::{Edit, Graph, Rewire, SignalId};
 use std::collections::BTreeSet;
 
@@ -27,6 +28,10 @@ impl Graph {
             }
         }
         edit.remove = self.ids().filter(|id| !stays[id.index()]).map(|id| self.name(id).to_owned()).collect();
+        // The whole graph was checked, so it has stated these zeros.
+        let listed = BTreeSet::from_iter(edit.sources.iter().map(|source| source.name.as_str()));
+        let doubted = Doubted::after(new, &self.plan_by(new, &namesakes), |name| listed.contains(name));
+        edit.sources.extend(doubted.unset().iter().map(|&source| new.source_spec(source)));
         edit
     }
 }

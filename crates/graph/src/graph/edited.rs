@@ -2,6 +2,7 @@
 //!
 //! A *number* here is an id of the old graph, or the next free one for a name that the edit brings.
 
+use super::alarms::Doubted;
 use super::assemble::Assembly;
 use super::codec::Extras;
 use super::order::{self, DUPLICATE, params_text};
@@ -19,6 +20,9 @@ pub struct Edited {
     pub plan: ChangePlan,
     /// For each signal of the new graph, the old one with its name.
     pub namesakes: Vec<Option<SignalId>>,
+    /// The alarms that only the sources' present values can clear.
+    #[doc(hidden)]
+    pub doubted: Doubted,
 }
 
 struct Draft<'a> {
@@ -183,8 +187,9 @@ impl<'a> Draft<'a> {
         (sources, reactors)
     }
 
-    /// Each reactor's inputs, as places among the sources and then the reactors.
-    fn wires(&self, sources: &[u32], reactors: &[u32]) -> Result<Lists, GraphError> {
+    /// Each reactor's inputs, as places among the sources and then the reactors. With `keeps_order`, they are followed by
+    /// the reactors whose corrections it may still get.
+    fn wires(&self, sources: &[u32], reactors: &[u32], keeps_order: bool) -> Result<Lists, GraphError> {
         let mut places = vec![None; self.old.len() + self.new_names.len()];
         sources.iter().chain(reactors).zip(0..).for_each(|(&number, place)| places[number as usize] = Some(place));
         let (mut wires, mut inputs) = (Lists::new(), Vec::new());
@@ -196,6 +201,10 @@ impl<'a> Draft<'a> {
             if let Some(&gone) = inputs.iter().find(|&&input| places[input as usize].is_none()) {
                 let problem = format!("it still reads {:?}, which is removed", excerpt(self.name(gone)));
                 return Err(GraphError::about("reactor", self.name(reactor), problem));
+            }
+            if keeps_order && (reactor as usize) < self.old.len() {
+                let is_reactor = |number: &u32| !matches!(self.entries.get(number), Some(Entry::Source(_)));
+                inputs.extend(self.old.correcting_reactors(SignalId(reactor)).map(|id| id.0).filter(is_reactor));
             }
             wires.push(inputs.drain(..).filter_map(|input| places[input as usize]));
         }
@@ -216,10 +225,11 @@ impl<'a> Draft<'a> {
                 _ => last_setup = Some((old.source_setup(id), assembly.listed_source(&old.source_spec(id))?)),
             }
         }
-        let (wires, mut numbers) = (self.wires(&sources, &reactors)?, sources);
-        let name = |place: usize| self.name(reactors[place]);
-        order::sort(numbers.len(), &wires, name, |place, inputs| {
-            let id = SignalId(reactors[place]);
+        let (wires, ordered) = (self.wires(&sources, &reactors, false)?, self.wires(&sources, &reactors, true)?);
+        let (name, mut numbers) = (|place: usize| self.name(reactors[place]), sources);
+        let has_no_cycle = order::sort(numbers.len(), &ordered, name, |_, _| Ok(())).is_ok();
+        order::sort(numbers.len(), if has_no_cycle { &ordered } else { &wires }, name, |place, inputs| {
+            let (id, inputs) = (SignalId(reactors[place]), &inputs[..wires.get(place).len()]);
             numbers.push(id.0);
             match self.entries.get(&id.0) {
                 Some(Entry::Reactor(own)) => assembly.reactor(name(place), own.kind, &own.params, inputs),
@@ -231,14 +241,17 @@ impl<'a> Draft<'a> {
         alarms::check(&graph, &unset)?;
         let namesake = |number: u32| Some(SignalId(number)).filter(|id| id.index() < old.len());
         let namesakes: Vec<_> = numbers.into_iter().map(namesake).collect();
+        graph = graph.with_tenures_after(old, &namesakes);
         let plan = old.plan_by(&graph, &namesakes);
         if !plan.migrated.is_empty() {
             graph.check_migrated_prices(old, &namesakes)?;
         }
         graph.lineage.edits += u64::from(!plan.is_empty());
+        let is_listed = |name: &str| self.number(name).is_some_and(|number| self.entries.contains_key(&number));
+        let doubted = Doubted::after(&graph, &plan, is_listed);
         match self.idle {
             Some(mistake) if !plan.is_empty() => Err(mistake),
-            _ => Ok(Edited { graph, plan, namesakes }),
+            _ => Ok(Edited { graph, plan, namesakes, doubted }),
         }
     }
 }

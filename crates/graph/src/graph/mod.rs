@@ -1,6 +1,6 @@
 //! A checked graph. It stays compressed, and opens section by section as its signals are used.
 
-mod alarms;
+pub mod alarms;
 pub(crate) mod assemble;
 pub mod change;
 pub mod codec;
@@ -18,6 +18,7 @@ mod section;
 mod select;
 mod setup;
 pub(crate) mod tables;
+pub mod tenures;
 pub mod uses;
 mod wiring;
 
@@ -51,6 +52,7 @@ pub struct Graph {
     kinds: Kinds,
     zones: Zones,
     lineage: Lineage,
+    tenures: Vec<tenures::Tenure>,
     source_setups: Vec<SourceSetup>,
     has_only_int_sources: bool,
     setups: Vec<Setup>,
@@ -102,6 +104,7 @@ impl Graph {
             kinds: kinds.clone(),
             zones,
             lineage: Lineage::default(),
+            tenures: Vec::new(),
             source_setups,
             has_only_int_sources,
             setups,
@@ -195,7 +198,7 @@ impl Graph {
         self.all_readers().class_of[id.index()] as usize
     }
 
-    /// The reactors that read this signal, rising, each once. The first call finds and keeps those of all signals.
+    /// The reactors that read this signal or may get its corrections, rising, each once. The first call finds and keeps those of all signals.
     #[inline]
     pub fn readers(&self, id: SignalId) -> &[SignalId] {
         self.all_readers().by_class.get(self.class(id))
@@ -383,7 +386,8 @@ impl Graph {
             let (mut partition, mut reactor) = (Partition::with_capacity(self.len()), self.source_count() as u32);
             self.ids().for_each(|_| partition.push(0));
             self.each_reactor(|_, inputs| {
-                inputs.iter().for_each(|input| partition.label_once(input.index(), reactor));
+                let inputs = inputs.iter().copied().chain(self.tenured(SignalId(reactor)));
+                inputs.for_each(|input| partition.label_once(input.index(), reactor));
                 reactor += 1;
             });
             let Classes { class_of, labels, .. } = partition.finish();

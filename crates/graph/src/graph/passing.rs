@@ -96,6 +96,30 @@ impl Graph {
         passing
     }
 
+    /// The reader and all others that would run the same price of this kind for a time in the past, rising.
+    #[doc(hidden)]
+    pub fn fellow_readers(&self, reader: SignalId, kind: &str) -> Vec<SignalId> {
+        let is_in_formula = |id: &SignalId| !self.is_source(*id) && self.passing(*id).sources;
+        let inputs =
+            Vec::from_iter((!self.is_source(reader)).then(|| self.read_over_time(reader)).into_iter().flatten());
+        let (mut behind, mut unvisited) = (BTreeSet::new(), inputs.clone());
+        while let Some(id) = unvisited.pop() {
+            if is_in_formula(&id) && behind.insert(id) {
+                unvisited.extend(self.inputs(id));
+            }
+        }
+        behind.retain(|&id| self.kind(id) == kind);
+        // Or else the kind is of a price's earlier definition, which that price's readers keep.
+        let mut prices = if behind.is_empty() { BTreeSet::from_iter(inputs) } else { behind };
+        let mut fellows = BTreeSet::from([reader]);
+        while let Some(price) = prices.pop_first() {
+            let readers = self.readers(price).iter().copied();
+            fellows.extend(readers.clone().filter(|&id| self.read_over_time(id).any(|input| input == price)));
+            prices.extend(readers.filter(is_in_formula));
+        }
+        fellows.into_iter().collect()
+    }
+
     /// Whether the signal and all upstream of it are few enough for a formula, when each is counted once.
     fn has_few_upstream(&self, signal: SignalId) -> bool {
         let (mut found, mut unvisited) = (BTreeSet::from([signal]), vec![signal]);

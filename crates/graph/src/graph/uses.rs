@@ -89,17 +89,21 @@ impl Graph {
             .with(Wants::REPORTS, self.hears_reports(self.kind(reactor)))
     }
 
-    /// A signal's inputs, each with what its engine does with it.
+    /// A signal's inputs and [tenures](crate::Tenure), each with what its engine does with it.
     #[doc(hidden)]
     pub fn uses(&self, id: SignalId) -> impl Iterator<Item = (SignalId, Use)> {
         let ported = (!self.is_source(id)).then(|| self.ported(id)).into_iter().flatten();
-        ported.map(move |(input, port)| match self.reads_value(id, input, port) || !self.is_source(input) {
-            true => (input, Use::VALUE),
-            false => {
-                let (each_update, past) = (u8::from(port.reads_each_update), u8::from(port.reads_past));
-                (input, Use(Use::HELD | (each_update * Use::EACH_UPDATE) | (past * Use::PAST)))
-            }
-        })
+        let tenured =
+            self.tenured(id).map(|input| (input, if self.is_source(input) { Use(Use::HELD) } else { Use::VALUE }));
+        let inputs =
+            ported.map(move |(input, port)| match self.reads_value(id, input, port) || !self.is_source(input) {
+                true => (input, Use::VALUE),
+                false => {
+                    let (each_update, past) = (u8::from(port.reads_each_update), u8::from(port.reads_past));
+                    (input, Use(Use::HELD | (each_update * Use::EACH_UPDATE) | (past * Use::PAST)))
+                }
+            });
+        inputs.chain(tenured)
     }
 
     /// Whether it is of a kind that goes on from what a source knows when that becomes its input.

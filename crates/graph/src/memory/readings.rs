@@ -34,6 +34,11 @@ impl Readings {
         self.low.is_empty() && self.high.is_none()
     }
 
+    pub fn newest_ms(&self) -> Option<u64> {
+        let high = self.high.iter().flat_map(|high| high.spans.iter().map(|(_, span)| span.newest_ms));
+        self.low.iter().filter_map(Series::newest).chain(high).max()
+    }
+
     /// The key's readings before this time are forgotten.
     #[inline]
     pub fn first_ms(&self, key: u64) -> u64 {

@@ -42,6 +42,10 @@ impl<N: Number> Growing<N> {
         }
     }
 
+    pub fn is_summed(&self) -> bool {
+        matches!(self.terms, Terms::Summed(_))
+    }
+
     /// These two have no date. A float is rounded before it is multiplied.
     #[inline]
     pub fn add_undated(&mut self, sum: &N::Sum, factor: N) {

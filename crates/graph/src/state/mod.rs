@@ -35,6 +35,8 @@ pub(crate) enum Form {
     Keyed,
     /// The kinds of prices that the reactor no longer runs. Another form follows.
     Barred(Vec<String>),
+    /// What the reactor has [counted](crate::counted) follows, and then another form.
+    Counted,
 }
 
 /// Saves and loads one Rust type.
@@ -105,7 +107,7 @@ impl Codec {
             Form::Postcard(shape) | Form::Described(shape) if Some(*shape) != self.shape => {
                 Err(Error::new(format!("the kind's fields or their types have changed: {NEW_KIND}")))
             }
-            Form::Keyed | Form::Barred(_) => Err(Error::new("its parts are out of order")),
+            Form::Keyed | Form::Barred(_) | Form::Counted => Err(Error::new("its parts are out of order")),
             Form::Plain | Form::Postcard(_) => load_postcard(bytes),
             Form::Described(_) => load_described(bytes),
         })

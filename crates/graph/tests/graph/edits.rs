@@ -81,3 +81,21 @@ fn the_edit_between_two_graphs_has_only_what_differs() {
     assert_eq!(serde_json::to_value(&edit).unwrap(), expected);
     assert!(old.edited(&edit).unwrap().graph.plan_change(&new).is_empty());
 }
+
+#[test]
+fn an_added_alarm_is_refused_while_its_source_has_shown_only_a_zero_that_nobody_stated() {
+    let mut rig = crate::rig::Rig::new(&[json!({"name": "volts"})]);
+    let old = rig.engine.graph().clone();
+    let limits = json!({"on_below": 207, "off_above": 215});
+    let alarm = json!({"name": "alarm", "kind": "threshold", "inputs": ["volts"], "params": limits});
+    let verdict = |rig: &crate::rig::Rig, edit: &Edit| {
+        let edited = old.edited(edit).unwrap();
+        edited.doubted.check(&edited.graph, &rig.engine.save().into_iter().collect()).map_err(|it| it.to_string())
+    };
+    let added: Edit = serde_json::from_value(json!({"reactors": [alarm]})).unwrap();
+    assert!(verdict(&rig, &added).unwrap_err().contains("before any reading"));
+    let whole = crate::rig::graph(old.kinds(), &[json!({"name": "volts", "initial": 0}), alarm]).unwrap();
+    assert_eq!(verdict(&rig, &old.edit_to(&whole)), Ok(()));
+    rig.write("volts", 230).wave(1000).write("volts", 0).wave(2000);
+    assert_eq!(verdict(&rig, &added), Ok(()));
+}

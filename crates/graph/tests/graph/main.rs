@@ -23,5 +23,6 @@ mod sections;
 mod shuffled;
 mod spans;
 mod tables;
+mod tenures;
 mod upgrades;
 mod values;

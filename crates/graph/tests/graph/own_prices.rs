@@ -72,3 +72,22 @@ fn a_bill_that_gives_up_a_price_kind_goes_by_what_was_shown_or_is_unknown() {
     assert_eq!(rig.wave(3000).reading("meter", 0, 10, Some(1200)).wave(4000).get("bill"), 330);
     assert!(rig.reading("meter", 0, 10, Some(1700)).wave(5000).error("bill").contains("unknown"));
 }
+
+#[test]
+fn the_fellows_of_a_reader_are_those_that_run_the_same_price() {
+    let bill = |name, price| reactor(name, "bill", &[price, "meter"], json!(null));
+    let signals = [
+        source("spot", "last"),
+        source("meter", "last"),
+        reactor("price", "same", &["spot"], json!(null)),
+        reactor("sound", "same", &["spot"], json!(null)),
+        reactor("taxed", "linear", &["price"], json!({"weights": [2]})),
+        reactor("shown", "max", &["price"], json!(null)),
+        bill("a", "taxed"),
+        bill("b", "price"),
+        bill("c", "sound"),
+    ];
+    let graph = graph(&kinds(), &signals).unwrap();
+    let fellows = graph.fellow_readers(graph.find("a").unwrap(), "same");
+    assert_eq!(Vec::from_iter(fellows.iter().map(|&id| graph.name(id))), ["a", "b"]);
+}

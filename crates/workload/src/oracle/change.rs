@@ -85,6 +85,7 @@ impl Oracle {
             self.set(id, old.signals.values[was.index()].clone());
             if is_untouched { untouched.push((id, was)) } else { stirred.push(id) }
         }
+        self.carry_counts(&old.graph, old.counts);
         mark(&mut self.signals.news, &stirred);
         self.signals.stirred.extend(stirred);
         Ok(Carried { fresh, untouched })

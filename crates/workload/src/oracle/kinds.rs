@@ -213,7 +213,11 @@ impl Model {
         let numbers = values.map(number);
         let first = || &signals.values[inputs[0].index()];
         let update_count = || inputs.iter().map(|input| signals.counts[input.index()]).sum::<u64>();
-        let update_sum = |inputs: &[SignalId]| inputs.iter().map(|input| signals.sums[input.index()]).sum::<i128>();
+        let update_sum = |inputs: &[SignalId]| {
+            let amends = signals.amended(id).map(|(_, amount)| amount);
+            inputs.iter().map(|input| signals.sums[input.index()]).chain(amends).sum::<i128>()
+        };
+        let dated = |inputs| signals.dated_and_amended(graph, id, inputs).into_iter();
         let mut growth = Growth(signals.is_watched(id).then_some(&mut *passed));
         let exact = match self {
             Self::Stateless(kind) => {
@@ -235,7 +239,7 @@ impl Model {
                 *total += update_sum(inputs);
                 if growth.0.is_some() {
                     let mut undated = update_sum(inputs);
-                    for (at_ms, amount) in signals.dated(graph, inputs) {
+                    for (at_ms, amount) in dated(inputs) {
                         growth.add(Some(at_ms), amount);
                         undated -= amount;
                     }
@@ -243,7 +247,7 @@ impl Model {
                 }
                 Some(*total)
             }
-            Self::TotalByKey(totals) => return totals.step(graph, inputs, signals, error),
+            Self::TotalByKey(totals) => return totals.step(graph, id, signals, error),
             Self::Count(count) => {
                 let meters = inputs.iter().filter(|&&input| signals.has_dates && has_increments(graph, input));
                 let taken_back =
@@ -254,12 +258,10 @@ impl Model {
             }
             Self::Window { ms, window } => {
                 let inputs = if signals.has_news(id) { inputs } else { &[] };
-                Some(window.step(*ms, signals.time, update_sum(inputs), signals.dated(graph, inputs)))
+                Some(window.step(*ms, signals.time, update_sum(inputs), dated(inputs)))
             }
             Self::Peak { ms, empty, peak } => Some(peak.step(*ms, graph, inputs, signals).unwrap_or(*empty).into()),
-            Self::Bill(bill) => {
-                bill.step(signals, update_sum(&inputs[1..]), signals.dated(graph, &inputs[1..]), &mut growth)
-            }
+            Self::Bill(bill) => bill.step(signals, update_sum(&inputs[1..]), dated(&inputs[1..]), &mut growth),
             Self::Register { dial, register } => {
                 let total = register.step(dial.map(i128::from), graph, inputs, signals, passed);
                 if let Some(at_ms) = register.left_out_ms {

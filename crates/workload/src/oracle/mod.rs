@@ -3,6 +3,7 @@
 mod bill;
 mod by_key;
 mod change;
+mod counted;
 mod identity;
 mod kinds;
 mod merge;
@@ -44,6 +45,7 @@ pub struct Oracle {
     timed: Vec<u64>,
     /// The sources that may hold readings until their time.
     holders: Vec<SignalId>,
+    counts: counted::Counts,
     /// By reactor, once a wave has needed them: the most reactors on a path to it.
     levels: Vec<u32>,
     written: Vec<SignalId>,
@@ -76,6 +78,7 @@ impl Reactor {
             Self::Modelled(model) => model.evaluate(graph, id, signals, &mut passed),
             Self::Quarantined(cause) => Value::Error(format!("{}: {cause}", graph.name(id)).into()),
             Self::Foreign(instance) => {
+                instance.amend(signals.amends_of(id));
                 instance.step(signals.wave, signals.time, graph.inputs(id).iter().map(|&input| signals.seen(input)));
                 passed.extend_from_slice(instance.passed_on());
                 instance.value().clone()
@@ -103,6 +106,7 @@ impl Oracle {
             reactors: Vec::new(),
             timed: vec![0; graph.len().div_ceil(64)],
             holders: sources.filter(|&id| graph.options(id).ahead_ms > 0).collect(),
+            counts: counted::Counts::new(),
             levels: Vec::new(),
             written: Vec::new(),
             changed: Vec::new(),
@@ -212,6 +216,7 @@ impl Oracle {
 
     fn begin(&mut self, time: WaveTime) {
         self.signals.begin(time);
+        self.begin_counts(time);
         for &source in &self.holders {
             let mut news = self.signals.news_of(source);
             self.mergers[source.index()].release(&self.graph, source, time.clock_ms(), &mut news);
@@ -277,6 +282,7 @@ impl Oracle {
             }
             let value = merger.value(&self.graph, source).unwrap_or_else(|| overflow(&self.graph, source));
             self.set(source, value);
+            self.amend(source);
             mark(&mut self.signals.news, self.graph.readers(source));
         }
         match (self.written.len() >= PARALLEL_SOURCES_MIN).then(|| self.top_level()) {
@@ -341,6 +347,7 @@ impl Oracle {
         if has_passed {
             self.signals.changes[id.index()] = passed;
             self.signals.note_changes(id);
+            self.amend(id);
         }
         (self.signals.counts[id.index()], self.signals.sums[id.index()]) = match self.has_increments(id) {
             true => self.signals.tally(&self.graph, id),

@@ -21,6 +21,8 @@ pub struct Signals {
     /// A source's readings and revisions, and if it is watched its undated updates too. What a reactor passes on.
     pub changes: Vec<Vec<Change<Value>>>,
     with_changes: Vec<SignalId>,
+    /// By reactor, the corrections that it gets beside its inputs', and those that it must take back.
+    pub amends: BTreeMap<SignalId, Vec<Change<Value>>>,
     /// Whether any change has a date.
     pub has_dates: bool,
     /// How many values are errors.
@@ -98,6 +100,7 @@ impl Signals {
             sums: vec![0; graph.len()],
             changes: vec![Vec::new(); graph.len()],
             with_changes: Vec::new(),
+            amends: BTreeMap::new(),
             has_dates: false,
             news: vec![0; graph.len().div_ceil(64)],
             watched: vec![0; graph.len().div_ceil(64)],
@@ -110,6 +113,7 @@ impl Signals {
             (self.counts[id.index()], self.sums[id.index()]) = (0, 0);
         }
         self.previous.clear();
+        self.amends.clear();
         (self.time, self.has_dates) = (time, false);
     }
 
@@ -163,6 +167,27 @@ impl Signals {
         let inputs = if self.has_dates { inputs } else { &[] };
         let inputs = inputs.iter().filter(|id| !self.changes[id.index()].is_empty());
         inputs.flat_map(move |&id| self.updates(graph, id)).filter_map(dated)
+    }
+
+    pub fn amends_of(&self, reactor: SignalId) -> &[Change<Value>] {
+        self.amends.get(&reactor).map_or(&[], Vec::as_slice)
+    }
+
+    /// Their times and amounts.
+    pub fn amended(&self, reactor: SignalId) -> impl Iterator<Item = (Option<u64>, i128)> {
+        self.amends_of(reactor).iter().cloned().flat_map(amounts).map(|amount| (amount.at_ms, signed(amount)))
+    }
+
+    /// As [`dated`](Self::dated), but each date that has amends comes once, and only if something is left of it.
+    pub fn dated_and_amended(&self, graph: &Graph, reactor: SignalId, inputs: &[SignalId]) -> Vec<(u64, i128)> {
+        let mut amended = BTreeMap::<u64, i128>::new();
+        for (at_ms, amount) in self.amended(reactor).filter_map(|(at_ms, amount)| Some((at_ms?, amount))) {
+            *amended.entry(at_ms).or_default() += amount;
+        }
+        let is_apart = |(at_ms, amount): &(u64, i128)| amended.get_mut(at_ms).map(|sum| *sum += amount).is_none();
+        let mut dated = Vec::from_iter(self.dated(graph, inputs).filter(is_apart));
+        dated.extend(amended.into_iter().filter(|&(_, sum)| sum != 0));
+        dated
     }
 
     /// What a running total tells of its growth, as times, amounts and their factors.

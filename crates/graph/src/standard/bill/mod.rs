@@ -276,7 +276,10 @@ impl<N: Number> Pricing<'_, N> {
             let cost =
                 Growth::product(Amount { at_ms: Some(entry.date_ms(at_ms)), value: entry.value, is_taken_back }, price);
             cost.add_to(self.owed);
-            self.growth.add(cost);
+            // A sum has the date of its earliest term, which must not be one that cost nothing.
+            if (price != N::default() && entry.value != N::default()) || !self.growth.is_summed() {
+                self.growth.add(cost);
+            }
         }
     }
 }

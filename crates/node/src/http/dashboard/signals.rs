@@ -63,8 +63,8 @@ pub async fn around(State(handle): State<Handle>, query: Result<Query<SignalQuer
     let signal = program.graph().find(&name).ok_or_else(unknown)?;
     let (inputs, readers) = scan(&program, move |program| {
         let graph = program.graph();
-        let page = |signals, from| Page::of(graph, signals, &search, from, limit);
-        (page(graph.inputs(signal), inputs_from), page(graph.readers(signal), readers_from))
+        let page = |signals: &[SignalId], from| Page::of(graph, signals, &search, from, limit);
+        (page(graph.inputs(signal), inputs_from), page(&graph.present_readers(signal), readers_from))
     })
     .await;
     let frame = read(&handle, &program, [&[signal], &inputs.signals[..], &readers.signals].concat()).await?;
@@ -113,7 +113,7 @@ fn describe(program: &Program, frame: &Frame, signal: SignalId) -> serde_json::V
         "kind": graph.kind(signal),
         "cell": program.cell_of(signal),
         "inputs": graph.inputs(signal).len(),
-        "readers": graph.readers(signal).len(),
+        "readers": graph.present_readers(signal).len(),
         "value": place.map(|place| frame.values[place].1.as_json()),
     })
 }

@@ -1,0 +1,124 @@
+//! Which reactors have added up a meter for only a part of its life. A correction goes to those that counted the reading.
+
+use crate::author::ports::Port;
+use crate::{Graph, Merge, RuleSet, SignalId};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The other standard kinds add nothing up, or follow each meter by themselves.
+const ADDING_KINDS: [&str; 4] = ["total", "total_by_key", "window", "bill"];
+
+/// An input that has joined or left a reactor's list since it could first have a reading or an increment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenure {
+    pub reactor: SignalId,
+    pub input: SignalId,
+    /// How many times the graph before this one listed it there.
+    pub times_before: u32,
+}
+
+impl Graph {
+    /// By reactor, and then by input.
+    #[doc(hidden)]
+    pub fn tenures(&self) -> &[Tenure] {
+        &self.tenures
+    }
+
+    /// The signals of which it has a tenure, rising. It may no longer list them.
+    #[doc(hidden)]
+    pub fn tenured(&self, id: SignalId) -> impl Iterator<Item = SignalId> + Clone {
+        self.tenures_of(id).iter().map(|tenure| tenure.input)
+    }
+
+    pub(crate) fn tenures_of(&self, id: SignalId) -> &[Tenure] {
+        let rest = &self.tenures[self.tenures.partition_point(|tenure| tenure.reactor < id)..];
+        &rest[..rest.partition_point(|tenure| tenure.reactor == id)]
+    }
+
+    /// Those of its [readers](Self::readers) that have it among their inputs.
+    pub fn present_readers(&self, id: SignalId) -> Vec<SignalId> {
+        let lists = |&reader: &SignalId| !self.tenured(reader).any(|it| it == id) || self.inputs(reader).contains(&id);
+        self.readers(id).iter().copied().filter(lists).collect()
+    }
+
+    /// How many times a reactor's list has each signal whose updates can be corrected.
+    #[doc(hidden)]
+    pub fn times_listed(&self, reactor: SignalId) -> BTreeMap<SignalId, u32> {
+        let mut times = BTreeMap::new();
+        for (input, _) in self.ported(reactor).filter(|&(input, port)| port.is_list && self.has_corrections(input)) {
+            *times.entry(input).or_default() += 1;
+        }
+        times
+    }
+
+    /// Only the standard kinds' increments can be told apart.
+    pub(super) fn has_corrections(&self, id: SignalId) -> bool {
+        match self.is_source(id) {
+            true => self.merge(id) != Merge::Sum,
+            false => self.setup(id).kind.has_increments && !self.setup(id).kind.codec.is_authors(),
+        }
+    }
+
+    /// The list whose updates it may add up.
+    fn added_list(&self, id: SignalId) -> Option<&Port> {
+        let kind = &(!self.is_source(id)).then(|| self.setup(id))?.kind;
+        let list = kind.ports.iter().find(|port| port.is_list && (port.reads_each_update || !port.reads_value));
+        list.filter(|_| kind.codec.is_authors() || ADDING_KINDS.contains(&kind.name.as_str()))
+    }
+
+    /// The reactors that must stay ahead of this one, so that it can get their corrections whatever it then lists.
+    pub(super) fn correcting_reactors(&self, id: SignalId) -> impl Iterator<Item = SignalId> {
+        let inputs = self.added_list(id).into_iter().flat_map(move |_| self.inputs(id).iter().copied());
+        inputs.chain(self.tenured(id)).filter(|&input| !self.is_source(input) && self.has_corrections(input))
+    }
+
+    /// The same signals and rules, as the graph that follows this other one.
+    #[doc(hidden)]
+    pub fn following(self, old: &Graph) -> Self {
+        let namesakes = self.namesakes(old);
+        self.with_tenures_after(old, &namesakes)
+    }
+
+    pub(super) fn with_tenures_after(self, old: &Graph, namesakes: &[Option<SignalId>]) -> Self {
+        if self.rule_set() == RuleSet::Two {
+            return self.with_tenures(Vec::new());
+        }
+        let was = |id: SignalId| namesakes[id.index()].filter(|&was| self.inherits(id, old, was));
+        let mut heirs = vec![None; old.len()];
+        self.ids().filter_map(|id| Some((id, was(id)?))).for_each(|(id, was)| heirs[was.index()] = Some(id));
+        let (heir, mut tenures) = (|was: SignalId| heirs[was.index()], Vec::new());
+        for reactor in self.ids().filter(|&id| self.added_list(id).is_some()) {
+            let before = was(reactor);
+            if before
+                .is_some_and(|it| old.tenures_of(it).is_empty() && self.reads_the_same(reactor, old, it, namesakes))
+            {
+                continue;
+            }
+            let then = before.into_iter().flat_map(|before| old.times_listed(before));
+            let then: BTreeMap<_, _> = then.filter_map(|(input, times)| Some((heir(input)?, times))).collect();
+            let now = self.times_listed(reactor);
+            let differing = then.keys().chain(now.keys()).copied().filter(|input| then.get(input) != now.get(input));
+            let kept = before.into_iter().flat_map(|before| old.tenured(before)).filter_map(heir);
+            let inputs = BTreeSet::from_iter(differing.filter(|&input| was(input).is_some()).chain(kept));
+            let times_before = |input| then.get(&input).copied().unwrap_or(0);
+            tenures.extend(inputs.into_iter().map(|input| Tenure {
+                reactor,
+                input,
+                times_before: times_before(input),
+            }));
+        }
+        self.with_tenures(tenures)
+    }
+
+    /// Keeps those by which a correction can come.
+    pub(super) fn with_tenures(self, mut tenures: Vec<Tenure>) -> Self {
+        tenures.retain(|&Tenure { reactor, input, times_before }| {
+            (input < reactor && reactor.index() < self.len() && times_before as usize <= super::limits::EDGES_MAX)
+                && self.has_corrections(input)
+                && self.added_list(reactor).is_some_and(|port| self.value_type(input).feeds(port.value_type))
+        });
+        tenures.sort_by_key(|tenure| (tenure.reactor, tenure.input));
+        tenures.dedup_by_key(|tenure| (tenure.reactor, tenure.input));
+        Self { tenures, readers: Default::default(), ..self }
+    }
+}

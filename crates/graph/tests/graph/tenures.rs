@@ -1,0 +1,95 @@
+//! A correction goes to the reactors that counted its reading.
+
+use crate::rig::{Rig, reactor};
+use serde_json::{Value as Json, json};
+use wavefront_graph::Graph;
+
+fn edit(rig: &mut Rig, edit: Json) {
+    let edited = rig.engine.graph().edited(&serde_json::from_value(edit).unwrap()).unwrap().graph;
+    rig.switch_to(Graph::decode(&edited.encode(), edited.kinds()).unwrap().into());
+}
+
+fn move_meter(rig: &mut Rig, from: &str, to: &str) {
+    edit(rig, json!({"rewire": [{"name": from, "remove": ["meter"]}, {"name": to, "add": ["meter"]}]}));
+}
+
+fn two_bills(value_type: &str) -> Rig {
+    let source = |name, initial| json!({"name": name, "type": value_type, "initial": initial});
+    Rig::new(&[
+        source("price", 2),
+        source("meter", 0),
+        source("other", 0),
+        reactor("a", "bill", &["price", "other", "meter"], json!(null)),
+        reactor("b", "bill", &["price", "other"], json!(null)),
+    ])
+}
+
+fn bills(rig: &Rig) -> [f64; 2] {
+    ["a", "b"].map(|name| rig.get(name).as_f64().unwrap())
+}
+
+#[test]
+fn a_correction_goes_to_whoever_counted_the_reading() {
+    for (value_type, key) in [("int", 0), ("int", 99), ("float", 0)] {
+        let mut rig = two_bills(value_type);
+        let read = |rig: &mut Rig, value: i64, at_ms, now_ms: u64| {
+            bills(rig.reading("meter", key, value, Some(at_ms)).wave(now_ms))
+        };
+        assert_eq!(read(&mut rig, 1000, 50_000, 1000), [2000.0, 0.0], "a reading that is ahead counts at once");
+        move_meter(&mut rig, "a", "b");
+        assert_eq!(read(&mut rig, 100, 50_000, 2000), [200.0, 0.0]);
+        assert_eq!(read(&mut rig, 7, 500, 3000), [200.0, 14.0]);
+        assert_eq!(read(&mut rig, 5, 500, 4000), [200.0, 10.0]);
+        assert_eq!(read(&mut rig, 10, 60_000, 5000), [200.0, 30.0]);
+        move_meter(&mut rig, "b", "a");
+        assert_eq!(read(&mut rig, 1, 50_000, 6000), [2.0, 30.0]);
+        assert_eq!(read(&mut rig, 4, 500, 7000), [2.0, 28.0]);
+        assert_eq!(read(&mut rig, 20, 60_000, 8000), [2.0, 48.0]);
+        assert_eq!(read(&mut rig, 3, 55_000, 9000), [8.0, 48.0]);
+        assert_eq!(read(&mut rig, 4, 55_000, 10_000), [10.0, 48.0]);
+    }
+}
+
+#[test]
+fn an_added_total_takes_no_correction_of_what_it_never_counted() {
+    let mut rig = two_bills("int");
+    rig.reading("meter", 0, 1000, Some(500)).wave(1000);
+    edit(&mut rig, json!({"reactors": [reactor("used", "total", &["meter", "meter"], json!(null))]}));
+    assert_eq!(rig.reading("meter", 0, 100, Some(500)).reading("meter", 0, 9, Some(400)).wave(2000).get("used"), 18);
+    assert_eq!(rig.reading("meter", 0, 8, Some(400)).wave(3000).get("used"), 16);
+}
+
+#[test]
+fn a_replaced_source_starts_with_no_former_readers() {
+    let mut rig = two_bills("int");
+    rig.reading("meter", 0, 1000, Some(500)).wave(1000);
+    move_meter(&mut rig, "a", "b");
+    rig.wave(2000);
+    edit(&mut rig, json!({"sources": [{"name": "meter", "merge": "sum_by_key"}]}));
+    assert_eq!(rig.engine.graph().tenures(), []);
+    rig.reading("meter", 0, 10, Some(500)).wave(3000).reading("meter", 0, 5, Some(500)).wave(4000);
+    assert_eq!(bills(&rig), [2000.0, 10.0]);
+}
+
+#[test]
+fn a_registers_increments_stay_with_the_bill_that_counted_them() {
+    let mut rig = Rig::new(&[
+        json!({"name": "price", "initial": 2}),
+        json!({"name": "dial"}),
+        json!({"name": "other"}),
+        reactor("first", "sum", &["other"], json!(null)),
+        reactor("meter", "register", &["dial"], json!(null)),
+        reactor("a", "bill", &["price", "other", "meter"], json!(null)),
+        reactor("b", "bill", &["price", "other"], json!(null)),
+    ]);
+    let read =
+        |rig: &mut Rig, value: i64, at_ms, now_ms: u64| bills(rig.reading("dial", 0, value, Some(at_ms)).wave(now_ms));
+    read(&mut rig, 1000, 100, 1000);
+    assert_eq!(read(&mut rig, 1100, 900, 2000), [200.0, 0.0]);
+    move_meter(&mut rig, "a", "b");
+    assert_eq!(read(&mut rig, 1040, 500, 3000), [200.0, 0.0], "a late reading only splits an increment");
+    edit(&mut rig, json!({"rewire": [{"name": "first", "add": ["a"]}]}));
+    assert_eq!(read(&mut rig, 1150, 3500, 4000), [200.0, 100.0]);
+    assert_eq!(read(&mut rig, 1090, 900, 5000), [180.0, 120.0]);
+    assert_eq!(read(&mut rig, 1030, 500, 6000), [180.0, 120.0]);
+}
