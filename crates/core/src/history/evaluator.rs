@@ -8,6 +8,7 @@ use crate::protocol::block::{Block, Quarantine};
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::state::Found;
 use crate::types::Progress;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use wavefront_graph::{Engine, Graph, SetAside, SignalId, SignalState, Slot, Table, Value};
@@ -72,6 +73,19 @@ impl States {
         let own = if Arc::ptr_eq(graph, &self.graph) { signal } else { graph.predecessor(signal, &self.graph)? };
         self.by_signal[own.index()].as_ref()
     }
+
+    /// Those whose values have another type in that graph, as a change to it would convert them.
+    fn converted_for(&self, graph: &Arc<Graph>) -> Result<BTreeMap<SignalId, SignalState>, String> {
+        let mut converted = BTreeMap::new();
+        for signal in graph.ids().take_while(|_| !Arc::ptr_eq(graph, &self.graph)) {
+            let was = graph.predecessor(signal, &self.graph).filter(|&was| graph.converts(signal, &self.graph, was));
+            if let Some((was, state)) = was.and_then(|was| Some((was, self.by_signal[was.index()].clone()?))) {
+                let carried = graph.carry_state(signal, &self.graph, was, state);
+                converted.insert(signal, carried.map_err(|error| error.to_string())?);
+            }
+        }
+        Ok(converted)
+    }
 }
 
 /// The signals and all that they depend on, rising.
@@ -94,7 +108,9 @@ impl Evaluator {
         states: &States,
         program: &Arc<Program>,
     ) -> Result<Self, String> {
-        let engine = Engine::new(graph.clone(), owned, &mut |signal| states.get(graph, signal).cloned());
+        let mut converted = states.converted_for(graph)?;
+        let mut saved = |signal| converted.remove(&signal).or_else(|| states.get(graph, signal).cloned());
+        let engine = Engine::new(graph.clone(), owned, &mut saved);
         let mut evaluator =
             Self { program: program.clone(), engine: engine.map_err(|error| error.to_string())?, feeds: vec![] };
         evaluator.listen_to(program)?;
