@@ -17,4 +17,4 @@ are only slow.
 **Cost.** While some members are down, a checkpoint waits for more of the rest than it did.
 
 **Left.** With over a quarter of the members down, what is written meanwhile takes more than the usual share, up to a whole copy. No smaller
-share would survive a minority.
+share would survive a minority. Renewal [waits for them](a-slow-reboot-filled-the-disks.md) if the disks lack room for that.

@@ -22,8 +22,12 @@ def test(program, control):
         raise CannotRun(f"the drain did not end: {said}")
     time.sleep(2)
     gone.stop().start()
-    if until(gone.is_ready, 12):
-        return f"after {said!r} it serves again: {members().get('n3')}"
+    until(lambda: gone.is_ready() or not gone.runs(), 20)
+    if gone.process.poll() != 0 or "n3" in members():
+        return f"after {said!r} it has not ended: {members().get('n3')}"
+    gone.wipe().start()
+    if not until(gone.is_ready, 20):
+        return f"with an empty folder it does not join: {gone.log()}"
 
 
 main(test)

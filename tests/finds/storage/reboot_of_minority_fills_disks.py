@@ -18,29 +18,7 @@ FEW = int(os.environ.get("FEW", (NODES - 1) // 2))
 
 
 def test(control):
-    names = [f"k/{i}" for i in range(4)]
-    the_graph = {
-        "sources": [{"name": n, "merge": "sum_by_key"} for n in names],
-        "reactors": [{"name": "sum", "kind": "sum", "inputs": names}],
-    }
-    c = Cluster(NODES, the_graph=the_graph, prepare=small_disk(DISK))
-    for seq in range(1, BATCHES + 1):
-        updates = [
-            {"source": names[seq % 4], "key": seq * 40000 + key, "value": random.getrandbits(60) - 2**59}
-            for key in range(40000)
-        ]
-        if not c.write("w", seq, updates):
-            c.show()
-            raise CannotRun("no write while the state was loaded")
-    sleep(5)
-    state = sum({s["signal"]: s["bytes"] for i in c.members for s in c.status(i)["largest_states"]}.values())
-    share = state * (1 if NODES <= 3 else 0.5 if NODES <= 8 else 4 / NODES)
-    log(
-        f"the state has {state} bytes, and a disk has {DISK / share:.2f} times its share. In use, in MB:",
-        [c.used(i) >> 20 for i in c.members],
-    )
-    if DISK < 3.3 * share:
-        raise CannotRun("the disks are too small for this state")
+    c, seq = cluster_with_state(NODES, DISK, BATCHES), BATCHES
     leader = c.leader()
     few = [i for i in c.members if i != leader][:FEW]
     c.kill(*few)

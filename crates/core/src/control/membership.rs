@@ -25,6 +25,8 @@ pub struct Membership {
     applicants: BTreeMap<NodeId, Hello>,
     hellos: BTreeMap<NodeId, Hello>,
     pub wants_checkpoint: bool,
+    /// No checkpoint can raise the floor now, so no change could be completed.
+    pub is_put_off: bool,
     call_us: Micros,
     /// When the roster last took note that a returning node had restarted again.
     restarted_us: Micros,
@@ -40,6 +42,7 @@ impl Membership {
             applicants,
             hellos,
             wants_checkpoint: false,
+            is_put_off: false,
             call_us: 0,
             restarted_us: 0,
         }
@@ -49,7 +52,7 @@ impl Membership {
     pub fn on_hello(&mut self, cx: &mut Context, peers: &Peers, saved: Wave, hello: Hello) -> Result<bool, String> {
         let (id, incarnation) = (NodeId::of(&hello.profile.address), hello.incarnation);
         self.roster.admits(&hello.profile, |other| peers.is_up(other))?;
-        if hello.is_leaving && self.roster.member(id).is_none() {
+        if hello.is_of_leaver(Some(&self.roster)) && self.roster.member(id).is_none() {
             // Until a block is saved under the roster without it, an election may still need the leaver.
             if saved >= self.sides_since {
                 cx.send(id, Message::Farewell { incarnation });
@@ -143,6 +146,7 @@ impl Membership {
         Evicted::prune(&mut evicted, &members);
         let (term, count) = self.roster.version;
         let (version, chain) = ((term, count + 1), &self.roster.chain);
+        let drained = self.roster.drained_with(removed, &members, version);
         self.sides_since = changed_ms.map_or(self.sides_since, |_| next_wave);
         self.roster = Arc::new(Roster {
             cluster: self.roster.cluster,
@@ -151,6 +155,7 @@ impl Membership {
             positions_since,
             members,
             evicted,
+            drained,
         });
     }
 
@@ -178,7 +183,9 @@ impl Membership {
                 removed.extend(draft.remove(|member| member.role == Role::Leaving));
                 changes_sides = true;
             }
-        } else if let Some(joint) = draft.joint(cx, &self.roster, peers, is_gone, is_drained) {
+        } else if !self.is_put_off
+            && let Some(joint) = draft.joint(cx, &self.roster, peers, is_gone, is_drained)
+        {
             match self.settled >= self.sides_since {
                 true => (draft.members, changes_sides) = (Cow::Owned(joint), true),
                 false => draft.is_waiting = true,
@@ -187,7 +194,7 @@ impl Membership {
         if changes_sides {
             cx.debug("sides_changed", String::new());
         }
-        self.wants_checkpoint = draft.is_waiting;
+        self.wants_checkpoint = draft.is_waiting && !self.is_put_off;
         if let Cow::Owned(members) = draft.members {
             self.replace(members, &removed, changes_sides.then_some(cx.now.wall_ms), next_wave);
         }
@@ -295,8 +302,13 @@ impl Draft<'_> {
         if !is_joining && !self.members.iter().any(leaves) {
             return None;
         }
-        let mut joint =
-            Roster { members: self.members.to_vec(), evicted: vec![], chain: Default::default(), ..*roster };
+        let mut joint = Roster {
+            members: self.members.to_vec(),
+            evicted: vec![],
+            drained: vec![],
+            chain: Default::default(),
+            ..*roster
+        };
         let mut full = joint.members.iter().filter(|member| member.role == Role::Full).count();
         for member in &mut joint.members {
             if is_joining && joins(member) {

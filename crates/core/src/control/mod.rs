@@ -30,6 +30,7 @@ mod refill;
 mod renewal;
 mod resignation;
 mod retention;
+mod room;
 mod saver;
 mod scene;
 mod seeding;
@@ -89,6 +90,7 @@ pub struct Leader {
     told: views::Told,
     heartbeats: heartbeats::Heartbeats,
     retention: retention::Retention,
+    room: room::Room,
 }
 
 impl Leader {
@@ -231,6 +233,7 @@ impl Leader {
         self.review_change(cx);
         self.send_seeds(cx);
         self.retention.count(&self.membership.roster);
+        self.review_room(cx);
         self.retention.review(cx, &mut self.checkpoints, &self.dedup_table.sinks, &self.sequencer, self.saver.saved);
         self.sequencer.lineage.forget_before(self.checkpoints.kept());
         self.review_membership(cx);
@@ -294,6 +297,7 @@ impl Leader {
         };
         let needed: Vec<NodeId> =
             roster.members.iter().filter(|member| member.draining).filter(is_needed).map(|member| member.id).collect();
+        self.membership.is_put_off = self.checkpoints.renewer.is_put_off;
         self.membership.review(cx, &self.peers, self.sequencer.last + 1, |member| needed.contains(&member.id));
         self.publish_roster(cx);
     }

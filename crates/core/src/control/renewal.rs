@@ -31,6 +31,8 @@ pub struct Renewer {
     /// A roster or the history waits for this floor.
     pub wanted: Wave,
     pub is_crowded: bool,
+    /// The disks have no room for it now.
+    pub is_put_off: bool,
     /// Before its first checkpoint, a leader knows neither what is owed nor how full the disks are.
     has_begun: bool,
 }
@@ -68,7 +70,7 @@ impl Renewer {
         let least = if is_crowded { due_at(CROWDED_PERCENT).max(SMALL_BYTES) } else { 0 };
         let (one_each, routine) = (in_blobs().count().saturating_mul(blob_bytes), due_at(cx.settings.garbage_percent));
         let due = routine.min(one_each.saturating_mul(ROUTINE_BLOBS).max(SMALL_BYTES)).max(least).min(bytes);
-        let may_renew = !holds_waves || (is_crowded && bytes <= SMALL_BYTES);
+        let may_renew = !self.is_put_off && (!holds_waves || (is_crowded && bytes <= SMALL_BYTES));
         // Each cell renews one blob at least.
         let due = if may_renew && due >= bytes.min(one_each) { due } else { 0 };
         let unpaid = routine.min(bytes).saturating_sub(due);
@@ -77,7 +79,7 @@ impl Renewer {
         }
         self.owed_bytes = if bytes == 0 { 0 } else { self.owed_bytes };
         let (wanted, urgent_bytes) =
-            (if holds_waves { 0 } else { self.wanted }, blob_bytes.saturating_mul(URGENT_BLOBS));
+            (if holds_waves || self.is_put_off { 0 } else { self.wanted }, blob_bytes.saturating_mul(URGENT_BLOBS));
         let quota =
             Quota { floor_min: self.floor_min, wanted, urgent_bytes, share: (due * 1_000_000).div_ceil(bytes.max(1)) };
         self.renewed_bytes = in_blobs().map(|it| quota.for_cell(std::slice::from_ref(it)).bytes.min(it.bytes)).sum();

@@ -46,6 +46,10 @@ impl Retention {
         }
     }
 
+    pub fn room(&self, node: NodeId) -> Option<u64> {
+        self.disks.get(&node).map(|disk| disk.room)
+    }
+
     pub fn on_lost(&mut self, wave: Wave) {
         self.lost_through = self.lost_through.max(wave);
     }
@@ -93,8 +97,9 @@ impl Retention {
 
         let history = checkpoints.history();
         let latest = checkpoints.latest.wave;
-        let is_floor_in_the_way = crowded.max(self.lost_through) > checkpoints.floor();
-        if self.wanted_floor > checkpoints.floor()
+        let is_due = |floor: Wave| floor > checkpoints.floor() && !checkpoints.renewer.is_put_off;
+        let is_floor_in_the_way = is_due(crowded.max(self.lost_through));
+        if is_due(self.wanted_floor)
             || (is_floor_in_the_way || self.wanted_checkpoint > latest) && last > latest + WAVES_MIN
         {
             checkpoints.seal(last);

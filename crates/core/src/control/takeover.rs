@@ -182,6 +182,7 @@ impl Leader {
             told: Default::default(),
             heartbeats: Heartbeats::new(cx),
             retention: Default::default(),
+            room: Default::default(),
         };
         leader.publish(cx);
         blocks.into_iter().for_each(|block| leader.append(cx, block.clone(), vec![block.batches]));

@@ -82,12 +82,14 @@ impl Leader {
             first_checkpoint: told.map_or(self.checkpoints.latest.wave, |view| view.first_checkpoint),
             awaits_absent: self.peers.all().any(|(_, peer)| !peer.is_up()),
             history_k: super::backfill::history_k(roster, &self.peers),
+            reserve_bytes: self.room.reserve_bytes,
             warnings: Warnings {
                 footings: self.peers.footings(),
                 wrong_clocks: self.clock.wrong.clone(),
                 failing_disks: self.retention.failing_disks.clone(),
                 short_of_memory: super::memory::shortages(&self.peers),
                 refuses_writes: super::memory::refuses_writes(&self.peers, &self.placement.assignments),
+                is_state_lost: self.is_state_lost(),
                 sinks_at_risk: self.retention.sinks_at_risk.clone(),
                 sinks_without_history: self.retention.sinks_without_history.clone(),
             },
@@ -103,6 +105,13 @@ impl Leader {
         );
         self.told.view = Some(Arc::new(view));
         self.tell_all(cx, false, true);
+    }
+
+    fn is_state_lost(&self) -> bool {
+        (0..).zip(&self.placement.assignments).any(|(cell, nodes)| {
+            let has_lost = |&node: &NodeId| self.peers.runner(node, cell).is_some_and(|runner| runner.is_state_lost);
+            !nodes.is_empty() && nodes.iter().all(has_lost)
+        })
     }
 
     fn tell_all(&mut self, cx: &mut Context, roster: bool, view: bool) {

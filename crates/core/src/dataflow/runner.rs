@@ -451,6 +451,7 @@ impl Runner {
             backlog: self.runnable(cx) as u64,
             unsaved: self.unsaved.iter().take(UNSAVED_REPORTED_MAX).cloned().collect(),
             stuck: self.stuck().cloned(),
+            is_state_lost: matches!(&self.state, State::Seeding(_, fetch) if fetch.is_lost),
             readings_set_aside: self.readings_set_aside,
         }
     }

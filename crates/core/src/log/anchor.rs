@@ -145,6 +145,17 @@ impl Anchors {
         [&self.in_memory, &self.on_disk].map(|claim| claim.as_ref().map(Claim::newest))
     }
 
+    /// Forgets the anchors of a cluster that was replaced by this one, in a restore by a program that knew no anchors.
+    /// A restore begins past all earlier waves, which tells its folder from an old copy of an earlier cluster's.
+    pub fn forget_replaced(&mut self, cluster: u64, checkpoint: Wave) {
+        for claim in [&mut self.in_memory, &mut self.on_disk] {
+            claim.take_if(|Claim { anchor, .. }| {
+                anchor.tie.is_some_and(|tie| tie.cluster != cluster)
+                    && anchor.seals.values().all(|seal| seal.last_wave < checkpoint)
+            });
+        }
+    }
+
     /// Call this once the folder is loaded. It raises `segment` past all that the anchors name, so that no older copy
     /// can look newer than what is written from now on.
     pub fn judge(&mut self, cx: &Context, config: &Config, floor: Wave, segment: &mut u64) -> Verdict {

@@ -44,7 +44,7 @@ impl Founding {
 
     /// Whether the cluster that this node speaks of must be left to itself. A restore is meant to replace one that is lost.
     pub fn gives_way_to(&self, hello: &Hello) -> bool {
-        hello.has_roster || (hello.had_roster && self.genesis.past.is_none())
+        hello.roster.is_some() || (hello.had_roster && self.genesis.past.is_none())
     }
 
     /// Runs that have ended could elect nobody, so a majority must have said hello lately.
@@ -69,6 +69,7 @@ impl Founding {
                 chain: Default::default(),
                 positions_since: 0,
                 evicted: vec![],
+                drained: vec![],
                 members: self.members.into_values().collect(),
             },
             self.clocks,

@@ -253,13 +253,15 @@ impl Index {
         self.segments.iter().rev().find(|(_, segment)| segment.has_record).map(|(&id, _)| id)
     }
 
-    /// Forgets the oldest segment before `current` that holds no wave after `wave`, and gives its id and last wave.
-    pub fn drop_segment(&mut self, wave: Wave, current: u64) -> Option<(u64, Wave)> {
+    /// The oldest segment before `current` that holds no wave after `wave`, with its last wave.
+    pub fn oldest_through(&self, wave: Wave, current: u64) -> Option<(u64, Wave)> {
         let unneeded = self.segments.range(..current).map(|(&id, segment)| (segment.last_wave, id));
-        let (last_wave, id) = unneeded.filter(|&(last_wave, _)| last_wave <= wave).min()?;
-        self.segments.remove(&id);
+        unneeded.filter(|&(last_wave, _)| last_wave <= wave).min().map(|(last_wave, id)| (id, last_wave))
+    }
+
+    pub fn forget(&mut self, segment: u64) {
+        self.segments.remove(&segment);
         self.recount();
-        Some((id, last_wave))
     }
 }
 

@@ -289,6 +289,7 @@ impl Store {
         self.sync_us = cx.since(since_us);
         self.state.anchors.on_synced();
         self.state.take_stock(at, &record);
+        self.state.on_grown(cx, at.segment);
         self.state.blob_index.on_synced(cx);
         acks
     }
@@ -330,6 +331,7 @@ impl Store {
     pub fn follow(&mut self, view: &View) {
         self.state.index.follow(&view.lineage);
         self.history_k = view.history_k;
+        self.set_reserve(view.reserve_bytes);
         self.limit_k();
     }
 

@@ -56,9 +56,31 @@ impl Node {
         // Only members get the heartbeats that name a root, so an evicted node would keep its last one, dead or alive.
         self.cx.bus.root.take_if(|_| !is_listed);
         let members = roster.into_iter().flat_map(|roster| roster.members.choose_multiple(&mut self.cx.rng, 2));
-        let contacts: Vec<NodeId> = members.map(|member| member.id).chain(self.join.iter().copied()).collect();
+        let mut contacts: Vec<NodeId> = members.map(|member| member.id).chain(self.join.iter().copied()).collect();
+        let founder = self.founder().cloned().map(|address| self.cx.bus.net.learn(&address));
+        contacts.extend(founder.filter(|founder| !self.join.contains(founder)));
         for node in contacts.into_iter().filter(|&node| node != self.cx.me).collect::<Vec<_>>() {
             self.cx.bus.send_to_address(node, Message::Hello(self.hello()));
+        }
+    }
+
+    fn founder(&self) -> Option<&Arc<str>> {
+        let own = self.founding.as_ref().map(|_| &self.cx.profile.address);
+        own.or(self.founder.as_ref()).filter(|_| self.store.roster().is_none())
+    }
+
+    /// An address to join may lead to any node, as that of a load balancer does. So those who wait tell each other.
+    fn share_founder(&mut self, node: NodeId, hello: &Hello) {
+        match &hello.founder {
+            // A founder that has restarted without `--found` must not hear of itself.
+            Some(founder) if NodeId::of(founder) == self.cx.me => {}
+            Some(founder) if self.founder.is_none() || NodeId::of(founder) == node => {
+                self.founder = Some(founder.clone())
+            }
+            None if hello.roster.is_none() && self.founder().is_some() => {
+                self.cx.bus.send_to_address(node, Message::Hello(self.hello()))
+            }
+            _ => {}
         }
     }
 
@@ -66,16 +88,17 @@ impl Node {
         let me = self.store.roster().and_then(|roster| roster.member(self.cx.me));
         let is_leaving = me.is_some_and(|me| me.draining);
         let (profile, incarnation, code) = (self.cx.profile.clone(), self.cx.incarnation, self.cx.kinds.code_ids());
-        let (has_roster, had_roster) = (self.store.roster().is_some(), self.store.lost_tie().is_some());
+        let (roster, had_roster) = (self.store.roster().map(|it| it.version), self.store.lost_tie().is_some());
         let (wall_ms, lost_cluster) = (self.cx.now.wall_ms, self.lost_cluster());
         Hello {
             profile,
             incarnation,
             code,
-            has_roster,
+            roster,
             had_roster,
             lost_cluster,
             is_leaving,
+            founder: self.founder().cloned(),
             is_forwarded: false,
             wall_ms,
         }
@@ -91,6 +114,7 @@ impl Node {
             );
             self.cx.warn("not_founding", text);
         }
+        self.share_founder(node, &hello);
         self.foundation.iter_mut().for_each(|foundation| foundation.on_hello(node, hello.incarnation));
         let founded = self.founding.as_ref().map(|founding| &founding.genesis.program);
         let program = founded.or(self.leader.as_ref().map(|leader| leader.program()));
@@ -134,8 +158,9 @@ impl Node {
         if own.version > roster.version || saved > checkpoint {
             return self.cx.output(Output::Halt(Err(RAN_BY_ITSELF.into())));
         }
-        // A node that was drained keeps the roster that says so, or it would join again.
-        if roster.member(self.cx.me).is_some() || own.member(self.cx.me).is_none_or(|me| !me.draining) {
+        // A node that was drained keeps its roster from before, or it would join again.
+        let is_draining = own.member(self.cx.me).is_some_and(|me| me.draining);
+        if roster.member(self.cx.me).is_some() || !(is_draining || roster.has_drained(self.cx.me, own.version)) {
             self.cx.debug("roster_outgrown", String::new());
             self.step_down("the cluster has other members by now");
             self.store.adopt(&mut self.cx, roster, checkpoint);

@@ -8,7 +8,7 @@ use crate::dataflow::spread::unfold;
 use crate::log::election::Election;
 use crate::net::Unreadable;
 use crate::protocol::blob::BlobMessage;
-use crate::protocol::message::{Consumer, Hello, LeaderMessage, Message, Producer, Promise, Pull, Stream};
+use crate::protocol::message::{Consumer, LeaderMessage, Message, Producer, Promise, Pull, Stream};
 use crate::types::rules::Mandate;
 use crate::types::{Class, NodeId, Term};
 use bytes::Bytes;
@@ -32,7 +32,7 @@ impl Node {
                 Message::Reject(_) => self.on_message(from, message),
                 _ if is_foreign => {}
                 // It learns of the members first, or that it is of a fork.
-                Message::Hello(Hello { is_leaving: false, .. }) if is_behind => is_unheard = true,
+                Message::Hello(hello) if is_behind && !hello.is_of_leaver(self.store.roster()) => is_unheard = true,
                 Message::Hello(_) | Message::Farewell { .. } | Message::Outgrown { .. } => {
                     self.on_message(from, message)
                 }

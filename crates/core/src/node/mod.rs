@@ -31,6 +31,7 @@ use crate::serve::{Feeds, Surroundings};
 use crate::types::timeout::TICK_US;
 use crate::types::{Config, Memory, Micros, NodeId, Now, Refusal, StartError};
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use wavefront_graph::Kinds;
 
 const NOT_INTACT: &str = "this node knows that its data folder is empty, old or damaged: start it on the right one, \
@@ -45,6 +46,8 @@ pub struct Node {
     join: Vec<NodeId>,
     /// Those of them that are of another cluster.
     strangers: BTreeSet<NodeId>,
+    /// The node that is to found the cluster, if another has named it.
+    founder: Option<Arc<str>>,
     store: Store,
     follower: Follower,
     election: Election,
@@ -81,6 +84,7 @@ impl Node {
             cx,
             join,
             strangers: BTreeSet::new(),
+            founder: None,
             store,
             follower,
             election,
@@ -286,6 +290,9 @@ impl Node {
             return self.cx.reply(id, Reply::Refused(refusal));
         }
         match request {
+            Request::Write(_) | Request::WriteMany(_) if let Some(refusal) = self.lost_state() => {
+                self.cx.reply(id, Reply::Refused(refusal))
+            }
             Request::Write(_) | Request::WriteMany(_)
                 if self.follower.current().is_some_and(|it| it.view.warnings.refuses_writes) =>
             {

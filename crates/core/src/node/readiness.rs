@@ -6,6 +6,9 @@ use crate::types::roster::Member;
 use crate::types::timeout::PROMISE;
 use crate::types::{Micros, Now, Refusal, Status};
 
+const LOST_STATE: &str = "the state of the last checkpoint, of which too little is left on the disks: \
+                          bring the lost folders back, or restore a backup";
+
 impl Node {
     pub fn has_leader(&self) -> bool {
         self.election.has_leader()
@@ -19,6 +22,15 @@ impl Node {
     pub(super) fn cut_off(&self) -> Option<Refusal> {
         let is_useful = self.follower.cluster_state.is_some() && self.is_flowing(self.cx.now);
         (!is_useful).then(|| Refusal::Unavailable("this node is not in touch with a leader and a majority".into()))
+    }
+
+    /// Without its state the cluster could compute nothing from a write.
+    pub(super) fn lost_state(&self) -> Option<Refusal> {
+        self.is_state_lost().then(|| Refusal::Unavailable(format!("the cluster waits for {LOST_STATE}")))
+    }
+
+    fn is_state_lost(&self) -> bool {
+        self.follower.current().is_some_and(|it| it.view.warnings.is_state_lost)
     }
 
     /// Whether this node's disk is full, and by the last leader's word too few others work to save a wave.
@@ -63,6 +75,7 @@ impl Node {
     /// Waves may be saved all the while, so only the cells' progress shows that sinks get them.
     fn stalled_outputs(&self, now: Now) -> Option<String> {
         match self.output_age_us(now) {
+            _ if self.is_state_lost() => Some(LOST_STATE.into()),
             Some(age_us) if age_us < self.cx.allow(PROMISE) => None,
             Some(age_us) => Some(format!("outputs, the newest of which is {} s old", age_us / 1_000_000)),
             None => Some("outputs, of which it has seen none yet".into()),

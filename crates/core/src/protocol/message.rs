@@ -275,15 +275,28 @@ pub struct Hello {
     pub profile: Profile,
     pub incarnation: Incarnation,
     pub code: Code,
-    pub has_roster: bool,
+    /// The version of the one that it has.
+    pub roster: Option<RosterVersion>,
     /// Its folder has none, but its anchor says that it was a member.
     pub had_roster: bool,
     /// The cluster that this was of, if it had other members.
     pub lost_cluster: Option<u64>,
     /// Its roster says that it is draining. With that disk it never joins again.
     pub is_leaving: bool,
+    /// Before a founding: the address of the node that is to found the cluster, if it knows that.
+    pub founder: Option<Arc<str>>,
     pub is_forwarded: bool,
     pub wall_ms: u64,
+}
+
+impl Hello {
+    /// Whether the node has been drained, by its own roster or by this one.
+    pub fn is_of_leaver(&self, roster: Option<&Arc<Roster>>) -> bool {
+        self.is_leaving
+            || roster
+                .zip(self.roster)
+                .is_some_and(|(roster, own)| roster.has_drained(NodeId::of(&self.profile.address), own))
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -368,6 +381,8 @@ pub struct Report {
 /// It changes with each segment or checkpoint at most.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct DiskReport {
+    /// About how many bytes its segments may take.
+    pub room: u64,
     /// The disk is filling, and would be better off without the waves up to this one.
     pub crowded_through: Wave,
     /// The waves up to this one are deleted, or about to be.
@@ -402,6 +417,8 @@ pub struct RunnerReport {
     /// Waves that could run but have not.
     pub backlog: u64,
     pub stuck: Option<Stuck>,
+    /// The members have too little left of the state that it is to start from.
+    pub is_state_lost: bool,
     pub unsaved: wavefront_graph::Unsaved,
     /// As of the last checkpoint that it has passed.
     pub readings_set_aside: Option<u64>,

@@ -42,6 +42,8 @@ pub struct View {
     pub awaits_absent: bool,
     /// While a node is drained beside absent ones: the largest `k` with which history counts as held.
     pub history_k: Option<usize>,
+    /// What each disk keeps free to renew the state, while that waits for absent members.
+    pub reserve_bytes: u64,
     pub warnings: Warnings,
 }
 
@@ -66,6 +68,8 @@ pub struct Warnings {
     pub short_of_memory: BTreeMap<NodeId, Memory>,
     /// For lack of memory.
     pub refuses_writes: bool,
+    /// No runner of some cell can start, as more disks are lost than its state was to outlive.
+    pub is_state_lost: bool,
     pub sinks_at_risk: Vec<String>,
     /// With their positions, since this may reach a node before the heartbeat that raises [`Marks::history`].
     pub sinks_without_history: Vec<(String, Wave)>,
@@ -108,6 +112,11 @@ impl View {
 
     pub fn is_up(&self, node: NodeId) -> bool {
         self.up.binary_search(&node).is_ok()
+    }
+
+    /// Whether a state that is written now counts on this node.
+    pub fn takes_states(&self, node: NodeId) -> bool {
+        self.is_up(node) && !self.slow.contains(&node) && !self.warnings.failing_disks.contains(&node)
     }
 
     pub fn footing(&self, node: NodeId) -> Footing {

@@ -43,7 +43,7 @@ impl Deposits {
         if self.under_way.is_empty() && (self.waiting.is_empty() || *room == 0) {
             return;
         }
-        let k = k_for(view, roster).min(self.k_max);
+        let k = roster.state_k(|_, member| view.takes_states(member.id)).min(self.k_max);
         // All cells take the same relays for a checkpoint, which then gather their small fragments.
         let flush = |cx: &mut Context, it: &mut Deposit| it.flush(cx, view, k, it.blob_ref.key.until as usize);
         for deposit in &mut self.under_way {
@@ -56,10 +56,4 @@ impl Deposits {
             *room = room.saturating_sub(deposit.coded_bytes());
         }
     }
-}
-
-/// How many members' fragments it takes to rebuild a state that is written under this view.
-fn k_for(view: &View, roster: &Roster) -> usize {
-    let is_well = |id| view.is_up(id) && !view.slow.contains(&id) && !view.warnings.failing_disks.contains(&id);
-    roster.state_k(|_, member| is_well(member.id))
 }

@@ -1,11 +1,11 @@
 //! The disk format. A segment is a run of records, one for each sync:
 //! `magic(3) version(1) length(4) crc32c(4) secret(8) postcard(Record)`. Formats 1 and 2 have no secret.
 
+mod older;
+
 use crate::protocol::blob::BlobFragment;
 use crate::protocol::fragment::Fragment;
-use crate::types::chain::Chain;
-use crate::types::evicted::Evicted;
-use crate::types::roster::{Member, Roster, RosterVersion};
+use crate::types::roster::Roster;
 use crate::types::{StartError, Term, Wave};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -35,49 +35,6 @@ pub struct Record<R = Arc<Roster>, H = Wave, S = Bytes> {
     pub floor: H,
     /// In a segment's first record: of the segment before. Format 1 has none.
     pub summary: S,
-}
-
-/// A roster of format 1.
-#[derive(Deserialize)]
-struct Unchained {
-    cluster: u64,
-    version: RosterVersion,
-    era: u64,
-    positions_since: Wave,
-    members: Vec<Member>,
-    evicted: Vec<Arc<str>>,
-}
-
-impl From<Record<Unchained, (), ()>> for Record {
-    fn from(
-        Record { promised, checkpoint, damaged, identity, fragments, blob_fragments, .. }: Record<Unchained, (), ()>,
-    ) -> Self {
-        let identity =
-            identity.map(|(name, Unchained { cluster, version, era, positions_since, members, evicted })| {
-                (
-                    name,
-                    Arc::new(Roster {
-                        cluster,
-                        version,
-                        chain: Chain::unlinked(era),
-                        positions_since,
-                        members,
-                        evicted: evicted.into_iter().map(Evicted::of_address).collect(),
-                    }),
-                )
-            });
-        Self {
-            promised,
-            checkpoint,
-            damaged,
-            identity,
-            fragments,
-            blob_fragments,
-            expired_through: 0,
-            floor: checkpoint,
-            summary: Bytes::new(),
-        }
-    }
 }
 
 pub enum Found {
@@ -147,6 +104,11 @@ pub fn unframe(bytes: &[u8]) -> Option<(u8, &[u8])> {
     (checksum(&header[..8], body).to_le_bytes() == header[8..]).then_some((header[3], body))
 }
 
+/// The format of the record that starts with these bytes.
+pub fn version_of(record: &[u8]) -> u8 {
+    record[MAGIC.len()]
+}
+
 /// The secret that the record claims which starts with these bytes.
 pub fn secret_of(bytes: &[u8]) -> Option<Secret> {
     framed_len(bytes).filter(|_| bytes[3] >= 3)?;
@@ -171,8 +133,8 @@ pub fn scan(bytes: &[u8], mut secret: Option<Secret>) -> impl Iterator<Item = Re
         offset += HEADER_BYTES + body.len();
         secret = secret_of(&bytes[start..offset]);
         let record = match version {
-            1 => postcard::from_bytes::<Record<Unchained, (), ()>>(body).map(Record::from),
-            2 => postcard::from_bytes(body),
+            1 => postcard::from_bytes::<Record<older::Unchained, (), ()>>(body).map(Record::from),
+            2 => postcard::from_bytes::<Record<older::Undrained>>(body).map(Record::from),
             VERSION => postcard::from_bytes::<(Secret, Record)>(body).map(|(_, record)| record),
             _ => return Some(Err(StartError::UnknownFormat(version))),
         };

@@ -16,18 +16,23 @@ pub struct StateFetch {
     blob_fetch: BlobFetch,
     /// When it began, or last got a blob.
     pub advanced_us: Micros,
+    /// Whether every member has answered, and too little of a blob was found.
+    pub is_lost: bool,
 }
 
 impl StateFetch {
     pub fn new(cx: &Context, states: Vec<CellState>, reach: Reach, found: Found) -> Self {
-        Self { states, reach, found, keys: vec![], blob_fetch: BlobFetch::default(), advanced_us: cx.mono_us() }
+        let (keys, blob_fetch) = Default::default();
+        Self { states, reach, found, keys, blob_fetch, advanced_us: cx.mono_us(), is_lost: false }
     }
 
     /// Gives all that it takes to read them, once.
     pub fn poll(&mut self, cx: &mut Context) -> Result<Option<Found>, Lost> {
         loop {
             let before = self.blob_fetch.found();
-            let contents = self.blob_fetch.poll(&mut cx.blob_cache, cx.now.mono_us)?;
+            let contents = self.blob_fetch.poll(&mut cx.blob_cache, cx.now.mono_us);
+            self.is_lost = matches!(contents, Err(Lost { for_good: true }));
+            let contents = contents?;
             if contents.is_some() || self.blob_fetch.found() > before {
                 self.advanced_us = cx.mono_us();
             }

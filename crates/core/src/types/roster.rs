@@ -9,6 +9,8 @@ use super::{Invariant, NodeId, Profile, Term, Wave, holds};
 use serde::{Deserialize, Serialize};
 
 pub const MEMBERS_MAX: usize = 4096;
+/// Every change of the roster sends them all.
+const DRAINED_MAX: usize = 512;
 
 pub type RosterVersion = (Term, u64);
 
@@ -25,6 +27,8 @@ pub struct Roster {
     pub members: Vec<Member>,
     /// The latest last.
     pub evicted: Vec<Evicted>,
+    /// Likewise, each with the first roster that was without it. One that was away never learns of it otherwise.
+    pub drained: Vec<(NodeId, RosterVersion)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -167,6 +171,24 @@ impl Roster {
         }
     }
 
+    /// Whether the node was drained after the roster that it has. With an empty folder it may join again.
+    pub fn has_drained(&self, node: NodeId, its_roster: RosterVersion) -> bool {
+        self.drained.iter().any(|&(id, version)| id == node && its_roster < version)
+    }
+
+    /// The drained nodes for the next roster, which has this version and these members.
+    pub fn drained_with(
+        &self,
+        removed: &[Member],
+        members: &[Member],
+        version: RosterVersion,
+    ) -> Vec<(NodeId, RosterVersion)> {
+        let earlier = self.drained.iter().copied().filter(|&(id, _)| members.iter().all(|member| member.id != id));
+        let mut drained =
+            Vec::from_iter(earlier.chain(removed.iter().filter(|it| it.draining).map(|it| (it.id, version))));
+        drained.split_off(drained.len().saturating_sub(DRAINED_MAX))
+    }
+
     /// For the old side and the new: its size, and how many of its members pass the test.
     fn sides(&self, test: impl Fn(usize, &Member) -> bool) -> [(usize, usize); 2] {
         let mut sides = [(0, 0); 2];
@@ -266,6 +288,7 @@ mod tests {
             chain: Chain::default(),
             positions_since: 0,
             evicted: vec![],
+            drained: vec![],
             members: (0..).zip(roles).map(member).collect(),
         }
     }

@@ -54,6 +54,8 @@ const DIAL_TIMEOUT_US: Micros = 1_000_000;
 const HELLO_TIMEOUT_US: Micros = 10_000_000;
 /// A peer that dials within this long of answering our own dial did so at the same moment as we.
 const CROSSED_DIALS_US: Micros = 1_000_000;
+/// An address to join that is no node's own may lead to another node next time, and that one may be of more help.
+const ALIAS_KEPT_US: Micros = 1_000_000;
 const ACCEPT_RETRY_US: Micros = 100_000;
 /// Accepted connections that have not said hello yet. One more ends the oldest.
 const STRANGERS_MAX: usize = 1024;
@@ -98,6 +100,7 @@ enum Timer {
     Backoff(NodeId),
     Dial(Token),
     Hello(Token),
+    Alias(NodeId, Token),
 }
 
 /// Whether none of its connections is of any use now.
@@ -366,6 +369,7 @@ impl Peers {
         self.strangers.remove(&token);
         connection.peer = connection.peer.or(self.identity.is_meant_by(&hello).then_some(hello.from));
         let Some(id) = connection.peer else { return Ok(()) };
+        self.timers.extend((id != hello.from).then_some((now + ALIAS_KEPT_US, Timer::Alias(id, token))));
         self.adopt(id, token, now);
         self.peers.entry(id).or_default().failures = 0;
         Ok(())
@@ -408,7 +412,13 @@ impl Peers {
             Timer::Hello(token) if has_timed_out(token, |connection| connection.greeted.is_some()) => {
                 self.close(token, &ErrorKind::TimedOut.into(), now);
             }
-            Timer::Dial(_) | Timer::Hello(_) => {}
+            Timer::Alias(id, token) if self.connections.remove(&token).is_some() => {
+                let peer = self.peers.entry(id).or_default();
+                peer.connections.retain(|&other| other != token);
+                peer.outbox.rewind();
+                self.writable.push(id);
+            }
+            Timer::Dial(_) | Timer::Hello(_) | Timer::Alias(..) => {}
         }
     }
 

@@ -14,6 +14,7 @@ use crate::types::{Micros, Wave};
 const SEGMENTS_MIN: u64 = 32;
 /// Renewal itself takes room, so it is asked for once this part of the disk cannot be deleted.
 const PINNED_PART: u64 = 4;
+const ROOM_BITS: u32 = 6;
 const SEGMENT_BYTES_MIN: u64 = 4 << 10;
 /// The size of a wave on disk is a mean over about this many, and is guessed until the first is written.
 const RECENT_WAVES: u64 = 64;
@@ -32,6 +33,8 @@ pub(super) struct Budget {
     /// What is older than the latest checkpoint and kept for its blobs. That is state, and not history.
     state_bytes: u64,
     wants_renewal: bool,
+    /// While renewal is put off, so much stays free for it, or holds only history.
+    reserve_bytes: u64,
     /// Since it last found no room, it has synced no block.
     pub is_full: bool,
     crowded_through: Wave,
@@ -119,6 +122,7 @@ impl Store {
         }
         self.state.expired_through = self.state.expired_through.max(history);
         self.state.inventory.forget_through(kept);
+        self.drop_replaced(cx, kept);
         while self.drop_segment(cx, kept, limit).is_some() {}
         while self.state.index.bytes() > limit && self.drop_segment(cx, Wave::MAX, limit).is_some() {}
         if self.budget.dropped.0 > kept && !std::mem::replace(&mut self.budget.has_warned, true) {
@@ -149,7 +153,17 @@ impl Store {
     }
 
     pub(super) fn has_room_for(&self, bytes: u64) -> bool {
-        self.budget.room.is_none_or(|room| self.state.index.bytes() + bytes <= room / 16 * 15)
+        let Some(room) = self.budget.room else { return true };
+        let (index, reserve) = (&self.state.index, self.budget.reserve_bytes);
+        let leaves_reserve = || index.bytes_after(self.state.floor) + bytes + reserve <= room / 8 * 7;
+        index.bytes() + bytes <= room / 16 * 15 && (reserve == 0 || leaves_reserve())
+    }
+
+    pub(super) fn set_reserve(&mut self, bytes: u64) {
+        // While it counts as failing, the others get larger shares.
+        if std::mem::replace(&mut self.budget.reserve_bytes, bytes) > 0 && bytes == 0 && self.budget.is_full {
+            self.failed_us = None;
+        }
     }
 
     pub(super) fn must_record_checkpoint(&self) -> bool {
@@ -186,18 +200,26 @@ impl Store {
     fn drop_segment(&mut self, cx: &mut Context, through: Wave, room: u64) -> Option<Wave> {
         // The newest segment with a record holds the promise and the roster.
         let newest = self.state.index.newest_segment()?;
-        let (segment, last_wave) = self.state.index.drop_segment(through.min(self.synced.floor), newest)?;
-        cx.output(Output::Disk(DiskOp::Delete { segment }));
-        self.state.blob_index.forget(segment);
-        self.state.scrub.forget(segment);
-        cx.debug("segment_deleted", String::new());
+        let (segment, last_wave) = self.state.index.oldest_through(through.min(self.synced.floor), newest)?;
+        self.delete(cx, segment);
         self.budget.dropped = self.budget.dropped.max((last_wave, room));
         Some(last_wave)
     }
 
+    pub(super) fn delete(&mut self, cx: &mut Context, segment: u64) {
+        cx.output(Output::Disk(DiskOp::Delete { segment }));
+        self.state.index.forget(segment);
+        self.state.blob_index.forget(segment);
+        self.state.scrub.forget(segment);
+        cx.debug("segment_deleted", String::new());
+    }
+
     pub fn disk_report(&self, cx: &Context) -> DiskReport {
         let is_frozen = self.appending.as_ref().is_some_and(|append| cx.since(append.since_us) > BEHIND.base_us);
+        // Other programs change it a little all the time, and the leader counts again after each change.
+        let rounded = |room: u64| room & (u64::MAX << (room | 1).ilog2().saturating_sub(ROOM_BITS));
         DiskReport {
+            room: rounded(self.budget.room.unwrap_or(u64::MAX)),
             crowded_through: self.budget.crowded_through,
             dropped_through: self.budget.dropped_through(),
             expired_through: self.state.expired_through,

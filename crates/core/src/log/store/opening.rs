@@ -13,6 +13,9 @@ impl Stored {
         if let Some((found, _)) = self.identity.as_ref().filter(|(found, _)| *found != config.cluster) {
             return Err(StartError::OtherCluster { found: found.clone(), expected: config.cluster.clone() });
         }
+        if let Some((_, roster)) = self.identity.as_ref().filter(|_| self.format == 1) {
+            self.anchors.forget_replaced(roster.cluster, self.checkpoint);
+        }
         self.secret.get_or_insert(config.seed.to_le_bytes());
         self.scrub.doubted_through = self.checkpoint;
         // Nothing rests on what a node wrote before it was last readmitted.

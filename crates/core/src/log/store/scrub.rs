@@ -104,6 +104,12 @@ impl Scrub {
         fault == DiskFault::Missing || (fault == DiskFault::Device && is_given_up())
     }
 
+    /// The first segment after this one that began at a checkpoint of this wave or a later one, and that checkpoint.
+    /// The blocks that name the segment's blobs come before both.
+    fn past(&self, id: u64, last_wave: Wave) -> Option<(u64, Wave)> {
+        self.checkpoints.range(id + 1..).map(|(&id, &wave)| (id, wave)).find(|&(_, wave)| wave >= last_wave)
+    }
+
     /// The segments to read next.
     fn choose(&mut self, now_us: Micros) -> Vec<u64> {
         let mut bytes = 0;
@@ -206,6 +212,24 @@ impl Store {
         }
     }
 
+    /// Deletes the damaged segments that a refill has replaced. Until then, what is left of them may be the last copy.
+    pub(super) fn drop_replaced(&mut self, cx: &mut Context, kept: Wave) {
+        let Stored { scrub, index, checkpoint, .. } = &self.state;
+        // A node without room for some of the history is not refilled with that.
+        if scrub.damaged.is_empty() || self.budget.dropped_through() > kept {
+            return;
+        }
+        let whole_through = self.gap(kept).map_or(*checkpoint, |(first, _)| first - 1);
+        let is_replaced = |&id: &u64| {
+            let last_wave = scrub.seals[&id].last_wave;
+            let named_through = scrub.past(id, last_wave).map_or(*checkpoint, |(_, wave)| wave);
+            last_wave <= self.synced.floor && named_through <= whole_through && index.newest_segment() > Some(id)
+        };
+        for id in Vec::from_iter(scrub.damaged.iter().copied().filter(is_replaced)) {
+            self.delete(cx, id);
+        }
+    }
+
     /// Takes the files that the folder had at a time when no segment after `newest` had a record.
     pub(super) fn on_listed(&mut self, cx: &mut Context, newest: u64, files: &[u64]) {
         let known = self.state.scrub.seals.range(..=newest).map(|(&id, _)| id);
@@ -227,6 +251,13 @@ impl Store {
 }
 
 impl Stored {
+    /// A record that was under way when its segment was given up goes with it.
+    pub(super) fn on_grown(&mut self, cx: &mut Context, id: u64) {
+        if self.scrub.damaged.remove(&id) {
+            self.on_damaged(cx, id, "is damaged, and has taken another record");
+        }
+    }
+
     fn on_damaged(&mut self, cx: &mut Context, id: u64, how: &str) {
         self.scrub.skipped.remove(&id);
         if let Some(&seal) = self.scrub.seals.get(&id).filter(|_| self.scrub.damaged.insert(id)) {
@@ -238,9 +269,9 @@ impl Stored {
         cx.warn("history_rotted", format!("segment {id} {how}"));
         // A blob is repaired with the block that names it. That may just have overtaken it, or come at any time
         // until a later checkpoint.
-        let past = self.scrub.checkpoints.range(id + 1..).find(|(_, checkpoint)| **checkpoint >= seal.last_wave);
+        let past = self.scrub.past(id, seal.last_wave);
         let first = self.index.latest_before(id).unwrap_or(id);
-        self.index.mark_segments_damaged(first..=past.map_or(u64::MAX, |(&past, _)| past));
+        self.index.mark_segments_damaged(first..=past.map_or(u64::MAX, |(past, _)| past));
         if seal.last_wave > self.checkpoint {
             self.inventory.forget_blobs();
         }

@@ -38,6 +38,8 @@ pub struct Stored {
     pub(super) segment: u64,
     /// That of the newest segment that has one.
     pub(super) secret: Option<Secret>,
+    /// That of the last record.
+    pub(super) format: u8,
     pub(super) anchors: Anchors,
     pub(super) scrub: Scrub,
     /// The roster in the folder, if the anchors show it to be outgrown.
@@ -68,7 +70,8 @@ impl Stored {
                 self.damage_through = fragment.wave;
             }
             let at = DiskRange { segment, offset: range.start as u64, len: range.len() as u64 };
-            self.secret = record::secret_of(&bytes[range.clone()]);
+            (self.secret, self.format) =
+                (record::secret_of(&bytes[range.clone()]), record::version_of(&bytes[range.clone()]));
             self.anchors.on_loaded(at, &record, &bytes[range]);
             self.take_stock(at, &record);
             self.take_standing(&record);

@@ -290,6 +290,24 @@ fn what_the_device_never_reads_again_is_first_refilled_and_at_last_given_up() {
 }
 
 #[test]
+fn a_damaged_segment_goes_once_a_refill_has_replaced_it_and_no_sooner() {
+    let mut machine = Machine::with_history();
+    let (mut cx, mut store) = machine.start(2);
+    machine.write(&mut cx, &mut store, 5001);
+    machine.harm(20, 2000, 1);
+    machine.pass(&mut cx, &mut store, SECOND);
+    let (first, last) = store.gap(0).unwrap();
+    for (attempt, waves, is_kept) in [(0, first..=first + 9, true), (1, first + 10..=last, false)] {
+        store.accept_refill(&cx, waves.map(fragment).collect(), vec![], (Term::default(), attempt));
+        machine.pass(&mut cx, &mut store, 2 * SECOND);
+        assert_eq!(machine.segments.contains_key(&20), is_kept);
+    }
+    assert_eq!(store.gap(0), None);
+    assert!((first..=last).all(|wave| machine.fetch(&mut cx, &mut store, wave) > Some(0)));
+    assert!(machine.is_verified_as(1));
+}
+
+#[test]
 fn a_node_that_starts_on_a_full_disk_makes_room() {
     let mut machine = Machine::with_history();
     machine.room = Some(machine.bytes());

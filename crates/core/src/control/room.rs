@@ -1,0 +1,56 @@
+//! Keeps the disks from filling while many members are away.
+//!
+//! What is written then must outlive a minority of the rest, so each gets more than its share of it, up to a whole
+//! copy. Disks are sized for the usual share. If they lack room for the larger one, old state is not written again
+//! until more members are back, and each disk keeps room for that.
+
+use super::Leader;
+use crate::context::Context;
+use crate::types::Micros;
+use crate::types::roster::{Member, Role};
+use crate::types::timeout::LASTING_US;
+
+/// What a disk is to have, in percent of its share.
+const AMPLE_PERCENT: u64 = 300;
+/// So much is mostly enough. It is relied on only for a change of the members that cannot be avoided.
+const LEAST_PERCENT: u64 = 150;
+
+#[derive(Default)]
+pub struct Room {
+    /// What each disk keeps free for a renewal that is put off.
+    pub reserve_bytes: u64,
+    /// How many nodes are up, and since when.
+    up: (usize, Micros),
+}
+
+impl Leader {
+    pub(super) fn review_room(&mut self, cx: &mut Context) {
+        let (Some(view), roster) = (&self.told.view, &self.membership.roster) else { return };
+        if self.room.up.0 != view.up.len() {
+            self.room.up = (view.up.len(), cx.mono_us());
+        }
+        let state = self.checkpoints.latest.states().filter(|it| it.has_blobs()).map(|it| it.bytes as u64).sum::<u64>();
+        let members = || roster.members.iter().filter(|member| member.role != Role::Learner);
+        let is_gone = |it: &Member| self.peers.get(it.id).is_some_and(|peer| peer.is_gone(cx));
+        let must_change = members().any(|it| is_gone(it) || it.is_changing_sides() || it.draining);
+        // Absent nodes seldom return at the same moment.
+        let percent = if must_change && cx.since(self.room.up.1) > LASTING_US { LEAST_PERCENT } else { AMPLE_PERCENT };
+        let usual_k = roster.state_k(|_, _| true);
+        // With a lower `k` it takes every able member to save a blob.
+        let lacks_room = |is_able: &dyn Fn(&Member) -> bool, unreported: u64| {
+            let k = roster.state_k(|_, member| is_able(member));
+            let room = |member: &Member| self.retention.room(member.id).unwrap_or(unreported);
+            k < usual_k && members().any(|it| is_able(it) && room(it) < state * percent / 100 / k as u64)
+        };
+        self.checkpoints.renewer.is_put_off = lacks_room(&|member| view.takes_states(member.id), 0);
+        // A disk that keeps its reserve may be failing for that, so only absence counts here.
+        let keeps_reserve = lacks_room(&|member| view.is_up(member.id), u64::MAX);
+        if keeps_reserve && self.room.reserve_bytes == 0 {
+            let text = "the disks lack room for the share of the state that they would have without the absent nodes: \
+                        until more are back, no node joins, leaves or becomes a replica, and the log only grows";
+            cx.warn("renewal_put_off", text.into());
+        }
+        // Nothing old may be deletable until all is written anew.
+        self.room.reserve_bytes = if keeps_reserve { state.div_ceil(usual_k as u64) } else { 0 };
+    }
+}
