@@ -316,8 +316,7 @@ fn a_last_line_without_a_line_break_waits_while_the_file_is_open_for_writing() {
     site.shell.fails("import a.csv", "still writing");
     site.assert_counted(99);
     drop(writer);
-    // A child that another test is starting may hold it for a moment.
-    eventually("an import", || site.shell.command("import a.csv").output().unwrap().status.success().then_some(()));
+    site.shell.ok("import a.csv");
     site.assert_counted(100);
 }
 
