@@ -1,12 +1,17 @@
-# A Kafka backlog is set aside in part if its timestamps start again and again
+# A Kafka backlog was set aside in part if its timestamps started again and again
 
-**Found by** a model tester of the fixes. It is not fixed.
+**Found by** a model tester of the fixes.
 
-**How it shows.** A gateway uploads one meter's six hours after another's, without a key, over three partitions. Each record's timestamp is its reading's time. Read live, all count. Read as a backlog, some are set aside as forgotten, and listed.
+**How it showed.** A gateway uploads one meter's six hours after another's, without a key, over three partitions. Each record's timestamp is its reading's time. Read live, all counted. Read as a backlog, 50,244 of 64,800 did, and the rest were set aside as forgotten.
 
-**Cause.** Kafka has no order across partitions, so the connector merges them by their timestamps. Where those step back, one partition takes its turns at once, and runs further ahead of the others than a source remembers.
+**Cause.** Kafka has no order across partitions, so the connector merges them by their timestamps. Where those step back, one partition took its turns at once, and ran further ahead of the others than a source remembers.
 
-**Weighed, and not built.** Letting each partition wait at a step until the others reach theirs would hold up one that has a run from a wrong clock, and set its readings aside instead.
-A fix needs to merge by each meter's readings, which are read only after the merge. Records with the meter as their key, or with the time of sending, are not affected.
+**Fix.** A record whose turn lies before the time that the merge has reached is judged by its readings. It waits while it would pass 16 earlier readings of one of its meters in other partitions, if another record need not.
 
-**Test.** `tests/finds/connectors/kafka_reading_times_as_timestamps_set_backlog_aside.py`, which is expected to fail.
+**Wrong guess.** Letting each partition wait at a step until the others reach theirs. That would hold up one that has a run from a wrong clock, and set its readings aside instead.
+
+**What is left.** Only the next 4,096 records of each partition are seen, so readings that lie further back in one can still be passed.
+
+**Cost.** Where timestamps step back, records are parsed twice.
+
+**Test.** `tests/finds/connectors/kafka_reading_times_as_timestamps_set_backlog_aside.py`.

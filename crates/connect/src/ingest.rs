@@ -27,6 +27,12 @@ pub struct Ingest<'a> {
     counter: Option<SignalId>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Reading {
+    pub meter: (SignalId, u64),
+    pub at_ms: u64,
+}
+
 #[derive(Default)]
 struct Draft {
     messages: usize,
@@ -84,6 +90,12 @@ impl<'a> Ingest<'a> {
                 return Ok(());
             }
         }
+    }
+
+    pub fn readings(&self, message: &Message) -> Vec<Reading> {
+        let mut draft = Draft::default();
+        self.add(message, &mut draft);
+        draft.updates.iter().filter_map(|it| Some(Reading { meter: (it.source, it.key), at_ms: it.at_ms? })).collect()
     }
 
     pub fn position_name(connector: &Connector, topic: &str, partition: i32) -> String {

@@ -2,13 +2,15 @@
 timestamp (`time = "$timestamp"`). Each meter's readings are produced in order of time. Read as a backlog, part is set aside as forgotten.
 
 Needs confluent-kafka and Tansu. 40 sources make `remember` 4,000.
---control has the connector run while the records come.
+--control has the connector run while the records come. With --sticky, 700 records in a row go to one partition.
 """
 
+# Also: --sticky
 from confluent_kafka import Producer
 from lib import *
 
 METERS, READINGS, PARTITIONS = 3, 21_600, 3
+IN_A_ROW = 700 if "--sticky" in sys.argv else 1
 
 
 def test(lab):
@@ -24,7 +26,7 @@ def test(lab):
     for meter in range(METERS):
         for n in range(READINGS):
             at, body = AN_HOUR_AGO_MS - (READINGS - n) * 1000, json.dumps({"id": meter, "wh": 1})
-            producer.produce("meters", body.encode(), partition=n % PARTITIONS, timestamp=at)
+            producer.produce("meters", body.encode(), partition=count // IN_A_ROW % PARTITIONS, timestamp=at)
             count += 1
             if count % 1200 == 0:
                 producer.flush(30)

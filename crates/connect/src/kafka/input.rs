@@ -7,8 +7,10 @@
 //! pause ends the session, and the next begins with a look at the records that were counted last.
 
 use super::log::{Log, compacted};
+use super::overtaking::Overtaking;
 use super::partition::Partition;
 use super::position::Position;
+use super::turns::AT_ONCE;
 use super::{Partitions, settings};
 use crate::Connector;
 use crate::ingest::Ingest;
@@ -55,6 +57,9 @@ impl ConsumerContext for Quiet {}
 impl ClientContext for Quiet {
     fn error(&self, _: KafkaError, _: &str) {}
 }
+
+/// A record's time, how many its partition has given in this round, and that partition.
+type Turn = Reverse<(i64, u64, usize)>;
 
 struct Reader {
     queue: StreamPartitionQueue<Quiet>,
@@ -205,8 +210,15 @@ impl Session {
         for at in 0..self.readers.len() {
             turns.extend(self.turn_ms(at).await?.map(|ms| Reverse((ms, 0, at))));
         }
+        let (mut overtaking, mut reached_ms) = (Overtaking::new(self.readers.len()), AT_ONCE + 1);
         // Among equal timestamps, the partitions take turns.
-        while let Some(Reverse((_, taken, at))) = turns.pop() {
+        while let Some(first @ Reverse((ms, ..))) = turns.pop() {
+            let Reverse((ms, taken, at)) = match ms < reached_ms && !turns.is_empty() {
+                true => self.by_readings(first, &mut turns, &mut overtaking, ingest),
+                false => first,
+            };
+            reached_ms = reached_ms.max(ms);
+            overtaking.pass(at);
             run.push(self.readers[at].partition.take()?);
             bytes += run[run.len() - 1].payload.len();
             turns.extend(self.turn_ms(at).await?.map(|ms| Reverse((ms, taken + 1_u64, at))));
@@ -222,6 +234,32 @@ impl Session {
         }
         self.looked_at.get_or_insert_with(Instant::now);
         Ok(())
+    }
+
+    /// Takes the earliest turn that overtakes no readings, or else the first.
+    fn by_readings(
+        &self,
+        first: Turn,
+        turns: &mut BinaryHeap<Turn>,
+        overtaking: &mut Overtaking,
+        ingest: &Ingest<'_>,
+    ) -> Turn {
+        for (at, reader) in self.readers.iter().enumerate() {
+            overtaking.learn(at, &reader.partition, |record| ingest.readings(record));
+        }
+        let mut seen = vec![first];
+        while let Some(&Reverse((.., at))) = seen.last()
+            && overtaking.overtakes(at)
+        {
+            let Some(next) = turns.pop() else {
+                seen.reverse();
+                break;
+            };
+            seen.push(next);
+        }
+        let chosen = seen.pop().unwrap_or(first);
+        turns.extend(seen);
+        chosen
     }
 
     /// Waits for as much of this partition as it takes to tell.

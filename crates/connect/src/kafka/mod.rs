@@ -3,6 +3,7 @@
 mod input;
 mod log;
 mod output;
+mod overtaking;
 mod partition;
 mod position;
 mod turns;

@@ -166,6 +166,11 @@ impl Partition {
         Ok(Message { position: self.saved, ..record })
     }
 
+    /// The records that wait behind this many, with their offsets.
+    pub fn waiting_after(&self, first: usize) -> impl Iterator<Item = &(i64, Message)> {
+        self.waiting.range(first..)
+    }
+
     pub fn has_records(&self) -> bool {
         !self.waiting.is_empty()
     }

@@ -4,7 +4,7 @@
 /// A record came no later than any of this many that begin with it.
 pub const NEIGHBOURS: usize = 16;
 /// The turn of a record whose time is not known, so that it holds up none behind it.
-const AT_ONCE: i64 = 0;
+pub const AT_ONCE: i64 = 0;
 
 /// Believes the longest sequence of times that never fall and are not in the future.
 pub fn turns_ms(stamps: &[i64], now_ms: i64) -> Vec<i64> {
