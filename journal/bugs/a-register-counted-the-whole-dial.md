@@ -10,8 +10,6 @@
 
 **Wrong guess.** Trying the return first in all cases takes back a real new meter's whole use on the day when it passes the old one's high.
 
-**Not fixed.** A rise beyond 64 bits still reaches `count` and `peak` as two or three parts, since no update can be wider than a value. `a_rise_beyond_64_bits_is_one_update` shows it.
-
 **Cost.** Samples from before the upgrade keep the old rule, so what they added stays.
 
 **Tests.** `bad_readings_that_pass_for_a_new_meter_are_taken_back` and `a_registers_limits_are_exact`, and `tests/finds/readings/old_meter_back_billed_in_full.py`.

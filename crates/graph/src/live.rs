@@ -1,5 +1,6 @@
 //! A signal during a wave. The engine and a lone instance both fill these in, and views read them.
 
+use crate::author::change::SPLIT;
 use crate::formula::{Formula, Tuner};
 use crate::graph::uses::Wants;
 use crate::{Amount, Change, Graph, Merge, SignalId, Value};
@@ -137,6 +138,13 @@ impl Board {
     pub fn changes<'a>(&'a self, signal: &Live) -> impl Iterator<Item = &'a Change<Value>> + use<'a> {
         let is_logged = signal.role != Role::Values;
         self.logged(signal).take_while(move |_| is_logged).filter(|change| change.origin.is_none())
+    }
+
+    /// The signal's [splits](SPLIT), each with its number of parts.
+    pub(crate) fn splits<'a>(&'a self, signal: &Live) -> impl Iterator<Item = (&'a Change<Value>, i64)> + use<'a> {
+        let is_metered = signal.role == Role::Increments;
+        let splits = self.logged(signal).take_while(move |_| is_metered).filter(|change| change.origin == SPLIT);
+        splits.map(|split| (split, split.new.as_ref().map_or(0, as_int)))
     }
 
     #[inline]

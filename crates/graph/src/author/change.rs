@@ -27,9 +27,12 @@ pub struct Change<T> {
 }
 
 /// The `origin` of a report, in which a `register` or an `energy` tells the `fresh` kinds of a meter that had readings,
-/// whatever those add. `new` is the meter's newest increment, and `at_ms` the latest date among the readings. It has an
+/// whatever those add. `new` is the meter's newest increment if that fits, and `at_ms` the latest date among the readings. It has an
 /// `old` if they were all revisions.
 pub(crate) const REPORT: Option<u64> = Some(0);
+/// The `origin` of a split, in which a `register` tells of increments that are too wide for a value, and so come in parts.
+/// `new` is by how many the parts beyond the first have become more, for its meter and date.
+pub(crate) const SPLIT: Option<u64> = Some(1);
 
 /// An update without identity.
 impl<T> From<Reading<T>> for Change<T> {

@@ -131,9 +131,14 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
         self.reports_or(self.changes())
     }
 
-    /// What tells that its meters still report.
-    pub(crate) fn signs_of_life(&self) -> impl Iterator<Item = Reading<T>> {
-        self.reports_or(self.all_changes()).filter_map(Change::into_reading)
+    /// The dates of what tells that its meters still report.
+    pub(crate) fn signs_of_life(&self) -> impl Iterator<Item = Option<u64>> {
+        self.reports_or(self.all_changes()).filter(|change| change.old.is_none()).map(|change| change.at_ms)
+    }
+
+    /// See [`Board::splits`].
+    pub(crate) fn splits(&self) -> impl Iterator<Item = (&'a Change<Value>, i64)> {
+        self.board.splits(self.signal)
     }
 
     /// What a running total has grown by in this wave, by date. It may be empty if the change of the value says it all.
@@ -345,10 +350,20 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
     /// How many earlier updates this wave takes back with nothing in their place, as a `register` may.
     #[inline]
     pub fn withdrawn_count(&self) -> u64 {
+        self.dated_signals().flat_map(|signal| self.wires.board.changes(signal)).filter(|it| it.new.is_none()).count()
+            as u64
+    }
+
+    /// By how many this wave's updates, less the withdrawn ones, are more than the increments that they are parts of.
+    #[inline]
+    pub(crate) fn spare_part_count(&self) -> i64 {
+        self.dated_signals().flat_map(|signal| self.wires.board.splits(signal)).map(|(_, more)| more).sum()
+    }
+
+    #[inline]
+    fn dated_signals(&self) -> impl Iterator<Item = &'a Live> {
         let board = self.wires.board;
-        let signals =
-            self.changed_slots().take_while(|_| board.has_dates).filter_map(|at| board.signals.get(at as usize));
-        signals.flat_map(|signal| board.changes(signal)).filter(|change| change.new.is_none()).count() as u64
+        self.changed_slots().take_while(|_| board.has_dates).filter_map(|at| board.signals.get(at as usize))
     }
 
     /// Passes on the first input's error, if any has one. See [`InputView::check`].

@@ -46,7 +46,9 @@ impl<T: Data> Reactor for Count<T> {
 
     #[inline]
     fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
-        self.count = self.count.saturating_add(inputs.update_count()).saturating_sub(inputs.withdrawn_count());
+        let more = i128::from(inputs.update_count()) - i128::from(inputs.withdrawn_count());
+        let count = i128::from(self.count) + more - i128::from(inputs.spare_part_count());
+        self.count = count.clamp(0, u64::MAX.into()) as u64;
         i64::try_from(self.count).map_err(|_| Error::overflow())
     }
 }

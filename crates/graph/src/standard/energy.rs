@@ -1,6 +1,6 @@
 //! Energy from samples of power.
 
-use super::meters::{Metering, Meters, Rule, Step};
+use super::meters::{Increment, Metering, Meters, Rule, Step};
 use crate::{Error, Reactor, Result, SetAside, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
@@ -71,17 +71,17 @@ impl Rule<f64> for Power {
     type Tuning = EnergyParams;
     type Increment = f64;
 
-    fn step(&mut self, step: Step<f64, EnergyParams>, add: &mut dyn FnMut(u64, f64)) {
+    fn step(&mut self, step: Step<f64, EnergyParams>, add: &mut dyn FnMut(Increment<f64>)) {
         let Step { value: power, at_ms, tuning, .. } = step;
         let (alone, gap_ms) = (Self::alone(tuning, power), tuning.hold_ms());
         if let Some(gap_ms) = self.gap_ms.or(gap_ms)
             && let Some((since_ms, held)) = self.held.take()
         {
-            add(since_ms, energy(held, at_ms.saturating_sub(since_ms).min(gap_ms)));
+            add(Increment::new(since_ms, energy(held, at_ms.saturating_sub(since_ms).min(gap_ms))));
         }
         self.gap_ms = gap_ms;
         match alone {
-            Some(increment) => add(at_ms, increment),
+            Some(increment) => add(Increment::new(at_ms, increment)),
             None => self.held = Some((at_ms, power)),
         }
     }

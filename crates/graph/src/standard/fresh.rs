@@ -118,7 +118,7 @@ impl<T: Data> Reactor for Fresh<T> {
             fresh.extend(heard_ms[input.index()].map(|heard_ms| (heard_ms, input.index())));
         }
         for input in inputs.changed() {
-            let newest_ms = input.signs_of_life().filter_map(|new| self.uptime.at(new.at_ms, wave)).max();
+            let newest_ms = input.signs_of_life().filter_map(|at_ms| self.uptime.at(at_ms, wave)).max();
             let heard_ms = &mut heard_ms[input.index()];
             if newest_ms > *heard_ms {
                 heard_ms.map(|old_ms| fresh.remove(&(old_ms, input.index())));

@@ -27,6 +27,8 @@ pub struct Peak<N: Number = i64> {
     expiring: Table<u64, ()>,
     /// What the clocks showed in the last run. Rule set two leaves it at 0.
     clock_ms: u64,
+    /// By date and series, for a register's rises that do not fit a value: how many parts they have beyond their first.
+    too_wide: BTreeMap<(u64, u64, u64), i64>,
 }
 
 /// The updates that no later one has matched.
@@ -77,6 +79,11 @@ impl<N: Number> Reactor for Peak<N> {
         }
         let mut finals = BTreeMap::new();
         for input in inputs.changed() {
+            for (split, more) in input.splits() {
+                let place = (split.at_ms.unwrap_or(span.date_ms), name_hash(input.name()), split.meter());
+                let parts = self.too_wide.remove(&place).unwrap_or(0) + more;
+                self.too_wide.extend((parts > 0).then_some((place, parts)));
+            }
             for change in input.changes() {
                 match change {
                     Change { at_ms, final_ms, .. } if final_ms < u64::MAX => {
@@ -131,6 +138,9 @@ impl<N: Number> Reactor for Peak<N> {
             span.wake(times([undated, dropped[0]]), oldest.min(), wave);
         }
         inputs.check()?;
+        if self.too_wide.last_key_value().is_some_and(|(&(at_ms, ..), _)| at_ms >= span.dated_from_ms()) {
+            return Err(Error::overflow());
+        }
         if dropped.iter().any(Option::is_some) {
             return Err(Error::new("unknown, until the updates that it forgot while it had no ms have expired"));
         }
@@ -175,6 +185,7 @@ impl<N: Number> Candidates<N> {
 impl<N: Number> Peak<N> {
     /// Drops the open readings that had expired before the clocks fell, as the final ones have been.
     fn forget_before(&mut self, from_ms: u64) {
+        self.too_wide.retain(|&(at_ms, ..), _| at_ms >= from_ms);
         for readings in self.open.values_mut() {
             while readings.first_key().is_some_and(|(at_ms, _)| at_ms < from_ms)
                 && let Some(((at_ms, _), value)) = readings.pop_first()

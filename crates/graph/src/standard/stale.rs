@@ -25,6 +25,8 @@ struct Heard<N: Number> {
     newest: Table<u64, Newest<N>>,
     /// Of those whose key is another number.
     keys: Table<u64, u64>,
+    /// Those whose newest update does not fit a value.
+    too_wide: BTreeSet<u64>,
 }
 
 impl<N: Number> Heard<N> {
@@ -49,6 +51,7 @@ struct Sorted<N: Number> {
     fresh: BTreeSet<(u64, Meter)>,
     fresh_sum: N::Sum,
     stale: BTreeSet<Meter>,
+    too_wide: BTreeSet<Meter>,
 }
 
 impl<N: Number> Sorted<N> {
@@ -65,7 +68,13 @@ impl<N: Number> Sorted<N> {
                 }
             }
         }
-        Self { fresh: BTreeSet::from_iter(fresh), fresh_sum, stale: BTreeSet::from_iter(stale) }
+        let too_wide = (0..).zip(inputs).flat_map(|(input, it)| it.too_wide.iter().map(move |&id| it.meter(input, id)));
+        Self {
+            fresh: BTreeSet::from_iter(fresh),
+            fresh_sum,
+            stale: BTreeSet::from_iter(stale),
+            too_wide: too_wide.collect(),
+        }
     }
 
     fn insert(&mut self, meter: Meter, newest: Newest<N>) {
@@ -108,7 +117,8 @@ impl<N: Number> Keys<N> {
                 // An update that is taken back leaves 0.
                 let is_withdrawn = wave.rule_set() > RuleSet::Two
                     && old.is_some_and(|old| old.stamp == stamp && Some(old.value) == change.old);
-                let Some(value) = change.new.or(is_withdrawn.then(N::default)) else { continue };
+                let is_too_wide = change.origin == REPORT && change.new.is_none();
+                let Some(value) = change.new.or((is_withdrawn || is_too_wide).then(N::default)) else { continue };
                 // A revision is no sign of life.
                 let revised = old.filter(|_| change.old.is_some());
                 let heard_ms = revised.map_or_else(|| self.uptime.at(change.at_ms, wave), |old| old.heard_ms);
@@ -123,7 +133,14 @@ impl<N: Number> Keys<N> {
                     }
                 }
                 heard.newest.insert(id, new);
-                sorted.insert(heard.meter(input.index(), id), new);
+                let meter = heard.meter(input.index(), id);
+                sorted.insert(meter, new);
+                if is_too_wide {
+                    heard.too_wide.insert(id);
+                    sorted.too_wide.insert(meter);
+                } else if heard.too_wide.remove(&id) {
+                    sorted.too_wide.remove(&meter);
+                }
             }
         }
         wave.cancel_wake();
@@ -143,7 +160,7 @@ impl<N: Number> Keys<N> {
 
     fn upgrade<R>(version: u32, state: &[u8], kind: fn(Self) -> R) -> Option<Result<R>> {
         super::saved_as(0, version, state, |(uptime, newest): (_, PerInput<_>)| {
-            let inputs = newest.map(|newest| Heard { newest, keys: Table::default() });
+            let inputs = newest.map(|newest| Heard { newest, ..Heard::default() });
             kind(Self { uptime: Uptime::of_format_2(uptime), inputs, cache: None })
         })
     }
@@ -166,6 +183,9 @@ impl<N: Number> Reactor for FreshSum<N> {
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<N> {
         let sorted = self.0.follow(&inputs, wave);
+        if !sorted.too_wide.is_subset(&sorted.stale) {
+            return Err(Error::overflow());
+        }
         if sorted.fresh.is_empty() { Err(Error::missing()) } else { sorted.fresh_sum.get() }
     }
 }

@@ -379,10 +379,37 @@ fn a_moved_source_that_cannot_tell_its_keys_apart_starts_afresh() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
 fn a_rise_beyond_64_bits_is_one_update() {
     let over = |name, kind, input| reactor(name, kind, &[input], json!({}));
     let mut rig = Rig::new(&[source("m", "last"), over("used", "register", "m"), over("count", "count", "used")]);
     [i64::MIN, 5, 7].into_iter().for_each(|shows| _ = rig.write("m", shows).wave(NOW));
-    assert_eq!(rig.get("count"), 2, "a known issue");
+    assert_eq!(rig.get("count"), 2);
+}
+
+#[test]
+fn no_part_of_such_a_rise_passes_for_the_whole() {
+    let mut rig = Rig::new(&[
+        source("m", "last"),
+        reactor("used", "register", &["m"], json!({})),
+        reactor("count", "count", &["used"], json!({})),
+        reactor("peak", "peak", &["used"], json!({})),
+        reactor("newest", "fresh_sum", &["used"], json!({"ms": HOUR})),
+    ]);
+    let mut after = |readings: &[(u64, i64)]| {
+        readings.iter().for_each(|&(ago_ms, shows)| _ = rig.reading("m", 0, shows, Some(NOW - ago_ms)));
+        rig.wave(NOW);
+        let shown = |name| rig.get(name).as_i64().ok_or_else(|| rig.error(name).contains("overflow"));
+        ["count", "peak", "newest"].map(shown)
+    };
+    // A new meter starts at the least value, and jumps.
+    _ = after(&[(9, 1 << 62), (8, (1 << 62) + 1), (7, i64::MIN), (6, i64::MIN + 1), (5, 1 << 61), (4, (1 << 61) + 1)]);
+    // The old one is back and takes all that back, so the register has a value.
+    assert_eq!(after(&[(3, (1 << 62) + 3)]), [Ok(6), Err(true), Ok(2)]);
+    let corrected = [(9, 1), (8, 2), (7, 3), (6, 4), (5, 5), (4, 6), (3, 11)];
+    assert_eq!(after(&corrected), [Ok(6), Ok(5), Ok(5)]);
+    // A rise that large widens the reach for one that does not fit.
+    let wide = [(9, i64::MIN), (8, i64::MIN + (1 << 60)), (7, 1 << 61), (6, 1 << 61), (5, 1 << 61), (4, 1 << 61)];
+    assert_eq!(after(&[&wide[..], &[(3, 1 << 61)]].concat())[0], Ok(2));
+    let low = [7, 6, 5, 4].map(|ago_ms| (ago_ms, i64::MIN + (1 << 60)));
+    assert_eq!(after(&low), [Ok(2), Err(true), Err(true)]);
 }

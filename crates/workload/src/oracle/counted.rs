@@ -47,7 +47,8 @@ impl Oracle {
         let (clock_ms, is_source) = (self.signals.time.clock_ms(), self.graph.is_source(input));
         let place = |change: &Change<Value>| (change.meter(), change.at_ms.unwrap_or(clock_ms));
         for (&(_, reactor), count) in self.counts.range_mut((input, SignalId(0))..=(input, SignalId(u32::MAX))) {
-            let changes = self.signals.changes[input.index()].iter().filter(|it| !is_source || it.at_ms.is_some());
+            let changes = self.signals.changes[input.index()].iter().filter(|it| it.origin.is_none());
+            let changes = changes.filter(|it| !is_source || it.at_ms.is_some());
             // A source's readings stand alone, but a register's increments are worked out together.
             for together in Vec::from_iter(changes).chunk_by(|_, _| !is_source) {
                 let revised = together.iter().filter(|it| it.old.is_some()).map(|it| place(it));

@@ -252,15 +252,16 @@ impl Model {
                 let meters = inputs.iter().filter(|&&input| signals.has_dates && has_increments(graph, input));
                 let taken_back =
                     meters.flat_map(|&input| signals.changes_of(graph, input)).filter(|it| it.new.is_none());
+                let spare: i64 = inputs.iter().flat_map(|&input| signals.spare_parts(input)).map(|it| it.1).sum();
                 // One that was added later may be told to take back what it never counted.
-                *count = (*count + update_count() as i64 - taken_back.count() as i64).max(0);
+                *count = (*count + update_count() as i64 - taken_back.count() as i64 - spare).max(0);
                 return Value::Int(*count);
             }
             Self::Window { ms, window } => {
                 let inputs = if signals.has_news(id) { inputs } else { &[] };
                 Some(window.step(*ms, signals.time, update_sum(inputs), dated(inputs)))
             }
-            Self::Peak { ms, empty, peak } => Some(peak.step(*ms, graph, inputs, signals).unwrap_or(*empty).into()),
+            Self::Peak { ms, empty, peak } => Some(peak.step(*ms, graph, inputs, signals).unwrap_or((*empty).into())),
             Self::Bill(bill) => bill.step(signals, update_sum(&inputs[1..]), dated(&inputs[1..]), &mut growth),
             Self::Register { dial, register } => {
                 let total = register.step(dial.map(i128::from), graph, inputs, signals, passed);

@@ -4,7 +4,7 @@
 
 use super::Signals;
 use super::kinds::number;
-use super::signals::parts;
+use super::signals::{SPARE_PARTS, parts};
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use wavefront_graph::{Change, Graph, SignalId, Value};
@@ -139,10 +139,26 @@ impl Register {
                 let via = BuildHasherDefault::<DefaultHasher>::new().hash_one(meter(key));
                 for (at_ms, [old, new]) in series.redo(from) {
                     self.total += (new.iter().sum::<i128>() - old.iter().sum::<i128>()) * times_listed as i128;
+                    let wholes = new.len() as i64 - old.len() as i64;
+                    let [old, new] = [old, new].map(|list| Vec::from_iter(list.into_iter().flat_map(parts)));
+                    let plain = Change {
+                        key: own_key,
+                        at_ms: Some(at_ms),
+                        old: None,
+                        new: None,
+                        final_ms: u64::MAX,
+                        origin: None,
+                        via,
+                    };
+                    let spare = new.len() as i64 - old.len() as i64 - wholes;
+                    if spare != 0 {
+                        let change = Change { new: Some(Value::Int(spare)), origin: SPARE_PARTS, ..plain.clone() };
+                        passed.extend(std::iter::repeat_n(change, times_listed));
+                    }
                     let at_ms = (has_dates || at_ms != clock_ms).then_some(at_ms);
                     for place in (0..old.len().max(new.len())).filter(|&place| old.get(place) != new.get(place)) {
-                        let [old, new] = [&old, &new].map(|list| Some(Value::Int(*list.get(place)? as i64)));
-                        let change = Change { key: own_key, at_ms, old, new, final_ms: u64::MAX, origin: None, via };
+                        let [old, new] = [&old, &new].map(|list| Some(Value::Int(*list.get(place)?)));
+                        let change = Change { at_ms, old, new, ..plain.clone() };
                         passed.extend(std::iter::repeat_n(change, times_listed));
                     }
                 }
@@ -173,8 +189,7 @@ impl Series {
                 step.increments =
                     meter.get_or_insert(Meter { high: value, ..Meter::default() }).read(at_ms, value, dial);
             }
-            let whole = step.increments.iter().copied();
-            step.increments = whole.flat_map(|(at_ms, sum)| parts(sum).map(move |part| (at_ms, part.into()))).collect();
+            step.increments.retain(|&(_, amount)| amount != 0);
             step.increments.iter().for_each(|&(at_ms, amount)| by_time.entry(at_ms).or_default()[1].push(amount));
             step.after = meter;
         }

@@ -7,6 +7,9 @@ use super::price::Moment;
 use std::collections::{BTreeMap, BTreeSet};
 use wavefront_graph::{Amount, Change, Graph, Merge, Reading, Seen, SignalId, Value, WaveTime};
 
+/// The `origin` of a change that tells how many more of a register's updates are only further parts of a wide rise.
+pub const SPARE_PARTS: Option<u64> = Some(1);
+
 pub struct Signals {
     pub wave: u64,
     pub time: WaveTime,
@@ -150,6 +153,12 @@ impl Signals {
         let is_new = !is_listed && self.counts[id.index()] > 0 && !value.is_error();
         let own = is_new.then(|| Reading { key: 0, at_ms: None, value: value.clone() }.into());
         self.changes[id.index()].iter().filter(move |change| is_listed && change.origin.is_none()).cloned().chain(own)
+    }
+
+    /// Those changes of a signal, each with its number.
+    pub fn spare_parts(&self, id: SignalId) -> impl Iterator<Item = (&Change<Value>, i64)> {
+        let told = self.changes[id.index()].iter().filter(|change| change.origin == SPARE_PARTS);
+        told.map(|change| (change, change.new.as_ref().map_or(0, number)))
     }
 
     pub fn updates(&self, graph: &Graph, id: SignalId) -> impl Iterator<Item = Amount<i64>> {

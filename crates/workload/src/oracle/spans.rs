@@ -51,18 +51,26 @@ type Updates = BTreeMap<(i64, u64, String, u64), u64>;
 pub struct Peak {
     /// Those that go by wave time, and those that go by the clocks.
     updates: [Updates; 2],
+    /// By date, input and key: how many of those are only further parts of a rise.
+    spare_parts: BTreeMap<(u64, String, u64), i64>,
     /// The clocks in the wave before, and the earliest date that had not expired by them.
     before_ms: (u64, u64),
 }
 
 impl Peak {
-    pub fn step(&mut self, ms: u64, graph: &Graph, inputs: &[SignalId], signals: &Signals) -> Option<i64> {
+    pub fn step(&mut self, ms: u64, graph: &Graph, inputs: &[SignalId], signals: &Signals) -> Option<i128> {
         let now_ms = [signals.time.time_ms, signals.time.clock_ms()];
         let (clock_ms, from_ms) =
             std::mem::replace(&mut self.before_ms, (now_ms[1], (now_ms[1] + 1).saturating_sub(ms)));
         if now_ms[1] < clock_ms {
             // What has expired stays so, also if it lay beneath the highest.
             self.updates[1].retain(|&(_, at_ms, ..), _| at_ms >= from_ms);
+            self.spare_parts.retain(|&(at_ms, ..), _| at_ms >= from_ms);
+        }
+        for (id, (change, more)) in inputs.iter().flat_map(|&id| signals.spare_parts(id).map(move |it| (id, it))) {
+            let place = (change.at_ms.unwrap_or(now_ms[1]), graph.name(id).into(), change.meter());
+            let count = self.spare_parts.entry(place).or_default();
+            *count = (*count + more).max(0);
         }
         for (id, change) in inputs.iter().flat_map(|&id| signals.changes_of(graph, id).map(move |it| (id, it))) {
             let (key, time) = (change.meter(), usize::from(change.at_ms.is_some() || has_increments(graph, id)));
@@ -79,6 +87,9 @@ impl Peak {
             }
             updates.keys().next_back().map(|&(value, ..)| value)
         };
-        self.updates.iter_mut().zip(now_ms).filter_map(highest).max()
+        let highest = self.updates.iter_mut().zip(now_ms).filter_map(highest).max();
+        let has_wide_rise =
+            self.spare_parts.iter().any(|(&(at_ms, ..), &count)| count > 0 && at_ms >= self.before_ms.1);
+        if has_wide_rise { Some(i128::MAX) } else { highest.map(i128::from) }
     }
 }

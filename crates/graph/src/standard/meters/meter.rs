@@ -3,11 +3,11 @@
 //! The rule's state is marked every few dozen samples. A late sample is followed from the mark before it, with the old
 //! and the new state side by side, up to the first mark at which they are equal.
 
-use super::Rule;
 use super::sample::{Origin, Sample, Tunings};
+use super::{Increment, Rule};
 use crate::author::change::REPORT;
 use crate::series::{stamp, time_of};
-use crate::{Change, Number, Table, Wave};
+use crate::{Change, Number, RuleSet, Table, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -22,7 +22,7 @@ const LOOSE_MIN: [usize; 2] = [8, 4000];
 pub(super) type Marks<R> = Table<(u64, u64), R>;
 /// A stamp, and then the order of arrival.
 type Place = (u64, u32);
-pub(super) type Increments<N, R> = Vec<(u64, <R as Rule<N>>::Increment)>;
+pub(super) type Increments<N, R> = Vec<Increment<<R as Rule<N>>::Increment>>;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(bound = "")]
@@ -63,7 +63,7 @@ pub(super) struct Visit<N, R: Rule<N>> {
     /// Whether it has a reading that is no revision, and the latest date of those, or else of the revisions.
     pub heard: (bool, u64),
     /// The meter's last increment, if all samples came in order.
-    newest: Option<R::Increment>,
+    newest: Option<Increment<R::Increment>>,
 }
 
 impl<N: Number, R: Rule<N>> Meter<N, R> {
@@ -81,7 +81,7 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
             let era = by.era_at(time_of(stamp));
             let origin = change.at_ms.map_or(Origin::Loose { era, behind_ms: 0 }, |_| Origin::Reading { era });
             let sample = Sample { origin, value: change.new.unwrap_or_default() };
-            meter.head.step(by.step(stamp, sample), &mut |_, _| {});
+            meter.head.step(by.step(stamp, sample), &mut |_| {});
             meter.has_had_dates |= change.at_ms.is_some();
             if change.at_ms.is_some_and(|at_ms| at_ms > now_ms || place + 1 == recent.len()) {
                 meter.samples.push(stamp, sample);
@@ -190,8 +190,8 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
                 mark(marks, (id, stamp), &mut self.head);
                 self.tail = (stamp, 0);
             }
-            self.head.step(by.step(stamp, sample), &mut |at_ms, increment| {
-                visit.new.push((at_ms, increment));
+            self.head.step(by.step(stamp, sample), &mut |increment| {
+                visit.new.push(increment);
                 visit.newest = Some(increment);
             });
             self.tail.1 += 1;
@@ -209,12 +209,12 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         let newest = visit.newest.unwrap_or_else(|| {
             let ((from, mut state), mut newest) = (self.mark_before(u64::MAX, id, marks), Default::default());
             for ((stamp, _), sample) in self.samples.range((from, 0)..) {
-                state.step(by.step(stamp, sample), &mut |_, increment| newest = increment);
+                state.step(by.step(stamp, sample), &mut |increment| newest = increment);
             }
             newest
         });
         let (is_new, at_ms) = visit.heard;
-        let (old, new) = ((!is_new).then_some(newest), Some(newest));
+        let (old, new) = ((!is_new).then_some(newest.value), (!newest.is_rest).then_some(newest.value));
         Change { key: 0, at_ms: Some(at_ms), old, new, final_ms: u64::MAX, origin: REPORT, via: 0 }
     }
 
@@ -280,7 +280,7 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         were.extend(edits.iter().filter_map(|&(place, was)| Some((place, was?))));
         were.sort_by_key(|&(place, _)| place);
         for ((stamp, _), sample) in were {
-            old.step(by.step(stamp, sample), &mut |at_ms, increment| visit.old.push((at_ms, increment)));
+            old.step(by.step(stamp, sample), &mut |increment| visit.old.push(increment));
         }
         let mut marked = 0;
         for (count, &((stamp, _), sample)) in samples.iter().enumerate() {
@@ -288,7 +288,7 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
                 mark(marks, (id, stamp), &mut new);
                 (marked, self.tail.0) = (count, self.tail.0.max(stamp));
             }
-            new.step(by.step(stamp, sample), &mut |at_ms, increment| visit.new.push((at_ms, increment)));
+            new.step(by.step(stamp, sample), &mut |increment| visit.new.push(increment));
         }
         if marked > 0 {
             self.drop_forgotten_marks(id, marks);
@@ -306,7 +306,7 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         while self.samples.first_key().is_some_and(|(stamp, _)| is_final(time_of(stamp), self.loose))
             && let Some(((stamp, _), sample)) = self.samples.pop_first()
         {
-            self.base.step(by.step(stamp, sample), &mut |_, _| {});
+            self.base.step(by.step(stamp, sample), &mut |_| {});
             self.base_stamp = stamp;
             self.loose -= usize::from(!sample.origin.has_identity());
         }
@@ -332,16 +332,14 @@ impl<N: Number, R: Rule<N>> Visit<N, R> {
         final_ms: u64,
         wave: &mut Wave<P>,
     ) {
-        let counted = |list: Increments<N, R>| list.into_iter().filter(|(_, it)| *it != Default::default()).peekable();
-        let (mut old, mut new) = (counted(self.old), counted(self.new));
-        while let Some(at_ms) = old.peek().into_iter().chain(new.peek()).map(|&(at_ms, _)| at_ms).min() {
-            let [old, new] = [&mut old, &mut new].map(|list| list.next_if(|it| it.0 == at_ms).map(|(_, it)| it));
-            if old != new {
-                let at_ms = (self.has_dates || at_ms != now_ms).then_some(at_ms);
-                let change = Change { key, at_ms, old, new, final_ms, origin: None, via };
-                change.clone().amounts().for_each(|amount| amount.add_to(total));
-                wave.pass_on(change);
-            }
+        let lists = [&self.old[..], &self.new];
+        let like = Change { key, at_ms: None, old: None, new: None, final_ms, origin: None, via };
+        for change in Increment::changes(lists, like.clone()) {
+            change.clone().amounts().for_each(|amount| amount.add_to(total));
+            wave.pass_on(Change { at_ms: change.at_ms.filter(|&at_ms| self.has_dates || at_ms != now_ms), ..change });
+        }
+        if wave.rule_set() > RuleSet::Two {
+            Increment::splits(lists, like).for_each(|split| wave.pass_on(split));
         }
     }
 }

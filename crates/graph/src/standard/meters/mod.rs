@@ -1,5 +1,6 @@
 //! Follows each meter's readings in order of time, whatever their order of arrival.
 
+mod increment;
 mod meter;
 mod rule_set_two;
 mod sample;
@@ -7,6 +8,7 @@ mod sample;
 use crate::formula::name_hash;
 use crate::series::stamp;
 use crate::{Change, Error, ExactSum, Number, PerInput, Result, RuleSet, SetAside, Updates, View, Wave};
+pub(super) use increment::Increment;
 pub(super) use meter::Meter;
 use meter::{Marks, Visit};
 pub(super) use sample::Step;
@@ -23,8 +25,8 @@ pub(super) trait Rule<N>: Clone + Default + PartialEq + Serialize + DeserializeO
     /// Whether a reading between two others only moves a part of their increment.
     const IS_CUMULATIVE: bool = false;
 
-    /// Gives each increment with its time, and 0 for a reading that adds nothing.
-    fn step(&mut self, step: Step<N, Self::Tuning>, add: &mut dyn FnMut(u64, Self::Increment));
+    /// Gives each increment, and 0 for a reading that adds nothing.
+    fn step(&mut self, step: Step<N, Self::Tuning>, add: &mut dyn FnMut(Increment<Self::Increment>));
 
     /// The time of an earlier reading that a later one can still give an increment.
     fn open_ms(&self) -> Option<u64>;
@@ -143,7 +145,7 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
                     wave.set_aside(&mut self.aside, change.key, at_ms, value);
                     self.unknown_ms.get_or_insert(at_ms);
                 }
-                let increment = |value: Option<N>| Some((at_ms, R::alone(tuning, value?)?));
+                let increment = |value: Option<N>| Some(Increment::new(at_ms, R::alone(tuning, value?)?));
                 visit.old.extend(increment(change.old));
                 visit.new.extend(increment(change.new));
             }
@@ -155,7 +157,7 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
                 let final_ms = meter.forget(visit.final_ms, wave.time_ms(), loose_max, &self.tunings);
                 let (final_ms, via) = (final_ms.min(wave.clock_ms()), id ^ key ^ name_hash(input.name()));
                 // Clocks that were set back make times fall.
-                [&mut visit.old, &mut visit.new].into_iter().for_each(|list| list.sort_by_key(|&(at_ms, _)| at_ms));
+                [&mut visit.old, &mut visit.new].into_iter().for_each(|list| list.sort_by_key(|it| it.at_ms));
                 visit.pass_on(&mut self.total, wave.clock_ms(), (key, via), final_ms, wave);
                 report.into_iter().for_each(|report| wave.pass_on(Change { key, via, ..report }));
             }

@@ -117,7 +117,7 @@ fn take<N: Number, R: Rule<N>>(
     meter.samples.push(stamp, Sample { origin, value });
     meter.loose += usize::from(!has_identity);
     if !visit.is_late {
-        meter.head.step(by.step(stamp, Sample { origin, value }), &mut |at_ms, it| visit.new.push((at_ms, it)));
+        meter.head.step(by.step(stamp, Sample { origin, value }), &mut |it| visit.new.push(it));
         meter.tail.1 += 1;
     }
 }
@@ -135,7 +135,7 @@ fn mark_anew<N: Number, R: Rule<N>>(meter: &mut Meter<N, R>, id: u64, marks: &mu
             mark(marks, (id, stamp), &mut state);
             tail = (stamp, 0);
         }
-        state.step(by.step(stamp, sample), &mut |_, _| {});
+        state.step(by.step(stamp, sample), &mut |_| {});
         tail.1 += 1;
     }
     let mut ends = [state.clone(), meter.head.clone()];
@@ -152,7 +152,7 @@ fn mark_anew<N: Number, R: Rule<N>>(meter: &mut Meter<N, R>, id: u64, marks: &mu
 fn replay<N: Number, R: Rule<N>>(meter: &Meter<N, R>, by: &Tunings<R::Tuning>) -> (R, Increments<N, R>) {
     let (mut state, mut increments) = (meter.base.clone(), Vec::new());
     for ((stamp, _), sample) in meter.samples.iter() {
-        state.step(by.step(stamp, sample), &mut |at_ms, it| increments.push((at_ms, it)));
+        state.step(by.step(stamp, sample), &mut |it| increments.push(it));
     }
     (state, increments)
 }

@@ -1,6 +1,6 @@
 //! Which of a cumulative meter's readings to believe.
 
-use super::super::meters::{Rule, Step};
+use super::super::meters::{Increment, Rule, Step};
 use super::size::Size;
 use crate::{ExactSum, Number, RuleSet};
 use serde::{Deserialize, Serialize};
@@ -51,13 +51,14 @@ struct Rise<N> {
 
 impl<N: Number> Rise<N> {
     /// As one increment, or as the fewest that fit.
-    fn count(mut self, at_ms: u64, add: &mut dyn FnMut(u64, N)) {
+    fn count(mut self, at_ms: u64, add: &mut dyn FnMut(Increment<N>)) {
+        let mut is_rest = false;
         loop {
-            if let Some(rest) = self.to.minus(self.from) {
-                return add(at_ms, rest);
+            if let Some(value) = self.to.minus(self.from) {
+                return add(Increment { at_ms, value, is_rest });
             }
             let (part, mut reached) = (if self.to > self.from { N::GREATEST } else { N::LEAST }, N::Sum::default());
-            add(at_ms, part);
+            add(Increment { at_ms, value: part, is_rest: std::mem::replace(&mut is_rest, true) });
             reached.add(self.from);
             reached.add(part);
             self.from = reached.get().expect("it lies between two readings");
@@ -110,11 +111,11 @@ impl<N: Number> Rule<N> for Dial<N> {
     type Increment = N;
     const IS_CUMULATIVE: bool = true;
 
-    fn step(&mut self, shown: Shown<N>, add: &mut dyn FnMut(u64, N)) {
+    fn step(&mut self, shown: Shown<N>, add: &mut dyn FnMut(Increment<N>)) {
         let (zero, Step { value: shows, at_ms, .. }) = (N::default(), shown);
         // A code for "no value" comes again unchanged, so a repeat confirms nothing.
         if !shown.is_on_dial(shows) || self.doubt.is_some_and(|(_, doubted)| doubted == shows) {
-            return add(at_ms, zero);
+            return add(Increment::new(at_ms, zero));
         }
         let high = *self.high.get_or_insert(shows);
         let (doubt, reach) = (self.doubt.take(), shown.reach(high, self.largest_rise));
@@ -129,7 +130,7 @@ impl<N: Number> Rule<N> for Dial<N> {
             (false, _) => shown.on_dial(reach, DIP_PARTS),
         };
         if rise.is_none() && shown.turn(shows, high, dip_max).is_some() {
-            return add(at_ms, zero);
+            return add(Increment::new(at_ms, zero));
         }
         if let Some((old_high, largest_rise, start)) = self.former.filter(|_| self.is_near_former(shown, high)) {
             // The old meter is back, so it was a long dip, and what that added is taken back.
@@ -147,7 +148,7 @@ impl<N: Number> Rule<N> for Dial<N> {
         });
         let Some((doubted_ms, doubted, jump, rise)) = confirmed else {
             self.doubt = Some((at_ms, shows));
-            return add(at_ms, zero);
+            return add(Increment::new(at_ms, zero));
         };
         match jump.or_else(|| rise_to(doubted)) {
             Some(jump) => jump.count(doubted_ms, add),
@@ -199,7 +200,7 @@ impl<N: Number> Dial<N> {
         })
     }
 
-    fn advance(&mut self, shown: Shown<N>, rise: Rise<N>, add: &mut dyn FnMut(u64, N)) {
+    fn advance(&mut self, shown: Shown<N>, rise: Rise<N>, add: &mut dyn FnMut(Increment<N>)) {
         self.high = Some(shown.value);
         for largest in [&mut self.largest_rise, &mut self.stretch.largest_rise] {
             *largest = largest.max(shown.size(rise));

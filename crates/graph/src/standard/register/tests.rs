@@ -1,4 +1,4 @@
-use super::super::meters::{Meters, Rule, Step};
+use super::super::meters::{Increment, Meters, Rule, Step};
 use super::{Dial, RegisterParams};
 use crate::{
     Engine, Graph, GraphSpec, Harness, Kinds, Reactor, Reading, Result, RuleSet, SignalId, Updates, Value, View, Wave,
@@ -18,7 +18,7 @@ impl Rule<i64> for Counted {
     type Tuning = Option<i64>;
     type Increment = i64;
 
-    fn step(&mut self, step: Step<i64, Option<i64>>, add: &mut dyn FnMut(u64, i64)) {
+    fn step(&mut self, step: Step<i64, Option<i64>>, add: &mut dyn FnMut(Increment<i64>)) {
         STEPS.set(STEPS.get() + 1);
         self.0.step(step, add);
     }
