@@ -1,6 +1,6 @@
 # After a meter was moved, a correction went to the wrong bill
 
-**Found by** a model tester of changes. **Fixed for the kinds that add up,** and open for those that follow each meter.
+**Found by** a model tester of changes. **Fixed,** but for the cases under "Still open".
 
 **How it showed.** A reading of 1,000 was billed to a. The meter moved to b, and the reading was corrected to 100. The bills were 2,000 and −1,800, for 200 and 0.
 A `total` that was added later went negative in the same way.
@@ -15,7 +15,10 @@ the reactor gets *amends* beside them, which give it a correction or take one ba
 a `register` has moved, its readers note each increment. Graphs and states of format 3 may have a new part.
 
 **Still open.**
-- A `register`, `energy` or `peak` keeps its state by input, and drops that with the input. It misses a correction, and the new reader takes it. So do users' kinds that read each input's `changes()` apart.
+- A `register` or `energy` drops a meter's samples with its input, so it cannot follow the correction. It now sets that aside and shows an error, and so does the one that went on
+  from that reading. To give numbers, it would have to keep the samples of every former input, and the new one would have to tell its own increments from those that it took over.
+- If a meter comes back to a `register` that it had left, corrections of its first stay are taken for another's, and left out without an error.
+- A user's kind that reads each input's `changes()` apart misses the correction, and the new reader takes it. A list has no place for an input that has left.
 - Increments of users' kinds have no identity, so they go to the present readers.
 - Nothing is known of moves under earlier releases. A tenure also ends if its `register` is rewired to depend on the former reader.
 
@@ -26,4 +29,5 @@ amends that cancel. The cause was older: a bill dated its growth by a term that 
 revises increments which it never passed on, after it takes a meter over. Those go by their date.
 
 **Tests.** `tests/finds/changes/correction_goes_to_the_new_feeder.py` and `correction_misses_a_former_bill_of_a_register.py`, `crates/graph/tests/graph/tenures.rs`,
-and `they_agree_on_corrections_after_meters_have_moved`. `correction_misses_a_former_register.py` shows what is open.
+and `they_agree_on_corrections_after_meters_have_moved`. `correction_misses_a_former_register.py` takes an error for a number.
+With `--no-errors` it shows what is open, as do the two tests in `tenures.rs` that are expected to fail.

@@ -2,10 +2,22 @@
 //!
 //! The list has each correction as many times as it has the input now. *Amends* make up the difference.
 
+use crate::formula::name_hash;
 use crate::{Change, Table, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
+
+/// A correction that a reactor gets beside its inputs' changes.
+#[derive(Clone, Debug)]
+pub struct Amend {
+    /// The name of the signal that made it.
+    pub input: Arc<str>,
+    pub change: Change<Value>,
+    /// It is the opposite of a change in the list, whose reading the reactor never counted.
+    pub is_undoing: bool,
+}
 
 /// Inputs are known by the hashes of their names.
 #[derive(Default, Serialize, Deserialize)]
@@ -57,7 +69,8 @@ impl Counted {
     /// Takes changes that an input has made together, and gives their amends.
     ///
     /// A new increment that comes with the revision of a later one was a part of that, and goes where that goes.
-    pub fn take(&mut self, input: u64, changes: &[&Change<Value>], clock_ms: u64) -> Vec<Change<Value>> {
+    pub fn take(&mut self, name: &str, changes: &[&Change<Value>], clock_ms: u64) -> Vec<Amend> {
+        let input = name_hash(name);
         let spells = self.inputs.get(input).expect("it is followed");
         let place = |change: &Change<Value>| {
             let meter = xxh3_64(&(u128::from(input) << 64 | u128::from(change.meter())).to_le_bytes());
@@ -80,11 +93,13 @@ impl Counted {
             {
                 self.strays.remove(first);
             }
-            let mut amend = change.clone();
-            if times < spells.times {
-                std::mem::swap(&mut amend.old, &mut amend.new);
+            for _ in 0..times.abs_diff(spells.times) {
+                let (mut change, is_undoing) = (change.clone(), times < spells.times);
+                if is_undoing {
+                    std::mem::swap(&mut change.old, &mut change.new);
+                }
+                amends.push(Amend { input: name.into(), change, is_undoing });
             }
-            amends.extend(std::iter::repeat_n(amend, times.abs_diff(spells.times) as usize));
         }
         amends
     }

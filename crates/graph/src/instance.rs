@@ -124,8 +124,8 @@ impl Instance {
 
     /// Before a step: what makes up for the corrections of readings that it counted more or less often than it gets them.
     #[doc(hidden)]
-    pub fn amend(&mut self, changes: &[Change<Value>]) {
-        self.board.amends.extend_from_slice(changes);
+    pub fn amend(&mut self, amends: &[crate::Amend]) {
+        self.board.amends.extend_from_slice(amends);
     }
 
     /// Gives the inputs that have news.

@@ -76,6 +76,8 @@ pub use author::view::{InputView, InputsView, Reading};
 pub use chunk::{Chunk, SavedState};
 #[doc(hidden)]
 pub use chunk::{scoped, use_default_chunks};
+#[doc(hidden)]
+pub use counted::Amend;
 pub use dating::check_at_ms;
 pub use edit::{Edit, Retune, Rewire};
 pub use engine::{Crossing, Engine, Outputs, Rise, SignalState, Slot, Unsaved};

@@ -19,7 +19,7 @@ pub struct Board {
     /// The changes of those sources whose readers want each one, and those that reactors pass on, chained by signal.
     pub log: Vec<Logged>,
     /// For the list of the reactor that runs: see [`counted`](crate::counted).
-    pub(crate) amends: Vec<Change<Value>>,
+    pub(crate) amends: Vec<crate::Amend>,
     /// False only if no date counts in this wave.
     pub has_dates: bool,
     /// By slot, for the inputs that are read over time.
@@ -171,7 +171,7 @@ impl Board {
 
     #[inline]
     pub fn amends_sum(&self) -> i128 {
-        self.amends.iter().map(added).sum()
+        self.amends.iter().map(|amend| added(&amend.change)).sum()
     }
 }
 

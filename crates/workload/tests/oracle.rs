@@ -210,7 +210,7 @@ fn they_agree_on_corrections_after_meters_have_moved() {
         let mut spec = if random.random_ratio(1, 3) { with_other_meters(graph, random) } else { graph.to_spec() };
         let is_meter = |id: &SignalId| graph.is_source(*id) || graph.kind(*id) == "register";
         let meters = Vec::from_iter(graph.ids().filter(is_meter).filter(|&id| graph.value_type(id).name() == "int"));
-        let kinds = ["total", "total_by_key", "window", "bill"];
+        let kinds = ["total", "total_by_key", "window", "bill", "peak"];
         for reactor in spec.reactors.iter_mut().filter(|it| kinds.contains(&it.kind.as_str())) {
             let (first, meter) = (usize::from(reactor.kind == "bill"), *meters.choose(random).unwrap());
             let is_alike = |input: &&mut String| meters.contains(&graph.find(input).unwrap());

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 # Needs the standard program. Usage: SCRIPT PROGRAM [--control]
 # An edit moves a meter from the `register` and the `peak` of a to those of b. Then its last reading is corrected.
-# The control sends the correction just before the edit.
+# The control sends the correction just before the edit. An error will do in place of a number, except with the flag.
+# Also: --no-errors
 from lib import *
 
 KINDS = ("register", "peak")
@@ -19,9 +20,10 @@ def test() -> int:
     steps = [lambda: c.must_edit(rewire=moves), lambda: c.write(("meter", 1090, 0, at_ms + 1))]
     for step in reversed(steps) if CONTROL else steps:
         step()
-    right = {"a/register": 90, "b/register": 0, "a/peak": 1090}
-    wrong = {name: it for name, it in c.read(",".join(right)).items() if it != right[name] and isinstance(it, int)}
-    return judge(f"numbers other than {right}", {}, wrong)
+    right = {"a/register": 90, "b/register": 0, "a/peak": 1090, "b/peak": 0}
+    shown = c.read(",".join(right)).items()
+    wrong = {name: it for name, it in shown if it != right[name] and (isinstance(it, int) or "--no-errors" in sys.argv)}
+    return judge(f"values other than {right}", {}, wrong)
 
 
 main(test)

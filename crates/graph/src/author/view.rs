@@ -4,7 +4,7 @@ use super::change::REPORT;
 use super::ports::reads::{self, Reads};
 use crate::formula::{Formula, Leaf, Tuner};
 use crate::live::{Board, Live, Role, SlotNames, Wires};
-use crate::{Amount, Change, Data, Error, Growth, Number, Result, RuleSet, Value};
+use crate::{Amend, Amount, Change, Data, Error, Growth, Number, Result, RuleSet, Value};
 use std::collections::BTreeSet;
 use std::marker::PhantomData;
 
@@ -266,6 +266,11 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
         self.wires.changed.iter().map(|&edge| self.wires.slots[(edge - self.wires.first_edge) as usize])
     }
 
+    /// Each with its change in the list's type.
+    pub(crate) fn amends(&self) -> impl Iterator<Item = (&'a Amend, Change<T>)> + use<'a, T, R> {
+        self.wires.board.amends.iter().map(|amend| (amend, typed(&amend.change)))
+    }
+
     /// How many updates all inputs have in this wave.
     #[inline]
     pub fn update_count(&self) -> u64 {
@@ -305,7 +310,7 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
         let mut amounts = Vec::new();
         let undated = self.split_as_held(|amount| amounts.push(amount));
         // The correction of what it never counted leaves no trace.
-        let amended = BTreeSet::from_iter(board.amends.iter().map(|amend| amend.at_ms));
+        let amended = BTreeSet::from_iter(board.amends.iter().map(|amend| amend.change.at_ms));
         crate::standard::join_by_date(amounts, |amount| {
             if amount.value != T::default() || !amended.contains(&amount.at_ms) {
                 dated(amount);
@@ -343,7 +348,7 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
                 .flat_map(Change::amounts)
                 .for_each(&mut each);
         }
-        board.amends.iter().filter(|it| it.at_ms.is_some()).map(typed).flat_map(Change::amounts).for_each(each);
+        self.amends().map(|(_, it)| it).filter(|it| it.at_ms.is_some()).flat_map(Change::amounts).for_each(each);
         sum
     }
 
@@ -433,6 +438,6 @@ impl<'a, T: Data, R: reads::EachInput> InputsView<'a, T, R> {
     where
         R: reads::EachUpdate,
     {
-        self.changed().flat_map(|input| input.changes()).chain(self.wires.board.amends.iter().map(typed))
+        self.changed().flat_map(|input| input.changes()).chain(self.amends().map(|(_, change)| change))
     }
 }

@@ -3,7 +3,7 @@
 use super::{Engine, Owned};
 use crate::formula::name_hash;
 use crate::limits::DUE_LEAD_MS;
-use crate::{Change, Graph, Value};
+use crate::{Amend, Change, Graph, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -13,7 +13,7 @@ pub(super) struct Amends {
     /// Whether the reactors have been told how the graph lists their inputs.
     is_in_step: bool,
     /// Those of the open wave, by the reactor's place and the signal's slot.
-    waiting: BTreeMap<(u32, u32), Vec<Change<Value>>>,
+    waiting: BTreeMap<(u32, u32), Vec<Amend>>,
 }
 
 impl Amends {
@@ -37,7 +37,7 @@ impl Amends {
 
     /// Reactors run in the order of their places.
     #[inline(never)]
-    pub fn take(&mut self, place: usize) -> Vec<Change<Value>> {
+    pub fn take(&mut self, place: usize) -> Vec<Amend> {
         let mut next = || self.waiting.first_entry().filter(|it| it.key().0 as usize == place).map(|it| it.remove());
         std::iter::from_fn(&mut next).flatten().collect()
     }
@@ -75,7 +75,7 @@ impl Engine {
     /// For changes that a signal which is [followed](Amends::follows) has made together.
     #[inline(never)]
     pub(super) fn amend(&mut self, slot: u32, changes: &[&Change<Value>]) {
-        let input = name_hash(self.graph.name(self.ids[slot as usize]));
+        let input = self.graph.name(self.ids[slot as usize]);
         for &place in self.amends.holders[&slot].iter().filter(|_| !changes.is_empty()) {
             let owned = &mut self.reactors[place as usize];
             let counted = owned.runner.counted.as_mut().expect("it follows its tenures");

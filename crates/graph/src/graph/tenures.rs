@@ -5,8 +5,8 @@ use crate::{Graph, Merge, RuleSet, SignalId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The other standard kinds add nothing up, or follow each meter by themselves.
-const ADDING_KINDS: [&str; 4] = ["total", "total_by_key", "window", "bill"];
+/// The other standard kinds keep nothing of an input that they lose.
+const ADDING_KINDS: [&str; 7] = ["total", "total_by_key", "window", "bill", "peak", "register", "energy"];
 
 /// An input that has joined or left a reactor's list since it could first have a reading or an increment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -102,6 +102,16 @@ impl<N: Number> Reactor for Peak<N> {
                 }
             }
         }
+        for (amend, change) in inputs.amends() {
+            // The change that is undone has replaced nothing.
+            let (series, new) = ((name_hash(&amend.input), change.meter()), change.new.filter(|_| !amend.is_undoing));
+            let at_ms = change.at_ms.unwrap_or(span.date_ms);
+            finals.insert(series, change.final_ms);
+            self.revise(series, at_ms, Change { new, ..change });
+            if sees_each_expire {
+                self.expiring.insert(at_ms, ());
+            }
+        }
         // Only now, as a later change of this wave may have taken back what an earlier one calls final.
         for (series, final_ms) in finals {
             self.close(series, final_ms.max(span.dated_from_ms()), is_old);

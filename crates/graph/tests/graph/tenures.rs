@@ -1,8 +1,9 @@
 //! A correction goes to the reactors that counted its reading.
 
-use crate::rig::{Rig, reactor};
+use crate::rig::{Rig, graph, reactor};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
-use wavefront_graph::Graph;
+use wavefront_graph::*;
 
 fn edit(rig: &mut Rig, edit: Json) {
     let edited = rig.engine.graph().edited(&serde_json::from_value(edit).unwrap()).unwrap().graph;
@@ -92,4 +93,92 @@ fn a_registers_increments_stay_with_the_bill_that_counted_them() {
     assert_eq!(read(&mut rig, 1150, 3500, 4000), [200.0, 100.0]);
     assert_eq!(read(&mut rig, 1090, 900, 5000), [180.0, 120.0]);
     assert_eq!(read(&mut rig, 1030, 500, 6000), [180.0, 120.0]);
+}
+
+fn two_of(kind: &str) -> Rig {
+    let signals = [
+        json!({"name": "meter"}),
+        json!({"name": "other"}),
+        reactor("a", kind, &["other", "meter"], json!(null)),
+        reactor("b", kind, &["other"], json!(null)),
+    ];
+    let kinds = Kinds::standard().kind::<Apart>("apart").kind::<Together>("together");
+    let mut rig = Rig::of(graph(&kinds, &signals).unwrap());
+    rig.reading("meter", 0, 1000, Some(100)).reading("meter", 0, 1100, Some(200)).wave(1000);
+    move_meter(&mut rig, "a", "b");
+    rig
+}
+
+#[test]
+fn a_peak_follows_the_corrections_of_what_it_has_seen_and_no_others() {
+    let mut rig = two_of("peak");
+    assert_eq!(bills(rig.reading("meter", 0, 1090, Some(200)).wave(2000)), [1090.0, 0.0]);
+    assert_eq!(
+        bills(rig.reading("meter", 0, 7, Some(200)).reading("meter", 0, 5, Some(300)).wave(3000)),
+        [1000.0, 5.0]
+    );
+}
+
+#[test]
+fn a_register_that_cannot_follow_a_correction_says_so() {
+    let mut rig = two_of("register");
+    assert_eq!(bills(rig.reading("meter", 0, 1150, Some(1500)).wave(2000)), [100.0, 50.0]);
+    rig.reading("meter", 0, 1090, Some(200)).wave(3000);
+    assert!(["a", "b"].iter().all(|name| rig.error(name).contains("leave_out_forgotten")));
+    let accept = |name| json!({"name": name, "params": {"leave_out_forgotten": true}});
+    edit(&mut rig, json!({"retune": [accept("a"), accept("b")]}));
+    assert_eq!(bills(rig.wave(4000)), [100.0, 50.0]);
+}
+
+#[test]
+#[should_panic(expected = "it is left out without a word")]
+fn a_register_follows_the_corrections_of_a_meters_earlier_stay() {
+    let mut rig = two_of("register");
+    rig.reading("meter", 0, 1150, Some(1500)).wave(2000);
+    move_meter(&mut rig, "b", "a");
+    rig.wave(3000).reading("meter", 0, 1090, Some(200)).wave(4000);
+    assert_ne!(rig.get("a"), 100, "it is left out without a word");
+}
+
+/// A total that goes through its inputs one by one.
+#[derive(Default, Serialize, Deserialize)]
+struct Apart(i64);
+
+impl Reactor for Apart {
+    type Inputs = Updates<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        let changes = inputs.changed().flat_map(|input| input.changes());
+        self.0 += changes.map(|change| change.new.unwrap_or(0) - change.old.unwrap_or(0)).sum::<i64>();
+        Ok(self.0)
+    }
+}
+
+/// The same, by the changes of the whole list.
+#[derive(Default, Serialize, Deserialize)]
+struct Together(i64);
+
+impl Reactor for Together {
+    type Inputs = Updates<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        self.0 += inputs.changes().map(|change| change.new.unwrap_or(0) - change.old.unwrap_or(0)).sum::<i64>();
+        Ok(self.0)
+    }
+}
+
+#[test]
+fn an_authors_kind_gets_corrections_with_its_lists_changes() {
+    assert_eq!(bills(two_of("together").reading("meter", 0, 100, Some(200)).wave(2000)), [1100.0, 0.0]);
+}
+
+#[test]
+#[should_panic(expected = "it goes to the present reader")]
+fn an_authors_kind_gets_corrections_input_by_input() {
+    let totals = bills(two_of("apart").reading("meter", 0, 100, Some(200)).wave(2000));
+    assert_eq!(totals, [1100.0, 0.0], "it goes to the present reader");
 }

@@ -20,7 +20,7 @@ fn object<'a>(values: impl Iterator<Item = (&'a u64, &'a String)>) -> String {
 impl TotalByKey {
     pub fn step(&mut self, graph: &Graph, id: SignalId, signals: &Signals, error: Option<&Value>) -> Value {
         let listed = graph.inputs(id).iter().flat_map(|&input| signals.changes_of(graph, input));
-        for change in listed.chain(signals.amends_of(id).iter().cloned()) {
+        for change in listed.chain(signals.amends_of(id).iter().map(|amend| amend.change.clone())) {
             let total = self.totals.entry(change.key).or_default();
             *total +=
                 amounts(change).map(|it| i128::from(it.value) * if it.is_taken_back { -1 } else { 1 }).sum::<i128>();

@@ -3,7 +3,7 @@
 use super::Oracle;
 use std::collections::BTreeMap;
 use wavefront_graph::limits::DUE_LEAD_MS;
-use wavefront_graph::{Change, Graph, SignalId, Tenure, Value, WaveTime};
+use wavefront_graph::{Amend, Change, Graph, SignalId, Tenure, Value, WaveTime};
 
 /// By input and reactor.
 pub type Counts = BTreeMap<(SignalId, SignalId), Count>;
@@ -61,7 +61,9 @@ impl Oracle {
                     count.since.insert(at, then);
                     let undone = Change { old: change.new.clone(), new: change.old.clone(), ..change.clone() };
                     for amend in (count.times..then).map(|_| change).chain((then..count.times).map(|_| &undone)) {
-                        self.signals.amends.entry(reactor).or_default().push(amend.clone());
+                        let (input, is_undoing) = (self.graph.name(input).into(), then < count.times);
+                        let amend = Amend { input, change: amend.clone(), is_undoing };
+                        self.signals.amends.entry(reactor).or_default().push(amend);
                         super::mark(&mut self.signals.news, &[reactor]);
                     }
                 }

@@ -261,10 +261,11 @@ impl Model {
                 let inputs = if signals.has_news(id) { inputs } else { &[] };
                 Some(window.step(*ms, signals.time, update_sum(inputs), dated(inputs)))
             }
-            Self::Peak { ms, empty, peak } => Some(peak.step(*ms, graph, inputs, signals).unwrap_or((*empty).into())),
+            Self::Peak { ms, empty, peak } => Some(peak.step(*ms, graph, id, signals).unwrap_or((*empty).into())),
             Self::Bill(bill) => bill.step(signals, update_sum(&inputs[1..]), dated(&inputs[1..]), &mut growth),
             Self::Register { dial, register } => {
                 let total = register.step(dial.map(i128::from), graph, inputs, signals, passed);
+                register.note_moved(signals.amends_of(id));
                 if let Some(at_ms) = register.left_out_ms {
                     let (name, time) =
                         (graph.name(id), jiff::Timestamp::from_millisecond(at_ms as i64).unwrap_or_default());

@@ -7,7 +7,7 @@ use super::kinds::number;
 use super::signals::{SPARE_PARTS, parts};
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use wavefront_graph::{Change, Graph, SignalId, Value};
+use wavefront_graph::{Amend, Change, Graph, SignalId, Value};
 
 /// A time, whether it is a wave's, and a serial number.
 type Place = (u64, bool, u64);
@@ -81,6 +81,16 @@ impl Register {
         }
         series.redo((0, false, 0));
         self.meters.insert((source, recent[0].key), series);
+    }
+
+    /// It cannot follow the correction of a meter that it has lost, or of a reading from which it took one over.
+    pub fn note_moved(&mut self, amends: &[Amend]) {
+        for Amend { input, change, is_undoing } in amends {
+            let joined_ms = self.meters.get(&(input.to_string(), change.key)).and_then(|series| series.joined_ms);
+            if !is_undoing || (joined_ms.is_some() && change.at_ms > joined_ms) {
+                self.left_out_ms = self.left_out_ms.or(change.at_ms);
+            }
+        }
     }
 
     pub fn step(

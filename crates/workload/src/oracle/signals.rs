@@ -5,7 +5,7 @@ use super::kinds::number;
 use super::merge::{News, unwritten};
 use super::price::Moment;
 use std::collections::{BTreeMap, BTreeSet};
-use wavefront_graph::{Amount, Change, Graph, Merge, Reading, Seen, SignalId, Value, WaveTime};
+use wavefront_graph::{Amend, Amount, Change, Graph, Merge, Reading, Seen, SignalId, Value, WaveTime};
 
 /// The `origin` of a change that tells how many more of a register's updates are only further parts of a wide rise.
 pub const SPARE_PARTS: Option<u64> = Some(1);
@@ -25,7 +25,7 @@ pub struct Signals {
     pub changes: Vec<Vec<Change<Value>>>,
     with_changes: Vec<SignalId>,
     /// By reactor, the corrections that it gets beside its inputs', and those that it must take back.
-    pub amends: BTreeMap<SignalId, Vec<Change<Value>>>,
+    pub amends: BTreeMap<SignalId, Vec<Amend>>,
     /// Whether any change has a date.
     pub has_dates: bool,
     /// How many values are errors.
@@ -178,13 +178,16 @@ impl Signals {
         inputs.flat_map(move |&id| self.updates(graph, id)).filter_map(dated)
     }
 
-    pub fn amends_of(&self, reactor: SignalId) -> &[Change<Value>] {
+    pub fn amends_of(&self, reactor: SignalId) -> &[Amend] {
         self.amends.get(&reactor).map_or(&[], Vec::as_slice)
     }
 
     /// Their times and amounts.
     pub fn amended(&self, reactor: SignalId) -> impl Iterator<Item = (Option<u64>, i128)> {
-        self.amends_of(reactor).iter().cloned().flat_map(amounts).map(|amount| (amount.at_ms, signed(amount)))
+        self.amends_of(reactor)
+            .iter()
+            .flat_map(|amend| amounts(amend.change.clone()))
+            .map(|amount| (amount.at_ms, signed(amount)))
     }
 
     /// As [`dated`](Self::dated), but each date that has amends comes once, and only if something is left of it.

@@ -3,7 +3,7 @@
 use super::Signals;
 use super::signals::{amounts, has_increments};
 use std::collections::{BTreeMap, VecDeque};
-use wavefront_graph::{Amount, Graph, SignalId, WaveTime};
+use wavefront_graph::{Amount, Change, Graph, SignalId, WaveTime};
 
 #[derive(Default)]
 pub struct Window {
@@ -58,7 +58,7 @@ pub struct Peak {
 }
 
 impl Peak {
-    pub fn step(&mut self, ms: u64, graph: &Graph, inputs: &[SignalId], signals: &Signals) -> Option<i128> {
+    pub fn step(&mut self, ms: u64, graph: &Graph, peak: SignalId, signals: &Signals) -> Option<i128> {
         let now_ms = [signals.time.time_ms, signals.time.clock_ms()];
         let (clock_ms, from_ms) =
             std::mem::replace(&mut self.before_ms, (now_ms[1], (now_ms[1] + 1).saturating_sub(ms)));
@@ -67,12 +67,19 @@ impl Peak {
             self.updates[1].retain(|&(_, at_ms, ..), _| at_ms >= from_ms);
             self.spare_parts.retain(|&(at_ms, ..), _| at_ms >= from_ms);
         }
-        for (id, (change, more)) in inputs.iter().flat_map(|&id| signals.spare_parts(id).map(move |it| (id, it))) {
+        for (id, (change, more)) in
+            graph.inputs(peak).iter().flat_map(|&id| signals.spare_parts(id).map(move |it| (id, it)))
+        {
             let place = (change.at_ms.unwrap_or(now_ms[1]), graph.name(id).into(), change.meter());
             let count = self.spare_parts.entry(place).or_default();
             *count = (*count + more).max(0);
         }
-        for (id, change) in inputs.iter().flat_map(|&id| signals.changes_of(graph, id).map(move |it| (id, it))) {
+        let listed = graph.inputs(peak).iter().flat_map(|&id| signals.changes_of(graph, id).map(move |it| (id, it)));
+        let amends = signals.amends_of(peak).iter().map(|amend| {
+            let new = amend.change.new.clone().filter(|_| !amend.is_undoing);
+            (graph.find(&amend.input).expect("it is in the graph"), Change { new, ..amend.change.clone() })
+        });
+        for (id, change) in listed.chain(amends) {
             let (key, time) = (change.meter(), usize::from(change.at_ms.is_some() || has_increments(graph, id)));
             for Amount { at_ms, value, is_taken_back } in amounts(change) {
                 let update = (value, at_ms.unwrap_or(now_ms[time]), graph.name(id).into(), key);

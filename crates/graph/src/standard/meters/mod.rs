@@ -162,5 +162,25 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
                 report.into_iter().for_each(|report| wave.pass_on(Change { key, via, ..report }));
             }
         }
+        self.note_moved(inputs, wave);
+    }
+
+    /// It has forgotten the meters that it lost, so it cannot follow their corrections. Nor can it tell its own part of
+    /// the correction of a reading from which it took a meter over.
+    fn note_moved<P>(&mut self, inputs: &View<Updates<N>>, wave: &mut Wave<P>) {
+        for (amend, change) in inputs.amends() {
+            let at_ms = change.at_ms.unwrap_or(wave.clock_ms());
+            let is_revised = |meter: &Meter<N, R>| {
+                meter.joined_stamp > 0 && !(R::IS_CUMULATIVE && meter.was_counted_elsewhere(at_ms))
+            };
+            let mut listed = inputs.changed().filter(|input| input.name() == &*amend.input);
+            let all = self.inputs.states_mut();
+            if !amend.is_undoing || listed.any(|it| all[it.index()].meters.get(&change.meter()).is_some_and(is_revised))
+            {
+                let value = if amend.is_undoing { change.old.or(change.new) } else { change.new.or(change.old) };
+                wave.set_aside(&mut self.aside, change.key, at_ms, value.unwrap_or_default());
+                self.unknown_ms.get_or_insert(at_ms);
+            }
+        }
     }
 }
