@@ -149,6 +149,10 @@ impl Evaluator {
         self.engine.value(signal)
     }
 
+    pub fn amended_by(&self, reactor: SignalId) -> impl Iterator<Item = SignalId> {
+        self.engine.amended_by(reactor)
+    }
+
     pub fn outputs(&self, signal: SignalId) -> Option<wavefront_graph::Outputs> {
         self.engine.outputs(signal)
     }

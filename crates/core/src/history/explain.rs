@@ -52,7 +52,7 @@ fn explain(name: &str, block: &Block, scene: &mut Scene, bench: &mut Bench) -> R
         let (mut causes, mut steady) = (vec![], vec![]);
         let mut inputs: IndexSet<SignalId, FxBuildHasher> = graph.inputs(signal).iter().copied().collect();
         // A former input may have had a correction.
-        inputs.extend(graph.tenured(signal).filter(|it| has_news[signal.index()] && has_news[it.index()]));
+        inputs.extend(scene.evaluator.amended_by(signal).filter(|input| has_news[input.index()]));
         for &input in &inputs {
             if !has_news[input.index()] {
                 let shown = || Steady { name: graph.name(input).into(), value: value(input) };

@@ -3,7 +3,7 @@
 use super::{Engine, Owned};
 use crate::formula::name_hash;
 use crate::limits::DUE_LEAD_MS;
-use crate::{Amend, Change, Graph, Value};
+use crate::{Amend, Change, Graph, SignalId, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -14,10 +14,12 @@ pub(super) struct Amends {
     is_in_step: bool,
     /// Those of the open wave, by the reactor's place and the signal's slot.
     waiting: BTreeMap<(u32, u32), Vec<Amend>>,
+    /// The reactors that got any in the last wave, each with the signal that made them.
+    pub made: BTreeSet<(SignalId, SignalId)>,
 }
 
 impl Amends {
-    pub fn new(graph: &Graph, reactors: &[Owned], slot_of: impl Fn(crate::SignalId) -> usize) -> Self {
+    pub fn new(graph: &Graph, reactors: &[Owned], slot_of: impl Fn(SignalId) -> usize) -> Self {
         let mut amends = Self::default();
         for (owned, place) in reactors.iter().zip(0..) {
             graph.tenured(owned.id).for_each(|it| amends.holders.entry(slot_of(it) as u32).or_default().push(place));
@@ -44,6 +46,12 @@ impl Amends {
 }
 
 impl Engine {
+    /// The signals that made amends to an owned reactor in the last wave.
+    #[doc(hidden)]
+    pub fn amended_by(&self, reactor: SignalId) -> impl Iterator<Item = SignalId> {
+        self.amends.made.range((reactor, SignalId(0))..=(reactor, SignalId(u32::MAX))).map(|&(_, input)| input)
+    }
+
     /// Before the first wave's updates, so that all which came under earlier graphs is known.
     pub(super) fn follow_tenures(&mut self) {
         if std::mem::replace(&mut self.amends.is_in_step, true) {
@@ -83,6 +91,7 @@ impl Engine {
             if !amends.is_empty() {
                 self.amends.waiting.entry((place, slot)).or_default().extend(amends);
                 self.marked.insert(owned.wake_edge);
+                self.amends.made.insert((owned.id, self.ids[slot as usize]));
             }
             self.unsaved.insert(owned.slot);
         }

@@ -22,6 +22,7 @@ impl Engine {
     pub fn begin(&mut self, wave: u64, time: impl Into<WaveTime>) {
         (self.wave, self.time) = (wave, time.into());
         self.passed_on.clear();
+        self.amends.made.clear();
         set_chunk_bytes(self.graph.kinds().chunk_bytes());
         self.follow_tenures();
         let has_old_rules = self.time.clocks.is_none();

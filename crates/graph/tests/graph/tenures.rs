@@ -140,6 +140,14 @@ fn a_register_follows_the_corrections_of_a_meters_earlier_stay() {
     assert_ne!(rig.get("a"), 100, "it is left out without a word");
 }
 
+#[test]
+fn only_a_correction_makes_a_former_input_a_cause() {
+    let mut rig = two_of("total");
+    let causes = |rig: &Rig| Vec::from_iter(rig.engine.amended_by(rig.id("a")));
+    assert_eq!(causes(rig.reading("meter", 0, 1, Some(200)).wave_without_failover(2000)), [rig.id("meter")]);
+    assert_eq!(causes(rig.write("meter", 1).write("other", 1).wave_without_failover(3000)), []);
+}
+
 /// A total that goes through its inputs one by one.
 #[derive(Default, Serialize, Deserialize)]
 struct Apart(i64);

@@ -23,7 +23,7 @@ use signals::{Growth, Signals, has_increments};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use wavefront_graph::guard::with_run_stack;
-use wavefront_graph::{Change, Graph, Instance, ReactorSpec, Seen, SignalId, Update, Value, WaveTime};
+use wavefront_graph::{Amend, Change, Graph, Instance, ReactorSpec, Seen, SignalId, Update, Value, WaveTime};
 
 /// Fewer are not worth waking other threads for.
 const PARALLEL_BATCHES_MIN: usize = 256;
@@ -185,6 +185,11 @@ impl Oracle {
     /// What an [`Instance`] that reads the signal saw of it in the last wave.
     pub fn seen(&self, id: SignalId) -> Seen<'_> {
         self.signals.seen(id)
+    }
+
+    /// What a reactor got in the last wave beside its inputs' changes.
+    pub fn amends(&self, reactor: SignalId) -> &[Amend] {
+        self.signals.amends_of(reactor)
     }
 
     /// How many readings the source has set aside.
