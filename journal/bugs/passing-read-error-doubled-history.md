@@ -11,5 +11,4 @@ Until then it is still read, since it may hold the last copy. A record that was 
 
 **Test.** `a_damaged_segment_goes_once_a_refill_has_replaced_it_and_no_sooner` in `log/store/tests.rs`, and `storage/passing_read_error_doubles_history`.
 
-**Left.** By reading: the intact neighbours of a damaged stretch are refilled with it and stay, since later blocks may name their blobs. A later start takes the
-deleted segment for a lost one, and has its neighbours refilled again.
+**Left.** By reading: the intact neighbours of a damaged stretch are refilled with it and stay, since later blocks may name their blobs.

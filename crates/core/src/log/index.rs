@@ -73,7 +73,7 @@ impl Entry {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Segment {
     /// What it takes on the disk, readable or not.
-    bytes: u64,
+    pub bytes: u64,
     has_record: bool,
     last_wave: Wave,
     extents: Vec<Extent>,
@@ -89,6 +89,13 @@ struct Extent {
     is_damaged: bool,
     offset: u64,
     end: u64,
+}
+
+pub struct Outdated {
+    pub id: u64,
+    pub bytes: u64,
+    pub k: usize,
+    pub last_wave: Wave,
 }
 
 impl Index {
@@ -165,12 +172,35 @@ impl Index {
         is_news
     }
 
-    pub fn mark_segments_damaged(&mut self, ids: RangeInclusive<u64>) {
-        self.segments.range_mut(ids).flat_map(|(_, segment)| &mut segment.extents).for_each(|it| it.is_damaged = true);
-        self.recount();
+    /// What these segments have of the waves after this one is a gap from the next [`Self::recount`] on.
+    pub fn give_up(&mut self, ids: RangeInclusive<u64>, after: Wave) {
+        let extents = self.segments.range_mut(ids).flat_map(|(_, segment)| &mut segment.extents);
+        extents.filter(|it| it.last > after).for_each(|it| it.is_damaged = true);
     }
 
-    fn recount(&mut self) {
+    pub fn k_max(&self) -> Option<usize> {
+        self.standard.k_max
+    }
+
+    /// The segments before the newest that are mostly in too wide a code. It takes where the fragments of states are,
+    /// each with its `k`, since those may have segments of their own.
+    pub fn outdated(&self, states: impl Iterator<Item = (DiskRange, usize)>) -> Vec<Outdated> {
+        let (Some(k_max), Some(newest)) = (self.k_max(), self.newest_segment()) else { return vec![] };
+        let blocks = self.segments.iter().flat_map(|(&id, segment)| segment.extents.iter().map(move |it| (id, it)));
+        let blocks = blocks.map(|(id, it)| (id, it.end - it.offset, it.k));
+        let mut wide = BTreeMap::<u64, (u64, usize)>::new();
+        for (id, bytes, k) in blocks.chain(states.map(|(at, k)| (at.segment, at.len, k))).filter(|it| it.2 > k_max) {
+            let sum = wide.entry(id).or_default();
+            *sum = (sum.0 + bytes, sum.1.max(k));
+        }
+        let outdated = |(&id, &(wide_bytes, k)): (&u64, &(u64, usize))| {
+            let &Segment { bytes, last_wave, .. } = self.segments.get(&id)?;
+            (2 * wide_bytes > bytes).then_some(Outdated { id, bytes, k, last_wave })
+        };
+        wide.range(..newest).filter_map(outdated).collect()
+    }
+
+    pub fn recount(&mut self) {
         (self.held, self.widest_k) = Default::default();
         for extent in self.segments.values().flat_map(|segment| &segment.extents) {
             self.standard.count(extent, &mut self.held, &mut self.widest_k);
@@ -239,9 +269,8 @@ impl Index {
         self.segments.range(..id).max_by_key(|(_, segment)| segment.last_wave).map(|(&id, _)| id)
     }
 
-    /// Whether there are segments, and none is empty or unreadable.
-    pub fn has_only_records(&self) -> bool {
-        !self.segments.is_empty() && self.segments.values().all(|segment| segment.has_record)
+    pub fn is_empty(&self) -> bool {
+        self.segments.is_empty()
     }
 
     /// The last wave that anything on the disk is kept for.

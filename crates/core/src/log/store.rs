@@ -3,6 +3,7 @@
 mod budget;
 mod opening;
 mod reads;
+mod replaced;
 mod scrub;
 mod stored;
 mod summary;
@@ -67,6 +68,10 @@ pub struct Store {
     first_vote: Option<RosterVersion>,
     history_k: Option<usize>,
     offset: u64,
+    /// Segments were replaced since the last one began.
+    owes_summary: bool,
+    /// The largest useful `k`, the floor and the segment when it last looked for outdated segments.
+    reviewed: (usize, Wave, u64),
     queue: Vec<Fragment>,
     queue_bytes: usize,
     queued_acks: Vec<(Term, u64)>,
@@ -95,6 +100,8 @@ impl Store {
             first_vote: None,
             history_k: None,
             offset: 0,
+            owes_summary: false,
+            reviewed: Default::default(),
             queue: vec![],
             queue_bytes: 0,
             queued_acks: vec![],
@@ -233,7 +240,8 @@ impl Store {
                 if self.is_current() && self.queued_acks.is_empty() && !self.must_record_checkpoint() {
                     return;
                 }
-                if self.offset >= self.budget.segment_bytes(cx) || self.state.scrub.is_damaged(self.state.segment) {
+                let must_end = self.owes_summary || self.state.scrub.is_damaged(self.state.segment);
+                if self.offset >= self.budget.segment_bytes(cx) || must_end {
                     self.start_segment();
                 }
                 self.queue_bytes = 0;
@@ -242,6 +250,7 @@ impl Store {
         };
         let Stored { promised, checkpoint, damaged, segment, expired_through, floor, .. } = self.state;
         let identity = self.state.identity.clone().filter(|_| self.offset == 0 || self.synced.roster != roster);
+        self.owes_summary &= self.offset > 0;
         let summary = if self.offset == 0 { self.state.summary() } else { Bytes::new() };
         let record = Record {
             promised,

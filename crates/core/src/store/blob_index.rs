@@ -168,6 +168,11 @@ impl BlobIndex {
         self.states.extend(states);
     }
 
+    /// Where the fragments of states are that are no whole copies, each with its `k`.
+    pub fn coded_states(&self) -> impl Iterator<Item = (DiskRange, usize)> {
+        self.states.iter().filter(|(_, label)| label.index.is_some()).map(|(&(_, at), label)| (at, label.code.k.into()))
+    }
+
     /// Whether anyone has fetched a blob since the last call.
     pub fn take_was_read(&mut self) -> bool {
         take(&mut self.was_read)

@@ -122,6 +122,7 @@ impl Store {
         }
         self.state.expired_through = self.state.expired_through.max(history);
         self.state.inventory.forget_through(kept);
+        self.give_up_outdated(cx, limit / 2);
         self.drop_replaced(cx, kept);
         while self.drop_segment(cx, kept, limit).is_some() {}
         while self.state.index.bytes() > limit && self.drop_segment(cx, Wave::MAX, limit).is_some() {}
@@ -132,8 +133,11 @@ impl Store {
             );
         }
         cx.disk_waves = limit.saturating_mul(RECENT_WAVES) / self.budget.recent_bytes().max(1);
-        self.budget.crowded_through = self.state.index.excess_through(limit / 4 * 3);
-        self.budget.doomed_through = self.state.index.excess_through(limit / 8 * 7).min(self.synced.floor);
+        // No history is to go for segments that are about to be replaced.
+        let passing = self.given_up_bytes();
+        self.budget.crowded_through = self.state.index.excess_through(limit / 4 * 3 + passing);
+        self.budget.doomed_through =
+            self.state.index.excess_through((limit / 8 * 7).saturating_add(passing).min(limit)).min(self.synced.floor);
     }
 
     /// Drops the queued fragments if they would take the disk's last room. That is kept for the record of a later

@@ -31,7 +31,8 @@ pub struct Scrub {
     suspects: BTreeMap<u64, Micros>,
     /// Since when the device has failed each scrub of these.
     failing: BTreeMap<u64, Micros>,
-    damaged: BTreeSet<u64>,
+    /// Or given up for another reason.
+    pub(super) damaged: BTreeSet<u64>,
     /// The round goes on at this segment.
     cursor: u64,
     due_us: Micros,
@@ -91,6 +92,19 @@ impl Scrub {
         self.damaged.contains(&segment)
     }
 
+    /// Each with its last wave.
+    pub(super) fn given_up(&self) -> impl Iterator<Item = (u64, Wave)> {
+        self.damaged.iter().map(|&id| (id, self.seals[&id].last_wave))
+    }
+
+    pub(super) fn has_seal(&self, segment: u64) -> bool {
+        self.seals.contains_key(&segment)
+    }
+
+    pub(super) fn checkpoint_at(&self, segment: u64) -> Wave {
+        self.checkpoints.get(&segment).copied().unwrap_or(0)
+    }
+
     pub(super) fn suspect(&mut self, cx: &Context, segment: u64) {
         if self.seals.contains_key(&segment) && !self.suspects.contains_key(&segment) {
             self.suspects.insert(segment, 0);
@@ -106,7 +120,7 @@ impl Scrub {
 
     /// The first segment after this one that began at a checkpoint of this wave or a later one, and that checkpoint.
     /// The blocks that name the segment's blobs come before both.
-    fn past(&self, id: u64, last_wave: Wave) -> Option<(u64, Wave)> {
+    pub(super) fn past(&self, id: u64, last_wave: Wave) -> Option<(u64, Wave)> {
         self.checkpoints.range(id + 1..).map(|(&id, &wave)| (id, wave)).find(|&(_, wave)| wave >= last_wave)
     }
 
@@ -212,24 +226,6 @@ impl Store {
         }
     }
 
-    /// Deletes the damaged segments that a refill has replaced. Until then, what is left of them may be the last copy.
-    pub(super) fn drop_replaced(&mut self, cx: &mut Context, kept: Wave) {
-        let Stored { scrub, index, checkpoint, .. } = &self.state;
-        // A node without room for some of the history is not refilled with that.
-        if scrub.damaged.is_empty() || self.budget.dropped_through() > kept {
-            return;
-        }
-        let whole_through = self.gap(kept).map_or(*checkpoint, |(first, _)| first - 1);
-        let is_replaced = |&id: &u64| {
-            let last_wave = scrub.seals[&id].last_wave;
-            let named_through = scrub.past(id, last_wave).map_or(*checkpoint, |(_, wave)| wave);
-            last_wave <= self.synced.floor && named_through <= whole_through && index.newest_segment() > Some(id)
-        };
-        for id in Vec::from_iter(scrub.damaged.iter().copied().filter(is_replaced)) {
-            self.delete(cx, id);
-        }
-    }
-
     /// Takes the files that the folder had at a time when no segment after `newest` had a record.
     pub(super) fn on_listed(&mut self, cx: &mut Context, newest: u64, files: &[u64]) {
         let known = self.state.scrub.seals.range(..=newest).map(|(&id, _)| id);
@@ -271,7 +267,8 @@ impl Stored {
         // until a later checkpoint.
         let past = self.scrub.past(id, seal.last_wave);
         let first = self.index.latest_before(id).unwrap_or(id);
-        self.index.mark_segments_damaged(first..=past.map_or(u64::MAX, |(past, _)| past));
+        self.index.give_up(first..=past.map_or(u64::MAX, |(past, _)| past), 0);
+        self.index.recount();
         if seal.last_wave > self.checkpoint {
             self.inventory.forget_blobs();
         }

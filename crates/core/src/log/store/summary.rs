@@ -46,7 +46,11 @@ impl Stored {
         let (mut firsts, mut summaries) = (BTreeMap::new(), BTreeMap::new());
         for &file @ (id, _) in files {
             let Some((first, secret)) = first_record(file, &mut read)? else { continue };
-            summaries.extend(postcard::from_bytes(&first.summary).ok().map(|summary: Summary| (summary.id, summary)));
+            if let Ok((summary, rest)) = postcard::take_from_bytes::<Summary>(&first.summary) {
+                summaries.insert(summary.id, summary);
+                // Format 2 has no such list.
+                self.replaced.extend(postcard::from_bytes::<BTreeMap<u64, Wave>>(rest).unwrap_or_default());
+            }
             self.scrub.on_begun(id, first.checkpoint);
             let standing = Record { fragments: vec![], blob_fragments: vec![], summary: Bytes::new(), ..first };
             firsts.insert(id, (standing, secret));
@@ -83,17 +87,21 @@ impl Stored {
                 }
             }
         }
+        summaries.retain(|id, _| !self.replaced.contains_key(id));
         self.scrub.vanished.extend(summaries.into_iter().map(|(id, summary)| (id, summary.seal)));
         self.segment = files.last().map_or(0, |(last, _)| last + 1);
         Ok(())
     }
 
-    /// Of the newest segment with a record, for the first record of the next.
+    /// Of the newest segment with a record, for the first record of the next. The replaced segments follow it.
     pub(super) fn summary(&self) -> Bytes {
         let summary = |id| {
             let (blocks, blobs) = (self.index.segment(id)?.clone(), self.blob_index.segment(id));
             Some(Summary { id, seal: self.anchors.seal(id)?, blocks, blobs, missing: self.inventory.missing.clone() })
         };
-        self.index.newest_segment().and_then(summary).map_or_else(Bytes::new, |it| crate::types::encode(&it).into())
+        self.index
+            .newest_segment()
+            .and_then(summary)
+            .map_or_else(Bytes::new, |it| crate::types::encode(&(it, &self.replaced)).into())
     }
 }

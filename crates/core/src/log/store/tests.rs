@@ -305,6 +305,21 @@ fn a_damaged_segment_goes_once_a_refill_has_replaced_it_and_no_sooner() {
     assert_eq!(store.gap(0), None);
     assert!((first..=last).all(|wave| machine.fetch(&mut cx, &mut store, wave) > Some(0)));
     assert!(machine.is_verified_as(1));
+    machine.write(&mut cx, &mut store, 5002);
+    let (mut cx, mut store) = machine.start(3);
+    machine.pass(&mut cx, &mut store, SECOND);
+    assert_eq!(store.gap(0), None);
+}
+
+#[test]
+fn a_first_write_that_was_cut_short_is_no_past() {
+    let mut sound = Machine::default();
+    sound.run(1, 1);
+    let record = &sound.segments[&0];
+    let has_past =
+        |bytes: &[u8]| Machine { segments: [(0, bytes.to_vec())].into(), ..Machine::default() }.start(2).1.has_past();
+    assert!((0..record.len()).all(|len| !has_past(&record[..len])));
+    assert!(has_past(&[0; 5000]));
 }
 
 #[test]

@@ -1,0 +1,59 @@
+//! Deletes segments that a refill has replaced, so that history does not take its room twice.
+//!
+//! A segment is *given up* if it is damaged, or if it is in a code that no longer suits the members and the disk has no
+//! room for both. All that rests on it then counts as a gap. It is still read until that is filled.
+
+use super::{Store, Stored};
+use crate::context::Context;
+use crate::types::Wave;
+
+impl Store {
+    /// Gives up the segments that are mostly of no use, if the history that is cut again would crowd the disk beside them.
+    pub(super) fn give_up_outdated(&mut self, cx: &mut Context, crowded_bytes: u64) {
+        let Stored { index, blob_index, scrub, segment, .. } = &mut self.state;
+        let Some(k_max) = index.k_max() else { return };
+        let review = (k_max, self.synced.floor, *segment);
+        if std::mem::replace(&mut self.reviewed, review) == review {
+            return;
+        }
+        let mut outdated = index.outdated(blob_index.coded_states());
+        outdated.retain(|it| it.last_wave <= self.synced.floor && scrub.has_seal(it.id) && !scrub.is_damaged(it.id));
+        let new_bytes: u64 = outdated.iter().map(|it| it.bytes * it.k as u64 / (k_max as u64 / 2).max(1)).sum();
+        if outdated.is_empty() || index.bytes() + new_bytes <= crowded_bytes {
+            return;
+        }
+        for it in outdated {
+            cx.debug("segment_outdated", String::new());
+            scrub.damaged.insert(it.id);
+            let first = index.latest_before(it.id).unwrap_or(it.id);
+            let last = scrub.past(it.id, it.last_wave).map_or(u64::MAX, |(past, _)| past);
+            // Older blocks there came in a refill, each with its own blobs.
+            index.give_up(first..=last, scrub.checkpoint_at(first));
+            index.give_up(it.id..=it.id, 0);
+        }
+        index.recount();
+    }
+
+    pub(super) fn given_up_bytes(&self) -> u64 {
+        self.state.scrub.given_up().filter_map(|(id, _)| self.state.index.segment(id)).map(|it| it.bytes).sum()
+    }
+
+    pub(super) fn drop_replaced(&mut self, cx: &mut Context, kept: Wave) {
+        self.state.replaced.retain(|_, last_wave| *last_wave > kept);
+        let Stored { scrub, index, checkpoint, .. } = &self.state;
+        // A node without room for some of the history is not refilled with that.
+        if scrub.damaged.is_empty() || self.budget.dropped_through() > kept {
+            return;
+        }
+        let whole_through = self.gap(kept).map_or(*checkpoint, |(first, _)| first - 1);
+        let is_replaced = |&(id, last_wave): &(u64, Wave)| {
+            let named_through = scrub.past(id, last_wave).map_or(*checkpoint, |(_, wave)| wave);
+            last_wave <= self.synced.floor && named_through <= whole_through && index.newest_segment() > Some(id)
+        };
+        for (id, last_wave) in Vec::from_iter(scrub.given_up().filter(is_replaced)) {
+            self.delete(cx, id);
+            self.state.replaced.insert(id, last_wave);
+            self.owes_summary = true;
+        }
+    }
+}
