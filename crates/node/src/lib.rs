@@ -34,7 +34,7 @@ mod start;
 mod subscription;
 mod workers;
 
-pub use disk::default_anchor;
+pub use disk::{may_hold_a_member, was_anchored_in_a_cluster};
 pub use handle::{Answer, Handle};
 pub use http::{ChangeReport, ErrorBody, NodeReport};
 pub use past::{Time, WaveOrTime};

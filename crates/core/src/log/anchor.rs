@@ -115,6 +115,11 @@ impl Anchors {
         Self { in_memory: Claim::read(in_memory), on_disk: Claim::read(on_disk), ..Self::default() }
     }
 
+    /// Call it before [`Self::judge`].
+    pub fn name_a_cluster(&self) -> bool {
+        self.in_memory.iter().chain(&self.on_disk).any(|claim| claim.anchor.tie.is_some())
+    }
+
     pub fn on_loaded(&mut self, at: DiskRange, record: &Record, bytes: &[u8]) {
         self.on_sealed(at.segment, self.seal(at.segment).unwrap_or_default().extended(at, record, bytes));
     }

@@ -3,9 +3,11 @@
 mod anchors;
 mod appender;
 mod folder;
+mod membership;
 
 pub use anchors::{Anchors, default_anchor};
 pub use folder::Folder;
+pub use membership::{may_hold_a_member, was_anchored_in_a_cluster};
 
 use crate::mailbox::{Mailbox, Message};
 use crate::process::{named, spawn_vital};

@@ -135,7 +135,7 @@ impl Args {
         }
         let graph = app.load_graph(self.graph.as_deref());
         match graph.and_then(|graph| isolated(move || Ok(Genesis::new(graph, nodes)?))) {
-            Err(error) if crate::local::has_data(&self.dir) => {
+            Err(error) if wavefront_node::may_hold_a_member(&self.dir) => {
                 tracing::warn!(event = "graph_unused", "{}", unused_graph(&error));
                 Ok(None)
             }

@@ -220,13 +220,7 @@ fn wait_until_free(NodeEntry { name, http, .. }: &NodeEntry) -> Result<()> {
 }
 
 fn has_anchors(dir: &Path, nodes: usize) -> bool {
-    let anchors = (0..nodes).filter_map(|index| wavefront_node::default_anchor(&dir.join(format!("n{index}"))).ok());
-    anchors.filter_map(|anchor| anchor.metadata().ok()).any(|anchor| anchor.len() > 0)
-}
-
-/// Of one node's data folder.
-pub fn has_data(dir: &Path) -> bool {
-    fs::read_dir(dir).is_ok_and(|mut files| files.next().is_some())
+    (0..nodes).any(|index| wavefront_node::was_anchored_in_a_cluster(&dir.join(format!("n{index}"))))
 }
 
 fn nodes_with_data(dir: &Path) -> Result<Vec<usize>> {
@@ -234,7 +228,7 @@ fn nodes_with_data(dir: &Path) -> Result<Vec<usize>> {
     for entry in fs::read_dir(dir)? {
         let entry = entry?;
         let index = entry.file_name().to_str().and_then(|name| name.strip_prefix('n')?.parse::<usize>().ok());
-        nodes.extend(index.filter(|_| has_data(&entry.path())));
+        nodes.extend(index.filter(|_| wavefront_node::may_hold_a_member(&entry.path())));
     }
     Ok(nodes)
 }

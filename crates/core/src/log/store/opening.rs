@@ -9,6 +9,11 @@ use crate::types::{Config, StartError, Term};
 use rand::Rng;
 
 impl Stored {
+    /// Whether what is loaded so far may be a member's. A node that has only waited for a founding has written too.
+    pub fn may_be_a_members(&self) -> bool {
+        self.anchors.name_a_cluster() || self.identity.is_some() || self.damage_through > 0
+    }
+
     pub(super) fn open(&mut self, cx: &mut Context, config: &Config) -> Result<(), StartError> {
         if let Some((found, _)) = self.identity.as_ref().filter(|(found, _)| *found != config.cluster) {
             return Err(StartError::OtherCluster { found: found.clone(), expected: config.cluster.clone() });
