@@ -28,7 +28,7 @@ use crate::store::StateFetch;
 use crate::types::timeout::{BEHIND, MEMORY_US, OPERATION_US, PROMISE};
 use crate::types::{Micros, NodeId, Refusal, Wave};
 use rand::Rng;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
 use wavefront_graph::{RuleSet, SignalId};
@@ -39,6 +39,7 @@ const HOLD_US: Micros = 700_000;
 const HOLDS_MAX: u32 = 3;
 /// Every cell costs its messages in every wave, so past this many they get larger instead.
 const PARTS_PER_NODE_MAX: usize = 4;
+const EDITS_REMEMBERED: usize = 1_000;
 
 pub struct Changes {
     stage: Stage,
@@ -49,6 +50,8 @@ pub struct Changes {
     /// What was asked for, and by whom. `None` for a new cut of the same graph.
     apply: Option<Apply>,
     askers: Vec<(NodeId, u64)>,
+    /// The editions that this leader's latest edits led from and to, the newest first.
+    begun: VecDeque<(u64, u64)>,
     /// From the previous program to the present one.
     pub bridge: Option<Arc<Bridge>>,
     /// The size of cluster that the present cut suits.
@@ -86,9 +89,10 @@ struct Next {
 
 impl Changes {
     pub fn new(program: &Program) -> Self {
-        let (stage, apply, askers, bridge, unsplit) = Default::default();
+        let (stage, apply, askers, begun, bridge, unsplit) = Default::default();
         let (since_us, stage_wave, size, rules_due_us) = Default::default();
-        Self { stage, since_us, stage_wave, apply, askers, bridge, cut_for: program.nodes, size, rules_due_us, unsplit }
+        let cut_for = program.nodes;
+        Self { stage, since_us, stage_wave, apply, askers, begun, bridge, cut_for, size, rules_due_us, unsplit }
     }
 
     pub fn is_holding(&self) -> bool {
@@ -142,8 +146,16 @@ impl Leader {
         if apply.graph_id() == present {
             changes.enter(cx, Stage::Announcing);
         } else if apply.base != self.program.edition() {
-            self.refuse_change(cx, Refusal::Invalid(STALE_PLAN.into()));
+            // Only the last edit that was begun on a base can have followed it.
+            let followed = changes.begun.iter().find(|(base, _)| *base == apply.base);
+            match followed.is_some_and(|&(_, next)| next != apply.edition()) {
+                true => self.refuse_change(cx, Refusal::Invalid(STALE_PLAN.into())),
+                // An earlier copy may have been made. Only the node that asks knows if there was one.
+                false => self.end_change(Answer::Refused(Refusal::Outdated { as_of: self.sequencer.last })),
+            }
         } else {
+            changes.begun.truncate(EDITS_REMEMBERED);
+            changes.begun.push_front((apply.base, apply.edition()));
             changes.apply = Some(apply.clone());
             self.prepare(cx, Goal::Edit(apply));
         }

@@ -56,7 +56,10 @@ impl Change {
     /// With `base`, a copy that comes late does nothing.
     pub fn send(&self, courier: &mut Courier, edit: &Edit, base: u64) -> Result<ChangeReport> {
         courier.ask("graph", &json!({"edit": edit, "base": base, "drop_state": self.drop_state})).map_err(|error| {
-            anyhow::anyhow!(format!("{error:#}").replace("name them in drop_state", "name them with --drop-state"))
+            let text = format!("{error:#}").replace("name them in drop_state", "name them with --drop-state");
+            let doubt =
+                if courier.is_in_doubt { "\nAn earlier attempt had no answer, and may have taken effect." } else { "" };
+            anyhow::anyhow!("{text}{doubt}")
         })
     }
 }

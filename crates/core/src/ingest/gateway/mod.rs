@@ -8,9 +8,10 @@ mod shards;
 use super::admission::Gate;
 use crate::context::Context;
 use crate::context::bus::Route;
+use crate::program::prepare::STALE_PLAN;
 use crate::protocol::message::{Answer, FollowerMessage, Message, Question};
 use crate::protocol::view::ClusterState;
-use crate::protocol::{Reply, RequestId};
+use crate::protocol::{Command, Reply, RequestId};
 use crate::types::roster::Roster;
 use crate::types::timeout::Timeout;
 use crate::types::window::Window;
@@ -21,6 +22,7 @@ use shards::Shards;
 
 /// As much may be on its way to the leader as was lately answered in this time.
 const WINDOW: Timeout = Timeout::urgent(200_000);
+const IN_DOUBT: &str = "this node has missed the leader's answer, so the request may have taken effect";
 
 #[derive(Default)]
 pub struct Gateway {
@@ -66,6 +68,19 @@ fn outcome(answer: Answer) -> Result<Receipt, Refusal> {
 /// A refusal does not, as a later copy may be taken. Nor may a command's asker go on while a copy is under way.
 fn holds_for_later_copies(answer: &Answer) -> bool {
     matches!(answer, Answer::Saved(_) | Answer::Fresh { .. } | Answer::Located(_) | Answer::Dated(_) | Answer::Near(_))
+}
+
+/// "Outdated" says that nothing was done, but the request may have been outdated by this node's own earlier copy.
+fn with_copies_in_mind(answer: Answer, question: &Question, times_sent: usize) -> Answer {
+    if !matches!(answer, Answer::Refused(Refusal::Outdated { .. })) {
+        return answer;
+    }
+    match question {
+        Question::Command(Command::ConfirmGraph { .. }, _) => answer,
+        _ if times_sent > 1 => Answer::Refused(Refusal::Unavailable(IN_DOUBT.into())),
+        Question::Apply(_) => Answer::Refused(Refusal::Invalid(STALE_PLAN.into())),
+        _ => answer,
+    }
 }
 
 /// Answers a client with its own of these.
@@ -128,7 +143,8 @@ impl Gateway {
             self.bytes -= entries.len();
             self.window.count(cx.mono_us(), entries.len(), cx.allow(WINDOW));
         }
-        let (mut answers, times_sent) = (answers.into_iter(), pending.times_sent());
+        let times_sent = pending.times_sent();
+        let mut answers = answers.into_iter().map(|answer| with_copies_in_mind(answer, &pending.question, times_sent));
         match pending.asker {
             Asker::Watch(watch) => self.for_watches.extend(answers.next().map(|answer| (watch, answer))),
             Asker::Clients(clients) => clients.into_iter().for_each(|client| reply(cx, client, &mut answers)),
