@@ -18,6 +18,10 @@ use wavefront_graph::Value;
 /// For connecting, and for a server whose machine has gone silent.
 const TIMEOUT: Duration = Duration::from_secs(10);
 const PATIENCE_MIN: Duration = Duration::from_secs(20);
+/// A statement takes no further row past this size, since only an answer shows either side that the other is there.
+const STATEMENT_BYTES: usize = 256 << 10;
+/// What a row takes on the wire beside its texts.
+const ROW_BYTES: usize = 40;
 
 // `jsonb` would refuse a value with \u0000 in it.
 const TABLES: &str = "
@@ -57,8 +61,17 @@ impl Patience {
     async fn bear<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let (start, limit) = (Instant::now(), self.0);
         let outcome = tokio::time::timeout(limit, work).await;
-        self.0 = PATIENCE_MIN.max(2 * start.elapsed()).max(limit - limit / 16);
+        self.0 = limit.max(2 * start.elapsed());
         outcome.with_context(|| format!("no answer came in {} s", limit.as_secs())).context(Lost)?
+    }
+
+    async fn ask<T>(&mut self, answer: impl Future<Output = Result<T, tokio_postgres::Error>>) -> Result<T> {
+        self.bear(async { answer.await.map_err(judge) }).await
+    }
+
+    /// Only after a whole transaction, or its quick statements would use up what its slow one needs.
+    fn relax(&mut self) {
+        self.0 = PATIENCE_MIN.max(self.0 - self.0 / 16);
     }
 }
 
@@ -67,6 +80,10 @@ pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
     let open = async || tokio::time::timeout(PATIENCE_MIN, connect(config)).await.context("no answer came")?;
     reconnecting(&config.server, open, async |mut database| {
         let (database, feed) = (&mut database.client, Feed::new(connector, out));
+        // A connector that vanishes within a transaction must not keep the next from the row of `progress`. The server
+        // takes a statement that is still arriving for idleness, so it must wait longer than the connector does.
+        let idle = format!("SET idle_in_transaction_session_timeout = '{}s'", 3 * patience.0.as_secs());
+        patience.ask(database.batch_execute(&idle)).await?;
         if must_forget {
             patience.bear(prepare(config, database, "UPDATE progress SET wave = NULL")).await?;
             must_forget = false;
@@ -86,16 +103,13 @@ pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
         feed.run(start, async |frames, changes| {
             let Frame { wave, time_ms, .. } = frames[frames.len() - 1];
             let (wave, time_ms, cluster) = (wave as i64, time_ms as i64, connector.client.cluster_id());
-            let writing = async {
-                let transaction = database.transaction().await.map_err(judge)?;
-                let moved = transaction.execute(ADVANCE, &[&stored, &wave, &time_ms, &cluster, &out.signals]).await;
-                if moved.map_err(judge)? == 0 {
-                    return Err(anyhow!("another connector with this `name` has written meanwhile").context(Lost));
-                }
-                write(&transaction, out, frames[0].snapshot, &changes).await?;
-                transaction.commit().await.map_err(judge)
-            };
-            patience.bear(writing).await?;
+            let transaction = patience.ask(database.transaction()).await?;
+            if patience.ask(transaction.execute(ADVANCE, &[&stored, &wave, &time_ms, &cluster, &out.signals])).await? == 0 {
+                return Err(anyhow!("another connector with this `name` has written meanwhile").context(Lost));
+            }
+            write(&transaction, &mut patience, out, frames[0].snapshot, &changes).await?;
+            patience.ask(transaction.commit()).await?;
+            patience.relax();
             stored = Some(wave);
             Ok(())
         })
@@ -137,12 +151,18 @@ async fn progress(connector: &Connector, out: &Out, database: &Client) -> Result
     Ok(Some(wave))
 }
 
-async fn write(transaction: &Transaction<'_>, out: &Out, is_snapshot: bool, changes: &[Change<'_>]) -> Result<()> {
+async fn write(
+    transaction: &Transaction<'_>,
+    patience: &mut Patience,
+    out: &Out,
+    is_snapshot: bool,
+    changes: &[Change<'_>],
+) -> Result<()> {
     if is_snapshot {
-        transaction.batch_execute("DELETE FROM latest").await.map_err(judge)?;
+        patience.ask(transaction.batch_execute("DELETE FROM latest")).await?;
     }
     if out.history {
-        execute(transaction, "INSERT INTO history SELECT * FROM r", changes.iter()).await?;
+        execute(transaction, patience, "INSERT INTO history SELECT * FROM r", changes.iter()).await?;
     }
     let mut newest = BTreeMap::new();
     for change in changes {
@@ -152,26 +172,36 @@ async fn write(transaction: &Transaction<'_>, out: &Out, is_snapshot: bool, chan
         newest.insert((change.signal, change.key), change);
     }
     let (present, removed): (Vec<_>, Vec<_>) = newest.into_values().partition(|change| change.value.is_some());
-    execute(transaction, CLEAR, changes.iter().filter(|change| change.clears_keys)).await?;
-    execute(transaction, REMOVE, removed.into_iter()).await?;
-    execute(transaction, UPSERT, present.into_iter()).await
+    execute(transaction, patience, CLEAR, changes.iter().filter(|change| change.clears_keys)).await?;
+    execute(transaction, patience, REMOVE, removed.into_iter()).await?;
+    execute(transaction, patience, UPSERT, present.into_iter()).await
 }
 
-/// Runs a statement in which `r` is a table of these changes, unless there are none.
+/// Runs a statement for each part of these changes, with that part as the table `r`.
 async fn execute<'a>(
     transaction: &Transaction<'_>,
+    patience: &mut Patience,
     statement: &str,
     changes: impl Iterator<Item = &'a Change<'a>>,
 ) -> Result<()> {
-    let (signals, keys, numbers, texts, waves, times): (Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>) = changes
-        .map(|Change { frame, signal, key, value, .. }| {
-            let (key, value) = (key.map(|key| key.to_string()), value.as_ref());
-            (*signal, key, value.and_then(number), value.map(Value::to_string), frame.wave as i64, frame.time_ms as i64)
-        })
-        .collect();
-    if !signals.is_empty() {
-        let statement = format!("{WITH_ROWS} {statement}");
-        transaction.execute(&statement, &[&signals, &keys, &numbers, &texts, &waves, &times]).await.map_err(judge)?;
+    let mut changes = changes.peekable();
+    if changes.peek().is_none() {
+        return Ok(());
+    }
+    let statement = patience.ask(transaction.prepare(&format!("{WITH_ROWS} {statement}"))).await?;
+    while changes.peek().is_some() {
+        let mut bytes = 0;
+        let rows = std::iter::from_fn(|| {
+            let Change { frame, signal, key, value, .. } = changes.next_if(|_| bytes < STATEMENT_BYTES)?;
+            let (key, number) = (key.map(|key| key.to_string()), value.as_ref().and_then(number));
+            let text = value.as_ref().map(Value::to_string);
+            bytes +=
+                ROW_BYTES + signal.len() + [&key, &number, &text].into_iter().flatten().map(String::len).sum::<usize>();
+            Some((*signal, key, number, text, frame.wave as i64, frame.time_ms as i64))
+        });
+        let (signals, keys, numbers, texts, waves, times): (Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
+            rows.collect();
+        patience.ask(transaction.execute(&statement, &[&signals, &keys, &numbers, &texts, &waves, &times])).await?;
     }
     Ok(())
 }
@@ -209,11 +239,7 @@ async fn connect(config: &Config) -> Result<Database> {
         driver.spawn(connection);
         client
     };
-    // A connector that vanishes within a transaction must not keep the next from the row of `progress`.
-    let schema = &config.name;
-    let session = format!(
-        "SET search_path = \"{schema}\"; SET client_min_messages = warning; SET idle_in_transaction_session_timeout = '1min'"
-    );
+    let session = format!("SET search_path = \"{}\"; SET client_min_messages = warning", config.name);
     client.batch_execute(&session).await?;
     Ok(Database { client, _driver: driver })
 }
