@@ -1,6 +1,7 @@
 //! Takes messages from a broker, and acknowledges each once it is saved.
 
 use super::copies::{Copies, subscription_id};
+use super::events::Events;
 use super::received::ReceivedFile;
 use super::{Connection, OVERHEAD_BYTES, PUBLISHED_IN_FLIGHT_MAX, UNSAVED_MESSAGES_MAX, options};
 use crate::Connector;
@@ -11,7 +12,7 @@ use crate::route::Route;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::ready;
 use rumqttc::{
-    AckMode, AsyncClient, ConnAck, Event, EventLoop, ManualAck, Packet, PersistedAckMode, PersistedSession, QoS,
+    AckMode, AsyncClient, ConnAck, Event, ManualAck, Packet, PersistedAckMode, PersistedSession, QoS,
     RetainForwardRule, SessionStore, SessionStoreKey, SubscribeFilterInput, SubscribeProperties, SubscribeReasonCode,
 };
 use std::collections::{BTreeSet, VecDeque};
@@ -91,7 +92,7 @@ async fn subscribe(client: &AsyncClient, routes: &[Route], accepted: &ConnAck) -
 
 async fn receive(
     client: &AsyncClient,
-    mut events: EventLoop,
+    mut events: Events,
     mut unanswered: usize,
     mut copies: Copies<'_>,
     inbox: mpsc::UnboundedSender<Delivery>,

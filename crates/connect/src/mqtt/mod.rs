@@ -4,6 +4,7 @@
 //! connection could settle a message that is not saved.
 
 mod copies;
+mod events;
 mod input;
 mod output;
 mod prompt;
@@ -16,7 +17,8 @@ pub use output::output;
 
 use crate::config::Config;
 use anyhow::{Result, bail};
-use rumqttc::{AsyncClient, ConnAck, Event, EventLoop, MqttOptions, Packet, TlsConfiguration, Transport};
+use events::Events;
+use rumqttc::{AsyncClient, ConnAck, Event, MqttOptions, Packet, TlsConfiguration, Transport};
 
 /// The broker holds further messages back while this many are not acknowledged.
 const UNSAVED_MESSAGES_MAX: u16 = 16_384;
@@ -28,7 +30,7 @@ const KEEP_ALIVE_S: u16 = 15;
 
 struct Connection {
     client: AsyncClient,
-    events: EventLoop,
+    events: Events,
     accepted: ConnAck,
 }
 
@@ -51,13 +53,12 @@ fn options(config: &Config, direction: &str) -> Result<MqttOptions> {
 
 impl Connection {
     async fn open(options: MqttOptions) -> Result<Self> {
-        // What is queued is bounded by the unsaved messages, or by a run of frames.
-        let (client, mut events) = AsyncClient::builder(options).unbounded().try_build()?;
+        let (client, mut events) = Events::new(options)?;
         loop {
             if let Event::Incoming(packet) = events.poll().await? {
                 let Packet::ConnAck(accepted) = packet else { bail!("the broker began with {packet:?}") };
                 // It has done its job, and the library would copy the session for it at each acknowledgement.
-                events.options.clear_session_store();
+                events.library.options.clear_session_store();
                 return Ok(Self { client, events, accepted });
             }
         }

@@ -3,7 +3,6 @@
 //! A broker may refuse one message and take the next. So a change is sent only once the broker has taken the one before
 //! it on its topic.
 
-use super::prompt::PromptStream;
 use super::retained::{own_topics, signature};
 use super::{Connection, OVERHEAD_BYTES, options};
 use crate::Connector;
@@ -47,11 +46,7 @@ struct InFlight<'a> {
 
 pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
     let (template, retain) = (out.topic.as_ref().context("[out] has no topic")?, out.retain.unwrap_or(true));
-    let connect = async || {
-        let mut options = options(&connector.config, "out")?;
-        options.set_socket_connector(PromptStream::connect);
-        Connection::open(options).await
-    };
+    let connect = async || Connection::open(options(&connector.config, "out")?).await;
     let (mut refused_bytes, mut retained) = (None, BTreeSet::new());
     if retain && connector.from_snapshot {
         match own_topics(&connector.config, template).await {
@@ -93,7 +88,7 @@ pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
             error = driving => error,
             end = feeding => return end,
         };
-        refused_bytes = publisher.tried_bytes.filter(|_| is_too_large(&error));
+        refused_bytes = publisher.tried_bytes.filter(|_| error.downcast_ref().is_some_and(is_too_large));
         Err(error).context(Lost)
     })
     .await
