@@ -5,7 +5,11 @@
 
 use crate::retry::{awaiting, patiently};
 use anyhow::{Result, ensure};
+use futures_util::future::join_all;
 use wavefront_client::{Batch, Client, Error};
+
+const CLAIMS_GROWTH: u64 = 4;
+const CLAIMS_MAX: u64 = 4096;
 
 pub struct SoleWriter<'a> {
     client: &'a Client,
@@ -14,14 +18,21 @@ pub struct SoleWriter<'a> {
 }
 
 impl<'a> SoleWriter<'a> {
+    /// A busy holder uses the next `seq` before a claim to it arrives. So ever more are claimed at once, until one is won.
     pub async fn take_over(client: &'a Client, name: String) -> Result<Self, Error> {
-        let mut writer = Self { client, name, seq: 0 };
+        let (mut writer, mut count) = (Self { client, name, seq: 0 }, 1);
+        writer.seq = writer.next_seq().await?;
         loop {
+            let seqs = writer.seq..writer.seq + count;
+            let claims = seqs.clone().map(async |seq| client.named_writer(&writer.name, seq).write(Batch::new()).await);
+            let mut outcomes = awaiting("it to save a batch", join_all(claims)).await;
+            if outcomes.last().is_some_and(Result::is_ok) {
+                return Ok(Self { seq: seqs.end, ..writer });
+            }
+            count = if outcomes.iter().any(Result::is_ok) { 1 } else { CLAIMS_MAX.min(count * CLAIMS_GROWTH) };
             writer.seq = writer.next_seq().await?;
-            match writer.write(Batch::new()).await {
-                Ok(()) => return Ok(writer),
-                Err(error) if writer.next_seq().await? == writer.seq => return Err(error),
-                Err(_) => {}
+            if writer.seq == seqs.start {
+                outcomes.swap_remove(0)?;
             }
         }
     }
