@@ -11,13 +11,13 @@ from wavefront import Client, Update
 from wavefront._routes import Routes
 
 
-def slow_way_to(address, bytes_per_s):
+def slow_way_to(address, bytes_per_s, step=1 << 16):
     host, port = address.split(":")
     listener = socket.create_server(("127.0.0.1", 0))
 
     def carry(source, target):
         with suppress(OSError):
-            while data := source.recv(1 << 16):
+            while data := source.recv(step):
                 time.sleep(len(data) / bytes_per_s)
                 target.sendall(data)
         for end in source, target:
@@ -40,6 +40,15 @@ def test_a_batch_that_takes_long_to_send_is_saved(start, monkeypatch):
     updates = [Update("in/a", 1, 10**18 + key, int(time.time() * 1000), 10**18) for key in range(100_000)]
     client.writer().write(updates, timeout=PATIENCE_S)
     assert client.read("total").values == {"total": 100_000}
+
+
+def test_a_sink_keeps_to_its_timeout_while_a_frame_is_arriving(start, monkeypatch):
+    monkeypatch.setattr(Routes, "use_advertised", lambda _: None)
+    cluster = start(1, graph={"sources": [{"name": f"meter/{number}"} for number in range(10_000)]})
+    # The snapshot takes longer than the longest patience.
+    sink, polls = Client(slow_way_to(cluster.nodes[0]["http"], 35_000, 2048), timeout=PATIENCE_S).sink("*"), []
+    eventually(lambda: polls.append(sink.next(timeout=0)) or polls[-1])
+    assert len(polls) > 1
 
 
 def test_a_sink_that_is_polled_gives_the_frame_that_waits(client):

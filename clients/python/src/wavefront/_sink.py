@@ -94,7 +94,7 @@ class Sink:
             self._node, self._failures.is_wary = None, failure.is_silence
             return None
 
-    def _subscribe(self, node: str, patience_s: float) -> Frame:
+    def _subscribe(self, node: str, patience_s: float) -> Frame | None:
         # Empty frames are signs of life, and keep the position from ageing out of the history.
         request = get(
             "/v1/subscribe", signals=self._signals, keys=self._keys, after=self._position, sink=self._name, empty="true"

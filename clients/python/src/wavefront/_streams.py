@@ -108,17 +108,18 @@ class Streams:
     def waiting(self) -> int:
         return self._events.qsize()
 
-    def read(self, patience_s: float) -> tuple[str, Frame]:
-        """A frame and its node. A `Failure` is that of the newest subscription."""
-        deadline = time.monotonic() + patience_s
+    def read(self, patience_s: float) -> tuple[str, Frame | None]:
+        """A node and its frame, or None if that is still arriving. A `Failure` is the newest subscription's."""
+        start = time.monotonic()
+        deadline = start + patience_s
         while True:
             try:
                 stream, event = self._events.get(timeout=max(deadline - time.monotonic(), 0))
             except Empty:
                 # A frame that is still arriving is no silence, and another subscription would only share its link.
-                deadline = max((stream.heard_at for stream in self._open), default=0) + patience_s
-                if deadline > time.monotonic():
-                    continue
+                for stream in self._open:
+                    if stream.heard_at > start:
+                        return stream.node, None
                 raise Failure(TimeoutError(f"no frame came for {patience_s:.1f} s")) from None
             if stream not in self._open:
                 continue
