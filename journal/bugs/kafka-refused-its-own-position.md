@@ -8,8 +8,6 @@
 
 **Fix.** If a position lies past the reported end, the connector reads on from there to see where the log ends. It stops only if that too is before the position, and prints that end.
 
-**What is left.** If such a broker's log was also replaced by a longer one, the printed end can still be too early. No test has shown that.
-
-**Cost.** A log that is really too short is refused about a second later.
+That was [not enough](kafka-refused-a-position-within-a-batch.md) once another batch came, or the log was replaced.
 
 **Test.** `tests/finds/connectors/kafka_early_end_stops_and_remedy_counts_twice.py`.

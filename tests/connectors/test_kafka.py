@@ -5,6 +5,13 @@ import time
 
 import pytest
 from confluent_kafka import OFFSET_BEGINNING, Consumer, Producer, TopicPartition
+from confluent_kafka.admin import (  # type: ignore[attr-defined]
+    AdminClient,
+    AlterConfigOpType,
+    ConfigEntry,
+    ConfigResource,
+    ResourceType,
+)
 
 from processes import PATIENCE_S, Cluster, Json, Lab, Witness, load, meters, torment, until, without_repeats
 from servers import LOGIN, PASSWORD, TLS, USER, Stunnel, Tansu, make_keys
@@ -183,6 +190,18 @@ def test_a_compacted_topic_is_read_only_for_levels(lab: Lab) -> None:
     cluster.connect("kafka", head(broker.address) + IN).fails("is compacted")
     connector = cluster.connect("kafka", head(broker.address) + IN + "at_least_once = true\n")
     connector.while_running(lambda: cluster.read("m/1") == {"m/1": 1})
+
+
+def test_a_topic_that_becomes_compacted_stops_it(lab: Lab) -> None:
+    broker, cluster = Tansu(lab, TOPICS), Cluster(lab, GRAPH)
+    connector = cluster.connect("kafka", head(broker.address) + IN)
+    publish(broker, "1")
+    connector.while_running(lambda: cluster.read("m/1") == {"m/1": 1})
+    admin = AdminClient({"bootstrap.servers": broker.address})
+    policy = ConfigEntry("cleanup.policy", "compact", incremental_operation=AlterConfigOpType.SET)
+    topic = ConfigResource(ResourceType.TOPIC, "meters", incremental_configs=[policy])
+    admin.incremental_alter_configs([topic])[topic].result(PATIENCE_S)
+    connector.fails("is compacted")
 
 
 def test_tls_and_credentials(lab: Lab) -> None:

@@ -51,6 +51,7 @@ def test(lab):
         time.sleep(5)
         behind.append(round((sent[0] - 100 * cluster.offsets()[0]) / PER_S, 1))
     got = f"seconds behind: {behind}; {connector.log().count('stood still')} times 'reading stood still'"
+    got += f"; its status is {connector.child.poll()}, and its last words: {connector.last_words()}"
     return verdict(behind[-1] < 4, "under 4 s behind at the end", got)
 
 

@@ -6,17 +6,17 @@
 //! The library reconnects by itself, and would read on in whatever log it finds. So a broken connection or a long
 //! pause ends the session, and the next begins with a look at the records that were counted last.
 
-use super::log::{Log, compacted};
+use super::compaction::Compaction;
+use super::log::Log;
 use super::overtaking::Overtaking;
-use super::partition::Partition;
-use super::position::Position;
+use super::partition::{BeganTooLate, OtherLog, Partition};
 use super::turns::AT_ONCE;
 use super::{Partitions, settings};
 use crate::Connector;
 use crate::ingest::Ingest;
 use crate::message::{Message, Place};
 use crate::retry::{Lost, patiently, reconnecting};
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::select_all;
@@ -24,16 +24,17 @@ use rdkafka::consumer::stream_consumer::StreamPartitionQueue;
 use rdkafka::consumer::{Consumer, ConsumerContext, StreamConsumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode as Code};
 use rdkafka::message::Message as _;
-use rdkafka::{ClientContext, Offset, TopicPartitionList};
+use rdkafka::{ClientConfig, ClientContext, Offset, TopicPartitionList};
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::task::unconstrained;
 use tokio::time::timeout;
 use wavefront_client::Error;
 
-const LOOK_FOR_PARTITIONS_EVERY: Duration = Duration::from_secs(10);
+const LOOK_AT_TOPICS_EVERY: Duration = Duration::from_secs(10);
 /// A marker moves a partition on without waking its reader.
 const LOOK_FOR_MARKERS_EVERY: Duration = Duration::from_millis(20);
 const SETTLE_EVERY: Duration = Duration::from_millis(250);
@@ -45,6 +46,8 @@ const EMPTY_TAIL_AFTER: Duration = Duration::from_secs(30);
 const RUN_RECORDS: usize = 20_000;
 const RUN_BYTES: usize = 16 << 20;
 const PAST_END_MAX: usize = 2_000;
+/// Each search for the record that was counted last reaches this many times as far back as the one before.
+const BACK_GROWTH: i64 = 64;
 /// What is fetched ahead of all partitions together, and at least of each.
 const AHEAD_KIB: usize = 64 << 10;
 const AHEAD_KIB_MIN: usize = 1 << 10;
@@ -68,12 +71,13 @@ struct Reader {
     is_at_end: bool,
 }
 
-struct Session {
+struct Session<'a> {
     /// In the order of `all`.
     readers: Vec<Reader>,
     all: Partitions,
     consumer: Arc<StreamConsumer<Quiet>>,
-    log: Log,
+    log: &'a Log,
+    listed_at: Instant,
     /// None until there is progress, so that even a very slow cluster gets some from each session.
     looked_at: Option<Instant>,
 }
@@ -82,7 +86,7 @@ pub async fn input(connector: &Connector) -> Result<()> {
     let mut asking = settings(&connector.config, &[])?;
     asking.set("isolation.level", "read_committed").remove("group.id");
     let topics: BTreeSet<_> = connector.config.routes.iter().map(|route| route.topic.clone()).collect();
-    let (mut ingest, mut levels) = (None, BTreeSet::new());
+    let (mut ingest, mut compaction, mut back) = (None, Compaction::new(&asking, &connector.config.routes), 0_i64);
     reconnecting(
         &connector.config.server,
         async || Log::open(&asking, &topics).await,
@@ -91,27 +95,40 @@ pub async fn input(connector: &Connector) -> Result<()> {
             let names: Vec<_> =
                 all.iter().map(|(topic, number)| Ingest::position_name(connector, topic, *number)).collect();
             saved_positions(connector, &names).await?;
+            compaction.check().await?;
             let ingest = match &mut ingest {
                 Some(ingest) => ingest,
-                none => {
-                    levels = compacted(&asking, &topics).await?;
-                    if let Some(route) =
-                        connector.config.routes.iter().find(|it| levels.contains(&it.topic) && !it.at_least_once)
-                    {
-                        bail!(
-                            "{:?} is compacted, so Kafka deletes records unread: set its `cleanup.policy` to `delete`, \
-                             or `at_least_once = true` if only the newest record of each key matters",
-                            route.topic
-                        );
-                    }
-                    none.insert(Ingest::take_over(connector).await?)
-                }
+                none => none.insert(Ingest::take_over(connector).await?),
             };
             ingest.keep_positions(names.iter().cloned()).await?;
-            Session::begin(connector, log, all, names, &levels).await?.run(ingest).await
+            let session = Session::begin(connector, &log, all.clone(), &names, &compaction, back).await?;
+            let Err(mut error) = session.run(ingest, &mut compaction).await else { return Ok(()) };
+            if error.is::<BeganTooLate>() {
+                back = back.max(1).saturating_mul(BACK_GROWTH);
+                return Err(error.context(Lost));
+            }
+            back = 0;
+            if let Some(refusal) = error.downcast_mut::<OtherLog>() {
+                let (place, _) = all.iter().zip(&names).find(|it| *it.1 == refusal.name).expect("it was read");
+                refusal.end = log.true_end(&reading(connector, 1)?, place).await?;
+            }
+            Err(error)
         },
     )
     .await
+}
+
+/// The settings of a consumer of this many partitions.
+fn reading(connector: &Connector, partitions: usize) -> Result<ClientConfig> {
+    let ahead_kib = (AHEAD_KIB / partitions.max(1)).max(AHEAD_KIB_MIN).to_string();
+    let defaults =
+        [("fetch.queue.backoff.ms", "10"), ("fetch.wait.max.ms", "100"), ("queued.max.messages.kbytes", &ahead_kib)];
+    let mut settings = settings(&connector.config, &defaults)?;
+    // The library wants a group's name, but no group is joined and no offset is committed to it.
+    settings.set("group.id", format!("wavefront-{}", connector.config.name)).set("enable.auto.commit", "false");
+    settings.set("isolation.level", "read_committed").set("auto.offset.reset", "error");
+    settings.set("enable.partition.eof", "true");
+    Ok(settings)
 }
 
 async fn saved_positions(connector: &Connector, names: &[String]) -> Result<Vec<i64>> {
@@ -127,42 +144,37 @@ async fn saved_positions(connector: &Connector, names: &[String]) -> Result<Vec<
     Ok(names.iter().filter_map(get).collect::<Result<_, _>>()?)
 }
 
-impl Session {
+impl<'a> Session<'a> {
+    /// Reading begins `back` offsets earlier than a sound broker needs.
     async fn begin(
         connector: &Connector,
-        log: Log,
+        log: &'a Log,
         all: Partitions,
-        names: Vec<String>,
-        compacted: &BTreeSet<String>,
+        names: &[String],
+        compaction: &Compaction<'_>,
+        back: i64,
     ) -> Result<Self> {
-        let saved = saved_positions(connector, &names).await?;
+        let (saved, settings) = (saved_positions(connector, names).await?, reading(connector, all.len())?);
         let (firsts, ends) = (log.offsets(&all, Offset::Beginning).await?, log.offsets(&all, Offset::End).await?);
         let (mut partitions, mut causes) = (vec![], vec![]);
-        // The library wants a group's name, but no group is joined and no offset is committed to it.
-        let group = format!("wavefront-{}", connector.config.name);
-        for (at, (name, place @ (topic, _))) in names.into_iter().zip(&all).enumerate() {
-            let mut held = firsts[at]..ends[at];
-            if let Some(Position { next, .. }) = Position::decode(saved[at]).filter(|it| it.next > held.end) {
-                held.end = log.end_by_reading(place, held.clone(), next, &group).await?;
-            }
-            match Partition::resume(name, saved[at], held, compacted.contains(topic)) {
-                Ok(partition) => partitions.push(partition),
+        for (at, (name, place)) in names.iter().zip(&all).enumerate() {
+            let resume =
+                |end| Partition::resume(name.clone(), saved[at], firsts[at]..end, compaction.applies_to(&place.0));
+            let resumed = match resume(ends[at]) {
+                Err(cause) if cause.is::<OtherLog>() => resume(log.true_end(&settings, place).await?),
+                resumed => resumed,
+            };
+            match resumed {
+                Ok(mut partition) => {
+                    partition.begin_by(partition.read_to().min(ends[at] - 1).saturating_sub(back));
+                    partitions.push(partition);
+                }
                 Err(cause) => causes.push(cause.to_string()),
             }
         }
         ensure!(causes.is_empty(), causes.join("\n"));
 
-        let ahead_kib = (AHEAD_KIB / all.len().max(1)).max(AHEAD_KIB_MIN).to_string();
-        let defaults = [
-            ("fetch.queue.backoff.ms", "10"),
-            ("fetch.wait.max.ms", "100"),
-            ("queued.max.messages.kbytes", &ahead_kib),
-        ];
-        let mut settings = settings(&connector.config, &defaults)?;
-        settings.set("group.id", group).set("enable.auto.commit", "false");
-        settings.set("isolation.level", "read_committed").set("auto.offset.reset", "error");
-        let consumer =
-            Arc::new(settings.set("enable.partition.eof", "true").create_with_context::<_, StreamConsumer<_>>(Quiet)?);
+        let consumer = Arc::new(settings.create_with_context::<_, StreamConsumer<_>>(Quiet)?);
         let (mut readers, mut assignment) = (vec![], TopicPartitionList::new());
         for ((topic, number), partition) in all.iter().zip(partitions) {
             assignment.add_partition_offset(topic, *number, Offset::Offset(partition.read_to()))?;
@@ -171,24 +183,21 @@ impl Session {
             readers.push(Reader { queue, partition, is_at_end: false });
         }
         consumer.assign(&assignment)?;
-        Ok(Self { readers, all, consumer, log, looked_at: None })
+        Ok(Self { readers, all, consumer, log, listed_at: Instant::now(), looked_at: None })
     }
 
-    async fn run(mut self, ingest: &mut Ingest<'_>) -> Result<()> {
+    async fn run(mut self, ingest: &mut Ingest<'_>, compaction: &mut Compaction<'_>) -> Result<()> {
         self.settle(ingest).await?;
         tracing::info!(event = "subscribed", partitions = self.all.len());
-        let (mut listed_at, mut settled_at) = (Instant::now(), Instant::now());
+        let mut settled_at = Instant::now();
         loop {
-            self.round(ingest).await?;
+            self.round(ingest, compaction).await?;
             loop {
                 if settled_at.elapsed() >= SETTLE_EVERY {
                     self.settle(ingest).await?;
                     settled_at = Instant::now();
                 }
-                if listed_at.elapsed() >= LOOK_FOR_PARTITIONS_EVERY {
-                    ensure!(self.log.partitions().await? == self.all, doubt("a topic has other partitions now"));
-                    listed_at = Instant::now();
-                }
+                self.look_at_topics(compaction).await?;
                 if self.await_records().await? {
                     break;
                 }
@@ -205,7 +214,7 @@ impl Session {
         }
     }
 
-    async fn round(&mut self, ingest: &mut Ingest<'_>) -> Result<()> {
+    async fn round(&mut self, ingest: &mut Ingest<'_>, compaction: &mut Compaction<'_>) -> Result<()> {
         let (mut turns, mut run, mut bytes) = (BinaryHeap::new(), vec![], 0);
         for at in 0..self.readers.len() {
             turns.extend(self.turn_ms(at).await?.map(|ms| Reverse((ms, 0, at))));
@@ -230,6 +239,7 @@ impl Session {
                     self.looked_at.get_or_insert_with(Instant::now);
                 }
                 (run, bytes) = (vec![], 0);
+                self.look_at_topics(compaction).await?;
             }
         }
         self.looked_at.get_or_insert_with(Instant::now);
@@ -282,6 +292,19 @@ impl Session {
                 self.look()?;
             }
         }
+    }
+
+    async fn look_at_topics(&mut self, compaction: &mut Compaction<'_>) -> Result<()> {
+        if self.listed_at.elapsed() >= LOOK_AT_TOPICS_EVERY {
+            ensure!(self.log.partitions().await? == self.all, doubt("a topic has other partitions now"));
+            // A slow answer is no standstill.
+            let mut check = pin!(compaction.check());
+            while timeout(SETTLE_EVERY, &mut check).await.ok().transpose()?.is_none() {
+                self.look()?;
+            }
+            self.listed_at = Instant::now();
+        }
+        Ok(())
     }
 
     async fn await_records(&mut self) -> Result<bool> {

@@ -3,29 +3,25 @@
 use super::{CALL_TIMEOUT, Partitions, partitions};
 use crate::retry::Lost;
 use anyhow::{Context, Result};
-use rdkafka::admin::{AdminClient, AdminOptions, OwnedResourceSpecifier, ResourceSpecifier};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode as Code};
-use rdkafka::message::Message as _;
+use rdkafka::message::Message;
 use rdkafka::{ClientConfig, Offset, TopicPartitionList};
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-/// A fetch that finds a record returns long before this.
-const NO_MORE_AFTER: Duration = Duration::from_secs(1);
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Log {
     client: Arc<BaseConsumer>,
-    settings: ClientConfig,
     topics: BTreeSet<String>,
 }
 
 impl Log {
     /// Fails if no broker answers.
     pub async fn open(settings: &ClientConfig, topics: &BTreeSet<String>) -> Result<Self> {
-        let log = Self { client: Arc::new(settings.create()?), settings: settings.clone(), topics: topics.clone() };
+        let log = Self { client: Arc::new(settings.create()?), topics: topics.clone() };
         match log.list().await {
             Err(error) if !is_final(&error) => Err(error),
             _ => Ok(log),
@@ -51,35 +47,29 @@ impl Log {
         found.elements().iter().map(number).collect::<Result<_>>().context(Lost)
     }
 
-    /// Some brokers report too early an end. This reads on from the last record of `reported`, no further than `needed`.
-    pub async fn end_by_reading(
-        &self,
-        place: &(String, i32),
-        reported: Range<i64>,
-        needed: i64,
-        group: &str,
-    ) -> Result<i64> {
-        let mut settings = self.settings.clone();
-        settings.set("group.id", group).set("enable.auto.commit", "false").set("auto.offset.reset", "error");
-        let reader: BaseConsumer =
-            settings.set("enable.partition.eof", "true").set("fetch.wait.max.ms", "100").create()?;
-        let mut assignment = TopicPartitionList::new();
-        assignment.add_partition_offset(&place.0, place.1, Offset::Offset(reported.start.max(reported.end - 1)))?;
-        reader.assign(&assignment)?;
-        let blocking = move || {
-            let (mut end, mut heard_at, mut patience) = (reported.end, Instant::now(), CALL_TIMEOUT);
-            while end < needed && heard_at.elapsed() < patience {
-                match reader.poll(NO_MORE_AFTER) {
-                    Some(Ok(record)) => end = end.max(record.offset() + 1),
-                    Some(Err(KafkaError::PartitionEOF(_))) => {}
-                    None | Some(Err(KafkaError::MessageConsumption(Code::GroupAuthorizationFailed))) => continue,
-                    Some(Err(error)) => return Err(error).context(Lost),
-                }
-                (heard_at, patience) = (Instant::now(), NO_MORE_AFTER);
+    /// Some brokers report the end as if their last batch had one record. This reads on from there, to an offset that
+    /// lies past all that the partition holds now.
+    pub async fn true_end(&self, reading: &ClientConfig, place: &(String, i32)) -> Result<i64> {
+        let one = Partitions::from([place.clone()]);
+        let (first, reported) =
+            (self.offsets(&one, Offset::Beginning).await?[0], self.offsets(&one, Offset::End).await?[0]);
+        let (mut consumer, mut assignment) = (reading.create::<BaseConsumer>()?, TopicPartitionList::new());
+        assignment.add_partition_offset(&place.0, place.1, Offset::Offset(first.max(reported - 1)))?;
+        consumer.assign(&assignment)?;
+        let mut end = reported;
+        loop {
+            let is_reached;
+            (is_reached, end, consumer) =
+                tokio::task::spawn_blocking(move || (read_on(&consumer, &mut end), end, consumer)).await?;
+            if is_reached.context(Lost)? {
+                return Ok(end);
             }
-            Ok(end)
-        };
-        tokio::task::spawn_blocking(blocking).await?
+            // A busy partition is never read to its end, but a new batch begins past all the old ones.
+            let later = self.offsets(&one, Offset::End).await?[0];
+            if later > reported {
+                return Ok(later.max(end));
+            }
+        }
     }
 
     async fn list(&self) -> Result<Partitions> {
@@ -99,21 +89,18 @@ impl Log {
     }
 }
 
-/// The topics from which Kafka may take any record, read or not.
-pub async fn compacted(settings: &ClientConfig, topics: &BTreeSet<String>) -> Result<BTreeSet<String>> {
-    let asked: Vec<_> = topics.iter().map(|topic| ResourceSpecifier::Topic(topic)).collect();
-    let options = AdminOptions::new().request_timeout(Some(CALL_TIMEOUT));
-    let admin = settings.create::<AdminClient<_>>()?;
-    let described = admin.describe_configs(&asked, &options).await.unwrap_or_default();
-    let mut compacted = BTreeSet::new();
-    for topic in topics {
-        let own = described.iter().flatten().find(|it| it.specifier == OwnedResourceSpecifier::Topic(topic.clone()));
-        match own.and_then(|it| it.get("cleanup.policy")?.value.as_ref()) {
-            Some(policy) => compacted.extend(policy.contains("compact").then(|| topic.clone())),
-            None => tracing::info!(event = "topic_not_described", topic, "the broker does not tell if it is compacted"),
+/// Blocks for a while, and moves `end` past the records that come. Tells whether there are no more.
+fn read_on(consumer: &BaseConsumer, end: &mut i64) -> Result<bool, KafkaError> {
+    let start = Instant::now();
+    while let Some(left) = ASK_AGAIN_AFTER.checked_sub(start.elapsed()) {
+        match consumer.poll(left) {
+            Some(Ok(record)) => *end = (record.offset() + 1).max(*end),
+            Some(Err(KafkaError::PartitionEOF(_))) => return Ok(true),
+            Some(Err(KafkaError::MessageConsumption(Code::GroupAuthorizationFailed))) | None => {}
+            Some(Err(error)) => return Err(error),
         }
     }
-    Ok(compacted)
+    Ok(false)
 }
 
 fn is_final(error: &anyhow::Error) -> bool {

@@ -1,5 +1,6 @@
 //! Kafka, through librdkafka.
 
+mod compaction;
 mod input;
 mod log;
 mod output;

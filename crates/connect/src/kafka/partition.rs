@@ -33,19 +33,41 @@ pub struct Partition {
     turns_ms: VecDeque<i64>,
 }
 
+/// Only the end of the log is sure to have no record that was counted.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{name} should go on at offset {next}, but the partition {sign}: it was made again, restored, cut short or \
+     compacted. To skip all that it holds, run `wavefront write {name} {end}`. If you know at which offset its \
+     uncounted records begin, write that instead"
+)]
+pub struct OtherLog {
+    pub name: String,
+    next: i64,
+    sign: String,
+    pub end: i64,
+}
+
+/// Some brokers leave out a batch if a fetch begins within it.
+#[derive(Debug, thiserror::Error)]
+#[error("no record came from before a position, so reading begins further back")]
+pub struct BeganTooLate;
+
 struct Check {
     /// The latest record before the position, which must be the one that was counted last.
     found: Option<Fingerprint>,
     may_have_expired: bool,
+    /// The offsets from the log's start to where reading began.
+    unread: Range<i64>,
 }
 
 impl Partition {
     pub fn resume(source: String, saved: i64, log: Range<i64>, is_compacted: bool) -> Result<Self> {
         let position = Position::decode(saved).unwrap_or(Position { next: log.start, last: None });
         let Position { next, last } = position;
-        let check = Some(Check { found: None, may_have_expired: last.is_none_or(|last| last.offset < log.start) });
         // A bare offset gets its fingerprint from the record before it.
         let read_to = last.map_or(next - 1, |last| last.offset).max(log.start);
+        let may_have_expired = last.is_none_or(|last| last.offset < log.start);
+        let check = Some(Check { found: None, may_have_expired, unread: log.start..read_to });
         let partition = Self {
             source,
             saved,
@@ -72,14 +94,16 @@ impl Partition {
         Ok(partition)
     }
 
-    /// Only the end of the log is sure to have no record that was counted.
-    fn other_log(&self, sign: &str) -> String {
-        let Self { source, end, position: Position { next, .. }, .. } = self;
-        format!(
-            "{source} should go on at offset {next}, but the partition {sign}: it was made again, restored, cut \
-             short or compacted. To skip all that it holds, run `wavefront write {source} {end}`. If you know at which \
-             offset its uncounted records begin, write that instead"
-        )
+    fn other_log(&self, sign: &str) -> OtherLog {
+        OtherLog { name: self.source.clone(), next: self.position.next, sign: sign.into(), end: self.end }
+    }
+
+    /// Before any record has come, makes reading begin no later than here, as far as the log reaches.
+    pub fn begin_by(&mut self, offset: i64) {
+        if let Some(Check { unread, .. }) = &mut self.check {
+            unread.end = offset.clamp(unread.start, unread.end);
+            self.read_to = unread.end;
+        }
     }
 
     pub fn read_to(&self) -> i64 {
@@ -121,7 +145,8 @@ impl Partition {
         check.map_or(Ok(()), |check| self.conclude(check))
     }
 
-    fn conclude(&mut self, Check { found, may_have_expired }: Check) -> Result<()> {
+    fn conclude(&mut self, Check { found, may_have_expired, unread }: Check) -> Result<()> {
+        ensure!(found.is_some() || unread.is_empty(), BeganTooLate);
         let seen = Position { last: found, ..self.position };
         let Some(counted) = self.position.last.filter(|_| seen.encode().ok() != self.position.encode().ok()) else {
             self.position = seen;
@@ -189,9 +214,20 @@ mod tests {
 
     /// Reads a log in which an empty payload stands for a marker. Gives what counts, and the position.
     fn read(saved: i64, first: usize, log: &[&'static str]) -> Result<(String, i64)> {
+        read_batches(saved, first, log, 1)
+    }
+
+    /// The broker leaves out a batch that begins before the offset that it is asked for.
+    fn read_batches(saved: i64, first: usize, log: &[&'static str], batch: usize) -> Result<(String, i64)> {
+        let mut attempts = (0..).map(|power| attempt(saved, first, log, batch, (1 << power) - 1));
+        attempts.find(|outcome| !outcome.as_ref().is_err_and(|error| error.is::<BeganTooLate>())).unwrap()
+    }
+
+    fn attempt(saved: i64, first: usize, log: &[&'static str], batch: usize, back: i64) -> Result<(String, i64)> {
         let mut partition = Partition::resume("p".into(), saved, first as i64..log.len() as i64, false)?;
-        let mut counted = String::new();
-        for (offset, &payload) in (0..).zip(log).skip(partition.read_to() as usize).filter(|(_, it)| !it.is_empty()) {
+        partition.begin_by(partition.read_to() - back);
+        let (mut counted, skipped) = (String::new(), (partition.read_to() as usize).next_multiple_of(batch));
+        for (offset, &payload) in (0..).zip(log).skip(skipped).filter(|(_, it)| !it.is_empty()) {
             partition.receive(offset, Message { payload: payload.into(), ..Message::default() })?;
             while partition.turn_ms().is_some() {
                 counted += str::from_utf8(&partition.take()?.payload)?;
@@ -212,6 +248,16 @@ mod tests {
             }
             if stop < log.len() {
                 assert!(read(saved, stop + 1, &log).unwrap_err().to_string().contains("deleted"));
+            }
+        }
+    }
+
+    #[test]
+    fn a_position_within_a_batch_that_the_broker_leaves_out_skips_nothing() {
+        let log = ["a", "b", "c", "d", "e", "f", "g", "h", "i"];
+        for stop in 1..=log.len() {
+            for saved in [read(0, 0, &log[..stop]).unwrap().1, stop as i64] {
+                assert_eq!(read_batches(saved, 0, &log, 4).unwrap().0, log[stop..].concat());
             }
         }
     }

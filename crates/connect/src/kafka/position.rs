@@ -86,6 +86,7 @@ mod tests {
             let value = Position { next, last: Some(Fingerprint { offset: 1, hash: HASHES - 1 }) }.encode().unwrap();
             let back = Position::decode(value).unwrap();
             assert!(back.last.unwrap().offset <= 1 && back.encode().unwrap() == value);
+            assert_eq!((back.next, value % OFFSETS, back.last.unwrap().hash), (next, next, HASHES - 1));
         }
         assert!(Position { next: OFFSETS, last: None }.encode().is_err());
     }
