@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """With most disks full, but not all, writes must get 429 "disks are full".
 
-Imports the lib of tests/finds/storage. Needs root or user namespaces. Usage: SCRIPT PROGRAM [--control]
+Needs root or user namespaces. Usage: SCRIPT PROGRAM [--control]
 Three nodes have a tmpfs each. Another file fills two of them. The control fills all three.
 """
 
@@ -10,7 +10,7 @@ from lib import *
 own_mounts()
 
 
-def test(control):
+def test(control: bool) -> "str | None":
     c = Cluster(int(os.environ.get("NODES", 3)), [], prepare=small_disk(32 << 20))
     load, leader = Load(c, size=2000), c.leader()
     sleep(1)
@@ -22,12 +22,14 @@ def test(control):
         if now() - T0 > 30:
             raise CannotRun("writes did not stop")
         sleep(0.05)
-    sleep(15)
     batch = {"writer": "probe", "seq": 1, "updates": [{"source": "acc", "value": 0}]}
-    answers = {i: c.request(i, "POST", "/v1/write", batch) for i in c.members}
+    answers = {}
+    while now() - load.last_ack < 20 and {code for code, _ in answers.values()} != {429}:
+        answers = {i: c.request(i, "POST", "/v1/write", batch) for i in c.members}
+        sleep(0.5)
     log("full:", full, "leader:", leader, "seconds without a write:", round(now() - load.last_ack))
     c.show()
-    if any(code != 429 for code, _ in answers.values()):
+    if any(code != 429 or "disks are full" not in str(answer) for code, answer in answers.values()):
         return f"expected 429 with the cause, got {answers}"
 
 

@@ -11,6 +11,7 @@ use super::jobs::{Carried, Pack};
 use super::placement::Placement;
 use super::quarantine::Inspector;
 use super::seeding::Seeding;
+use super::space::Allowance;
 use crate::context::Context;
 use crate::context::job::JobId;
 use crate::dataflow::outlet::Outlet;
@@ -85,6 +86,8 @@ struct Next {
     holds: u32,
     /// The job of a hold that was given up. The next hold waits for it, and allows for its time.
     late_job: Option<JobId>,
+    /// Whether a hold was given up for a whole checkpoint.
+    has_made_room: bool,
 }
 
 impl Changes {
@@ -103,14 +106,6 @@ impl Changes {
     pub fn wants_checkpoint(&self, checkpoints: &Checkpoints) -> bool {
         let is_near = matches!(self.stage, Stage::Preparing(_) | Stage::Offering(Next { holds: 0, .. }));
         is_near && checkpoints.writing_us() > 0 && checkpoints.started() <= self.stage_wave
-    }
-
-    pub fn on_transfer(&mut self, cx: &Context, wave: Wave, number: usize, news: TransferNews) {
-        if let Stage::Holding(_, hold) = &mut self.stage
-            && hold.wave == wave
-        {
-            hold.on_transfer(cx, number, news);
-        }
     }
 
     /// The change that this job starts signals for.
@@ -196,8 +191,14 @@ impl Leader {
                 (self.changes.cut_for, self.changes.stage) = (bridge.new.nodes, Stage::Idle);
             }
             Ok(bridge) => {
-                self.changes.stage =
-                    Stage::Offering(Next { bridge, work_us: took_us, offers: [].into(), holds: 0, late_job: None });
+                self.changes.stage = Stage::Offering(Next {
+                    bridge,
+                    work_us: took_us,
+                    offers: [].into(),
+                    holds: 0,
+                    late_job: None,
+                    has_made_room: false,
+                });
                 self.changes.stage_wave = self.sequencer.last;
                 self.review_change(cx);
             }
@@ -239,6 +240,8 @@ impl Leader {
         (next.holds == 0 || waited_us > PROMISE.base_us)
             && next.late_job.is_none()
             && self.checkpoints.is_idle()
+            && !self.checkpoints.renewer.wants_whole
+            && !self.awaits_disks(cx)
             && self.peers.up().all(|(node, _)| next.offers.get(&node) == Some(&None) || is_passed_over(node))
     }
 
@@ -247,14 +250,52 @@ impl Leader {
         let (Bridge { new, moves, .. }, wave) = (&*next.bridge, self.sequencer.last + 1);
         cx.debug("change_started", format!("after wave {wave}"));
         // Both twins are asked, so that the death of one is not waited for.
+        let allowed = Allowance::new(self.space().for_change()).unasked(2 * moves.transfers.len());
         for (number, transfer) in moves.transfers.iter().enumerate() {
-            let (epoch, roster) = (self.program.epoch(), self.membership.roster.version);
-            let order = Box::new(TransferOrder { epoch, wave, number, transfer: transfer.clone(), roster });
-            let twins = &self.placement.assignments[transfer.cell as usize];
-            twins.iter().for_each(|&twin| self.send(cx, twin, LeaderMessage::Transfer(order.clone())));
+            for &twin in &self.placement.assignments[transfer.cell as usize] {
+                self.order_transfer(cx, &next.bridge, wave, number, (twin, allowed));
+            }
         }
         let hold = Hold::new(cx, wave, next.bridge.clone(), self.shards_for(cx, new));
         self.changes.enter(cx, Stage::Holding(next, hold.into()));
+    }
+
+    fn order_transfer(&self, cx: &mut Context, bridge: &Bridge, wave: Wave, number: usize, to: (NodeId, usize)) {
+        let (epoch, roster, (runner, allowed)) = (self.program.epoch(), self.membership.roster.version, to);
+        let transfer = bridge.moves.transfers[number].clone();
+        let order = TransferOrder { epoch, wave, number, transfer, allowed, roster };
+        self.send(cx, runner, LeaderMessage::Transfer(order.into()));
+    }
+
+    pub(super) fn on_transfer(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        wave: Wave,
+        number: usize,
+        news: TransferNews,
+    ) {
+        let Stage::Holding(next, hold) = &mut self.changes.stage else { return };
+        if hold.wave == wave && hold.on_transfer(cx, from, number, news) {
+            let bridge = next.bridge.clone();
+            match hold.allow(&mut self.checkpoints.allowance) {
+                Some(all) => {
+                    all.into_iter().for_each(|(number, to)| self.order_transfer(cx, &bridge, wave, number, to))
+                }
+                None => self.on_hold_too_large(cx),
+            }
+        }
+    }
+
+    /// The change is tried once more after a whole checkpoint, if that would free anything.
+    pub(super) fn on_hold_too_large(&mut self, cx: &mut Context) {
+        let Stage::Holding(next, _) = take(&mut self.changes.stage) else { return };
+        self.peers.excuse_hold(cx, self.changes.since_us);
+        if next.has_made_room || !self.space().has_garbage() {
+            return self.refuse_change(cx, Refusal::OutOfDisk);
+        }
+        self.checkpoints.make_room(cx);
+        self.changes.enter(cx, Stage::Offering(Next { has_made_room: true, ..next }));
     }
 
     /// Every cell's state has come, for an ordinary checkpoint or for the change.
@@ -269,7 +310,11 @@ impl Leader {
         let Some(next) = self.changes.next_for(job) else { return };
         (next.late_job, next.work_us) = (None, next.work_us + took_us);
         match (carried, &mut self.changes.stage) {
-            (Ok(carried), Stage::Holding(_, hold)) => hold.on_carried(carried),
+            (Ok(carried), Stage::Holding(_, hold)) => {
+                if !hold.on_carried(carried, &mut self.checkpoints.allowance) {
+                    self.on_hold_too_large(cx);
+                }
+            }
             (Ok(_), _) => {}
             (Err(cause), _) => self.refuse_change(cx, Refusal::Invalid(cause)),
         }

@@ -5,6 +5,7 @@ use super::bookmarks::{self, Bookmarks};
 use super::collection::{Collection, Runners};
 use super::jobs::Pack;
 use super::renewal::Renewer;
+use super::space::{Allowance, Space};
 use crate::context::Context;
 use crate::context::job::JobId;
 use crate::program::plan::CellId;
@@ -61,6 +62,10 @@ pub struct Checkpoints {
     /// When a collection was last seen to wait only for slow runners.
     pub slow_us: Micros,
     pub renewer: Renewer,
+    /// That of the last that was begun.
+    pub allowance: Allowance,
+    /// When the latest was saved.
+    pub saved_us: Micros,
     /// How many waves a quorum's disks hold.
     pub disk_waves: Wave,
     /// The runner that last wrote each cell's state into blobs.
@@ -123,6 +128,8 @@ impl Checkpoints {
             abandoned: 0,
             slow_us: 0,
             renewer: Renewer::new(Checkpoint::highest_floor(blocks)),
+            allowance: Allowance::default(),
+            saved_us: cx.mono_us(),
             disk_waves: cx.disk_waves,
             writers: BTreeMap::new(),
             unnamed: VecDeque::new(),
@@ -196,7 +203,7 @@ impl Checkpoints {
             || (waves > self.disk_waves / 8 && self.bytes_since + waves as usize * RECORD_BYTES > size)
             || since_us
                 > (if self.bytes_since > 0 { BUSY_US_MAX } else { IDLE_US_MAX }).min(cx.settings.history_s * 250_000);
-        is_affordable && (is_long || self.wanted > self.started.0)
+        self.renewer.wants_whole || is_affordable && (is_long || self.wanted > self.started.0)
     }
 
     /// The deduplication table must be as it is after this block.
@@ -206,7 +213,7 @@ impl Checkpoints {
         block: &Block,
         lineage: &Lineage,
         dedup_table: &DedupTable,
-        roster: RosterVersion,
+        (roster, space): (RosterVersion, Space),
         holds_waves: bool,
     ) {
         cx.debug("checkpoint_started", format!("wave {}", block.wave));
@@ -229,7 +236,8 @@ impl Checkpoints {
         } else {
             dedup_table.clone()
         };
-        let quota = self.renewer.quota(cx, &self.latest, holds_waves);
+        let quota = self.renewer.quota(cx, &self.latest, space, holds_waves);
+        self.allowance = quota.allowance;
         self.stage = Stage::Collecting(Collection::new(cx, draft, dedup_table, roster, quota).into());
         (self.started, self.bytes_since, self.work_since_us) = ((block.wave, cx.mono_us()), 0, 0);
     }
@@ -244,6 +252,21 @@ impl Checkpoints {
         let Stage::Collecting(collection) = &mut self.stage else { return None };
         let previous = || self.latest.stored(cell).iter().flat_map(StoredCell::states).cloned().collect();
         collection.order(cx, runners, (cell, self.writers.get(&cell).copied()), previous)
+    }
+
+    /// Returns whether the disks have room for what a runner asks to write.
+    pub fn on_needs(&mut self, (from, cell): (NodeId, CellId), bytes: usize) -> bool {
+        let Stage::Collecting(collection) = &mut self.stage else { return true };
+        collection.on_needs(from, cell, bytes, &mut self.allowance)
+    }
+
+    /// Gives up one that would leave no room for a whole one.
+    pub fn make_room(&mut self, cx: &mut Context) {
+        if self.is_collecting() {
+            cx.debug("checkpoint_too_large", format!("wave {}", self.started.0));
+            self.stage = Stage::Idle;
+        }
+        self.renewer.wants_whole = true;
     }
 
     /// Gives the draft once it has every cell's state.
@@ -347,6 +370,7 @@ impl Checkpoints {
         let (Checkpoint { wave, floor, .. }, written) = (&*self.latest, self.latest.log_bytes() + self.written.0);
         cx.debug("checkpoint_saved", format!("wave {wave}, {written} of {} bytes, floor {floor}", self.latest.bytes()));
         self.bookmarks.push_back(self.latest.bookmark(end));
+        self.saved_us = cx.mono_us();
         true
     }
 

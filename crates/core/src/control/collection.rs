@@ -2,6 +2,7 @@
 
 use super::peers::Peers;
 use super::renewal::Quota;
+use super::space::Allowance;
 use crate::context::Context;
 use crate::program::plan::CellId;
 use crate::protocol::blob::BlobRef;
@@ -36,6 +37,9 @@ struct Missing {
     /// If not, a twin sends it unasked.
     is_large: bool,
     writer: Option<NodeId>,
+    /// The runner that was allowed more than others, and how much.
+    granted: Option<(NodeId, usize)>,
+    is_order_owed: bool,
     /// When the first holder spoke, or the writer was last asked or heard.
     since_us: Micros,
 }
@@ -93,6 +97,17 @@ impl Collection {
         }
     }
 
+    /// Returns whether the disks have room for it.
+    pub fn on_needs(&mut self, from: NodeId, cell: CellId, bytes: usize, allowance: &mut Allowance) -> bool {
+        let Some(missing) = self.missing.get_mut(&cell).filter(|it| it.writer == Some(from)) else { return true };
+        let granted = Some((from, bytes));
+        if missing.granted != granted && !allowance.draw(bytes) {
+            return false;
+        }
+        (missing.granted, missing.is_order_owed) = (granted, true);
+        true
+    }
+
     /// A node writes one cell after another.
     pub fn on_advanced(&mut self, cx: &Context, from: NodeId) {
         self.advanced_us = cx.mono_us();
@@ -117,7 +132,8 @@ impl Collection {
             (None, None) => true,
         };
         let able = missing.holders.iter().copied().filter(|node| is_due && is_able(node));
-        let writer = able.min_by_key(|&node| (Some(node) == missing.writer, Some(node) != usual))?;
+        let next = able.min_by_key(|&node| (Some(node) == missing.writer, Some(node) != usual));
+        let writer = missing.writer.filter(|_| std::mem::take(&mut missing.is_order_owed)).or(next)?;
         // Whoever was asked goes to the back of the line.
         missing.holders.sort_by_key(|&node| node == writer);
         if missing.writer.replace(writer).is_none() {
@@ -127,6 +143,8 @@ impl Collection {
         let mut previous = previous();
         let (wave, roster, renewal) = (self.draft.wave, self.roster, self.quota.for_cell(&previous));
         previous.retain(CellState::has_blobs);
-        Some((writer, WriteOrder { cell, wave, previous, renewal, roster }))
+        let granted = missing.granted.filter(|&(node, _)| node == writer).map(|(_, bytes)| bytes);
+        let allowed = granted.unwrap_or(self.quota.allowance.unasked(assignments.len()));
+        Some((writer, WriteOrder { cell, wave, previous, renewal, allowed, roster }))
     }
 }

@@ -4,9 +4,11 @@
 //! transfers and those that it starts signals from, and makes each new cell's patch.
 
 use super::jobs::{Carried, CarryOver, Pack};
+use super::space::Allowance;
 use crate::context::Context;
 use crate::context::job::JobId;
 use crate::program::change::Bridge;
+use crate::program::moves::Transfer;
 use crate::protocol::blob::{BlobRef, Kept};
 use crate::protocol::message::TransferNews;
 use crate::protocol::state::{CellState, Found, Reach};
@@ -16,6 +18,7 @@ use crate::store::quorum::COPIED_BYTES_MAX;
 use crate::store::state_write::StatePacker;
 use crate::types::roster::Roster;
 use crate::types::{Micros, NodeId, Wave};
+use std::collections::BTreeMap;
 use std::mem::{replace, take};
 use std::sync::Arc;
 
@@ -25,6 +28,9 @@ pub struct Hold {
     bridge: Arc<Bridge>,
     shards: usize,
     transfers: Vec<Option<CellState>>,
+    /// The large transfers, each with the first runner that has asked to write it, and its size. They are allowed
+    /// together, so that none is written for a change that cannot fit.
+    asked: BTreeMap<usize, (NodeId, usize)>,
     /// Those of the transfers and the patches.
     blob_refs: Vec<BlobRef>,
     step: Step,
@@ -50,6 +56,7 @@ impl Hold {
             bridge,
             shards,
             transfers,
+            asked: BTreeMap::new(),
             blob_refs: vec![],
             step: Step::Collecting,
             began_us: advanced_us,
@@ -67,8 +74,11 @@ impl Hold {
         self.step = Step::Collected(pack);
     }
 
-    pub fn on_transfer(&mut self, cx: &Context, number: usize, news: TransferNews) {
+    /// Returns whether the size of every transfer is known with that, and not before.
+    pub fn on_transfer(&mut self, cx: &Context, from: NodeId, number: usize, news: TransferNews) -> bool {
+        let was_sized = self.is_sized();
         match (self.transfers.get_mut(number), news) {
+            (Some(None), TransferNews::Needs(bytes)) => _ = self.asked.entry(number).or_insert((from, bytes)),
             (Some(None), TransferNews::Advanced) => self.advanced_us = cx.mono_us(),
             (Some(transfer @ None), TransferNews::Made(state, blob_refs)) => {
                 *transfer = Some(state);
@@ -76,14 +86,31 @@ impl Hold {
             }
             _ => {}
         }
+        !was_sized && self.is_sized()
+    }
+
+    fn is_sized(&self) -> bool {
+        self.transfers.iter().enumerate().all(|(number, made)| made.is_some() || self.asked.contains_key(&number))
+    }
+
+    /// Gives the transfers that were asked for, if the disks have room for them and for patches as large.
+    pub fn allow(&self, allowance: &mut Allowance) -> Option<Vec<(usize, (NodeId, usize))>> {
+        let is_patched = |number: usize| self.is_always_read(&self.bridge.moves.transfers[number]);
+        let cost = self.asked.iter().map(|(&number, &(_, bytes))| if is_patched(number) { 2 * bytes } else { bytes });
+        let fits = allowance.covers(cost.sum()) && allowance.draw(self.asked.values().map(|(_, bytes)| bytes).sum());
+        fits.then(|| self.asked.clone().into_iter().collect())
     }
 
     pub fn job(&self) -> Option<JobId> {
         if let Step::Carrying(job) = self.step { Some(job) } else { None }
     }
 
-    pub fn on_carried(&mut self, carried: Carried) {
+    /// Returns whether the disks have room for the patches, and for what those add to each whole checkpoint.
+    pub fn on_carried(&mut self, carried: Carried, allowance: &mut Allowance) -> bool {
+        let bytes: usize = carried.patches.iter().map(|patch| patch.deposits.bytes).sum();
+        let replaced = self.transfers.iter().flatten().map(|state| state.bytes).sum();
         self.step = Step::Writing(carried.into());
+        allowance.draw(bytes + bytes.saturating_sub(replaced))
     }
 
     pub fn on_kept(&mut self, cx: &Context, from: NodeId, kept: Kept) {
@@ -114,11 +141,18 @@ impl Hold {
         carried.patches.iter().all(|patch| patch.deposits.is_done())
     }
 
-    /// Each transfer, and whether the leader reads it. In a new cut, every cell would else read nearly all of them.
+    /// In a new cut, every cell would else read nearly all transfers.
+    fn is_always_read(&self, transfer: &Transfer) -> bool {
+        transfer.is_for_starting || self.bridge.origins.is_empty()
+    }
+
+    /// Each transfer, and whether the leader reads it.
     fn read_transfers(&self) -> impl Iterator<Item = (CellState, bool)> {
-        self.transfers.iter().flatten().zip(&self.bridge.moves.transfers).map(|(state, transfer)| {
-            (state.clone(), transfer.is_for_starting || !state.has_blobs() || self.bridge.origins.is_empty())
-        })
+        self.transfers
+            .iter()
+            .flatten()
+            .zip(&self.bridge.moves.transfers)
+            .map(|(state, transfer)| (state.clone(), self.is_always_read(transfer) || !state.has_blobs()))
     }
 
     fn fetch(&mut self, cx: &mut Context, pack: Pack, mut fetch: Box<StateFetch>) -> Step {

@@ -35,6 +35,7 @@ mod saver;
 mod scene;
 mod seeding;
 mod sequencer;
+mod space;
 mod states;
 mod tail;
 mod takeover;
@@ -138,7 +139,7 @@ impl Leader {
             FollowerMessage::Stranded if self.saver.waiting_us(cx) >= LAG.base_us => {}
             FollowerMessage::Stranded => self.peers.mark_slow(cx, from, "head_stranded"),
             FollowerMessage::Fit(epoch, verdict) => self.on_fit(cx, from, epoch, verdict),
-            FollowerMessage::Transfer { wave, number, news } => self.changes.on_transfer(cx, wave, number, news),
+            FollowerMessage::Transfer { wave, number, news } => self.on_transfer(cx, from, wave, number, news),
             FollowerMessage::Saving { generation, .. } if generation != self.program.generation() => {}
             FollowerMessage::Saving { cell, wave, base, saving, .. } => {
                 self.on_saving(cx, (from, cell), wave, base, saving)
@@ -234,6 +235,7 @@ impl Leader {
         self.send_seeds(cx);
         self.retention.count(&self.membership.roster);
         self.review_room(cx);
+        self.review_space(cx);
         self.retention.review(cx, &mut self.checkpoints, &self.dedup_table.sinks, &self.sequencer, self.saver.saved);
         self.sequencer.lineage.forget_before(self.checkpoints.kept());
         self.review_membership(cx);

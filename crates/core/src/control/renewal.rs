@@ -4,6 +4,7 @@
 //! written again bit by bit, oldest first, in step with all else that is written. That frees the disks, and it is also
 //! how a new roster gets its fragments.
 
+use super::space::{Allowance, Space};
 use crate::context::Context;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::message::Renewal;
@@ -33,6 +34,8 @@ pub struct Renewer {
     pub is_crowded: bool,
     /// The disks have no room for it now.
     pub is_put_off: bool,
+    /// The next checkpoint is to write all state again, if the disks keep room for that.
+    pub wants_whole: bool,
     /// Before its first checkpoint, a leader knows neither what is owed nor how full the disks are.
     has_begun: bool,
 }
@@ -45,6 +48,7 @@ pub struct Quota {
     urgent_bytes: usize,
     /// Of each state, in millionths.
     share: usize,
+    pub allowance: Allowance,
 }
 
 impl Renewer {
@@ -62,7 +66,7 @@ impl Renewer {
     }
 
     /// A checkpoint that waves wait for renews only what it must, or a small state on crowded disks.
-    pub fn quota(&mut self, cx: &Context, latest: &Checkpoint, holds_waves: bool) -> Quota {
+    pub fn quota(&mut self, cx: &mut Context, latest: &Checkpoint, space: Space, holds_waves: bool) -> Quota {
         let in_blobs = || latest.states().filter(|state| state.has_blobs());
         let (bytes, blob_bytes) = (in_blobs().map(|state| state.bytes).sum::<usize>(), cx.settings.blob_bytes);
         let due_at = |percent: usize| self.owed_bytes.saturating_mul(100) / percent.max(1);
@@ -70,7 +74,15 @@ impl Renewer {
         let least = if is_crowded { due_at(CROWDED_PERCENT).max(SMALL_BYTES) } else { 0 };
         let (one_each, routine) = (in_blobs().count().saturating_mul(blob_bytes), due_at(cx.settings.garbage_percent));
         let due = routine.min(one_each.saturating_mul(ROUTINE_BLOBS).max(SMALL_BYTES)).max(least).min(bytes);
-        let may_renew = !self.is_put_off && (!holds_waves || (is_crowded && bytes <= SMALL_BYTES));
+        // On tight disks what is owed adds up until it is all of the state.
+        let is_owed = space.is_tight() && (due == bytes || self.wanted > latest.floor || space.slack() == 0);
+        if (std::mem::take(&mut self.wants_whole) || is_owed) && !holds_waves && space.keeps_room() {
+            cx.debug("checkpoint_whole", String::new());
+            (self.owed_bytes, self.renewed_bytes) = (0, usize::MAX);
+            let allowance = Allowance::new(usize::MAX);
+            return Quota { floor_min: Wave::MAX, wanted: 0, urgent_bytes: 0, share: 0, allowance };
+        }
+        let may_renew = !self.is_put_off && !space.is_tight() && (!holds_waves || (is_crowded && bytes <= SMALL_BYTES));
         // Each cell renews one blob at least.
         let due = if may_renew && due >= bytes.min(one_each) { due } else { 0 };
         let unpaid = routine.min(bytes).saturating_sub(due);
@@ -80,8 +92,9 @@ impl Renewer {
         self.owed_bytes = if bytes == 0 { 0 } else { self.owed_bytes };
         let (wanted, urgent_bytes) =
             (if holds_waves || self.is_put_off { 0 } else { self.wanted }, blob_bytes.saturating_mul(URGENT_BLOBS));
-        let quota =
-            Quota { floor_min: self.floor_min, wanted, urgent_bytes, share: (due * 1_000_000).div_ceil(bytes.max(1)) };
+        let share = (due * 1_000_000).div_ceil(bytes.max(1));
+        let allowance = Allowance::new(if holds_waves { space.for_change() } else { space.slack() });
+        let quota = Quota { floor_min: self.floor_min, wanted, urgent_bytes, share, allowance };
         self.renewed_bytes = in_blobs().map(|it| quota.for_cell(std::slice::from_ref(it)).bytes.min(it.bytes)).sum();
         quota
     }

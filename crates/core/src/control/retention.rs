@@ -32,6 +32,7 @@ pub struct Retention {
     /// Whether any disk does. Renewal only keeps pace with other writes, so one disk cannot burden the cluster.
     wants_renewal: bool,
     pub failing_disks: BTreeSet<NodeId>,
+    pub has_full_disk: bool,
     pub sinks_at_risk: Vec<String>,
     pub sinks_without_history: Vec<(String, Wave)>,
 }
@@ -46,8 +47,8 @@ impl Retention {
         }
     }
 
-    pub fn room(&self, node: NodeId) -> Option<u64> {
-        self.disks.get(&node).map(|disk| disk.room)
+    pub fn disk(&self, node: NodeId) -> Option<DiskReport> {
+        self.disks.get(&node).copied()
     }
 
     pub fn on_lost(&mut self, wave: Wave) {
@@ -72,6 +73,7 @@ impl Retention {
         };
         self.most = (most(|disk| disk.crowded_through), most(|disk| disk.dropped_through));
         self.wants_renewal = self.disks.values().any(|disk| disk.wants_renewal);
+        self.has_full_disk = self.disks.values().any(|disk| disk.is_failing && disk.is_full);
         self.failing_disks = self.disks.iter().filter(|(_, disk)| disk.is_failing).map(|(&id, _)| id).collect();
     }
 

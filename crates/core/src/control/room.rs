@@ -39,7 +39,7 @@ impl Leader {
         // With a lower `k` it takes every able member to save a blob.
         let lacks_room = |is_able: &dyn Fn(&Member) -> bool, unreported: u64| {
             let k = roster.state_k(|_, member| is_able(member));
-            let room = |member: &Member| self.retention.room(member.id).unwrap_or(unreported);
+            let room = |member: &Member| self.retention.disk(member.id).map_or(unreported, |disk| disk.room);
             k < usual_k && members().any(|it| is_able(it) && room(it) < state * percent / 100 / k as u64)
         };
         self.checkpoints.renewer.is_put_off = lacks_room(&|member| view.takes_states(member.id), 0);

@@ -29,7 +29,7 @@ impl Leader {
             Saving::State { state, .. } if matches!(state.top, Top::Head(_)) => {
                 state.head(&Found::default()).ok().map(|head| of_root(head.root))
             }
-            Saving::State { .. } | Saving::Advanced => None,
+            Saving::State { .. } | Saving::Needs(_) | Saving::Advanced => None,
         };
         let evidence = evidence.filter(|_| base >= quarantine::last_disagreement(&self.dedup_table.quarantines));
         if evidence.is_some_and(|(hash, root)| self.inspector.on_state(cx, &self.program, (cell, wave), hash, root)) {
@@ -41,6 +41,11 @@ impl Leader {
                 collection.on_held(cx, from, cell, is_large);
                 self.order_write(cx, cell);
             }
+            (Saving::Needs(bytes), Some(_)) => match self.checkpoints.on_needs(runner, bytes) {
+                true => self.order_write(cx, cell),
+                false if self.changes.is_holding() => self.on_hold_too_large(cx),
+                false => self.checkpoints.make_room(cx),
+            },
             (Saving::Advanced, Some(collection)) => collection.on_advanced(cx, from),
             (Saving::State { state, blobs }, _) => {
                 if let Some((draft, dedup_table)) = self.checkpoints.on_state(cx, runner, wave, state, blobs) {

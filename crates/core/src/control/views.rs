@@ -87,6 +87,7 @@ impl Leader {
                 footings: self.peers.footings(),
                 wrong_clocks: self.clock.wrong.clone(),
                 failing_disks: self.retention.failing_disks.clone(),
+                has_full_disk: self.retention.has_full_disk,
                 short_of_memory: super::memory::shortages(&self.peers),
                 refuses_writes: super::memory::refuses_writes(&self.peers, &self.placement.assignments),
                 is_state_lost: self.is_state_lost(),

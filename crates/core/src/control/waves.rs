@@ -117,6 +117,8 @@ impl Leader {
             || is_mending
             || self.changes.wants_checkpoint(&self.checkpoints)
             || self.checkpoints.is_due(cx, wave);
+        let begins_checkpoint =
+            is_wanted && self.checkpoints.is_idle() && (self.changes.is_holding() || !self.awaits_disks(cx));
         let copies = if self.checkpoints.has_chunks() { audience!(self).copies(cx) } else { 1 };
         let states = self.checkpoints.next_names(self.pace.gap_us);
         let block = Block {
@@ -125,7 +127,7 @@ impl Leader {
             parent: self.sequencer.lineage.origin(wave - 1).unwrap_or_default(),
             saved: self.saver.saved,
             time_ms,
-            checkpoint: is_wanted && self.checkpoints.is_idle(),
+            checkpoint: begins_checkpoint,
             batches: Bytes::new(),
             log_commands: draft.log_commands,
             chunk: self.checkpoints.next_chunk(wave, self.saver.saved, self.pace.gap_us, draft.bytes, copies),
@@ -140,7 +142,7 @@ impl Leader {
                 &block,
                 &self.sequencer.lineage,
                 &self.dedup_table,
-                self.membership.roster.version,
+                (self.membership.roster.version, self.space()),
                 self.changes.is_holding(),
             );
         }

@@ -35,6 +35,9 @@ pub struct Handover {
     known: (CellState, Vec<Entry>),
     stage: Stage,
     ran_us: Micros,
+    /// What it may write for this checkpoint, and whether it has asked for more since the last order.
+    allowed: usize,
+    has_asked: bool,
 }
 
 enum Stage {
@@ -56,7 +59,7 @@ fn limits(cx: &Context, cluster_state: &ClusterState) -> Limits {
 impl Handover {
     pub fn new(cell: CellId, base: Wave) -> Self {
         let (saved, known) = Default::default();
-        Self { cell, base, last: base, saved, known, stage: Stage::Idle, ran_us: 0 }
+        Self { cell, base, last: base, saved, known, stage: Stage::Idle, ran_us: 0, allowed: 0, has_asked: false }
     }
 
     pub fn on_restored(&mut self, Basis { saved, state, entries }: Basis) {
@@ -70,7 +73,7 @@ impl Handover {
 
     pub fn push(&mut self, cx: &mut Context, cluster_state: &ClusterState, wave: Wave, saved: SavedState) {
         let (view, bytes) = (&cluster_state.view, saved.bytes());
-        (self.last, self.saved) = (wave, saved.into());
+        (self.last, self.saved, self.allowed) = (wave, saved.into(), 0);
         let wait_us = if view.has_relays { (self.cell as usize * bytes / BYTES_PER_US) as Micros } else { 0 };
         self.stage = Stage::Queued(cx.mono_us() + wait_us % BEHIND.base_us);
         self.send(cx, cluster_state, true);
@@ -118,8 +121,11 @@ impl Handover {
 
     /// The leader repeats an order until it has the state.
     pub fn on_order(&mut self, cx: &mut Context, cluster_state: &ClusterState, order: &WriteOrder) {
+        if !self.holds(order.wave) {
+            return;
+        }
+        (self.allowed, self.has_asked) = (self.allowed.max(order.allowed), false);
         match &self.stage {
-            _ if !self.holds(order.wave) => {}
             Stage::Written(_) => self.send_written(cx, cluster_state),
             Stage::Learning(_) | Stage::Packing(..) | Stage::Depositing(..) => {}
             _ if self.saved.bytes() <= limits(cx, cluster_state).inline_bytes => self.send_inline(cx, cluster_state),
@@ -180,7 +186,13 @@ impl Handover {
                 let order = order.clone();
                 self.pack(cx, cluster_state, &order, stored);
             }
-            Stage::Depositing(deposits, least, blob_refs) if roster.version >= *least => {
+            &mut Stage::Depositing(Deposits { bytes, .. }, ..) if bytes > self.allowed && !self.has_asked => {
+                self.has_asked = true;
+                self.tell(cx, cluster_state, Saving::Needs(bytes));
+            }
+            Stage::Depositing(deposits, least, blob_refs)
+                if roster.version >= *least && deposits.bytes <= self.allowed =>
+            {
                 deposits.flush(cx, &cluster_state.view, roster, room);
                 if deposits.is_done() {
                     self.stage = Stage::Written(std::mem::take(blob_refs));

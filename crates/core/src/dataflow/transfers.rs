@@ -19,7 +19,8 @@ pub struct Transfers(Vec<(Term, TransferOrder, Stage)>);
 enum Stage {
     Waiting,
     Filling(JobId),
-    Writing(StateWrite),
+    /// With whether it has asked to write more than the order allows.
+    Writing(StateWrite, bool),
 }
 
 pub struct FillTransfer(Transfer, Arc<SavedState>, StatePacker);
@@ -33,8 +34,12 @@ impl Task for FillTransfer {
 }
 
 impl Transfers {
+    /// An order comes again to allow more.
     pub fn on_order(&mut self, term: Term, order: TransferOrder) {
-        self.0.push((term, order, Stage::Waiting));
+        match self.0.iter_mut().find(|(of, own, _)| (*of, own.wave, own.number) == (term, order.wave, order.number)) {
+            Some((_, own, _)) => own.allowed = own.allowed.max(order.allowed),
+            None => self.0.push((term, order, Stage::Waiting)),
+        }
     }
 
     /// Without the transfer, the leader takes the twin's or puts the change off.
@@ -44,7 +49,7 @@ impl Transfers {
             return;
         };
         match filled {
-            Ok(write) => self.0[place].2 = Stage::Writing(write),
+            Ok(write) => self.0[place].2 = Stage::Writing(write, false),
             Err(cause) => {
                 cx.warn("state_unreadable", format!("cell {}: {cause}", self.0.remove(place).1.transfer.cell))
             }
@@ -53,7 +58,7 @@ impl Transfers {
 
     pub fn on_kept(&mut self, cx: &mut Context, cluster_state: &ClusterState, from: NodeId, kept: Kept) {
         for (_, order, stage) in &mut self.0 {
-            if let Stage::Writing(write) = stage
+            if let Stage::Writing(write, _) = stage
                 && write.deposits.on_kept(cx, from, kept)
             {
                 tell(cx, cluster_state, order, TransferNews::Advanced);
@@ -63,7 +68,7 @@ impl Transfers {
 
     pub fn bytes_under_way(&self) -> usize {
         let bytes =
-            |stage: &Stage| if let Stage::Writing(write) = stage { write.deposits.bytes_under_way() } else { 0 };
+            |stage: &Stage| if let Stage::Writing(write, _) = stage { write.deposits.bytes_under_way() } else { 0 };
         self.0.iter().map(|(.., stage)| bytes(stage)).sum()
     }
 
@@ -85,14 +90,19 @@ impl Transfers {
                         *stage = Stage::Filling(cx.work(FillTransfer(order.transfer.clone(), saved, packer)));
                     }
                 }
-                Stage::Writing(StateWrite { state, blob_refs, deposits }) if roster.version >= order.roster => {
+                Stage::Writing(write, true) if write.deposits.bytes > order.allowed => {}
+                Stage::Writing(write, has_asked) if write.deposits.bytes > order.allowed => {
+                    *has_asked = true;
+                    tell(cx, cluster_state, order, TransferNews::Needs(write.deposits.bytes));
+                }
+                Stage::Writing(StateWrite { state, blob_refs, deposits }, _) if roster.version >= order.roster => {
                     deposits.flush(cx, view, roster, room);
                     if deposits.is_done() {
                         tell(cx, cluster_state, order, TransferNews::Made(state.clone(), std::mem::take(blob_refs)));
                         return false;
                     }
                 }
-                Stage::Filling(_) | Stage::Writing(_) => {}
+                Stage::Filling(_) | Stage::Writing(..) => {}
             }
             true
         });

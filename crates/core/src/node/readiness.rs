@@ -33,11 +33,13 @@ impl Node {
         self.follower.current().is_some_and(|it| it.view.warnings.is_state_lost)
     }
 
-    /// Whether this node's disk is full, and by the last leader's word too few others work to save a wave.
+    /// Whether a disk is full, and by the last leader's word too few others work to save a wave.
     pub(super) fn lacks_disks(&self) -> bool {
-        let failing = self.follower.cluster_state.as_ref().map(|it| &it.view.warnings.failing_disks);
-        let works = |_, member: &Member| member.id != self.cx.me && failing.is_none_or(|it| !it.contains(&member.id));
-        self.store.is_full() && self.store.roster().is_some_and(|roster| roster.spare(works).is_none())
+        let warnings = self.follower.cluster_state.as_ref().map(|it| &it.view.warnings);
+        let is_failing = |id| warnings.is_some_and(|it| it.failing_disks.contains(&id));
+        let works = |_, it: &Member| !(is_failing(it.id) || it.id == self.cx.me && self.store.is_full());
+        let is_any_full = self.store.is_full() || warnings.is_some_and(|it| it.has_full_disk);
+        is_any_full && self.store.roster().is_some_and(|roster| roster.spare(works).is_none())
     }
 
     fn waiting_for(&self, now: Now) -> Option<String> {

@@ -157,6 +157,12 @@ impl Checkpoint {
         self.dedup_table.len() + self.states().map(|state| state.bytes).sum::<usize>()
     }
 
+    /// About what it takes in blobs to write all state again. A cell's patch replaces some of what it inherits.
+    pub fn blob_bytes(&self) -> usize {
+        let sum = |states: &[CellState]| states.iter().filter(|it| it.has_blobs()).map(|it| it.bytes).sum::<usize>();
+        sum(&self.cells).max(self.carry.as_ref().map_or(0, |carry| sum(&carry.states))) + sum(&self.deduplicators)
+    }
+
     /// How much of it is in the log itself.
     pub fn log_bytes(&self) -> usize {
         self.dedup_table.len() + self.states().map(CellState::top_bytes).sum::<usize>()

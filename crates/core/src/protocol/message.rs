@@ -189,6 +189,8 @@ pub enum Saving {
         is_large: bool,
     },
     Root(Bytes),
+    /// It has so many bytes to write, which is more than its order allows.
+    Needs(usize),
     /// It has saved a blob, and has more to save.
     Advanced,
     /// With the blobs that were saved for it.
@@ -205,12 +207,16 @@ pub struct TransferOrder {
     pub wave: Wave,
     pub number: usize,
     pub transfer: Transfer,
+    /// For more bytes in blobs than this, it must ask first.
+    pub allowed: usize,
     /// Blobs must be saved under this or a later one.
     pub roster: RosterVersion,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum TransferNews {
+    /// It has so many bytes in blobs, which is more than the order allows.
+    Needs(usize),
     /// A blob of it is saved.
     Advanced,
     /// With the blobs that were saved for it.
@@ -225,6 +231,8 @@ pub struct WriteOrder {
     /// States of the latest checkpoint. What they have in blobs need not be written.
     pub previous: Vec<CellState>,
     pub renewal: Renewal,
+    /// For more bytes in blobs than this, it must ask first.
+    pub allowed: usize,
     /// Blobs must be saved under this or a later one.
     pub roster: RosterVersion,
 }
@@ -378,7 +386,7 @@ pub struct Report {
     pub lost_wave: Wave,
 }
 
-/// It changes with each segment or checkpoint at most.
+/// It changes about once for each segment or checkpoint.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct DiskReport {
     /// About how many bytes its segments may take.
@@ -397,6 +405,26 @@ pub struct DiskReport {
     pub wants_renewal: bool,
     /// It has lately refused a write, or is frozen.
     pub is_failing: bool,
+    /// It had no room for the last block that it was sent.
+    pub is_full: bool,
+    /// The latest that the node knows, and how many 255ths of the usable room are then empty or hold only history.
+    pub checkpoint: Wave,
+    pub free_part: u8,
+}
+
+impl DiskReport {
+    /// The rest of a disk's room is kept for the record of a later checkpoint.
+    pub fn usable_of(room: u64) -> u64 {
+        room / 16 * 15
+    }
+
+    pub fn usable(&self) -> u64 {
+        Self::usable_of(self.room)
+    }
+
+    pub fn free(&self) -> u64 {
+        self.usable() / u64::from(u8::MAX) * u64::from(self.free_part)
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -65,6 +65,8 @@ pub struct Warnings {
     pub footings: BTreeMap<NodeId, Footing>,
     pub wrong_clocks: BTreeSet<NodeId>,
     pub failing_disks: BTreeSet<NodeId>,
+    /// One of those fails for lack of room.
+    pub has_full_disk: bool,
     pub short_of_memory: BTreeMap<NodeId, Memory>,
     /// For lack of memory.
     pub refuses_writes: bool,

@@ -360,6 +360,12 @@ impl Case {
             {
                 self.pursue(around, Goal::Export { from, last })
             }
+            // Any later checkpoint will do for a backup.
+            (&Refusal::HistoryGone { oldest }, &Goal::Seal { from: from @ Since::TheEnd, to: Some(wave) })
+                if oldest > wave =>
+            {
+                self.pursue(around, Goal::Seal { from, to: Some(oldest) })
+            }
             // Its checkpoint has expired, and a later one still comes before the wave that is wanted.
             (&Refusal::HistoryGone { oldest }, goal) if self.replay.is_some() && goal.after() >= Some(oldest) => {
                 let goal = std::mem::replace(&mut self.goal, Goal::Page);

@@ -15,11 +15,14 @@ pub struct Deposits {
     under_way: Vec<Deposit>,
     /// This node may reach fewer members than the leader does. What one blob has shown of that goes for the rest.
     k_max: usize,
+    /// Of all the blobs.
+    pub bytes: usize,
 }
 
 impl Deposits {
     pub fn new(blobs: Vec<(BlobRef, Vec<Bytes>)>) -> Self {
-        Self { waiting: blobs.into(), under_way: vec![], k_max: usize::MAX }
+        let bytes = blobs.iter().map(|(blob_ref, _)| blob_ref.len).sum();
+        Self { waiting: blobs.into(), under_way: vec![], k_max: usize::MAX, bytes }
     }
 
     pub fn is_done(&self) -> bool {

@@ -160,7 +160,7 @@ impl Store {
         let Some(room) = self.budget.room else { return true };
         let (index, reserve) = (&self.state.index, self.budget.reserve_bytes);
         let leaves_reserve = || index.bytes_after(self.state.floor) + bytes + reserve <= room / 8 * 7;
-        index.bytes() + bytes <= room / 16 * 15 && (reserve == 0 || leaves_reserve())
+        index.bytes() + bytes <= DiskReport::usable_of(room) && (reserve == 0 || leaves_reserve())
     }
 
     pub(super) fn set_reserve(&mut self, bytes: u64) {
@@ -222,8 +222,14 @@ impl Store {
         let is_frozen = self.appending.as_ref().is_some_and(|append| cx.since(append.since_us) > BEHIND.base_us);
         // Other programs change it a little all the time, and the leader counts again after each change.
         let rounded = |room: u64| room & (u64::MAX << (room | 1).ilog2().saturating_sub(ROOM_BITS));
+        let room = rounded(self.budget.room.unwrap_or(u64::MAX));
+        let part = (DiskReport::usable_of(room) / u64::from(u8::MAX)).max(1);
+        let pinned_parts = self.state.index.bytes_after(self.state.floor).div_ceil(part);
         DiskReport {
-            room: rounded(self.budget.room.unwrap_or(u64::MAX)),
+            room,
+            checkpoint: self.checkpoint(),
+            free_part: u8::MAX - u8::try_from(pinned_parts).unwrap_or(u8::MAX),
+            is_full: self.budget.is_full,
             crowded_through: self.budget.crowded_through,
             dropped_through: self.budget.dropped_through(),
             expired_through: self.state.expired_through,
