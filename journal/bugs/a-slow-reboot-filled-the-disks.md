@@ -8,12 +8,15 @@
 
 **Fix.** Nodes report their room. While `k` is lower than usual and the disks lack three times the share that follows from it, the leader renews nothing,
 and begins no change of the members (`control/room.rs`). Each disk then keeps one usual share free, so that the renewal fits when the others return.
+Writes get 429 an eighth of the disk before that, and until the renewal is done.
 For an eviction or a drain, 1.5 times the share is accepted once no node has come or gone for 10 s.
 
 **Failed attempts.** With a limit of twice the share, and a quarter of the disk in reserve, all disks filled at the return. The likely cause is that nodes return
 one by one, so the renewal began at a `k` that was still low. The segments of a checkpoint go only when all of its blobs are renewed.
+With only the disks guarding the reserve, it failed in 3 of 4 floods: the waves that they had refused were written in whole copies as soon as it was released.
+Renewal was at first put off for failing disks too. In the simulator, with tiny disks, 4 of 200 seeds then failed, since only a renewal frees a full disk.
 
-**Test.** `storage/slow_reboot_of_minority_fills_disks`, also with `EVICT_S=3`.
+**Test.** `storage/slow_reboot_of_minority_fills_disks`, also with `EVICT_S=3` and `FLOOD=1`.
 
 **Cost.** On such disks the log only grows meanwhile, and writes stop when it reaches the reserve. Returned nodes become replicas only once enough others are back.
 Members that are gone for good are not evicted if the rest lack 1.5 times their new share.

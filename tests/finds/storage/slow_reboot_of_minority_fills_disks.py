@@ -9,6 +9,7 @@ FLOOD=1: more is written meanwhile than the disks can hold. Writes may stop then
 """
 
 # Also: EVICT_S=3
+# Also: FLOOD=1
 from lib import *
 
 own_mounts()

@@ -8,7 +8,7 @@ use super::Leader;
 use crate::context::Context;
 use crate::types::Micros;
 use crate::types::roster::{Member, Role};
-use crate::types::timeout::LASTING_US;
+use crate::types::timeout::{BEHIND, LASTING_US};
 
 /// What a disk is to have, in percent of its share.
 const AMPLE_PERCENT: u64 = 300;
@@ -19,6 +19,8 @@ const LEAST_PERCENT: u64 = 150;
 pub struct Room {
     /// What each disk keeps free for a renewal that is put off.
     pub reserve_bytes: u64,
+    /// Waves that the disks refused would pile up, and take the reserve as soon as it is released.
+    pub refuses_writes: bool,
     /// How many nodes are up, and since when.
     up: (usize, Micros),
 }
@@ -36,15 +38,16 @@ impl Leader {
         // Absent nodes seldom return at the same moment.
         let percent = if must_change && cx.since(self.room.up.1) > LASTING_US { LEAST_PERCENT } else { AMPLE_PERCENT };
         let usual_k = roster.state_k(|_, _| true);
-        // With a lower `k` it takes every able member to save a blob.
-        let lacks_room = |is_able: &dyn Fn(&Member) -> bool, unreported: u64| {
-            let k = roster.state_k(|_, member| is_able(member));
-            let room = |member: &Member| self.retention.disk(member.id).map_or(unreported, |disk| disk.room);
-            k < usual_k && members().any(|it| is_able(it) && room(it) < state * percent / 100 / k as u64)
-        };
-        self.checkpoints.renewer.is_put_off = lacks_room(&|member| view.takes_states(member.id), 0);
-        // A disk that keeps its reserve may be failing for that, so only absence counts here.
-        let keeps_reserve = lacks_room(&|member| view.is_up(member.id), u64::MAX);
+        // Failing disks lower `k` too. But they may be full, and then only a renewal frees them.
+        let k = roster.state_k(|_, member| view.is_up(member.id));
+        let present = || members().filter(|member| view.is_up(member.id)).map(|member| self.retention.disk(member.id));
+        // With a lower `k` it takes every one of them to save a blob.
+        let keeps_reserve = k < usual_k && present().flatten().any(|disk| disk.room < state * percent / 100 / k as u64);
+        self.checkpoints.renewer.is_put_off = keeps_reserve || (k < usual_k && present().any(|disk| disk.is_none()));
+        // Waves are written in whole copies until the nodes that return count again.
+        let is_mending = keeps_reserve || self.membership.wants_checkpoint || !cx.is_past(self.room.up.1, BEHIND);
+        self.room.refuses_writes =
+            present().flatten().any(|disk| disk.nears_reserve) || (self.room.refuses_writes && is_mending);
         if keeps_reserve && self.room.reserve_bytes == 0 {
             let text = "the disks lack room for the share of the state that they would have without the absent nodes: \
                         until more are back, no node joins, leaves or becomes a replica, and the log only grows";

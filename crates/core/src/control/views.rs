@@ -90,6 +90,7 @@ impl Leader {
                 has_full_disk: self.retention.has_full_disk,
                 short_of_memory: super::memory::shortages(&self.peers),
                 refuses_writes: super::memory::refuses_writes(&self.peers, &self.placement.assignments),
+                lacks_room: self.room.refuses_writes,
                 is_state_lost: self.is_state_lost(),
                 sinks_at_risk: self.retention.sinks_at_risk.clone(),
                 sinks_without_history: self.retention.sinks_without_history.clone(),

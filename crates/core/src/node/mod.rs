@@ -290,13 +290,8 @@ impl Node {
             return self.cx.reply(id, Reply::Refused(refusal));
         }
         match request {
-            Request::Write(_) | Request::WriteMany(_) if let Some(refusal) = self.lost_state() => {
+            Request::Write(_) | Request::WriteMany(_) if let Some(refusal) = self.refusal_of_writes() => {
                 self.cx.reply(id, Reply::Refused(refusal))
-            }
-            Request::Write(_) | Request::WriteMany(_)
-                if self.follower.current().is_some_and(|it| it.view.warnings.refuses_writes) =>
-            {
-                self.cx.reply(id, Reply::Refused(Refusal::OutOfMemory))
             }
             Request::Write(batch) => self.gateway.write(&mut self.cx, (id, None), batch.epoch, batch.entry),
             Request::WriteMany(many) => {

@@ -24,9 +24,16 @@ impl Node {
         (!is_useful).then(|| Refusal::Unavailable("this node is not in touch with a leader and a majority".into()))
     }
 
-    /// Without its state the cluster could compute nothing from a write.
-    pub(super) fn lost_state(&self) -> Option<Refusal> {
-        self.is_state_lost().then(|| Refusal::Unavailable(format!("the cluster waits for {LOST_STATE}")))
+    /// Why the leader wants no writes, though waves are saved.
+    pub(super) fn refusal_of_writes(&self) -> Option<Refusal> {
+        let warnings = &self.follower.current()?.view.warnings;
+        if warnings.is_state_lost {
+            Some(Refusal::Unavailable(format!("the cluster waits for {LOST_STATE}")))
+        } else if warnings.refuses_writes {
+            Some(Refusal::OutOfMemory)
+        } else {
+            warnings.lacks_room.then_some(Refusal::OutOfDisk)
+        }
     }
 
     fn is_state_lost(&self) -> bool {

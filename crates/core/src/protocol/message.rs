@@ -403,6 +403,8 @@ pub struct DiskReport {
     pub wanted_floor: Wave,
     /// So much of it is kept for the latest checkpoint's blobs that those should be renewed sooner.
     pub wants_renewal: bool,
+    /// Little more room is left than it is to keep for a renewal that is put off.
+    pub nears_reserve: bool,
     /// It has lately refused a write, or is frozen.
     pub is_failing: bool,
     /// It had no room for the last block that it was sent.

@@ -70,6 +70,8 @@ pub struct Warnings {
     pub short_of_memory: BTreeMap<NodeId, Memory>,
     /// For lack of memory.
     pub refuses_writes: bool,
+    /// Writes are refused, to keep room for the return of absent members.
+    pub lacks_room: bool,
     /// No runner of some cell can start, as more disks are lost than its state was to outlive.
     pub is_state_lost: bool,
     pub sinks_at_risk: Vec<String>,

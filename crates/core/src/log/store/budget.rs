@@ -159,8 +159,14 @@ impl Store {
     pub(super) fn has_room_for(&self, bytes: u64) -> bool {
         let Some(room) = self.budget.room else { return true };
         let (index, reserve) = (&self.state.index, self.budget.reserve_bytes);
-        let leaves_reserve = || index.bytes_after(self.state.floor) + bytes + reserve <= room / 8 * 7;
+        let leaves_reserve = || index.bytes_after(self.state.floor) + bytes + reserve <= DiskReport::usable_of(room);
         index.bytes() + bytes <= DiskReport::usable_of(room) && (reserve == 0 || leaves_reserve())
+    }
+
+    fn nears_reserve(&self) -> bool {
+        let Budget { room, reserve_bytes, .. } = self.budget;
+        let is_near = |room| self.state.index.bytes_after(self.state.floor) + reserve_bytes > room / 16 * 13;
+        reserve_bytes > 0 && room.is_some_and(is_near)
     }
 
     pub(super) fn set_reserve(&mut self, bytes: u64) {
@@ -236,6 +242,7 @@ impl Store {
             wanted_checkpoint: self.budget.wanted_checkpoint,
             wanted_floor: self.state.scrub.wanted_floor,
             wants_renewal: self.budget.wants_renewal,
+            nears_reserve: self.nears_reserve(),
             is_failing: is_frozen || !self.has_room(cx),
         }
     }
