@@ -46,7 +46,9 @@ impl Node {
         let is_failing = |id| warnings.is_some_and(|it| it.failing_disks.contains(&id));
         let works = |_, it: &Member| !(is_failing(it.id) || it.id == self.cx.me && self.store.is_full());
         let is_any_full = self.store.is_full() || warnings.is_some_and(|it| it.has_full_disk);
-        is_any_full && self.store.roster().is_some_and(|roster| roster.spare(works).is_none())
+        // Writers stay with a node that says so, which it therefore must not say on old news.
+        let roster = self.store.roster().filter(|roster| !self.election.is_apart(roster));
+        is_any_full && roster.is_some_and(|roster| roster.spare(works).is_none())
     }
 
     fn waiting_for(&self, now: Now) -> Option<String> {

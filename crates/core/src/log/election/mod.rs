@@ -300,6 +300,11 @@ impl Election {
         self.survey.as_ref()?.stall(cx, roster)
     }
 
+    /// Whether no majority answered the last probe, so that the others may have a leader of whom this node knows nothing.
+    pub fn is_apart(&self, roster: &Roster) -> bool {
+        self.survey.as_ref().is_some_and(|survey| roster.spare(|_, member| survey.get(member.id).is_some()).is_none())
+    }
+
     /// Passes on an operator's word for these nodes' disks, and bids at once.
     pub fn recover(&mut self, voter: &mut Voter, names: &[String], accepts_loss: bool) {
         if let Some((survey, roster)) = self.survey.take().zip(voter.store.roster()) {
