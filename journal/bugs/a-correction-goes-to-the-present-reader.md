@@ -8,11 +8,19 @@ A `total` that was added later went negative in the same way.
 **Cause.** A change went to a source's present readers, and nothing knew who had counted a reading.
 
 **Fix.** An edit notes a *tenure* in the graph for each source, `register` or `energy` that joins or leaves a reactor's list. The cut, the routes and replays treat it as an edge.
-The reactor's state has the newest date at each such change, and the readings that came out of that order. So it knows how often it counted each. Tallies stay as they were:
+The reactor's state has the newest date at each such change, and the source notes the readings that came out of that order. So it knows how often it counted each. Tallies stay as they were:
 the reactor gets *amends* beside them, which give it a correction or take one back. The oracle has a model of its own.
 
-**Cost.** A former input is sent to the reactor's cell until either is removed or replaced. Dated readings of such a source take the engine's slower way. For a minute after
-a `register` has moved, its readers note each increment. Graphs and states of format 3 may have a new part.
+**Cost.** A former input is sent to the reactor's cell until either is removed or replaced. Late readings of such a source take the engine's slower way. For a minute after
+a `register` has moved, its readers note each increment, and they look at each for good. A correction costs a step for each reactor with a tenure. Graphs and states of format 3 may have a new part.
+
+**What the first fix broke.** A model tester of the fixes found these, and each has its script in `tests/finds/changes`.
+
+| Script | Cause | Fix |
+|---|---|---|
+| `corrected_dial_bills_the_new_customer`, `split_energy_moves_to_the_new_bill` | An increment that had been 0, or the later half of one, passed for new. The oracle had the same rule | An increment that is dated before a handover is the old reader's |
+| `late_readings_stall_added_readers` | Each of 2,000 added bills noted each late reading | The source notes it once |
+| `what_if_of_the_same_graph_differs` | The other graph lost the times from before the move, or the register's place ahead of its former reader | It keeps the first, and is made by an edit of the real one |
 
 **Still open.**
 - A `register` or `energy` drops a meter's samples with its input, so it cannot follow the correction. It now sets that aside and shows an error, and so does the one that went on
@@ -22,7 +30,7 @@ a `register` has moved, its readers note each increment. Graphs and states of fo
 - Increments of users' kinds have no identity, so they go to the present readers.
 - Nothing is known of moves under earlier releases. A tenure also ends if its `register` is rewired to depend on the former reader.
 
-**Ruled out.** To route by date alone would send a reading that was counted a little ahead of its time to the wrong reader, and would keep imported history from a reactor that was added for it.
+**Ruled out.** To route all by date alone would send a reading that was counted a little ahead of its time to the wrong reader, and would keep imported history from a reactor that was added for it.
 
 **Wrong turns.** The first version gave the amends an input of their own, which only a `Tally` can hide. A statement's first `start_ms` then differed from the oracle's, and I blamed
 amends that cancel. The cause was older: a bill dated its growth by a term that cost nothing. Such terms are now left out. One simulated seed in 150 showed that a `register`

@@ -13,6 +13,12 @@
 a zero which the edit does not list. The leader gets those sources' present values with the transfers of the change. It refuses the edit if the alarm is on by
 them, and one of those zeros has never changed. The edit for a whole file lists the zeros that the file states.
 
+**What that broke.** A model tester of the fixes found that the check started every reactor behind the alarm anew. It took a `total` for 0 and refused a sound edit, and it ran a
+quarantined reactor again. It now leaves out an alarm that is on already, and one that rests on state or on a user's kind.
+`changes/edit_is_refused_for_an_alarm_that_stays_off.py` and `edit_runs_a_quarantined_reactor.py` test that.
+
+**Still open.** So the second sort can still come on by a default. The script shows it with `--behind-state`.
+
 **Cost.** A stated 0 that has never changed must be stated again in such an edit. A dry run does not make this check. Defaults of `Custom` types are not doubted.
 
 **Ruled out.** A mark in the stored graph would miss all graphs of earlier releases, and alone it would refuse alarms on sources that have long had readings.

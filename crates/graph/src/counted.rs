@@ -23,35 +23,91 @@ pub struct Amend {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Counted {
     inputs: Table<u64, Spells>,
-    /// The readings that came in another spell than their dates suggest. By meter and date, the input and the times.
+    /// The increments that are of another spell than their dates suggest. By meter and date, the input and the times.
     strays: Table<(u64, u64), (u64, u32)>,
 }
 
-/// The stretches for which an input was listed equally often.
+/// The stretches for which an input was listed equally often, with the times of each.
 #[derive(Clone, Serialize, Deserialize)]
 struct Spells {
-    /// For each that has ended, a date that none of the readings so far was after, and its times.
-    ended: Vec<(u64, u32)>,
+    ended: Vec<(End, u32)>,
     times: u32,
 }
 
+/// The first wave after a spell.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct End {
+    pub wave: u64,
+    pub clock_ms: u64,
+    /// No reading so far was dated after this.
+    pub newest_ms: u64,
+    /// Some reactor has lost the input, and takes its late increments.
+    pub is_handover: bool,
+}
+
+/// Which of a source's readings came in a later spell than their dates suggest. All its readers share it.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Latecomers {
+    /// The [edits](crate::Graph::edits) of the graph in force, and the date of the newest reading from before that.
+    pub edits: u64,
+    pub newest_ms: u64,
+    /// By key and date, the wave in which each came.
+    waves: Table<(u64, u64), u64>,
+}
+
+impl Latecomers {
+    pub fn under(self, edits: u64, newest_ms: u64) -> Box<Self> {
+        Box::new(Self { edits, newest_ms, ..self })
+    }
+
+    /// Takes a new reading or a correction. Gives the wave in which a corrected one came, if it was late.
+    pub fn take(&mut self, change: &Change<Value>, wave: u64) -> Option<u64> {
+        let place = (change.key, change.at_ms?);
+        let came = change.old.as_ref().and_then(|_| self.waves.get(place));
+        if change.old.is_none() && place.1 <= self.newest_ms {
+            self.waves.insert(place, wave);
+        }
+        forget_final(&mut self.waves, change.key, change.final_ms);
+        came
+    }
+}
+
+fn forget_final<V: crate::Row>(table: &mut Table<(u64, u64), V>, meter: u64, final_ms: u64) {
+    while let Some((first, _)) = table.at_or_after((meter, 0)).filter(|it| it.0 < (meter, final_ms)) {
+        table.remove(first);
+    }
+}
+
 impl Spells {
+    fn times_before(&self, is_later: impl Fn(&End) -> bool) -> u32 {
+        self.ended.iter().find(|(end, _)| is_later(end)).map_or(self.times, |&(_, times)| times)
+    }
+
     fn times_at(&self, at_ms: u64) -> u32 {
-        self.ended.iter().find(|&&(newest_ms, _)| at_ms <= newest_ms).map_or(self.times, |&(_, times)| times)
+        self.times_before(|end| at_ms <= end.newest_ms)
+    }
+
+    fn amends(&self, input: &str, change: &Change<Value>, times: u32) -> impl Iterator<Item = Amend> {
+        let is_undoing = times < self.times;
+        (0..times.abs_diff(self.times)).map(move |_| {
+            let mut change = change.clone();
+            if is_undoing {
+                std::mem::swap(&mut change.old, &mut change.new);
+            }
+            Amend { input: input.into(), change, is_undoing }
+        })
     }
 }
 
 impl Counted {
     /// Notes that an input is listed this often from now on. Tells whether that is news.
-    pub fn follow(&mut self, input: u64, before: u32, times: u32, newest_ms: impl FnOnce() -> Option<u64>) -> bool {
+    pub fn follow(&mut self, input: u64, before: u32, times: u32, end: impl FnOnce() -> Option<End>) -> bool {
         let known = self.inputs.get(input);
         if known.as_ref().is_some_and(|spells| spells.times == times) {
             return false;
         }
         let mut spells = known.unwrap_or(Spells { ended: Vec::new(), times: before });
-        let is_later = |&newest_ms: &u64| spells.ended.last().is_none_or(|&(last_ms, _)| last_ms < newest_ms);
-        let ended = newest_ms().filter(is_later).map(|newest_ms| (newest_ms, spells.times));
-        spells.ended.extend(ended);
+        spells.ended.extend((spells.times != times).then(end).flatten().map(|end| (end, spells.times)));
         self.inputs.insert(input, Spells { times, ..spells });
         true
     }
@@ -66,10 +122,19 @@ impl Counted {
         has_others
     }
 
-    /// Takes changes that an input has made together, and gives their amends.
+    /// The amends of a source's correction. `came` is the wave of its reading, if that was a [latecomer](Latecomers).
+    pub fn correct(&self, name: &str, change: &Change<Value>, came: Option<u64>) -> Vec<Amend> {
+        let spells = self.inputs.get(name_hash(name)).expect("it is followed");
+        let by_date = || spells.times_at(change.at_ms.unwrap_or(u64::MAX));
+        let times = came.map_or_else(by_date, |wave| spells.times_before(|end| wave < end.wave));
+        spells.amends(name, change, times).collect()
+    }
+
+    /// Takes a wave's increments of an input, and gives their amends.
     ///
-    /// A new increment that comes with the revision of a later one was a part of that, and goes where that goes.
-    pub fn take(&mut self, name: &str, changes: &[&Change<Value>], clock_ms: u64) -> Vec<Amend> {
+    /// One that is dated before a handover is the earlier reader's. Any other new one that comes with a revision may
+    /// have been a part of that, and goes where that goes.
+    pub fn take(&mut self, name: &str, changes: &[Change<Value>], clock_ms: u64) -> Vec<Amend> {
         let input = name_hash(name);
         let spells = self.inputs.get(input).expect("it is followed");
         let place = |change: &Change<Value>| {
@@ -77,29 +142,23 @@ impl Counted {
             (meter, change.at_ms.unwrap_or(clock_ms))
         };
         let times_of = |place: (u64, u64)| self.strays.get(place).map_or_else(|| spells.times_at(place.1), |it| it.1);
-        let revised = changes.iter().filter(|change| change.old.is_some()).map(|change| place(change));
+        let revised = changes.iter().filter(|change| change.old.is_some()).map(place);
         let revised: BTreeMap<_, _> = revised.map(|place| (place, times_of(place))).collect();
         let mut amends = Vec::new();
-        for &change in changes {
+        for change in changes {
             let place @ (meter, at_ms) = place(change);
-            let times = revised.range(place..=(meter, u64::MAX)).next().map_or(spells.times, |(_, &times)| times);
+            let spell = spells.ended.iter().find(|(end, _)| at_ms < end.clock_ms);
+            let handed = spell.filter(|(end, _)| end.is_handover).map(|(_, times)| times);
+            let later = revised.range(place..=(meter, u64::MAX)).next();
+            let whole = later.or_else(|| spell.and(revised.range((meter, 0)..place).next_back())).map(|(_, it)| it);
+            let times = *revised.get(&place).or(handed).or(whole).unwrap_or(&spells.times);
             if times != spells.times_at(at_ms) {
                 self.strays.insert(place, (input, times));
             } else if self.strays.get(place).is_some() {
                 self.strays.remove(place);
             }
-            while let Some((first, _)) =
-                self.strays.at_or_after((meter, 0)).filter(|it| it.0 < (meter, change.final_ms))
-            {
-                self.strays.remove(first);
-            }
-            for _ in 0..times.abs_diff(spells.times) {
-                let (mut change, is_undoing) = (change.clone(), times < spells.times);
-                if is_undoing {
-                    std::mem::swap(&mut change.old, &mut change.new);
-                }
-                amends.push(Amend { input: name.into(), change, is_undoing });
-            }
+            forget_final(&mut self.strays, meter, change.final_ms);
+            amends.extend(spells.amends(name, change, times));
         }
         amends
     }

@@ -37,6 +37,9 @@ pub(crate) struct Memory {
     /// Of the reading that gives a `last` source its value.
     pub newest_key: u64,
     rare: Option<Box<Rare>>,
+    /// If some reader has a [tenure](crate::Tenure) of it. It is saved after all that format 2 saved.
+    #[serde(skip)]
+    pub latecomers: Option<Box<crate::counted::Latecomers>>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -56,7 +59,7 @@ pub(crate) enum Taken {
 
 impl Memory {
     pub fn is_blank(&self) -> bool {
-        !self.has_readings() && self.first_ms == 0
+        !self.has_readings() && self.first_ms == 0 && self.latecomers.is_none()
     }
 
     pub fn has_readings(&self) -> bool {
@@ -72,7 +75,8 @@ impl Memory {
     #[inline(always)]
     pub fn take_newest(&mut self, key: u64, at_ms: u64, int: i64, rules: Rules, clock_ms: u64) -> bool {
         let is_due = at_ms <= clock_ms + DUE_LEAD_MS && self.rare.as_ref().is_none_or(|rare| rare.held.is_empty());
-        is_due && self.readings.push_int(key, at_ms, int, rules.remember as usize)
+        let is_late = self.latecomers.as_ref().is_some_and(|latecomers| at_ms <= latecomers.newest_ms);
+        is_due && !is_late && self.readings.push_int(key, at_ms, int, rules.remember as usize)
     }
 
     pub fn take(&mut self, mut reading: Dated, rules: Rules, wave: u64, clock_ms: u64) -> Taken {

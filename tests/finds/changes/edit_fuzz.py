@@ -83,6 +83,7 @@ class Model:
         listed = [change for i in inputs for change in changes.get(i, ())]
         readings = [(key, new) for key, old, new in listed if old is None and new is not None]
         amounts = [(key, new - (old or 0)) for key, old, new in listed if new is not None]
+        amounts += [] if kind.startswith("probe") else self.amends.get(name, [])
         error = next((value[i] for i in inputs if is_error(value[i])), None)
         number = lambda it, other: other if is_error(it) else it
         if kind.startswith("probe"):
@@ -147,13 +148,24 @@ class Model:
             keys.pop(key) if new is None else keys.update({key: new})
         return "keyed"
 
-    changed = {}
+    changed, amends = {}, {}
+
+    def amend(self, name: str, place: tuple[int, int], old: int | None, new: int) -> None:
+        "A correction counts as often as each reactor counted the reading. A reactor is known by its state."
+        adders = [it for it, spec in self.graph.items() if spec.get("kind") in (*KEYED, "tallied", "total")]
+        now = {it: (self.state[it], self.graph[it]["inputs"].count(name)) for it in adders}
+        then = self.state[name].setdefault("counted", {}).setdefault(place, now)
+        for it, (state, times) in now.items():
+            was, counted = then.get(it, (None, 0))
+            if more := counted * (was is state) - times:
+                self.amends.setdefault(it, []).append((place[0], more * (new - old)))
 
     def snapshot(self, name):
         value = self.value[name]
         return {**(value if is_error(value) else {}), "keys": self.keys[name]} if name in self.keys else value
 
     def step(self, time_ms, updates, graph):
+        self.amends = {}
         fresh, stale, removed = self.change(graph) if graph else (set(), set(), [])
         previous, changes, frame, self.changed = dict(self.value), collections.defaultdict(list), {}, {}
         for update in updates:
@@ -166,6 +178,7 @@ class Model:
                     old, state.setdefault("seen", {})[key, at_ms] = state.get("seen", {}).get((key, at_ms)), new
                     if old == new:
                         continue
+                    self.amend(name, (key, at_ms), old, new)
                 date, slot = (at_ms, 0, key) if at_ms else (time_ms, 1, 0), key if merge == "sum_by_key" else 0
                 if date >= state.setdefault("latest", {}).get(slot, ((0,),))[0]:
                     state["latest"][slot] = (date, new)
@@ -182,7 +195,7 @@ class Model:
                     )
                     if self.value[name] != was:
                         changes[name]
-            elif name in stale or has_news(spec, changes) or state.get("due", 1e18) <= time_ms:
+            elif name in stale or name in self.amends or has_news(spec, changes) or state.get("due", 1e18) <= time_ms:
                 new = self.value[name] = self.run(name, time_ms, changes, previous, name in stale)
                 if new != was:
                     changes[name].append((0, None, None if is_error(new) else new))

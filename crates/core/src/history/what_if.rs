@@ -7,7 +7,7 @@ use crate::types::{Wave, json};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use wavefront_graph::{ChangePlan, Graph, KeyedParts, SignalId, Value};
+use wavefront_graph::{ChangePlan, Edited, Graph, KeyedParts, SignalId, Value};
 
 /// A difference of a keyed signal shows so many of the keys that differ.
 const KEYS_SHOWN_MAX: usize = 20;
@@ -66,7 +66,14 @@ pub struct Rival<'a> {
 }
 
 impl<'a> Rival<'a> {
-    pub fn new(what_if: WhatIf<'a>, scene: &Scene) -> Result<Self, String> {
+    pub fn new(mut what_if: WhatIf<'a>, scene: &Scene) -> Result<Self, String> {
+        // A change would keep the signals' order, in which a register is ahead of its former readers.
+        let real = scene.program.graph();
+        if let Ok(Edited { graph, .. }) = real.edited(&real.edit_to(&what_if.graph)) {
+            let renumbered = |&signal: &SignalId| graph.find(what_if.graph.name(signal));
+            what_if.signals = what_if.signals.iter().filter_map(renumbered).collect();
+            what_if.graph = Arc::new(graph);
+        }
         let evaluator = start(&what_if.graph, &scene.evaluator, scene)?;
         let plan = scene.program.graph().plan_change(&what_if.graph);
         let (own, real, divergences, differing_keys, quarantines) = Default::default();

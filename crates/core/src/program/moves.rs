@@ -81,7 +81,7 @@ impl Moves {
             new.graph.inputs(signal).iter().for_each(|&input| order(input, false, true));
             new.graph.formula_sources(signal).into_iter().for_each(|source| order(source, true, true));
         }
-        bridge.doubted.sources(&new.graph).for_each(|source| order(source, false, true));
+        bridge.doubted.signals(&new.graph).for_each(|signal| order(signal, false, true));
         let mut repriced = vec![BTreeSet::new(); new.cells.len()];
         for &reactor in &bridge.repriced {
             repriced[new.cell_of(reactor) as usize].extend(new.graph.formula_sources(reactor));

@@ -1,6 +1,7 @@
 //! Sends a correction to the reactors that [counted](crate::counted) its reading, and takes it back from the others.
 
 use super::{Engine, Owned};
+use crate::counted::{Counted, End};
 use crate::formula::name_hash;
 use crate::limits::DUE_LEAD_MS;
 use crate::{Amend, Change, Graph, SignalId, Value};
@@ -28,7 +29,7 @@ impl Amends {
     }
 
     #[inline]
-    pub fn follows(&self, slot: u32) -> bool {
+    fn follows(&self, slot: u32) -> bool {
         self.holders.contains_key(&slot)
     }
 
@@ -57,6 +58,7 @@ impl Engine {
         if std::mem::replace(&mut self.amends.is_in_step, true) {
             return;
         }
+        self.follow_latecomers();
         for owned in &mut self.reactors {
             let (tenures, counted) = (self.graph.tenures_of(owned.id), &mut owned.runner.counted);
             if tenures.is_empty() {
@@ -67,11 +69,16 @@ impl Engine {
             let (mut inputs, mut has_changed) = (BTreeSet::new(), false);
             for tenure in tenures {
                 let (input, times) = (name_hash(self.graph.name(tenure.input)), listed.get(&tenure.input));
-                let newest_ms = || match self.graph.is_source(tenure.input) {
-                    true => self.memories.get(self.ids.get_index_of(&tenure.input)?)?.memory.newest_ms(),
-                    false => Some(self.time.time_ms.max(self.time.clock_ms()) + DUE_LEAD_MS),
+                let end = || {
+                    let (wave, clock_ms) = (self.wave, self.time.clock_ms());
+                    if self.graph.is_source(tenure.input) {
+                        let newest_ms = self.memories.get(self.ids.get_index_of(&tenure.input)?)?.memory.newest_ms()?;
+                        return Some(End { wave, clock_ms, newest_ms, is_handover: false });
+                    }
+                    let newest_ms = self.time.time_ms.max(clock_ms) + DUE_LEAD_MS;
+                    Some(End { wave, clock_ms, newest_ms, is_handover: self.graph.has_former_readers(tenure.input) })
                 };
-                has_changed |= counted.follow(input, tenure.times_before, times.copied().unwrap_or(0), newest_ms);
+                has_changed |= counted.follow(input, tenure.times_before, times.copied().unwrap_or(0), end);
                 inputs.insert(input);
             }
             if counted.keep_only(&inputs) || has_changed {
@@ -80,20 +87,27 @@ impl Engine {
         }
     }
 
-    /// For changes that a signal which is [followed](Amends::follows) has made together.
-    #[inline(never)]
-    pub(super) fn amend(&mut self, slot: u32, changes: &[&Change<Value>]) {
-        let input = self.graph.name(self.ids[slot as usize]);
-        for &place in self.amends.holders[&slot].iter().filter(|_| !changes.is_empty()) {
-            let owned = &mut self.reactors[place as usize];
-            let counted = owned.runner.counted.as_mut().expect("it follows its tenures");
-            let amends = counted.take(input, changes, self.time.clock_ms());
-            if !amends.is_empty() {
-                self.amends.waiting.entry((place, slot)).or_default().extend(amends);
-                self.marked.insert(owned.wake_edge);
-                self.amends.made.insert((owned.id, self.ids[slot as usize]));
+    /// Every copy of a source notes them, whoever reads it here.
+    fn follow_latecomers(&mut self) {
+        let tenured = BTreeSet::from_iter(self.graph.tenures().iter().map(|tenure| tenure.input));
+        for slot in 0..self.sources.len() {
+            let edits = tenured.contains(&self.ids[slot]).then(|| self.graph.edits());
+            if self.memories.get(slot).and_then(|it| it.memory.latecomers.as_ref()).map(|it| it.edits) != edits {
+                let memory = &mut self.remembered(slot as u32).memory;
+                let (newest_ms, known) = (memory.newest_ms().unwrap_or(0), memory.latecomers.take());
+                memory.latecomers = edits.map(|edits| known.unwrap_or_default().under(edits, newest_ms));
+                self.unsaved.insert(slot as u32);
             }
-            self.unsaved.insert(owned.slot);
+        }
+    }
+
+    /// For a source's new reading or correction.
+    #[inline]
+    pub(super) fn amend_reading(&mut self, slot: u32, change: &Change<Value>) {
+        let latecomers = self.memories[slot as usize].memory.latecomers.as_mut();
+        let came = latecomers.and_then(|latecomers| latecomers.take(change, self.wave));
+        if change.old.is_some() && self.amends.follows(slot) {
+            self.amend(slot, |counted, name| counted.correct(name, change, came));
         }
     }
 
@@ -101,7 +115,23 @@ impl Engine {
     pub(super) fn amend_increments(&mut self, slot: u32) {
         if self.amends.follows(slot) {
             let changes = Vec::from_iter(self.board.changes(&self.board.signals[slot as usize]).cloned());
-            self.amend(slot, &Vec::from_iter(&changes));
+            let clock_ms = self.time.clock_ms();
+            self.amend(slot, |counted, name| counted.take(name, &changes, clock_ms));
+        }
+    }
+
+    #[inline(never)]
+    fn amend(&mut self, slot: u32, amends: impl Fn(&mut Counted, &str) -> Vec<Amend>) {
+        let input = self.ids[slot as usize];
+        for &place in &self.amends.holders[&slot] {
+            let owned = &mut self.reactors[place as usize];
+            let amends = amends(owned.runner.counted.as_mut().expect("it follows its tenures"), self.graph.name(input));
+            if !amends.is_empty() {
+                self.amends.waiting.entry((place, slot)).or_default().extend(amends);
+                self.marked.insert(owned.wake_edge);
+                self.amends.made.insert((owned.id, input));
+            }
+            self.unsaved.insert(owned.slot);
         }
     }
 

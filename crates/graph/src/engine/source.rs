@@ -72,6 +72,17 @@ struct Tail<M = Memory, A = Vec<u64>> {
     memory: Option<M>,
 }
 
+impl Tail {
+    /// With what follows it.
+    fn read(bytes: &[u8]) -> Result<Self> {
+        let (mut tail, rest) = postcard::take_from_bytes::<Self>(bytes)?;
+        if let Some(memory) = tail.memory.as_mut().filter(|_| !rest.is_empty()) {
+            memory.latecomers = Some(postcard::from_bytes(rest)?);
+        }
+        Ok(tail)
+    }
+}
+
 pub(super) struct Restored {
     pub source: Source,
     pub dates: Option<Dates>,
@@ -307,6 +318,7 @@ impl Source {
         let is_written = self.is_written && self.is_read();
         let tail = Tail { is_written, last_old_wave_ms, dates: (newest, &ages[..used]), memory };
         append(out, &(saved, None::<()>, None::<()>, tail)).expect("numbers encode");
+        memory.iter().flat_map(|it| &it.latecomers).for_each(|it| append(out, it).expect("numbers encode"));
     }
 
     /// Without `is_read`, only the memory is restored.
@@ -325,7 +337,7 @@ impl Source {
         let (mut last_old_wave_ms, mut memory) = (Some(0), None::<Memory>);
         if !rest.is_empty() {
             let (newest, ages): (u64, Vec<u64>);
-            Tail { is_written, last_old_wave_ms, dates: (newest, ages), memory } = postcard::from_bytes(rest)?;
+            Tail { is_written, last_old_wave_ms, dates: (newest, ages), memory } = Tail::read(rest)?;
             let date = |key| ages.get(key).filter(|&&age| age > 0).map_or(0, |age| newest.wrapping_sub(age - 1));
             dates = Some(std::array::from_fn(date));
         }
@@ -380,11 +392,15 @@ pub(crate) fn convert_readings(
 ) -> Result<(Vec<u8>, Vec<Chunk>)> {
     let read = || -> Result<(Head, Option<Tail>)> {
         let (head, rest) = postcard::take_from_bytes(root)?;
-        Ok((head, (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose()?))
+        Ok((head, (!rest.is_empty()).then(|| Tail::read(rest)).transpose()?))
     };
     let (head, Some(mut tail)) = scoped(chunks, read).0? else { return Ok((root.to_vec(), Vec::new())) };
     tail.memory.iter_mut().try_for_each(|memory| memory.convert(&convert))?;
-    let (root, chunks) = scoped(&[], || postcard::to_stdvec(&(head, tail)));
+    let latecomers = tail.memory.as_mut().and_then(|memory| memory.latecomers.take());
+    let (root, chunks) = scoped(&[], || match latecomers {
+        Some(latecomers) => postcard::to_stdvec(&(head, tail, latecomers)),
+        None => postcard::to_stdvec(&(head, tail)),
+    });
     Ok((root?, chunks))
 }
 

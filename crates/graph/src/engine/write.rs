@@ -14,7 +14,6 @@ pub(super) struct Remembered {
     pub memory: Memory,
     /// Filled in at the first reading.
     rules: Rules,
-    has_tenures: bool,
 }
 
 impl Engine {
@@ -150,10 +149,7 @@ impl Engine {
         self.unsaved.insert(slot);
         let (inlet, clock_ms) = (self.inlets[slot as usize], self.time.clock_ms());
         let is_usual = |it: &mut Remembered| {
-            !inlet.is_logged
-                && !it.has_tenures
-                && it.rules.has_identity
-                && it.memory.take_newest(key, at_ms, int, it.rules, clock_ms)
+            !inlet.is_logged && it.rules.has_identity && it.memory.take_newest(key, at_ms, int, it.rules, clock_ms)
         };
         if !self.memories.get_mut(slot as usize).is_some_and(is_usual) {
             return self.write_dated(slot, Dated { key, at_ms, value: Value::Int(int), revision: 0 });
@@ -199,9 +195,8 @@ impl Engine {
         }
         if self.remembered(slot).rules.remember == 0 {
             self.memories[slot as usize].rules = self.graph.rules(self.ids[slot as usize]);
-            self.memories[slot as usize].has_tenures = self.amends.follows(slot);
         }
-        let Remembered { memory, rules, .. } = &mut self.memories[slot as usize];
+        let Remembered { memory, rules } = &mut self.memories[slot as usize];
         let change = match memory.take(reading, *rules, self.wave, self.time.clock_ms()) {
             Taken::Changed(change) => change,
             Taken::Held => return self.held.extend([(at_ms, slot)]),
@@ -212,9 +207,7 @@ impl Engine {
         {
             self.sources[slot as usize].merge(key, new);
         }
-        if self.memories[slot as usize].has_tenures {
-            self.amend(slot, &[&change]);
-        }
+        self.amend_reading(slot, &change);
         if self.inlets[slot as usize].is_logged {
             self.board.log(slot, change);
         }

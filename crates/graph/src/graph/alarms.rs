@@ -1,5 +1,6 @@
 //! Refuses an alarm that takes the lack of a reading for a reading of 0.
 
+use super::Setup;
 use crate::{ChangePlan, Graph, GraphError, Merge, SignalId, SignalState, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,7 +39,8 @@ impl Doubted {
         Self::find(graph, &Vec::from_iter(graph.ids().take(graph.source_count()).filter(is_zero)), Some(changed))
     }
 
-    /// With `changed`, only among those signals and all that they lead to.
+    /// With `changed`, only among those signals and all that they lead to, and only where nothing between the sources and
+    /// the alarm has state or an author's code. Such a reactor does not show now what it shows at its start.
     fn find(graph: &Graph, unset: &[SignalId], changed: Option<Vec<SignalId>>) -> Self {
         let is_alarm: Vec<_> = graph.setups.iter().map(|setup| setup.kind.name == ALARM).collect();
         if unset.is_empty() || !is_alarm.contains(&true) {
@@ -48,10 +50,16 @@ impl Doubted {
         unset.iter().for_each(|source| rests_on_unset[source.index()] = true);
         let mut is_affected = vec![changed.is_none(); graph.len()];
         changed.iter().flatten().for_each(|id| is_affected[id.index()] = true);
+        let is_plain =
+            |it: &Setup| changed.is_none() || (!it.kind.codec.is_authors() && it.is_stateless(graph.rule_set()));
+        let (is_plain, mut is_known) =
+            (Vec::from_iter(graph.setups.iter().map(is_plain)), vec![true; graph.source_count()]);
         graph.each_reactor(|setup, inputs| {
+            let are_known = inputs.iter().all(|input| is_known[input.index()]);
+            is_known.push(are_known && is_plain[setup]);
             let (at, rests) = (rests_on_unset.len(), inputs.iter().any(|input| rests_on_unset[input.index()]));
             is_affected[at] |= inputs.iter().any(|input| is_affected[input.index()]);
-            alarms.extend((rests && is_affected[at] && is_alarm[setup]).then_some(SignalId(at as u32)));
+            alarms.extend((rests && are_known && is_affected[at] && is_alarm[setup]).then_some(SignalId(at as u32)));
             rests_on_unset.push(rests);
         });
         Self::among(graph, alarms, unset, &|source| graph.source_setup(source).unwritten(graph.name(source)))
@@ -74,7 +82,7 @@ impl Doubted {
             _ => None,
         };
         let doubted = Self { alarms: alarms.into_iter().filter_map(blamed).collect(), unset: vec![] };
-        Self { unset: doubted.sources(graph).filter(is_unset).collect(), ..doubted }
+        Self { unset: doubted.signals(graph).filter(is_unset).collect(), ..doubted }
     }
 
     fn into_result(self) -> Result<(), GraphError> {
@@ -85,19 +93,20 @@ impl Doubted {
         &self.unset
     }
 
-    /// All that the alarms rest on, rising.
-    pub fn sources(&self, graph: &Graph) -> impl Iterator<Item = SignalId> {
-        upstream(graph, self.alarms.iter().map(|&(alarm, _)| alarm)).into_iter().filter(|&id| graph.is_source(id))
+    /// The alarms and all that they rest on, rising.
+    pub fn signals(&self, graph: &Graph) -> impl Iterator<Item = SignalId> {
+        upstream(graph, self.alarms.iter().map(|&(alarm, _)| alarm)).into_iter()
     }
 
-    /// Refuses one that is on by the present states of its [sources](Self::sources), of which some has shown only its default.
+    /// Refuses one that would come on by the present states of the [signals](Self::signals), as a source has shown only its default.
     pub fn check(&self, graph: &Graph, states: &BTreeMap<SignalId, SignalState>) -> Result<(), GraphError> {
         let unwritten = |source| graph.source_setup(source).unwritten(graph.name(source));
         let has_changed =
             |source| states.get(&source).is_some_and(|it| it.outputs.last_change > 0 || it.value != unwritten(source));
         let unset = Vec::from_iter(self.unset.iter().copied().filter(|&source| !has_changed(source)));
         let value = |source| states.get(&source).map_or_else(|| unwritten(source), |it| it.value.clone());
-        let alarms = self.alarms.iter().map(|&(alarm, _)| alarm).filter(|_| !unset.is_empty()).collect();
+        let is_on = |alarm: &SignalId| states.get(alarm).is_some_and(|it| it.value == Value::Bool(true));
+        let alarms = self.alarms.iter().map(|&(alarm, _)| alarm).filter(|it| !unset.is_empty() && !is_on(it)).collect();
         Self::among(graph, alarms, &unset, &value).into_result()
     }
 }

@@ -3,7 +3,7 @@
 use crate::author::ports::Port;
 use crate::{Graph, Merge, RuleSet, SignalId};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// The other standard kinds keep nothing of an input that they lose.
 const ADDING_KINDS: [&str; 7] = ["total", "total_by_key", "window", "bill", "peak", "register", "energy"];
@@ -13,7 +13,7 @@ const ADDING_KINDS: [&str; 7] = ["total", "total_by_key", "window", "bill", "pea
 pub struct Tenure {
     pub reactor: SignalId,
     pub input: SignalId,
-    /// How many times the graph before this one listed it there.
+    /// How many times it was listed there before that first happened.
     pub times_before: u32,
 }
 
@@ -37,8 +37,17 @@ impl Graph {
 
     /// Those of its [readers](Self::readers) that have it among their inputs.
     pub fn present_readers(&self, id: SignalId) -> Vec<SignalId> {
-        let lists = |&reader: &SignalId| !self.tenured(reader).any(|it| it == id) || self.inputs(reader).contains(&id);
-        self.readers(id).iter().copied().filter(lists).collect()
+        self.readers(id).iter().copied().filter(|&reader| !self.has_lost(reader, id)).collect()
+    }
+
+    #[doc(hidden)]
+    pub fn has_former_readers(&self, id: SignalId) -> bool {
+        self.readers(id).iter().any(|&reader| self.has_lost(reader, id))
+    }
+
+    fn has_lost(&self, reader: SignalId, input: SignalId) -> bool {
+        self.tenures_of(reader).binary_search_by_key(&input, |it| it.input).is_ok()
+            && !self.inputs(reader).contains(&input)
     }
 
     /// How many times a reactor's list has each signal whose updates can be corrected.
@@ -98,14 +107,11 @@ impl Graph {
             let then: BTreeMap<_, _> = then.filter_map(|(input, times)| Some((heir(input)?, times))).collect();
             let now = self.times_listed(reactor);
             let differing = then.keys().chain(now.keys()).copied().filter(|input| then.get(input) != now.get(input));
-            let kept = before.into_iter().flat_map(|before| old.tenured(before)).filter_map(heir);
-            let inputs = BTreeSet::from_iter(differing.filter(|&input| was(input).is_some()).chain(kept));
-            let times_before = |input| then.get(&input).copied().unwrap_or(0);
-            tenures.extend(inputs.into_iter().map(|input| Tenure {
-                reactor,
-                input,
-                times_before: times_before(input),
-            }));
+            let first = |input| Tenure { reactor, input, times_before: then.get(&input).copied().unwrap_or(0) };
+            // Those that it had come first, and so stand.
+            let kept = before.into_iter().flat_map(|before| old.tenures_of(before));
+            tenures.extend(kept.filter_map(|kept| Some(Tenure { reactor, input: heir(kept.input)?, ..*kept })));
+            tenures.extend(differing.filter(|&input| was(input).is_some()).map(first));
         }
         self.with_tenures(tenures)
     }

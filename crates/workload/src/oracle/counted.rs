@@ -14,6 +14,8 @@ pub struct Count {
     /// For the others, the latest date that could count under each earlier list, and its times. A `register` revises
     /// increments that it never passed on, if it took their meter over.
     earlier: Vec<(u64, u32)>,
+    /// When by the clocks each of those lists ended, and its times if some reactor had then lost the input.
+    handovers: Vec<(u64, Option<u32>)>,
     times_before: u32,
     times: u32,
 }
@@ -29,17 +31,25 @@ impl Oracle {
     pub(super) fn carry_counts(&mut self, old: &Graph, mut counts: Counts) {
         for &Tenure { reactor, input, times_before } in self.graph.tenures() {
             let was = self.graph.predecessor(input, old).zip(self.graph.predecessor(reactor, old));
-            let first = || Count { since: BTreeMap::new(), earlier: Vec::new(), times_before, times: 0 };
+            let first = || Count {
+                since: BTreeMap::new(),
+                earlier: vec![],
+                handovers: vec![],
+                times_before,
+                times: times_before,
+            };
             let count = was.and_then(|was| counts.remove(&was)).unwrap_or_else(first);
             let times = self.graph.times_listed(reactor).get(&input).copied().unwrap_or(0);
-            self.counts.insert((input, reactor), Count { times_before, times, ..count });
+            self.counts.insert((input, reactor), Count { times, ..count });
         }
     }
 
     pub(super) fn begin_counts(&mut self, time: WaveTime) {
-        for count in self.counts.values_mut().filter(|count| count.times_before != count.times) {
+        for (&(input, _), count) in self.counts.iter_mut().filter(|(_, count)| count.times_before != count.times) {
             let times = std::mem::replace(&mut count.times_before, count.times);
             count.earlier.push((time.time_ms.max(time.clock_ms()) + DUE_LEAD_MS, times));
+            let is_handover = !self.graph.is_source(input) && self.graph.has_former_readers(input);
+            count.handovers.push((time.clock_ms(), is_handover.then_some(times)));
         }
     }
 
@@ -56,8 +66,14 @@ impl Oracle {
                 let revised = Vec::from_iter(revised);
                 for &change in together {
                     let at = place(change);
-                    let whole = revised.iter().filter(|(other, _)| other.0 == at.0 && other.1 >= at.1).min();
-                    let then = whole.map_or(count.times, |&(_, times)| times);
+                    let own = || revised.iter().filter(|(other, _)| other.0 == at.0);
+                    let times = |found: Option<&(_, u32)>| found.map(|&(_, times)| times);
+                    let handover = count.handovers.iter().find(|(end_ms, _)| at.1 < *end_ms);
+                    let then = times(own().find(|(other, _)| *other == at))
+                        .or(handover.and_then(|&(_, times)| times))
+                        .or(times(own().filter(|(other, _)| other.1 > at.1).min()))
+                        .or(handover.and(times(own().max())))
+                        .unwrap_or(count.times);
                     count.since.insert(at, then);
                     let undone = Change { old: change.new.clone(), new: change.old.clone(), ..change.clone() };
                     for amend in (count.times..then).map(|_| change).chain((then..count.times).map(|_| &undone)) {
