@@ -1,7 +1,7 @@
 //! Gives a new watch the present values of its signals, and then the frames after them.
 //!
 //! Keyed values may be large. The cell only sets those aside. They are encoded where no wave waits for it, and sent in
-//! *parts*, each when the watch asks for it, so that no link is ever full of them.
+//! *parts*, each when the watch asks for it. Parts are bulk, so heartbeats and waves pass them on a link.
 
 use super::cell::Cell;
 use super::outlet::{Outlet, Want};
@@ -9,8 +9,8 @@ use crate::context::Context;
 use crate::context::job::{JobId, Task};
 use crate::program::{Program, codec};
 use crate::protocol::message::{Consumer, Flow, Pull, Slice, Stream};
-use crate::types::timeout::LASTING_US;
-use crate::types::{Micros, NodeId, Progress, Wave};
+use crate::types::timeout::{BEHIND, LASTING_US};
+use crate::types::{Class, Micros, NodeId, Progress, Wave};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -172,6 +172,8 @@ impl Snapshots {
             };
             let (wave, slice) = (*wave, |bytes: &Bytes| Slice { time: *time, checkpoint: false, bytes: bytes.clone() });
             let place = pull.parts.filter(|&(of, _)| of == wave).map_or(0, |(_, had)| had);
+            // A part that waits here ends with its watch. In the link's queue, those of readers who gave up would pile up.
+            let is_swamped = cx.bus.net.is_sending(node, Class::Bulk, cx.mono_us().saturating_sub(cx.allow(BEHIND)));
             match (parts.get(place), &stage) {
                 (None, _) => {
                     let flow = Flow::Values { wave, parts: parts.len(), values: slice(rest) };
@@ -182,11 +184,11 @@ impl Snapshots {
                 (Some(part), Stage::Due) => {
                     *stage = Stage::Encoding(cx.work(EncodePart(part.clone(), pull.keys.clone())))
                 }
-                (_, Stage::Encoded(bytes)) => {
+                (_, Stage::Encoded(bytes)) if !is_swamped => {
                     outlet.answer(cx, node, *stream, pull, Flow::Part { wave, place, values: slice(bytes) });
                     *stage = Stage::Sent;
                 }
-                (_, Stage::Encoding(_) | Stage::Sent) => {}
+                (_, Stage::Encoding(_) | Stage::Encoded(_) | Stage::Sent) => {}
             }
             is_wanted
         });
@@ -275,5 +277,36 @@ mod tests {
         assert!(keyed > 1 && fetch(&program, &cell, || false) == (whole.clone(), keyed), "{keyed}");
         let mut rng = Context::for_tests().rng;
         (0..10).for_each(|_| assert!(fetch(&program, &cell, || rng.random_bool(0.3)).0 == whole));
+    }
+
+    #[test]
+    fn parts_wait_for_credit_and_do_not_pile_up_for_a_slow_link() {
+        let (program, cell) = keyed_cell();
+        let (mut cx, mut snapshots, mut outlet) = (Context::for_tests(), Snapshots::default(), Outlet::new(1, false));
+        let (reader, signals) = (cx.bus.net.learn("n1"), Arc::<[SignalId]>::from_iter(own(&program)));
+        let course = Course { term: Default::default(), generation: 0, rewinds: 0 };
+        let mut queued = vec![];
+        // Each reader gives up before anything arrives, and the next comes.
+        for watch in 0..10 {
+            cx.now.mono_us += BEHIND.base_us;
+            let stream = Stream { course, producer: Producer::Cell(0), consumer: Consumer::Watch(watch) };
+            let pull = Pull { number: 1, after: None, signals: None, keys: None, parts: None, is_crowded: false };
+            snapshots.on_pull(&mut cx, &mut outlet, (reader, stream), signals.clone(), pull);
+            snapshots.put(pack(&cell, snapshots.wanted()), 1, 1.into());
+            for _ in 0..2 {
+                snapshots.send(&mut cx, &program, &mut outlet);
+                cx.bus.flush(cx.now.mono_us, &mut cx.outputs);
+                for output in cx.outputs.drain(..) {
+                    match output {
+                        Output::Work(job) => snapshots.on_encoded(job.id(), &job.run().take::<EncodePart>().unwrap()),
+                        Output::Send { class, .. } => assert_eq!(class, Class::Bulk),
+                        _ => {}
+                    }
+                }
+            }
+            snapshots.forget(reader, stream);
+            queued.push(cx.bus.net.bytes());
+        }
+        assert!(queued[0] > PART_KEYS_MAX && queued[9] == queued[0], "{queued:?}");
     }
 }

@@ -17,7 +17,7 @@ impl Message {
             | Self::ToLeader(_, FollowerMessage::Saving { saving: Saving::State { .. } | Saving::Root(_), .. })
             | Self::Blob(BlobMessage::Keep { is_bulk: true, .. } | BlobMessage::Fetched { .. })
             | Self::Fetched { .. }
-            | Self::Flow(_, Flow::Frames { more: true, .. }) => Class::Bulk,
+            | Self::Flow(_, Flow::Frames { more: true, .. } | Flow::Part { .. }) => Class::Bulk,
             Self::FromLeader(
                 _,
                 LeaderMessage::Store { .. } | LeaderMessage::Spread(_) | LeaderMessage::Answers { .. },
