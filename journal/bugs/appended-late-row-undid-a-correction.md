@@ -17,6 +17,8 @@ These were weighed for it, and not built:
 - A list of rows on the importing machine is missing on the next one, and in a container.
 - A source that ignores values which a reading has had before could not take a file that is put back.
 
+This fix caused [another bug](inserted-rows-hid-where-a-file-had-ended.md).
+
 **Cost.** Up to seven more writers' names for each change of a file. A run makes up to 16 small requests for each of those that its beginning matches, and hashes each row once more.
 A late row that is appended before the first run of this release still has the file sent whole.
 

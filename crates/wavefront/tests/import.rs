@@ -289,6 +289,30 @@ fn rows_that_are_appended_in_any_order_undo_no_correction() {
 }
 
 #[test]
+fn a_file_that_gains_late_rows_at_its_end_and_later_ones_anywhere_by_turns_undoes_no_correction() {
+    for (seed, flag) in [(1, ""), (2, "--play")] {
+        let (site, mut draws) = (Site::start(1), Xoshiro256PlusPlus::seed_from_u64(seed));
+        let row = |key: u64, quarter: u64| format!("tx/17,{key},1,{}\n", 1_609_459_200_000 + quarter * 900_000);
+        let (mut rows, mut latest) = (vec![row(0, 0), row(0, 1)], 1);
+        site.save("a.csv", "source,key,value,at_ms\n".to_owned() + &rows.concat()).ok("import a.csv");
+        site.shell.ok("write tx/17 1001 --at 2021-01-01T00:00:00Z");
+        for round in 1..=16 {
+            let is_appended = draws.random_bool(0.5);
+            latest += u64::from(!is_appended);
+            for key in (0..draws.random_range(0..20)).map(|key| 100 * round + key) {
+                match is_appended {
+                    true => rows.push(row(key, draws.random_range(0..=latest))),
+                    false => rows.insert(draws.random_range(0..=rows.len()), row(key, latest)),
+                }
+            }
+            site.save("a.csv", "source,key,value,at_ms\n".to_owned() + &rows.concat());
+            site.shell.ok(format!("import a.csv {flag}").trim());
+            assert_eq!(site.values()["energy"], 1000 + rows.len(), "round {round}");
+        }
+    }
+}
+
+#[test]
 fn a_value_that_an_appended_row_revised_returns_only_if_that_row_is_removed() {
     let graph = json!({"sources": [{"name": "a"}]});
     let (site, file) = (Site::of(graph, 1, &[]), "source,time,value\na,2021-01-05 12:00Z,900\n");

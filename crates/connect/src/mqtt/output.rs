@@ -3,7 +3,7 @@
 //! A broker may refuse one message and take the next. So a change is sent only once the broker has taken the one before
 //! it on its topic.
 
-use super::retained::{own_topics, signature};
+use super::retained::{Topics, own_topics, signature};
 use super::{Connection, OVERHEAD_BYTES, options};
 use crate::Connector;
 use crate::change::{Change, OldKeys, with_moved_keys, with_old_keys};
@@ -47,7 +47,7 @@ struct InFlight<'a> {
 pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
     let (template, retain) = (out.topic.as_ref().context("[out] has no topic")?, out.retain.unwrap_or(true));
     let connect = async || Connection::open(options(&connector.config, "out")?).await;
-    let (mut refused_bytes, mut retained) = (None, BTreeSet::new());
+    let (mut refused_bytes, mut retained) = (None, Topics::new());
     if retain && connector.from_snapshot {
         match own_topics(&connector.config, template).await {
             Ok(topics) => retained = topics,
@@ -136,18 +136,25 @@ impl Publisher<'_> {
         self.settle(&mut in_flight, 0).await
     }
 
-    /// Empties those of the topics that a snapshot does not have.
-    async fn erase_others(&self, topics: &mut BTreeSet<String>, snapshot: &[Change<'_>]) -> Result<()> {
+    /// Empties those of the topics that a snapshot shows to be gone.
+    async fn erase_others(&self, topics: &mut Topics, snapshot: &[Change<'_>]) -> Result<()> {
         if topics.is_empty() {
             return Ok(());
         }
         snapshot.iter().for_each(|change| _ = topics.remove(&self.topic(change)));
+        // A snapshot has an error in place of too many keys.
+        let hides_keys = |change: &&Change| {
+            let is_keyed = change.frame.value_type(change.signal) == Some("keyed");
+            is_keyed && change.key.is_none() && !change.clears_keys
+        };
+        let unlisted: BTreeSet<_> = snapshot.iter().filter(hides_keys).map(|it| it.signal).collect();
+        topics.retain(|_, signal| signal.as_deref().is_none_or(|signal| !unlisted.contains(signal)));
         let mut notices = vec![];
-        for topic in topics.iter() {
+        for topic in topics.keys() {
             let options = PublishOptions::at_least_once().retained();
             notices.push(self.client.publish_tracked(topic.as_str(), "", options).await?);
         }
-        for (topic, notice) in topics.iter().zip(notices) {
+        for (topic, notice) in topics.keys().zip(notices) {
             match notice.wait_completion_async().await {
                 Err(PublishNoticeError::V5PubAck(reason)) => bail!("the broker does not erase {topic:?}: {reason:?}"),
                 outcome => outcome.context(Lost)?,

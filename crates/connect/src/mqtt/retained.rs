@@ -5,7 +5,8 @@ use crate::config::Config;
 use crate::template::Template;
 use anyhow::{Result, ensure};
 use rumqttc::{Event, Packet, PublishProperties, QoS, SubscribeReasonCode};
-use std::collections::BTreeSet;
+use serde::Deserialize;
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -18,7 +19,20 @@ pub fn signature(config: &Config) -> PublishProperties {
     PublishProperties { user_properties: vec![("by".into(), config.name.clone())], ..PublishProperties::default() }
 }
 
-pub async fn own_topics(config: &Config, template: &Template) -> Result<BTreeSet<String>> {
+/// Each topic, with the signal if it is that of a key.
+pub type Topics = BTreeMap<String, Option<String>>;
+
+fn signal_of_key(payload: &[u8]) -> Option<String> {
+    #[derive(Deserialize)]
+    struct Named {
+        signal: String,
+        key: Option<u64>,
+    }
+    let Named { signal, key } = serde_json::from_slice(payload).ok()?;
+    key.map(|_| signal)
+}
+
+pub async fn own_topics(config: &Config, template: &Template) -> Result<Topics> {
     let mut options = options(config, "out")?;
     options.set_unlimited_incoming_packet_size();
     let Connection { client, mut events, .. } = Connection::open(options).await?;
@@ -34,7 +48,7 @@ pub async fn own_topics(config: &Config, template: &Template) -> Result<BTreeSet
         Ok(client.unsubscribe(filter.as_str()).await?)
     };
     let listing = async {
-        let mut topics = BTreeSet::new();
+        let mut topics = Topics::new();
         loop {
             match events.poll().await? {
                 Event::Incoming(Packet::SubAck(answer)) => {
@@ -43,7 +57,8 @@ pub async fn own_topics(config: &Config, template: &Template) -> Result<BTreeSet
                 }
                 Event::Incoming(Packet::Publish(publish)) if publish.retain => {
                     let is_own = publish.properties.is_some_and(|it| it.user_properties == own);
-                    topics.extend(is_own.then(|| String::from_utf8_lossy(&publish.topic).into_owned()));
+                    let topic = String::from_utf8_lossy(&publish.topic).into_owned();
+                    topics.extend(is_own.then(|| (topic, signal_of_key(&publish.payload))));
                 }
                 Event::Incoming(Packet::UnsubAck(_)) => return Ok(topics),
                 _ => continue,

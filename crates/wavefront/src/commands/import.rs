@@ -41,7 +41,7 @@ pub fn run(Args { file, name, play, all_new, dry_run, target, options }: Args) -
         let content = xxh3_64(&bytes);
         drop(bytes);
         if dry_run {
-            let sheet = rows.arrange(&[]);
+            let sheet = rows.arrange(|_| 0);
             let _ = writeln!(io::stderr(), "{} rows would be sent{}", sheet.updates.len(), left_out(&sheet));
             return super::print::finish(print_updates(&sheet));
         }

@@ -1,12 +1,12 @@
 //! Puts a file's rows in the order in which they are sent.
 //!
-//! That is by time, within each *stretch*: what was appended between two imports. So a late row moves none that was sent.
+//! That is by time, within each *stretch*: what the file gained between two imports. So a late row moves none that was sent.
 
 use super::sheet::{Entry, Identity, Sheet, has_identity, signal};
 use std::collections::HashMap;
 use std::io::Write;
 use wavefront_graph::Update;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Those with values, in the file's order.
 pub struct Rows<'a> {
@@ -27,24 +27,24 @@ impl<'a> Rows<'a> {
         self.entries.iter().all(|entry| self.has_identity(entry))
     }
 
-    /// For each number of rows, a hash of what that many mean.
-    pub(super) fn beginnings(&self) -> Vec<u64> {
-        let (mut hashes, mut text) = (vec![0], Vec::new());
+    /// For each row, a hash of what it means.
+    pub(super) fn meanings(&self) -> Vec<u64> {
+        let (mut hashes, mut text) = (Vec::new(), Vec::new());
         for entry @ Entry { value, revision, quality, .. } in &self.entries {
             let ((source, key), at_ms) = (entry.meter(), entry.at_ms().unwrap_or(0));
             text.clear();
             text.extend([key, at_ms, *revision, *quality as u64].iter().flat_map(|number| number.to_le_bytes()));
             let name = &signal(self.sheet.signals, source).name;
             value.iter().for_each(|value| _ = write!(text, "{name}\0{value}"));
-            hashes.push(xxh3_64_with_seed(&text, hashes[hashes.len() - 1]));
+            hashes.push(xxh3_64(&text));
         }
         hashes
     }
 
-    /// The stretches end after these numbers of rows, which rise.
-    pub fn arrange(self, ends: &[usize]) -> Sheet<'a> {
-        let stretch = |place: usize| ends.partition_point(|&end| end <= place);
-        let (mut order, standing) = self.sift(stretch);
+    /// `stretch` is higher for a row that came later. It never falls from one row of a reading to the next.
+    pub fn arrange(self, stretch: impl Fn(usize) -> usize) -> Sheet<'a> {
+        let (mut order, standing) = self.sift(&stretch);
+        order.sort_by_key(|&place| stretch(place));
         let Self { entries, mut sheet } = self;
         // A row without a time keeps its place, since its order is all that it has.
         let is_dated = |place: usize| entries[place].stamp.is_some();
