@@ -23,6 +23,8 @@ missed an edit that came a second time. So only a part's first run, a changed pa
   Sending only the edited rows needs a hash for each row: as writers' names, 40 bytes for ever for each reading. Hashes of batches or times would narrow it and not end it.
   Nor can a run get the old rows back to compare them: the log needs an admin's token, `explain` one that reads all, and both keep only recent waves.
   Refusing each edited file until a flag is given would stop every job that follows the manual, as a run cannot learn whether there is a correction.
+  That was built and taken out again. It stopped three tests of documented use that have no correction before the refusal, and held back the file's new rows too. The only way on, `--all-new`, undoes the correction all the same.
+  And an export that drops its oldest row passes for a new file: it was not refused, and gave 902 for 11.
   A fix belongs in the source's memory of its readings, and changes the protocol. See `tests/finds/import/edited_file_undoes_a_correction.py`.
 
 **Cost.** About ten writers' names for a file, two to four for each change of it, and about 30 small requests for each run.
