@@ -49,7 +49,8 @@ def test(control):
     # A restart after a reboot has all state written anew, so that some segments hold little but blobs.
     c.kill(4), c.reboot(4), c.start(4)
     settle(c)
-    name = os.path.basename(c.segments(0)[-3])
+    # Each node deletes its own segments that hold no wave, so not all have the same numbers.
+    name = sorted(set.intersection(*({os.path.basename(path) for path in c.segments(i)} for i in (0, 1))))[-3]
     for seq in range(12, 18):
         c.write(
             "w",
