@@ -190,3 +190,25 @@ fn an_authors_kind_gets_corrections_input_by_input() {
     let totals = bills(two_of("apart").reading("meter", 0, 100, Some(200)).wave(2000));
     assert_eq!(totals, [1100.0, 0.0], "it goes to the present reader");
 }
+
+#[test]
+fn a_period_that_is_rewired_in_an_error_counts_only_growth() {
+    for new_input_fails in [false, true] {
+        let mut rig = Rig::new(&[
+            json!({"name": "x", "initial": 0}),
+            json!({"name": "y", "initial": 0}),
+            json!({"name": "spike", "initial": 0}),
+            reactor("used", "total", &["x"], json!(null)),
+            reactor("old", "sum", &["used", "spike", "spike"], json!(null)),
+            reactor("new", "sum", &["y", "y"], json!(null)),
+            reactor("today", "so_far", &["old"], json!({"zone": "UTC", "period": "day"})),
+        ]);
+        assert_eq!(rig.write("x", 1000).write("y", 3).wave(1000).get("today"), 1000);
+        rig.write("spike", i64::MAX).wave(2000).error("today");
+        rig.reading("x", 0, 50, Some(2500)).write("y", if new_input_fails { i64::MAX } else { 3 }).wave(3000);
+        assert!(rig.error("old").contains("overflow"));
+        edit(&mut rig, json!({"rewire": [{"name": "today", "remove": ["old"], "add": ["new"]}]}));
+        assert_eq!(rig.wave(4000).write("y", 3).wave(5000).get("today"), 1050);
+        assert_eq!(rig.write("y", 4).wave(6000).get("today"), 1052);
+    }
+}

@@ -63,6 +63,9 @@ pub struct Periods {
     counted: Wide,
     /// The undated growth that it was told of since, which counts if that value turns out to be of no use.
     uncounted: Vec<(i128, i64)>,
+    input: String,
+    /// What was uncounted when it got another input.
+    owed: Vec<(i128, i64)>,
 }
 
 #[derive(Default)]
@@ -72,6 +75,10 @@ struct Period {
 }
 
 impl Periods {
+    pub fn of(input: &str) -> Self {
+        Self { input: input.into(), ..Self::default() }
+    }
+
     /// Gives the growth of the present period. `value` is `None` for an error.
     pub fn step(
         &mut self,
@@ -80,6 +87,9 @@ impl Periods {
         (value, has_jumped): (Option<i64>, bool),
         told: impl Iterator<Item = (Option<u64>, i128, i64)>,
     ) -> Option<i128> {
+        for (amount, factor) in std::mem::take(&mut self.owed) {
+            self.period(calendar, clock_ms).amount.add_product(amount, factor);
+        }
         // Growth without a date shows in the value, once there is one to compare with.
         self.seen.take_if(|_| has_jumped);
         let earlier: Vec<_> = self.uncounted.extract_if(.., |_| has_jumped).collect();
@@ -105,7 +115,11 @@ impl Periods {
 
     /// Growth counts from the value that its input has now, as that may be another signal.
     pub fn inherit(&mut self, earlier: Self) {
-        *self = Self { seen: self.seen.or(earlier.seen), ..earlier };
+        if self.input == earlier.input {
+            *self = Self { seen: self.seen.or(earlier.seen), ..earlier };
+        } else {
+            (self.periods, self.owed) = (earlier.periods, earlier.uncounted);
+        }
     }
 
     /// One that has begun keeps its bounds, even under another calendar.

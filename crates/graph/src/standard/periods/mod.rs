@@ -91,6 +91,8 @@ struct Growth<N: Number> {
     /// What it has passed on since then, and has been counted or is left to its next value.
     told: N::Sum,
     deferred: N::Sum,
+    /// The input that all this is of. Rules 2 leave it empty.
+    input: String,
 }
 
 /// The fields of a [`Growth`] in format 2.
@@ -105,8 +107,19 @@ impl<N: Number> Growth<N> {
         Self { told, ..Self::after(last_good) }
     }
 
+    /// Starts afresh on another input, whose values say nothing of the last one's. Gives what was left to those.
+    fn leave_for(&mut self, input: &str) -> N::Sum {
+        if self.input.is_empty() {
+            self.input.push_str(input);
+        } else if self.input != input {
+            return std::mem::replace(self, Self { input: input.into(), ..Self::default() }).deferred;
+        }
+        N::Sum::default()
+    }
+
     /// This wave's growth by date, and what has none.
     fn follow(&mut self, total: &View<Input<N>>, rule_set: RuleSet) -> (Vec<(u64, N::Sum)>, N::Sum) {
+        let left = if rule_set == RuleSet::Two { N::Sum::default() } else { self.leave_for(total.name()) };
         let before = total.previous().ok().or(self.last_good).filter(|_| !total.has_jumped());
         self.last_good = total.value().ok().or(before);
         let (mut sums, mut has_told) = (ByDate::new(if rule_set == RuleSet::Two { 1 } else { QUARTER_HOUR_MS }), false);
@@ -122,11 +135,13 @@ impl<N: Number> Growth<N> {
         }
         let (dated, undated) = sums.finish();
         let (dated, mut undated) = (dated.collect(), undated.unwrap_or_default());
+        undated.add_sum(&left);
         if total.has_jumped() {
             undated.add_sum(&std::mem::take(&mut self.deferred));
         }
         let Ok(now) = total.value() else { return (dated, undated) };
-        let Self { told, .. } = std::mem::replace(self, Self::after(Some(now)));
+        let told = std::mem::take(&mut self.told);
+        self.deferred = N::Sum::default();
         // Two floats differ by their rounding too, which is no growth.
         if let Some(before) = before.filter(|_| N::IS_EXACT || !has_told || total.previous().is_err()) {
             undated.add(now);

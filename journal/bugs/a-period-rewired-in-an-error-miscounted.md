@@ -1,0 +1,13 @@
+# A `so_far` or `close` that was rewired during an error miscounted
+
+**Found by** a model fixer of the engine, in 2 of 350 seeds of a scenario with many edits.
+
+**How it showed.** The engine gave 1,725,559 and the oracle −1,990,292, in the wave that gave a `so_far` another input.
+
+**Cause.** Both follow a total through an error by its last good value, and by what it has passed on since. Both kept those across a rewiring, and set them against the values of another signal.
+
+**A wrong guess.** That only the oracle was wrong. Mending it alone gave an overflow where the engine gave a number.
+
+**Fix.** The state names its input. With another, what was passed on stays counted, and the rest starts afresh. Growth that the old input had not told of by then is in no period.
+
+**Test.** `a_period_that_is_rewired_in_an_error_counts_only_growth`, and `scenarios/regressions/period-rewired-in-an-error.toml`.
