@@ -12,4 +12,4 @@ every write name the cause and the remedy: the lost folders, or a backup. The se
 **Not done.** The cluster does not go on. From an empty state its values would be wrong. A replay from an earlier checkpoint was not tried: it needs a log
 that reaches back to a state without blobs, in whole copies, which only a young and small cluster has.
 
-**Test.** `operator/accept_loss_never_goes_on`. It first asked only for a ready cluster. It now takes either right values, or the cause and a restore that works.
+**Test.** `operator/accept_loss_never_goes_on`. It takes either right values, or the cause and a restore that works. With `--strict` it asks for a cluster that goes on, and is expected to fail.

@@ -6,10 +6,12 @@ A node's share is 4/15 of the state, and each disk has room for over 3.3 times t
 a few keys are written. With --control only three do.
 EVICT_S=3: they are away for longer than `evict_after_s`.
 FLOOD=1: more is written meanwhile than the disks can hold. Writes may stop then, but must go on once the nodes are back.
+FLOOD=strict: they may not stop.
 """
 
 # Also: EVICT_S=3
 # Also: FLOOD=1
+# Also: FLOOD=strict
 from lib import *
 
 own_mounts()
@@ -35,9 +37,9 @@ def test(control: bool) -> "str | None":
     while now() - began < AWAY_S:
         seq += 1
         updates = [{"source": "k/0", "key": key, "value": random.getrandbits(60)} for key in range(KEYS)]
-        if c.write("w", seq, updates, 3 if FLOOD else 10):
+        if c.write("w", seq, updates, 3 if os.environ.get("FLOOD") == "1" else 10):
             sleep(0 if FLOOD else 0.1)
-        elif FLOOD:
+        elif os.environ.get("FLOOD") == "1":
             break
         else:
             return failure(f"expected: a write every 5 s. Got: none for 10 s, from {now() - began - 10:.0f} s on")

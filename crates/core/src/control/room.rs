@@ -7,12 +7,12 @@
 use super::Leader;
 use crate::context::Context;
 use crate::types::Micros;
-use crate::types::roster::{Member, Role};
+use crate::types::roster::Role;
 use crate::types::timeout::{BEHIND, LASTING_US};
 
 /// What a disk is to have, in percent of its share.
 const AMPLE_PERCENT: u64 = 300;
-/// So much is mostly enough. It is relied on only for a change of the members that cannot be avoided.
+/// So much is mostly enough. It is relied on once absences last, since without a renewal no rebooted node counts again.
 const LEAST_PERCENT: u64 = 150;
 
 #[derive(Default)]
@@ -23,20 +23,22 @@ pub struct Room {
     pub refuses_writes: bool,
     /// How many nodes are up, and since when.
     up: (usize, Micros),
+    /// Whether nodes have come or gone since this leader heard a majority.
+    has_seen_moves: bool,
 }
 
 impl Leader {
     pub(super) fn review_room(&mut self, cx: &mut Context) {
         let (Some(view), roster) = (&self.told.view, &self.membership.roster) else { return };
         if self.room.up.0 != view.up.len() {
+            self.room.has_seen_moves |= 2 * self.room.up.0 > roster.members.len();
             self.room.up = (view.up.len(), cx.mono_us());
         }
         let state = self.checkpoints.latest.states().filter(|it| it.has_blobs()).map(|it| it.bytes as u64).sum::<u64>();
         let members = || roster.members.iter().filter(|member| member.role != Role::Learner);
-        let is_gone = |it: &Member| self.peers.get(it.id).is_some_and(|peer| peer.is_gone(cx));
-        let must_change = members().any(|it| is_gone(it) || it.is_changing_sides() || it.draining);
         // Absent nodes seldom return at the same moment.
-        let percent = if must_change && cx.since(self.room.up.1) > LASTING_US { LEAST_PERCENT } else { AMPLE_PERCENT };
+        let is_settled = !self.room.has_seen_moves || cx.since(self.room.up.1) > LASTING_US;
+        let percent = if is_settled { LEAST_PERCENT } else { AMPLE_PERCENT };
         let usual_k = roster.state_k(|_, _| true);
         // Failing disks lower `k` too. But they may be full, and then only a renewal frees them.
         let k = roster.state_k(|_, member| view.is_up(member.id));

@@ -146,7 +146,9 @@ impl Model {
             "register" if params.get("leave_out_forgotten").is_some() => return None,
             "register" if graph.inputs(id).iter().any(|&input| has_increments(graph, input)) => return None,
             "register" => Self::Register { dial: params["rollover"].as_i64(), register: Box::default() },
-            "so_far" => Self::SoFar(Box::new(Calendar::new(params)?), Box::new(Periods::of(graph.name(graph.inputs(id)[0])))),
+            "so_far" => {
+                Self::SoFar(Box::new(Calendar::new(params)?), Box::new(Periods::of(graph.name(graph.inputs(id)[0]))))
+            }
             "digest" => Self::Digest { rounds: int_or("rounds", 1)?, hash: 0 },
             kind => Self::Stateless(Stateless::new(kind, params)?),
         })
