@@ -1,4 +1,4 @@
-# A founder that was stopped in its first write never founded
+# A founder that was stopped in its first write never founds (open)
 
 **Found by** a model tester of the fixes.
 
@@ -7,9 +7,8 @@ That happened in 3 of 45 foundings that were killed just after `founded`.
 
 **Cause.** Any segment without a record counted as a past, and a node with a past does not found.
 
-**Fix.** A segment that holds no more than one write can have left is no past. An anchor that names a cluster still is, and so are longer unreadable bytes.
+**A failed attempt.** A segment that holds no more than one write can have left was taken for no past. But a lone founder whose only segment was emptied, and whose anchor is gone,
+looks the same, and then founded an empty cluster. `a_lone_founder_that_lost_its_data_founds_nothing_until_both_are_removed` caught that, and the change was undone.
+A fix needs a sign that is written before the segment. Until then, empty the founder's folder.
 
-**Test.** `a_first_write_that_was_cut_short_is_no_past` in `log/store/tests.rs`, and `operator/stopped_founder_never_founds`. The tester's script aimed a kill at that moment and could miss it,
-so this one makes the empty file.
-
-**Left.** By reading: a power cut that leaves the first record's length but zeros for its header still counts as a past. Emptying the founder's folder mends that.
+**Test.** `operator/stopped_founder_never_founds`. The tester's script aimed a kill at that moment and could miss it, so this one makes the empty file.

@@ -269,8 +269,9 @@ impl Index {
         self.segments.range(..id).max_by_key(|(_, segment)| segment.last_wave).map(|(&id, _)| id)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.segments.is_empty()
+    /// Whether there are segments, and none is empty or unreadable.
+    pub fn has_only_records(&self) -> bool {
+        !self.segments.is_empty() && self.segments.values().all(|segment| segment.has_record)
     }
 
     /// The last wave that anything on the disk is kept for.

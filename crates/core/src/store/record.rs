@@ -104,11 +104,6 @@ pub fn unframe(bytes: &[u8]) -> Option<(u8, &[u8])> {
     (checksum(&header[..8], body).to_le_bytes() == header[8..]).then_some((header[3], body))
 }
 
-/// Whether these bytes may be what a single write has left.
-pub fn is_at_most_one(bytes: &[u8]) -> bool {
-    bytes.len() <= framed_len(bytes).unwrap_or(HEADER_BYTES)
-}
-
 /// The format of the record that starts with these bytes.
 pub fn version_of(record: &[u8]) -> u8 {
     record[MAGIC.len()]

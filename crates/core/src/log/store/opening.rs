@@ -61,9 +61,8 @@ impl Store {
 
     /// Whether the node may have been a member. Call it before the first append.
     pub fn has_past(&self) -> bool {
-        let Stored { segment, index, anchors, promised, damage_through, has_unreadable, .. } = &self.state;
-        let has_only_waited =
-            !index.is_empty() && !has_unreadable && *promised == Term::default() && *damage_through == 0;
+        let Stored { segment, index, anchors, promised, damage_through, .. } = &self.state;
+        let has_only_waited = index.has_only_records() && *promised == Term::default() && *damage_through == 0;
         *segment > 0 && !(has_only_waited && anchors.tie.is_none())
     }
 

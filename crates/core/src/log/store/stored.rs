@@ -44,8 +44,6 @@ pub struct Stored {
     pub(super) scrub: Scrub,
     /// The segments that were deleted ahead of their waves, since a refill had replaced them. Each with its last wave.
     pub(super) replaced: BTreeMap<u64, Wave>,
-    /// Some segment has no record, and more than the beginning of one.
-    pub(super) has_unreadable: bool,
     /// The roster in the folder, if the anchors show it to be outgrown.
     pub(super) acquaintances: Option<Arc<Roster>>,
 }
@@ -81,7 +79,6 @@ impl Stored {
             self.take_standing(&record);
             record.fragments.into_iter().for_each(|fragment| self.remember(fragment));
         }
-        self.has_unreadable |= self.index.newest_segment() != Some(segment) && !record::is_at_most_one(&bytes);
         Ok(())
     }
 

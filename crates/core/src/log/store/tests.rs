@@ -312,17 +312,6 @@ fn a_damaged_segment_goes_once_a_refill_has_replaced_it_and_no_sooner() {
 }
 
 #[test]
-fn a_first_write_that_was_cut_short_is_no_past() {
-    let mut sound = Machine::default();
-    sound.run(1, 1);
-    let record = &sound.segments[&0];
-    let has_past =
-        |bytes: &[u8]| Machine { segments: [(0, bytes.to_vec())].into(), ..Machine::default() }.start(2).1.has_past();
-    assert!((0..record.len()).all(|len| !has_past(&record[..len])));
-    assert!(has_past(&[0; 5000]));
-}
-
-#[test]
 fn a_node_that_starts_on_a_full_disk_makes_room() {
     let mut machine = Machine::with_history();
     machine.room = Some(machine.bytes());
