@@ -22,11 +22,9 @@ def test(control: bool) -> "str | None":
         if now() - T0 > 30:
             raise CannotRun("writes did not stop")
         sleep(0.05)
+    sleep(15)
     batch = {"writer": "probe", "seq": 1, "updates": [{"source": "acc", "value": 0}]}
-    answers = {}
-    while now() - load.last_ack < 20 and {code for code, _ in answers.values()} != {429}:
-        answers = {i: c.request(i, "POST", "/v1/write", batch) for i in c.members}
-        sleep(0.5)
+    answers = {i: c.request(i, "POST", "/v1/write", batch) for i in c.members}
     log("full:", full, "leader:", leader, "seconds without a write:", round(now() - load.last_ack))
     c.show()
     if any(code != 429 or "disks are full" not in str(answer) for code, answer in answers.values()):
