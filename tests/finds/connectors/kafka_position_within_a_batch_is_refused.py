@@ -30,8 +30,7 @@ def test(lab: Lab) -> bool:
     need(lambda: cluster.value("wh") == 100, "the records")
     connector.stop()
     if "--other-log" in sys.argv:
-        broker.ask("topic", "delete", "meters")
-        broker.create("meters")
+        broker.make_again("meters")
         publish(2, 150)
         publish(2, 50)
         connector.start()

@@ -17,8 +17,7 @@ def test(lab):
     need(lambda: cluster.value("wh") == 100, "the first records")
     connector.stop()
     if not lab.control:
-        broker.ask("topic", "delete", "meters")
-        broker.create("meters")
+        broker.make_again("meters")
     for _ in range(3):
         broker.publish("meters", [1000] * 40)
         if not connector.runs():
