@@ -1,11 +1,13 @@
-# A run of edits stops all writes if there is an ingest shard (open)
+# A run of edits stopped all writes if there was an ingest shard
 
 **Found by** a model tester of the core.
 
-**How it shows.** On 3 nodes with links of 20 ms and one shard, three edits a second let no write through for 20 s of 20. Each try gets 503, and the status says `healthy`.
+**How it showed.** On 3 nodes with links of 20 ms and one shard, three edits a second let no write through for 20 s of 20. Each try got 503, and the status said `healthy`.
 
-**Cause.** By reading: a shard refuses a batch that was packed for the graph before, where the leader translates it, and each change voids the blobs under way. Nothing makes the next change wait for them.
+**Cause.** A shard refuses a batch that was packed for the graph before, and each change voids the blobs under way. The next change came before a new batch had a wave.
 
-**Not tried.** The shard could translate, or a change could wait until each shard's offers have had a wave.
+**Fix.** With shards, a program stays in force for 450 ms and three round trips, which is time for a write. Having shards translate old batches would not do: a change also voids their blobs.
 
-**Test.** `record/edits_stop_writes_with_shards`.
+**Cost.** With shards, at most about two edits a second. Writes that meet a change still get 503, and are sent again.
+
+**Tests.** `record/edits_stop_writes_with_shards`: 29 edits and 198 writes in 20 s, with a longest wait of 0.4 s. `scenarios/regressions/edits-in-a-row-with-a-shard.toml` fails without the fix.

@@ -26,7 +26,7 @@ use crate::protocol::message::{Answer, LeaderMessage, Message, TransferNews, Tra
 use crate::protocol::sharding;
 use crate::protocol::state::{CellState, Found, Reach};
 use crate::store::StateFetch;
-use crate::types::timeout::{BEHIND, MEMORY_US, OPERATION_US, PROMISE};
+use crate::types::timeout::{BEHIND, MEMORY_US, OPERATION_US, OVERDUE, PROMISE};
 use crate::types::{Micros, NodeId, Refusal, Wave};
 use rand::Rng;
 use std::collections::{BTreeMap, VecDeque};
@@ -40,6 +40,8 @@ const HOLD_US: Micros = 700_000;
 const HOLDS_MAX: u32 = 3;
 /// Every cell costs its messages in every wave, so past this many they get larger instead.
 const PARTS_PER_NODE_MAX: usize = 4;
+/// A node hears of the program, asks a shard, and that saves a blob and offers it.
+const WRITE_ROUND_TRIPS: Micros = 3;
 const EDITS_REMEMBERED: usize = 1_000;
 
 pub struct Changes {
@@ -61,6 +63,8 @@ pub struct Changes {
     size: (usize, Micros),
     /// When a graph of an earlier release may next be put under the newest rules.
     rules_due_us: Micros,
+    /// Shards refuse what was packed before a change, so until then their writers have the program to themselves.
+    writers_turn_us: Option<Micros>,
     /// The size of each cell's state when it was last found to be of one piece.
     unsplit: BTreeMap<CellId, usize>,
 }
@@ -93,9 +97,9 @@ struct Next {
 impl Changes {
     pub fn new(program: &Program) -> Self {
         let (stage, apply, askers, begun, bridge, unsplit) = Default::default();
-        let (since_us, stage_wave, size, rules_due_us) = Default::default();
+        let (since_us, stage_wave, size, rules_due_us, writers_turn_us) = Default::default();
         let cut_for = program.nodes;
-        Self { stage, since_us, stage_wave, apply, askers, begun, bridge, cut_for, size, rules_due_us, unsplit }
+        Self { stage, since_us, stage_wave, apply, askers, begun, bridge, cut_for, size, rules_due_us, writers_turn_us, unsplit }
     }
 
     pub fn is_holding(&self) -> bool {
@@ -103,9 +107,11 @@ impl Changes {
     }
 
     /// Checkpoints just before the hold leave little to write in it. One begins with each of the stages before.
+    /// So does one that the change must wait for.
     pub fn wants_checkpoint(&self, checkpoints: &Checkpoints) -> bool {
         let is_near = matches!(self.stage, Stage::Preparing(_) | Stage::Offering(Next { holds: 0, .. }));
-        is_near && checkpoints.writing_us() > 0 && checkpoints.started() <= self.stage_wave
+        (is_near && checkpoints.writing_us() > 0 && checkpoints.started() <= self.stage_wave)
+            || (matches!(self.stage, Stage::Offering(_)) && checkpoints.is_exports_turn())
     }
 
     /// The change that this job starts signals for.
@@ -239,7 +245,9 @@ impl Leader {
         // Between two holds, a runner that is missing can be replaced.
         (next.holds == 0 || waited_us > PROMISE.base_us)
             && next.late_job.is_none()
+            && self.changes.writers_turn_us.is_none_or(|until_us| cx.mono_us() >= until_us)
             && self.checkpoints.is_idle()
+            && !self.checkpoints.is_exports_turn()
             && !self.checkpoints.renewer.wants_whole
             && !self.awaits_disks(cx)
             && self.peers.up().all(|(node, _)| next.offers.get(&node) == Some(&None) || is_passed_over(node))
@@ -381,6 +389,8 @@ impl Leader {
         let assignments = self.placement.after_change(&bridge, shards);
         self.checkpoints.switch(checkpoint, bytes, blob_refs);
         self.changes.unsplit.clear();
+        let turn_us = cx.allow(OVERDUE) + WRITE_ROUND_TRIPS * self.peers.round_trip_max_us();
+        self.changes.writers_turn_us = (shards > 0).then(|| cx.mono_us() + turn_us);
         self.dedup_table.lift_quarantines(&bridge);
         (self.sequencer.tail, self.sequencer.shares) = (Default::default(), Outlet::new(self.sequencer.last, true));
         self.placement = Placement::new(cx, &program, shards, assignments, take(&mut self.placement.keepers));

@@ -74,7 +74,7 @@ pub struct Checkpoints {
     unnamed: VecDeque<BlobRef>,
     /// What the last checkpoint wrote into blobs, and how long it took to collect.
     written: (usize, Micros),
-    /// An export waits for a checkpoint of this wave or a later one.
+    /// An export waits for a checkpoint of this wave or a later one, which is not a change's. 0 if none does.
     wanted: Wave,
     /// The last wave with a chunk.
     chunk_wave: Wave,
@@ -203,7 +203,12 @@ impl Checkpoints {
             || (waves > self.disk_waves / 8 && self.bytes_since + waves as usize * RECORD_BYTES > size)
             || since_us
                 > (if self.bytes_since > 0 { BUSY_US_MAX } else { IDLE_US_MAX }).min(cx.settings.history_s * 250_000);
-        self.renewer.wants_whole || is_affordable && (is_long || self.wanted > self.started.0)
+        self.renewer.wants_whole || is_affordable && (is_long || self.wanted > 0)
+    }
+
+    /// Changes and an export's checkpoint take turns, so that neither can starve the other.
+    pub fn is_exports_turn(&self) -> bool {
+        self.wanted > 0 && self.latest.wave == self.latest.since
     }
 
     /// The deduplication table must be as it is after this block.
@@ -369,7 +374,11 @@ impl Checkpoints {
         }
         let (Checkpoint { wave, floor, .. }, written) = (&*self.latest, self.latest.log_bytes() + self.written.0);
         cx.debug("checkpoint_saved", format!("wave {wave}, {written} of {} bytes, floor {floor}", self.latest.bytes()));
-        self.bookmarks.push_back(self.latest.bookmark(end));
+        let bookmark = self.latest.bookmark(end);
+        if bookmark.wave >= self.wanted && !bookmark.is_carried() {
+            self.wanted = 0;
+        }
+        self.bookmarks.push_back(bookmark);
         self.saved_us = cx.mono_us();
         true
     }
@@ -439,7 +448,7 @@ impl Checkpoints {
     pub fn seal(&mut self, wave: Wave) -> Option<Bookmark> {
         let found = self.bookmarks.iter().find(|bookmark| bookmark.wave >= wave && !bookmark.is_carried()).copied();
         if found.is_none() {
-            self.wanted = self.wanted.max(wave).max(self.latest.wave + 1);
+            self.wanted = self.wanted.max(wave).max(1);
         }
         found
     }

@@ -36,6 +36,10 @@ impl Appender {
     }
 
     pub fn append(&mut self, segment: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write(segment, offset, bytes).inspect_err(|_| self.folder.drop_unnamed())
+    }
+
+    fn write(&mut self, segment: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
         // The file is put back only on success: after an error, nothing is known about its end.
         let mut open = match self.open.take() {
             Some(open) if open.segment == segment && open.end == offset => open,
@@ -58,6 +62,9 @@ impl Appender {
             }
         }
         open.file.sync_data()?;
+        if offset == 0 {
+            self.folder.name(segment)?;
+        }
         self.folder.confirm(segment, &open.file)?;
         if bytes.len() > SMALL_APPEND_BYTES_MAX {
             // The log is seldom read, and pages that are given back at once are still warm for the next append.

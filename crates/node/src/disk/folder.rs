@@ -1,4 +1,4 @@
-//! A node's data folder: one file for each segment, and nothing else.
+//! A node's data folder: one file for each segment, and at most one for a segment that is being begun.
 
 use bytes::Bytes;
 use rustix::fs::{Advice, fadvise};
@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use wavefront_core::{DiskRange, Measure};
 
 const SUFFIX: &str = ".segment";
+const UNNAMED: &str = "next.segment.part";
 
 pub struct Folder {
     path: PathBuf,
@@ -24,6 +25,9 @@ impl Folder {
         let locked = File::open(path)?;
         locked.try_lock()?;
         let folder = Self { path: path.into(), locked };
+        folder.drop_unnamed();
+        // A process that was killed may have named a segment that the node is about to rely on.
+        folder.locked.sync_all()?;
         folder.make_private()?;
         Ok(folder)
     }
@@ -100,12 +104,24 @@ impl Folder {
     }
 
     /// Opens a segment for writing at `offset`, without whatever an unfinished write left beyond it.
+    /// A new one has no name until [`Self::name`], so that no crash leaves a segment that seems to have been emptied.
     pub(super) fn open_at(&self, segment: u64, offset: u64) -> io::Result<File> {
         is_at(&self.locked, &self.path)?;
-        let file = File::options().write(true).create(offset == 0).mode(0o600).open(self.path_of(segment))?;
+        let path = if offset == 0 { self.path.join(UNNAMED) } else { self.path_of(segment) };
+        let file = File::options().write(true).create(offset == 0).mode(0o600).open(path)?;
         file.set_len(offset)?;
-        self.locked.sync_all()?;
         Ok(file)
+    }
+
+    /// Call it once a new segment's first record is synced.
+    pub(super) fn name(&self, segment: u64) -> io::Result<()> {
+        fs::rename(self.path.join(UNNAMED), self.path_of(segment))?;
+        self.locked.sync_all()
+    }
+
+    /// Only for its room: nothing rests on it, and the next segment takes its place.
+    pub(super) fn drop_unnamed(&self) {
+        let _ = fs::remove_file(self.path.join(UNNAMED));
     }
 
     pub(super) fn path_of(&self, segment: u64) -> PathBuf {
