@@ -99,7 +99,20 @@ impl Changes {
         let (stage, apply, askers, begun, bridge, unsplit) = Default::default();
         let (since_us, stage_wave, size, rules_due_us, writers_turn_us) = Default::default();
         let cut_for = program.nodes;
-        Self { stage, since_us, stage_wave, apply, askers, begun, bridge, cut_for, size, rules_due_us, writers_turn_us, unsplit }
+        Self {
+            stage,
+            since_us,
+            stage_wave,
+            apply,
+            askers,
+            begun,
+            bridge,
+            cut_for,
+            size,
+            rules_due_us,
+            writers_turn_us,
+            unsplit,
+        }
     }
 
     pub fn is_holding(&self) -> bool {
