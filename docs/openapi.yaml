@@ -874,7 +874,7 @@ components:
                     key: {$ref: "#/components/schemas/Count"}
                     at_ms: {$ref: "#/components/schemas/Count"}
                     value: {}
-                    cause: {enum: [too_far_ahead, forgotten]}
+                    cause: {enum: [too_far_ahead, forgotten, corrected]}
 
     Explanation:
       type: object

@@ -25,7 +25,7 @@ missed an edit that came a second time. So only a part's first run, a changed pa
   Refusing each edited file until a flag is given would stop every job that follows the manual, as a run cannot learn whether there is a correction.
   That was built and taken out again. It stopped three tests of documented use that have no correction before the refusal, and held back the file's new rows too. The only way on, `--all-new`, undoes the correction all the same.
   And an export that drops its oldest row passes for a new file: it was not refused, and gave 902 for 11.
-  A fix belongs in the source's memory of its readings, and changes the protocol. See `tests/finds/import/edited_file_undoes_a_correction.py`.
+  The fix came later, in the source's memory of its readings: see `edited-file-undid-a-correction.md`.
 
 **Cost.** About ten writers' names for a file, two to four for each change of it, and about 30 small requests for each run.
 

@@ -30,10 +30,13 @@ pub enum Cause {
     TooFarAhead,
     /// Counting it rightly needs readings or prices that are no longer remembered.
     Forgotten,
+    /// It is a file's row, and a correction has replaced its value. Nothing is lost, so it is listed and not counted.
+    Corrected,
 }
 
 impl SetAside {
-    const LISTED_MAX: usize = 1000;
+    #[doc(hidden)]
+    pub const LISTED_MAX: usize = 1000;
 
     /// Counts it, and lists it in place of the oldest once there are `room`.
     pub(crate) fn push(&mut self, aside: Aside, room: usize) {

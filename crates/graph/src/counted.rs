@@ -72,7 +72,7 @@ impl Latecomers {
     }
 }
 
-fn forget_final<V: crate::Row>(table: &mut Table<(u64, u64), V>, meter: u64, final_ms: u64) {
+pub(crate) fn forget_final<V: crate::Row>(table: &mut Table<(u64, u64), V>, meter: u64, final_ms: u64) {
     while let Some((first, _)) = table.at_or_after((meter, 0)).filter(|it| it.0 < (meter, final_ms)) {
         table.remove(first);
     }

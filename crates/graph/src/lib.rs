@@ -105,6 +105,7 @@ pub use instance::{Instance, Seen};
 pub use kinds::Kinds;
 #[doc(hidden)]
 pub use kinds::{Code, check_code};
+pub use memory::Provenance;
 pub use spec::{GraphSpec, Merge, Origin, ReactorSpec, SourceOptions, SourceSpec};
 pub use table::{Key, Row, Table, TimeSeries};
 pub use time::{Clocks, WaveTime};

@@ -2,7 +2,11 @@
 //!
 //! It depends on the source's own updates and the waves' times alone, so every copy of the source decides alike.
 
+mod corrections;
 mod readings;
+
+pub(crate) use corrections::Corrections;
+pub use corrections::Provenance;
 
 use crate::limits::DUE_LEAD_MS;
 use crate::{Aside, Cause, Change, Result, RuleSet, SetAside, Value};
@@ -37,9 +41,11 @@ pub(crate) struct Memory {
     /// Of the reading that gives a `last` source its value.
     pub newest_key: u64,
     rare: Option<Box<Rare>>,
-    /// If some reader has a [tenure](crate::Tenure) of it. It is saved after all that format 2 saved.
+    /// If some reader has a [tenure](crate::Tenure) of it. These two are saved after all that format 2 saved.
     #[serde(skip)]
     pub latecomers: Option<Box<crate::counted::Latecomers>>,
+    #[serde(skip)]
+    pub corrections: Option<Box<Corrections>>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -79,7 +85,14 @@ impl Memory {
         is_due && !is_late && self.readings.push_int(key, at_ms, int, rules.remember as usize)
     }
 
-    pub fn take(&mut self, mut reading: Dated, rules: Rules, wave: u64, clock_ms: u64) -> Taken {
+    pub fn take(
+        &mut self,
+        mut reading: Dated,
+        provenance: Provenance,
+        rules: Rules,
+        wave: u64,
+        clock_ms: u64,
+    ) -> Taken {
         let lead_ms = reading.at_ms.saturating_sub(clock_ms);
         if lead_ms > DUE_LEAD_MS.max(rules.ahead_ms) {
             return self.set_aside(reading, Cause::TooFarAhead, rules, wave);
@@ -88,6 +101,9 @@ impl Memory {
         let is_early = lead_ms > DUE_LEAD_MS && rules.has_identity && rules.rule_set > RuleSet::Two;
         if reading.at_ms < self.first_ms || (is_early && reading.at_ms < self.readings.first_ms(reading.key)) {
             return self.set_aside(reading, Cause::Forgotten, rules, wave);
+        }
+        if rules.has_identity && rules.rule_set > RuleSet::Two && !self.admits(&reading, provenance, wave) {
+            return Taken::Nothing;
         }
         if rules.has_identity && self.rare.is_some() {
             self.merge_with_held(&mut reading);
@@ -120,6 +136,25 @@ impl Memory {
             origin: None,
             via: 0,
         })
+    }
+
+    /// Notes a correction. False if the reading would undo one that it must leave.
+    fn admits(&mut self, reading: &Dated, provenance: Provenance, wave: u64) -> bool {
+        let &Dated { key, at_ms, .. } = reading;
+        let held = self.rare.as_ref().and_then(|rare| rare.held.get(&(at_ms, key))?.last().cloned());
+        let standing = self.readings.get(key, at_ms).into_iter().chain(held).max_by_key(|&(_, revision)| revision);
+        match standing {
+            Some((value, revision)) if revision == reading.revision && value != reading.value => {
+                let corrections = self.corrections.get_or_insert_default();
+                corrections.forget(key, self.readings.first_ms(key));
+                return corrections.admit(reading, value, provenance, wave);
+            }
+            Some((_, revision)) if revision < reading.revision => {
+                self.corrections.iter_mut().for_each(|corrections| corrections.supersede(reading));
+            }
+            _ => {}
+        }
+        true
     }
 
     /// Fetches what a new reading of this key will touch.
@@ -171,6 +206,7 @@ impl Memory {
         for (value, _) in self.rare.iter_mut().flat_map(|rare| rare.held.values_mut()).flatten() {
             *value = convert(value)?;
         }
+        self.corrections.iter_mut().for_each(|corrections| corrections.convert(convert));
         self.readings.convert(convert)
     }
 

@@ -18,6 +18,10 @@ impl Updates {
         message::encode_repeated(5, &self.values, &mut out);
         put_column(&mut out, 6, self.at_ms_plus_one.iter().copied());
         put_column(&mut out, 7, self.revisions.iter().copied());
+        if self.file != 0 {
+            uint64::encode(8, &self.file, &mut out);
+            prost::encoding::bool::encode(9, &self.insists, &mut out);
+        }
         out
     }
 }
@@ -68,6 +72,8 @@ mod tests {
             values: vec![(&wavefront_graph::Value::Float(0.5)).into(); 2],
             at_ms_plus_one: edges().cycle().take(50_000).collect(),
             revisions: edges().collect(),
+            file: u64::MAX,
+            insists: true,
         };
         for updates in [full, Updates::default()] {
             assert_eq!(Updates::decode(&updates.encode_quickly()[..]).unwrap(), updates);

@@ -69,6 +69,7 @@ impl From<graph::Cause> for Cause {
         match cause {
             graph::Cause::Forgotten => Self::Forgotten,
             graph::Cause::TooFarAhead => Self::TooFarAhead,
+            graph::Cause::Corrected => Self::Corrected,
         }
     }
 }
@@ -78,6 +79,7 @@ impl From<&SetAsideReading> for graph::Aside {
         let cause = match reading.cause() {
             Cause::Forgotten => graph::Cause::Forgotten,
             Cause::TooFarAhead => graph::Cause::TooFarAhead,
+            Cause::Corrected => graph::Cause::Corrected,
         };
         Self { wave, key, at_ms, value: (&reading.value.clone().unwrap_or_default()).into(), cause }
     }
@@ -96,6 +98,11 @@ impl Updates {
             graph::Value::Int(int) if self.values.is_empty() => self.ints.push(int),
             ref value => self.push_other(value),
         }
+    }
+
+    #[inline]
+    pub fn provenance(&self) -> graph::Provenance {
+        graph::Provenance { file: self.file, insists: self.insists }
     }
 
     fn push_other(&mut self, value: &graph::Value) {

@@ -7,7 +7,7 @@ use common::{Cluster, WAVEFRONT, eventually};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde_json::{Value, json};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
@@ -260,12 +260,55 @@ fn an_edited_file_revises_its_readings_and_an_unchanged_one_undoes_no_correction
 }
 
 #[test]
+fn a_file_that_is_edited_renamed_or_cut_undoes_no_correction_and_says_so() {
+    let graph = json!({"sources": [{"name": "m", "merge": "sum_by_key", "remember": 3}],
+                       "reactors": [{"name": "used", "kind": "total", "inputs": ["m"]}]});
+    let mut site = Site::of(graph, 1, &[]);
+    let file = |keys: std::ops::Range<u64>, value: u64, last: u64| {
+        let rows = keys.map(|key| format!("m,{key},{value},2021-01-05 12:00Z\n")).collect::<String>();
+        format!("source,key,value,time\n{rows}m,0,{last},2021-01-05 13:00Z\n")
+    };
+    let import = |site: &Site, name: &str, content: String, notice: &str, used: u64| {
+        let output = site.save(name, content).command(&format!("import {name}")).output().unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success() && said.contains(notice), "{said}");
+        assert_eq!(said.contains("--all-new"), !notice.is_empty(), "{said}");
+        assert_eq!(site.values()["used"], used);
+    };
+    import(&site, "a.csv", file(0..1200, 900, 1), "", 1200 * 900 + 1);
+    site.shell.ok("write m 9 --key 1 --at 2021-01-05T12:00:00Z");
+    import(
+        &site,
+        "a.csv",
+        file(0..1200, 900, 2),
+        "1 row was left out, so as to undo no correction\n  line 3",
+        1_079_111,
+    );
+    import(&site, "a.csv", file(0..1200, 900, 2), "", 1_079_111);
+    // By another file, and of more readings than a list holds.
+    import(&site, "mended.csv", file(0..1200, 9, 2), "", 10_802);
+    site.cluster.kill(0);
+    site.cluster.restart(0).unwrap();
+    site.cluster.wait_until_ready().unwrap();
+    import(&site, "a.csv", file(0..1200, 900, 3), "at least 1000 rows were left out", 10_803);
+    import(&site, "a.csv", file(1190..1200, 900, 3), "10 rows were left out", 10_803);
+    import(&site, "b.csv", file(1190..1200, 900, 2), "11 rows were left out", 10_803);
+    assert!(site.shell.ok("set-aside").starts_with("m: 0 set aside, and rows of files"));
+    // A new value corrects, and then is the file's own to take back.
+    import(&site, "a.csv", file(1190..1200, 10, 3), "", 10_813);
+    import(&site, "a.csv", file(1190..1200, 900, 3), "", 10_803 + 8910);
+    site.shell.ok("import mended.csv --all-new");
+    assert_eq!(site.values()["used"], 10_802);
+}
+
+#[test]
 fn rows_that_are_appended_in_any_order_undo_no_correction() {
     for (seed, flag) in [(1, ""), (2, "--play")] {
         let (site, mut draws) = (Site::start(1), Xoshiro256PlusPlus::seed_from_u64(seed));
         let at_ms = |quarter: u64| 1_609_459_200_000 + quarter * 900_000;
         let mut file = "source,key,value,at_ms\n".to_owned();
         let (mut in_file, mut standing) = (BTreeMap::new(), BTreeMap::new());
+        let mut had = BTreeSet::new();
         for round in 0..12_u64 {
             let mut appended = BTreeMap::new();
             for _ in 0..[1, 3, 90][round as usize % 3] {
@@ -275,7 +318,12 @@ fn rows_that_are_appended_in_any_order_undo_no_correction() {
                 file += &format!("tx/17,{key},{value},{}\n", at_ms(quarter));
                 appended.insert(reading, value);
             }
-            standing.extend(appended.into_iter().filter(|&(reading, it)| in_file.insert(reading, it) != Some(it)));
+            for (reading, it) in appended.into_iter().filter(|&(reading, it)| in_file.insert(reading, it) != Some(it)) {
+                // Not even a new row brings back a value from before a correction.
+                if had.insert((reading, it)) || standing[&reading] != 1000 {
+                    standing.insert(reading, it);
+                }
+            }
             site.save("a.csv", &file).ok(format!("import a.csv {flag}").trim());
             assert_eq!(site.values()["energy"], standing.values().sum::<u64>(), "round {round}");
             let (key, quarter) = *standing.keys().nth(draws.random_range(0..standing.len())).unwrap();

@@ -6,7 +6,7 @@ use prost::Message;
 use prost::bytes::Bytes;
 use std::marker::PhantomData;
 use std::sync::Arc;
-use wavefront_graph::{Data, Reading, SignalId, Update};
+use wavefront_graph::{Data, Provenance, Reading, SignalId, Update};
 use wavefront_proto::{BATCH_UPDATES_MAX, REQUEST_BYTES_MAX, Signal, Updates};
 
 /// Leaves room in the message for the writer's name and numbers.
@@ -71,6 +71,12 @@ impl Batch {
         self.clear();
         self.updates.graph = graph;
         updates.for_each(|update| self.updates.push(&update));
+    }
+
+    /// Makes its updates a file's, as `wavefront import` does. It holds until the batch is emptied.
+    pub fn with_provenance(mut self, provenance: Provenance) -> Self {
+        (self.updates.file, self.updates.insists) = (provenance.file, provenance.insists);
+        self
     }
 
     /// Empties the batch and keeps its memory.

@@ -166,6 +166,7 @@ impl Cell {
 #[inline]
 pub fn write_run<'a>(engine: &mut Engine, run: &'a [u8], slot: impl Fn(usize) -> Option<Slot>) {
     let mut updates = batch::updates(run);
+    engine.set_provenance(updates.provenance);
     let ahead = |mut updates: batch::Updates<'a>| std::iter::from_fn(move || updates.next_int());
     engine.warm(ahead(updates.clone()).filter_map(|(place, ..)| slot(place)));
     let dated = ahead(updates.clone()).take_while(|(.., at_ms)| at_ms.is_some());

@@ -5,7 +5,7 @@ use crate::protocol::Selection;
 use crate::protocol::block::Block;
 use crate::protocol::findings::{SetAsideBy, SetAsideReading, SetAsideReport};
 use crate::types::Wave;
-use wavefront_graph::{Aside, SetAside, SignalId};
+use wavefront_graph::{Aside, SignalId};
 
 /// Its playback starts before the wave, and covers the selection.
 pub struct Lister {
@@ -32,7 +32,11 @@ impl Lister {
 }
 
 fn set_aside_by(signal: SignalId, scene: &Scene) -> Option<SetAsideBy> {
-    let SetAside { count, readings } = scene.evaluator.set_aside(signal)?.clone();
+    let (aside, kept_out) = (scene.evaluator.set_aside(signal), scene.evaluator.kept_out(signal));
+    aside.or(kept_out)?;
+    let count = aside.map_or(0, |aside| aside.count);
+    let mut readings: Vec<_> = aside.into_iter().chain(kept_out).flat_map(|list| list.readings.clone()).collect();
+    readings.sort_by_key(|reading| reading.wave);
     let reading = |Aside { wave, key, at_ms, value, cause }| SetAsideReading { wave, key, at_ms, value, cause };
     let name = scene.program.graph().name(signal).to_owned();
     Some(SetAsideBy { name, count, readings: readings.into_iter().map(reading).collect() })

@@ -169,6 +169,10 @@ impl Evaluator {
         self.engine.set_aside(signal)
     }
 
+    pub fn kept_out(&self, signal: SignalId) -> Option<&SetAside> {
+        self.engine.kept_out(signal)
+    }
+
     pub fn states(&self) -> States {
         let mut by_signal = vec![None; self.graph().len()];
         self.engine.save().into_iter().for_each(|(signal, state)| by_signal[signal.index()] = Some(state));

@@ -13,7 +13,7 @@ pub use run::{PackedUpdate, Updates, updates};
 use super::Program;
 use super::codec::{Reader, put_bytes, put_varint};
 use super::layout::Routing;
-use wavefront_graph::Update;
+use wavefront_graph::{Provenance, Update};
 
 pub const WRITER_NAME_BYTES_MAX: usize = 256;
 pub const BATCH_UPDATES_MAX: usize = 100_000;
@@ -124,6 +124,19 @@ impl Batch {
         entry.extend_from_slice(&digest.to_le_bytes());
         put_bytes(&mut entry, runs);
         Self { epoch, entry }
+    }
+
+    /// Its digest stays, so that a batch which an earlier release saved is known again.
+    pub fn with_provenance(self, provenance: Provenance) -> Self {
+        if provenance.file == 0 || self.epoch & MISFIT != 0 {
+            return self;
+        }
+        let (entry, mut marked) = (entries(&self.entry).next().expect("a batch is an entry"), Vec::new());
+        for run in runs(entry.runs) {
+            put_varint(&mut marked, run.route);
+            put_bytes(&mut marked, &run::of_file(provenance, run.updates));
+        }
+        Self::new(self.epoch, entry.writer, entry.seq, entry.digest, &marked)
     }
 }
 

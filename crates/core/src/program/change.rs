@@ -108,6 +108,11 @@ impl Bridge {
             }
         }
         new.admit_all(&mut updates).map_err(|error| error.to_string())?;
-        Ok(self.new.batch_with_digest(entry.writer, entry.seq, Some(entry.digest), &updates))
+        let provenance =
+            batch::runs(entry.runs).next().map(|run| batch::updates(run.updates).provenance).unwrap_or_default();
+        Ok(self
+            .new
+            .batch_with_digest(entry.writer, entry.seq, Some(entry.digest), &updates)
+            .with_provenance(provenance))
     }
 }

@@ -66,7 +66,7 @@ impl Fed {
         for update in std::mem::take(&mut self.updates) {
             let Reading { value, key, at_ms } = update.clone();
             let dated = at_ms.map(|at_ms| Dated { key, at_ms, value: value.clone(), revision: 0 });
-            match dated.map(|dated| self.memory.take(dated, rules, wave, time.clock_ms())) {
+            match dated.map(|dated| self.memory.take(dated, Default::default(), rules, wave, time.clock_ms())) {
                 None => changes.push(update.into()),
                 Some(Taken::Changed(change)) => changes.push(change),
                 Some(_) => continue,

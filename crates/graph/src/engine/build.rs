@@ -192,6 +192,7 @@ impl Engine {
             time: Default::default(),
             stamp: 1,
             last_old_wave_ms: None,
+            provenance: Default::default(),
             passed_on: Vec::new(),
             passed: Vec::new(),
             tallied: Vec::new(),

@@ -81,6 +81,8 @@ pub struct Engine {
     stamp: u64,
     /// Until the first wave of format 2, the time of the last of format 1, if there was one.
     last_old_wave_ms: Option<u64>,
+    /// Of the updates that are being written.
+    provenance: crate::Provenance,
     passed_on: Vec<(SignalId, Change<Value>)>,
     /// The slots whose states may have changed since they were last saved.
     unsaved: Marks,
@@ -241,6 +243,12 @@ impl Engine {
             None => self.memories.get(slot as usize)?.memory.aside(),
         };
         aside.filter(|aside| aside.count > 0)
+    }
+
+    /// The rows of files that a source which is held has kept from undoing corrections.
+    pub fn kept_out(&self, id: SignalId) -> Option<&SetAside> {
+        let corrections = self.memories.get(self.slot(id)?.0 as usize)?.memory.corrections.as_ref();
+        corrections.map(|it| &it.kept_out).filter(|list| list.count > 0)
     }
 
     /// Where in `reactors` an owned reactor is.

@@ -77,10 +77,15 @@ impl Tail {
     fn read(bytes: &[u8]) -> Result<Self> {
         let (mut tail, rest) = postcard::take_from_bytes::<Self>(bytes)?;
         if let Some(memory) = tail.memory.as_mut().filter(|_| !rest.is_empty()) {
-            memory.latecomers = Some(postcard::from_bytes(rest)?);
+            (memory.latecomers, memory.corrections) = postcard::from_bytes(rest)?;
         }
         Ok(tail)
     }
+}
+
+/// What follows the [`Tail`], if anything does.
+fn appendix(memory: Option<&Memory>) -> Option<impl Serialize> {
+    memory.filter(|it| it.latecomers.is_some() || it.corrections.is_some()).map(|it| (&it.latecomers, &it.corrections))
 }
 
 pub(super) struct Restored {
@@ -318,7 +323,7 @@ impl Source {
         let is_written = self.is_written && self.is_read();
         let tail = Tail { is_written, last_old_wave_ms, dates: (newest, &ages[..used]), memory };
         append(out, &(saved, None::<()>, None::<()>, tail)).expect("numbers encode");
-        memory.iter().flat_map(|it| &it.latecomers).for_each(|it| append(out, it).expect("numbers encode"));
+        appendix(memory).iter().for_each(|it| append(out, it).expect("numbers encode"));
     }
 
     /// Without `is_read`, only the memory is restored.
@@ -396,10 +401,9 @@ pub(crate) fn convert_readings(
     };
     let (head, Some(mut tail)) = scoped(chunks, read).0? else { return Ok((root.to_vec(), Vec::new())) };
     tail.memory.iter_mut().try_for_each(|memory| memory.convert(&convert))?;
-    let latecomers = tail.memory.as_mut().and_then(|memory| memory.latecomers.take());
-    let (root, chunks) = scoped(&[], || match latecomers {
-        Some(latecomers) => postcard::to_stdvec(&(head, tail, latecomers)),
-        None => postcard::to_stdvec(&(head, tail)),
+    let (root, chunks) = scoped(&[], || match appendix(tail.memory.as_ref()) {
+        Some(appendix) => postcard::to_stdvec(&(head, &tail, appendix)),
+        None => postcard::to_stdvec(&(head, &tail)),
     });
     Ok((root?, chunks))
 }

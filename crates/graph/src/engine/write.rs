@@ -5,7 +5,7 @@ use crate::chunk::set_chunk_bytes;
 use crate::live::{Role, as_int};
 use crate::memory::{Dated, Memory, Rules, Taken};
 use crate::series::stamp;
-use crate::{Change, Reading, Value, WaveTime, limits};
+use crate::{Change, Provenance, Reading, Value, WaveTime, limits};
 
 /// A source's memory, on a cache line with all else that a reading needs.
 #[repr(align(64))]
@@ -20,6 +20,7 @@ impl Engine {
     /// Opens a wave, and lets in the held readings whose time has come.
     pub fn begin(&mut self, wave: u64, time: impl Into<WaveTime>) {
         (self.wave, self.time) = (wave, time.into());
+        self.provenance = Provenance::default();
         self.passed_on.clear();
         self.amends.made.clear();
         set_chunk_bytes(self.graph.kinds().chunk_bytes());
@@ -63,6 +64,12 @@ impl Engine {
             self.sources[slot].forget_high_dates();
             self.remembered(slot as u32).memory.first_ms = first_ms;
         }
+    }
+
+    /// Says where the updates come from that are written from now on.
+    #[inline]
+    pub fn set_provenance(&mut self, provenance: Provenance) {
+        self.provenance = provenance;
     }
 
     /// Adds an update to the open wave. The slot is a source's, and the value has passed [`Graph::admit`].
@@ -197,7 +204,7 @@ impl Engine {
             self.memories[slot as usize].rules = self.graph.rules(self.ids[slot as usize]);
         }
         let Remembered { memory, rules } = &mut self.memories[slot as usize];
-        let change = match memory.take(reading, *rules, self.wave, self.time.clock_ms()) {
+        let change = match memory.take(reading, self.provenance, *rules, self.wave, self.time.clock_ms()) {
             Taken::Changed(change) => change,
             Taken::Held => return self.held.extend([(at_ms, slot)]),
             Taken::Nothing => return,

@@ -209,6 +209,31 @@ fn what_is_too_far_ahead_or_forgotten_is_set_aside_and_may_be_sent_again() {
 }
 
 #[test]
+fn a_file_takes_back_no_correction_but_its_own_even_of_a_reading_that_waits() {
+    let [plain, a, b] = [0, 1, 2].map(|file| wavefront_graph::Provenance { file, insists: false });
+    let insisting = wavefront_graph::Provenance { insists: true, ..a };
+    let many = || (100..117).map(|value| (plain, value, 0));
+    let cases: [(Vec<_>, i64); 8] = [
+        (vec![(plain, 9, 0), (a, 900, 0)], 9),
+        (vec![(b, 9, 0), (plain, 8, 0), (a, 900, 0), (b, 9, 0)], 8),
+        (vec![(a, 9, 0), (a, 900, 0)], 900),
+        (vec![(b, 9, 0), (plain, 900, 0)], 900),
+        (vec![(plain, 9, 0), (insisting, 900, 0), (b, 9, 0)], 900),
+        (vec![(plain, 9, 0), (a, 900, 1), (b, 9, 1)], 9),
+        (many().chain([(a, 900, 0), (a, 115, 0), (a, 5, 0)]).collect(), 116),
+        (many().skip(1).chain([(a, 5, 0)]).collect(), 5),
+    ];
+    for ((steps, expected), at_ms) in cases.iter().flat_map(|case| [(case, NOON), (case, NOON + HOUR)]) {
+        let mut rig = Rig::new(&[json!({"name": "m", "ahead_ms": DAY}), over("total", &["m"])]);
+        for &(provenance, value, revision) in [(a, 900, 0)].iter().chain(steps) {
+            rig.provenance = provenance;
+            rig.reading("m", 0, value, Some(at_ms)).revision(revision).wave(NOON);
+        }
+        assert_eq!(rig.wave(NOON + HOUR).get("total"), *expected, "{steps:?}");
+    }
+}
+
+#[test]
 fn a_readings_age_is_judged_by_the_clocks() {
     let mut rig = Rig::new(&[source("m", "last")]);
     rig.reading("m", 0, 1, Some(NOON + HOUR)).wave(WaveTime::default().then(NOON + HOUR, NOON));

@@ -3,7 +3,7 @@
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use wavefront_graph::{Engine, Graph, GraphError, GraphSpec, Kinds, SignalId, Update, Value, WaveTime};
+use wavefront_graph::{Engine, Graph, GraphError, GraphSpec, Kinds, Provenance, SignalId, Update, Value, WaveTime};
 
 pub fn source(name: &str, merge: &str) -> Json {
     json!({"name": name, "merge": merge})
@@ -26,6 +26,7 @@ pub struct Rig {
     wave: u64,
     /// For the next wave.
     pub updates: Vec<Update>,
+    pub provenance: Provenance,
 }
 
 impl Rig {
@@ -36,7 +37,13 @@ impl Rig {
     pub fn of(graph: impl Into<Arc<Graph>>) -> Self {
         let graph = graph.into();
         let all: Vec<_> = graph.ids().collect();
-        Self { engine: Engine::new(graph, &all, &mut |_| None).unwrap(), changed: vec![], wave: 0, updates: vec![] }
+        Self {
+            engine: Engine::new(graph, &all, &mut |_| None).unwrap(),
+            changed: vec![],
+            wave: 0,
+            updates: vec![],
+            provenance: Provenance::default(),
+        }
     }
 
     pub fn id(&self, name: &str) -> SignalId {
@@ -73,6 +80,7 @@ impl Rig {
         changed.clear();
         self.wave += 1;
         self.engine.begin(self.wave, time);
+        self.engine.set_provenance(self.provenance);
         for Update { source, key, value, at_ms, revision } in self.updates.drain(..) {
             self.engine.write(self.engine.slot(source).unwrap(), key, value, at_ms, revision);
         }

@@ -172,7 +172,8 @@ impl WriteStream {
             if !named.iter().all(|(name, _)| self.caller.may_write(name)) {
                 return Err(forbidden(&self.caller));
             }
-            return Ok(naming::pack(program, writer, seq, &named));
+            let Packed { batch, misfit } = naming::pack(program, writer, seq, &named);
+            return Ok(Packed { batch: batch.with_provenance(packed.provenance()), misfit });
         }
         check_sources(&self.caller, program, &packed.sources)?;
         self.updates.clear();
@@ -182,7 +183,10 @@ impl WriteStream {
             self.updates.extend(packed.unpack().map_err(Refusal::Invalid)?);
             graph.admit_all(&mut self.updates).map_err(|error| Refusal::Invalid(error.to_string()))?;
         }
-        Ok(Packed { batch: program.batch(writer, seq, &self.updates), misfit: None })
+        Ok(Packed {
+            batch: program.batch(writer, seq, &self.updates).with_provenance(packed.provenance()),
+            misfit: None,
+        })
     }
 }
 

@@ -33,14 +33,17 @@ fn table(SetAsideReport { wave, signals }: &SetAsideReport) -> Result<String> {
         writeln!(out, "no reading was set aside up to wave {wave}")?;
     }
     for SetAsideBy { name, count, readings } in signals {
-        let shown = (readings.len() as u64 != *count).then(|| format!(", of which the last {}", readings.len()));
-        writeln!(out, "{name}: {count} set aside{}", shown.unwrap_or_default())?;
+        let listed = readings.iter().filter(|reading| reading.cause != Cause::Corrected).count();
+        let mut shown = String::from_iter((listed as u64 != *count).then(|| format!(", of which the last {listed}")));
+        shown.extend((listed < readings.len()).then_some(", and rows of files that would have undone corrections"));
+        writeln!(out, "{name}: {count} set aside{shown}")?;
         for SetAsideReading { wave, key, at_ms, value, cause } in readings {
             let time = i64::try_from(*at_ms).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
             let time = time.map_or_else(|| format!("at_ms {at_ms}"), |time| time.to_string());
             let cause = match cause {
                 Cause::TooFarAhead => "further ahead than the source takes",
                 Cause::Forgotten => "older than what is remembered",
+                Cause::Corrected => "a correction has replaced it",
             };
             writeln!(out, "  {value} at {time} (key {key}, wave {wave}): {cause}")?;
         }

@@ -48,11 +48,13 @@ pub fn run(Args { file, name, play, all_new, dry_run, target, options }: Args) -
         let stem = file.file_stem().unwrap_or_default().to_string_lossy();
         let (is_name_given, name) = (name.is_some(), name.as_deref().unwrap_or(&stem));
         let sheet = import::arrange(&client, name, &options.only(), rows).await?;
+        let paths: Vec<_> = [std::path::absolute(&file), file.canonicalize()].into_iter().flatten().collect();
         let import = Import {
             client: &client,
             graph,
             sheet: &sheet,
-            paths: [std::path::absolute(&file), file.canonicalize()].into_iter().flatten().collect(),
+            paths: paths.iter().cloned().collect(),
+            real_path: paths.last().unwrap_or(&file),
             content,
             only: &options.only(),
             name,
@@ -60,7 +62,9 @@ pub fn run(Args { file, name, play, all_new, dry_run, target, options }: Args) -
             is_all_new: all_new,
             is_played: play,
         };
-        let tally = import.run(progress(sheet.updates.len())?).await.with_context(|| file.display().to_string())?;
+        let notify = |notice: &str| _ = writeln!(io::stderr(), "{}: {notice}", file.display());
+        let tally =
+            import.run(progress(sheet.updates.len())?, notify).await.with_context(|| file.display().to_string())?;
 
         let mut summary = format!("imported {} of {} rows", tally.new, sheet.updates.len());
         summary.extend(tally.wave.map(|wave| format!(", the last in wave {wave}")));

@@ -4,9 +4,9 @@ use super::Sheet;
 use super::batches::Saved;
 use super::marks::{count, count_past};
 use anyhow::{Context, Result};
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use wavefront_client::Client;
-use wavefront_graph::{Cause, SetAside};
+use wavefront_graph::{Aside, Cause, SetAside};
 
 const ROWS_SHOWN_MAX: usize = 5;
 
@@ -67,21 +67,26 @@ impl Listing {
         let reactors: HashSet<_> = sheet.reactors().collect();
         let counts_before: HashMap<_, _> = before.signals.iter().map(|(name, aside)| (name, aside.count)).collect();
         let (mut listed, mut unlisted) = (HashMap::<_, Vec<_>>::new(), 0);
+        let mut is_kept_out_cut = false;
         for (name, aside) in &self.signals {
             let is_reactor = reactors.contains(name.as_str());
             if is_reactor || written.contains(name.as_str()) {
-                let recent = aside.readings.iter().filter(|reading| reading.wave > before.wave).count() as u64;
-                let oldest_listed = aside.readings.front().map_or(u64::MAX, |reading| reading.wave);
+                let counted = || aside.readings.iter().filter(|reading| reading.cause != Cause::Corrected);
+                let recent = counted().filter(|reading| reading.wave > before.wave).count() as u64;
+                let oldest_listed = counted().next().map_or(u64::MAX, |reading| reading.wave);
                 unlisted += match first_unanswered {
-                    Some(wave) if wave <= oldest_listed => aside.count.saturating_sub(aside.readings.len() as u64),
+                    Some(wave) if wave <= oldest_listed => aside.count.saturating_sub(counted().count() as u64),
                     _ => aside.count.saturating_sub(counts_before.get(name).unwrap_or(&0) + recent),
                 };
+                let kept_out =
+                    aside.readings.iter().filter(|it| it.cause == Cause::Corrected && it.wave >= *first_wave);
+                is_kept_out_cut |= kept_out.count() == SetAside::LISTED_MAX;
                 for reading in &aside.readings {
                     listed.entry(reading.at_ms).or_default().push((name, is_reactor, reading));
                 }
             }
         }
-        let mut rows = BTreeMap::new();
+        let (mut rows, mut kept_out) = (BTreeMap::new(), BTreeSet::new());
         for (waves, row) in batches.iter().flat_map(|batch| batch.rows.clone().map(|row| (waves(batch), row))) {
             let update = &sheet.updates[row];
             let mut alike = update.at_ms.and_then(|at_ms| listed.get(&at_ms)).into_iter().flatten();
@@ -89,11 +94,13 @@ impl Listing {
                 waves.contains(&reading.wave)
                     && (*is_reactor || *name == sheet.source_of(update) && reading.key == update.key)
             });
-            rows.extend(own.map(|&(name, _, reading)| {
-                (row, Row { signal: name.clone(), cause: reading.cause, is_earlier: reading.wave <= before.wave })
-            }));
+            let Some(&(name, _, &Aside { wave, cause, .. })) = own else { continue };
+            match cause {
+                Cause::Corrected => kept_out.extend((wave >= *first_wave).then_some(row)),
+                _ => _ = rows.insert(row, Row { signal: name.clone(), cause, is_earlier: wave <= before.wave }),
+            }
         }
-        Findings { rows, unlisted }
+        Findings { rows, unlisted, kept_out, is_kept_out_cut }
     }
 }
 
@@ -102,6 +109,10 @@ pub struct Findings {
     rows: BTreeMap<usize, Row>,
     /// How many readings have left the lists, and may be rows too.
     unlisted: u64,
+    /// Those that would have undone corrections, and of which the user has not heard.
+    kept_out: BTreeSet<usize>,
+    /// More of those may have left the lists.
+    is_kept_out_cut: bool,
 }
 
 struct Row {
@@ -127,6 +138,27 @@ impl Findings {
     pub fn add(&mut self, later: Self) {
         self.rows.extend(later.rows);
         self.unlisted = self.unlisted.max(later.unlisted);
+        self.kept_out.extend(later.kept_out);
+        self.is_kept_out_cut |= later.is_kept_out_cut;
+    }
+
+    pub fn notice(&self, sheet: &Sheet) -> Option<String> {
+        let rows = match (self.kept_out.len(), self.is_kept_out_cut) {
+            (0, _) => return None,
+            (1, false) => "1 row was".into(),
+            (rows, false) => format!("{rows} rows were"),
+            (rows, true) => format!("at least {rows} rows were"),
+        };
+        let lines: BTreeSet<_> = self.kept_out.iter().map(|&row| sheet.lines[row]).collect();
+        let shown = lines
+            .iter()
+            .take(ROWS_SHOWN_MAX)
+            .map(|line| format!("\n  line {line}: a correction has replaced its value"));
+        Some(format!(
+            "{rows} left out, so as to undo no correction{}\n\
+             To put such a value back, give its row a higher revision. --all-new puts them all back.",
+            shown.collect::<String>()
+        ))
     }
 
     pub fn complaint(&self, sheet: &Sheet) -> Option<String> {
@@ -145,7 +177,7 @@ impl Findings {
         for ((line, _), Row { signal: name, cause, .. }) in by_line.into_iter().take(ROWS_SHOWN_MAX) {
             complaint += &match cause {
                 Cause::TooFarAhead => format!("\n  line {line}: further ahead than {name:?} takes; see its `ahead_ms`"),
-                Cause::Forgotten => format!("\n  line {line}: older than what {name:?} remembers"),
+                _ => format!("\n  line {line}: older than what {name:?} remembers"),
             };
         }
         Some(complaint + "\nAll other rows count. `wavefront set-aside` lists what does not.")

@@ -11,8 +11,8 @@ use anyhow::{Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use std::ops::{Range, RangeInclusive};
 use std::pin::pin;
+use wavefront_client::Error;
 use wavefront_client::logic::BATCHES_IN_FLIGHT_MAX;
-use wavefront_client::{Batch, Error};
 use wavefront_core::Refusal;
 
 /// Lowering this would make unfinished imports look edited.
@@ -106,7 +106,7 @@ impl<'a> Batches<'a> {
 
     /// `None` if the number holds other rows.
     async fn write(&self, seq: u64, rows: Range<usize>) -> Result<Option<Saved>, Error> {
-        let Import { client, graph, sheet, .. } = *self.import;
+        let Import { client, sheet, .. } = *self.import;
         let updates = &sheet.updates[rows.clone()];
         let mark = || {
             let unrevised = rows.clone().zip(updates).map(|(row, update)| sheet.revised.get(&row).unwrap_or(update));
@@ -119,7 +119,7 @@ impl<'a> Batches<'a> {
             }
             _ => Ok(None),
         };
-        let batch = Batch::of_updates(graph, updates.iter().cloned());
+        let batch = self.import.batch(rows.clone());
         match client.named_writer(&self.writer, seq).write(batch).await {
             Ok(receipt) => {
                 count_past(client, &mark(), 0).await?;

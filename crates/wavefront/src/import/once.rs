@@ -15,8 +15,10 @@ use super::resend::resend;
 use anyhow::{Result, bail, ensure};
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::path::PathBuf;
-use wavefront_client::Client;
+use std::path::{Path, PathBuf};
+use wavefront_client::{Batch, Client};
+use wavefront_graph::Provenance;
+use xxhash_rust::xxh3::xxh3_64;
 
 pub struct Import<'a> {
     pub client: &'a Client,
@@ -24,6 +26,8 @@ pub struct Import<'a> {
     pub sheet: &'a Sheet<'a>,
     /// Absolute: as given, and with its links followed, since a link may lead to another file each day.
     pub paths: BTreeSet<PathBuf>,
+    /// The last of those that there is.
+    pub real_path: &'a Path,
     /// A hash of the file's bytes.
     pub content: u64,
     /// The patterns of the meters that are wanted, in order.
@@ -70,17 +74,18 @@ enum Outcome {
 }
 
 impl Import<'_> {
-    /// Calls `progress` with the number of rows that are saved.
-    pub async fn run(&self, mut progress: impl FnMut(usize)) -> Result<Tally> {
+    /// Calls `progress` with the number of rows that are saved, and `notify` if some were kept from undoing corrections.
+    pub async fn run(&self, mut progress: impl FnMut(usize), notify: impl Fn(&str)) -> Result<Tally> {
         let Some(first) = self.sheet.updates.first() else { return Ok(Tally::default()) };
         let mut editions = if self.sheet.all_have_identity() { Some(Editions::of(self, first).await?) } else { None };
         let checks = editions.as_ref().map_or_else(|| self.writer("checks"), |editions| editions.writer("checks"));
         let check = Check::begin(self.client, self.sheet, checks).await?;
         let Some(editions) = &mut editions else {
             let tally = self.send_unchanged(&mut progress).await?;
-            let complaint = check.findings(&tally.batches).await?.complaint(self.sheet);
+            let findings = check.findings(&tally.batches).await?;
+            findings.notice(self.sheet).inspect(|it| notify(it));
             check.end().await?;
-            let Some(complaint) = complaint else { return Ok(tally) };
+            let Some(complaint) = findings.complaint(self.sheet) else { return Ok(tally) };
             bail!("{complaint}\nTo send those rows again, put them in a file of their own.");
         };
         let mut tally = self.send_as_edition(editions, &mut progress).await?;
@@ -89,6 +94,7 @@ impl Import<'_> {
             let resent = resend(self, &editions.series().await?, &check, &mut findings).await?;
             (tally.new, tally.earlier) = (tally.new + resent, tally.earlier.saturating_sub(resent));
         }
+        findings.notice(self.sheet).inspect(|it| notify(it));
         let Some(complaint) = findings.complaint(self.sheet) else {
             check.end().await?;
             let Some(row) = editions.take_overwritten().await? else { return Ok(tally) };
@@ -189,6 +195,12 @@ impl Import<'_> {
             }
         }
         unreachable!("the rows end before the numbers do")
+    }
+
+    pub(super) fn batch(&self, rows: impl Iterator<Item = usize>) -> Batch {
+        let file = xxh3_64(self.writer(&self.real_path.to_string_lossy()).as_bytes()).max(1);
+        let updates = rows.map(|row| self.sheet.updates[row].clone());
+        Batch::of_updates(self.graph, updates).with_provenance(Provenance { file, insists: self.is_all_new })
     }
 
     /// The name of a writer that only this import uses.

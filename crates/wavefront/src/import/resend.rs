@@ -5,14 +5,13 @@ use super::aside::{Check, Findings};
 use super::batches::Saved;
 use super::marks::{count_past, is_left};
 use anyhow::Result;
-use wavefront_client::Batch;
 
 /// Few enough for a batch, even of large values.
 const BATCH_ROWS: usize = 16;
 
 /// Takes the rows that now count out of the findings, and returns how many those are. Each leaves a mark, as it stays listed.
 pub async fn resend(import: &Import<'_>, series: &str, check: &Check<'_>, findings: &mut Findings) -> Result<usize> {
-    let Import { client, graph, sheet, .. } = *import;
+    let Import { client, .. } = *import;
     let mark = |row: usize| import.writer(&format!("{series}resent-{row}"));
     let mut rows = Vec::new();
     for row in findings.take_earlier() {
@@ -25,8 +24,7 @@ pub async fn resend(import: &Import<'_>, series: &str, check: &Check<'_>, findin
     }
     let (mut writer, mut resent) = (client.writer(), Vec::new());
     for rows in rows.chunks(BATCH_ROWS) {
-        let wave =
-            writer.write(Batch::of_updates(graph, rows.iter().map(|&row| sheet.updates[row].clone()))).await?.wave;
+        let wave = writer.write(import.batch(rows.iter().copied())).await?.wave;
         resent.extend(rows.iter().map(|&row| Saved { rows: row..row + 1, waves: wave..=wave }));
     }
     findings.add(check.findings(&resent).await?);

@@ -2,6 +2,7 @@
 //! half the size of varints and takes no branch to read.
 //!
 //! ```text
+//! run     = [10 word(file) varint(insists)] updates
 //! updates = 0 update* | 9 (update varint(revision))* | width column*4 word*
 //! update  = value(label: place in the route << 1 | has at_ms) varint(key) [varint(at_ms)]
 //! column  = bits varint(base)        of the place, the key, the value, and at_ms + 1 or else 0
@@ -9,12 +10,14 @@
 //! ```
 
 use crate::program::codec::{Reader, put_value, put_varint, unzigzag, zigzag};
-use wavefront_graph::{Update, Value};
+use wavefront_graph::{Provenance, Update, Value};
 
 /// Fewer updates do not pay for the columns' headers.
 const WORDS_MIN: usize = 6;
 /// In place of a width: the updates are written one by one, each with its revision.
 const REVISED: u8 = 9;
+/// Before the width, if the updates are a file's.
+const OF_FILE: u8 = 10;
 
 pub struct PackedUpdate {
     pub place: usize,
@@ -49,6 +52,11 @@ pub fn put<'a>(out: &mut Vec<u8>, updates: impl ExactSizeIterator<Item = (u32, &
             put_varint(out, update.revision);
         }
     }
+}
+
+/// Gives a provenance to what [`put`] wrote.
+pub fn of_file(Provenance { file, insists }: Provenance, updates: &[u8]) -> Vec<u8> {
+    [&[OF_FILE], &file.to_le_bytes()[..], &[insists.into()], updates].concat()
 }
 
 #[inline]
@@ -92,6 +100,7 @@ fn put_words(out: &mut Vec<u8>, columns: [Column; 4], rows: impl Iterator<Item =
 
 #[derive(Clone)]
 pub struct Updates<'a> {
+    pub provenance: Provenance,
     reader: Reader<'a>,
     /// 0 for updates that are written one by one.
     width: usize,
@@ -104,6 +113,13 @@ pub struct Updates<'a> {
 pub fn updates(bytes: &[u8]) -> Updates<'_> {
     let read_header = || {
         let (mut reader, mut columns, mut shift) = (Reader(bytes), [Column::default(); 4], 0);
+        let provenance = match reader.0.strip_prefix(&[OF_FILE]) {
+            Some(rest) => {
+                reader.0 = rest;
+                Provenance { file: reader.word()?, insists: reader.varint()? > 0 }
+            }
+            None => Provenance::default(),
+        };
         let form = reader.varint().filter(|&form| form <= REVISED.into())? as u8;
         let (width, is_revised) = if form == REVISED { (0, true) } else { (form.into(), false) };
         for column in columns.iter_mut().filter(|_| width > 0) {
@@ -111,9 +127,10 @@ pub fn updates(bytes: &[u8]) -> Updates<'_> {
             *column = Column { base: unzigzag(reader.varint()?), shift, bits };
             shift += bits;
         }
-        Some(Updates { reader, width, is_revised, columns })
+        Some(Updates { provenance, reader, width, is_revised, columns })
     };
-    read_header().unwrap_or(Updates { reader: Reader(&[]), width: 0, is_revised: false, columns: Default::default() })
+    let (provenance, columns) = Default::default();
+    read_header().unwrap_or(Updates { provenance, reader: Reader(&[]), width: 0, is_revised: false, columns })
 }
 
 impl Updates<'_> {
@@ -187,7 +204,7 @@ mod tests {
         }
 
         #[test]
-        fn noise_ends_the_run_without_a_panic(width in 0..10u8, noise in prop::collection::vec(0..70u8, 0..40)) {
+        fn noise_ends_the_run_without_a_panic(width in 0..11u8, noise in prop::collection::vec(0..70u8, 0..40)) {
             prop_assert!(updates(&[&[width], &noise[..]].concat()).count() <= noise.len());
         }
     }

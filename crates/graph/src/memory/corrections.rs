@@ -1,0 +1,70 @@
+//! What corrections have replaced, so that a file which still has the old value does not bring it back.
+
+use super::Dated;
+use crate::counted::forget_final;
+use crate::{Aside, Cause, Result, SetAside, Table, Value};
+use serde::{Deserialize, Serialize};
+
+/// A reading that has had more values than this counts as having had any.
+const FORMER_MAX: usize = 16;
+
+/// Where a batch of updates comes from. The default is that of a plain write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Provenance {
+    /// Stands for the file that holds them, or is 0. A file may take back its own corrections, and no others.
+    pub file: u64,
+    /// It is meant to take back others' too.
+    pub insists: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Corrections {
+    /// By key and time. Only readings that were corrected without a higher revision are here.
+    pasts: Table<(u64, u64), Past>,
+    /// The rows of files that would have undone one.
+    pub kept_out: SetAside,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Past {
+    /// The file of the value that stands.
+    file: u64,
+    /// `None` if they were too many.
+    former: Option<Vec<Value>>,
+}
+
+impl Corrections {
+    /// Takes another value for a reading, of the same revision as the one that stands. False if it is kept out.
+    pub(super) fn admit(&mut self, reading: &Dated, standing: Value, provenance: Provenance, wave: u64) -> bool {
+        let &Dated { key, at_ms, ref value, .. } = reading;
+        let Past { file, mut former } = self.pasts.get((key, at_ms)).unwrap_or(Past { file: 0, former: Some(vec![]) });
+        let is_foreign = provenance.file != 0 && provenance.file != file;
+        if is_foreign && !provenance.insists && former.as_ref().is_none_or(|former| former.contains(value)) {
+            self.kept_out.push(Aside { wave, key, at_ms, value: value.clone(), cause: Cause::Corrected }, usize::MAX);
+            return false;
+        }
+        if let Some(former) = &mut former {
+            former.retain(|it| it != value);
+            former.push(standing);
+        }
+        self.pasts
+            .insert((key, at_ms), Past { file: provenance.file, former: former.filter(|it| it.len() <= FORMER_MAX) });
+        true
+    }
+
+    /// A higher revision keeps the earlier values out by itself.
+    pub(super) fn supersede(&mut self, reading: &Dated) {
+        self.pasts.remove((reading.key, reading.at_ms));
+    }
+
+    pub(super) fn forget(&mut self, key: u64, first_ms: u64) {
+        forget_final(&mut self.pasts, key, first_ms);
+    }
+
+    /// A value that has no form in the new type cannot come again, and is dropped.
+    pub(super) fn convert(&mut self, convert: &impl Fn(&Value) -> Result<Value>) {
+        let converted = |former: Vec<Value>| former.iter().flat_map(convert).collect();
+        let past = |Past { file, former }| Past { file, former: former.map(converted) };
+        self.pasts = self.pasts.iter().map(|(place, it)| (place, past(it))).collect();
+    }
+}
