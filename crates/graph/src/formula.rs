@@ -34,11 +34,11 @@ pub(crate) struct Leaf {
 }
 
 /// A formula as it is saved, so that it outlives its graph.
-#[derive(PartialEq, Serialize, Deserialize)]
-pub(crate) struct Definition(Vec<SavedTerm>);
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Definition(pub Vec<SavedTerm>);
 
-#[derive(PartialEq, Serialize, Deserialize)]
-enum SavedTerm {
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum SavedTerm {
     Source(Leaf),
     Reactor { kind: String, kind_hash: u32, params: String, inputs: Vec<u32> },
 }
@@ -113,12 +113,7 @@ impl Formula {
     pub fn definition(&self) -> Definition {
         let saved = |(_, term): &(String, Term)| match term {
             Term::Source(_, leaf) => SavedTerm::Source(leaf.clone()),
-            Term::Reactor(Setup { kind, kind_hash, params, .. }, inputs) => SavedTerm::Reactor {
-                kind: kind.name.clone(),
-                kind_hash: *kind_hash,
-                params: params.to_string(),
-                inputs: inputs.clone(),
-            },
+            Term::Reactor(setup, inputs) => SavedTerm::of_reactor(setup, inputs.clone()),
         };
         Definition(self.0.iter().map(saved).collect())
     }
@@ -189,7 +184,20 @@ impl Formula {
     }
 }
 
+impl SavedTerm {
+    pub fn of_reactor(Setup { kind, kind_hash, params, .. }: &Setup, inputs: Vec<u32>) -> Self {
+        Self::Reactor { kind: kind.name.clone(), kind_hash: *kind_hash, params: params.to_string(), inputs }
+    }
+
+    pub fn inputs_mut(&mut self) -> &mut [u32] {
+        if let Self::Reactor { inputs, .. } = self { inputs } else { &mut [] }
+    }
+}
+
 impl Definition {
+    /// It gives no value for any time.
+    pub const UNKNOWN: Self = Self(Vec::new());
+
     pub fn hash(&self) -> u64 {
         xxh3_64(&postcard::to_stdvec(self).expect("text and values encode"))
     }
@@ -198,9 +206,9 @@ impl Definition {
         self.0.iter().filter_map(|term| if let SavedTerm::Source(leaf) = term { Some(leaf) } else { None })
     }
 
-    /// Whether it is a source itself.
+    /// Whether it runs no reactor.
     pub fn is_a_leaf(&self) -> bool {
-        matches!(self.0[..], [SavedTerm::Source(_)])
+        matches!(self.0[..], [] | [SavedTerm::Source(_)])
     }
 
     pub fn leaves_mut(&mut self) -> impl Iterator<Item = &mut Leaf> {
@@ -214,7 +222,8 @@ impl Definition {
             SavedTerm::Source(leaf) => Some((String::new(), Term::Source(SignalId(u32::MAX), leaf.clone()))),
             SavedTerm::Reactor { kind, kind_hash, params, inputs } => {
                 let setup = Setup::reopened(kinds, &mut atlas, kind, *kind_hash, params).ok()?;
-                setup.is_stateless(*rule_set).then(|| (kind.clone(), Term::Reactor(setup, inputs.clone())))
+                let fits = setup.is_stateless(*rule_set) && setup.kind.ports_for(inputs.len()).is_ok();
+                fits.then(|| (kind.clone(), Term::Reactor(setup, inputs.clone())))
             }
         };
         self.0.iter().map(term).collect::<Option<_>>().map(|terms| Formula(terms, *rule_set))
@@ -228,7 +237,7 @@ impl Leaf {
         shape(self) == shape(other)
     }
 
-    fn new(name: &str, setup: &SourceSetup) -> Self {
+    pub fn new(name: &str, setup: &SourceSetup) -> Self {
         let (merge, initial) = (setup.merge, setup.initial.clone());
         Self { name_hash: name_hash(name), merge, initial, unwritten: setup.unwritten(name) }
     }

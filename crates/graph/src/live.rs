@@ -28,6 +28,8 @@ pub struct Board {
     pub(crate) tuner: Option<Tuner>,
     /// In a graph's first wave, by the hash of its name, what a source remembers that may be new to an author's `History`.
     pub(crate) recalled: BTreeMap<u64, Vec<Change<Value>>>,
+    /// While new reactors start, by slot, for the inputs that they read over time.
+    pub(crate) earlier: BTreeMap<u32, crate::author::history::Earlier>,
     /// In a graph's first wave, by slot: see [`InputView::recent`](crate::InputView::recent).
     pub(crate) recent: BTreeMap<u32, Recent>,
     /// See [`Wave::room`](crate::Wave::room).

@@ -371,6 +371,11 @@ impl Runner {
         }
     }
 
+    /// Makes it take its inputs for new in the next wave.
+    pub fn outdate(&mut self) {
+        self.wiring_seen = !self.wiring;
+    }
+
     /// Whether its inputs or params are not those of its last run.
     pub fn is_outdated(&self) -> bool {
         self.wiring != self.wiring_seen && !self.awaits_new_rules

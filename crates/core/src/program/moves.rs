@@ -81,6 +81,7 @@ impl Moves {
             new.graph.inputs(signal).iter().for_each(|&input| order(input, false, true));
             new.graph.formula_sources(signal).into_iter().for_each(|source| order(source, true, true));
         }
+        new.graph.witnesses(&bridge.started).into_iter().for_each(|signal| order(signal, true, true));
         bridge.doubted.signals(&new.graph).for_each(|signal| order(signal, false, true));
         let mut repriced = vec![BTreeSet::new(); new.cells.len()];
         for &reactor in &bridge.repriced {

@@ -1,8 +1,10 @@
 //! What an input's value was at an earlier time.
 
+mod earlier;
 mod migration;
 mod upgrade;
 
+pub(crate) use earlier::Earlier;
 pub(crate) use migration::converting_histories;
 
 use super::eras::Eras;
@@ -64,10 +66,7 @@ impl History {
             self.start_anew(input);
             return Shift::default();
         }
-        let is_redefined = wave.inputs_are_new() && {
-            self.recall_new_sources(input, wave.room());
-            self.redefine(input.formula(), wave)
-        };
+        let is_redefined = wave.inputs_are_new() && self.follow_graph(input, wave);
         let room = self.room(wave);
         let is_from_now = match (input.formula(), &mut self.past) {
             (Some(formula), _) => {
@@ -99,8 +98,13 @@ impl History {
 
     /// Tells whether the input has another definition than before.
     #[cold]
-    fn redefine<P>(&mut self, formula: Option<&Formula>, wave: &Wave<P>) -> bool {
-        let definition = formula.map(Formula::definition);
+    fn follow_graph<T: Data, P>(&mut self, input: &InputView<T, OverTime>, wave: &Wave<P>) -> bool {
+        if let Some(earlier) = input.earlier().filter(|earlier| earlier.has_eras()) {
+            self.begin_with(earlier, input.formula(), wave.room());
+            return false;
+        }
+        self.recall_new_sources(input, wave.room());
+        let definition = input.formula().map(Formula::definition);
         if self.past.as_ref().and_then(|past| past.eras.present.as_ref()) == definition.as_ref() {
             return false;
         }
@@ -111,7 +115,7 @@ impl History {
             );
             past.eras.present = definition;
         } else {
-            past.begin_era(definition, wave);
+            past.begin_era(definition, wave.time_ms(), wave.number(), wave.room());
         }
         !is_blank
     }
@@ -251,14 +255,14 @@ fn follow_waves<T: Data, P>(
 }
 
 impl Past {
-    fn begin_era<P>(&mut self, definition: Option<Definition>, wave: &Wave<P>) {
+    fn begin_era(&mut self, definition: Option<Definition>, time_ms: u64, wave: u64, room: usize) {
         let goes_on = |old: &Leaf| definition.iter().flat_map(Definition::leaves).any(|new| old.goes_on_as(new));
         let old = self.eras.present.iter().flat_map(Definition::leaves);
         let left: BTreeSet<_> = old.filter(|old| !goes_on(old)).map(|old| old.name_hash).collect();
-        self.eras.begin(definition, wave.time_ms(), wave.room() / ERA_SIZE);
+        self.eras.begin(definition, time_ms, room / ERA_SIZE);
         // What is known of a source that has left is final, and must not mix with a later source of its name.
         for name_hash in left {
-            let retired = xxh3_64_with_seed(&wave.number().to_le_bytes(), name_hash);
+            let retired = xxh3_64_with_seed(&wave.to_le_bytes(), name_hash);
             self.eras.rename(name_hash, retired);
             let keys: Vec<_> = self.readings.extract_if((name_hash, 0)..=(name_hash, u64::MAX), |_, _| true).collect();
             self.readings.extend(keys.into_iter().map(|((_, key), series)| ((retired, key), series)));
@@ -302,8 +306,8 @@ impl Past {
         }
         if formula.leaves().any(|leaf| !self.whole.contains(&leaf.name_hash)) {
             shift.is_from_now |= self.follow_waves(input, wave);
-        } else if formula.may_need_waves() {
-            // One that earlier rules began cannot tell what was shown before.
+        } else if formula.may_need_waves() && !input.earlier().is_some_and(|earlier| earlier.lacks_waves) {
+            // One that earlier rules began, or that began after its input, cannot tell what was shown before.
             if self.waves.is_blank() && !wave.is_start() {
                 self.waves.set(wave.time_ms(), &input.signal().value, 0, 1);
             }

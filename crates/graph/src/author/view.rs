@@ -196,6 +196,10 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
         self.board.recalled.get(&leaf.name_hash).map(Vec::as_slice)
     }
 
+    pub(crate) fn earlier(&self) -> Option<&'a super::history::Earlier> {
+        self.board.earlier.get(&self.slot)
+    }
+
     pub(crate) fn tuner(&self) -> Option<&'a Tuner> {
         self.board.tuner.as_ref()
     }

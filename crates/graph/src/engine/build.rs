@@ -18,7 +18,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-type Saved<'a> = &'a mut dyn FnMut(SignalId) -> Option<SignalState>;
+pub(super) type Saved<'a> = &'a mut dyn FnMut(SignalId) -> Option<SignalState>;
 /// By slot.
 type Pasts = BTreeMap<u32, Vec<Change<Value>>>;
 
@@ -37,6 +37,8 @@ impl Engine {
         let mut engine = Self::lay_out(graph.clone(), &owned);
         let mut states: Vec<_> = engine.ids.iter().map(|&id| saved(id)).collect();
         let pasts = engine.recall_pasts(&states, saved)?;
+        engine.board.earlier = engine.recall_earlier(&states, saved)?;
+        engine.take_redefinitions(&mut states);
         let priced = engine.board.formulas.values().flat_map(Formula::sources);
         let held = priced.filter_map(|(id, _)| Some((id, states[engine.ids.get_index_of(&id)?].clone())));
         let mut behind_formulas: BTreeMap<_, _> = held.collect();
@@ -55,6 +57,7 @@ impl Engine {
             engine.set(slot, value);
             engine.board.signals[slot].end_wave();
         }
+        engine.board.earlier.clear();
         engine.complete_histories(&mut |id| behind_formulas.entry(id).or_insert_with(|| saved(id)).clone())?;
         engine.offer_recent(metered);
         engine.mark_all_unsaved();
@@ -187,6 +190,7 @@ impl Engine {
             memories: Vec::new(),
             held: BTreeSet::new(),
             amends: Amends::new(&graph, &reactors, slot_of),
+            redefined: Default::default(),
             incrementing,
             wave: 0,
             time: Default::default(),
@@ -303,6 +307,11 @@ impl Engine {
             self.evaluate(place, Moment::START);
             pasts.iter().for_each(|&(&input, _)| self.board.signals[input as usize].end_wave());
             self.board.log.clear();
+            let slots = self.graph.read_over_time(self.ids[slot]).filter_map(|input| self.ids.get_index_of(&input));
+            if slots.filter_map(|input| self.board.earlier.get(&(input as u32))).any(|it| it.awaits_a_wave()) {
+                self.reactors[place].runner.outdate();
+                self.marked.insert(wake_edge);
+            }
             return Ok(self.board.signals[slot].value.clone());
         };
         let reactor = &mut self.reactors[place];
@@ -321,7 +330,7 @@ impl Engine {
 }
 
 /// All that a source remembers, as if it were new.
-fn recall(
+pub(super) fn recall(
     graph: &Graph,
     id: SignalId,
     leaf: &Leaf,

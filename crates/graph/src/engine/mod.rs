@@ -10,6 +10,7 @@
 mod amends;
 mod build;
 mod dates;
+mod formers;
 mod joining;
 mod marks;
 mod outputs;
@@ -62,6 +63,7 @@ pub struct Engine {
     /// The times from which sources have held readings due, each with the source's slot.
     held: BTreeSet<(u64, u32)>,
     amends: Amends,
+    redefined: formers::Redefined,
     /// The slots of the reactors whose updates are increments.
     incrementing: Vec<u32>,
     /// The owned ones, rising.

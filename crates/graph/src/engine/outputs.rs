@@ -15,6 +15,8 @@ pub struct Outputs {
     pub last_change: u64,
     /// Of an alarm that is on, or whose delay is running.
     pub rise: Option<Box<Rise>>,
+    /// If the graph keeps earlier definitions of it: the numbers of the edits that ended those, with their first waves' times.
+    pub redefined: Option<Box<[(u64, u64)]>>,
 }
 
 /// How a reactor whose value is a bool came to be true. An error in between does not end it.
@@ -99,23 +101,26 @@ impl Engine {
     }
 }
 
-/// Format 1 has the hash alone, as a varint. The bits above it say whether a rise follows, and give the wave.
+/// Format 1 has the hash alone, as a varint. The bits above it say what follows, and give the wave.
 const HAS_RISE: u128 = 1 << 32;
 const WAVE_SHIFT: u32 = 33;
+const IS_REDEFINED: u128 = 1 << (WAVE_SHIFT + u64::BITS);
 
 impl Serialize for Outputs {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let flag = if self.rise.is_some() { HAS_RISE } else { 0 };
-        let mut tuple = serializer.serialize_tuple(1 + usize::from(self.rise.is_some()))?;
+        let (has_rise, is_redefined) = (self.rise.is_some(), self.redefined.is_some());
+        let flag = (HAS_RISE * u128::from(has_rise)) | (IS_REDEFINED * u128::from(is_redefined));
+        let mut tuple = serializer.serialize_tuple(1 + usize::from(has_rise) + usize::from(is_redefined))?;
         tuple.serialize_element(&(u128::from(self.hash) | flag | u128::from(self.last_change) << WAVE_SHIFT))?;
         self.rise.iter().try_for_each(|rise| tuple.serialize_element(rise))?;
+        self.redefined.iter().try_for_each(|times| tuple.serialize_element(times))?;
         tuple.end()
     }
 }
 
 impl<'de> Deserialize<'de> for Outputs {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(2, Parts)
+        deserializer.deserialize_tuple(3, Parts)
     }
 }
 
@@ -131,7 +136,8 @@ impl<'de> Visitor<'de> for Parts {
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Outputs, A::Error> {
         let word: u128 = parts.next_element()?.ok_or_else(|| A::Error::invalid_length(0, &self))?;
         let rise = if word & HAS_RISE == 0 { None } else { parts.next_element()? };
-        Ok(Outputs { hash: word as u32, last_change: (word >> WAVE_SHIFT) as u64, rise })
+        let redefined = if word & IS_REDEFINED == 0 { None } else { parts.next_element()? };
+        Ok(Outputs { hash: word as u32, last_change: (word >> WAVE_SHIFT) as u64, rise, redefined })
     }
 }
 

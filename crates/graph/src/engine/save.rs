@@ -115,6 +115,7 @@ impl Engine {
                     outputs = owned.outputs.clone();
                 }
             });
+            outputs.redefined = self.redefined.of(slot);
             each(id, SignalState { value: &self.board.signals[slot].value, state: &state, outputs, chunks });
         }
         unsaved

@@ -25,6 +25,7 @@ impl Engine {
         self.amends.made.clear();
         set_chunk_bytes(self.graph.kinds().chunk_bytes());
         self.follow_tenures();
+        self.date_redefinitions();
         let has_old_rules = self.time.clocks.is_none();
         if has_old_rules != (self.stamp == 0) {
             let role = if has_old_rules { Role::Values } else { Role::Increments };

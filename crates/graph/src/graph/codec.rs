@@ -1,6 +1,7 @@
 //! The two forms in which a graph travels: encoded, which anyone may send, and folded, which nodes trust.
 
 use super::assemble::Assembly;
+use super::formers::Former;
 use super::lineage::{Lineage, RuleSet};
 use super::packed::{NameReader, read_inputs};
 use super::section::{FoldedSection, add_run, each_setup};
@@ -43,6 +44,7 @@ pub struct Extras {
     pub(super) zones: Zones,
     lineage: Lineage,
     tenures: Vec<Tenure>,
+    formers: Vec<Former>,
 }
 
 /// Stored, so variants may only be appended.
@@ -51,6 +53,7 @@ enum Extra {
     Zones(Zones),
     Lineage(RuleSet, u64),
     Tenures(Vec<Tenure>),
+    Formers(Vec<Former>),
 }
 
 impl Default for Extras {
@@ -61,7 +64,7 @@ impl Default for Extras {
 
 impl Extras {
     pub(super) fn of_zones(zones: Zones) -> Self {
-        Self { zones, lineage: Lineage::UNSTATED, tenures: Vec::new() }
+        Self { zones, lineage: Lineage::UNSTATED, tenures: Vec::new(), formers: Vec::new() }
     }
 
     /// Of the encoding that they end. It tells of a lineage, so that one which was cut off is missed.
@@ -74,7 +77,8 @@ impl Extras {
         let Lineage { rule_set, edits } = self.lineage;
         let lineage = (self.lineage != Lineage::UNSTATED).then_some(Extra::Lineage(rule_set, edits));
         let tenures = (!self.tenures.is_empty()).then(|| Extra::Tenures(self.tenures.clone()));
-        for extra in [zones, tenures, lineage].iter().flatten() {
+        let formers = (!self.formers.is_empty()).then(|| Extra::Formers(self.formers.clone()));
+        for extra in [zones, tenures, formers, lineage].iter().flatten() {
             crate::append::append(out, extra).expect("text and numbers encode");
         }
     }
@@ -88,6 +92,7 @@ impl Extras {
                 Extra::Zones(zones) => extras.zones = zones,
                 Extra::Lineage(rule_set, edits) => extras.lineage = Lineage { rule_set, edits },
                 Extra::Tenures(tenures) => extras.tenures = tenures,
+                Extra::Formers(formers) => extras.formers = formers,
             }
         }
         Ok(extras)
@@ -107,7 +112,8 @@ impl FoldedGraph {
         let setups = self.setups.into_iter().map(setup).collect::<Result<_, _>>();
         let (source_setups, setups) = (source_setups.map_err(refusal)?, setups.map_err(refusal)?);
         let graph = Graph::of(kinds, atlas.into_used(), source_setups, setups, self.signals);
-        Ok(Graph { tenures: self.extras.tenures, ..graph }.with_lineage(self.extras.lineage))
+        Ok(Graph { tenures: self.extras.tenures, formers: self.extras.formers, ..graph }
+            .with_lineage(self.extras.lineage))
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -144,7 +150,12 @@ impl Graph {
             source_setups: self.source_setups.iter().map(source_setup).collect(),
             setups: self.setups.iter().map(|it| (it.kind.name.clone(), it.kind_hash, it.params.to_string())).collect(),
             signals: self.signals.clone(),
-            extras: Extras { zones: self.zones.clone(), lineage: self.lineage, tenures: self.tenures.clone() },
+            extras: Extras {
+                zones: self.zones.clone(),
+                lineage: self.lineage,
+                tenures: self.tenures.clone(),
+                formers: self.formers.clone(),
+            },
         }
     }
 
@@ -203,7 +214,7 @@ impl Graph {
         if !encoded.inputs.is_empty() {
             return Err(damaged());
         }
-        Ok(assembly.finish()?.with_lineage(extras.lineage).with_tenures(extras.tenures))
+        Ok(assembly.finish()?.with_lineage(extras.lineage).with_tenures(extras.tenures).with_formers(extras.formers))
     }
 }
 

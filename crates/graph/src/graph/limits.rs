@@ -18,6 +18,9 @@ pub const AT_MS_MAX: u64 = 7_258_118_400_000;
 pub const DUE_LEAD_MS: u64 = 60_000;
 /// A price is worked out as of a reading's time if it and all upstream of it are this many signals at most.
 pub const FORMULA_SIGNALS_MAX: usize = 32;
+/// A graph keeps this many earlier definitions of each part of a price, and this many bytes of all.
+pub const FORMERS_MAX: usize = 256;
+pub const FORMER_BYTES_MAX: usize = 4 << 20;
 
 /// How many readings of each key a source remembers by default, in a graph with this many sources.
 /// A small graph keeps a year of quarter hours, and one of up to 250,000 sources keeps 41 days.

@@ -7,6 +7,7 @@ pub mod codec;
 mod diff;
 mod directory;
 pub mod edited;
+pub(crate) mod formers;
 pub mod limits;
 pub mod lineage;
 mod order;
@@ -53,6 +54,7 @@ pub struct Graph {
     zones: Zones,
     lineage: Lineage,
     tenures: Vec<tenures::Tenure>,
+    formers: Vec<formers::Former>,
     source_setups: Vec<SourceSetup>,
     has_only_int_sources: bool,
     setups: Vec<Setup>,
@@ -105,6 +107,7 @@ impl Graph {
             zones,
             lineage: Lineage::default(),
             tenures: Vec::new(),
+            formers: Vec::new(),
             source_setups,
             has_only_int_sources,
             setups,
@@ -402,7 +405,7 @@ impl Graph {
     }
 
     /// Those of the inputs that the reactor reads over time.
-    fn read_over_time(&self, reactor: SignalId) -> impl Iterator<Item = SignalId> {
+    pub(crate) fn read_over_time(&self, reactor: SignalId) -> impl Iterator<Item = SignalId> {
         let has_any = self.setup(reactor).kind.ports.iter().any(|port| port.reads_past);
         let ported = has_any.then(|| self.ported(reactor)).into_iter().flatten();
         ported.filter(|(_, port)| port.reads_past).map(|(input, _)| input)

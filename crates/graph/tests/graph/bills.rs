@@ -1,7 +1,7 @@
 //! Bills at the edges of their room and of their formulas.
 
 use crate::growth::plain;
-use crate::meters::{by_both_rules, retune};
+use crate::meters::by_both_rules;
 use crate::rig::{Rig, graph, reactor, source};
 use serde_json::json;
 use std::cell::Cell;
@@ -158,16 +158,4 @@ fn a_reading_that_is_seconds_late_finds_its_price_on_a_large_graph() {
     let mut rig = Rig::new(&signals);
     (0..1000).for_each(|step| _ = rig.write("p", 1).wave_without_failover(NOW + step * 10));
     assert_eq!(rig.reading("m", 0, 5, Some(NOW + 10)).wave(NOW + 10_000).get("bill"), 10, "a known issue");
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn a_bill_that_is_added_after_a_retune_prices_by_the_params_of_the_time() {
-    let price = |weight| reactor("price", "linear", &["spot"], json!({"weights": [weight]}));
-    let mut signals = vec![json!({"name": "spot", "initial": 10}), source("m", "last"), price(1)];
-    let mut rig = Rig::new(&signals);
-    retune(rig.wave(NOW), "price", json!({"weights": [2]})).wave(NOW + HOUR);
-    signals.splice(2.., [price(2), plain("bill", "bill", &["price", "m"])]);
-    rig.switch_to(graph(&Kinds::standard(), &signals).unwrap().into());
-    assert_eq!(rig.reading("m", 0, 5, Some(NOW)).wave(NOW + 2 * HOUR).get("bill"), 50, "a known issue");
 }

@@ -12,6 +12,7 @@ mod exact;
 mod files;
 mod growth;
 mod keyed;
+mod later_bills;
 mod meters;
 mod migrations;
 mod own_prices;

@@ -99,6 +99,13 @@ impl Rig {
         self
     }
 
+    /// Goes to the graph of these signals as a cluster does, which also carries what the graph knows of its past.
+    pub fn edit_to(&mut self, signals: &[Json]) -> &mut Self {
+        let old = self.engine.graph();
+        let new = old.edited(&old.edit_to(&graph(old.kinds(), signals).unwrap())).unwrap().graph;
+        self.switch_to(Graph::decode(&new.encode(), new.kinds()).unwrap().into())
+    }
+
     pub fn get(&self, name: &str) -> Json {
         serde_json::to_value(self.engine.value(self.id(name)).unwrap().as_json()).unwrap()
     }

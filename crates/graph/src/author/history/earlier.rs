@@ -1,0 +1,57 @@
+//! A history that begins after its input did.
+
+use super::History;
+use crate::formula::{Definition, Formula};
+use crate::{Change, Value};
+use std::collections::BTreeMap;
+
+/// What the graph and the states tell a new reader of an input's past.
+#[derive(Default)]
+pub(crate) struct Earlier {
+    /// Its definitions, each with its end, oldest first.
+    pub ended: Vec<(u64, Definition)>,
+    /// One that ends with the next wave.
+    pub undated: Option<Definition>,
+    /// What the sources of those and of the present one remember, by the hashes of their names.
+    pub readings: BTreeMap<u64, Vec<Change<Value>>>,
+    /// It has shown other values, which only the waves could tell.
+    pub lacks_waves: bool,
+}
+
+impl Earlier {
+    /// Whether the reader must learn the time of the next wave.
+    pub fn awaits_a_wave(&self) -> bool {
+        self.undated.is_some() || self.lacks_waves
+    }
+
+    pub fn has_eras(&self) -> bool {
+        self.undated.is_some() || !self.ended.is_empty()
+    }
+}
+
+impl History {
+    /// Goes through the definitions as a reader would have that was there all the time.
+    #[cold]
+    pub(super) fn begin_with(&mut self, earlier: &Earlier, formula: Option<&Formula>, room: usize) {
+        let present = formula.map(Formula::definition);
+        let definitions = earlier.ended.iter().map(|(_, it)| it).chain(earlier.undated.as_ref().or(present.as_ref()));
+        let starts = [None].into_iter().chain(earlier.ended.iter().map(|&(end_ms, _)| Some(end_ms)));
+        for ((start_ms, definition), count) in starts.zip(definitions).zip(0..) {
+            self.recall_lacking(definition, earlier, room);
+            match start_ms {
+                // No wave has such a number, so sources that leave now and later stay apart.
+                Some(start_ms) => self.past().begin_era(Some(definition.clone()), start_ms, u64::MAX - count, room),
+                None => self.past().eras.present = Some(definition.clone()),
+            }
+        }
+        present.iter().for_each(|present| self.recall_lacking(present, earlier, room));
+    }
+
+    fn recall_lacking(&mut self, definition: &Definition, earlier: &Earlier, room: usize) {
+        for leaf in definition.leaves() {
+            if self.is_blank() || self.lacks(leaf) {
+                self.recall(leaf, &earlier.readings[&leaf.name_hash], room);
+            }
+        }
+    }
+}
