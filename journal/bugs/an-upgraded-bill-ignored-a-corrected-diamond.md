@@ -9,14 +9,16 @@ the outage too, stayed with the waves.
 
 **Fix.** In its first run by the new rules, a bill lets the formula hold back to the price's last change, and further while it gives what the waves showed.
 It cannot simply hold for all times, since a retune of such a price left no trace. The amounts that 7880328 charged count as forgotten, so a price that is dated
-before the last one that came makes the bill unknown.
+before the stop makes the bill unknown. No state tells when that was, so the leader that raises the rules notes in the graph the time of the last wave before its term.
 
-**Cost.** A bill's state has one more field. That run works out the price for up to a sixteenth of the changes that the bill has room for.
+**A first fix** went by the time of the last price. A late price that was dated between that and the stop left the amounts as they were, with no error.
 
-**Still open.** The state does not tell when the last amount came. A new price that is dated between the last price and the stop leaves the amounts of that span as 7880328 charged them.
-`a_late_price_of_a_diamond_reaches_the_amounts_from_before_the_upgrade` shows it.
+**Cost.** A bill's state and the graph have one more field. If the leader changes between the start and the raising of the rules, a price of the outage makes the bill unknown too. That run works out the price for up to a sixteenth of the changes that the bill has room for.
+
+**Still open.** No number can be right for the earlier amounts, as the state has only their sum: `a_late_price_of_a_diamond_reaches_the_amounts_from_before_the_upgrade`.
+A bill whose amounts were all undated and had cost 0 in all has the state of one that had none, and shows no error: `a_late_price_of_a_diamond_reaches_amounts_that_had_cost_nothing`.
 An author's `History` takes such a price by its readings only from the upgrade on.
 
 **Not tried.** The amounts could be rebuilt from what the meters' sources remember, but nothing tells which of those readings a bill has counted.
 
-**Tests.** Three tests of diamonds in `crates/graph/tests/graph/upgrades.rs`, and `tests/finds/operator/upgraded_bill_ignores_a_corrected_diamond.py`.
+**Tests.** The tests of diamonds in `crates/graph/tests/graph/upgrades.rs`, `tests/finds/operator/upgraded_bill_ignores_a_corrected_diamond.py` and `upgraded_bill_ignores_a_late_diamond.py`.

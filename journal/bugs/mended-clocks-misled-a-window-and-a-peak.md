@@ -14,7 +14,7 @@ A meter holds back its final date by the largest lag among the samples that it k
 
 **Wrong guess.** Readings that were dated by the wrong clocks showed nothing in 7,000 seeds of the engine beside the oracle. The simulator's meters go by the true time.
 
-**Limit.** A `window` gets sums by date, and cannot tell a correction from a late reading. So after the clocks fall, a correction of an expired reading adds its difference.
+**Limit.** A `window` gets sums by date, and cannot tell a correction from a late reading. That was [mended later](a-window-added-a-stray-correction.md).
 
 **Cost.** One number in a window's state, whose version is now 2, and a field for each meter. Rules 2 are unchanged.
 

@@ -48,6 +48,8 @@ pub(crate) struct Tuner {
     pub kinds: Kinds,
     pub zones: Zones,
     pub rule_set: RuleSet,
+    /// See [`Graph::raised`].
+    pub stopped_ms: Option<u64>,
 }
 
 /// Why a formula gives no value.
@@ -216,7 +218,7 @@ impl Definition {
     }
 
     /// Its sources have no ids, as they may have left the graph.
-    pub fn formula(&self, Tuner { kinds, zones, rule_set }: &Tuner) -> Option<Formula> {
+    pub fn formula(&self, Tuner { kinds, zones, rule_set, .. }: &Tuner) -> Option<Formula> {
         let mut atlas = Atlas::pinned(kinds.zones(), zones.clone());
         let term = |saved: &SavedTerm| match saved {
             SavedTerm::Source(leaf) => Some((String::new(), Term::Source(SignalId(u32::MAX), leaf.clone()))),

@@ -48,6 +48,7 @@ impl Graph {
         let mut instance = Instance::new(self.name(reactor), setup.clone(), Wirings::new(self).of(reactor), inputs);
         (instance.passing, instance.board.room) = (self.passing(reactor), self.room());
         instance.board.rule_set = self.rule_set();
+        instance.board.followed.extend(self.followed_by(reactor).map(|input| (0, self.followed(input))));
         instance.wants = self.ported(reactor).map(|(input, port)| self.wants(reactor, input, port)).collect();
         (instance.board.tuner, instance.chunk_bytes) = (Some(self.tuner()), self.kinds().chunk_bytes());
         instance

@@ -16,6 +16,8 @@ pub struct Board {
     pub tallies: Vec<Tallied>,
     /// For each tally, the part of its sum that has dates.
     pub amounts: Vec<Vec<Amount<i64>>>,
+    /// The tallies that have a revision in this wave, each with its date.
+    pub(crate) revised: Vec<(u32, u64)>,
     /// The changes of those sources whose readers want each one, and those that reactors pass on, chained by signal.
     pub log: Vec<Logged>,
     /// For the list of the reactor that runs: see [`counted`](crate::counted).
@@ -28,6 +30,8 @@ pub struct Board {
     pub(crate) tuner: Option<Tuner>,
     /// In a graph's first wave, by the hash of its name, what a source remembers that may be new to an author's `History`.
     pub(crate) recalled: BTreeMap<u64, Vec<Change<Value>>>,
+    /// By slot, for the inputs of `so_far` and `close`.
+    pub(crate) followed: BTreeMap<u32, crate::graph::totals::Followed>,
     /// While new reactors start, by slot, for the inputs that they read over time.
     pub(crate) earlier: BTreeMap<u32, crate::author::history::Earlier>,
     /// In a graph's first wave, by slot: see [`InputView::recent`](crate::InputView::recent).
@@ -116,6 +120,9 @@ impl Board {
     /// Adds a reading's change to a tally. Neighbours with one date, as in most batches, make one amount.
     #[inline(always)]
     pub fn tally(&mut self, tally: u32, at_ms: Option<u64>, old: Option<i64>, new: i64) {
+        if let (Some(_), Some(at_ms)) = (old, at_ms) {
+            self.revised.push((tally, at_ms));
+        }
         let (amounts, tally) = (&mut self.amounts[tally as usize], &mut self.tallies[tally as usize]);
         tally.count += u64::from(old.is_none());
         let old = old.unwrap_or(0);

@@ -90,8 +90,9 @@ def run(seed):
         return value
 
     for name in [name[2:] for name in values if name.startswith("a/")]:
+        # A statement that does not fit shows an error, which does not tell its period.
         has_overflowed = any(
-            "error" in frame["values"].get(side + name, ()) for frame in frames for side in ("a/", "b/")
+            "overflow" in str(frame["values"].get(side + name)) for frame in frames for side in ("a/", "b/")
         )
         one, other = outcome("a/" + name), outcome("b/" + name)
         if one != other and not has_overflowed:

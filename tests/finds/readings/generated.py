@@ -21,12 +21,14 @@ MOMENTS = [
     ("Asia/Kathmandu", "2028-01-01T00:00+05:45"),
     ("America/New_York", "2028-02-29T00:00-05:00"),
     ("Atlantic/Azores", "2027-03-28T00:00-01:00"),
+    ("Australia/Lord_Howe", "2027-10-03T02:00+10:30"),
+    ("Australia/Lord_Howe", "2027-04-04T02:00+11:00"),
     ("Pacific/Chatham", "2027-04-04T03:00+12:45"),
 ]
 PERIODS = ["quarter_hour", "half_hour", "hour", "day", "week", "month", "year", {"month_from": 31}, {"month_from": 28}]
 
 
-def draw_graph(rng, zone, has_outages):
+def draw_graph(rng, zone):
     sources, reactors, groups = [], [], defaultdict(list)
 
     def source(group, **fields):
@@ -126,7 +128,7 @@ def draw_graph(rng, zone, has_outages):
             zone=zone,
             period=rng.choice(PERIODS),
         )
-    for kind in [] if has_outages else ["fresh", "fresh_sum", "fresh_keys", "stale_keys"]:
+    for kind in ["fresh", "fresh_sum", "fresh_keys", "stale_keys"]:
         add("other", kind, some("w", "d"), ms=rng.choice([HOUR, 3 * HOUR]))
     return {"sources": sources, "reactors": reactors}, groups
 
@@ -181,7 +183,7 @@ def run(seed):
     rng = random.Random(seed)
     zone, moment = rng.choice(MOMENTS)
     moment, has_outages, seconds = ms(moment), seed % 3 > 0, 70 if seed % 10 == 0 else 14
-    graph, groups = draw_graph(rng, zone, has_outages)
+    graph, groups = draw_graph(rng, zone)
     floats = {it["name"] for it in graph["sources"] if it["type"] == "float"}
     cluster = Cluster(
         graph,

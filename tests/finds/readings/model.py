@@ -12,6 +12,7 @@ from fractions import Fraction
 from zoneinfo import ZoneInfo
 
 ERROR = "error"
+QUARTER = 900_000
 DAYS = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"]
 SHORT = {"quarter_hour": 15, "half_hour": 30, "hour": 60}
 STATELESS = {"sum", "min", "max", "linear", "sum_known", "count_known", "tariff"}
@@ -25,8 +26,10 @@ def period(params, at):
     zone, kind = params["zone"], params["period"]
     now = local(zone, at)
     if isinstance(kind, str) and kind in SHORT:
-        start = at - at % 60_000 - now.minute % SHORT[kind] * 60_000
-        return start, start + SHORT[kind] * 60_000
+        quarters = range(at - at % QUARTER - 4 * QUARTER, at + 5 * QUARTER, QUARTER)
+        is_shifted = lambda ms: local(zone, ms).minute != (local(zone, ms - QUARTER).minute + 15) % 60
+        bounds = [ms for ms in quarters if local(zone, ms).minute % SHORT[kind] == 0 or is_shifted(ms)]
+        return max(ms for ms in bounds if ms <= at), min(ms for ms in bounds if ms > at)
     today = now.date()
     if kind == "day":
         days = today, today + timedelta(1)
@@ -243,6 +246,17 @@ class Model:
             amounts[period(it["params"], at)[1]] += amount
         return amounts
 
+    def ages(self, state: dict, dates: set, ms: int) -> tuple[dict, int]:
+        """Without the outages that began while a meter was fresh. A reactor measures those between its own runs, which
+        are up to 250 ms before a wave, so it also gives by how much the ages may be off."""
+        outages, start = state.setdefault("outages", []), state.get("last", 0)
+        if state.get("was_fresh") and self.now - start > 750:
+            outages += [(start, self.now)] * (self.now - start > 1000)
+            state["slack"] = state.get("slack", 0) + (250 if self.now - start > 1000 else 1250)
+        ages = {at: self.now - at - sum(max(0, end - max(start, at)) for start, end in outages) for at in dates}
+        state.update(last=self.now, was_fresh=any(age < ms for age in ages.values()))
+        return ages, state.get("slack", 0)
+
     def react(self, name, it):
         kind, params, inputs, now = it["kind"], it.get("params", {}), it["inputs"], self.now
         values = [self.value[i] for i in inputs]
@@ -268,7 +282,10 @@ class Model:
             return len(rows)
         if kind in ("fresh", "fresh_sum", "fresh_keys", "stale_keys"):
             newest = {(i, key): (at, v) for i, _, key, at, v in rows}
-            fresh = {meter: v for meter, (at, v) in newest.items() if now - at < params["ms"]}
+            ages, slack = self.ages(self.state[name], {at for at, _ in newest.values()}, params["ms"])
+            if any(abs(age - params["ms"]) < slack for age in ages.values()):
+                return None
+            fresh = {meter: v for meter, (at, v) in newest.items() if ages[at] < params["ms"]}
             return {
                 "fresh": len({i for i, _ in fresh}),
                 "fresh_keys": len(fresh),

@@ -19,6 +19,8 @@ const INSIST_US: Micros = 60_000_000;
 const SLOW_PERCENT: u64 = 51;
 
 pub struct Clock {
+    /// The time of the last wave before this term.
+    pub inherited_ms: u64,
     /// The median less the steady clock.
     offset_ms: i64,
     /// How far the clocks have jumped ahead of that.
@@ -89,6 +91,7 @@ impl Clock {
         // The time without a leader counts too. Clocks that have passed wave time may have jumped, and say nothing of it.
         let gap_ms = if cx.now.clock_ms(offset_ms) < last.time_ms { (offset_ms - logged_ms).max(0) as u64 } else { 0 };
         Self {
+            inherited_ms: last.time_ms,
             offset_ms,
             jump_ms: 0,
             agreed_us: clocks.kept.map(|_| cx.mono_us()),
@@ -195,6 +198,7 @@ mod tests {
 
     fn clock() -> Clock {
         Clock {
+            inherited_ms: 0,
             offset_ms: START_MS,
             jump_ms: 0,
             agreed_us: Some(0),

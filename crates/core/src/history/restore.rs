@@ -5,7 +5,7 @@ use super::evaluator::States;
 use crate::program::{Genesis, Past};
 use crate::protocol::block::Quarantine;
 use std::io::Read;
-use wavefront_graph::{Graph, Kinds, RuleSet};
+use wavefront_graph::{Graph, Kinds};
 
 impl<R: Read> Archive<R> {
     /// States are migrated to this program's code, or refused.
@@ -23,7 +23,7 @@ impl<R: Read> Archive<R> {
         dedup_table.quarantines.extend(late.map(in_force));
         drop(found);
         let genesis = Graph::decode(&program.graph().encode(), kinds).and_then(|graph| {
-            Genesis::with_states(graph.under(RuleSet::NEWEST), nodes, end.time_ms, |signal| {
+            Genesis::with_states(graph.raised(end.time_ms), nodes, end.time_ms, |signal| {
                 states.get(program.graph(), signal).cloned()
             })
         });

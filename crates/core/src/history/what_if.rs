@@ -183,7 +183,7 @@ impl<'a> Rival<'a> {
 /// Goes on from that evaluator's states, by the rules that the scene's waves have.
 fn start(graph: &Graph, from: &Evaluator, scene: &Scene) -> Result<Evaluator, String> {
     let copy = graph.fold().open(graph.kinds()).map_err(|error| error.to_string())?;
-    let graph = Arc::new(copy.under(scene.program.graph().rule_set()).following(from.graph()));
+    let graph = Arc::new(copy.under_rules_of(scene.program.graph()).following(from.graph()));
     Evaluator::new(&graph, &Vec::from_iter(graph.ids()), &from.states(), &scene.program)
 }
 

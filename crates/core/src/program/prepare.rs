@@ -6,7 +6,7 @@ use super::plan::{self, CellId, Kept};
 use super::{Apply, Program};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use wavefront_graph::{Doubted, Edited, PatternSet, RuleSet, SignalId};
+use wavefront_graph::{Doubted, Edited, PatternSet, SignalId};
 
 /// An edit that adds and removes more than this part of the signals would leave the cells uneven.
 const LARGE_EDIT_PART: usize = 4;
@@ -28,8 +28,10 @@ pub struct Prepare {
 
 pub enum Goal {
     Edit(Apply),
-    /// The same graph and cells, under this program's rules.
-    NewestRules,
+    /// The same graph and cells, under this program's rules. No earlier release made a wave after this time.
+    NewestRules {
+        stopped_ms: u64,
+    },
     /// Cells that suit the cluster's size.
     Resize,
     /// These cells in parts of about so many bytes.
@@ -42,9 +44,9 @@ impl Prepare {
         let namesakes = || Vec::from_iter(old.graph.ids().map(Some));
         let (cut, origins, nodes) = match &self.goal {
             Goal::Edit(apply) => return self.edit(apply),
-            Goal::NewestRules => {
+            &Goal::NewestRules { stopped_ms } => {
                 let copy = graph.fold().open(graph.kinds()).map_err(|error| error.to_string())?;
-                graph = Arc::new(copy.under(RuleSet::NEWEST));
+                graph = Arc::new(copy.raised(stopped_ms));
                 let kept = self.present_cut();
                 (kept.cut, kept.origins, old.nodes)
             }

@@ -196,6 +196,10 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
         self.board.recalled.get(&leaf.name_hash).map(Vec::as_slice)
     }
 
+    pub(crate) fn followed(&self) -> crate::graph::totals::Followed {
+        self.board.followed.get(&self.slot).copied().unwrap_or_default()
+    }
+
     pub(crate) fn earlier(&self) -> Option<&'a super::history::Earlier> {
         self.board.earlier.get(&self.slot)
     }
@@ -354,6 +358,17 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
         }
         self.amends().map(|(_, it)| it).filter(|it| it.at_ms.is_some()).flat_map(Change::amounts).for_each(each);
         sum
+    }
+
+    /// The dates of this wave's revisions, in any order.
+    #[cold]
+    pub(crate) fn revised_dates(&self) -> Vec<u64> {
+        let board = self.wires.board;
+        let slots = BTreeSet::from_iter(self.changed_slots());
+        let tallied = board.revised.iter().filter(|(tally, _)| slots.contains(&(board.signals.len() as u32 + tally)));
+        let changes = self.dated_signals().flat_map(|signal| board.changes(signal));
+        let revisions = changes.chain(board.amends.iter().map(|amend| &amend.change)).filter(|it| it.old.is_some());
+        revisions.filter_map(|change| change.at_ms).chain(tallied.map(|&(_, at_ms)| at_ms)).collect()
     }
 
     /// How many earlier updates this wave takes back with nothing in their place, as a `register` may.

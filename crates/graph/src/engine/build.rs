@@ -128,7 +128,11 @@ impl Engine {
         let (mut edge_slots, mut edge_reactors, mut reactors) = (Vec::new(), Vec::new(), Vec::new());
         let mut edge_wants = Vec::new();
         let (mut formulas, mut wirings) = (BTreeMap::new(), Wirings::new(&graph));
+        let mut followed = BTreeMap::new();
         for (place, &id) in owned_reactors.iter().enumerate() {
+            if let Some(input) = graph.followed_by(id) {
+                followed.entry(slot_of(input) as u32).or_insert_with(|| graph.followed(input));
+            }
             let (wake_edge, passing) = (edge_slots.len() as u32, graph.passing(id));
             let mut tallies = tallies_of.get(place).iter().map(|tally| ids.len() as u32 + tally);
             edge_slots.push(u32::MAX);
@@ -175,6 +179,7 @@ impl Engine {
                 tallies,
                 amounts,
                 formulas,
+                followed,
                 tuner: Some(graph.tuner()),
                 room: graph.room(),
                 rule_set: graph.rule_set(),

@@ -214,6 +214,7 @@ impl Engine {
         }
         if std::mem::take(&mut self.board.has_dates) {
             self.tallied.iter().for_each(|&tally| self.board.amounts[tally as usize].clear());
+            self.board.revised.clear();
         }
         self.tallied.drain(..).for_each(|tally| self.board.tallies[tally as usize] = Tallied::default());
         self.board.log.clear();

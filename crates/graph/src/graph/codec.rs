@@ -4,6 +4,7 @@ use super::assemble::Assembly;
 use super::formers::Former;
 use super::lineage::{Lineage, RuleSet};
 use super::packed::{NameReader, read_inputs};
+use super::remembering::Remembering;
 use super::section::{FoldedSection, add_run, each_setup};
 use super::tenures::Tenure;
 use super::{Merging, Setup, Signals, SourceSetup};
@@ -45,6 +46,7 @@ pub struct Extras {
     lineage: Lineage,
     tenures: Vec<Tenure>,
     formers: Vec<Former>,
+    remembering: Remembering,
 }
 
 /// Stored, so variants may only be appended.
@@ -54,6 +56,8 @@ enum Extra {
     Lineage(RuleSet, u64),
     Tenures(Vec<Tenure>),
     Formers(Vec<Former>),
+    Remembering(Remembering),
+    Stopped(u64),
 }
 
 impl Default for Extras {
@@ -64,7 +68,7 @@ impl Default for Extras {
 
 impl Extras {
     pub(super) fn of_zones(zones: Zones) -> Self {
-        Self { zones, lineage: Lineage::UNSTATED, tenures: Vec::new(), formers: Vec::new() }
+        Self { zones, lineage: Lineage::UNSTATED, tenures: Vec::new(), formers: Vec::new(), remembering: Vec::new() }
     }
 
     /// Of the encoding that they end. It tells of a lineage, so that one which was cut off is missed.
@@ -74,11 +78,12 @@ impl Extras {
 
     pub fn append_to(&self, out: &mut Vec<u8>) {
         let zones = (!self.zones.is_empty()).then(|| Extra::Zones(self.zones.clone()));
-        let Lineage { rule_set, edits } = self.lineage;
+        let Lineage { rule_set, edits, stopped_ms } = self.lineage;
         let lineage = (self.lineage != Lineage::UNSTATED).then_some(Extra::Lineage(rule_set, edits));
         let tenures = (!self.tenures.is_empty()).then(|| Extra::Tenures(self.tenures.clone()));
         let formers = (!self.formers.is_empty()).then(|| Extra::Formers(self.formers.clone()));
-        for extra in [zones, tenures, formers, lineage].iter().flatten() {
+        let remembering = (!self.remembering.is_empty()).then(|| Extra::Remembering(self.remembering.clone()));
+        for extra in [zones, tenures, formers, remembering, stopped_ms.map(Extra::Stopped), lineage].iter().flatten() {
             crate::append::append(out, extra).expect("text and numbers encode");
         }
     }
@@ -90,9 +95,11 @@ impl Extras {
             (extra, bytes) = postcard::take_from_bytes(bytes).map_err(|_| damaged())?;
             match extra {
                 Extra::Zones(zones) => extras.zones = zones,
-                Extra::Lineage(rule_set, edits) => extras.lineage = Lineage { rule_set, edits },
+                Extra::Lineage(rule_set, edits) => extras.lineage = Lineage { rule_set, edits, ..extras.lineage },
                 Extra::Tenures(tenures) => extras.tenures = tenures,
                 Extra::Formers(formers) => extras.formers = formers,
+                Extra::Remembering(remembering) => extras.remembering = remembering,
+                Extra::Stopped(stopped_ms) => extras.lineage.stopped_ms = Some(stopped_ms),
             }
         }
         Ok(extras)
@@ -112,8 +119,13 @@ impl FoldedGraph {
         let setups = self.setups.into_iter().map(setup).collect::<Result<_, _>>();
         let (source_setups, setups) = (source_setups.map_err(refusal)?, setups.map_err(refusal)?);
         let graph = Graph::of(kinds, atlas.into_used(), source_setups, setups, self.signals);
-        Ok(Graph { tenures: self.extras.tenures, formers: self.extras.formers, ..graph }
-            .with_lineage(self.extras.lineage))
+        Ok(Graph {
+            tenures: self.extras.tenures,
+            formers: self.extras.formers,
+            remembering: self.extras.remembering,
+            ..graph
+        }
+        .with_lineage(self.extras.lineage))
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -155,6 +167,7 @@ impl Graph {
                 lineage: self.lineage,
                 tenures: self.tenures.clone(),
                 formers: self.formers.clone(),
+                remembering: self.remembering.clone(),
             },
         }
     }
@@ -214,7 +227,8 @@ impl Graph {
         if !encoded.inputs.is_empty() {
             return Err(damaged());
         }
-        Ok(assembly.finish()?.with_lineage(extras.lineage).with_tenures(extras.tenures).with_formers(extras.formers))
+        let graph = Graph { remembering: extras.remembering, ..assembly.finish()? };
+        Ok(graph.with_lineage(extras.lineage).with_tenures(extras.tenures).with_formers(extras.formers))
     }
 }
 

@@ -247,7 +247,7 @@ impl<'a> Draft<'a> {
             graph.check_migrated_prices(old, &namesakes)?;
         }
         graph.lineage.edits += u64::from(!plan.is_empty());
-        graph = graph.with_formers_after(old, &plan);
+        graph = graph.with_formers_after(old, &plan).with_remembering_after(old, &namesakes);
         let is_listed = |name: &str| self.number(name).is_some_and(|number| self.entries.contains_key(&number));
         let doubted = Doubted::after(&graph, &plan, is_listed);
         match self.idle {

@@ -23,11 +23,13 @@ impl RuleSet {
 pub(super) struct Lineage {
     pub rule_set: RuleSet,
     pub edits: u64,
+    /// If its rules were raised: no wave of the release before was later than this.
+    pub stopped_ms: Option<u64>,
 }
 
 impl Lineage {
     /// Of a graph that is stored without one.
-    pub const UNSTATED: Self = Self { rule_set: RuleSet::Two, edits: 0 };
+    pub const UNSTATED: Self = Self { rule_set: RuleSet::Two, edits: 0, stopped_ms: None };
 }
 
 impl Graph {
@@ -41,6 +43,21 @@ impl Graph {
     #[doc(hidden)]
     pub fn under(self, rule_set: RuleSet) -> Self {
         let lineage = Lineage { rule_set, ..self.lineage };
+        self.with_lineage(lineage)
+    }
+
+    /// The same signals by the newest rules. If it had others, the last wave of an earlier release was by this time.
+    #[doc(hidden)]
+    pub fn raised(self, stopped_ms: u64) -> Self {
+        let stopped_ms = if self.rule_set() < RuleSet::NEWEST { Some(stopped_ms) } else { self.lineage.stopped_ms };
+        let lineage = Lineage { rule_set: RuleSet::NEWEST, stopped_ms, ..self.lineage };
+        self.with_lineage(lineage)
+    }
+
+    /// The same signals, by the rules of that graph.
+    #[doc(hidden)]
+    pub fn under_rules_of(self, other: &Graph) -> Self {
+        let lineage = Lineage { edits: self.lineage.edits, ..other.lineage };
         self.with_lineage(lineage)
     }
 

@@ -15,11 +15,13 @@ mod packed;
 pub(crate) mod partition;
 mod passing;
 pub mod pattern;
+mod remembering;
 mod section;
 mod select;
 mod setup;
 pub(crate) mod tables;
 pub mod tenures;
+pub(crate) mod totals;
 pub mod uses;
 mod wiring;
 
@@ -55,6 +57,7 @@ pub struct Graph {
     lineage: Lineage,
     tenures: Vec<tenures::Tenure>,
     formers: Vec<formers::Former>,
+    remembering: remembering::Remembering,
     source_setups: Vec<SourceSetup>,
     has_only_int_sources: bool,
     setups: Vec<Setup>,
@@ -108,6 +111,7 @@ impl Graph {
             lineage: Lineage::default(),
             tenures: Vec::new(),
             formers: Vec::new(),
+            remembering: Vec::new(),
             source_setups,
             has_only_int_sources,
             setups,
@@ -261,11 +265,6 @@ impl Graph {
         self.source_setup(source).options
     }
 
-    /// How many readings the source remembers of each key.
-    pub fn remember(&self, source: SignalId) -> u32 {
-        self.options(source).remember.unwrap_or_else(|| limits::readings_remembered(self.source_count()))
-    }
-
     pub(crate) fn rules(&self, source: SignalId) -> Rules {
         let (has_identity, ahead_ms) = (self.merge(source) != Merge::Sum, self.options(source).ahead_ms);
         Rules { remember: self.remember(source), has_identity, ahead_ms, rule_set: self.rule_set() }
@@ -416,11 +415,17 @@ impl Graph {
     }
 
     pub(crate) fn tuner(&self) -> Tuner {
-        Tuner { kinds: self.kinds.clone(), zones: self.zones.clone(), rule_set: self.rule_set() }
+        Tuner {
+            kinds: self.kinds.clone(),
+            zones: self.zones.clone(),
+            rule_set: self.rule_set(),
+            stopped_ms: self.lineage.stopped_ms,
+        }
     }
 
     /// A hash of a source's type and merge, or of a reactor's kind. State carries over only to the same shape.
-    pub(crate) fn shape(&self, id: SignalId) -> u64 {
+    #[doc(hidden)]
+    pub fn shape(&self, id: SignalId) -> u64 {
         if self.is_source(id) {
             xxh3_64(self.value_type(id).name().as_bytes()) ^ self.merge(id) as u64
         } else {

@@ -117,7 +117,7 @@ impl Graph {
     }
 
     /// Whether it is one of these standard kinds, and past rule set two.
-    fn is_mended(&self, kind: &str, among: &[&str]) -> bool {
+    pub(super) fn is_mended(&self, kind: &str, among: &[&str]) -> bool {
         self.rule_set() > RuleSet::Two && among.contains(&kind) && self.kinds.is_standard(kind)
     }
 

@@ -7,6 +7,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
 
+const DOUBTED: &str =
+    "unknown, until a corrected reading has expired that may have left before the clocks were set back";
+
 /// `window`: the sum of the inputs' updates whose time is after now − `ms`.
 #[derive(Serialize, Deserialize)]
 #[serde(bound = "")]
@@ -18,14 +21,18 @@ pub struct Window<N: Number = i64, P = WindowParams> {
     dated: TimeSeries<N::Sum>,
     /// The `ms` by which the last of those left. If it is younger than that now, the clocks have been set back.
     left_by_ms: u64,
+    /// A reading from before this time may have left before the clocks were set back.
+    doubted_ms: u64,
+    /// The latest such time that was corrected. Until it leaves, nobody knows whether the correction counts.
+    unknown_ms: Option<u64>,
     #[serde(skip)]
     params: PhantomData<fn(P)>,
 }
 
 impl<N: Number, P> Default for Window<N, P> {
     fn default() -> Self {
-        let (total, undated, dated, left_by_ms, params) = Default::default();
-        Self { total, undated, dated, left_by_ms, params }
+        let (total, undated, dated, left_by_ms, doubted_ms, unknown_ms, params) = Default::default();
+        Self { total, undated, dated, left_by_ms, doubted_ms, unknown_ms, params }
     }
 }
 
@@ -76,7 +83,7 @@ impl<N: Number, P: Extent> Reactor for Window<N, P> {
     const VERSION: u32 = 2;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<P>) -> Result<N> {
-        let Self { total, undated, dated, left_by_ms, .. } = self;
+        let Self { total, undated, dated, left_by_ms, doubted_ms, unknown_ms, .. } = self;
         let (ms, step_ms) = (wave.params().ms(), wave.params().step_ms());
         let end_of_step = |time_ms: u64| time_ms - time_ms % step_ms + (step_ms - 1);
         let span = Span::new(ms, wave);
@@ -85,13 +92,19 @@ impl<N: Number, P: Extent> Reactor for Window<N, P> {
             let left_ms = dated.forgotten_before();
             if wave.rule_set() > RuleSet::Two && left_ms.saturating_add(*left_by_ms) > span.date_ms + 1 {
                 dated.note_forgotten_only(left_ms.min(span.dated_from_ms()));
-                *left_by_ms = ms;
+                (*left_by_ms, *doubted_ms) = (ms, left_ms.max(*doubted_ms));
             }
             if let Some(at_ms) = amount.at_ms.map(end_of_step).filter(|&at_ms| at_ms >= dated.forgotten_before()) {
                 dated.update(at_ms, |sum| amount.add_to(sum));
                 amount.add_to(total);
             }
         });
+        let doubted = dated.forgotten_before().max(span.dated_from_ms())..*doubted_ms;
+        if !doubted.is_empty() {
+            let revised = inputs.revised_dates().into_iter().map(end_of_step).filter(|at_ms| doubted.contains(at_ms));
+            *unknown_ms = revised.max().inspect(|&at_ms| dated.update(at_ms, |_| ())).max(*unknown_ms);
+        }
+        unknown_ms.take_if(|at_ms| *at_ms < span.dated_from_ms());
         if sum != N::Sum::default() {
             undated.update(end_of_step(wave.time_ms()), |earlier| earlier.add_sum(&sum));
             total.add_sum(&sum);
@@ -108,7 +121,7 @@ impl<N: Number, P: Extent> Reactor for Window<N, P> {
         });
         span.wake(undated_ms, dated_ms, wave);
         inputs.check()?;
-        total.get()
+        if unknown_ms.is_some() { Err(Error::new(DOUBTED)) } else { total.get() }
     }
 
     fn check(params: &P, _: usize) -> Result<()> {

@@ -51,6 +51,16 @@ fn a_price_that_parts_pooled_amounts_makes_a_bill_unknown_behind_any_other_error
 }
 
 #[test]
+fn an_amount_that_had_a_price_from_ahead_takes_one_that_comes_sooner() {
+    let spot = json!({"name": "spot", "starts_empty": true});
+    let ends = by_both_rules(&[spot, source("m", "last"), plain("bill", "bill", &["spot", "m"])], |rig| {
+        rig.write("m", 5).wave(NOW).reading("spot", 0, 10, Some(NOW + 3000)).wave(NOW + 1);
+        rig.write("m", 1).wave(NOW + 2).write("spot", 20).wave(NOW + 1000).get("bill")
+    });
+    assert_eq!(ends, [60, 120]);
+}
+
+#[test]
 fn a_formula_counts_each_signal_once_and_passes_each_change_once() {
     let mut signals = vec![source("spot", "last"), source("m", "last"), plain("bill", "bill", &["a14", "m"])];
     signals.extend(["a0", "b0"].map(|name| plain(name, "max", &["spot"])));

@@ -157,6 +157,35 @@ fn no_period_waits_behind_a_trickle_of_late_readings() {
 }
 
 #[test]
+fn a_period_does_not_take_a_replaced_input_for_the_old_one() {
+    let signals = |kind| {
+        let silent = json!({"name": "silent", "starts_empty": true});
+        let site = plain("site", kind, &["used", "silent"]);
+        [source("m", "last"), silent, plain("used", "total", &["m"]), site, by("day", "so_far", "site")]
+    };
+    let mut rig = Rig::new(&signals("sum"));
+    rig.reading("m", 0, 150, Some(NOW - HOUR)).wave(NOW).edit_to(&signals("sum_known")).wave(NOW);
+    assert_eq!(rig.write("m", 1).wave(NOW).get("so_far"), 151);
+}
+
+#[test]
+fn the_rounding_of_a_float_total_around_an_error_is_no_growth() {
+    for input in ["bill", "sum"] {
+        let mut rig = Rig::new(&[
+            json!({"name": "m", "type": "float"}),
+            source("spot", "last"),
+            plain("price", "sum", &["spot", "spot"]),
+            plain("bill", "bill", &["price", "m"]),
+            plain("sum", "sum", &["bill"]),
+            by("day", "so_far", input),
+        ]);
+        rig.reading("spot", 0, 1, Some(NOW - 99 * HOUR)).reading("m", 0, 1e20, Some(NOW - 50 * HOUR)).wave(NOW);
+        rig.write("spot", i64::MAX).reading("m", 0, 3, Some(NOW - 1)).wave(NOW + 1).error("so_far");
+        assert_eq!(rig.write("spot", 1).wave(NOW + 2).get("so_far"), 6.0, "{input}");
+    }
+}
+
+#[test]
 fn close_forgets_no_period() {
     let mut signals = vec![source("m", "sum"), source("other", "last"), by("quarter_hour", "close", "m")];
     // With so many reactors, each has room for 1,024.

@@ -102,3 +102,14 @@ fn a_peak_inside_a_merged_wave_is_kept() {
     assert_eq!(recent.write(1, 40).wave_at(50), Ok(90));
     assert_eq!([100, 150].map(|time_ms| recent.wave_at(time_ms)), [Ok(40), Ok(-1)]);
 }
+
+#[test]
+fn an_edit_takes_nothing_from_what_a_source_remembers() {
+    let sources = |names: std::ops::Range<u32>| Vec::from_iter(names.map(|n| source(&format!("m{n}"), "last")));
+    let mut rig = Rig::new(&sources(0..32));
+    (1..=4002).rev().for_each(|age| _ = rig.reading("m9", 0, 1, Some(1_000_000 - age)));
+    rig.wave(1_000_000).edit_to(&sources(0..33)).edit_to(&sources(5..40));
+    rig.reading("m9", 0, 1, Some(1_000_000)).reading("m9", 0, 2, Some(1_000_000 - 4002)).wave(1_000_000);
+    assert!(rig.engine.set_aside(rig.id("m9")).is_none());
+    assert_eq!(["m31", "m32"].map(|name| rig.engine.graph().remember(rig.id(name))), [40_000, 4000]);
+}

@@ -24,6 +24,7 @@ pub struct Rig {
     pub engine: Engine,
     pub changed: Vec<String>,
     wave: u64,
+    pub time_ms: u64,
     /// For the next wave.
     pub updates: Vec<Update>,
     pub provenance: Provenance,
@@ -41,6 +42,7 @@ impl Rig {
             engine: Engine::new(graph, &all, &mut |_| None).unwrap(),
             changed: vec![],
             wave: 0,
+            time_ms: 0,
             updates: vec![],
             provenance: Provenance::default(),
         }
@@ -78,7 +80,8 @@ impl Rig {
     pub fn wave_without_failover(&mut self, time: impl Into<WaveTime>) -> &mut Self {
         let (graph, changed) = (self.engine.graph().clone(), &mut self.changed);
         changed.clear();
-        self.wave += 1;
+        let time: WaveTime = time.into();
+        (self.wave, self.time_ms) = (self.wave + 1, time.time_ms);
         self.engine.begin(self.wave, time);
         self.engine.set_provenance(self.provenance);
         for Update { source, key, value, at_ms, revision } in self.updates.drain(..) {

@@ -80,6 +80,19 @@ fn late_readings_count_after_the_clocks_were_ahead_of_the_meters() {
 }
 
 #[test]
+fn a_window_shows_no_part_of_a_reading_that_left_before_the_clocks_fell() {
+    for value_type in ["int", "float"] {
+        let window = reactor("window", "window", &["m"], json!({"ms": 60_000}));
+        let mut rig = Rig::new(&[json!({"name": "m", "type": value_type}), window]);
+        rig.reading("m", 0, 9, Some(NOW - 100)).wave(mended(0).time_ms);
+        rig.reading("m", 0, 4, Some(NOW)).wave(mended(0)).reading("m", 0, 5, Some(NOW)).wave(mended(1));
+        assert_eq!(rig.get("window").as_f64(), Some(5.0));
+        assert!(rig.reading("m", 0, 12, Some(NOW - 100)).wave(mended(2)).error("window").contains("set back"));
+        assert_eq!(rig.wave(mended(59_900)).get("window").as_f64(), Some(5.0));
+    }
+}
+
+#[test]
 fn an_undated_rise_stays_open_to_correction_while_the_clocks_are_behind() {
     let used = reactor("used", "register", &["m"], json!({}));
     let mut rig = Rig::new(&[json!({"name": "m", "remember": 1}), used, reactor("peak", "peak", &["used"], json!({}))]);

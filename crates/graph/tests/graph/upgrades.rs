@@ -30,7 +30,7 @@ fn old_graph(signals: &[Json]) -> Graph {
 /// Saves and restores once more before the next wave, as a restore from a backup does.
 fn raise(rig: &mut Rig) -> &mut Rig {
     let old = rig.engine.graph();
-    let new = std::sync::Arc::new(Graph::decode(&old.encode(), old.kinds()).unwrap().under(RuleSet::NEWEST));
+    let new = std::sync::Arc::new(Graph::decode(&old.encode(), old.kinds()).unwrap().raised(rig.time_ms));
     rig.switch_to(new.clone()).switch_to(new)
 }
 
@@ -152,6 +152,38 @@ fn a_diamond_keeps_the_prices_that_its_formula_cannot_tell() {
         rig.reading("meter", 0, 1, Some(NOW + 1)).reading("meter", 0, 100, Some(NOW + 2 * HOUR));
         assert_eq!(rig.wave(NOW + 3 * HOUR).get("bill"), 2010);
     }
+}
+
+#[test]
+fn a_late_price_of_a_diamond_leaves_no_amount_from_before_the_upgrade_unnoticed() {
+    // The amount comes before the stop, or in a wave that the new program makes before it has raised the rules.
+    for stopped_ms in [NOW + 2000, NOW] {
+        let mut rig = diamond();
+        price(&mut rig, 10, Some(NOW)).wave(NOW).write("meter", 5).wave(NOW + 2000).time_ms = stopped_ms;
+        raise(&mut rig).wave(NOW + HOUR);
+        assert_eq!(price(&mut rig, 30, Some(NOW + 2001)).wave(NOW + HOUR).get("bill"), 50);
+        assert!(price(&mut rig, 40, Some(NOW + 1000)).wave(NOW + HOUR).error("bill").contains("fallback_price"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_late_price_of_a_diamond_reaches_amounts_that_had_cost_nothing() {
+    let mut rig = diamond();
+    raise(rig.write("meter", 5).wave(NOW + 2000)).wave(NOW + HOUR);
+    assert_ne!(price(&mut rig, 40, Some(NOW)).wave(NOW + HOUR).get("bill"), 0, "a known issue");
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_period_that_rule_set_two_rewired_in_an_error_counts_only_growth() {
+    let reading = |input| {
+        let today = reactor("today", "so_far", &[input], json!({"zone": "UTC", "period": "day"}));
+        old_graph(&[source("old", "last"), json!({"name": "new", "starts_empty": true}), today])
+    };
+    let mut rig = Rig::of(reading("old"));
+    raise(rig.write("old", 1000).wave(NOW).switch_to(reading("new").into()).wave(NOW + 1)).wave(NOW + 2);
+    assert_eq!(rig.write("new", 3).wave(NOW + 3).get("today"), 1000, "a known issue");
 }
 
 #[test]

@@ -25,6 +25,8 @@ struct Entry {
     keeps_time: bool,
     /// The amount and the price that are part of what is owed.
     charged: (i128, Option<i64>),
+    /// It has been charged a price whose time had not come.
+    has_borrowed: bool,
 }
 
 impl Bill {
@@ -68,7 +70,7 @@ impl Bill {
             let keeps_time = has_sources || moment.1 == u64::MAX;
             self.entries
                 .entry(moment)
-                .or_insert(Entry { amount: 0, date_ms, keeps_time, charged: (0, None) })
+                .or_insert(Entry { amount: 0, date_ms, keeps_time, charged: (0, None), has_borrowed: false })
                 .amount += amount;
             touched.push(moment);
         };
@@ -107,7 +109,7 @@ impl Bill {
         let mut is_error_at = |ms| self.price.at((ms, u64::MAX), ms).is_none();
         let from_ms = if is_error_at(now_ms.saturating_sub(1)) && !is_error_at(now_ms) { 0 } else { now_ms };
         let is_final = |&(ms, wave): &Moment, entry: &mut Entry| {
-            wave < u64::MAX && entry.charged.1.is_some() && (ms == now_ms || is_error_at(ms))
+            wave < u64::MAX && entry.charged.1.is_some() && !entry.has_borrowed && (ms == now_ms || is_error_at(ms))
         };
         self.entries.extract_if((from_ms, 0)..signals.now(), is_final).for_each(drop);
     }
@@ -122,6 +124,7 @@ impl Bill {
         while let (None, Some(next)) = (price, price.is_none().then(|| self.price.next_change(later)).flatten()) {
             (later, price) = (next, self.price.at((next.0, u64::MAX), next.0));
         }
+        entry.has_borrowed |= price.is_some() && later.0 > now.0;
         let new = (entry.amount, price.unwrap_or(0));
         let (amount, price) = std::mem::replace(&mut entry.charged, (entry.amount, price));
         let price = price.unwrap_or(0);

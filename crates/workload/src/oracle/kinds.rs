@@ -147,7 +147,7 @@ impl Model {
             "register" if graph.inputs(id).iter().any(|&input| has_increments(graph, input)) => return None,
             "register" => Self::Register { dial: params["rollover"].as_i64(), register: Box::default() },
             "so_far" => {
-                Self::SoFar(Box::new(Calendar::new(params)?), Box::new(Periods::of(graph.name(graph.inputs(id)[0]))))
+                Self::SoFar(Box::new(Calendar::new(params)?), Box::new(Periods::of(graph, graph.inputs(id)[0])))
             }
             "digest" => Self::Digest { rounds: int_or("rounds", 1)?, hash: 0 },
             kind => Self::Stateless(Stateless::new(kind, params)?),
@@ -261,7 +261,16 @@ impl Model {
             }
             Self::Window { ms, window } => {
                 let inputs = if signals.has_news(id) { inputs } else { &[] };
-                Some(window.step(*ms, signals.time, update_sum(inputs), dated(inputs)))
+                let dated_inputs = inputs.iter().filter(|input| !signals.changes[input.index()].is_empty());
+                let amends = signals.amends_of(id).iter().map(|amend| amend.change.clone());
+                let changes = dated_inputs.flat_map(|&input| signals.changes_of(graph, input)).chain(amends);
+                let corrected = changes.filter_map(|change| change.old.and(change.at_ms));
+                let total = window.step(*ms, signals.time, update_sum(inputs), dated(inputs), corrected);
+                if total.is_none() && error.is_none() {
+                    let cause = "a corrected reading has expired that may have left before the clocks were set back";
+                    return Value::Error(format!("{}: unknown, until {cause}", graph.name(id)).into());
+                }
+                total
             }
             Self::Peak { ms, empty, peak } => Some(peak.step(*ms, graph, id, signals).unwrap_or((*empty).into())),
             Self::Bill(bill) => bill.step(signals, update_sum(&inputs[1..]), dated(&inputs[1..]), &mut growth),

@@ -6,6 +6,7 @@ use jiff::tz::TimeZone;
 use jiff::{Timestamp, ToSpan};
 use serde_json::Value as Json;
 use std::collections::BTreeMap;
+use wavefront_graph::{Graph, SignalId};
 
 pub struct Calendar {
     zone: TimeZone,
@@ -63,7 +64,7 @@ pub struct Periods {
     counted: Wide,
     /// The undated growth that it was told of since, which counts if that value turns out to be of no use.
     uncounted: Vec<(i128, i64)>,
-    input: String,
+    input: (String, u64),
     /// What was uncounted when it got another input.
     owed: Vec<(i128, i64)>,
 }
@@ -75,8 +76,8 @@ struct Period {
 }
 
 impl Periods {
-    pub fn of(input: &str) -> Self {
-        Self { input: input.into(), ..Self::default() }
+    pub fn of(graph: &Graph, input: SignalId) -> Self {
+        Self { input: (graph.name(input).into(), graph.shape(input)), ..Self::default() }
     }
 
     /// Gives the growth of the present period. `value` is `None` for an error.

@@ -14,14 +14,25 @@ pub struct Window {
     from_ms: u64,
     /// The time by the clocks at which that one was due to leave.
     due_ms: u64,
+    /// The greatest `from_ms` that was ever lowered, and the corrected dates before it that are still in the window.
+    lowered_ms: u64,
+    doubts: Vec<u64>,
 }
 
 impl Window {
-    /// `sum` is that of all updates, the `dated` ones included.
-    pub fn step(&mut self, ms: u64, time: WaveTime, sum: i128, dated: impl Iterator<Item = (u64, i128)>) -> i128 {
+    /// `sum` is that of all updates, the `dated` ones included. Gives `None` while a correction is in doubt.
+    pub fn step(
+        &mut self,
+        ms: u64,
+        time: WaveTime,
+        sum: i128,
+        dated: impl Iterator<Item = (u64, i128)>,
+        corrected: impl Iterator<Item = u64>,
+    ) -> Option<i128> {
         let (mut undated, now_ms, dated_start_ms) = (sum, time.time_ms, (time.clock_ms() + 1).saturating_sub(ms));
         for (at_ms, amount) in dated {
             if time.clock_ms() < self.due_ms {
+                self.lowered_ms = self.lowered_ms.max(self.from_ms);
                 self.from_ms = self.from_ms.min(dated_start_ms);
                 self.due_ms = (self.from_ms + ms).saturating_sub(1);
             }
@@ -31,6 +42,9 @@ impl Window {
                 self.total += amount;
             }
         }
+        self.doubts.extend(corrected.filter(|at_ms| (self.from_ms..self.lowered_ms).contains(at_ms)));
+        self.doubts.retain(|&at_ms| at_ms >= dated_start_ms);
+        self.doubts.iter().max().into_iter().for_each(|&at_ms| _ = self.readings.entry(at_ms).or_default());
         self.waves.extend((undated != 0).then_some((now_ms, undated)));
         self.total += undated;
         let start_ms = (now_ms + 1).saturating_sub(ms);
@@ -40,7 +54,7 @@ impl Window {
             (self.from_ms, self.due_ms) = (oldest.key() + 1, oldest.key() + ms);
             self.total -= oldest.remove();
         }
-        self.total
+        self.doubts.is_empty().then_some(self.total)
     }
 }
 

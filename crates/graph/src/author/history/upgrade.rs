@@ -3,7 +3,7 @@
 use super::{ERA_SIZE, History, Past};
 use crate::author::ports::reads::OverTime;
 use crate::formula::Formula;
-use crate::series::{Series, time_of};
+use crate::series::time_of;
 use crate::{Data, InputView, Wave};
 
 impl History {
@@ -12,15 +12,14 @@ impl History {
     }
 
     /// If this wave has made the input a formula, though the graph is the same, lets that hold for earlier times too.
-    /// Gives the latest time at which the input or one of its sources is known to have changed.
+    /// Gives `None` if it has not.
     #[cold]
-    pub(crate) fn backdate<T: Data, P>(&mut self, input: &InputView<T, OverTime>, wave: &Wave<P>) -> Option<u64> {
+    pub(crate) fn backdate<T: Data, P>(&mut self, input: &InputView<T, OverTime>, wave: &Wave<P>) -> Option<()> {
         let (formula, past) = (input.formula()?, self.past.as_mut()?);
         past.eras.last().filter(|era| era.end_ms == wave.time_ms() && era.definition.is_none())?;
         let from_ms = past.explained_from_ms(formula, wave.room() / ERA_SIZE);
         past.eras.end_last_by(from_ms);
-        let readings = formula.leaves().flat_map(|leaf| past.keys_of(leaf)).filter_map(Series::newest);
-        readings.map(time_of).chain(past.waves.newest()).max()
+        Some(())
     }
 }
 

@@ -27,8 +27,8 @@ pub struct Bill<N: Number = i64, P = ()> {
     prices: History,
     ledger: Option<Box<Ledger<N>>>,
     pools: Pools<N>,
-    /// Until it has run by later rules: whether it has charged anything by rule set two.
-    has_charged_by_rule_set_two: Option<bool>,
+    /// Until it has run by later rules.
+    by_rule_set_two: Option<rule_set_two::Charged>,
     #[serde(skip)]
     params: PhantomData<fn(P)>,
 }
@@ -77,6 +77,7 @@ struct Ledger<N: Number> {
 #[serde(bound = "")]
 struct Entry<N: Number> {
     is_taken_back: bool,
+    /// It has a date, or has had the price of a later date. So it does not keep a price by the order of the waves.
     is_dated: bool,
     /// How far the clocks were behind an undated amount's wave time.
     behind_ms: i64,
@@ -98,6 +99,7 @@ struct Pricing<'a, N: Number> {
     price: &'a View<'a, Timeline<N>>,
     now_ms: u64,
     behind_ms: i64,
+    rule_set: RuleSet,
     growth: &'a mut Growing<N>,
     /// The last run of errors that it has walked through, and the price at its end.
     errors: Option<(Range<u64>, Option<Result<N>>)>,
@@ -122,7 +124,7 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
     #[inline]
     fn react(&mut self, (price, meters): View<Self::Inputs>, wave: &mut Wave<P>) -> Result<N> {
         let (shift, mut growth) = (self.prices.follow(&price, wave), Growing::new(wave));
-        if wave.rule_set() > RuleSet::Two && self.has_charged_by_rule_set_two.is_some() {
+        if wave.rule_set() > RuleSet::Two && self.by_rule_set_two.is_some() {
             self.leave_rule_set_two(&price, wave);
         }
         let Self { owed, unpriced, prices, ledger, pools, .. } = self;
@@ -133,6 +135,7 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
             price: &price,
             now_ms: wave.time_ms(),
             behind_ms,
+            rule_set: wave.rule_set(),
             growth: &mut growth,
             errors: None,
             last: None,
@@ -189,7 +192,7 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
         growth.follows_error = price.previous().is_err();
         growth.pass_on(wave);
         if wave.rule_set() == RuleSet::Two {
-            self.note_rule_set_two();
+            self.note_rule_set_two(wave.time_ms());
         }
         if let Some(at_ms) = self.ledger.as_ref().and_then(|ledger| ledger.unknown_ms) {
             return Err(Error::unknown(at_ms));
@@ -210,7 +213,7 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
     }
 
     fn complete_upgrade(&mut self, _: &P) {
-        self.note_rule_set_two();
+        self.note_rule_set_two(0);
     }
 }
 
@@ -261,6 +264,12 @@ impl<N: Number> Pricing<'_, N> {
         (u64::MAX, Some(self.price.value()))
     }
 
+    /// Whether the price that this time has just been given is the next good one, and is dated ahead.
+    fn has_borrowed_ahead(&self, at_ms: u64) -> bool {
+        let is_ahead = |times: &Range<u64>| times.contains(&at_ms) && (self.now_ms + 1..u64::MAX).contains(&times.end);
+        self.rule_set > RuleSet::Two && self.errors.as_ref().is_some_and(|(times, _)| is_ahead(times))
+    }
+
     fn is_error_at(&mut self, at_ms: u64) -> bool {
         matches!(self.prices.at(self.price, at_ms), Some(Err(_)))
     }
@@ -293,6 +302,7 @@ impl<N: Number> Ledger<N> {
         let Some(price) = pricing.price_at(at_ms, entry.date_ms(at_ms)) else {
             return self.keep_priceless(at_ms, &entry);
         };
+        entry.is_dated |= pricing.has_borrowed_ahead(at_ms);
         pricing.charge(at_ms, &mut entry, price.ok());
         self.hold_if_unpriced(at_ms, &entry);
         if entry.price.is_none() || at_ms >= pricing.price.open_from_ms(pricing.now_ms) {
@@ -376,9 +386,11 @@ impl<N: Number> Ledger<N> {
         for (place @ (at_ms, _), mut entry) in self.entries_within(times).into_iter().filter(|(_, it)| is_due(it)) {
             match (pricing.price_at(at_ms, entry.date_ms(at_ms)), entry.price) {
                 (Some(price), old) => {
+                    let takes_a_date = !entry.is_dated && pricing.has_borrowed_ahead(at_ms);
+                    entry.is_dated |= takes_a_date;
                     pricing.charge(at_ms, &mut entry, price.ok());
                     self.hold_if_unpriced(at_ms, &entry);
-                    if entry.price != old {
+                    if entry.price != old || takes_a_date {
                         self.entries.insert(place, entry);
                     }
                 }

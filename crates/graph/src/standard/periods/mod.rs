@@ -5,6 +5,7 @@ mod close;
 use super::calendar::{Period, QUARTER_HOUR_MS, Zone};
 use super::growing::ByDate;
 use super::saved_as;
+use crate::graph::totals::Followed;
 use crate::{Custom, ExactSum, Feeds, Input, Number, Reactor, Result, RuleSet, View, Wave};
 pub use close::Close;
 use serde::{Deserialize, Serialize};
@@ -91,8 +92,10 @@ struct Growth<N: Number> {
     /// What it has passed on since then, and has been counted or is left to its next value.
     told: N::Sum,
     deferred: N::Sum,
-    /// The input that all this is of. Rules 2 leave it empty.
-    input: String,
+    /// The name and the shape of the input that all this is of. Rules 2 leave it out.
+    input: Option<(String, u64)>,
+    /// `last_good` is from a wave of rules 2, by which a float did not pass on all its growth.
+    is_from_rule_set_two: bool,
 }
 
 /// The fields of a [`Growth`] in format 2.
@@ -108,18 +111,20 @@ impl<N: Number> Growth<N> {
     }
 
     /// Starts afresh on another input, whose values say nothing of the last one's. Gives what was left to those.
-    fn leave_for(&mut self, input: &str) -> N::Sum {
-        if self.input.is_empty() {
-            self.input.push_str(input);
-        } else if self.input != input {
-            return std::mem::replace(self, Self { input: input.into(), ..Self::default() }).deferred;
+    fn leave_for(&mut self, name: &str, shape: u64) -> N::Sum {
+        let input = || Some((name.to_owned(), shape));
+        match &self.input {
+            None => (self.input, self.is_from_rule_set_two) = (input(), self.last_good.is_some()),
+            Some(known) if known.0 == name && known.1 == shape => {}
+            Some(_) => return std::mem::replace(self, Self { input: input(), ..Self::default() }).deferred,
         }
         N::Sum::default()
     }
 
     /// This wave's growth by date, and what has none.
     fn follow(&mut self, total: &View<Input<N>>, rule_set: RuleSet) -> (Vec<(u64, N::Sum)>, N::Sum) {
-        let left = if rule_set == RuleSet::Two { N::Sum::default() } else { self.leave_for(total.name()) };
+        let Followed { shape, tells_all } = total.followed();
+        let left = if rule_set == RuleSet::Two { N::Sum::default() } else { self.leave_for(total.name(), shape) };
         let before = total.previous().ok().or(self.last_good).filter(|_| !total.has_jumped());
         self.last_good = total.value().ok().or(before);
         let (mut sums, mut has_told) = (ByDate::new(if rule_set == RuleSet::Two { 1 } else { QUARTER_HOUR_MS }), false);
@@ -143,7 +148,9 @@ impl<N: Number> Growth<N> {
         let told = std::mem::take(&mut self.told);
         self.deferred = N::Sum::default();
         // Two floats differ by their rounding too, which is no growth.
-        if let Some(before) = before.filter(|_| N::IS_EXACT || !has_told || total.previous().is_err()) {
+        let has_told_all = !std::mem::take(&mut self.is_from_rule_set_two) && tells_all;
+        let may_have_more = if total.previous().is_err() { !has_told_all } else { !has_told };
+        if let Some(before) = before.filter(|_| N::IS_EXACT || may_have_more) {
             undated.add(now);
             undated.remove(before);
             undated.remove_sum(&told);
