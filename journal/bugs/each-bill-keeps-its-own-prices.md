@@ -1,11 +1,19 @@
 # A bill lacks past prices that the graph once had
 
-**Open.** It was in the journal.
+**Open, but less so.** It was in the journal.
 
-**How it shows.** On 6,000 reactors, with a price that changes in every wave, a reading that is 10 s late makes a bill unknown until it is given a `fallback_price`.
+**How it shows.** On 6,000 reactors, with a price that changes in every wave, a reading that was 10 s late made a bill unknown until it was given a `fallback_price`.
 
-**Cause.** Each bill keeps its own history of its price, in its share of the room.
+**Cause.** Each bill keeps its own history of its price. Its room was an equal share among all reactors, though most keep none.
 
-**Ruled out.** Keeping a minute in each bill only moves the limit. By estimate, an hour of 100 changes a second in 2,000 bills is 2 GB for each copy.
+**What was done.** Once a bill has met a date, it shares the room only with the reactors that have a `Timeline` input. With 400 bills among 6,000 reactors it keeps 20,000 changes, where it kept 1,333.
+An edit that adds other reactors takes none of that. `reactors_without_a_history_take_no_room_from_a_bill_with_dated_readings` shows it.
+
+**Cost.** Such a bill's state grows to that size. All histories together still have room for 8,000,000 changes, on up to 7,800 bills.
+
+**Still open.** Before its first date a bill keeps as little as before, so that graphs without dates pay nothing. An older reading still makes it unknown, and adding bills still takes room from the others.
+No room is enough: a source remembers 41 days, in which a price of 100 changes a second has 354 million values.
+
+**Not tried.** One history for each price would go further. To give the same result in every cut and replay, it has to be state of the price's signal that each cell's copy has in full, where a copy has only the value today.
 
 **Test.** `a_reading_that_is_seconds_late_finds_its_price_on_a_large_graph`, which is expected to fail.

@@ -47,7 +47,7 @@ impl Graph {
         });
         let mut instance = Instance::new(self.name(reactor), setup.clone(), Wirings::new(self).of(reactor), inputs);
         (instance.passing, instance.board.room) = (self.passing(reactor), self.room());
-        instance.board.rule_set = self.rule_set();
+        (instance.board.rule_set, instance.board.dated_room) = (self.rule_set(), self.dated_room());
         instance.board.followed.extend(self.followed_by(reactor).map(|input| (0, self.followed(input))));
         instance.wants = self.ported(reactor).map(|(input, port)| self.wants(reactor, input, port)).collect();
         (instance.board.tuner, instance.chunk_bytes) = (Some(self.tuner()), self.kinds().chunk_bytes());
@@ -63,7 +63,8 @@ impl Instance {
         wiring: u32,
         inputs: impl Iterator<Item = (String, Role, Option<Formula>)>,
     ) -> Self {
-        let mut board = Board { room: crate::limits::room(1), ..Board::default() };
+        let room = crate::limits::room(1);
+ let mut board = Board { room, dated_room: room, ..Board::default() };
         let (mut input_names, mut roles, mut slots) = (Vec::new(), Vec::new(), Vec::new());
         for (slot, (name, role, formula)) in (0..).zip(inputs) {
             board.signals.push(Live::new(Value::Int(0), role));

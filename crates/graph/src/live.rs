@@ -38,6 +38,8 @@ pub struct Board {
     pub(crate) recent: BTreeMap<u32, Recent>,
     /// See [`Wave::room`](crate::Wave::room).
     pub room: usize,
+    /// See [`Graph::dated_room`].
+    pub(crate) dated_room: usize,
     pub rule_set: crate::RuleSet,
     /// Set when a reactor asks what is new in the wave, or what was before it.
     pub(crate) has_looked_back: std::cell::Cell<bool>,

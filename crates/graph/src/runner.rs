@@ -11,7 +11,7 @@ use crate::formula::{Barred, barring};
 use crate::graph::Setup;
 use crate::guard::{Activity, faulty_price, guarded, watched};
 use crate::kinds::Migration;
-use crate::live::Wires;
+use crate::live::{Board, Wires};
 use crate::state::{Codec, Form, NEW_KIND};
 use crate::{Chunk, Data, Error, History, Ports, Reactor, Result, SetAside, Value, Wave};
 use serde::{Deserialize, Serialize};
@@ -198,8 +198,8 @@ pub(crate) fn migration<Old: Reactor, New: Reactor>(convert: fn(Old) -> Result<N
 impl<R: Reactor> Body for Typed<R> {
     fn react(&mut self, call: &mut Call<'_>, wake_ms: &mut Option<u64>) -> Outcome {
         let outcome = self.codec.call(Activity::Run, || {
-            let (passed, room, rule_set) = (call.passed.take(), call.wires.board.room, call.wires.board.rule_set);
-            let wave = &mut Wave { moment: call.moment, params: self.params.get(), wake_ms, passed, room, rule_set };
+            let (passed, &Board { room, dated_room, rule_set, .. }) = (call.passed.take(), call.wires.board);
+            let wave = &mut Wave { moment: call.moment, params: self.params.get(), wake_ms, passed, room, dated_room, rule_set };
             let output = self.state.react(R::Inputs::view(call.wires), wave)?;
             if let Some(keys) = self.keys.as_mut().filter(|_| R::Output::TYPE.is_keyed()) {
                 let value = keys.take(output.into_changes(), Some(call.shown).filter(|_| !wave.is_start()));

@@ -15,7 +15,7 @@ def scenario():
         {
             "sources": [{"name": "spot", "starts_empty": True}, {"name": "meter", "merge": "sum"}, {"name": "other"}],
             "reactors": [reactor("bill", "bill", ["spot", "meter"])]
-            + [reactor(f"other/{n}", "sum", ["other"]) for n in range(5999)],
+            + [reactor(f"other/{n}", "bill", ["other", "other"]) for n in range(5999)],
         }
     )
     first = cluster.write([update("meter", 1)])

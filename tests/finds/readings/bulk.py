@@ -50,7 +50,7 @@ def run(seed):
                 reactor(f"{bill}/close", "close", [bill], **day),
             ]
     graph = {"sources": sources, "reactors": reactors}
-    padding = [reactor(f"other/{n}", "sum", ["other"]) for n in range(8000 * is_tight)]
+    padding = [reactor(f"other/{n}", "bill", ["other", "other"]) for n in range(8000 * is_tight)]
     settings = rng.choice([[], ["cell_state_bytes=200000"], ["cell_state_bytes=50000", "blob_bytes=65536"]])
     cluster = Cluster(dict(graph, reactors=reactors + padding), nodes=rng.choice([3, 5]), settings=settings)
     model, frames, wrong, unknown = Model(graph), cluster.follow("*/close"), {}, set()

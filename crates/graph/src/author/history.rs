@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Most graphs never date a reading, so until one comes a history keeps only this share of what it may.
+/// Most graphs never date a reading, so until one comes a history keeps only this share of a reactor's room.
 const UNDATED_SHARE: usize = 8;
 /// An earlier definition takes about as much room as this many values.
 const ERA_SIZE: usize = 16;
@@ -100,10 +100,10 @@ impl History {
     #[cold]
     fn follow_graph<T: Data, P>(&mut self, input: &InputView<T, OverTime>, wave: &Wave<P>) -> bool {
         if let Some(earlier) = input.earlier().filter(|earlier| earlier.has_eras()) {
-            self.begin_with(earlier, input.formula(), wave.room());
+            self.begin_with(earlier, input.formula(), wave.dated_room);
             return false;
         }
-        self.recall_new_sources(input, wave.room());
+        self.recall_new_sources(input, wave.dated_room);
         let definition = input.formula().map(Formula::definition);
         if self.past.as_ref().and_then(|past| past.eras.present.as_ref()) == definition.as_ref() {
             return false;
@@ -115,7 +115,7 @@ impl History {
             );
             past.eras.present = definition;
         } else {
-            past.begin_era(definition, wave.time_ms(), wave.number(), wave.room());
+            past.begin_era(definition, wave.time_ms(), wave.number(), wave.dated_room);
         }
         !is_blank
     }
@@ -320,7 +320,7 @@ impl Past {
         self.has_met_a_date |= change.at_ms.is_some();
         let (stamp, room) = (stamp(change.at_ms, wave.time_ms()), self.room(wave));
         if wave.is_start() {
-            return self.recall(leaf, change, wave.room());
+            return self.recall(leaf, change, wave.dated_room);
         }
         let series = self.enter(leaf, change, wave.time_ms(), room);
         let Some(from_ms) = change.at_ms else { return shift.is_from_now = true };
@@ -346,7 +346,7 @@ impl Past {
     }
 
     fn room<P>(&self, wave: &Wave<P>) -> usize {
-        if self.has_met_a_date { wave.room() } else { wave.room() / UNDATED_SHARE }
+        if self.has_met_a_date { wave.dated_room } else { wave.room() / UNDATED_SHARE }
     }
 
     fn keys_of(&self, leaf: &Leaf) -> impl Iterator<Item = &Series> {

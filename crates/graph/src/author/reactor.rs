@@ -69,6 +69,7 @@ pub struct Wave<'a, P = ()> {
     /// `None` if no reader needs it.
     pub(crate) passed: Option<&'a mut Passed>,
     pub(crate) room: usize,
+    pub(crate) dated_room: usize,
     pub(crate) rule_set: RuleSet,
 }
 

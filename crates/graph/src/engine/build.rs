@@ -72,12 +72,12 @@ impl Engine {
             let Some((history, is_outdated)) = owned.runner.history() else { continue };
             for (id, leaf) in formula.sources() {
                 if is_outdated && history.lacks(leaf) {
-                    history.recall(leaf, &recall(&self.graph, id, leaf, saved(id))?, self.board.room);
+                    history.recall(leaf, &recall(&self.graph, id, leaf, saved(id))?, self.board.dated_room);
                 } else if self.graph.rule_set() > crate::RuleSet::Two
                     && history.has_missed(leaf)
                     && let state @ Some(_) = saved(id).filter(|saved| !saved.state.is_empty())
                 {
-                    history.catch_up(formula, leaf, recall(&self.graph, id, leaf, state)?, self.board.room);
+                    history.catch_up(formula, leaf, recall(&self.graph, id, leaf, state)?, self.board.dated_room);
                 }
             }
         }
@@ -182,6 +182,7 @@ impl Engine {
                 followed,
                 tuner: Some(graph.tuner()),
                 room: graph.room(),
+                dated_room: if reactors.is_empty() { 0 } else { graph.dated_room() },
                 rule_set: graph.rule_set(),
                 ..Board::default()
             },

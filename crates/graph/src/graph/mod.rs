@@ -41,7 +41,6 @@ use partition::{Classes, Partition};
 use section::{FoldedSection, SECTION_LEN, Section};
 use serde::{Deserialize, Serialize};
 use setup::admit;
-use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -63,7 +62,7 @@ pub struct Graph {
     setups: Vec<Setup>,
     signals: Signals,
     readers: OnceLock<Readers>,
-    passing: OnceLock<BTreeMap<SignalId, Passing>>,
+    passing: OnceLock<passing::Survey>,
 }
 
 /// All that does not depend on the program's code.

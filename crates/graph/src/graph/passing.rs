@@ -24,6 +24,14 @@ pub(crate) struct Passing {
     pub reports: bool,
 }
 
+/// What takes a look at every reactor.
+#[derive(Default)]
+pub(super) struct Survey {
+    passing: BTreeMap<SignalId, Passing>,
+    /// How many reactors read an input over time.
+    histories: usize,
+}
+
 impl Passing {
     fn add(&mut self, Self { own, sources, dates, reports }: Self) {
         self.own |= own;
@@ -48,15 +56,24 @@ impl Passing {
 impl Graph {
     /// The first call reads all reactors' inputs, if some kind of the graph takes dated changes.
     pub(crate) fn passing(&self, reactor: SignalId) -> Passing {
-        let found = self.passing.get_or_init(|| self.find_passing()).get(&reactor).copied().unwrap_or_default();
+        let found = self.survey().passing.get(&reactor).copied().unwrap_or_default();
         Passing { own: found.own || self.setup(reactor).kind.has_increments, ..found }
     }
 
-    fn find_passing(&self) -> BTreeMap<SignalId, Passing> {
-        let mut passing = BTreeMap::<SignalId, Passing>::new();
+    /// How many changes a [`History`](crate::History) keeps once it has met a date. Only those that have one share the room.
+    pub(crate) fn dated_room(&self) -> usize {
+        if self.rule_set() == RuleSet::Two { self.room() } else { limits::room(self.survey().histories) }
+    }
+
+    fn survey(&self) -> &Survey {
+        self.passing.get_or_init(|| self.find_passing())
+    }
+
+    fn find_passing(&self) -> Survey {
+        let (mut passing, mut histories) = (BTreeMap::<SignalId, Passing>::new(), 0);
         let mut ports = self.setups.iter().flat_map(|setup| &setup.kind.ports);
         if !ports.any(|port| port.reads_past || port.reads_each_update) {
-            return passing;
+            return Survey::default();
         }
         let is_stateless: Vec<_> = self.setups.iter().map(|setup| setup.is_stateless(self.rule_set())).collect();
         let is_authors: Vec<_> = self.setups.iter().map(|setup| !self.kinds.is_standard(&setup.kind.name)).collect();
@@ -71,6 +88,7 @@ impl Graph {
                 || may_share && *verdicts.entry(input).or_insert_with(|| self.has_few_upstream(input))
         };
         self.each_reactor(|setup, inputs| {
+            histories += usize::from(self.setups[setup].kind.ports.iter().any(|port| port.reads_past));
             let size_of = |&input: &SignalId| place(input).map_or(1, |place| sizes[place]);
             let ports = self.setups[setup].kind.ports_for(inputs.len()).expect("the graph is checked");
             for (input, port) in inputs.iter().zip(ports).filter(|(input, _)| !self.is_source(**input)) {
@@ -93,7 +111,7 @@ impl Graph {
             }
             end = reactor;
         }
-        passing
+        Survey { passing, histories }
     }
 
     /// The reader and all others that would run the same price of this kind for a time in the past, rising.

@@ -24,7 +24,7 @@ fn after_a_long_wait<T>(case: impl Fn(&mut Rig) -> T) -> [T; 2] {
         plain("both", "sum", &["waiting", "bill"]),
         reactor("close", "close", &["both"], json!({"zone": "UTC", "period": "hour"})),
     ];
-    signals.extend((0..8000).map(|number| plain(&format!("r{number}"), "max", &["other"])));
+    signals.extend((0..8000).map(|number| plain(&format!("r{number}"), "bill", &["other", "other"])));
     by_both_rules(&signals, |rig| {
         (0..2000).for_each(|second| _ = rig.write("m", 1).wave_without_failover(NOW + second * 1000));
         case(rig.wave(NOW + HOUR))
@@ -157,6 +157,20 @@ fn a_bill_that_waits_for_a_price_does_not_go_through_its_past_at_each_change() {
     (0..200).for_each(|step| _ = rig.write("spot", step).write("m", 1).wave_without_failover(NOW + step * MINUTE));
     assert!(RUNS.get() < 10 * 200, "{} runs", RUNS.get());
     assert_eq!(rig.write("fee", 1).wave(NOW + 200 * MINUTE).get("bill"), 200 * 200);
+}
+
+#[test]
+fn reactors_without_a_history_take_no_room_from_a_bill_with_dated_readings() {
+    let mut signals = vec![source("p", "sum"), source("m", "last"), source("other", "last")];
+    signals.extend([plain("price", "total", &["p"]), plain("bill", "bill", &["price", "m"])]);
+    signals.extend((0..5600).map(|number| plain(&format!("r{number}"), "max", &["other"])));
+    signals.extend((0..400).map(|number| plain(&format!("b{number}"), "bill", &["other", "other"])));
+    let ends = by_both_rules(&signals, |rig| {
+        rig.reading("m", 0, 1, Some(NOW - 1));
+        (0..18_000).for_each(|step| _ = rig.write("p", 1).wave_without_failover(NOW + step * 10));
+        rig.reading("m", 0, 5, Some(NOW + 10)).wave(NOW + 3 * MINUTE).get("bill").as_i64()
+    });
+    assert_eq!(ends, [None, Some(10)]);
 }
 
 #[test]
