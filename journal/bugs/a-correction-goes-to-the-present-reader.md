@@ -22,11 +22,21 @@ a `register` has moved, its readers note each increment, and they look at each f
 | `late_readings_stall_added_readers` | Each of 2,000 added bills noted each late reading | The source notes it once |
 | `what_if_of_the_same_graph_differs` | The other graph lost the times from before the move, or the register's place ahead of its former reader | It keeps the first, and is made by an edit of the real one |
 
+**Third fix: registers.** A `register` or `energy` dropped a meter's samples with its input, and showed an error for their correction. If the meter came back, corrections of its first stay were
+left out without a word, and one that was added later took a correction for a new reading. Now each *stay* of an input keeps its samples, and gets every change of the source. The next stay has the last
+eight as foreign samples, whose increments it does not count. Both follow the changes of what they share. This costs a run for each wave with a reading of a former input, and the
+samples until the source forgets them or is removed. A late reading from before a move is now the old reader's. `moves_keep_the_sum_over_all_readers` compares two readers with one that had the meter all along.
+
+**Fourth fix: kinds that read input by input.** An input's own `changes()` now end with its amends, so the new reader is right. The runner notes what a kind asks of its list. One that takes changes
+input by input is shown a former input, unless it has asked for a place or a value. To show it to all would break `weights[input.index()]`, and sums of values. A kind that has then missed a correction shows an error.
+This costs three bytes in the state of such a kind.
+
+**The oracle** took its tenures from the graph. It now finds them by comparing the graphs of each change. Its tests had made most changes without an edit, so that neither side had any.
+
 **Still open.**
-- A `register` or `energy` drops a meter's samples with its input, so it cannot follow the correction. It now sets that aside and shows an error, and so does the one that went on
-  from that reading. To give numbers, it would have to keep the samples of every former input, and the new one would have to tell its own increments from those that it took over.
-- If a meter comes back to a `register` that it had left, corrections of its first stay are taken for another's, and left out without an error.
-- A user's kind that reads each input's `changes()` apart misses the correction, and the new reader takes it. A list has no place for an input that has left.
+- A kind with a `PerInput` drops a former input's state, and is right without the correction. If it has a total beside that, it is wrong, and nothing tells the two apart. An error would stop the first sort for nothing.
+  A keyed output cannot show the error, since its readers would miss changes. `a_total_beside_state_by_input_gets_a_former_inputs_corrections` shows it.
+- The next reader of a `register` judges doubtful readings by the last eight, and not by the meter's whole past.
 - Increments of users' kinds have no identity, so they go to the present readers.
 - Nothing is known of moves under earlier releases. A tenure also ends if its `register` is rewired to depend on the former reader.
 
@@ -37,5 +47,6 @@ amends that cancel. The cause was older: a bill dated its growth by a term that 
 revises increments which it never passed on, after it takes a meter over. Those go by their date.
 
 **Tests.** `tests/finds/changes/correction_goes_to_the_new_feeder.py` and `correction_misses_a_former_bill_of_a_register.py`, `crates/graph/tests/graph/tenures.rs`,
-and `they_agree_on_corrections_after_meters_have_moved`. `correction_misses_a_former_register.py` takes an error for a number.
-With `--no-errors` it shows what is open, as do the two tests in `tenures.rs` that are expected to fail.
+and `they_agree_on_corrections_after_meters_have_moved`. `correction_misses_a_former_register.py` no longer takes an error for a number.
+A model tester of the operator's tools found two of the third fix's cases on real processes: `added_register_bills_a_corrected_past.py`, in which a bill went from 400 to 18,398,
+and `moved_energy_takes_anothers_correction.py`.

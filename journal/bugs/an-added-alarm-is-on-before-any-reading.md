@@ -17,7 +17,9 @@ them, and one of those zeros has never changed. The edit for a whole file lists 
 quarantined reactor again. It now leaves out an alarm that is on already, and one that rests on state or on a user's kind.
 `changes/edit_is_refused_for_an_alarm_that_stays_off.py` and `edit_runs_a_quarantined_reactor.py` test that.
 
-**Still open.** So the second sort can still come on by a default. The script shows it with `--behind-state`.
+**Third fix.** So the second sort could still come on by a default, as the script showed with `--behind-state`. The leader now takes the value that such a reactor shows, and holds it to rest on a default if it reads
+the value of one. It starts only those that are new, or that the edit may move, and none that shows an error. An alarm that would be off at the graph's start is on for what it has read, and passes.
+`so_is_one_behind_state_or_an_authors_kind_but_only_if_that_zero_brings_it_on` tests it.
 
 **Cost.** A stated 0 that has never changed must be stated again in such an edit. A dry run does not make this check. Defaults of `Custom` types are not doubted.
 

@@ -11,7 +11,11 @@ Its inputs do not count as new, so a running delay goes on. An author's kind can
 
 **Cost.** One wave runs nearly all reactors. For an author's reactor on sources with short names, each of those is compared with all sources, once.
 
-**Still open.** If the source that an author's reactor used to read has been removed, nothing tells of the rewiring. The reactor is right from its input's next update.
-Running all authors' reactors would change the values of those that count runs or read updates. `an_authors_reactor_whose_old_source_is_gone_runs_too` shows it.
+**Second fix.** If the old source has been removed, no hash tells of the rewiring. An author's reactor without state is now started once on its inputs' values, if it reads a source with a short name. It runs if it gives
+another value than it shows, and has asked for nothing but values. `an_authors_reactor_whose_old_source_is_gone_runs_too` tests it.
+
+**Still open, and why.** Take a kind that counts its runs, and two clusters of 7880328 with the same graph at the end. One rewired the reactor from a source that it then removed, and the other never had that source.
+They can store the same bytes for it, yet the first owes it a run and the second must not give it one. Only the log of the edit tells them apart, and that may be gone. To try a copy of a reactor with state would take made-up
+times and values, on which sound code may hang. Such a reactor is right from its input's next update. `so_does_one_with_state` shows it.
 
 **Tests.** `a_reactor_whose_rewiring_was_missed_runs_when_the_rules_are_raised`, `a_running_delay_goes_on_when_the_rules_are_raised`, and `tests/finds/operator/upgrade_keeps_a_wrong_alarm.py`.

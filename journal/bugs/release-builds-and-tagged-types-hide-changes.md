@@ -5,7 +5,11 @@
 **Overflow.** A library cannot set its users' compiler flags. The tutorial's crate now has `overflow-checks` for its release build, so an overflow is
 the same error as in a debug build. It costs a check for each operation in the user's own code.
 
-**Still open.** Serde buffers a tagged or flattened value before the type asks for anything, so a shape is found by offering values and noting what is
-missed. An optional field is never missed, and its name is in no list that a deserializer sees. Writing a value out shows the names of some, but not
-their types. It would take a derive of Wavefront's own on every such type, which was not built. `a_changed_optional_part_of_a_tagged_type_is_noticed`
-shows it, and is expected to fail.
+**Tagged types.** Serde buffers a tagged or flattened value before the type asks for anything, so a shape is found by offering values and noting what is
+missed. An optional field is never missed. We first held that only a derive of Wavefront's own could find it. But serde takes a field's number for its name, and
+tells the name when the field comes twice. `state/parts.rs` finds optional fields so, and the contents of lists, maps and variants. A flattened field has no number,
+so the names in the type's default are tried. The hash is a new entry, `parts of type …`, which a graph of an earlier release gets with its next change.
+`a_changed_optional_part_of_a_tagged_type_is_noticed` and `so_are_names_contents_and_flattened_fields` test it.
+
+**Still open.** An `untagged` enum drops the complaints of its variants, so no name comes out. A flattened optional field that the default lacks has neither a number
+nor a known name. `a_renamed_field_of_an_untagged_type_is_noticed` shows the first.

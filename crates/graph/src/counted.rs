@@ -9,14 +9,36 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// A correction that a reactor gets beside its inputs' changes.
+/// A change that a reactor gets beside its inputs' changes.
 #[derive(Clone, Debug)]
 pub struct Amend {
     /// The name of the signal that made it.
     pub input: Arc<str>,
     pub change: Change<Value>,
+    pub sort: Amending,
+}
+
+/// The numbers tell apart the amends of one change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Amending {
+    /// The reactor counted its reading more often than the list has it.
+    Adds(u32),
     /// It is the opposite of a change in the list, whose reading the reactor never counted.
-    pub is_undoing: bool,
+    Undoes(u32),
+    /// Any change of a source that a `register` or an `energy` has lost. Those know by themselves what they counted.
+    Relays,
+    /// It has no change, and tells one of those, when its inputs are new, that it has a tenure of the signal.
+    Names,
+}
+
+impl Amend {
+    pub fn naming(input: &str) -> Self {
+        Self { input: input.into(), change: Change::JUMP, sort: Amending::Names }
+    }
+
+    pub fn is_undoing(&self) -> bool {
+        matches!(self.sort, Amending::Undoes(_))
+    }
 }
 
 /// Inputs are known by the hashes of their names.
@@ -89,12 +111,13 @@ impl Spells {
 
     fn amends(&self, input: &str, change: &Change<Value>, times: u32) -> impl Iterator<Item = Amend> {
         let is_undoing = times < self.times;
-        (0..times.abs_diff(self.times)).map(move |_| {
+        (0..times.abs_diff(self.times)).map(move |nth| {
             let mut change = change.clone();
             if is_undoing {
                 std::mem::swap(&mut change.old, &mut change.new);
             }
-            Amend { input: input.into(), change, is_undoing }
+            let sort = if is_undoing { Amending::Undoes(nth) } else { Amending::Adds(nth) };
+            Amend { input: input.into(), change, sort }
         })
     }
 }

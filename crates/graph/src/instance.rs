@@ -173,6 +173,11 @@ impl Instance {
         self.board.recent.clear();
     }
 
+    /// Whether the reactor has asked what is new in a wave, or what was before it.
+    pub(crate) fn has_looked_back(&self) -> bool {
+        self.board.has_looked_back.get()
+    }
+
     pub fn value(&self) -> &Value {
         &self.value
     }

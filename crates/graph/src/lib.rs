@@ -77,7 +77,7 @@ pub use chunk::{Chunk, SavedState};
 #[doc(hidden)]
 pub use chunk::{scoped, use_default_chunks};
 #[doc(hidden)]
-pub use counted::Amend;
+pub use counted::{Amend, Amending};
 pub use dating::check_at_ms;
 pub use edit::{Edit, Retune, Rewire};
 pub use engine::{Crossing, Engine, Outputs, Rise, SignalState, Slot, Unsaved};

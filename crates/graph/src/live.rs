@@ -43,6 +43,9 @@ pub struct Board {
     pub rule_set: crate::RuleSet,
     /// Set when a reactor asks what is new in the wave, or what was before it.
     pub(crate) has_looked_back: std::cell::Cell<bool>,
+    /// For the reactor that runs: see [`habits`](crate::author::habits).
+    pub(crate) habits: std::cell::Cell<u8>,
+    pub(crate) shows_former: std::cell::Cell<bool>,
 }
 
 type Recent = Box<dyn Fn() -> Vec<Change<Value>> + Send + Sync>;

@@ -1,6 +1,7 @@
 //! One reactor with its type erased: running it, catching its panics, and saving it.
 
 use crate::append::append;
+use crate::author::habits::Habits;
 use crate::author::history::converting_histories;
 use crate::author::keyed::Keys;
 use crate::author::reactor::{Moment, Passed};
@@ -251,6 +252,8 @@ pub(crate) struct Runner {
     awaits_new_rules: bool,
     barred: Option<Barred>,
     pub counted: Option<Box<Counted>>,
+    /// Of an author's kind that has a list.
+    habits: Option<Box<Habits>>,
 }
 
 /// Comes before the [`Form`] and the reactor's own bytes.
@@ -271,7 +274,18 @@ impl Drop for Runner {
 impl Runner {
     pub fn new(setup: &Setup, wiring: u32) -> Self {
         let body = guarded(|| Ok(setup.recipe.create())).map_err(|error| error.to_string().into());
-        Self { body, wake_ms: None, wiring, wiring_seen: wiring, awaits_new_rules: false, barred: None, counted: None }
+        let has_list = setup.kind.ports.iter().any(|port| port.is_list && port.reads_each_update);
+        let habits = (has_list && setup.kind.codec.is_authors()).then(Box::default);
+        Self {
+            body,
+            habits,
+            wake_ms: None,
+            wiring,
+            wiring_seen: wiring,
+            awaits_new_rules: false,
+            barred: None,
+            counted: None,
+        }
     }
 
     fn set_body(&mut self, body: Result<Box<dyn Body>, Arc<str>>) {
@@ -291,6 +305,10 @@ impl Runner {
         let (counted, state) = match postcard::take_from_bytes(state)? {
             (Form::Counted, rest) => postcard::take_from_bytes(rest).map(|(counted, rest)| (Some(counted), rest))?,
             _ => (None, state),
+        };
+        let (habits, state) = match postcard::take_from_bytes(state)? {
+            (Form::Habits, rest) => postcard::take_from_bytes(rest)?,
+            _ => (Habits::default(), state),
         };
         let saved_kind = u32::from_le_bytes(header.kind);
         let migration = setup.migration_from(saved_kind.into());
@@ -320,6 +338,9 @@ impl Runner {
             }
         };
         self.set_body(body);
+        if let Some(own) = &mut self.habits {
+            **own = habits;
+        }
         (self.barred, self.counted) = (barred, counted);
         (self.wake_ms, self.wiring_seen) = (header.wake_ms, u32::from_le_bytes(header.wiring));
         Ok(())
@@ -332,6 +353,9 @@ impl Runner {
         append(out, &header).expect("a header encodes");
         self.barred.iter().for_each(|kinds| append(out, &Form::Barred(kinds.to_vec())).expect("text encodes"));
         self.counted.iter().for_each(|counted| append(out, &(Form::Counted, counted)).expect("numbers encode"));
+        for habits in self.habits.iter().filter(|habits| !habits.is_blank()) {
+            append(out, &(Form::Habits, habits)).expect("text encodes");
+        }
         let start = out.len();
         let (cause, outcome) =
             match self.body.as_ref().map(|body| setup.kind.codec.call(Activity::State, || body.save(out))) {
@@ -364,7 +388,7 @@ impl Runner {
     /// in what is saved until it has.
     pub fn accept_wiring(&mut self, earlier: impl FnOnce() -> u32, must_run: impl FnOnce() -> bool) {
         if self.is_outdated() && self.wiring_seen == earlier() {
-            self.awaits_new_rules = must_run();
+            self.awaits_new_rules = self.body.is_ok() && must_run();
             if !self.awaits_new_rules {
                 self.wiring_seen = self.wiring;
             }
@@ -418,7 +442,16 @@ impl Runner {
         self.wiring_seen = self.wiring;
         self.wake_ms.take_if(|wake_ms| call.moment.time.is_due(*wake_ms));
         match &mut self.body {
-            Ok(body) => staggered(self.wiring, || barring(&self.barred, || body.react(call, &mut self.wake_ms))),
+            Ok(body) => {
+                let Wires { board, names, slots, .. } = call.wires;
+                let mut habits = self.habits.as_mut().filter(|_| board.rule_set > crate::RuleSet::Two);
+                habits.iter_mut().for_each(|habits| habits.begin(board, call.moment.inputs_are_new));
+                let outcome = staggered(self.wiring, || barring(&self.barred, || body.react(call, &mut self.wake_ms)));
+                let is_listed = |name: &str| slots.iter().any(|&slot| names.name(slot) == name);
+                // The readers of a keyed output must not miss its changes.
+                let missed = habits.and_then(|habits| habits.end(board, is_listed)).filter(|_| body.keys().is_none());
+                missed.map_or(outcome, |error| call.give(Err(error)))
+            }
             Err(cause) => {
                 self.wake_ms = None;
                 call.give(Err(Error::new(cause)))

@@ -22,6 +22,7 @@ impl Pair {
     }
 
     fn change(&mut self, new: Graph) {
+        let new = self.graph.edited(&self.graph.edit_to(&new)).unwrap().graph;
         let (new, mut saved) = (Arc::new(new), BTreeMap::from_iter(self.engine.save()));
         let mut carry = |id| saved.remove(&new.predecessor(id, &self.graph)?);
         self.engine = Engine::new(new.clone(), &new.ids().collect::<Vec<_>>(), &mut carry).unwrap();
@@ -133,17 +134,18 @@ fn they_agree_on_readings_whose_price_is_redefined() {
     play_readings(redefine, |random| random.random_range(-50..100));
 }
 
+fn set_back_and_mended(time: WaveTime, gap_ms: u64, random: &mut Xoshiro256PlusPlus) -> WaveTime {
+    let clock_ms = match random.random_range(0..40) {
+        0 => time.clock_ms() - [1, 200, 3_000, 21_600_000].choose(random).unwrap(),
+        1 => time.time_ms + gap_ms,
+        _ => time.clock_ms() + gap_ms,
+    };
+    time.then(clock_ms.max(time.time_ms + gap_ms / 2), clock_ms)
+}
+
 #[test]
 fn they_agree_on_readings_while_the_clocks_are_set_back_and_mended() {
-    let next = |time: WaveTime, gap_ms: u64, random: &mut Xoshiro256PlusPlus| {
-        let clock_ms = match random.random_range(0..40) {
-            0 => time.clock_ms() - [1, 200, 3_000, 21_600_000].choose(random).unwrap(),
-            1 => time.time_ms + gap_ms,
-            _ => time.clock_ms() + gap_ms,
-        };
-        time.then(clock_ms.max(time.time_ms + gap_ms / 2), clock_ms)
-    };
-    play_readings_by(next, WaveTime::clock_ms, |_, _| {}, |random| random.random_range(-50..100));
+    play_readings_by(set_back_and_mended, WaveTime::clock_ms, |_, _| {}, |random| random.random_range(-50..100));
 }
 
 #[test]
@@ -171,6 +173,7 @@ fn they_agree_on_readings_of_retuned_registers() {
         }
     };
     play_readings(retune, |random| random.random_range(-50..100));
+    play_readings_by(set_back_and_mended, WaveTime::clock_ms, retune, |random| random.random_range(-50..100));
 }
 
 #[test]
@@ -219,7 +222,7 @@ fn they_agree_on_corrections_after_meters_have_moved() {
             }
         }
         if let Ok(new) = Graph::new(&spec, graph.kinds()) {
-            pair.change(graph.edited(&graph.edit_to(&new)).unwrap().graph);
+            pair.change(new);
         }
     };
     play_readings(rewire, |random| random.random_range(-50..100));
@@ -274,7 +277,9 @@ fn an_input_of_a_peak_takes_back_only_its_own_updates() {
     let mut pair = Pair::new(&metered("a"));
     read(&mut pair, 1, 1, 100);
     read(&mut pair, 2, 2, 150);
-    pair.change(Graph::new(&metered("b"), pair.graph.kinds()).unwrap());
+    let mut without_a = metered("b");
+    without_a.reactors.retain(|it| ["b", "peak"].contains(&it.name.as_str()));
+    pair.change(Graph::new(&without_a, pair.graph.kinds()).unwrap());
     read(&mut pair, 3, 2, 110);
     assert_eq!(pair.oracle.value(pair.graph.find("peak").unwrap()), &Value::Int(50));
 }

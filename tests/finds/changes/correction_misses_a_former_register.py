@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 # Needs the standard program. Usage: SCRIPT PROGRAM [--control]
 # An edit moves a meter from the `register` and the `peak` of a to those of b. Then its last reading is corrected.
-# The control sends the correction just before the edit. An error will do in place of a number, except with the flag.
-# Also: --no-errors
+# The control sends the correction just before the edit.
 from lib import *
 
 KINDS = ("register", "peak")
@@ -22,7 +21,7 @@ def test() -> int:
         step()
     right = {"a/register": 90, "b/register": 0, "a/peak": 1090, "b/peak": 0}
     shown = c.read(",".join(right)).items()
-    wrong = {name: it for name, it in shown if it != right[name] and (isinstance(it, int) or "--no-errors" in sys.argv)}
+    wrong = {name: it for name, it in shown if it != right[name]}
     return judge(f"values other than {right}", {}, wrong)
 
 

@@ -32,6 +32,7 @@ KINDS = [
     "total_by_key",
 ]
 KINDS += ["unruly"] * 3 * ("unruly" in FLAGS)
+ADDERS = (*KEYED, "probe", "probe_v2", "tallied", "total")
 CAUSES = {
     1: "the reactor ran for more than 1000 ms in one wave",
     2: "the reactor overflowed its stack",
@@ -99,7 +100,7 @@ class Model:
                 del state["due"]
                 terms.append(77)
             for i in inputs:
-                for key, old, new in changes.get(i, ()):
+                for key, old, new in [*changes.get(i, ()), *self.undone.get((name, i), ())]:
                     if new is not None:
                         counts[i] += 1
                         terms += [key, -1 if old is None else old, new]
@@ -148,24 +149,27 @@ class Model:
             keys.pop(key) if new is None else keys.update({key: new})
         return "keyed"
 
-    changed, amends = {}, {}
+    changed, amends, undone = {}, {}, {}
 
     def amend(self, name: str, place: tuple[int, int], old: int | None, new: int) -> None:
         "A correction counts as often as each reactor counted the reading. A reactor is known by its state."
-        adders = [it for it, spec in self.graph.items() if spec.get("kind") in (*KEYED, "tallied", "total")]
+        adders = [it for it, spec in self.graph.items() if spec.get("kind") in ADDERS]
         now = {it: (self.state[it], self.graph[it]["inputs"].count(name)) for it in adders}
         then = self.state[name].setdefault("counted", {}).setdefault(place, now)
         for it, (state, times) in now.items():
             was, counted = then.get(it, (None, 0))
             if more := counted * (was is state) - times:
-                self.amends.setdefault(it, []).append((place[0], more * (new - old)))
+                if not self.graph[it]["kind"].startswith("probe"):
+                    self.amends.setdefault(it, []).append((place[0], more * (new - old)))
+                elif more < 0:
+                    self.undone.setdefault((it, name), []).append((place[0], new, old))
 
     def snapshot(self, name):
         value = self.value[name]
         return {**(value if is_error(value) else {}), "keys": self.keys[name]} if name in self.keys else value
 
     def step(self, time_ms, updates, graph):
-        self.amends = {}
+        self.amends, self.undone = {}, {}
         fresh, stale, removed = self.change(graph) if graph else (set(), set(), [])
         previous, changes, frame, self.changed = dict(self.value), collections.defaultdict(list), {}, {}
         for update in updates:

@@ -55,6 +55,7 @@ pub struct ValueType {
     admit: fn(Value) -> Result<Value>,
     default: fn() -> Result<Value>,
     shape: fn() -> u64,
+    parts: fn(&serde_json::Value) -> Option<u64>,
 }
 
 impl ValueType {
@@ -65,6 +66,7 @@ impl ValueType {
             admit: |_| Err(not_an_output()),
             default: || Err(not_an_output()),
             shape: || 0,
+            parts: |_| None,
         }
     }
 
@@ -93,12 +95,19 @@ impl ValueType {
             admit,
             default: || T::default().into_value(),
             shape: || Shape::of::<T>(true).hash(),
+            parts: Shape::hash_of_parts::<T>,
         }
     }
 
     /// A hash of its fields and their types.
     pub(crate) fn shape(self) -> u64 {
         (self.shape)()
+    }
+
+    /// The same for what that lacks of a tagged or flattened type.
+    pub(crate) fn parts(self) -> Option<u64> {
+        let default = crate::guard::guarded(|| Ok(serde_json::to_value(self.default_value()?.as_json())?));
+        (self.parts)(&default.unwrap_or_default())
     }
 
     /// Gives the one form in which this type holds a client's value.

@@ -5,6 +5,7 @@ pub mod change;
 pub mod data;
 mod eras;
 pub mod growth;
+pub(crate) mod habits;
 pub mod harness;
 pub mod history;
 pub mod keyed;

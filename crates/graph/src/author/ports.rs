@@ -120,7 +120,7 @@ impl<T: Data, R: Reads> Ports for Input<T, R> {
 
     #[inline]
     fn view(wires: Wires<'_>) -> Self::View<'_> {
-        InputsView::new(wires).at(0)
+        InputsView::new(wires).single()
     }
 }
 

@@ -1,12 +1,18 @@
 //! What a reactor sees of its inputs in one wave.
 
 use super::change::REPORT;
+use super::habits::{AMENDED, APART, PRESENT};
 use super::ports::reads::{self, Reads};
 use crate::formula::{Formula, Leaf, Tuner};
 use crate::live::{Board, Live, Role, SlotNames, Wires};
 use crate::{Amend, Amount, Change, Data, Error, Growth, Number, Result, RuleSet, Value};
 use std::collections::BTreeSet;
 use std::marker::PhantomData;
+use std::sync::LazyLock;
+
+/// Stands for an input that a list has lost.
+static FORMER: LazyLock<Live> =
+    LazyLock::new(|| Live::new(Value::Error("it is no longer an input".into()), Role::Readings));
 
 /// An update with all that its writer said about it. A reactor's update has key 0 and no time.
 #[derive(Clone, Debug, PartialEq)]
@@ -35,6 +41,10 @@ pub struct InputView<'a, T, R = reads::All> {
     names: &'a dyn SlotNames,
     slot: u32,
     index: usize,
+    /// The slots of its list, if it is in one.
+    list: &'a [u32],
+    /// Its name, if the list has lost it.
+    former: Option<&'a str>,
     types: PhantomData<(T, R)>,
 }
 
@@ -42,12 +52,13 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
     /// Its place in its list of inputs.
     #[inline]
     pub fn index(&self) -> usize {
+        self.board.note(PRESENT);
         self.index
     }
 
     /// The signal's name, which stays when a change of the graph moves it in the list.
     pub fn name(&self) -> &'a str {
-        self.names.name(self.slot)
+        self.former.unwrap_or_else(|| self.names.name(self.slot))
     }
 
     /// How many updates it has in this wave. A revision is none, and a reactor's change to an error is one.
@@ -60,7 +71,7 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
     /// Passes on the input's error. A source's updates stay good when its value overflows, so that is no error to a
     /// reactor which reads only those.
     pub fn check(&self) -> Result<()> {
-        check::<R>(self.signal)
+        if self.former.is_some() { Ok(()) } else { check::<R>(self.signal) }
     }
 
     /// The value at the end of this wave, or the error that the input shows.
@@ -69,6 +80,7 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
     where
         R: reads::Value,
     {
+        self.board.note(PRESENT);
         T::from_value(&self.signal.value)
     }
 
@@ -79,6 +91,7 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
         R: reads::Value,
     {
         self.board.has_looked_back.set(true);
+        self.board.note(PRESENT);
         T::from_value(self.signal.previous())
     }
 
@@ -99,10 +112,21 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
     }
 
     /// This wave's updates and revisions, in the order written.
+    ///
+    /// After a change of the graph, they end with those that undo the revisions of what the reactor never counted.
     pub fn changes(&self) -> impl Iterator<Item = Change<T>> + use<'a, T, R>
     where
         R: reads::EachUpdate,
     {
+        self.board.note(if self.former.is_some() { AMENDED } else { APART * u8::from(!self.list.is_empty()) });
+        let is_first = || self.list.iter().position(|&slot| slot == self.slot) == Some(self.index);
+        let name = (!self.board.amends.is_empty() && (self.former.is_some() || is_first())).then(|| self.name());
+        let amends = self.board.amends.iter().filter(move |amend| Some(&*amend.input) == name);
+        self.listed_changes().chain(amends.map(|amend| typed(&amend.change)))
+    }
+
+    /// Without its [amends](crate::counted).
+    pub(crate) fn listed_changes(&self) -> impl Iterator<Item = Change<T>> + use<'a, T, R> {
         let has_dates = self.board.has_dates;
         self.all_changes().map(move |change| Change { at_ms: change.at_ms.filter(|_| has_dates), ..change })
     }
@@ -128,7 +152,7 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
     where
         R: reads::EachUpdate,
     {
-        self.reports_or(self.changes())
+        self.reports_or(self.listed_changes())
     }
 
     /// The dates of what tells that its meters still report.
@@ -265,7 +289,63 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
     #[inline]
     pub(crate) fn at(&self, index: usize) -> InputView<'a, T, R> {
         let (Wires { board, names, .. }, slot) = (self.wires, self.wires.slots[index]);
-        InputView { signal: &board.signals[slot as usize], board, names, slot, index, types: PhantomData }
+        let (signal, list) = (&board.signals[slot as usize], self.wires.slots);
+        InputView { signal, board, names, slot, index, list, former: None, types: PhantomData }
+    }
+
+    /// The one input of a port that is no list.
+    #[inline]
+    pub(crate) fn single(&self) -> InputView<'a, T, R> {
+        InputView { list: &[], ..self.at(0) }
+    }
+
+    pub(crate) fn note(&self, habit: u8) {
+        self.wires.board.note(habit);
+    }
+
+    pub(crate) fn listed(&self) -> impl Iterator<Item = InputView<'a, T, R>> + use<'a, T, R> {
+        let inputs = Self::new(self.wires);
+        (0..self.wires.slots.len()).map(move |index| inputs.at(index))
+    }
+
+    fn listed_with_news(&self) -> impl Iterator<Item = InputView<'a, T, R>> + use<'a, T, R> {
+        self.wires.board.has_looked_back.set(true);
+        let inputs = Self::new(self.wires);
+        self.wires.changed.iter().map(move |&edge| inputs.at((edge - inputs.wires.first_edge) as usize))
+    }
+
+    /// So many of its inputs, and then the former ones that have corrections, if it is [shown](super::habits) those.
+    #[inline]
+    fn with_former<F: Fn(usize) -> usize>(
+        &self,
+        count: usize,
+        index: F,
+    ) -> impl ExactSizeIterator<Item = InputView<'a, T, R>> + use<'a, T, R, F> {
+        let (inputs, Wires { board, names, slots, .. }) = (Self::new(self.wires), self.wires);
+        let former = if board.shows_former.get() && !board.amends.is_empty() { self.former() } else { Vec::new() };
+        (0..count + former.len()).map(move |place| match place.checked_sub(count) {
+            None => inputs.at(index(place)),
+            Some(nth) => {
+                let (index, former) = (slots.len() + nth, Some(former[nth]));
+                InputView {
+                    signal: &FORMER,
+                    board,
+                    names,
+                    slot: u32::MAX,
+                    index,
+                    list: &[],
+                    former,
+                    types: PhantomData,
+                }
+            }
+        })
+    }
+
+    #[cold]
+    fn former(&self) -> Vec<&'a str> {
+        let mut names = BTreeSet::from_iter(self.wires.board.amends.iter().map(|amend| &*amend.input));
+        self.listed_with_news().for_each(|input| _ = names.remove(input.name()));
+        names.into_iter().collect()
     }
 
     #[inline]
@@ -276,6 +356,7 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
 
     /// Each with its change in the list's type.
     pub(crate) fn amends(&self) -> impl Iterator<Item = (&'a Amend, Change<T>)> + use<'a, T, R> {
+        self.note(AMENDED);
         self.wires.board.amends.iter().map(|amend| (amend, typed(&amend.change)))
     }
 
@@ -294,6 +375,7 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
     {
         // A wave has under 2^32 updates, and a list under 2^31 inputs, so this cannot overflow.
         let board = self.wires.board;
+        board.note(AMENDED);
         let ints = || self.changed_slots().map(|slot| board.update_sum(slot)).sum::<i128>() + board.amends_sum();
         T::sum_of_tally(ints).unwrap_or_else(|| {
             let mut sum = T::Sum::default();
@@ -410,27 +492,30 @@ impl<'a, T: Data, R: reads::EachInput> InputsView<'a, T, R> {
     /// If the list has no such input.
     #[inline]
     pub fn get(&self, index: usize) -> InputView<'a, T, R> {
+        self.note(PRESENT);
         self.at(index)
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = InputView<'a, T, R>> + use<'a, T, R> {
-        let inputs = Self::new(self.wires);
-        (0..self.len()).map(move |index| inputs.at(index))
+        self.with_former(self.len(), |index| index)
     }
 
     /// The inputs that have an update or a new value in this wave, in the list's order.
+    ///
+    /// A kind that asks inputs for their `changes`, and never for a place or a value, also gets the former inputs that
+    /// correct what it counted, here and from `iter`.
     #[inline]
     pub fn changed(&self) -> impl ExactSizeIterator<Item = InputView<'a, T, R>> + use<'a, T, R> {
-        self.wires.board.has_looked_back.set(true);
-        let inputs = Self::new(self.wires);
-        self.wires.changed.iter().map(move |&edge| inputs.at((edge - inputs.wires.first_edge) as usize))
+        let Wires { board, changed, first_edge, .. } = self.wires;
+        board.has_looked_back.set(true);
+        self.with_former(changed.len(), move |place| (changed[place] - first_edge) as usize)
     }
 
     pub fn values(&self) -> impl Iterator<Item = Result<T>> + use<'a, T, R>
     where
         R: reads::Value,
     {
-        self.iter().map(|input| input.value())
+        self.listed().map(|input| T::from_value(&input.signal.value))
     }
 
     /// The values of this wave's updates: input by input, and for each in the order written.
@@ -457,6 +542,6 @@ impl<'a, T: Data, R: reads::EachInput> InputsView<'a, T, R> {
     where
         R: reads::EachUpdate,
     {
-        self.changed().flat_map(|input| input.changes()).chain(self.amends().map(|(_, change)| change))
+        self.listed_with_news().flat_map(|input| input.listed_changes()).chain(self.amends().map(|(_, change)| change))
     }
 }

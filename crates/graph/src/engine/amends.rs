@@ -4,13 +4,15 @@ use super::{Engine, Owned};
 use crate::counted::{Counted, End};
 use crate::formula::name_hash;
 use crate::limits::DUE_LEAD_MS;
-use crate::{Amend, Change, Graph, SignalId, Value};
+use crate::{Amend, Amending, Change, Graph, SignalId, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub(super) struct Amends {
     /// By a signal's slot, the places of the reactors that have a tenure of it.
     holders: BTreeMap<u32, Vec<u32>>,
+    /// By a source's slot, the places of the `register` and `energy` reactors that have lost it.
+    relayed: BTreeMap<u32, Vec<u32>>,
     /// Whether the reactors have been told how the graph lists their inputs.
     is_in_step: bool,
     /// Those of the open wave, by the reactor's place and the signal's slot.
@@ -23,9 +25,22 @@ impl Amends {
     pub fn new(graph: &Graph, reactors: &[Owned], slot_of: impl Fn(SignalId) -> usize) -> Self {
         let mut amends = Self::default();
         for (owned, place) in reactors.iter().zip(0..) {
-            graph.tenured(owned.id).for_each(|it| amends.holders.entry(slot_of(it) as u32).or_default().push(place));
+            let mut listed = None;
+            for input in graph.tenured(owned.id) {
+                let places = match graph.is_source(input) && graph.keeps_samples(owned.id) {
+                    true if listed.get_or_insert_with(|| graph.times_listed(owned.id)).contains_key(&input) => continue,
+                    true => &mut amends.relayed,
+                    false => &mut amends.holders,
+                };
+                places.entry(slot_of(input) as u32).or_default().push(place);
+            }
         }
         amends
+    }
+
+    /// The slots of the sources of which each change is needed.
+    pub fn relayed(&self) -> impl Iterator<Item = u32> {
+        self.relayed.keys().copied()
     }
 
     #[inline]
@@ -59,7 +74,11 @@ impl Engine {
             return;
         }
         self.follow_latecomers();
-        for owned in &mut self.reactors {
+        for (owned, place) in self.reactors.iter_mut().zip(0..) {
+            if owned.runner.is_outdated() && self.graph.keeps_samples(owned.id) {
+                let names = self.graph.tenured(owned.id).map(|input| Amend::naming(self.graph.name(input)));
+                self.amends.waiting.entry((place, 0)).or_default().extend(names);
+            }
             let (tenures, counted) = (self.graph.tenures_of(owned.id), &mut owned.runner.counted);
             if tenures.is_empty() {
                 self.unsaved.insert_all(counted.take().map(|_| owned.slot).as_slice());
@@ -132,6 +151,22 @@ impl Engine {
                 self.amends.made.insert((owned.id, input));
             }
             self.unsaved.insert(owned.slot);
+        }
+    }
+
+    /// Once the sources are settled.
+    pub(super) fn relay_sources(&mut self) {
+        for &slot in self.touched.iter().take_while(|_| !self.amends.relayed.is_empty()) {
+            let (input, signal) = (self.ids[slot as usize], &self.board.signals[slot as usize]);
+            for &place in self.amends.relayed.get(&slot).into_iter().flatten() {
+                let owned = &self.reactors[place as usize];
+                for change in self.board.changes(signal).cloned() {
+                    let amend = Amend { input: self.graph.name(input).into(), change, sort: Amending::Relays };
+                    self.amends.waiting.entry((place, slot)).or_default().push(amend);
+                    self.marked.insert(owned.wake_edge);
+                    self.amends.made.insert((owned.id, input));
+                }
+            }
         }
     }
 

@@ -9,7 +9,7 @@ use crate::formula::{Formula, Leaf};
 use crate::graph::partition::{Classes, Partition};
 use crate::graph::tables::Lists;
 use crate::graph::uses::Wants;
-use crate::graph::{Wirings, has_lookalike};
+use crate::graph::{Wirings, has_lookalike, shows_other_inputs};
 use crate::live::{Board, Live, Role, Tallied};
 use crate::runner::Runner;
 use crate::{Change, Error, Graph, GraphError, Result, RuleSet, SignalId, Value};
@@ -167,6 +167,10 @@ impl Engine {
             let outputs = Default::default();
             reactors.push(Owned { runner, id, slot, wake_edge, end_edge, errors: 0, outputs, alarm, passing });
         }
+        let amends = Amends::new(&graph, &reactors, slot_of);
+        for slot in amends.relayed() {
+            (inlets[slot as usize].is_watched, inlets[slot as usize].is_logged) = (true, true);
+        }
         let edges = edge_slots.iter().zip(0..).filter(|(slot, _)| **slot != u32::MAX);
         let signals: Vec<_> = ids.iter().map(|&id| Live::new(Value::Int(0), Role::of(&graph, id))).collect();
         let incrementing =
@@ -195,7 +199,7 @@ impl Engine {
             dates: Default::default(),
             memories: Vec::new(),
             held: BTreeSet::new(),
-            amends: Amends::new(&graph, &reactors, slot_of),
+            amends,
             redefined: Default::default(),
             incrementing,
             wave: 0,
@@ -325,7 +329,11 @@ impl Engine {
         // Rule set two may have missed a rewiring. A run without news mends that, and only an author's kind can tell.
         let (id, is_authors) = (reactor.id, self.graph.setup(reactor.id).kind.codec.is_authors());
         let graph = &self.graph;
-        reactor.runner.accept_wiring(|| wirings.under(RuleSet::Two, id), || !is_authors || has_lookalike(graph, id));
+        let slots = &self.edge_slots[reactor.wake_edge as usize + 1..reactor.end_edge as usize];
+        let values = slots.iter().map(|&slot| &self.board.signals[slot as usize].value);
+        let must_run =
+            || !is_authors || has_lookalike(graph, id) || shows_other_inputs(graph, id, values, &saved.value);
+        reactor.runner.accept_wiring(|| wirings.under(RuleSet::Two, id), must_run);
         reactor.outputs = saved.outputs;
         self.wakes.extend(reactor.runner.wake_ms().map(|wake_ms| (wake_ms, place as u32)));
         if reactor.runner.is_stale(&saved.value) {

@@ -172,6 +172,7 @@ impl Engine {
         let (wave, time, watch) = (self.wave, self.time, Watch::of_this_thread());
         self.amend_imports();
         self.settle_sources(changed);
+        self.relay_sources();
         self.dates.end_wave(self.stamp);
         for due in time.due() {
             for &(_, reactor) in self.wakes.range((*due.start(), 0)..=(*due.end(), u32::MAX)) {

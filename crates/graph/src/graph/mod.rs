@@ -27,7 +27,7 @@ mod wiring;
 
 pub(crate) use passing::Passing;
 pub(crate) use setup::{Merging, Setup, SourceSetup};
-pub(crate) use wiring::{Wirings, has_lookalike};
+pub(crate) use wiring::{Wirings, has_lookalike, shows_other_inputs};
 
 use crate::author::ports::Port;
 use crate::formula::{Formula, Tuner};

@@ -40,8 +40,7 @@ impl Graph {
         self.readers(id).iter().copied().filter(|&reader| !self.has_lost(reader, id)).collect()
     }
 
-    #[doc(hidden)]
-    pub fn has_former_readers(&self, id: SignalId) -> bool {
+    pub(crate) fn has_former_readers(&self, id: SignalId) -> bool {
         self.readers(id).iter().any(|&reader| self.has_lost(reader, id))
     }
 
@@ -51,8 +50,7 @@ impl Graph {
     }
 
     /// How many times a reactor's list has each signal whose updates can be corrected.
-    #[doc(hidden)]
-    pub fn times_listed(&self, reactor: SignalId) -> BTreeMap<SignalId, u32> {
+    pub(crate) fn times_listed(&self, reactor: SignalId) -> BTreeMap<SignalId, u32> {
         let mut times = BTreeMap::new();
         for (input, _) in self.ported(reactor).filter(|&(input, port)| port.is_list && self.has_corrections(input)) {
             *times.entry(input).or_default() += 1;
@@ -66,6 +64,19 @@ impl Graph {
             true => self.merge(id) != Merge::Sum,
             false => self.setup(id).kind.has_increments && !self.setup(id).kind.codec.is_authors(),
         }
+    }
+
+    /// The inputs in its list, if it may add up their updates.
+    #[doc(hidden)]
+    pub fn summed_inputs(&self, id: SignalId) -> impl Iterator<Item = SignalId> {
+        let is_summed = self.added_list(id).is_some();
+        self.ported(id).filter(move |(_, port)| is_summed && port.is_list).map(|(input, _)| input)
+    }
+
+    /// Whether it has such a list, and that takes the signal's type.
+    #[doc(hidden)]
+    pub fn could_sum(&self, reactor: SignalId, input: SignalId) -> bool {
+        self.added_list(reactor).is_some_and(|port| self.value_type(input).feeds(port.value_type))
     }
 
     /// The list whose updates it may add up.
@@ -121,7 +132,7 @@ impl Graph {
         tenures.retain(|&Tenure { reactor, input, times_before }| {
             (input < reactor && reactor.index() < self.len() && times_before as usize <= super::limits::EDGES_MAX)
                 && self.has_corrections(input)
-                && self.added_list(reactor).is_some_and(|port| self.value_type(input).feeds(port.value_type))
+                && self.could_sum(reactor, input)
         });
         tenures.sort_by_key(|tenure| (tenure.reactor, tenure.input));
         tenures.dedup_by_key(|tenure| (tenure.reactor, tenure.input));

@@ -108,7 +108,12 @@ impl Graph {
 
     /// Whether it is of a kind that goes on from what a source knows when that becomes its input.
     pub(crate) fn follows_meters(&self, id: SignalId) -> bool {
-        self.hears_reports(self.kind(id)) || self.is_mended(self.kind(id), &["register", "energy"])
+        self.hears_reports(self.kind(id)) || self.keeps_samples(id)
+    }
+
+    /// Whether it is a `register` or an `energy`, which keep what they counted of an input that they lose.
+    pub(crate) fn keeps_samples(&self, id: SignalId) -> bool {
+        self.is_mended(self.kind(id), &["register", "energy"])
     }
 
     /// Whether the kind reads [reports](REPORT).
@@ -121,14 +126,20 @@ impl Graph {
         self.rule_set() > RuleSet::Two && among.contains(&kind) && self.kinds.is_standard(kind)
     }
 
-    /// The sources that are new to such a reactor. The first engine that takes its state must be given theirs.
+    /// The sources that such a reactor lists more often than it did. The first engine that takes its state must be given theirs.
     #[doc(hidden)]
     pub fn joined_sources(&self, id: SignalId, old: &Graph, was: SignalId) -> Vec<SignalId> {
         if !self.follows_meters(id) {
             return Vec::new();
         }
-        let before: std::collections::BTreeSet<_> = old.inputs(was).iter().map(|&input| old.name(input)).collect();
-        self.inputs(id).iter().copied().filter(|&it| self.is_source(it) && !before.contains(self.name(it))).collect()
+        let mut before = std::collections::BTreeMap::<_, i64>::new();
+        old.inputs(was).iter().for_each(|&input| *before.entry(old.name(input)).or_default() += 1);
+        let is_new = |&input: &SignalId| {
+            let left = before.entry(self.name(input)).or_default();
+            *left -= 1;
+            *left == -1 && self.is_source(input)
+        };
+        self.inputs(id).iter().copied().filter(is_new).collect()
     }
 
     /// The sources of the formulas that a signal reads over time.

@@ -11,10 +11,12 @@ pub type Code = Vec<(String, u64)>;
 const STATE_OF: &str = "state of ";
 const VALUE_OF: &str = "value of ";
 const KEYS_OF: &str = "keys of ";
+const PARTS_OF: &str = "parts of ";
 
 impl Kinds {
     /// Each kind and value type, as `kind bill` or `type int`, with a hash of its declared types and version. A program's
-    /// own also have a hash of their fields, as `state of kind bill`, `keys of kind dues` or `value of type price`. Sorted.
+    /// own also have a hash of their fields, as `state of kind bill`, `keys of kind dues` or `value of type price`,
+    /// and of what that lacks of a tagged type, as `parts of type price`. Sorted.
     pub fn code_ids(&self) -> Code {
         self.all_code_ids().to_vec()
     }
@@ -31,6 +33,7 @@ impl Kinds {
     fn all_code_ids(&self) -> &[(String, u64)] {
         self.0.code_ids.get_or_init(|| {
             let own_shape = |it: ValueType| (!self.is_built_in(&type_entry(it.name()))).then(|| it.shape());
+            let own_parts = |it: ValueType| it.is_custom().then(|| it.parts()).flatten();
             let mut ids = Vec::new();
             for (name, forms) in &self.0.kinds {
                 // Stored programs have this hash, and format 1 ended it with an option.
@@ -47,10 +50,14 @@ impl Kinds {
                 let keys = forms.iter().filter(|form| form.codec.is_authors()).filter_map(|form| form.output.of_keys());
                 let keys: Vec<_> = keys.map(|of_keys| (of_keys.name(), own_shape(of_keys))).collect();
                 ids.extend((!keys.is_empty()).then(|| (format!("{KEYS_OF}{}", kind_entry(name)), hash(&keys))));
+                let keys = forms.iter().filter(|form| form.codec.is_authors()).filter_map(|form| form.output.of_keys());
+                let parts: Vec<_> = keys.filter_map(own_parts).collect();
+                ids.extend((!parts.is_empty()).then(|| (format!("{PARTS_OF}{}", kind_entry(name)), hash(&parts))));
             }
             for (name, &value_type) in &self.0.types {
                 ids.push((type_entry(name), hash(name)));
                 ids.extend(own_shape(value_type).map(|shape| (format!("{VALUE_OF}{}", type_entry(name)), shape)));
+                ids.extend(own_parts(value_type).map(|parts| (format!("{PARTS_OF}{}", type_entry(name)), parts)));
             }
             ids.sort_unstable();
             ids
@@ -58,7 +65,7 @@ impl Kinds {
     }
 
     pub(crate) fn code_ids_of(&self, kinds: &BTreeSet<&str>, types: &BTreeSet<&str>) -> Code {
-        let is_used = |entry: &str| match entry.strip_prefix(VALUE_OF).unwrap_or(entry).strip_prefix("type ") {
+        let is_used = |entry: &str| match fields_of(entry).unwrap_or(entry).strip_prefix("type ") {
             Some(name) => types.contains(name),
             None => entry.split_once("kind ").is_some_and(|(_, name)| kinds.contains(name)),
         };
@@ -72,7 +79,8 @@ impl Kinds {
 
     /// Only whether the stored values mean what they did. Each state has its own version and shape, but they have none.
     pub fn check_stored_values(&self, needed: &Code) -> Result<(), String> {
-        let is_of_values = |(entry, _): &&(String, u64)| entry.starts_with(VALUE_OF) || entry.starts_with(KEYS_OF);
+        let is_of_values =
+            |(entry, _): &&(String, u64)| [VALUE_OF, KEYS_OF, PARTS_OF].iter().any(|it| entry.starts_with(it));
         check_code(needed.iter().filter(is_of_values), self.all_code_ids())
     }
 }
@@ -83,7 +91,7 @@ pub fn check_code<'a>(
     own: &[(String, u64)],
 ) -> Result<(), String> {
     let Some((entry, _)) = needed.into_iter().find(|&id| own.binary_search(id).is_err()) else { return Ok(()) };
-    let changed = entry.strip_prefix(STATE_OF).or(entry.strip_prefix(VALUE_OF)).or(entry.strip_prefix(KEYS_OF));
+    let changed = fields_of(entry);
     let name = changed.unwrap_or(entry);
     let (fault, remedy) = match (own.iter().any(|(other, _)| other == name), changed) {
         (false, _) => ("lacks", "start it with a program that has the same"),
@@ -91,6 +99,11 @@ pub fn check_code<'a>(
         (true, Some(_)) => ("has changed the fields of", NEW_KIND),
     };
     Err(format!("the node's reactor code {fault} the graph's {name}: {remedy}"))
+}
+
+/// The kind or type whose fields an entry is about.
+fn fields_of(entry: &str) -> Option<&str> {
+    [STATE_OF, VALUE_OF, KEYS_OF, PARTS_OF].iter().find_map(|prefix| entry.strip_prefix(prefix))
 }
 
 pub(super) fn kind_entry(name: &str) -> String {

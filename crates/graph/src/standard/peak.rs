@@ -84,7 +84,7 @@ impl<N: Number> Reactor for Peak<N> {
                 let parts = self.too_wide.remove(&place).unwrap_or(0) + more;
                 self.too_wide.extend((parts > 0).then_some((place, parts)));
             }
-            for change in input.changes() {
+            for change in input.listed_changes() {
                 match change {
                     Change { at_ms, final_ms, .. } if final_ms < u64::MAX => {
                         let series = (name_hash(input.name()), change.meter());
@@ -104,7 +104,7 @@ impl<N: Number> Reactor for Peak<N> {
         }
         for (amend, change) in inputs.amends() {
             // The change that is undone has replaced nothing.
-            let (series, new) = ((name_hash(&amend.input), change.meter()), change.new.filter(|_| !amend.is_undoing));
+            let (series, new) = ((name_hash(&amend.input), change.meter()), change.new.filter(|_| !amend.is_undoing()));
             let at_ms = change.at_ms.unwrap_or(span.date_ms);
             finals.insert(series, change.final_ms);
             self.revise(series, at_ms, Change { new, ..change });

@@ -1,6 +1,7 @@
 //! How a reactor's struct becomes bytes and comes back, such that it never comes back as something else.
 
 mod described;
+mod parts;
 mod probe;
 mod shape;
 mod survey;
@@ -37,6 +38,8 @@ pub(crate) enum Form {
     Barred(Vec<String>),
     /// What the reactor has [counted](crate::counted) follows, and then another form.
     Counted,
+    /// Likewise its [habits](crate::author::habits).
+    Habits,
 }
 
 /// Saves and loads one Rust type.
@@ -107,7 +110,9 @@ impl Codec {
             Form::Postcard(shape) | Form::Described(shape) if Some(*shape) != self.shape => {
                 Err(Error::new(format!("the kind's fields or their types have changed: {NEW_KIND}")))
             }
-            Form::Keyed | Form::Barred(_) | Form::Counted => Err(Error::new("its parts are out of order")),
+            Form::Keyed | Form::Barred(_) | Form::Counted | Form::Habits => {
+                Err(Error::new("its parts are out of order"))
+            }
             Form::Plain | Form::Postcard(_) => load_postcard(bytes),
             Form::Described(_) => load_described(bytes),
         })

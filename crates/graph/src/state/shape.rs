@@ -6,6 +6,7 @@
 use super::probe::{Parts, Request, Subject};
 use super::tokens::{Fault, Token};
 use serde::de::DeserializeOwned;
+use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Types that hold each other in many ways have more paths than can be followed.
@@ -22,6 +23,8 @@ pub(crate) struct Shape {
     pub is_recursive: bool,
     /// False if the type has only one value.
     pub has_data: bool,
+    /// The paths of the parts that serde buffers.
+    buffered: Vec<Vec<usize>>,
 }
 
 impl Shape {
@@ -30,6 +33,23 @@ impl Shape {
         let mut tracer = Tracer { subject, shape: Self::default(), path: vec![], within: vec![], probes: 0 };
         tracer.trace();
         tracer.shape
+    }
+
+    /// A hash of the [parts](super::parts) that the shape of a client's value lacks, if it may lack any.
+    pub fn hash_of_parts<T: DeserializeOwned>(default: &serde_json::Value) -> Option<u64> {
+        let (mut names, mut values, mut text) = (BTreeSet::new(), vec![default], String::new());
+        while let Some(value) = values.pop() {
+            values.extend(value.as_array().into_iter().flatten());
+            for (name, value) in value.as_object().into_iter().flatten() {
+                names.insert(name.clone());
+                values.push(value);
+            }
+        }
+        let (names, subject) = (Vec::from_iter(names), Subject::of::<T>(true));
+        for path in Self::of::<T>(true).buffered {
+            super::parts::Parts::new(&names).look(&|value| subject.offer(&path, value), 0, &mut text);
+        }
+        (!text.is_empty()).then(|| xxh3_64(text.as_bytes()))
     }
 
     pub fn hash(&self) -> u64 {
@@ -93,28 +113,30 @@ impl Tracer {
 
     fn sketch(&mut self) {
         self.shape.is_open = true;
+        self.shape.buffered.push(self.path.clone());
         sketch(&|value| self.subject.offer(&self.path, value), 0, &mut self.shape.text);
     }
 }
 
-type Tokens = Vec<Token<'static>>;
-type Offer<'a> = &'a dyn Fn(&[Token<'static>]) -> Result<(), Fault>;
+pub(super) type Tokens = Vec<Token<'static>>;
+pub(super) type Offer<'a> = &'a dyn Fn(&[Token]) -> Result<(), Fault>;
+
+pub(super) const SAMPLES: [(char, &[Token]); 10] = [
+    ('0', &[Token::None]),
+    ('b', &[Token::Bool(false)]),
+    ('1', &[Token::Uint(1)]),
+    ('-', &[Token::Int(-1)]),
+    ('2', &[Token::Uint(1 << 8)]),
+    ('4', &[Token::Uint(1 << 16)]),
+    ('8', &[Token::Uint(1 << 32)]),
+    ('f', &[Token::F64(0.5)]),
+    ('t', &[Token::Str("")]),
+    ('l', &[Token::Seq, Token::End]),
+];
 
 /// Serde buffers the input of a tagged enum or a flattened struct before the type asks for anything. So this offers
 /// it values, and notes which it takes and which fields it misses. Gives a value that it takes.
 fn sketch(offer: Offer, depth: usize, text: &mut String) -> Option<Tokens> {
-    const SAMPLES: [(char, &[Token]); 10] = [
-        ('0', &[Token::None]),
-        ('b', &[Token::Bool(false)]),
-        ('1', &[Token::Uint(1)]),
-        ('-', &[Token::Int(-1)]),
-        ('2', &[Token::Uint(1 << 8)]),
-        ('4', &[Token::Uint(1 << 16)]),
-        ('8', &[Token::Uint(1 << 32)]),
-        ('f', &[Token::F64(0.5)]),
-        ('t', &[Token::Str("")]),
-        ('l', &[Token::Seq, Token::End]),
-    ];
     text.push('<');
     let taken: Vec<_> = SAMPLES.into_iter().filter(|(_, sample)| offer(sample).is_ok()).collect();
     text.extend(taken.iter().map(|(letter, _)| letter));
@@ -129,7 +151,7 @@ fn sketch(offer: Offer, depth: usize, text: &mut String) -> Option<Tokens> {
     value
 }
 
-fn variants(offer: Offer) -> Option<&'static [&'static str]> {
+pub(super) fn variants(offer: Offer) -> Option<&'static [&'static str]> {
     if let Err(Fault::UnknownVariant(names)) = offer(&[Token::Str("")]) { Some(names) } else { None }
 }
 
@@ -143,8 +165,8 @@ fn sketch_fields(offer: Offer, known: &[Token<'static>], depth: usize, text: &mu
     text.extend([" ", field, ":"]);
     let with = |value: &[Token<'static>]| [known, &[Token::Name(field)], value].concat();
     // A field that comes twice is called a duplicate only if its first value was good.
-    let offer_field = |value: &[Token<'static>]| match offer(
-        &[&with(value), &[Token::Name(field)][..], value, &[Token::End]].concat(),
+    let offer_field = |value: &[Token]| match offer(
+        &[known, &[Token::Name(field)], value, &[Token::Name(field)], value, &[Token::End]].concat(),
     ) {
         Err(Fault::DuplicateField(name)) if name == field => Ok(()),
         answer => answer,

@@ -45,6 +45,8 @@ pub enum Fault {
     DuplicateField(&'static str),
     #[error("a variant is none of {0:?}")]
     UnknownVariant(&'static [&'static str]),
+    #[error("{0} elements are too many or too few")]
+    InvalidLength(usize),
     #[error("{0}")]
     Other(String),
 }
@@ -58,6 +60,10 @@ impl ser::Error for Fault {
 impl serde::de::Error for Fault {
     fn custom<T: fmt::Display>(message: T) -> Self {
         Self::Other(message.to_string())
+    }
+
+    fn invalid_length(len: usize, _: &dyn serde::de::Expected) -> Self {
+        Self::InvalidLength(len)
     }
 
     fn missing_field(field: &'static str) -> Self {

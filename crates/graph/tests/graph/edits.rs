@@ -99,3 +99,52 @@ fn an_added_alarm_is_refused_while_its_source_has_shown_only_a_zero_that_nobody_
     rig.write("volts", 230).wave(1000).write("volts", 0).wave(2000);
     assert_eq!(verdict(&rig, &added), Ok(()));
 }
+
+/// Half of its input, and half of what it showed.
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+struct Smooth(i64);
+
+impl wavefront_graph::Reactor for Smooth {
+    type Inputs = wavefront_graph::Levels<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(
+        &mut self,
+        inputs: wavefront_graph::View<Self::Inputs>,
+        _: &mut wavefront_graph::Wave,
+    ) -> wavefront_graph::Result<i64> {
+        self.0 = (self.0 + inputs.values().sum::<wavefront_graph::Result<i64>>()?) / 2;
+        Ok(self.0)
+    }
+}
+
+#[test]
+fn so_is_one_behind_state_or_an_authors_kind_but_only_if_that_zero_brings_it_on() {
+    use crate::rig::{Rig, graph, reactor};
+    let signals = [
+        json!({"name": "volts"}),
+        json!({"name": "load"}),
+        reactor("used", "total", &["load"], json!(null)),
+        reactor("both", "sum", &["volts", "used"], json!(null)),
+        reactor("own", "smooth", &["volts", "load"], json!(null)),
+        reactor("sound", "smooth", &["load"], json!(null)),
+    ];
+    let mut rig = Rig::of(graph(&Kinds::standard().kind::<Smooth>("smooth"), &signals).unwrap());
+    rig.write("load", 100).wave(1000);
+    let is_refused = |input, limits, rewire| {
+        let edit = json!({"reactors": [reactor("alarm", "threshold", &[input], limits)], "rewire": rewire});
+        let edited = rig.engine.graph().edited(&serde_json::from_value(edit).unwrap()).unwrap();
+        let (old, saved) = (rig.engine.graph(), rig.engine.save());
+        let state = |id| Some((id, saved[edited.graph.predecessor(id, old)?.index()].1.clone()));
+        edited.doubted.check(&edited.graph, &edited.doubted.signals(&edited.graph).filter_map(state).collect()).is_err()
+    };
+    let below = |limit| json!({"on_below": limit, "off_above": limit});
+    for input in ["both", "own"] {
+        assert!(is_refused(input, below(207), json!([])), "{input}");
+        assert!(!is_refused(input, below(40), json!([])), "{input}");
+        assert!(!is_refused(input, json!({"on_above": 40, "off_below": 40}), json!([])), "{input}");
+    }
+    assert!(!is_refused("sound", below(207), json!([])));
+    assert!(is_refused("sound", below(40), json!([{"name": "sound", "remove": ["load"], "add": ["volts"]}])));
+}

@@ -413,3 +413,28 @@ fn no_part_of_such_a_rise_passes_for_the_whole() {
     let low = [7, 6, 5, 4].map(|ago_ms| (ago_ms, i64::MIN + (1 << 60)));
     assert_eq!(after(&low), [Ok(2), Err(true), Err(true)]);
 }
+
+#[test]
+fn a_retune_holds_from_its_wave_on_whichever_way_the_clocks_were_wrong() {
+    const HOUR_MS: u64 = 3_600_000;
+    for were_ahead in [true, false] {
+        let signals = |hours: u64| {
+            [json!({"name": "kw"}), reactor("kwh", "energy", &["kw"], json!({"interval_ms": hours * HOUR_MS}))]
+        };
+        let (mut rig, mut time) = (Rig::new(&signals(1)), wavefront_graph::WaveTime::default());
+        let mut wave = |rig: &mut Rig, hour: u64, clock_hour: u64| {
+            time = time.then(hour * HOUR_MS, clock_hour * HOUR_MS);
+            rig.wave(time).get("kwh")
+        };
+        let lead = if were_ahead { 20 } else { 0 };
+        wave(rig.reading("kw", 0, 1, Some(99 * HOUR_MS)), 99, 99 + lead);
+        rig.switch_to(crate::rig::graph(&wavefront_graph::Kinds::standard(), &signals(2)).unwrap().into());
+        wave(&mut rig, 100, 100 + lead);
+        wave(rig.reading("kw", 0, 10, Some(101 * HOUR_MS)), 101, 101 + lead);
+        wave(&mut rig, 102, 82 + lead);
+        assert_eq!(wave(&mut rig, 103, 103), 21.0);
+        rig.reading("kw", 0, 100, Some(104 * HOUR_MS)).reading("kw", 0, 1000, Some(98 * HOUR_MS));
+        assert_eq!(wave(&mut rig, 104, 104), 1221.0);
+        assert_eq!(wave(&mut rig, 130, 130), 1221.0);
+    }
+}

@@ -211,9 +211,61 @@ impl<T: Data + Serialize + serde::de::DeserializeOwned> Custom for Tagged<T> {
 }
 
 #[test]
-#[should_panic(expected = "the change goes unnoticed")]
 fn a_changed_optional_part_of_a_tagged_type_is_noticed() {
     let signals = [json!({"name": "rate", "type": "tagged"})];
     let needed = graph(&Kinds::standard().value_type::<Tagged<i64>>(), &signals).unwrap().code_ids();
     assert!(Kinds::standard().value_type::<Tagged<bool>>().check_stored(&needed).is_err(), "the change goes unnoticed");
+}
+
+/// Whether a program with the second type is refused the graph of one with the first. Both are named `T`.
+macro_rules! is_noticed {
+    ({$($old:item)*} {$($new:item)*}) => {{
+        let signals = [json!({"name": "rate", "type": "t"})];
+        let needed = graph(&is_noticed!($($old)*), &signals).unwrap().code_ids();
+        assert_eq!(is_noticed!($($old)*).check_stored(&needed), Ok(()));
+        is_noticed!($($new)*).check_stored(&needed).is_err()
+    }};
+    ($($item:item)*) => {{
+        $(#[derive(Default, Serialize, Deserialize)] $item)*
+        impl Custom for T {
+            const NAME: &str = "t";
+        }
+        Kinds::standard().value_type::<T>()
+    }};
+}
+
+#[test]
+#[rustfmt::skip]
+fn so_are_names_contents_and_flattened_fields() {
+    use std::collections::BTreeMap as Map;
+    assert!(is_noticed!(
+        {#[serde(tag = "t")] enum T { #[default] A, B { x: i64, kw: Option<i64> } }}
+        {#[serde(tag = "t")] enum T { #[default] A, B { x: i64, watts: Option<i64> } }}
+    ));
+    assert!(is_noticed!(
+        {#[serde(tag = "t", content = "c")] enum T { #[default] A, B(Map<String, (u8, i64)>) }}
+        {#[serde(tag = "t", content = "c")] enum T { #[default] A, B(Map<String, (u8, bool)>) }}
+    ));
+    assert!(is_noticed!(
+        {#[serde(tag = "t")] enum T { #[default] A, B { rows: Vec<U> } } struct U { x: u8, #[serde(default)] y: i64 }}
+        {#[serde(tag = "t")] enum T { #[default] A, B { rows: Vec<U> } } struct U { x: u8, #[serde(default)] y: f64 }}
+    ));
+    assert!(is_noticed!(
+        {#[serde(tag = "t")] enum T { #[default] A, B { u: U, next: Vec<T> } } enum U { #[default] V, W(i64) }}
+        {#[serde(tag = "t")] enum T { #[default] A, B { u: U, next: Vec<T> } } enum U { #[default] V, W(bool) }}
+    ));
+    assert!(is_noticed!(
+        {struct T { x: i64, #[serde(flatten)] u: U } struct U { y: Option<i64> }}
+        {struct T { x: i64, #[serde(flatten)] u: U } struct U { y: Option<bool> }}
+    ));
+}
+
+#[test]
+#[rustfmt::skip]
+#[should_panic(expected = "the change goes unnoticed")]
+fn a_renamed_field_of_an_untagged_type_is_noticed() {
+    assert!(is_noticed!(
+        {#[serde(untagged)] enum T { #[default] A, B { kw: i64 } }}
+        {#[serde(untagged)] enum T { #[default] A, B { watts: i64 } }}
+    ), "the change goes unnoticed");
 }

@@ -1,6 +1,8 @@
 //! A correction goes to the reactors that counted its reading.
 
 use crate::rig::{Rig, graph, reactor};
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use wavefront_graph::*;
@@ -26,7 +28,7 @@ fn two_bills(value_type: &str) -> Rig {
 }
 
 fn bills(rig: &Rig) -> [f64; 2] {
-    ["a", "b"].map(|name| rig.get(name).as_f64().unwrap())
+    ["a", "b"].map(|name| rig.get(name).as_f64().unwrap_or_else(|| panic!("{}", rig.get(name))))
 }
 
 #[test]
@@ -102,7 +104,11 @@ fn two_of(kind: &str) -> Rig {
         reactor("a", kind, &["other", "meter"], json!(null)),
         reactor("b", kind, &["other"], json!(null)),
     ];
-    let kinds = Kinds::standard().kind::<Apart>("apart").kind::<Together>("together");
+    let kinds = Kinds::standard()
+        .kind::<Apart>("apart")
+        .kind::<Together>("together")
+        .kind::<Weighted>("weighted")
+        .kind::<Paired>("paired");
     let mut rig = Rig::of(graph(&kinds, &signals).unwrap());
     rig.reading("meter", 0, 1000, Some(100)).reading("meter", 0, 1100, Some(200)).wave(1000);
     move_meter(&mut rig, "a", "b");
@@ -120,24 +126,99 @@ fn a_peak_follows_the_corrections_of_what_it_has_seen_and_no_others() {
 }
 
 #[test]
-fn a_register_that_cannot_follow_a_correction_says_so() {
+fn a_register_follows_the_corrections_of_a_meter_that_it_has_lost() {
     let mut rig = two_of("register");
     assert_eq!(bills(rig.reading("meter", 0, 1150, Some(1500)).wave(2000)), [100.0, 50.0]);
-    rig.reading("meter", 0, 1090, Some(200)).wave(3000);
-    assert!(["a", "b"].iter().all(|name| rig.error(name).contains("leave_out_forgotten")));
-    let accept = |name| json!({"name": name, "params": {"leave_out_forgotten": true}});
-    edit(&mut rig, json!({"retune": [accept("a"), accept("b")]}));
-    assert_eq!(bills(rig.wave(4000)), [100.0, 50.0]);
+    assert_eq!(bills(rig.reading("meter", 0, 1090, Some(200)).wave(3000)), [90.0, 60.0]);
+    assert_eq!(bills(rig.reading("meter", 0, 990, Some(50)).wave(4000)), [100.0, 60.0]);
 }
 
 #[test]
-#[should_panic(expected = "it is left out without a word")]
 fn a_register_follows_the_corrections_of_a_meters_earlier_stay() {
     let mut rig = two_of("register");
     rig.reading("meter", 0, 1150, Some(1500)).wave(2000);
     move_meter(&mut rig, "b", "a");
-    rig.wave(3000).reading("meter", 0, 1090, Some(200)).wave(4000);
-    assert_ne!(rig.get("a"), 100, "it is left out without a word");
+    assert_eq!(bills(rig.wave(3000).reading("meter", 0, 1090, Some(200)).wave(4000)), [90.0, 60.0]);
+    assert_eq!(bills(rig.reading("meter", 0, 1160, Some(4500)).wave(5000)), [100.0, 60.0]);
+}
+
+#[test]
+fn an_added_register_or_energy_takes_no_correction_of_what_it_never_counted() {
+    for (kind, params) in [("register", json!(null)), ("energy", json!({"interval_ms": 3_600_000}))] {
+        let mut rig = two_of("total");
+        edit(&mut rig, json!({"reactors": [reactor("added", kind, &["meter"], params)]}));
+        let before = rig.reading("meter", 0, 1150, Some(1500)).wave(2000).get("added");
+        assert_eq!(rig.reading("meter", 0, 1090, Some(200)).wave(3000).get("added"), before);
+    }
+}
+
+/// Readings come in any order, among corrections and undated updates. One reactor has the meter all the time.
+#[test]
+fn moves_keep_the_sum_over_all_readers() {
+    const HOUR_MS: u64 = 3_600_000;
+    let kinds = [("register", json!(null)), ("energy", json!(null)), ("energy", json!({"interval_ms": HOUR_MS}))];
+    for ((kind, params), seed) in kinds.iter().cycle().zip(0..120) {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let of = |name, inputs| reactor(name, kind, inputs, params.clone());
+        let mut rig = Rig::new(&[
+            json!({"name": "meter", "merge": "sum_by_key"}),
+            json!({"name": "other"}),
+            of("a", &["other", "meter"]),
+            of("b", &["other"]),
+            of("all", &["meter"]),
+        ]);
+        let mut readers = ["a", "b"];
+        for hour in 10..70 {
+            if random.random_ratio(1, 5) {
+                move_meter(&mut rig, readers[0], readers[1]);
+                readers.reverse();
+            }
+            for _ in 0..random.random_range(0..4) {
+                let (key, at) = (random.random_range(0..2), random.random_range(1..=hour).max(hour - hour % 30));
+                let at = if random.random_ratio(1, 4) { random.random_range(1..=hour) } else { at };
+                let is_dated = at < hour || random.random();
+                let value = 100_000 + 100 * at + if is_dated { random.random_range(0..50) } else { 60 };
+                rig.reading("meter", key, value, is_dated.then_some(at * HOUR_MS));
+            }
+            let [a, b] = bills(rig.wave(hour * HOUR_MS));
+            assert_eq!(a + b, rig.get("all").as_f64().unwrap(), "{kind} {params}, seed {seed}, hour {hour}");
+        }
+    }
+}
+
+#[test]
+fn a_register_lets_go_of_a_former_meter_that_is_forgotten_or_removed() {
+    for is_removed in [false, true] {
+        let mut rig = two_of("register");
+        let size = |rig: &Rig| rig.engine.save()[rig.id("a").index()].1.bytes();
+        let kept = size(rig.wave(2000));
+        if is_removed {
+            edit(&mut rig, json!({"remove": ["meter"], "rewire": [{"name": "b", "remove": ["meter"]}]}));
+        } else {
+            edit(&mut rig, json!({"sources": [{"name": "meter", "remember": 2}]}));
+            (1..5).for_each(|step| _ = rig.reading("meter", 0, 1100 + step, Some(2000 + step)));
+        }
+        assert!(size(rig.wave(3000)) + 30 < kept);
+        assert_eq!(rig.get("a"), 100);
+    }
+}
+
+#[test]
+fn an_energy_follows_the_increments_that_it_counted_of_a_register() {
+    let hourly = || json!({"interval_ms": 3_600_000});
+    let mut rig = Rig::new(&[
+        json!({"name": "dial"}),
+        json!({"name": "other"}),
+        reactor("meter", "register", &["dial"], json!(null)),
+        reactor("a", "energy", &["other", "meter"], hourly()),
+        reactor("b", "energy", &["other"], hourly()),
+    ]);
+    rig.reading("dial", 0, 1000, Some(100)).reading("dial", 0, 1100, Some(200)).wave(1000);
+    move_meter(&mut rig, "a", "b");
+    assert_eq!(bills(rig.wave(2000).reading("dial", 0, 1150, Some(100_000)).wave(100_000)), [100.0, 50.0]);
+    assert_eq!(bills(rig.reading("dial", 0, 1090, Some(200)).wave(101_000)), [90.0, 60.0]);
+    move_meter(&mut rig, "b", "a");
+    assert_eq!(bills(rig.wave(200_000).reading("dial", 0, 1080, Some(200)).wave(201_000)), [80.0, 70.0]);
 }
 
 #[test]
@@ -185,10 +266,71 @@ fn an_authors_kind_gets_corrections_with_its_lists_changes() {
 }
 
 #[test]
-#[should_panic(expected = "it goes to the present reader")]
 fn an_authors_kind_gets_corrections_input_by_input() {
     let totals = bills(two_of("apart").reading("meter", 0, 100, Some(200)).wave(2000));
     assert_eq!(totals, [1100.0, 0.0], "it goes to the present reader");
+}
+
+/// Each input counts once more than the one before.
+#[derive(Default, Serialize, Deserialize)]
+struct Weighted(i64);
+
+fn added(input: &InputView<i64, reads::UpdatesOnly>) -> i64 {
+    input.changes().map(|change| change.new.unwrap_or(0) - change.old.unwrap_or(0)).sum()
+}
+
+impl Reactor for Weighted {
+    type Inputs = Updates<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        self.0 += inputs.changed().map(|input| [1, 2][input.index()] * added(&input)).sum::<i64>();
+        Ok(self.0)
+    }
+}
+
+#[test]
+fn an_authors_kind_that_has_no_place_for_a_former_input_says_so() {
+    let mut rig = two_of("weighted");
+    assert_eq!(bills(rig.reading("meter", 0, 5, Some(1500)).wave(2000)), [4200.0, 10.0]);
+    rig.reading("meter", 0, 100, Some(200)).wave(3000).write("other", 1).wave(4000);
+    assert!(rig.error("a").contains("correction of its former input \"meter\""));
+    assert_eq!(rig.get("b"), 11);
+    edit(&mut rig, json!({"rewire": [{"name": "a", "add": ["meter"]}]}));
+    assert_eq!(rig.wave(5000).get("a"), 4201);
+}
+
+/// The total of its present inputs, or with `true` of all that it has had.
+#[derive(Default, Serialize, Deserialize)]
+struct Paired(PerInput<i64>, i64);
+
+impl Reactor for Paired {
+    type Inputs = Updates<i64>;
+    type Output = i64;
+    type Params = Option<bool>;
+
+    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<Self::Params>) -> Result<i64> {
+        let totals = self.0.of(&inputs, wave);
+        for input in inputs.changed() {
+            totals[input.index()] += added(&input);
+            self.1 += added(&input);
+        }
+        Ok(if wave.params().is_some() { self.1 } else { totals.iter().sum() })
+    }
+}
+
+#[test]
+fn state_by_input_goes_with_its_input_and_takes_no_correction_of_anothers() {
+    assert_eq!(bills(two_of("paired").reading("meter", 0, 100, Some(200)).wave(2000)), [0.0, 0.0]);
+}
+
+#[test]
+#[should_panic(expected = "it is left out")]
+fn a_total_beside_state_by_input_gets_a_former_inputs_corrections() {
+    let mut rig = two_of("paired");
+    edit(&mut rig, json!({"reactors": [reactor("a", "paired", &["other"], json!(true))]}));
+    assert_eq!(rig.reading("meter", 0, 100, Some(200)).wave(2000).get("a"), 1100, "it is left out");
 }
 
 #[test]

@@ -23,8 +23,23 @@ impl Reactor for Alarm {
     }
 }
 
+/// The same, and it counts its runs.
+#[derive(Default, Serialize, Deserialize)]
+struct Counting(u64);
+
+impl Reactor for Counting {
+    type Inputs = Level<i64>;
+    type Output = bool;
+    type Params = ThresholdParams;
+
+    fn react(&mut self, level: View<Self::Inputs>, wave: &mut Wave<ThresholdParams>) -> Result<bool> {
+        self.0 += 1;
+        Alarm.react(level, wave)
+    }
+}
+
 fn old_graph(signals: &[Json]) -> Graph {
-    graph(&Kinds::standard().kind::<Alarm>("alarm"), signals).unwrap().under(RuleSet::Two)
+    graph(&Kinds::standard().kind::<Alarm>("alarm").kind::<Counting>("counting"), signals).unwrap().under(RuleSet::Two)
 }
 
 /// Saves and restores once more before the next wave, as a restore from a backup does.
@@ -66,9 +81,14 @@ fn a_reactor_whose_rewiring_was_missed_runs_when_the_rules_are_raised() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
 fn an_authors_reactor_whose_old_source_is_gone_runs_too() {
-    assert_eq!(wrong_alarms("alarm", true), 0, "a known issue");
+    assert_eq!(wrong_alarms("alarm", true), 0);
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn so_does_one_with_state() {
+    assert_eq!(wrong_alarms("counting", true), 0, "a known issue");
 }
 
 #[test]

@@ -62,7 +62,13 @@ impl Explained {
             self.check_value(oracle, name, value)?;
             steady.iter().try_for_each(|input| self.check_value(oracle, &input.name, &input.value))?;
             let id = graph.find(name).expect("its value was right");
-            let former = Vec::from_iter(oracle.amends(id).iter().filter_map(|amend| graph.find(&amend.input)));
+            let former = Vec::from_iter(
+                oracle
+                    .amends(id)
+                    .iter()
+                    .filter(|amend| amend.sort != wavefront_graph::Amending::Names)
+                    .filter_map(|amend| graph.find(&amend.input)),
+            );
             let mut owed: Vec<&str> =
                 graph.inputs(id).iter().chain(&former).filter(has_news).map(|&input| graph.name(input)).collect();
             let mut named: Vec<&str> = causes.iter().map(String::as_str).collect();

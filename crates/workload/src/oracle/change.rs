@@ -4,9 +4,10 @@ use super::identity::Known;
 use super::kinds::Model;
 use super::merge::unwritten;
 use super::price::Price;
+use super::signals::has_increments;
 use super::{Oracle, Reactor, mark};
 use std::sync::Arc;
-use wavefront_graph::{Graph, GraphSpec, SignalId};
+use wavefront_graph::{Graph, GraphSpec, ReactorSpec, SignalId};
 
 /// Of the new graph's signals.
 pub struct Carried {
@@ -26,6 +27,7 @@ impl Oracle {
         let (mut fresh, mut untouched, mut stirred) = (vec![], vec![], vec![]);
         let keeps_shape =
             |id| graph.predecessor(id, &old.graph).is_some_and(|was| old.graph.kind(was) == graph.kind(id));
+        let recounted = self.carry_counts(&old.graph, old.counts);
         let mut models = self.plan(&after.reactors).into_iter();
         for id in graph.ids() {
             let was = graph.predecessor(id, &old.graph);
@@ -54,7 +56,10 @@ impl Oracle {
                 |graph: &Graph, spec: &GraphSpec, bill| Price::definition(graph, &spec.reactors, graph.inputs(bill)[0]);
             let keeps_price = super::standard_kind(&graph, id) != "bill"
                 || price(&graph, &after, id) == price(&old.graph, &before, was);
-            let is_untouched = spec == spec_of(&before, &old.graph, was) && inputs_keep_shape && keeps_price;
+            let is_untouched = spec == spec_of(&before, &old.graph, was)
+                && inputs_keep_shape
+                && keeps_price
+                && !(has_increments(&graph, id) && recounted.contains(&id));
             let earlier = reactors[was.index() - old.graph.source_count()].take().expect("a reactor has one heir");
             match (self.reactors.last_mut().expect("it was added above"), earlier) {
                 (slot, earlier @ Reactor::Quarantined(_)) => *slot = earlier,
@@ -71,8 +76,8 @@ impl Oracle {
                 _ => return Err(format!("the oracle cannot carry the state of {:?} across", spec.name)),
             }
             let is_joined = |&(_, &input): &(usize, &SignalId)| {
-                graph.is_source(input)
-                    && !spec_of(&before, &old.graph, was).inputs.iter().any(|it| it == graph.name(input))
+                let times = |spec: &ReactorSpec| spec.inputs.iter().filter(|&it| it == graph.name(input)).count();
+                graph.is_source(input) && times(spec) > times(spec_of(&before, &old.graph, was))
             };
             for (place, input) in graph.inputs(id).iter().enumerate().filter(|_| !is_untouched).filter(is_joined) {
                 let recent = || self.mergers[input.index()].recent();
@@ -85,14 +90,13 @@ impl Oracle {
             self.set(id, old.signals.values[was.index()].clone());
             if is_untouched { untouched.push((id, was)) } else { stirred.push(id) }
         }
-        self.carry_counts(&old.graph, old.counts);
         mark(&mut self.signals.news, &stirred);
         self.signals.stirred.extend(stirred);
         Ok(Carried { fresh, untouched })
     }
 }
 
-fn spec_of<'a>(spec: &'a GraphSpec, graph: &Graph, reactor: SignalId) -> &'a wavefront_graph::ReactorSpec {
+fn spec_of<'a>(spec: &'a GraphSpec, graph: &Graph, reactor: SignalId) -> &'a ReactorSpec {
     &spec.reactors[reactor.index() - graph.source_count()]
 }
 

@@ -1,9 +1,10 @@
 //! A correction is for the reactors that counted its reading, as often as each did.
 
-use super::Oracle;
-use std::collections::BTreeMap;
+use super::signals::has_increments;
+use super::{Oracle, standard_kind};
+use std::collections::{BTreeMap, BTreeSet};
 use wavefront_graph::limits::DUE_LEAD_MS;
-use wavefront_graph::{Amend, Change, Graph, SignalId, Tenure, Value, WaveTime};
+use wavefront_graph::{Amend, Amending, Change, Graph, Merge, SignalId, Value, WaveTime};
 
 /// By input and reactor.
 pub type Counts = BTreeMap<(SignalId, SignalId), Count>;
@@ -27,28 +28,71 @@ impl Count {
     }
 }
 
+/// How many times a reactor that adds up its list has each input there whose updates can be corrected.
+fn listed(graph: &Graph, reactor: SignalId) -> BTreeMap<SignalId, u32> {
+    let adds_up = ["", "total", "total_by_key", "window", "peak", "bill", "register", "energy"];
+    let list = adds_up.contains(&standard_kind(graph, reactor)).then(|| graph.summed_inputs(reactor));
+    let can_be_corrected =
+        |&id: &SignalId| if graph.is_source(id) { graph.merge(id) != Merge::Sum } else { has_increments(graph, id) };
+    let mut times = BTreeMap::new();
+    list.into_iter().flatten().filter(can_be_corrected).for_each(|input| *times.entry(input).or_default() += 1);
+    times
+}
+
 impl Oracle {
-    pub(super) fn carry_counts(&mut self, old: &Graph, mut counts: Counts) {
-        for &Tenure { reactor, input, times_before } in self.graph.tenures() {
-            let was = self.graph.predecessor(input, old).zip(self.graph.predecessor(reactor, old));
-            let first = || Count {
-                since: BTreeMap::new(),
-                earlier: vec![],
-                handovers: vec![],
-                times_before,
-                times: times_before,
-            };
-            let count = was.and_then(|was| counts.remove(&was)).unwrap_or_else(first);
-            let times = self.graph.times_listed(reactor).get(&input).copied().unwrap_or(0);
-            self.counts.insert((input, reactor), Count { times, ..count });
+    /// Follows each pair of signals that both go on, from the change in which the one's list has the other more or less
+    /// often. Gives the reactors that then follow other inputs than before.
+    pub(super) fn carry_counts(&mut self, old: &Graph, counts: Counts) -> BTreeSet<SignalId> {
+        let graph = &*self.graph;
+        let heirs = BTreeMap::from_iter(graph.ids().filter_map(|id| Some((graph.predecessor(id, old)?, id))));
+        let mut changed = BTreeSet::new();
+        for ((input, reactor), count) in counts {
+            match (heirs.get(&input), heirs.get(&reactor)) {
+                (Some(&input), Some(&reactor)) if graph.could_sum(reactor, input) => {
+                    self.counts.insert((input, reactor), Count { times: 0, ..count });
+                }
+                (_, reactor) => changed.extend(reactor),
+            }
+        }
+        for reactor in graph.ids().skip(graph.source_count()) {
+            let before = graph.predecessor(reactor, old).into_iter().flat_map(|was| listed(old, was));
+            let before = BTreeMap::from_iter(before.filter_map(|(input, times)| Some((*heirs.get(&input)?, times))));
+            let now = listed(graph, reactor);
+            for &input in before.keys().chain(now.keys()).filter(|&&input| graph.predecessor(input, old).is_some()) {
+                let [times_before, times] = [&before, &now].map(|list| list.get(&input).copied().unwrap_or(0));
+                if let Some(count) = self.counts.get_mut(&(input, reactor)) {
+                    count.times = times;
+                } else if times != times_before && graph.could_sum(reactor, input) {
+                    let count =
+                        Count { since: BTreeMap::new(), earlier: vec![], handovers: vec![], times_before, times };
+                    self.counts.insert((input, reactor), count);
+                }
+            }
+        }
+        // A register that has come to depend on its former reader can no longer correct it.
+        for (input, reactor) in Vec::from_iter(self.counts.keys().copied().filter(|(input, reactor)| input > reactor)) {
+            self.counts.remove(&(input, reactor));
+            changed.insert(reactor);
+        }
+        changed
+    }
+
+    /// Tells each `register` and `energy` whose inputs are new which ones it follows.
+    fn name_counts(&mut self) {
+        let is_told = |reactor| self.signals.stirred.contains(&reactor) && has_increments(&self.graph, reactor);
+        for (input, reactor) in Vec::from_iter(self.counts.keys().copied().filter(|&(_, reactor)| is_told(reactor))) {
+            self.signals.amends.entry(reactor).or_default().push(Amend::naming(self.graph.name(input)));
         }
     }
 
     pub(super) fn begin_counts(&mut self, time: WaveTime) {
+        self.name_counts();
+        let lost =
+            BTreeSet::from_iter(self.counts.iter().filter(|(_, it)| it.times == 0).map(|(&(input, _), _)| input));
         for (&(input, _), count) in self.counts.iter_mut().filter(|(_, count)| count.times_before != count.times) {
             let times = std::mem::replace(&mut count.times_before, count.times);
             count.earlier.push((time.time_ms.max(time.clock_ms()) + DUE_LEAD_MS, times));
-            let is_handover = !self.graph.is_source(input) && self.graph.has_former_readers(input);
+            let is_handover = !self.graph.is_source(input) && lost.contains(&input);
             count.handovers.push((time.clock_ms(), is_handover.then_some(times)));
         }
     }
@@ -58,6 +102,15 @@ impl Oracle {
         let place = |change: &Change<Value>| (change.meter(), change.at_ms.unwrap_or(clock_ms));
         for (&(_, reactor), count) in self.counts.range_mut((input, SignalId(0))..=(input, SignalId(u32::MAX))) {
             let changes = self.signals.changes[input.index()].iter().filter(|it| it.origin.is_none());
+            let name = || self.graph.name(input).into();
+            if is_source && has_increments(&self.graph, reactor) {
+                for change in changes.filter(|_| count.times == 0).cloned() {
+                    let amend = Amend { input: name(), change, sort: Amending::Relays };
+                    self.signals.amends.entry(reactor).or_default().push(amend);
+                    super::mark(&mut self.signals.news, &[reactor]);
+                }
+                continue;
+            }
             let changes = changes.filter(|it| !is_source || it.at_ms.is_some());
             // A source's readings stand alone, but a register's increments are worked out together.
             for together in Vec::from_iter(changes).chunk_by(|_, _| !is_source) {
@@ -76,9 +129,10 @@ impl Oracle {
                         .unwrap_or(count.times);
                     count.since.insert(at, then);
                     let undone = Change { old: change.new.clone(), new: change.old.clone(), ..change.clone() };
-                    for amend in (count.times..then).map(|_| change).chain((then..count.times).map(|_| &undone)) {
-                        let (input, is_undoing) = (self.graph.name(input).into(), then < count.times);
-                        let amend = Amend { input, change: amend.clone(), is_undoing };
+                    let added = (0..then.saturating_sub(count.times)).map(|nth| (change, Amending::Adds(nth)));
+                    let undone = (0..count.times.saturating_sub(then)).map(|nth| (&undone, Amending::Undoes(nth)));
+                    for (change, sort) in added.chain(undone) {
+                        let amend = Amend { input: name(), change: change.clone(), sort };
                         self.signals.amends.entry(reactor).or_default().push(amend);
                         super::mark(&mut self.signals.news, &[reactor]);
                     }

@@ -173,7 +173,7 @@ impl Model {
     pub fn is_timed(&self) -> bool {
         match self {
             Self::Bill(bill) => matches!(bill.price.present, Price::Stateless(..)),
-            _ => matches!(self, Self::Window { .. } | Self::Peak { .. } | Self::SoFar(..)),
+            _ => matches!(self, Self::Window { .. } | Self::Peak { .. } | Self::SoFar(..) | Self::Register { .. }),
         }
     }
 
@@ -275,8 +275,7 @@ impl Model {
             Self::Peak { ms, empty, peak } => Some(peak.step(*ms, graph, id, signals).unwrap_or((*empty).into())),
             Self::Bill(bill) => bill.step(signals, update_sum(&inputs[1..]), dated(&inputs[1..]), &mut growth),
             Self::Register { dial, register } => {
-                let total = register.step(dial.map(i128::from), graph, inputs, signals, passed);
-                register.note_moved(signals.amends_of(id));
+                let total = register.step(dial.map(i128::from), graph, id, signals, passed);
                 if let Some(at_ms) = register.left_out_ms {
                     let (name, time) =
                         (graph.name(id), jiff::Timestamp::from_millisecond(at_ms as i64).unwrap_or_default());

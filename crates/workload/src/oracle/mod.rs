@@ -118,6 +118,10 @@ impl Oracle {
     fn plan(&mut self, specs: &Specs) -> Vec<(SignalId, Option<Model>)> {
         let graph = &*self.graph;
         let (mut models, mut read_by_foreign) = (Vec::new(), vec![0; self.timed.len()]);
+        for &(input, _) in self.counts.keys().filter(|&&(_, reactor)| has_increments(graph, reactor)) {
+            mark(&mut self.signals.watched, &[input]);
+            mark(&mut read_by_foreign, &[input]);
+        }
         for (id, spec) in graph.ids().skip(graph.source_count()).zip(specs).rev() {
             assert_eq!(spec.name, graph.name(id), "a graph lists its reactors in order of their ids");
             // Only an instance can tell another of the sources behind a formula, or when increments are final.

@@ -7,7 +7,7 @@ use super::kinds::number;
 use super::signals::{SPARE_PARTS, parts};
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use wavefront_graph::{Amend, Change, Graph, SignalId, Value};
+use wavefront_graph::{Amending, Change, Graph, SignalId, Value, WaveTime};
 
 /// A time, whether it is a wave's, and a serial number.
 type Place = (u64, bool, u64);
@@ -16,25 +16,38 @@ type Increment = (u64, i128);
 
 #[derive(Default)]
 pub struct Register {
-    /// By the input's name and the key.
-    meters: BTreeMap<(String, u64), Series>,
+    /// By the input's name and the key: a series for each time that it was given a place in the list.
+    meters: BTreeMap<(String, u64), Vec<Series>>,
+    /// By the input's name, the numbers of its places.
+    places: BTreeMap<String, Vec<u64>>,
     serial: u64,
     total: i128,
-    /// Each rollover that it has had, with the time by the clocks from which it held.
-    dials: Vec<(u64, Option<i128>)>,
+    dials: Vec<Dial>,
     /// The time of the first reading that came before one which was final.
     pub left_out_ms: Option<u64>,
     /// By name, the sources that are new in the next wave, with their last updates.
     joining: BTreeMap<String, Vec<Change<Value>>>,
 }
 
+/// A rollover that it has had.
+struct Dial {
+    size: Option<i128>,
+    from_ms: u64,
+    began: WaveTime,
+    /// The clocks have fallen to before `began`, and have not reached it again.
+    is_in_doubt: bool,
+}
+
 #[derive(Default)]
 struct Series {
+    /// The number of its place in the list.
+    listing: u64,
     steps: BTreeMap<Place, Step>,
     /// The place of the last update that is final.
     forgotten: Place,
-    /// Readings up to this time are another register's business.
-    joined_ms: Option<u64>,
+    /// It counts what the updates add that come after the first of these times, and up to the second.
+    joined: Option<(u64, bool)>,
+    left: Option<(u64, bool)>,
 }
 
 #[derive(Default)]
@@ -63,33 +76,62 @@ impl Register {
     }
 
     fn dial_at(&self, at_ms: Option<u64>) -> Option<i128> {
-        let then = self.dials.iter().rfind(|&&(from_ms, _)| at_ms.is_none_or(|at_ms| from_ms <= at_ms));
-        then.unwrap_or(&self.dials[0]).1
+        let then = self.dials.iter().rfind(|dial| at_ms.is_none_or(|at_ms| dial.from_ms <= at_ms));
+        then.unwrap_or(&self.dials[0]).size
     }
 
-    fn take_over(&mut self, source: String, recent: &[Change<Value>], now_ms: u64) {
-        let mut series = Series::default();
+    /// Gives the earliest date whose rollover may have changed.
+    fn follow_dials(&mut self, size: Option<i128>, time: WaveTime) -> Option<u64> {
+        let (clock_ms, mut moved) = (time.clock_ms(), Vec::new());
+        for dial in self.dials.iter_mut().skip(1) {
+            let is_before = clock_ms < dial.began.clock_ms();
+            if if is_before { time.clocks.is_some_and(|it| it.fell) } else { dial.is_in_doubt } {
+                let from_ms = clock_ms.saturating_sub(time.time_ms - dial.began.time_ms).min(dial.began.clock_ms());
+                moved.extend((from_ms != dial.from_ms).then_some(from_ms.min(dial.from_ms)));
+                (dial.from_ms, dial.is_in_doubt) = (from_ms, is_before);
+            }
+        }
+        if self.dials.last().is_none_or(|last| last.size != size) {
+            self.dials.push(Dial { size, from_ms: clock_ms, began: time, is_in_doubt: false });
+            moved.push(clock_ms);
+        }
+        moved.into_iter().min()
+    }
+
+    fn take_over(&mut self, source: &str, listing: u64, recent: &[Change<Value>]) {
+        let mut series = Series { listing, ..Series::default() };
         for change in recent {
             let (date_ms, has_identity) = (change.at_ms.unwrap_or(change.final_ms), change.at_ms.is_some());
             let (value, dial) = (change.new.as_ref().map_or(0, number), self.dial_at(Some(date_ms)));
             series
                 .steps
                 .insert((date_ms, !has_identity, 0), Step { value, has_identity, date_ms, dial, ..Step::default() });
-            if !has_identity || (date_ms <= now_ms && Some(change) != recent.last()) {
-                series.joined_ms = Some(date_ms);
-            }
+            series.joined = Some((date_ms, !has_identity));
         }
         series.redo((0, false, 0));
-        self.meters.insert((source, recent[0].key), series);
+        self.meters.entry((source.to_owned(), recent[0].key)).or_default().push(series);
     }
 
-    /// It cannot follow the correction of a meter that it has lost, or of a reading from which it took one over.
-    pub fn note_moved(&mut self, amends: &[Amend]) {
-        for Amend { input, change, is_undoing } in amends {
-            let joined_ms = self.meters.get(&(input.to_string(), change.key)).and_then(|series| series.joined_ms);
-            if !is_undoing || (joined_ms.is_some() && change.at_ms > joined_ms) {
-                self.left_out_ms = self.left_out_ms.or(change.at_ms);
+    /// Ends the series that have lost their places, and keeps them if their inputs can still be corrected.
+    fn relist(&mut self, names: &[&str], tenured: &BTreeSet<&str>) {
+        let joining = std::mem::take(&mut self.joining);
+        for name in BTreeSet::from_iter(self.places.keys().cloned().chain(names.iter().map(|&it| it.into()))) {
+            let (mut places, times) =
+                (self.places.remove(&name).unwrap_or_default(), names.iter().filter(|&&it| it == name).count());
+            places.truncate(times);
+            while places.len() < times {
+                self.serial += 1;
+                places.push(self.serial);
+                let keys = joining.get(&name).into_iter().flat_map(|it| it.chunk_by(|one, next| one.key == next.key));
+                keys.for_each(|recent| self.take_over(&name, self.serial, recent));
             }
+            self.places.insert(name, places);
+        }
+        for ((name, _), all) in &mut self.meters {
+            for series in all.iter_mut().filter(|it| it.left.is_none() && !self.places[name].contains(&it.listing)) {
+                series.left = series.steps.keys().next_back().map(|place| (place.0, place.1));
+            }
+            all.retain(|series| series.left.is_none() || tenured.contains(name.as_str()));
         }
     }
 
@@ -97,79 +139,87 @@ impl Register {
         &mut self,
         dial: Option<i128>,
         graph: &Graph,
-        inputs: &[SignalId],
+        id: SignalId,
         signals: &Signals,
         passed: &mut Vec<Change<Value>>,
     ) -> i128 {
-        let (now_ms, clock_ms) = (signals.time.time_ms, signals.time.clock_ms());
-        let is_retuned = self.dials.last().is_none_or(|&(_, last)| last != dial);
-        if is_retuned {
-            self.dials.push((clock_ms, dial));
+        let (now_ms, clock_ms, amends) = (signals.time.time_ms, signals.time.clock_ms(), signals.amends_of(id));
+        let (retuned_ms, inputs) = (self.follow_dials(dial, signals.time), graph.inputs(id));
+        if retuned_ms.is_none() && !signals.has_news(id) {
+            return self.total;
         }
-        for (source, recent) in std::mem::take(&mut self.joining) {
-            recent.chunk_by(|one, next| one.key == next.key).for_each(|it| self.take_over(source.clone(), it, now_ms));
+        if self.places.is_empty() || signals.stirred.contains(&id) {
+            let tenured = amends.iter().map(|amend| &*amend.input).collect();
+            self.relist(&Vec::from_iter(inputs.iter().map(|&input| graph.name(input))), &tenured);
         }
-        let mut seen = BTreeSet::new();
-        self.meters.retain(|(name, _), _| inputs.iter().any(|&input| graph.name(input) == name));
-        for input in inputs.iter().copied().filter(|&input| seen.insert(input)) {
-            let times_listed = inputs.iter().filter(|&&other| other == input).count();
-            let meter = |key| (graph.name(input).to_owned(), key);
+        for (name, places) in self.places.clone() {
+            let listed = inputs.iter().find(|&&input| graph.name(input) == name);
+            let relayed = amends.iter().filter(|it| it.sort == Amending::Relays && *it.input == name);
+            let changes = listed.into_iter().flat_map(|&input| signals.changes_of(graph, input));
+            let meter = |key| (name.clone(), key);
             let mut stirred = BTreeMap::new();
-            for ((_, key), series) in self.meters.range_mut(meter(0)..=meter(u64::MAX)).filter(|_| is_retuned) {
-                stirred.extend(series.retune(clock_ms, dial).map(|from| ((*key, *key), (from, true, 0))));
-            }
-            for change in signals.changes_of(graph, input) {
-                let (key, Change { key: own_key, at_ms, old, new, final_ms, .. }) = (change.meter(), change);
-                let dial = self.dial_at(at_ms);
-                let series = self.meters.entry(meter(key)).or_default();
-                if at_ms.is_some() && at_ms <= series.joined_ms {
-                    continue;
+            if let Some(from_ms) = retuned_ms {
+                for key in Vec::from_iter(self.meters.range(meter(0)..=meter(u64::MAX)).map(|(it, _)| it.1)) {
+                    let mut all = self.meters.remove(&meter(key)).expect("it was listed");
+                    for (nth, series) in all.iter_mut().enumerate() {
+                        let from = series.retune(from_ms, |at_ms| self.dial_at(Some(at_ms)));
+                        stirred.extend(from.map(|from| ((key, nth), (from, true, 0))));
+                    }
+                    self.meters.insert(meter(key), all);
                 }
+            }
+            for Change { key, at_ms, old, new, final_ms, .. } in changes.chain(relayed.map(|it| it.change.clone())) {
+                let dial = self.dial_at(at_ms);
+                let all = self.meters.entry(meter(key)).or_default();
+                let lacking = Vec::from_iter(places.iter().filter(|&&place| all.iter().all(|it| it.listing != place)));
+                all.extend(
+                    lacking
+                        .into_iter()
+                        .filter(|_| old.is_none())
+                        .map(|&listing| Series { listing, ..Series::default() }),
+                );
                 let has_identity = final_ms != u64::MAX && at_ms.is_some();
                 self.serial += 1;
                 let new_place = (at_ms.unwrap_or(now_ms), at_ms.is_none(), self.serial);
-                let last = series.steps.range((new_place.0, false, 0)..new_place).next_back();
-                let revised =
-                    last.filter(|&(&place, step)| old.is_some() && step.has_identity && place > series.forgotten);
-                let place = revised.map_or(new_place, |(&place, _)| place);
-                let Some(new) = new.filter(|_| place > series.forgotten) else {
-                    self.left_out_ms = self.left_out_ms.or(at_ms);
-                    continue;
-                };
-                let date_ms = at_ms.unwrap_or(clock_ms);
-                let step = series.steps.entry(place).or_insert(Step { date_ms, dial, ..Step::default() });
-                (step.value, step.has_identity) = (number(&new), has_identity);
-                let (from, has_dates, first_ms) = stirred.entry((key, own_key)).or_insert((place, false, 0));
-                (*from, *has_dates) = (place.min(*from), *has_dates || at_ms.is_some());
-                *first_ms = if has_identity { final_ms } else { *first_ms };
+                for (nth, series) in all.iter_mut().enumerate() {
+                    let mut same = series.steps.range((new_place.0, false, 0)..new_place);
+                    let revised = same.next_back().filter(|(_, step)| step.has_identity).map(|(&place, _)| place);
+                    let place = if old.is_some() { revised } else { Some(new_place) };
+                    let Some(place) = place.filter(|it| series.left.is_none_or(|left| (it.0, it.1) <= left)) else {
+                        continue;
+                    };
+                    let Some(new) = new.as_ref().filter(|_| place > series.forgotten) else {
+                        self.left_out_ms = self.left_out_ms.or(at_ms);
+                        continue;
+                    };
+                    let date_ms = at_ms.unwrap_or(clock_ms);
+                    let step = series.steps.entry(place).or_insert(Step { date_ms, dial, ..Step::default() });
+                    (step.value, step.has_identity) = (number(new), has_identity);
+                    let (from, has_dates, first_ms) = stirred.entry((key, nth)).or_insert((place, false, 0));
+                    (*from, *has_dates) = (place.min(*from), *has_dates || at_ms.is_some());
+                    *first_ms = if has_identity { final_ms } else { *first_ms };
+                }
             }
-            for ((key, own_key), (from, has_dates, first_ms)) in stirred {
-                let series = self.meters.get_mut(&meter(key)).expect("it has a reading");
+            for ((key, nth), (from, has_dates, first_ms)) in stirred {
+                let series = &mut self.meters.get_mut(&meter(key)).expect("it has a reading")[nth];
                 // Its readers must tell apart the meters that have the same key on different inputs.
                 let via = BuildHasherDefault::<DefaultHasher>::new().hash_one(meter(key));
                 for (at_ms, [old, new]) in series.redo(from) {
-                    self.total += (new.iter().sum::<i128>() - old.iter().sum::<i128>()) * times_listed as i128;
+                    self.total += new.iter().sum::<i128>() - old.iter().sum::<i128>();
                     let wholes = new.len() as i64 - old.len() as i64;
                     let [old, new] = [old, new].map(|list| Vec::from_iter(list.into_iter().flat_map(parts)));
-                    let plain = Change {
-                        key: own_key,
-                        at_ms: Some(at_ms),
-                        old: None,
-                        new: None,
-                        final_ms: u64::MAX,
-                        origin: None,
-                        via,
-                    };
+                    let plain =
+                        Change { key, at_ms: Some(at_ms), old: None, new: None, final_ms: u64::MAX, origin: None, via };
                     let spare = new.len() as i64 - old.len() as i64 - wholes;
                     if spare != 0 {
                         let change = Change { new: Some(Value::Int(spare)), origin: SPARE_PARTS, ..plain.clone() };
-                        passed.extend(std::iter::repeat_n(change, times_listed));
+                        passed.push(change);
                     }
                     let at_ms = (has_dates || at_ms != clock_ms).then_some(at_ms);
                     for place in (0..old.len().max(new.len())).filter(|&place| old.get(place) != new.get(place)) {
                         let [old, new] = [&old, &new].map(|list| Some(Value::Int(*list.get(place)?)));
                         let change = Change { at_ms, old, new, ..plain.clone() };
-                        passed.extend(std::iter::repeat_n(change, times_listed));
+                        passed.push(change);
                     }
                 }
                 series.forget(first_ms, now_ms);
@@ -180,18 +230,19 @@ impl Register {
 }
 
 impl Series {
-    /// The readings that are dated from this time on get this rollover. Gives the first that had another.
-    fn retune(&mut self, from_ms: u64, dial: Option<i128>) -> Option<Place> {
-        let is_open = |place: Place| !place.1 && place > self.forgotten && Some(place.0) > self.joined_ms;
-        let steps = self.steps.range_mut((from_ms, false, 0)..).filter(|(place, _)| is_open(**place));
-        steps.filter_map(|(&place, step)| (std::mem::replace(&mut step.dial, dial) != dial).then_some(place)).min()
+    /// The readings that are dated from this time on get the rollovers of their dates. Gives the first that had another.
+    fn retune(&mut self, from_ms: u64, dial_at: impl Fn(u64) -> Option<i128>) -> Option<Place> {
+        let steps =
+            self.steps.range_mut((from_ms, false, 0)..).filter(|(place, _)| !place.1 && **place > self.forgotten);
+        let differs = |place: Place, step: &mut Step| std::mem::replace(&mut step.dial, dial_at(place.0)) != step.dial;
+        steps.filter_map(|(&place, step)| differs(place, step).then_some(place)).min()
     }
 
     /// Gives the increments of each time, as they were and as they are.
     fn redo(&mut self, from: Place) -> BTreeMap<u64, [Vec<i128>; 2]> {
         let mut meter = self.steps.range(..from).next_back().and_then(|(_, step)| step.after);
         let mut by_time = BTreeMap::<_, [Vec<_>; 2]>::new();
-        for (_, step) in self.steps.range_mut(from..) {
+        for (place, step) in self.steps.range_mut(from..) {
             let (at_ms, dial) = (step.date_ms, step.dial);
             step.increments.drain(..).for_each(|(at_ms, amount)| by_time.entry(at_ms).or_default()[0].push(amount));
             let value = step.value.into();
@@ -199,7 +250,7 @@ impl Series {
                 step.increments =
                     meter.get_or_insert(Meter { high: value, ..Meter::default() }).read(at_ms, value, dial);
             }
-            step.increments.retain(|&(_, amount)| amount != 0);
+            step.increments.retain(|&(_, amount)| amount != 0 && Some((place.0, place.1)) > self.joined);
             step.increments.iter().for_each(|&(at_ms, amount)| by_time.entry(at_ms).or_default()[1].push(amount));
             step.after = meter;
         }

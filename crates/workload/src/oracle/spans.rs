@@ -90,7 +90,7 @@ impl Peak {
         }
         let listed = graph.inputs(peak).iter().flat_map(|&id| signals.changes_of(graph, id).map(move |it| (id, it)));
         let amends = signals.amends_of(peak).iter().map(|amend| {
-            let new = amend.change.new.clone().filter(|_| !amend.is_undoing);
+            let new = amend.change.new.clone().filter(|_| !amend.is_undoing());
             (graph.find(&amend.input).expect("it is in the graph"), Change { new, ..amend.change.clone() })
         });
         for (id, change) in listed.chain(amends) {

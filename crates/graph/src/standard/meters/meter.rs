@@ -39,8 +39,9 @@ pub(in crate::standard) struct Meter<N: Number, R: Rule<N>> {
     pub(super) has_had_dates: bool,
     /// The stamp of the last mark, and how many samples have come after it.
     pub(super) tail: (u64, usize),
-    /// The samples before this stamp came before its source was an input, and it keeps none of them.
+    /// The stamps of its stay. It goes on from the last samples before that, and counts none of them.
     pub(super) joined_stamp: u64,
+    pub(super) left_stamp: Option<u64>,
     /// That of its changes, which with its number gives its key.
     pub(super) via: u64,
     /// Of the samples that it keeps and whose dates are before their stamps: the last stamp, and the largest difference.
@@ -72,28 +73,35 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         Self { base: state.clone(), head: state, ..Self::default() }
     }
 
-    /// One that goes on from these updates, and counts none of them. Only a reading that is the last, or is dated ahead,
-    /// can still be corrected.
-    pub(super) fn joining(recent: &[Change<N>], by: &Tunings<R::Tuning>, now_ms: u64) -> Self {
+    /// One that goes on from these updates, and counts none of them.
+    pub(super) fn joining(recent: &[Change<N>], by: &Tunings<R::Tuning>) -> Self {
         let mut meter = Self::default();
-        for (place, change) in recent.iter().enumerate() {
-            let stamp = stamp(change.at_ms, change.final_ms);
-            let era = by.era_at(time_of(stamp));
-            let origin = change.at_ms.map_or(Origin::Loose { era, behind_ms: 0 }, |_| Origin::Reading { era });
+        for change in recent {
+            let (stamp, is_dated) = (stamp(change.at_ms, change.final_ms), change.at_ms.is_some());
+            let origin = Origin::new(by.era_at(time_of(stamp)), 0, is_dated, false);
             let sample = Sample { origin, value: change.new.unwrap_or_default() };
             meter.head.step(by.step(stamp, sample), &mut |_| {});
-            meter.has_had_dates |= change.at_ms.is_some();
-            if change.at_ms.is_some_and(|at_ms| at_ms > now_ms || place + 1 == recent.len()) {
-                meter.samples.push(stamp, sample);
-            } else {
-                (meter.base, meter.base_stamp, meter.joined_stamp) = (meter.head.clone(), stamp | 1, stamp | 1);
-            }
+            meter.samples.push(stamp, sample);
+            meter.has_had_dates |= is_dated;
+            meter.loose += usize::from(!is_dated);
+            meter.joined_stamp = stamp + 1;
         }
         meter
     }
 
-    pub(super) fn was_counted_elsewhere(&self, at_ms: u64) -> bool {
-        stamp(Some(at_ms), 0) < self.joined_stamp
+    /// Its stay ends with its last sample, from which the next reader goes on.
+    pub(super) fn leave(&mut self) {
+        self.left_stamp = Some(self.samples.last_key().map_or(self.base_stamp, |(last, _)| last) + 1);
+    }
+
+    /// Whether it counts a new sample. A source's that needs no other goes to the present readers, whatever its date.
+    pub(super) fn owns(&self, stamp: u64, is_alone: bool) -> bool {
+        if is_alone && self.via == 0 { self.left_stamp.is_none() } else { stamp >= self.joined_stamp }
+    }
+
+    /// Whether it has had the reading of a source that this change corrects.
+    pub(super) fn has_reading(&self, stamp: u64, old: N) -> bool {
+        self.find(stamp, old).is_some()
     }
 
     pub fn state(&self) -> &R {
@@ -115,16 +123,15 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         let stamp = stamp(change.at_ms, wave.time_ms());
         let revised = change.old.and_then(|old| self.find(stamp, old));
         let era = revised.map_or_else(|| tunings.era_at(change.at_ms.unwrap_or(u64::MAX)), |(_, it)| it.origin.era());
-        let origin = match change.at_ms {
-            Some(_) if change.final_ms != u64::MAX => Origin::Reading { era },
-            Some(_) => Origin::Loose { era, behind_ms: 0 },
-            None => Origin::Loose { era, behind_ms: wave.behind_ms() },
-        };
+        let is_alone = || R::alone(tunings.as_of(change.at_ms.unwrap_or(u64::MAX)), N::default()).is_some();
+        let is_own = revised.map_or_else(|| self.owns(stamp, is_alone()), |(_, it)| it.origin.is_own());
+        let behind_ms = change.at_ms.map_or(wave.behind_ms(), |_| 0);
+        let origin = Origin::new(era, behind_ms, change.at_ms.is_some() && change.final_ms != u64::MAX, is_own);
         if origin.has_identity() {
             visit.final_ms = change.final_ms;
         }
         self.has_had_dates |= change.at_ms.is_some();
-        if let Origin::Loose { behind_ms: behind_ms @ 1.., .. } = origin {
+        if behind_ms > 0 {
             self.lag = Some((stamp, behind_ms.unsigned_abs().max(self.lag.map_or(0, |(_, ms)| ms))));
         }
         let (old, new) = (revised.map(|(_, old)| old), change.new.map(|value| Sample { origin, value }));
@@ -132,16 +139,14 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         self.edit(visit, place, old, new);
     }
 
-    /// Gives the present params to the samples that came before them, and are dated in their time.
-    pub(super) fn retune(&mut self, visit: &mut Visit<N, R>, clock_ms: u64, by: &Tunings<R::Tuning>) {
-        let (era, tuning) = (by.era_at(clock_ms), by.as_of(clock_ms));
+    /// Gives the samples that are dated from this time on the params of their dates.
+    pub(super) fn retune(&mut self, visit: &mut Visit<N, R>, from_ms: u64, by: &Tunings<R::Tuning>) {
         let is_dated = |when: u64| when == stamp(Some(time_of(when)), 0);
-        let later = self.samples.range((stamp(Some(clock_ms), 0), 0)..);
-        let due: Vec<_> =
-            later.filter(|&((when, _), it)| is_dated(when) && by.step(when, it).tuning != tuning).collect();
+        let is_due =
+            |&((when, _), it): &(Place, _)| is_dated(when) && by.step(when, it).tuning != by.as_of(time_of(when));
+        let due: Vec<_> = self.samples.range((stamp(Some(from_ms), 0), 0)..).filter(is_due).collect();
         for (place, old) in due {
-            let origin =
-                if old.origin.has_identity() { Origin::Reading { era } } else { Origin::Loose { era, behind_ms: 0 } };
+            let origin = Origin::new(by.era_at(time_of(place.0)), 0, old.origin.has_identity(), old.origin.is_own());
             self.edit(visit, place, Some(old), Some(Sample { origin, ..old }));
             visit.has_dates = true;
         }
@@ -190,7 +195,7 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
                 mark(marks, (id, stamp), &mut self.head);
                 self.tail = (stamp, 0);
             }
-            self.head.step(by.step(stamp, sample), &mut |increment| {
+            by.count(&mut self.head, (stamp, sample), |increment| {
                 visit.new.push(increment);
                 visit.newest = Some(increment);
             });
@@ -209,7 +214,7 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         let newest = visit.newest.unwrap_or_else(|| {
             let ((from, mut state), mut newest) = (self.mark_before(u64::MAX, id, marks), Default::default());
             for ((stamp, _), sample) in self.samples.range((from, 0)..) {
-                state.step(by.step(stamp, sample), &mut |increment| newest = increment);
+                by.count(&mut state, (stamp, sample), |increment| newest = increment);
             }
             newest
         });
@@ -280,7 +285,7 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         were.extend(edits.iter().filter_map(|&(place, was)| Some((place, was?))));
         were.sort_by_key(|&(place, _)| place);
         for ((stamp, _), sample) in were {
-            old.step(by.step(stamp, sample), &mut |increment| visit.old.push(increment));
+            by.count(&mut old, (stamp, sample), |increment| visit.old.push(increment));
         }
         let mut marked = 0;
         for (count, &((stamp, _), sample)) in samples.iter().enumerate() {
@@ -288,7 +293,7 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
                 mark(marks, (id, stamp), &mut new);
                 (marked, self.tail.0) = (count, self.tail.0.max(stamp));
             }
-            new.step(by.step(stamp, sample), &mut |increment| visit.new.push(increment));
+            by.count(&mut new, (stamp, sample), |increment| visit.new.push(increment));
         }
         if marked > 0 {
             self.drop_forgotten_marks(id, marks);

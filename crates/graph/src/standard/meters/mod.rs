@@ -4,8 +4,8 @@ mod increment;
 mod meter;
 mod rule_set_two;
 mod sample;
+mod stays;
 
-use crate::formula::name_hash;
 use crate::series::stamp;
 use crate::{Change, Error, ExactSum, Number, PerInput, Result, RuleSet, SetAside, Updates, View, Wave};
 pub(super) use increment::Increment;
@@ -22,8 +22,6 @@ pub(super) trait Rule<N>: Clone + Default + PartialEq + Serialize + DeserializeO
     /// The params that decide the increments.
     type Tuning: Copy + Default + PartialEq + Serialize + DeserializeOwned;
     type Increment: Number;
-    /// Whether a reading between two others only moves a part of their increment.
-    const IS_CUMULATIVE: bool = false;
 
     /// Gives each increment, and 0 for a reading that adds nothing.
     fn step(&mut self, step: Step<N, Self::Tuning>, add: &mut dyn FnMut(Increment<Self::Increment>));
@@ -65,6 +63,8 @@ pub trait Metering<T>: Default + DeserializeOwned + Send + Sync + 'static {
 pub(super) struct Meters<N: Number, R: Rule<N>> {
     pub total: <R::Increment as Number>::Sum,
     pub inputs: PerInput<Metered<N, R>>,
+    /// By the hash of its name, the [stays] of an input that have ended, oldest first.
+    former: BTreeMap<u64, Vec<Metered<N, R>>>,
     pub aside: SetAside,
     tunings: Tunings<R::Tuning>,
     /// How many meters share the reactor's room. It is counted anew when it is 0.
@@ -84,7 +84,7 @@ pub(super) struct Metered<N: Number, R: Rule<N>> {
 impl<N: Number, R: Rule<N>> Meters<N, R> {
     pub fn of(total: <R::Increment as Number>::Sum, meters: PerInput<BTreeMap<u64, Meter<N, R>>>) -> Self {
         let inputs = meters.map(|meters| Metered { meters, marks: Marks::default() });
-        Self { total, inputs, aside: SetAside::default(), tunings: Tunings::default(), count: 0, unknown_ms: None }
+        Self { total, inputs, ..Self::default() }
     }
 
     pub fn react<P: Metering<R::Tuning>>(
@@ -95,8 +95,8 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
         if wave.rule_set() == RuleSet::Two {
             self.take_by_rule_set_two(inputs, wave);
         } else {
-            let is_retuned = self.tunings.follow(wave.params().tuning(), wave);
-            self.take(inputs, is_retuned, wave);
+            let retuned_ms = self.tunings.follow(wave.params().tuning(), wave);
+            self.take(inputs, retuned_ms, wave);
         }
         self.unknown_ms.take_if(|_| wave.params().leaves_out_forgotten());
         if let Some(at_ms) = self.unknown_ms {
@@ -105,82 +105,88 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
         inputs.check()?;
         self.total.get()
     }
+}
 
-    fn take<P>(&mut self, inputs: &View<Updates<N>>, is_retuned: bool, wave: &mut Wave<P>) {
-        let joined = self.inputs.joined(inputs, wave);
-        let all = self.inputs.of(inputs, wave);
-        for input in joined {
-            for recent in input.recent().chunk_by(|one, next| one.key == next.key) {
-                all[input.index()].meters.insert(recent[0].key, Meter::joining(recent, &self.tunings, wave.time_ms()));
-            }
-        }
-        if wave.inputs_are_new() || self.count == 0 {
-            self.count = all.iter().map(|input| input.meters.len()).sum();
-        }
-        for input in inputs.iter().take_while(|_| is_retuned).chain(inputs.changed().take_while(|_| !is_retuned)) {
-            let (Metered { meters, marks }, mut visits) = (&mut all[input.index()], BTreeMap::new());
-            for (&id, meter) in meters.iter_mut().take_while(|_| is_retuned) {
+/// One wave's work on a reactor's meters.
+struct Round<'a, 'w, N: Number, R: Rule<N>, P> {
+    total: &'a mut <R::Increment as Number>::Sum,
+    aside: &'a mut SetAside,
+    count: &'a mut usize,
+    unknown_ms: &'a mut Option<u64>,
+    tunings: &'a Tunings<R::Tuning>,
+    /// The date from which readings may have other params than in the last run.
+    retuned_ms: Option<u64>,
+    wave: &'a mut Wave<'w, P>,
+}
+
+impl<N: Number, R: Rule<N>, P> Round<'_, '_, N, R, P> {
+    /// Takes the changes of one stay of the input whose name has this hash. `has_readings` is for those of a source.
+    fn take(
+        &mut self,
+        stay: &mut Metered<N, R>,
+        name: u64,
+        has_readings: bool,
+        changes: impl Iterator<Item = Change<N>>,
+    ) {
+        let (Metered { meters, marks }, mut visits) = (stay, BTreeMap::new());
+        if let Some(from_ms) = self.retuned_ms {
+            for (&id, meter) in meters.iter_mut() {
                 let mut visit = Visit::default();
-                meter.retune(&mut visit, wave.clock_ms(), &self.tunings);
+                meter.retune(&mut visit, from_ms, self.tunings);
                 visits.extend(visit.is_late.then_some(((id, id ^ meter.via), visit)));
             }
-            for change in input.changes() {
-                let meter = meters.entry(change.meter()).or_insert_with(|| {
-                    self.count += 1;
-                    Meter::default()
-                });
-                if R::IS_CUMULATIVE && change.at_ms.is_some_and(|at_ms| meter.was_counted_elsewhere(at_ms)) {
-                    continue;
-                }
-                let visit = visits.entry((change.meter(), change.key)).or_insert_with(Visit::default);
-                visit.has_dates |= change.at_ms.is_some();
-                visit.heard = visit.heard.max((change.old.is_none(), change.at_ms.unwrap_or(wave.clock_ms())));
-                meter.via = change.via;
-                let Some(at_ms) = change.at_ms.filter(|_| stamp(change.at_ms, 0) < meter.base_stamp) else {
-                    meter.take(visit, change, &self.tunings, wave);
-                    continue;
-                };
-                let (tuning, value) = (self.tunings.as_of(at_ms), change.new.or(change.old).unwrap_or_default());
-                if R::alone(tuning, value).is_none() {
-                    wave.set_aside(&mut self.aside, change.key, at_ms, value);
-                    self.unknown_ms.get_or_insert(at_ms);
-                }
-                let increment = |value: Option<N>| Some(Increment::new(at_ms, R::alone(tuning, value?)?));
-                visit.old.extend(increment(change.old));
-                visit.new.extend(increment(change.new));
+        }
+        for change in changes {
+            let (when, corrected) = (stamp(change.at_ms, self.wave.time_ms()), change.old.filter(|_| has_readings));
+            let known = meters.get(&change.meter());
+            let is_forgotten = change.at_ms.is_some()
+                && known.is_some_and(|it| when < it.base_stamp || (when == it.base_stamp && corrected.is_some()));
+            if !is_forgotten && corrected.is_some_and(|old| !known.is_some_and(|it| it.has_reading(when, old))) {
+                // The reading came before the reactor had the meter.
+                continue;
             }
-            for ((id, key), mut visit) in visits {
-                let meter = meters.get_mut(&id).expect("it was visited");
-                meter.follow(&mut visit, id, marks, &self.tunings);
-                let report = wave.moment.reports_are_read.then(|| meter.report(&visit, id, marks, &self.tunings));
-                let loose_max = meter.loose_min().max(wave.room() / self.count);
-                let final_ms = meter.forget(visit.final_ms, wave.time_ms(), loose_max, &self.tunings);
-                let (final_ms, via) = (final_ms.min(wave.clock_ms()), id ^ key ^ name_hash(input.name()));
-                // Clocks that were set back make times fall.
-                [&mut visit.old, &mut visit.new].into_iter().for_each(|list| list.sort_by_key(|it| it.at_ms));
-                visit.pass_on(&mut self.total, wave.clock_ms(), (key, via), final_ms, wave);
-                report.into_iter().for_each(|report| wave.pass_on(Change { key, via, ..report }));
+            let meter = meters.entry(change.meter()).or_insert_with(|| {
+                *self.count += 1;
+                Meter::default()
+            });
+            let visit = visits.entry((change.meter(), change.key)).or_insert_with(Visit::default);
+            visit.has_dates |= change.at_ms.is_some();
+            visit.heard = visit.heard.max((change.old.is_none(), change.at_ms.unwrap_or(self.wave.clock_ms())));
+            meter.via = change.via;
+            match change.at_ms.filter(|_| is_forgotten) {
+                Some(at_ms) => self.take_forgotten(meter, visit, at_ms, &change),
+                None => meter.take(visit, change, self.tunings, self.wave),
             }
         }
-        self.note_moved(inputs, wave);
+        let Self { tunings, wave, .. } = self;
+        for ((id, key), mut visit) in visits {
+            let meter = meters.get_mut(&id).expect("it was visited");
+            meter.follow(&mut visit, id, marks, tunings);
+            let is_reported = wave.moment.reports_are_read && meter.left_stamp.is_none();
+            let report = is_reported.then(|| meter.report(&visit, id, marks, tunings));
+            let loose_max = meter.loose_min().max(wave.room() / (*self.count).max(1));
+            let final_ms = meter.forget(visit.final_ms, wave.time_ms(), loose_max, tunings);
+            let (final_ms, via) = (final_ms.min(wave.clock_ms()), id ^ key ^ name);
+            // Clocks that were set back make times fall.
+            [&mut visit.old, &mut visit.new].into_iter().for_each(|list| list.sort_by_key(|it| it.at_ms));
+            visit.pass_on(self.total, wave.clock_ms(), (key, via), final_ms, wave);
+            report.into_iter().for_each(|report| wave.pass_on(Change { key, via, ..report }));
+        }
     }
 
-    /// It has forgotten the meters that it lost, so it cannot follow their corrections. Nor can it tell its own part of
-    /// the correction of a reading from which it took a meter over.
-    fn note_moved<P>(&mut self, inputs: &View<Updates<N>>, wave: &mut Wave<P>) {
-        for (amend, change) in inputs.amends() {
-            let at_ms = change.at_ms.unwrap_or(wave.clock_ms());
-            let is_revised = |meter: &Meter<N, R>| {
-                meter.joined_stamp > 0 && !(R::IS_CUMULATIVE && meter.was_counted_elsewhere(at_ms))
-            };
-            let mut listed = inputs.changed().filter(|input| input.name() == &*amend.input);
-            let all = self.inputs.states_mut();
-            if !amend.is_undoing || listed.any(|it| all[it.index()].meters.get(&change.meter()).is_some_and(is_revised))
-            {
-                let value = if amend.is_undoing { change.old.or(change.new) } else { change.new.or(change.old) };
-                wave.set_aside(&mut self.aside, change.key, at_ms, value.unwrap_or_default());
-                self.unknown_ms.get_or_insert(at_ms);
-            }
+    /// A change that is dated before the samples that its meter keeps.
+    fn take_forgotten(&mut self, meter: &Meter<N, R>, visit: &mut Visit<N, R>, at_ms: u64, change: &Change<N>) {
+        let (tuning, value) = (self.tunings.as_of(at_ms), change.new.or(change.old).unwrap_or_default());
+        let is_alone = R::alone(tuning, value).is_some();
+        if !meter.owns(stamp(change.at_ms, 0), is_alone && change.old.is_none()) {
+            return;
         }
+        if !is_alone {
+            self.wave.set_aside(self.aside, change.key, at_ms, value);
+            self.unknown_ms.get_or_insert(at_ms);
+        }
+        let increment = |value: Option<N>| Some(Increment::new(at_ms, R::alone(tuning, value?)?));
+        visit.old.extend(increment(change.old));
+        visit.new.extend(increment(change.new));
     }
 }

@@ -1,5 +1,7 @@
 //! A reading as a meter keeps it, with the params by which it counts.
 
+use super::{Increment, Rule};
+use crate::limits::AT_MS_MAX;
 use crate::series::time_of;
 use crate::{RuleSet, Wave};
 use serde::{Deserialize, Serialize};
@@ -23,15 +25,37 @@ pub(super) enum Origin {
         era: u32,
         behind_ms: i64,
     },
+    /// One of those two, whose increments count for another reactor or another stay.
+    Foreign {
+        era: u32,
+        behind_ms: i64,
+        has_identity: bool,
+    },
 }
 
 impl Origin {
     pub fn has_identity(self) -> bool {
-        matches!(self, Self::ReadingByRuleSetTwo | Self::Reading { .. })
+        matches!(self, Self::ReadingByRuleSetTwo | Self::Reading { .. } | Self::Foreign { has_identity: true, .. })
+    }
+
+    pub fn is_own(self) -> bool {
+        !matches!(self, Self::Foreign { .. })
     }
 
     pub fn era(self) -> u32 {
-        if let Self::Reading { era } | Self::Loose { era, .. } = self { era } else { 0 }
+        if let Self::Reading { era } | Self::Loose { era, .. } | Self::Foreign { era, .. } = self { era } else { 0 }
+    }
+
+    pub fn behind_ms(self) -> i64 {
+        if let Self::Loose { behind_ms, .. } | Self::Foreign { behind_ms, .. } = self { behind_ms } else { 0 }
+    }
+
+    pub fn new(era: u32, behind_ms: i64, has_identity: bool, is_own: bool) -> Self {
+        match (is_own, has_identity) {
+            (true, true) => Self::Reading { era },
+            (true, false) => Self::Loose { era, behind_ms },
+            (false, _) => Self::Foreign { era, behind_ms, has_identity },
+        }
     }
 }
 
@@ -45,44 +69,89 @@ pub(in crate::standard) struct Step<N, T> {
     pub rule_set: RuleSet,
 }
 
-/// The params that a reactor has had, each with the time by the clocks from which it held.
+/// The params that a reactor has had.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Tunings<T>(Vec<(u64, T)>);
+pub(super) struct Tunings<T>(Vec<Era<T>>);
+
+#[derive(Serialize, Deserialize)]
+struct Era<T> {
+    tuning: T,
+    /// By the clocks.
+    from_ms: u64,
+    /// Those of its first wave.
+    clock_ms: u64,
+    time_ms: u64,
+    /// The clocks have fallen to before its start, and have not yet come back to `clock_ms`.
+    is_moved: bool,
+}
 
 impl<T: Copy + PartialEq> Tunings<T> {
     /// Those of all samples.
     pub fn only(tuning: T) -> Self {
-        Self(vec![(0, tuning)])
+        Self(vec![Era { tuning, from_ms: 0, clock_ms: 0, time_ms: 0, is_moved: false }])
     }
 
     pub fn last(&self) -> Option<T> {
-        self.0.last().map(|&(_, tuning)| tuning)
+        self.0.last().map(|era| era.tuning)
     }
 
-    /// Call it first in every run. Tells whether an era begins.
-    pub fn follow<P>(&mut self, tuning: T, wave: &Wave<P>) -> bool {
-        let is_new = self.last() != Some(tuning);
-        if is_new {
-            self.0.push((if self.0.is_empty() { 0 } else { wave.clock_ms() }, tuning));
+    /// Call it first in every run. Gives the date from which readings may now have other params.
+    pub fn follow<P>(&mut self, tuning: T, wave: &mut Wave<P>) -> Option<u64> {
+        let (clock_ms, time_ms) = (wave.clock_ms(), wave.time_ms());
+        let mut changed_ms = self.0.iter_mut().filter_map(|era| era.follow_clocks(wave)).min();
+        if self.0.is_empty() {
+            *self = Self::only(tuning);
+        } else if self.last() != Some(tuning) {
+            self.0.push(Era { tuning, from_ms: clock_ms, clock_ms, time_ms, is_moved: false });
+            changed_ms = Some(changed_ms.map_or(clock_ms, |ms| ms.min(clock_ms)));
         }
-        is_new
+        if self.0.len() > 1 {
+            let moved = self.0.iter().filter(|era| era.is_moved);
+            wave.wake_at_clock(moved.map(|era| era.clock_ms).min().unwrap_or(AT_MS_MAX));
+        }
+        changed_ms
     }
 
     pub fn era_at(&self, at_ms: u64) -> u32 {
-        self.0.iter().rposition(|&(from_ms, _)| from_ms <= at_ms).unwrap_or(0) as u32
+        self.0.iter().rposition(|era| era.from_ms <= at_ms).unwrap_or(0) as u32
     }
 
     pub fn as_of(&self, at_ms: u64) -> T {
-        self.0[self.era_at(at_ms) as usize].1
+        self.0[self.era_at(at_ms) as usize].tuning
     }
 
     pub fn step<N>(&self, stamp: u64, Sample { origin, value }: Sample<N>) -> Step<N, T> {
-        let (rule_set, behind_ms) = match origin {
-            Origin::LooseByRuleSetTwo | Origin::ReadingByRuleSetTwo => (RuleSet::Two, 0),
-            Origin::Reading { .. } => (RuleSet::Three, 0),
-            Origin::Loose { behind_ms, .. } => (RuleSet::Three, behind_ms),
-        };
-        let at_ms = time_of(stamp).saturating_sub_signed(behind_ms);
-        Step { value, at_ms, tuning: self.0[origin.era() as usize].1, rule_set }
+        let is_old = matches!(origin, Origin::LooseByRuleSetTwo | Origin::ReadingByRuleSetTwo);
+        let rule_set = if is_old { RuleSet::Two } else { RuleSet::Three };
+        let at_ms = time_of(stamp).saturating_sub_signed(origin.behind_ms());
+        Step { value, at_ms, tuning: self.0[origin.era() as usize].tuning, rule_set }
+    }
+
+    /// Takes a step, and gives its increments if the sample is the meter's own.
+    pub fn count<N, R: Rule<N, Tuning = T>>(
+        &self,
+        state: &mut R,
+        (stamp, sample): (u64, Sample<N>),
+        mut add: impl FnMut(Increment<R::Increment>),
+    ) {
+        let is_own = sample.origin.is_own();
+        state.step(self.step(stamp, sample), &mut |increment| {
+            is_own.then_some(increment).into_iter().for_each(&mut add)
+        });
+    }
+}
+
+impl<T> Era<T> {
+    /// One that began by clocks which were ahead begins as long ago as wave time says. If it was their fall that was
+    /// wrong, it moves back when they do. Gives the earlier of its two starts, if it moves.
+    fn follow_clocks<P>(&mut self, wave: &Wave<P>) -> Option<u64> {
+        let has_fallen = wave.moment.time.clocks.is_some_and(|clocks| clocks.fell);
+        let is_ahead = self.clock_ms > wave.clock_ms();
+        if !(has_fallen && is_ahead || self.is_moved && !is_ahead) {
+            return None;
+        }
+        let from_ms = self.clock_ms.min(self.time_ms.saturating_sub_signed(wave.behind_ms()));
+        self.is_moved = is_ahead;
+        Some(std::mem::replace(&mut self.from_ms, from_ms)).filter(|&ms| ms != from_ms).map(|ms| ms.min(from_ms))
     }
 }

@@ -109,7 +109,6 @@ impl<N: Number> Shown<N> {
 impl<N: Number> Rule<N> for Dial<N> {
     type Tuning = Option<i64>;
     type Increment = N;
-    const IS_CUMULATIVE: bool = true;
 
     fn step(&mut self, shown: Shown<N>, add: &mut dyn FnMut(Increment<N>)) {
         let (zero, Step { value: shows, at_ms, .. }) = (N::default(), shown);

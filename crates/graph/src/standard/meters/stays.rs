@@ -1,0 +1,94 @@
+//! Which meters a change goes to. A *stay* is the time for which an input has one place in the list.
+//!
+//! A reactor keeps the samples of a stay that has ended, and the next reader goes on from the last of them. Both follow
+//! the changes of the samples that they share, and each counts the increments of its own. So their sum is kept.
+
+use super::{Meter, Metered, Meters, Round, Rule};
+use crate::formula::name_hash;
+use crate::series::stamp;
+use crate::{Amending, Change, InputView, Number, Updates, View, Wave};
+use std::collections::{BTreeMap, BTreeSet};
+
+type Amends<N> = Vec<(Amending, Change<N>)>;
+
+impl<N: Number, R: Rule<N>> Meters<N, R> {
+    pub(super) fn take<P>(&mut self, inputs: &View<Updates<N>>, retuned_ms: Option<u64>, wave: &mut Wave<P>) {
+        let mut amends = BTreeMap::<u64, Amends<N>>::new();
+        for (amend, change) in inputs.amends() {
+            amends.entry(name_hash(&amend.input)).or_default().push((amend.sort, change));
+        }
+        if wave.inputs_are_new() {
+            self.relist(inputs, wave.is_start());
+            self.former.retain(|name, _| amends.contains_key(name));
+        }
+        let Self { total, inputs: present, former, aside, tunings, count, unknown_ms } = self;
+        if wave.inputs_are_new() || *count == 0 {
+            *count = present.states_mut().iter().map(|input| input.meters.len()).sum();
+        }
+        let mut round = Round { total, aside, count, unknown_ms, tunings, retuned_ms, wave };
+        let is_retuned = retuned_ms.is_some();
+        let (mut relayed, mut places) = (BTreeSet::new(), BTreeMap::<u64, u32>::new());
+        for input in inputs.iter().take_while(|_| is_retuned).chain(inputs.changed().take_while(|_| !is_retuned)) {
+            let (name, is_source) = (name_hash(input.name()), input.signal().role.is_source());
+            let mut undone = BTreeSet::new();
+            if let Some(amends) = amends.get(&name).filter(|_| !is_source) {
+                // The places that it got last are those that never counted an increment.
+                let times = inputs.changed().filter(|other| other.name() == input.name()).count() as u32;
+                let place = places.entry(name).and_modify(|place| *place += 1).or_default();
+                let own = amends.iter().filter(|(sort, _)| *sort == Amending::Undoes(times.wrapping_sub(*place + 1)));
+                undone.extend(own.map(|(_, change)| (change.meter(), change.at_ms)));
+            }
+            let changes = input.listed_changes().filter(|change| !undone.contains(&(change.meter(), change.at_ms)));
+            round.take(&mut present.states_mut()[input.index()], name, is_source, changes);
+            if is_source && former.contains_key(&name) && relayed.insert(name) {
+                amends.entry(name).or_default().extend(input.listed_changes().map(|it| (Amending::Relays, it)));
+            }
+        }
+        former.keys().take_while(|_| is_retuned).for_each(|&name| _ = amends.entry(name).or_default());
+        for (name, amends) in amends {
+            if let Some(stays) = former.get_mut(&name) {
+                round.take_former(stays, name, &amends);
+            }
+        }
+    }
+
+    fn relist(&mut self, inputs: &View<Updates<N>>, is_start: bool) {
+        let join = |input: InputView<N, _>| {
+            if !input.signal().role.is_source() {
+                // A reactor remembers no increments to go on from, so its last stay goes on.
+                let mut stay = self.former.get_mut(&name_hash(input.name())).and_then(Vec::pop).unwrap_or_default();
+                stay.meters.values_mut().for_each(|meter| meter.left_stamp = None);
+                return stay;
+            }
+            let recent = if is_start { Vec::new() } else { input.recent() };
+            let keys = recent.chunk_by(|one, next| one.key == next.key);
+            let meters = keys.map(|recent| (recent[0].key, Meter::joining(recent, &self.tunings))).collect();
+            Metered { meters, ..Metered::default() }
+        };
+        for (name, stays) in self.inputs.relist(inputs, join) {
+            for mut stay in stays.into_iter().rev() {
+                stay.meters.values_mut().for_each(Meter::leave);
+                self.former.entry(name).or_default().push(stay);
+            }
+        }
+    }
+}
+
+impl<N: Number, R: Rule<N>, P> Round<'_, '_, N, R, P> {
+    fn take_former(&mut self, stays: &mut Vec<Metered<N, R>>, name: u64, amends: &Amends<N>) {
+        let of_sort = |wanted| amends.iter().filter(move |(sort, _)| *sort == wanted).map(|(_, change)| change);
+        let (is_source, now_ms) = (of_sort(Amending::Relays).next().is_some(), self.wave.time_ms());
+        for (stay, nth) in stays.iter_mut().rev().zip(0..) {
+            let left_stamp = |stay: &Metered<N, R>, change: &Change<N>| stay.meters.get(&change.meter())?.left_stamp;
+            let within = of_sort(Amending::Relays).filter(|it| Some(stamp(it.at_ms, now_ms)) < left_stamp(stay, it));
+            let changes = Vec::from_iter(within.chain(of_sort(Amending::Adds(nth))).cloned());
+            self.take(stay, name, is_source, changes.into_iter());
+            for change in of_sort(Amending::Relays).filter(|change| change.final_ms != u64::MAX) {
+                if left_stamp(stay, change).is_some_and(|left| left <= stamp(Some(change.final_ms), 0)) {
+                    stay.meters.remove(&change.meter());
+                }
+            }
+        }
+        stays.retain(|stay| !is_source || !stay.meters.is_empty());
+    }
+}
