@@ -239,6 +239,17 @@ impl Leaf {
         shape(self) == shape(other)
     }
 
+    /// A hash of what [`goes_on_as`](Self::goes_on_as) compares.
+    pub fn identity(&self) -> u64 {
+        let sort = match self.initial {
+            Value::Int(_) => 0,
+            Value::Float(_) => 1,
+            Value::Bool(_) => 2,
+            _ => 3,
+        };
+        xxh3_64(&[self.name_hash.to_le_bytes(), [self.merge as u8, sort, 0, 0, 0, 0, 0, 0]].concat())
+    }
+
     pub fn new(name: &str, setup: &SourceSetup) -> Self {
         let (merge, initial) = (setup.merge, setup.initial.clone());
         Self { name_hash: name_hash(name), merge, initial, unwritten: setup.unwritten(name) }

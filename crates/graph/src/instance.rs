@@ -64,7 +64,7 @@ impl Instance {
         inputs: impl Iterator<Item = (String, Role, Option<Formula>)>,
     ) -> Self {
         let room = crate::limits::room(1);
- let mut board = Board { room, dated_room: room, ..Board::default() };
+        let mut board = Board { room, dated_room: room, ..Board::default() };
         let (mut input_names, mut roles, mut slots) = (Vec::new(), Vec::new(), Vec::new());
         for (slot, (name, role, formula)) in (0..).zip(inputs) {
             board.signals.push(Live::new(Value::Int(0), role));
@@ -111,6 +111,7 @@ impl Instance {
         self.passed.clear();
         let is_due =
             self.runner.wake_ms().is_some_and(|wake_ms| time.is_due(wake_ms)) || self.runner.is_stale(&self.value);
+        let is_due = is_due || !self.board.former_prices.is_empty();
         if is_due || !changed.is_empty() || !self.board.amends.is_empty() {
             self.run(&changed, Moment::wave(wave, time));
         }
@@ -128,6 +129,12 @@ impl Instance {
     #[doc(hidden)]
     pub fn amend(&mut self, amends: &[crate::Amend]) {
         self.board.amends.extend_from_slice(amends);
+    }
+
+    /// Before a step: what [`Graph::as_former_price`] gives.
+    #[doc(hidden)]
+    pub fn amend_prices(&mut self, changes: impl Iterator<Item = Change<Value>>) {
+        self.board.former_prices.extend(changes);
     }
 
     /// Gives the inputs that have news.
@@ -171,6 +178,7 @@ impl Instance {
         self.board.log.clear();
         self.board.amends.clear();
         self.board.recent.clear();
+        self.board.former_prices.clear();
     }
 
     /// Whether the reactor has asked what is new in a wave, or what was before it.

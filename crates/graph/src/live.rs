@@ -22,6 +22,8 @@ pub struct Board {
     pub log: Vec<Logged>,
     /// For the list of the reactor that runs: see [`counted`](crate::counted).
     pub(crate) amends: Vec<crate::Amend>,
+    /// For the reactor that runs: the readings of its [former prices](Graph::former_prices).
+    pub(crate) former_prices: Vec<Change<Value>>,
     /// False only if no date counts in this wave.
     pub has_dates: bool,
     /// By slot, for the inputs that are read over time.

@@ -200,7 +200,15 @@ impl<R: Reactor> Body for Typed<R> {
     fn react(&mut self, call: &mut Call<'_>, wake_ms: &mut Option<u64>) -> Outcome {
         let outcome = self.codec.call(Activity::Run, || {
             let (passed, &Board { room, dated_room, rule_set, .. }) = (call.passed.take(), call.wires.board);
-            let wave = &mut Wave { moment: call.moment, params: self.params.get(), wake_ms, passed, room, dated_room, rule_set };
+            let wave = &mut Wave {
+                moment: call.moment,
+                params: self.params.get(),
+                wake_ms,
+                passed,
+                room,
+                dated_room,
+                rule_set,
+            };
             let output = self.state.react(R::Inputs::view(call.wires), wave)?;
             if let Some(keys) = self.keys.as_mut().filter(|_| R::Output::TYPE.is_keyed()) {
                 let value = keys.take(output.into_changes(), Some(call.shown).filter(|_| !wave.is_start()));

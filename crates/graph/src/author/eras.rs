@@ -39,6 +39,11 @@ impl Eras {
         }
     }
 
+    /// Oldest first.
+    pub fn earlier(&self) -> impl DoubleEndedIterator<Item = &Era> {
+        self.earlier.iter()
+    }
+
     pub fn last(&self) -> Option<&Era> {
         self.earlier.back()
     }

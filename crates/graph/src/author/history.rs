@@ -1,6 +1,7 @@
 //! What an input's value was at an earlier time.
 
 mod earlier;
+mod former;
 mod migration;
 mod upgrade;
 
@@ -13,10 +14,10 @@ use crate::formula::{Definition, Formula, Leaf, Unworked};
 use crate::series::{Series, stamp, time_of};
 use crate::tape::Tape;
 use crate::{Change, Data, ExactSum, InputView, Merge, Number, Result, Value, Wave};
+use former::End;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Most graphs never date a reading, so until one comes a history keeps only this share of a reactor's room.
 const UNDATED_SHARE: usize = 8;
@@ -58,6 +59,13 @@ pub struct Shift {
     pub is_from_now: bool,
 }
 
+impl Shift {
+    fn widen(&mut self, from_ms: u64, to_ms: u64) {
+        let (start_ms, end_ms) = self.dated.take().map_or((from_ms, to_ms), RangeInclusive::into_inner);
+        self.dated = Some(start_ms.min(from_ms)..=end_ms.max(to_ms));
+    }
+}
+
 impl History {
     /// Call it in every run, before any early return.
     #[inline(always)]
@@ -68,18 +76,22 @@ impl History {
         }
         let is_redefined = wave.inputs_are_new() && self.follow_graph(input, wave);
         let room = self.room(wave);
-        let is_from_now = match (input.formula(), &mut self.past) {
+        let mut shift = match (input.formula(), &mut self.past) {
             (Some(formula), _) => {
                 let shift = self.past().follow_sources(formula, input, wave);
-                return Shift { is_from_now: shift.is_from_now || is_redefined, ..shift };
+                Shift { is_from_now: shift.is_from_now || is_redefined, ..shift }
             }
-            (None, Some(past)) => past.follow_waves(input, wave),
+            (None, Some(past)) => Shift { dated: None, is_from_now: past.follow_waves(input, wave) },
             (None, None) => {
                 let is_blank = self.tape.is_empty();
-                follow_waves(input, wave, is_blank, |time_ms, value| self.tape.push(time_ms, value, room))
+                let note = |time_ms, value: &Value| self.tape.push(time_ms, value, room);
+                return Shift { dated: None, is_from_now: follow_waves(input, wave, is_blank, note) };
             }
         };
-        Shift { dated: None, is_from_now }
+        if !input.former_prices().is_empty() {
+            self.past().follow_former(input.former_prices(), wave, &mut shift);
+        }
+        shift
     }
 
     /// Keeps only what holds now.
@@ -115,7 +127,7 @@ impl History {
             );
             past.eras.present = definition;
         } else {
-            past.begin_era(definition, wave.time_ms(), wave.number(), wave.dated_room);
+            past.begin_era(definition, End::at(wave), wave.dated_room);
         }
         !is_blank
     }
@@ -255,14 +267,14 @@ fn follow_waves<T: Data, P>(
 }
 
 impl Past {
-    fn begin_era(&mut self, definition: Option<Definition>, time_ms: u64, wave: u64, room: usize) {
+    fn begin_era(&mut self, definition: Option<Definition>, end: End, room: usize) {
         let goes_on = |old: &Leaf| definition.iter().flat_map(Definition::leaves).any(|new| old.goes_on_as(new));
         let old = self.eras.present.iter().flat_map(Definition::leaves);
-        let left: BTreeSet<_> = old.filter(|old| !goes_on(old)).map(|old| old.name_hash).collect();
-        self.eras.begin(definition, time_ms, room / ERA_SIZE);
-        // What is known of a source that has left is final, and must not mix with a later source of its name.
-        for name_hash in left {
-            let retired = xxh3_64_with_seed(&wave.to_le_bytes(), name_hash);
+        let left: BTreeMap<_, _> =
+            old.filter(|old| !goes_on(old)).map(|old| (old.name_hash, end.hash_of(old))).collect();
+        self.eras.begin(definition, end.time_ms, room / ERA_SIZE);
+        // What is known of a source that has left must not mix with a later source of its name.
+        for (name_hash, retired) in left {
             self.eras.rename(name_hash, retired);
             let keys: Vec<_> = self.readings.extract_if((name_hash, 0)..=(name_hash, u64::MAX), |_, _| true).collect();
             self.readings.extend(keys.into_iter().map(|((_, key), series)| ((retired, key), series)));
@@ -324,9 +336,7 @@ impl Past {
         }
         let series = self.enter(leaf, change, wave.time_ms(), room);
         let Some(from_ms) = change.at_ms else { return shift.is_from_now = true };
-        let to_ms = series.after(stamp).map_or(u64::MAX, time_of);
-        let (start_ms, end_ms) = shift.dated.take().map_or((from_ms, to_ms), RangeInclusive::into_inner);
-        shift.dated = Some(start_ms.min(from_ms)..=end_ms.max(to_ms));
+        shift.widen(from_ms, series.after(stamp).map_or(u64::MAX, time_of));
     }
 
     /// Takes an update that its source remembers.

@@ -224,6 +224,11 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
         self.board.followed.get(&self.slot).copied().unwrap_or_default()
     }
 
+    #[inline]
+    pub(crate) fn former_prices(&self) -> &'a [Change<Value>] {
+        &self.board.former_prices
+    }
+
     pub(crate) fn earlier(&self) -> Option<&'a super::history::Earlier> {
         self.board.earlier.get(&self.slot)
     }
@@ -234,7 +239,8 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
 }
 
 impl<T: Data> InputView<'_, T, reads::OverTime> {
-    /// The earliest time for which a later wave can change its value, given the time of this one.
+    /// The earliest time for which a later wave can change its value, given the time of this one. A late reading of
+    /// a source that it had before a change of the graph can go further back.
     #[inline]
     pub fn open_from_ms(&self, wave_time_ms: u64) -> u64 {
         if self.formula().is_some_and(|formula| formula.leaves().next().is_some()) { 0 } else { wave_time_ms }
@@ -394,6 +400,9 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
         R: reads::Sum,
     {
         let board = self.wires.board;
+        if !R::EACH_UPDATE && !T::IS_EXACT && !board.amends.is_empty() {
+            return self.split_without_undone(dated);
+        }
         if R::EACH_UPDATE || !T::IS_EXACT || !board.has_dates || board.rule_set == RuleSet::Two {
             return self.split_as_held(dated);
         }
@@ -406,6 +415,25 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
                 dated(amount);
             }
         });
+        undated
+    }
+
+    /// Floats are not joined by date, so each cancels with its own undoing.
+    #[cold]
+    fn split_without_undone(&self, dated: impl FnMut(Amount<T>)) -> T::Sum
+    where
+        T: Number,
+        R: reads::Sum,
+    {
+        let mut by_date = std::collections::BTreeMap::<_, Vec<Amount<T>>>::new();
+        let undated = self.split_as_held(|amount| {
+            let alike = by_date.entry(amount.at_ms).or_default();
+            match alike.iter().rposition(|it| it.value == amount.value && it.is_taken_back != amount.is_taken_back) {
+                Some(place) => _ = alike.swap_remove(place),
+                None => alike.push(amount),
+            }
+        });
+        by_date.into_values().flatten().for_each(dated);
         undated
     }
 

@@ -35,6 +35,7 @@ impl Engine {
         set_chunk_bytes(graph.kinds().chunk_bytes());
         let owned = sorted(owned.to_vec());
         let mut engine = Self::lay_out(graph.clone(), &owned);
+        engine.watch_former_prices();
         let mut states: Vec<_> = engine.ids.iter().map(|&id| saved(id)).collect();
         let pasts = engine.recall_pasts(&states, saved)?;
         engine.board.earlier = engine.recall_earlier(&states, saved)?;
@@ -98,6 +99,7 @@ impl Engine {
     fn lay_out(graph: Arc<Graph>, owned: &[SignalId]) -> Self {
         let mut ids: IndexSet<_, _> = owned.iter().copied().collect();
         owned.iter().for_each(|&id| ids.extend(graph.inputs(id).iter().copied().chain(graph.tenured(id))));
+        ids.extend(owned.iter().flat_map(|&id| graph.former_prices(id)));
         ids.sort_unstable();
         ids.shrink_to_fit();
         let slot_of = |id: SignalId| ids.get_index_of(&id).expect("all that is owned or read is held");
@@ -201,6 +203,7 @@ impl Engine {
             held: BTreeSet::new(),
             amends,
             redefined: Default::default(),
+            former_prices: Default::default(),
             incrementing,
             wave: 0,
             time: Default::default(),

@@ -10,6 +10,7 @@
 mod amends;
 mod build;
 mod dates;
+mod former_prices;
 mod formers;
 mod joining;
 mod marks;
@@ -64,6 +65,7 @@ pub struct Engine {
     held: BTreeSet<(u64, u32)>,
     amends: Amends,
     redefined: formers::Redefined,
+    former_prices: former_prices::FormerPrices,
     /// The slots of the reactors whose updates are increments.
     incrementing: Vec<u32>,
     /// The owned ones, rising.
@@ -174,6 +176,7 @@ impl Engine {
         self.settle_sources(changed);
         self.relay_sources();
         self.dates.end_wave(self.stamp);
+        self.relay_former_prices();
         for due in time.due() {
             for &(_, reactor) in self.wakes.range((*due.start(), 0)..=(*due.end(), u32::MAX)) {
                 self.marked.insert(self.reactors[reactor as usize].wake_edge);
@@ -190,7 +193,11 @@ impl Engine {
             if self.amends.are_waiting() {
                 self.board.amends = self.amends.take(place);
             }
+            if !self.former_prices.waiting.is_empty() {
+                self.board.former_prices = self.former_prices.waiting.remove(&place).unwrap_or_default();
+            }
             let has_changed = self.evaluate(place, Moment::wave(wave, time));
+            self.board.former_prices.clear();
             self.board.amends.clear();
             if has_changed {
                 self.announce(slot);

@@ -1,6 +1,7 @@
 //! The two forms in which a graph travels: encoded, which anyone may send, and folded, which nodes trust.
 
 use super::assemble::Assembly;
+use super::former_prices::FormerPrices;
 use super::formers::Former;
 use super::lineage::{Lineage, RuleSet};
 use super::packed::{NameReader, read_inputs};
@@ -46,6 +47,7 @@ pub struct Extras {
     lineage: Lineage,
     tenures: Vec<Tenure>,
     formers: Vec<Former>,
+    former_prices: FormerPrices,
     remembering: Remembering,
 }
 
@@ -58,6 +60,7 @@ enum Extra {
     Formers(Vec<Former>),
     Remembering(Remembering),
     Stopped(u64),
+    FormerPrices(FormerPrices),
 }
 
 impl Default for Extras {
@@ -68,7 +71,14 @@ impl Default for Extras {
 
 impl Extras {
     pub(super) fn of_zones(zones: Zones) -> Self {
-        Self { zones, lineage: Lineage::UNSTATED, tenures: Vec::new(), formers: Vec::new(), remembering: Vec::new() }
+        Self {
+            zones,
+            lineage: Lineage::UNSTATED,
+            tenures: Vec::new(),
+            formers: Vec::new(),
+            former_prices: Vec::new(),
+            remembering: Vec::new(),
+        }
     }
 
     /// Of the encoding that they end. It tells of a lineage, so that one which was cut off is missed.
@@ -83,7 +93,10 @@ impl Extras {
         let tenures = (!self.tenures.is_empty()).then(|| Extra::Tenures(self.tenures.clone()));
         let formers = (!self.formers.is_empty()).then(|| Extra::Formers(self.formers.clone()));
         let remembering = (!self.remembering.is_empty()).then(|| Extra::Remembering(self.remembering.clone()));
-        for extra in [zones, tenures, formers, remembering, stopped_ms.map(Extra::Stopped), lineage].iter().flatten() {
+        let prices = (!self.former_prices.is_empty()).then(|| Extra::FormerPrices(self.former_prices.clone()));
+        for extra in
+            [zones, tenures, formers, prices, remembering, stopped_ms.map(Extra::Stopped), lineage].iter().flatten()
+        {
             crate::append::append(out, extra).expect("text and numbers encode");
         }
     }
@@ -98,6 +111,7 @@ impl Extras {
                 Extra::Lineage(rule_set, edits) => extras.lineage = Lineage { rule_set, edits, ..extras.lineage },
                 Extra::Tenures(tenures) => extras.tenures = tenures,
                 Extra::Formers(formers) => extras.formers = formers,
+                Extra::FormerPrices(prices) => extras.former_prices = prices,
                 Extra::Remembering(remembering) => extras.remembering = remembering,
                 Extra::Stopped(stopped_ms) => extras.lineage.stopped_ms = Some(stopped_ms),
             }
@@ -122,6 +136,7 @@ impl FoldedGraph {
         Ok(Graph {
             tenures: self.extras.tenures,
             formers: self.extras.formers,
+            former_prices: self.extras.former_prices,
             remembering: self.extras.remembering,
             ..graph
         }
@@ -167,6 +182,7 @@ impl Graph {
                 lineage: self.lineage,
                 tenures: self.tenures.clone(),
                 formers: self.formers.clone(),
+                former_prices: self.former_prices.clone(),
                 remembering: self.remembering.clone(),
             },
         }
@@ -227,7 +243,8 @@ impl Graph {
         if !encoded.inputs.is_empty() {
             return Err(damaged());
         }
-        let graph = Graph { remembering: extras.remembering, ..assembly.finish()? };
+        let graph =
+            Graph { remembering: extras.remembering, ..assembly.finish()? }.with_former_prices(extras.former_prices);
         Ok(graph.with_lineage(extras.lineage).with_tenures(extras.tenures).with_formers(extras.formers))
     }
 }

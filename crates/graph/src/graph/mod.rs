@@ -7,6 +7,7 @@ pub mod codec;
 mod diff;
 mod directory;
 pub mod edited;
+pub(crate) mod former_prices;
 pub(crate) mod formers;
 pub mod limits;
 pub mod lineage;
@@ -56,6 +57,7 @@ pub struct Graph {
     lineage: Lineage,
     tenures: Vec<tenures::Tenure>,
     formers: Vec<formers::Former>,
+    former_prices: former_prices::FormerPrices,
     remembering: remembering::Remembering,
     source_setups: Vec<SourceSetup>,
     has_only_int_sources: bool,
@@ -110,6 +112,7 @@ impl Graph {
             lineage: Lineage::default(),
             tenures: Vec::new(),
             formers: Vec::new(),
+            former_prices: Vec::new(),
             remembering: Vec::new(),
             source_setups,
             has_only_int_sources,
@@ -388,6 +391,7 @@ impl Graph {
             self.ids().for_each(|_| partition.push(0));
             self.each_reactor(|_, inputs| {
                 let inputs = inputs.iter().copied().chain(self.tenured(SignalId(reactor)));
+                let inputs = inputs.chain(self.former_prices(SignalId(reactor)));
                 inputs.for_each(|input| partition.label_once(input.index(), reactor));
                 reactor += 1;
             });

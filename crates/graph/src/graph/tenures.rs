@@ -45,7 +45,8 @@ impl Graph {
     }
 
     fn has_lost(&self, reader: SignalId, input: SignalId) -> bool {
-        self.tenures_of(reader).binary_search_by_key(&input, |it| it.input).is_ok()
+        (self.tenures_of(reader).binary_search_by_key(&input, |it| it.input).is_ok()
+            || self.former_prices(reader).any(|it| it == input))
             && !self.inputs(reader).contains(&input)
     }
 
@@ -96,7 +97,7 @@ impl Graph {
     #[doc(hidden)]
     pub fn following(self, old: &Graph) -> Self {
         let namesakes = self.namesakes(old);
-        self.with_tenures_after(old, &namesakes)
+        self.with_tenures_after(old, &namesakes).with_former_prices_after(old, &namesakes)
     }
 
     pub(super) fn with_tenures_after(self, old: &Graph, namesakes: &[Option<SignalId>]) -> Self {

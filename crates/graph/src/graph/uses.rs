@@ -89,7 +89,7 @@ impl Graph {
             .with(Wants::REPORTS, self.hears_reports(self.kind(reactor)))
     }
 
-    /// A signal's inputs and [tenures](crate::Tenure), each with what its engine does with it.
+    /// A signal's inputs, [tenures](crate::Tenure) and former prices, each with what its engine does with it.
     #[doc(hidden)]
     pub fn uses(&self, id: SignalId) -> impl Iterator<Item = (SignalId, Use)> {
         let ported = (!self.is_source(id)).then(|| self.ported(id)).into_iter().flatten();
@@ -103,7 +103,7 @@ impl Graph {
                     (input, Use(Use::HELD | (each_update * Use::EACH_UPDATE) | (past * Use::PAST)))
                 }
             });
-        inputs.chain(tenured)
+        inputs.chain(tenured).chain(self.former_prices(id).map(|source| (source, Use(Use::HELD | Use::EACH_UPDATE))))
     }
 
     /// Whether it is of a kind that goes on from what a source knows when that becomes its input.

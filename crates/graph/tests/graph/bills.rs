@@ -183,3 +183,32 @@ fn a_reading_that_is_seconds_late_finds_its_price_on_a_large_graph() {
     (0..1000).for_each(|step| _ = rig.write("p", 1).wave_without_failover(NOW + step * 10));
     assert_eq!(rig.reading("m", 0, 5, Some(NOW + 10)).wave(NOW + 10_000).get("bill"), 10, "a known issue");
 }
+
+#[test]
+fn a_source_that_has_left_a_price_still_prices_its_own_times() {
+    for next in ["fixed", "rate", "count"] {
+        let signals = |price| {
+            let rate = reactor("rate", "tariff", &[], json!({"zone": "UTC", "price": 30}));
+            let count = reactor("count", "linear", &["events"], json!({"weights": [1], "offset": 30}));
+            let (fixed, bill) = (json!({"name": "fixed", "initial": 30}), plain("bill", "bill", &[price, "m"]));
+            [source("spot", "last"), fixed, source("events", "sum"), source("m", "last"), rate, count, bill]
+        };
+        let mut rig = Rig::new(&signals("spot"));
+        rig.reading("spot", 0, 9000, Some(NOW - 3 * HOUR)).reading("m", 0, 5, Some(NOW - 3 * HOUR)).wave(NOW);
+        rig.edit_to(&signals(next)).wave(NOW + 1).write("m", 100).reading("m", 0, 1, Some(NOW - HOUR)).wave(NOW + 2);
+        rig.reading("spot", 0, 90, Some(NOW - 3 * HOUR)).reading("spot", 0, 40, Some(NOW - 2 * HOUR));
+        assert_eq!(rig.reading("spot", 0, 7, Some(NOW + 1)).wave(NOW + 3).get("bill"), 3490, "{next}");
+        rig.edit_to(&signals("spot")).write("m", 1).wave(NOW + 4);
+        assert_eq!(rig.reading("spot", 0, 50, Some(NOW - 2 * HOUR)).wave(NOW + 5).get("bill"), 3507, "{next}");
+    }
+}
+
+#[test]
+fn a_float_bill_needs_no_price_for_the_correction_of_a_reading_that_it_never_counted() {
+    let float = |name| json!({"name": name, "type": "float"});
+    let mut signals = vec![float("price"), float("m")];
+    let mut rig = Rig::new(&signals);
+    signals.push(plain("bill", "bill", &["price", "m"]));
+    rig.reading("m", 0, 10, Some(NOW - HOUR)).write("price", 3).wave(NOW).edit_to(&signals).wave(NOW + 1);
+    assert_eq!(rig.reading("m", 0, 20, Some(NOW - HOUR)).wave(NOW + 2).get("bill"), 0.0);
+}

@@ -56,6 +56,9 @@ fn a_later_bill_charges_what_one_does_that_was_there_all_the_time() {
             }
         }
         for half in 0..26 {
+            let (spot, at_ms) =
+                (["spot0", "spot1"][random.random_range(0..2)], NOW + random.random_range(0..12 * HOUR));
+            rig.reading(spot, 0, random.random_range(0..20), Some(at_ms));
             rig.reading("m", 0, 1, Some(NOW - 1 + half * HOUR / 2 + half % 2)).wave(NOW + 13 * HOUR);
             assert!(rig.get("first").is_i64() && rig.get("later") == rig.get("first"), "seed {seed}, {half}");
         }

@@ -69,6 +69,8 @@ impl Explained {
                     .filter(|amend| amend.sort != wavefront_graph::Amending::Names)
                     .filter_map(|amend| graph.find(&amend.input)),
             );
+            let has_a_reading = |&source: &SignalId| oracle.seen(source).changes.iter().any(|it| it.at_ms.is_some());
+            let former = Vec::from_iter(former.into_iter().chain(graph.former_prices(id).filter(has_a_reading)));
             let mut owed: Vec<&str> =
                 graph.inputs(id).iter().chain(&former).filter(has_news).map(|&input| graph.name(input)).collect();
             let mut named: Vec<&str> = causes.iter().map(String::as_str).collect();

@@ -30,9 +30,11 @@ struct Entry {
 }
 
 impl Bill {
-    pub fn new(graph: &Graph, specs: &Specs, price: SignalId) -> Option<Self> {
+    pub fn new(graph: &Graph, specs: &Specs, id: SignalId) -> Option<Self> {
+        let (price, former) =
+            (graph.inputs(id)[0], graph.former_prices(id).map(|it| (graph.name(it).into(), Some(it))));
         let (definition, price) =
-            (Price::definition(graph, specs, price), Prices::new(Price::new(graph, specs, price)?));
+            (Price::definition(graph, specs, price), Prices::new(Price::new(graph, specs, price)?, former.collect()));
         Some(Self {
             price,
             definition,
@@ -94,7 +96,9 @@ impl Bill {
             let is_final = |&(_, wave): &Moment, entry: &mut Entry| entry.charged.1.is_some() && wave < u64::MAX;
             let now = (signals.time.time_ms, 0);
             self.entries.extract_if(now..=signals.now(), is_final).for_each(drop);
-            self.entries.extract_if(..now, |_, entry| entry.charged.1.is_some()).for_each(drop);
+            self.entries
+                .extract_if((self.price.open_before_ms(), 0)..now, |_, entry| entry.charged.1.is_some())
+                .for_each(drop);
         }
         self.owed.get()
     }

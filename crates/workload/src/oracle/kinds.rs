@@ -142,7 +142,7 @@ impl Model {
                 let ms = params["ms"].as_u64().unwrap_or(u64::MAX);
                 Self::Peak { ms, empty: int_or("empty", 0)?, peak: Box::default() }
             }
-            "bill" => Self::Bill(Box::new(Bill::new(graph, specs, graph.inputs(id)[0])?)),
+            "bill" => Self::Bill(Box::new(Bill::new(graph, specs, id)?)),
             "register" if params.get("leave_out_forgotten").is_some() => return None,
             "register" if graph.inputs(id).iter().any(|&input| has_increments(graph, input)) => return None,
             "register" => Self::Register { dial: params["rollover"].as_i64(), register: Box::default() },

@@ -21,12 +21,14 @@ pub struct Prices {
     earlier: Vec<(u64, Price)>,
     /// One that ends with the next wave.
     replaced: Option<Price>,
+    /// The sources that have left it, by name.
+    former: Vec<(String, Option<SignalId>)>,
 }
 
 pub enum Price {
     /// A `last` or `sum_by_key` source, with the updates of each key. Those of a `last` source are all under key 0.
     Source {
-        /// `None` once it has left the price.
+        /// `None` once it has left the graph.
         id: Option<SignalId>,
         name: String,
         merge: Merge,
@@ -55,13 +57,13 @@ fn good(value: &Value) -> Option<i64> {
 }
 
 impl Prices {
-    pub fn new(present: Price) -> Self {
-        Self { present, earlier: Vec::new(), replaced: None }
+    pub fn new(present: Price, former: Vec<(String, Option<SignalId>)>) -> Self {
+        Self { present, earlier: Vec::new(), replaced: None, former }
     }
 
     /// Goes on from these, whose signals may have other numbers.
     pub fn inherit(&mut self, old: Self, is_redefined: bool) {
-        let (mut last, mut ids) = (old.present, Vec::new());
+        let (mut last, mut ids) = (old.present, self.former.clone());
         self.present.each_source(&mut |source, new_id, keys| {
             last.each_source(&mut |was, _, kept| {
                 if was == source {
@@ -90,10 +92,14 @@ impl Prices {
 
     /// Takes in a wave. Gives the earliest moment whose price may have changed.
     pub fn follow(&mut self, signals: &Signals) -> Option<Moment> {
-        for (_, price) in self.earlier.iter_mut().filter(|(_, price)| !matches!(price, Price::Other(..))) {
-            price.follow(signals);
-        }
-        self.present.follow(signals)
+        let formulas = self.earlier.iter_mut().filter(|(_, price)| !matches!(price, Price::Other(..)));
+        let earlier = formulas.filter_map(|(end_ms, price)| price.follow(signals).filter(|(ms, _)| ms < end_ms));
+        earlier.chain(self.present.follow(signals)).min()
+    }
+
+    /// Up to which time an earlier definition with sources held.
+    pub fn open_before_ms(&self) -> u64 {
+        self.earlier.iter().rfind(|(_, price)| !price.sources().is_empty()).map_or(0, |&(end_ms, _)| end_ms)
     }
 
     /// The one in force at that moment, and when it ended.

@@ -1,6 +1,6 @@
 //! A history that begins after its input did.
 
-use super::History;
+use super::{End, History};
 use crate::formula::{Definition, Formula};
 use crate::{Change, Value};
 use std::collections::BTreeMap;
@@ -36,11 +36,10 @@ impl History {
         let present = formula.map(Formula::definition);
         let definitions = earlier.ended.iter().map(|(_, it)| it).chain(earlier.undated.as_ref().or(present.as_ref()));
         let starts = [None].into_iter().chain(earlier.ended.iter().map(|&(end_ms, _)| Some(end_ms)));
-        for ((start_ms, definition), count) in starts.zip(definitions).zip(0..) {
+        for (start_ms, definition) in starts.zip(definitions) {
             self.recall_lacking(definition, earlier, room);
             match start_ms {
-                // No wave has such a number, so sources that leave now and later stay apart.
-                Some(start_ms) => self.past().begin_era(Some(definition.clone()), start_ms, u64::MAX - count, room),
+                Some(time_ms) => self.past().begin_era(Some(definition.clone()), End { time_ms, old_wave: None }, room),
                 None => self.past().eras.present = Some(definition.clone()),
             }
         }

@@ -186,7 +186,8 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
         }
         if let Some(ledger) = ledger {
             wave.params().price().into_iter().for_each(|fallback| ledger.estimate(fallback, &mut pricing));
-            ledger.forget(price.open_from_ms(wave.time_ms()), wave.time_ms(), prices.room(wave));
+            let (settled, room) = (pricing.settled(), pricing.prices.room(wave));
+            ledger.forget(settled, wave.time_ms(), room);
             pools.forget(ledger);
         }
         growth.follows_error = price.previous().is_err();
@@ -264,6 +265,14 @@ impl<N: Number> Pricing<'_, N> {
         (u64::MAX, Some(self.price.value()))
     }
 
+    /// The times whose price can no longer change.
+    #[inline]
+    fn settled(&self) -> Range<u64> {
+        let open_from_ms = self.price.open_from_ms(self.now_ms);
+        let has_former = open_from_ms > 0 && self.rule_set > RuleSet::Two;
+        (if has_former { self.prices.former_end_ms() } else { 0 })..open_from_ms
+    }
+
     /// Whether the price that this time has just been given is the next good one, and is dated ahead.
     fn has_borrowed_ahead(&self, at_ms: u64) -> bool {
         let is_ahead = |times: &Range<u64>| times.contains(&at_ms) && (self.now_ms + 1..u64::MAX).contains(&times.end);
@@ -305,7 +314,7 @@ impl<N: Number> Ledger<N> {
         entry.is_dated |= pricing.has_borrowed_ahead(at_ms);
         pricing.charge(at_ms, &mut entry, price.ok());
         self.hold_if_unpriced(at_ms, &entry);
-        if entry.price.is_none() || at_ms >= pricing.price.open_from_ms(pricing.now_ms) {
+        if entry.price.is_none() || !pricing.settled().contains(&at_ms) {
             self.entries.push(at_ms, entry);
         }
     }
@@ -410,12 +419,12 @@ impl<N: Number> Ledger<N> {
 
     /// Drops the entries whose price is final, and the oldest beyond `room`. One that waits for its price or its
     /// time stays.
-    fn forget(&mut self, open_from_ms: u64, now_ms: u64, room: usize) {
+    fn forget(&mut self, settled: Range<u64>, now_ms: u64, room: usize) {
         while let Some((at_ms, _)) = self.entries.first_key()
-            && (at_ms < open_from_ms || (at_ms < now_ms && self.entries.len() > room))
+            && (settled.contains(&at_ms) || (at_ms < now_ms && self.entries.len() > room))
             && self.entries.first().is_some_and(|(_, entry)| entry.price.is_some())
         {
-            if at_ms >= open_from_ms {
+            if !settled.contains(&at_ms) {
                 let (first_ms, last_ms) = self.forgotten.unwrap_or((at_ms, at_ms));
                 self.forgotten = Some((first_ms.min(at_ms), last_ms.max(at_ms)));
             }

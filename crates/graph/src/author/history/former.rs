@@ -1,0 +1,54 @@
+//! Sources that have left an input's definition. Each keeps its readings under another hash, apart from any later stay.
+
+use super::{History, Past, Shift};
+use crate::formula::{Definition, Leaf};
+use crate::{Change, RuleSet, Value, Wave};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// When a definition ends.
+#[derive(Clone, Copy)]
+pub(super) struct End {
+    pub time_ms: u64,
+    /// By rule set two, the wave's number gives the hash, and a source that has left is not followed.
+    pub old_wave: Option<u64>,
+}
+
+impl End {
+    pub fn at<P>(wave: &Wave<P>) -> Self {
+        Self { time_ms: wave.time_ms(), old_wave: (wave.rule_set() == RuleSet::Two).then(|| wave.number()) }
+    }
+
+    pub fn hash_of(self, leaf: &Leaf) -> u64 {
+        self.old_wave.map_or_else(|| stay_hash(leaf.identity(), self.time_ms), |wave| stay_hash(leaf.name_hash, wave))
+    }
+}
+
+fn stay_hash(source: u64, end: u64) -> u64 {
+    xxh3_64_with_seed(&end.to_le_bytes(), source)
+}
+
+impl History {
+    /// The end of its last earlier definition that has sources, or 0. A late reading can change its value before then.
+    pub(crate) fn former_end_ms(&self) -> u64 {
+        let mut eras = self.past.iter().flat_map(|past| past.eras.earlier().rev());
+        eras.find(|era| era.definition.iter().flat_map(Definition::leaves).next().is_some()).map_or(0, |era| era.end_ms)
+    }
+}
+
+impl Past {
+    #[cold]
+    pub(super) fn follow_former<P>(&mut self, changes: &[Change<Value>], wave: &Wave<P>, shift: &mut Shift) {
+        for change in changes {
+            let (Some(source), Some(at_ms)) = (change.origin, change.at_ms) else { continue };
+            let stays = self.eras.earlier().rev().take_while(|era| at_ms < era.end_ms).filter_map(|era| {
+                let hash = stay_hash(source, era.end_ms);
+                Some((era.definition.as_ref()?.leaves().find(|leaf| leaf.name_hash == hash)?.clone(), era.end_ms))
+            });
+            for (leaf, end_ms) in Vec::from_iter(stays) {
+                let mut own = Shift::default();
+                self.note(&leaf, change, wave, &mut own);
+                own.dated.into_iter().for_each(|times| shift.widen(at_ms, end_ms.min(*times.end())));
+            }
+        }
+    }
+}
