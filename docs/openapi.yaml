@@ -582,7 +582,7 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
     Refused:
-      description: Send the request again after 429 (more slowly) or 5xx (to any node). Other refusals are final.
+      description: Send the request again after 429 (more slowly), 421 (to another address) or 5xx (to any node). Other refusals are final.
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
@@ -674,6 +674,9 @@ components:
               type: {type: string, default: int}
               merge: {enum: [last, sum, sum_by_key], default: last}
               initial: {$ref: "#/components/schemas/Value"}
+              starts_empty: {type: boolean, default: false}
+              ahead_ms: {type: integer, default: 0}
+              remember: {type: integer}
         reactors:
           type: array
           items:
