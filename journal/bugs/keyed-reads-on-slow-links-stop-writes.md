@@ -1,4 +1,4 @@
-# Keyed reads on slow links stop writes (partly open)
+# Keyed reads on slow links stopped writes
 
 **Found by** a model tester of a record of clients' requests.
 
@@ -22,8 +22,7 @@ Measured for 20 s each, on a machine that was overloaded by other work:
 
 **Cost.** Parts share the bulk channel with programs, states and frames that catch up. Each may wait for the other, and a large keyed read gets 503 while that channel stays seconds behind.
 
-**What is left.** The election in 2 of 8 runs. The likely cause is that a node always has credit for 512 KiB (`BULK_BYTES_MIN`), which takes 200 ms at 20 Mbit/s, and all classes share one connection.
-With 128 KiB, 4 of 4 runs had no election and waited 0.8 s at most. That was left out: four runs prove little, and it changes all bulk, whose speed on far links was not measured with it.
+**The elections that were left** were put down to the least credit of 512 KiB. They went with [another fix](slow-links-cause-elections.md), which leaves the credit alone: none in 4 runs, and no wait over 0.4 s.
 A part is still a whole signal, and both twins still send the first.
 
 **Tests.** `parts_wait_for_credit_and_do_not_pile_up_for_a_slow_link` in `dataflow/snapshots.rs`, and `record/keyed_reads_on_slow_links_stop_writes`.

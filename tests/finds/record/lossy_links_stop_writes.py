@@ -2,7 +2,9 @@
 """Halvard's calm load on 5 nodes whose links have 10 ms of real delay each way and lose 2 % of the packets, with Linux's usual TCP (cubic).
 
 SCRIPT PROGRAM [--control]. The control loses nothing. It needs cc and /dev/net/tun. NODES, MS, LOSS, LOAD, SCALE and TCP vary it.
+With --no-bbr the nodes cannot choose another TCP.
 """
+# Also: --no-bbr
 
 import asyncio
 import collections
@@ -38,7 +40,7 @@ async def main():
     )
     cluster, bench = Cluster(program, int(setting("NODES", 5)), json.load(open(work.name + "/graph.json"))), None
     try:
-        wire = Wire(cluster, setting("MS", 10), setting("TCP", "cubic"))
+        wire = Wire(cluster, setting("MS", 10), "lock cubic" if "--no-bbr" in sys.argv else setting("TCP", "cubic"))
         await cluster.found()
         bench = subprocess.Popen(
             [program, "bench", "--attach", "127.0.1.1:7400", "--traffic", work.name + "/calm.json", "--no-verify"],

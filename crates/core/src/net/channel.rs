@@ -8,8 +8,9 @@ use crate::types::{Class, Invariant, Micros, holds};
 use bytes::Bytes;
 use std::collections::VecDeque;
 
-/// A message of a higher class waits for no more than one segment.
-const SEGMENT_BYTES: [usize; Class::COUNT] = [256 << 10, 256 << 10, 64 << 10];
+/// A message of a higher class waits for no more than one segment. Within these limits, that is about a burst of the path.
+const SEGMENT_BYTES_MIN: usize = 16 << 10;
+const SEGMENT_BYTES_MAX: [usize; Class::COUNT] = [256 << 10, 256 << 10, 64 << 10];
 /// A peer that is this far behind loses further messages.
 const QUEUED_BYTES_MAX: [usize; Class::COUNT] = [64 << 20, 64 << 20, MESSAGE_BYTES_MAX];
 /// The driver has room for this much of each class.
@@ -54,13 +55,14 @@ impl Sender {
     }
 
     /// Returns how many segments it made. A message is dropped if one with the same key is still here.
-    pub fn push(&mut self, message: Vec<Bytes>, key: Option<u64>, now_us: Micros) -> usize {
+    pub fn push(&mut self, message: Vec<Bytes>, key: Option<u64>, burst_bytes: usize, now_us: Micros) -> usize {
         let total: usize = message.iter().map(Bytes::len).sum();
         let is_repeat = || key.is_some() && self.segments.iter().any(|segment| segment.key == key);
         if self.bytes > QUEUED_BYTES_MAX[self.class as usize] || total > MESSAGE_BYTES_MAX || is_repeat() {
             return 0;
         }
-        let (size, mut rest) = (SEGMENT_BYTES[self.class as usize], VecDeque::from(message));
+        let size = burst_bytes.clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES_MAX[self.class as usize]);
+        let mut rest = VecDeque::from(message);
         for offset in (0..total).step_by(size) {
             let len = size.min(total - offset);
             let parts =

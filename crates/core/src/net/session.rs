@@ -3,7 +3,8 @@
 use super::channel::{Receiver, Sender};
 use super::packet::{Ack, Place};
 use super::path::{Path, Via};
-use crate::types::timeout::ACK_DELAY_US;
+use crate::types::timeout::{ACK_DELAY_US, ANSWER, BURST_US};
+use crate::types::window::Window;
 use crate::types::{Class, Micros, NodeId};
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ pub struct Session {
     pub senders: [Sender; Class::COUNT],
     receivers: [Receiver; Class::COUNT],
     pub path: Path,
+    acknowledged: Window,
     /// The run of the peer that the receivers belong to.
     peer_run: Option<u32>,
     owed: Option<Owed>,
@@ -40,6 +42,7 @@ impl Session {
             senders: Class::ALL.map(|class| Sender::new(class, base)),
             receivers: Default::default(),
             path: Path::default(),
+            acknowledged: Window::default(),
             peer_run: None,
             owed: None,
             is_peer_on_detour: false,
@@ -47,6 +50,12 @@ impl Session {
             queued_us: now_us,
             heard_us: None,
         }
+    }
+
+    /// Returns how many segments it made.
+    pub fn push(&mut self, class: Class, message: Vec<Bytes>, key: Option<u64>, now_us: Micros) -> usize {
+        self.queued_us = now_us;
+        self.senders[class as usize].push(message, key, self.acknowledged.bytes_in(now_us, BURST_US), now_us)
     }
 
     pub fn bulk(&self) -> &Sender {
@@ -94,6 +103,7 @@ impl Session {
             let (next, gap) = ack.channels[class as usize];
             self.senders[class as usize].on_ack(next, gap)
         });
+        self.acknowledged.count(now_us, freed.iter().map(|freed| freed.bytes).sum(), ANSWER.base_us);
         let sent_us = freed.iter().filter_map(|freed| freed.sent_us).max();
         let sample_us = sent_us.and_then(|sent_us| now_us.checked_sub(sent_us + Micros::from(ack.held_us)));
         self.path.on_ack(now_us, sample_us, self.senders.iter().any(|sender| sender.bytes_in_flight > 0));

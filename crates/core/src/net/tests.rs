@@ -258,3 +258,16 @@ fn a_message_to_another_name_of_a_peer_leaves_their_session_alone() {
     let control = network.received.iter().filter(|(class, _)| *class == Class::Control);
     assert_eq!(Vec::from_iter(control.map(|(_, bytes)| bytes)), ["first", "hello", "second"]);
 }
+
+#[test]
+fn segments_are_small_until_the_path_has_carried_much() {
+    let mut network = Network::new(2, broken_between(|_, _| false));
+    let mut packets_for_a_message = || {
+        let before = network.packets_to_last;
+        network.send(Class::Live, vec![0; 1 << 20], None);
+        network.run_ms(20);
+        network.packets_to_last - before
+    };
+    let counts = [(); 10].map(|()| packets_for_a_message());
+    assert_eq!((counts[0], counts[9]), (64, 4));
+}

@@ -2,6 +2,7 @@
 
 use super::handshake::Hello;
 use super::secure::Session;
+use super::unsent::{self, Unsent};
 use super::wire::{Inbox, Outbox, Reading};
 use crate::access::Tls;
 use bytes::Bytes;
@@ -10,15 +11,13 @@ use mio::{Interest, Registry, Token};
 use socket2::{SockRef, TcpKeepalive};
 use std::io::{self, Write};
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Once};
+use std::time::{Duration, Instant};
 use wavefront_core::{Micros, NodeId};
 
 /// Unacknowledged data ends a connection after this long. Left alone, TCP doubles its pauses, and would find a healed
 /// partition only minutes later.
 const BLACK_HOLE_AFTER: Duration = Duration::from_secs(2);
-/// A longer queue stays in the outbox, where a heartbeat can pass it.
-const UNSENT_BYTES_MAX: u32 = 128 << 10;
 /// TLS holds packets back until its handshake ends. So nothing else would show that the other end has vanished meanwhile.
 const PROBE_UNGREETED_AFTER: Duration = Duration::from_secs(1);
 const PROBE_IDLE_AFTER_S: u64 = 60;
@@ -31,6 +30,7 @@ pub struct Connection {
     pub stream: TcpStream,
     session: Option<Session>,
     inbox: Inbox,
+    unsent: Unsent,
     pub remote: SocketAddr,
     /// Whom packets sent here are meant for: the dialled address, or else the hello's.
     pub peer: Option<NodeId>,
@@ -54,12 +54,25 @@ impl Connection {
     ) -> io::Result<Self> {
         let socket = SockRef::from(&stream);
         socket.set_tcp_nodelay(true)?;
-        socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
+        socket.set_tcp_notsent_lowat(unsent::BYTES_MIN)?;
+        bear_losses(&socket);
         socket.set_tcp_user_timeout(Some(BLACK_HOLE_AFTER))?;
         probe(&stream, PROBE_UNGREETED_AFTER)?;
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
-        let (peer, is_dialled, inbox) = (dialled, dialled.is_some(), Inbox::default());
-        Ok(Self { stream, session, inbox, remote, peer, greeted: None, is_dialled, is_open: false, is_closing: false })
+        let (peer, is_dialled, inbox, unsent) =
+            (dialled, dialled.is_some(), Inbox::default(), Unsent::new(Instant::now()));
+        Ok(Self {
+            stream,
+            session,
+            inbox,
+            unsent,
+            remote,
+            peer,
+            greeted: None,
+            is_dialled,
+            is_open: false,
+            is_closing: false,
+        })
     }
 
     pub fn on_hello(&mut self, hello: Hello, token: Token, now: Micros) -> io::Result<()> {
@@ -96,12 +109,16 @@ impl Connection {
 
     /// If this fails, reading finds the same end, after the last packets that the peer sent.
     pub fn write(&mut self, outbox: &mut Outbox) {
+        let limited =
+            self.unsent.review(Instant::now()).map(|it| SockRef::from(&self.stream).set_tcp_notsent_lowat(it));
+        let queued_bytes = outbox.bytes();
         let outcome = match &mut self.session {
             _ if !self.is_open => Ok(()),
             Some(session) => outbox.write_to(&mut session.writer(&mut self.stream)),
             None => outbox.write_to(&mut self.stream),
         };
-        self.is_closing |= outcome.is_err();
+        self.unsent.on_written(queued_bytes - outbox.bytes());
+        self.is_closing |= limited.transpose().and(outcome).is_err();
     }
 
     /// Writes what TLS still holds. If that fails, reading finds the end.
@@ -125,6 +142,15 @@ impl Connection {
             }
         }
         Ok(Reading::More)
+    }
+}
+
+/// Linux's usual TCP takes each loss for a full link. At a loss of 2% and 20 ms it carries 5 Mbit/s, and BBR nearly all.
+fn bear_losses(socket: &SockRef) {
+    static WARNING: Once = Once::new();
+    if let Err(cause) = socket.set_tcp_congestion(b"bbr") {
+        let text = "the kernel does not let this node use BBR, so links that lose packets will carry little";
+        WARNING.call_once(|| tracing::info!(event = "no_bbr", %cause, "{text}"));
     }
 }
 

@@ -15,6 +15,7 @@ mod secure;
 mod tcp_info;
 #[cfg(test)]
 mod tests;
+mod unsent;
 mod wire;
 
 pub use bulk::Loan;

@@ -99,9 +99,7 @@ impl Transport {
 
     /// A message with a key is dropped while another with that key is on its way.
     pub fn send(&mut self, to: NodeId, class: Class, message: Vec<Bytes>, key: Option<u64>, now_us: Micros) {
-        let session = self.session(to, now_us);
-        session.queued_us = now_us;
-        self.segments_made += session.senders[class as usize].push(message, key, now_us) as u64;
+        self.segments_made += self.session(to, now_us).push(class, message, key, now_us) as u64;
         self.may_send_bulk |= class == Class::Bulk;
         if class == Class::Bulk { &mut self.bulky } else { &mut self.ready }.insert(to);
     }
