@@ -2,6 +2,7 @@
 //!
 //! The list has each correction as many times as it has the input now. *Amends* make up the difference.
 
+use crate::author::change::HANDOVER;
 use crate::formula::name_hash;
 use crate::{Change, Table, Value};
 use serde::{Deserialize, Serialize};
@@ -47,6 +48,8 @@ pub(crate) struct Counted {
     inputs: Table<u64, Spells>,
     /// The increments that are of another spell than their dates suggest. By meter and date, the input and the times.
     strays: Table<(u64, u64), (u64, u32)>,
+    /// Of a `register` or an `energy`: the spells of the reactors that have a tenure of it. No reader knows the others'.
+    readers: BTreeMap<u64, Spells>,
 }
 
 /// The stretches for which an input was listed equally often, with the times of each.
@@ -63,8 +66,6 @@ pub(crate) struct End {
     pub clock_ms: u64,
     /// No reading so far was dated after this.
     pub newest_ms: u64,
-    /// Some reactor has lost the input, and takes its late increments.
-    pub is_handover: bool,
 }
 
 /// Which of a source's readings came in a later spell than their dates suggest. All its readers share it.
@@ -101,6 +102,12 @@ pub(crate) fn forget_final<V: crate::Row>(table: &mut Table<(u64, u64), V>, mete
 }
 
 impl Spells {
+    fn following(known: Option<Self>, before: u32, times: u32, end: impl FnOnce() -> Option<End>) -> Self {
+        let mut spells = known.unwrap_or(Self { ended: Vec::new(), times: before });
+        spells.ended.extend((spells.times != times).then(end).flatten().map(|end| (end, spells.times)));
+        Self { times, ..spells }
+    }
+
     fn times_before(&self, is_later: impl Fn(&End) -> bool) -> u32 {
         self.ended.iter().find(|(end, _)| is_later(end)).map_or(self.times, |&(_, times)| times)
     }
@@ -129,10 +136,33 @@ impl Counted {
         if known.as_ref().is_some_and(|spells| spells.times == times) {
             return false;
         }
-        let mut spells = known.unwrap_or(Spells { ended: Vec::new(), times: before });
-        spells.ended.extend((spells.times != times).then(end).flatten().map(|end| (end, spells.times)));
-        self.inputs.insert(input, Spells { times, ..spells });
+        self.inputs.insert(input, Spells::following(known, before, times, end));
         true
+    }
+
+    /// The same for all its own readers at once, each with its times before and now.
+    pub fn follow_readers(&mut self, readers: &[(u64, u32, u32)], end: End) -> bool {
+        let mut known = std::mem::take(&mut self.readers);
+        let mut is_news = false;
+        for &(reader, before, times) in readers {
+            let known = known.remove(&reader);
+            is_news |= known.as_ref().is_none_or(|spells| spells.times != times);
+            self.readers.insert(reader, Spells::following(known, before, times, || Some(end)));
+        }
+        is_news || !known.is_empty()
+    }
+
+    /// The [handovers](HANDOVER) of its increments: one for each date at which a reactor had it that has since lost it.
+    pub fn handovers(&self, passed: &[Change<Value>]) -> Vec<Change<Value>> {
+        let increments = passed.iter().take_while(|_| !self.readers.is_empty()).filter(|it| it.is_new());
+        let dates = BTreeSet::from_iter(increments.filter_map(|change| change.at_ms));
+        let is_handed =
+            |&at_ms: &u64| self.readers.values().any(|it| it.times_before(|end| at_ms < end.clock_ms) > it.times);
+        dates
+            .into_iter()
+            .filter(is_handed)
+            .map(|at_ms| Change { at_ms: Some(at_ms), origin: HANDOVER, ..Change::JUMP })
+            .collect()
     }
 
     /// Forgets all other inputs, which were removed or replaced. Tells whether there were any.
@@ -155,9 +185,11 @@ impl Counted {
 
     /// Takes a wave's increments of an input, and gives their amends.
     ///
-    /// One that is dated before a handover is the earlier reader's. Any other new one that comes with a revision may
+    /// One that has a handover is for the readers of its time. Any other new one that comes with a revision may
     /// have been a part of that, and goes where that goes.
-    pub fn take(&mut self, name: &str, changes: &[Change<Value>], clock_ms: u64) -> Vec<Amend> {
+    pub fn take(&mut self, name: &str, passed: &[Change<Value>], clock_ms: u64) -> Vec<Amend> {
+        let changes = Vec::from_iter(passed.iter().filter(|change| change.origin.is_none()));
+        let handed = BTreeSet::from_iter(passed.iter().filter(|it| it.origin == HANDOVER).map(|it| it.at_ms));
         let input = name_hash(name);
         let spells = self.inputs.get(input).expect("it is followed");
         let place = |change: &Change<Value>| {
@@ -165,13 +197,13 @@ impl Counted {
             (meter, change.at_ms.unwrap_or(clock_ms))
         };
         let times_of = |place: (u64, u64)| self.strays.get(place).map_or_else(|| spells.times_at(place.1), |it| it.1);
-        let revised = changes.iter().filter(|change| change.old.is_some()).map(place);
+        let revised = changes.iter().copied().filter(|change| change.old.is_some()).map(place);
         let revised: BTreeMap<_, _> = revised.map(|place| (place, times_of(place))).collect();
         let mut amends = Vec::new();
         for change in changes {
             let place @ (meter, at_ms) = place(change);
             let spell = spells.ended.iter().find(|(end, _)| at_ms < end.clock_ms);
-            let handed = spell.filter(|(end, _)| end.is_handover).map(|(_, times)| times);
+            let handed = spell.filter(|_| handed.contains(&change.at_ms)).map(|(_, times)| times);
             let later = revised.range(place..=(meter, u64::MAX)).next();
             let whole = later.or_else(|| spell.and(revised.range((meter, 0)..place).next_back())).map(|(_, it)| it);
             let times = *revised.get(&place).or(handed).or(whole).unwrap_or(&spells.times);

@@ -7,6 +7,7 @@ import collections
 import copy
 import itertools
 import threading
+from collections.abc import Iterable
 
 from lib import *
 
@@ -23,6 +24,7 @@ KINDS = [
     "running",
     "stirred",
     "tallied",
+    "apart",
     "book",
     "book_v2",
     "total",
@@ -32,7 +34,8 @@ KINDS = [
     "total_by_key",
 ]
 KINDS += ["unruly"] * 3 * ("unruly" in FLAGS)
-ADDERS = (*KEYED, "probe", "probe_v2", "tallied", "total")
+ADDERS = (*KEYED, "probe", "probe_v2", "tallied", "apart", "total")
+DIALS, HOUR_MS, SLOT_MS = [f"d/{n}" for n in range(4)], 3_600_000, 1000
 CAUSES = {
     1: "the reactor ran for more than 1000 ms in one wave",
     2: "the reactor overflowed its stack",
@@ -44,8 +47,48 @@ is_error = lambda value: isinstance(value, dict)
 
 def has_news(spec: dict, changes: dict) -> bool:
     "A source with a new `initial` is listed without changes. That runs only the readers of its value."
-    reads_values = spec["kind"] not in (*KEYED, "tallied", "total", "count")
+    reads_values = spec["kind"] not in (*KEYED, "tallied", "apart", "total", "count")
     return any(changes.get(i) or (reads_values and i in changes) for i in spec["inputs"])
+
+
+class Metering:
+    """A `register` or an `energy` with `interval_ms`, over dials that only rise. Its value is worked out anew from all
+    readings, by "Corrections after a move" in docs/changes.md and "Registers" in docs/readings.md."""
+
+    def __init__(self, spec: dict) -> None:
+        # A stay is a dial's place in the list. It has the dates that it knows by key, and the dates that bound it.
+        self.stays = [{"dial": dial, "dates": {}, "joined": {}, "left": None} for dial in spec["inputs"]]
+        self.counted, self.hours = collections.Counter(), []
+
+    def follow(self, spec: dict, time_ms: int, readings: dict) -> None:
+        self.kind = spec["kind"]
+        self.hours.append((time_ms, spec.get("params", {}).get("interval_ms", 0) // HOUR_MS))
+        for dial in DIALS:
+            present, times = self.present(dial), spec["inputs"].count(dial)
+            for stay in present[times:]:
+                stay["left"] = {key: max(dates) for key, dates in stay["dates"].items()}
+            for _ in range(len(present), times):
+                last = {key: at_ms for key, at_ms in sorted(readings[dial])}
+                self.stays.append(
+                    {"dial": dial, "dates": {k: {it} for k, it in last.items()}, "joined": last, "left": None}
+                )
+
+    def present(self, dial: str) -> list[dict]:
+        return [stay for stay in self.stays if stay["dial"] == dial and stay["left"] is None]
+
+    def take_new(self, dial: str, key: int, at_ms: int) -> None:
+        self.counted[dial, key, at_ms] = len(self.present(dial))
+        for stay in self.stays:
+            is_open = stay["left"] is None or at_ms <= stay["left"].get(key, 0)
+            if stay["dial"] == dial and is_open and at_ms > stay["joined"].get(key, 0):
+                stay["dates"].setdefault(key, set()).add(at_ms)
+
+    def value(self, readings: dict) -> int:
+        if self.kind == "register":
+            spans = [(readings[it["dial"]], *dated) for it in self.stays for dated in it["dates"].items()]
+            return sum(shown[key, max(dates)] - shown[key, min(dates)] for shown, key, dates in spans)
+        hours = lambda at_ms: next((it for ms, it in reversed(self.hours) if ms <= at_ms), self.hours[0][1])
+        return sum(times * readings[dial][key, ms] * hours(ms) for (dial, key, ms), times in self.counted.items())
 
 
 class Model:
@@ -54,6 +97,14 @@ class Model:
     def __init__(self, graph):
         self.graph, self.value, self.state, self.keys = {}, {}, {}, {}
         self.change(graph)
+        self.follow_meters(0, graph)
+
+    def readings(self) -> dict:
+        return {dial: self.state[dial].get("seen", {}) for dial in DIALS}
+
+    def follow_meters(self, time_ms: int, names: Iterable[str]) -> None:
+        for name in filter(lambda name: name[0] == "m", names):
+            self.state[name].follow(self.graph[name], time_ms, self.readings())
 
     def shape(self, graph, name):
         return graph[name].get("kind") or graph[name]["merge"]
@@ -71,6 +122,9 @@ class Model:
                 self.keys.pop(name, None)
                 if spec.get("kind") in KEYED:
                     self.keys[name] = {}
+                if name[0] == "m":
+                    self.state[name], self.value[name] = Metering(spec), 0
+                    continue
                 self.value[name] = self.run(name, 0, {}, dict(self.value), True) if "kind" in spec else spec["initial"]
             elif "kind" in spec and (
                 spec != old[name] or any(self.shape(old, i) != self.shape(new, i) for i in spec["inputs"])
@@ -125,9 +179,9 @@ class Model:
         if kind in ("sum", "max"):
             return error or (sum if kind == "sum" else max)(value[i] for i in inputs)
         count = sum(old is None for _, old, _ in listed)
-        if kind in ("total", "count", "tallied"):
+        if kind in ("total", "count", "tallied", "apart"):
             total = sum(amount for _, amount in amounts)
-            state["n"] = state.get("n", 0) + {"total": total, "count": count, "tallied": total * 1000 + count}[kind]
+            state["n"] = state.get("n", 0) + {"count": count, "tallied": total * 1000 + count}.get(kind, total)
             return error if kind == "total" and error else state["n"] % P if kind == "tallied" else state["n"]
         keys, output = self.keys[name], {}
         if kind == "total_by_key":
@@ -171,6 +225,7 @@ class Model:
     def step(self, time_ms, updates, graph):
         self.amends, self.undone = {}, {}
         fresh, stale, removed = self.change(graph) if graph else (set(), set(), [])
+        self.follow_meters(time_ms, fresh | stale)
         previous, changes, frame, self.changed = dict(self.value), collections.defaultdict(list), {}, {}
         for update in updates:
             name, key, new, at_ms = update["source"], update["key"], update["value"], update.get("at_ms")
@@ -183,6 +238,9 @@ class Model:
                     if old == new:
                         continue
                     self.amend(name, (key, at_ms), old, new)
+                    for it in self.graph if old is None and name in DIALS else ():
+                        if it[0] == "m":
+                            self.state[it].take_new(name, key, at_ms)
                 date, slot = (at_ms, 0, key) if at_ms else (time_ms, 1, 0), key if merge == "sum_by_key" else 0
                 if date >= state.setdefault("latest", {}).get(slot, ((0,),))[0]:
                     state["latest"][slot] = (date, new)
@@ -199,6 +257,8 @@ class Model:
                     )
                     if self.value[name] != was:
                         changes[name]
+            elif name[0] == "m":
+                self.value[name] = state.value(self.readings())
             elif name in stale or name in self.amends or has_news(spec, changes) or state.get("due", 1e18) <= time_ms:
                 new = self.value[name] = self.run(name, time_ms, changes, previous, name in stale)
                 if new != was:
@@ -214,7 +274,7 @@ class Model:
 
 
 def rank(name):
-    return int(name.split("/")[1]) if name.startswith("r/") else -1
+    return int(name.split("/")[1]) if name.startswith("r/") else 100 if name[0] == "m" else -1
 
 
 def new_reactor(rng, graph, name, kind=None):
@@ -226,6 +286,7 @@ def new_reactor(rng, graph, name, kind=None):
     if kind in KEYED:
         readable = [n for n in readable if n[0] == "s"]
     inputs = rng.sample(readable, min(len(readable), rng.randint(1, 4)))
+    inputs += inputs[:1] * (rng.random() < 0.2 and not kind.startswith("probe"))
     return reactor(name, kind, inputs, **({"salt": rng.randrange(9)} if kind.startswith("probe") else {}))
 
 
@@ -251,6 +312,10 @@ def mutate(rng, graph, version):
             spec["kind"] = TWINS[spec["kind"]]
         else:
             graph[name] = new_reactor(rng, graph, name, spec["kind"])
+    for name in rng.sample([f"m/{n}" for n in range(8)], rng.randrange(3)):
+        kind = graph[name]["kind"] if name in graph and rng.random() < 0.9 else rng.choice(["register", "energy"])
+        params = {"interval_ms": rng.randint(1, 3) * HOUR_MS} if kind == "energy" else {}
+        graph[name] = reactor(name, kind, rng.choices(DIALS, k=rng.randint(1, 3)), **params)
     graph[f"v/{version}"] = source(f"v/{version}", merge="last", initial=0)
     return dict(sorted(graph.items(), key=lambda item: rank(item[0])))
 
@@ -264,6 +329,7 @@ def test():
         random.Random(SEED),
         {"s/0": source("s/0", merge="sum", initial=0), "z": source("z", merge="last", initial=0)},
     )
+    graph |= {dial: source(dial, merge="sum_by_key", initial=0) for dial in DIALS}
     for _ in range(12):
         graph = mutate(rng, graph, 0)
     settings = (
@@ -300,6 +366,12 @@ def test():
                 )
                 for _ in range(rng.randint(1, 12))
             ]
+            if rng.random() < 0.3:
+                slot = (int(time.time() * 1000) - base_ms) // SLOT_MS + rng.choice(
+                    [rng.randint(-3, 2), -rng.randrange(25)]
+                )
+                dial = {"source": rng.choice(DIALS), "key": rng.randrange(2), "at_ms": base_ms + slot * SLOT_MS}
+                updates.append({**dial, "value": 100 * slot + rng.randrange(20)})
             if "unruly" in FLAGS:
                 targets = [rank(n) for n, it in graphs[max(graphs)].items() if it.get("kind") == "unruly"]
                 trigger = (

@@ -33,6 +33,8 @@ pub(crate) const REPORT: Option<u64> = Some(0);
 /// The `origin` of a split, in which a `register` tells of increments that are too wide for a value, and so come in parts.
 /// `new` is by how many the parts beyond the first have become more, for its meter and date.
 pub(crate) const SPLIT: Option<u64> = Some(1);
+/// The `origin` of a handover, which says that the increments of its date are for those who read their signal at that time.
+pub(crate) const HANDOVER: Option<u64> = Some(2);
 
 /// An update without identity.
 impl<T> From<Reading<T>> for Change<T> {

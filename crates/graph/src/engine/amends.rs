@@ -4,7 +4,7 @@ use super::{Engine, Owned};
 use crate::counted::{Counted, End};
 use crate::formula::name_hash;
 use crate::limits::DUE_LEAD_MS;
-use crate::{Amend, Amending, Change, Graph, SignalId, Value};
+use crate::{Amend, Amending, Change, Graph, SignalId, Tenure, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -74,28 +74,30 @@ impl Engine {
             return;
         }
         self.follow_latecomers();
+        let (wave, clock_ms) = (self.wave, self.time.clock_ms());
+        let of_increments = End { wave, clock_ms, newest_ms: self.time.time_ms.max(clock_ms) + DUE_LEAD_MS };
+        let mut readers = self.tenured_readers();
         for (owned, place) in self.reactors.iter_mut().zip(0..) {
             if owned.runner.is_outdated() && self.graph.keeps_samples(owned.id) {
                 let names = self.graph.tenured(owned.id).map(|input| Amend::naming(self.graph.name(input)));
                 self.amends.waiting.entry((place, 0)).or_default().extend(names);
             }
             let (tenures, counted) = (self.graph.tenures_of(owned.id), &mut owned.runner.counted);
-            if tenures.is_empty() {
+            let readers = readers.remove(&owned.id).unwrap_or_default();
+            if tenures.is_empty() && readers.is_empty() {
                 self.unsaved.insert_all(counted.take().map(|_| owned.slot).as_slice());
                 continue;
             }
             let (counted, listed) = (counted.get_or_insert_default(), self.graph.times_listed(owned.id));
-            let (mut inputs, mut has_changed) = (BTreeSet::new(), false);
+            let (mut inputs, mut has_changed) = (BTreeSet::new(), counted.follow_readers(&readers, of_increments));
             for tenure in tenures {
                 let (input, times) = (name_hash(self.graph.name(tenure.input)), listed.get(&tenure.input));
                 let end = || {
-                    let (wave, clock_ms) = (self.wave, self.time.clock_ms());
-                    if self.graph.is_source(tenure.input) {
-                        let newest_ms = self.memories.get(self.ids.get_index_of(&tenure.input)?)?.memory.newest_ms()?;
-                        return Some(End { wave, clock_ms, newest_ms, is_handover: false });
+                    if !self.graph.is_source(tenure.input) {
+                        return Some(of_increments);
                     }
-                    let newest_ms = self.time.time_ms.max(clock_ms) + DUE_LEAD_MS;
-                    Some(End { wave, clock_ms, newest_ms, is_handover: self.graph.has_former_readers(tenure.input) })
+                    let newest_ms = self.memories.get(self.ids.get_index_of(&tenure.input)?)?.memory.newest_ms()?;
+                    Some(End { wave, clock_ms, newest_ms })
                 };
                 has_changed |= counted.follow(input, tenure.times_before, times.copied().unwrap_or(0), end);
                 inputs.insert(input);
@@ -104,6 +106,21 @@ impl Engine {
                 self.unsaved.insert(owned.slot);
             }
         }
+    }
+
+    /// By owned reactor, those that have a tenure of it: the hash of each one's name, and its times at first and now.
+    fn tenured_readers(&self) -> BTreeMap<SignalId, Vec<(u64, u32, u32)>> {
+        let mut readers = BTreeMap::<_, Vec<_>>::new();
+        let is_owned = |id| self.reactors.binary_search_by_key(&id, |owned| owned.id).is_ok();
+        for tenures in self.graph.tenures().chunk_by(|one, next| one.reactor == next.reactor) {
+            let mut listed = None;
+            for &Tenure { reactor, input, times_before } in tenures.iter().filter(|it| is_owned(it.input)) {
+                let times = listed.get_or_insert_with(|| self.graph.times_listed(reactor)).get(&input).copied();
+                let reader = (name_hash(self.graph.name(reactor)), times_before, times.unwrap_or(0));
+                readers.entry(input).or_default().push(reader);
+            }
+        }
+        readers
     }
 
     /// Every copy of a source notes them, whoever reads it here.
@@ -133,7 +150,7 @@ impl Engine {
     /// Once a reactor has passed on all of this wave's.
     pub(super) fn amend_increments(&mut self, slot: u32) {
         if self.amends.follows(slot) {
-            let changes = Vec::from_iter(self.board.changes(&self.board.signals[slot as usize]).cloned());
+            let changes = Vec::from_iter(self.board.logged(&self.board.signals[slot as usize]).cloned());
             let clock_ms = self.time.clock_ms();
             self.amend(slot, |counted, name| counted.take(name, &changes, clock_ms));
         }

@@ -211,7 +211,7 @@ impl Engine {
                 self.note_rise(place, wake_ms);
             }
             if !self.passed.is_empty() {
-                self.pass_on(id, slot);
+                self.pass_on(place);
             }
             floor = end_edge;
         }
@@ -231,8 +231,10 @@ impl Engine {
     }
 
     #[inline(never)]
-    fn pass_on(&mut self, id: SignalId, slot: u32) {
+    fn pass_on(&mut self, place: usize) {
+        let Owned { id, slot, ref runner, .. } = self.reactors[place];
         let mut passed = std::mem::take(&mut self.passed);
+        passed.extend(runner.counted.as_ref().map(|counted| counted.handovers(&passed)).unwrap_or_default());
         for change in passed.drain(..) {
             self.import_change(Slot(slot), change.clone());
             self.passed_on.push((id, change));

@@ -40,10 +40,6 @@ impl Graph {
         self.readers(id).iter().copied().filter(|&reader| !self.has_lost(reader, id)).collect()
     }
 
-    pub(crate) fn has_former_readers(&self, id: SignalId) -> bool {
-        self.readers(id).iter().any(|&reader| self.has_lost(reader, id))
-    }
-
     fn has_lost(&self, reader: SignalId, input: SignalId) -> bool {
         (self.tenures_of(reader).binary_search_by_key(&input, |it| it.input).is_ok()
             || self.former_prices(reader).any(|it| it == input))

@@ -1,6 +1,6 @@
 //! What an engine keeps of a signal, which follows from how its reactors read it.
 
-use crate::author::change::{REPORT, SPLIT};
+use crate::author::change::{HANDOVER, REPORT, SPLIT};
 use crate::author::ports::Port;
 use crate::{Change, Graph, RuleSet, SignalId, Value};
 use std::ops::BitOrAssign;
@@ -46,7 +46,7 @@ impl Wants {
     #[inline]
     pub fn sort_of(passed: &Change<Value>) -> Self {
         match passed.origin {
-            None | SPLIT => Self::OWN,
+            None | SPLIT | HANDOVER => Self::OWN,
             REPORT => Self::REPORTS,
             Some(_) => Self::SOURCES,
         }

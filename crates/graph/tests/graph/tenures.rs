@@ -97,6 +97,27 @@ fn a_registers_increments_stay_with_the_bill_that_counted_them() {
     assert_eq!(read(&mut rig, 1030, 500, 6000), [180.0, 120.0]);
 }
 
+#[test]
+fn a_late_increment_goes_to_the_readers_of_its_time_or_else_to_the_present_ones() {
+    let total = |name, inputs| reactor(name, "total", inputs, json!(null));
+    let mut rig = Rig::new(&[
+        json!({"name": "dial"}),
+        json!({"name": "other"}),
+        reactor("meter", "register", &["dial"], json!(null)),
+        total("a", &["other", "meter"]),
+        total("b", &["other"]),
+    ]);
+    rig.reading("dial", 0, 1000, Some(100)).wave(1000);
+    edit(&mut rig, json!({"reactors": [total("gone", &["meter"])]}));
+    rig.wave(2000);
+    edit(&mut rig, json!({"reactors": [total("a", &["other"])]}));
+    rig.wave(3000);
+    edit(&mut rig, json!({"reactors": [total("b", &["meter"])], "remove": ["gone"]}));
+    assert_eq!(bills(rig.wave(4000).reading("dial", 0, 1001, Some(500)).wave(5000)), [1.0, 0.0]);
+    assert_eq!(bills(rig.reading("dial", 0, 1011, Some(3500)).wave(6000)), [1.0, 10.0]);
+    assert_eq!(bills(rig.reading("dial", 0, 1021, Some(3500)).wave(7000)), [1.0, 20.0]);
+}
+
 fn two_of(kind: &str) -> Rig {
     let signals = [
         json!({"name": "meter"}),

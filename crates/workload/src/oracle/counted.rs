@@ -15,13 +15,18 @@ pub struct Count {
     /// For the others, the latest date that could count under each earlier list, and its times. A `register` revises
     /// increments that it never passed on, if it took their meter over.
     earlier: Vec<(u64, u32)>,
-    /// When by the clocks each of those lists ended, and its times if some reactor had then lost the input.
-    handovers: Vec<(u64, Option<u32>)>,
+    /// When by the clocks each of those lists ended, and its times.
+    ends: Vec<(u64, u32)>,
     times_before: u32,
     times: u32,
 }
 
 impl Count {
+    /// `None` if the list has not changed since.
+    fn times_then(&self, at_ms: u64) -> Option<u32> {
+        self.ends.iter().find(|(end_ms, _)| at_ms < *end_ms).map(|&(_, times)| times)
+    }
+
     fn times_at(&self, place: (u64, u64)) -> u32 {
         let by_date = || self.earlier.iter().find(|(last_ms, _)| place.1 <= *last_ms).map(|(_, times)| times);
         *self.since.get(&place).or_else(by_date).unwrap_or(&self.times)
@@ -63,8 +68,7 @@ impl Oracle {
                 if let Some(count) = self.counts.get_mut(&(input, reactor)) {
                     count.times = times;
                 } else if times != times_before && graph.could_sum(reactor, input) {
-                    let count =
-                        Count { since: BTreeMap::new(), earlier: vec![], handovers: vec![], times_before, times };
+                    let count = Count { since: BTreeMap::new(), earlier: vec![], ends: vec![], times_before, times };
                     self.counts.insert((input, reactor), count);
                 }
             }
@@ -87,20 +91,24 @@ impl Oracle {
 
     pub(super) fn begin_counts(&mut self, time: WaveTime) {
         self.name_counts();
-        let lost =
-            BTreeSet::from_iter(self.counts.iter().filter(|(_, it)| it.times == 0).map(|(&(input, _), _)| input));
-        for (&(input, _), count) in self.counts.iter_mut().filter(|(_, count)| count.times_before != count.times) {
+        for count in self.counts.values_mut().filter(|count| count.times_before != count.times) {
             let times = std::mem::replace(&mut count.times_before, count.times);
             count.earlier.push((time.time_ms.max(time.clock_ms()) + DUE_LEAD_MS, times));
-            let is_handover = !self.graph.is_source(input) && lost.contains(&input);
-            count.handovers.push((time.clock_ms(), is_handover.then_some(times)));
+            count.ends.push((time.clock_ms(), times));
         }
     }
 
     pub(super) fn amend(&mut self, input: SignalId) {
         let (clock_ms, is_source) = (self.signals.time.clock_ms(), self.graph.is_source(input));
         let place = |change: &Change<Value>| (change.meter(), change.at_ms.unwrap_or(clock_ms));
-        for (&(_, reactor), count) in self.counts.range_mut((input, SignalId(0))..=(input, SignalId(u32::MAX))) {
+        let readers = (input, SignalId(0))..=(input, SignalId(u32::MAX));
+        // An increment is for the readers of its time, if one of those is still there and has lost the input.
+        let is_handed = |at_ms: &u64| {
+            self.counts.range(readers.clone()).any(|(_, it)| it.times_then(*at_ms).is_some_and(|then| then > it.times))
+        };
+        let dates = self.signals.changes[input.index()].iter().filter_map(|change| change.at_ms.filter(|_| !is_source));
+        let handed = BTreeSet::from_iter(dates.filter(is_handed));
+        for (&(_, reactor), count) in self.counts.range_mut(readers) {
             let changes = self.signals.changes[input.index()].iter().filter(|it| it.origin.is_none());
             let name = || self.graph.name(input).into();
             if is_source && has_increments(&self.graph, reactor) {
@@ -121,11 +129,11 @@ impl Oracle {
                     let at = place(change);
                     let own = || revised.iter().filter(|(other, _)| other.0 == at.0);
                     let times = |found: Option<&(_, u32)>| found.map(|&(_, times)| times);
-                    let handover = count.handovers.iter().find(|(end_ms, _)| at.1 < *end_ms);
+                    let earlier = count.times_then(at.1);
                     let then = times(own().find(|(other, _)| *other == at))
-                        .or(handover.and_then(|&(_, times)| times))
+                        .or(earlier.filter(|_| change.at_ms.is_some() && handed.contains(&at.1)))
                         .or(times(own().filter(|(other, _)| other.1 > at.1).min()))
-                        .or(handover.and(times(own().max())))
+                        .or(earlier.and(times(own().max())))
                         .unwrap_or(count.times);
                     count.since.insert(at, then);
                     let undone = Change { old: change.new.clone(), new: change.old.clone(), ..change.clone() };

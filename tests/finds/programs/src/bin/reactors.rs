@@ -124,6 +124,23 @@ impl Reactor for Tallied {
     }
 }
 
+/// A total that takes its changes input by input.
+#[derive(Default, Serialize, Deserialize)]
+struct Apart(i64);
+
+impl Reactor for Apart {
+    type Inputs = Updates<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        for change in inputs.changed().flat_map(|input| input.changes()) {
+            self.0 += change.new.unwrap_or(0) - change.old.unwrap_or(0);
+        }
+        Ok(self.0)
+    }
+}
+
 /// A hash for each key, in a table with wide rows. A multiple of 7 removes the key, and a value of 13 fails the run.
 #[derive(Default, Serialize, Deserialize)]
 struct Book<const F: i64> {
@@ -741,6 +758,7 @@ fn main() -> std::process::ExitCode {
         .kind::<Running>("running")
         .kind::<Stirred>("stirred")
         .kind::<Tallied>("tallied")
+        .kind::<Apart>("apart")
         .kind::<Book<31>>("book")
         .kind::<Book<37>>("book_v2")
         .migration::<Book<31>, Book<37>>(|old| Ok(Book { rows: old.rows.iter().collect() }))
