@@ -10,6 +10,10 @@ looks the topic up by its name, which such an answer lacks, and follows a null p
 **Fix.** None in the connector. The crash is on a thread of the library, and no setting lowers only the version of its fetches. A broker that reports
 the unknown topic plainly stops the connector with the cause.
 
+**Tried again.** 2.16.0 is the newest that `rdkafka-sys` offers, and librdkafka's main branch of July 2026 has the same lines. Its issue 5280 is another crash on this path, and is open.
+The library falls back to fetches of version 12, which avoid the path, only for topics without an id, and Tansu gives ids. `api.version.request = false` holds only for versions before 0.10, which have no timestamps or transactions.
+The crash comes with the first answer after the deletion, so no check of the connector's can come before it. A patched copy of the library would not reach users' programs, since Cargo ignores a dependency's patches.
+
 **Cost.** None.
 
 **Tests.** `tests/finds/connectors/kafka_deleted_topic_crashes_the_library.py` is expected to fail.

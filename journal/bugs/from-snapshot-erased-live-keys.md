@@ -8,6 +8,7 @@
 
 **Fix.** The connector reads the signal and the key from each retained message. It erases a key only if the snapshot lists that signal's keys, or the signal is gone or has no keys now.
 
-**What is left.** A key of so large a signal that went or changed during the gap stays retained as it was. The signal's own topic has the error.
+**A gap in that fix.** A key of so large a signal that went or changed during the gap stayed retained as it was: 1 for 5. Now the connector reads the retained keys by name, at the snapshot's wave, and sends or erases each.
+That takes a read of the past for each 1,000 keys. The script now changes a key during the gap.
 
 **Test.** `tests/finds/connectors/mqtt_from_snapshot_erases_live_keys.py`.

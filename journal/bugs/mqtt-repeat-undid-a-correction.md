@@ -7,7 +7,7 @@
 **Cause.** A repeat was saved like a new message, and the latest stands among equal revisions.
 
 **Fix.** The connector remembers the number and content of its last 400,000 dated packets without a revision, and writes them to a file before it
-acknowledges them. Those that open a new connection again are acknowledged and not saved.
+acknowledges them. Those that open a new connection again were acknowledged and not saved. They are [now saved, but undo no correction](mqtt-dropped-a-replay-after-an-unheard-session.md).
 
 **Not taken.** Memory alone fails when both restart. The DUP flag tells nothing: a correction that was never saved has it too. Refusing every `[[in]]`
 without a `revision` would shut out all devices that never correct.

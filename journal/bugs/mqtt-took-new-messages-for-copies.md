@@ -14,6 +14,6 @@
 1. A message without a number is a copy only if a numbered subscription has brought the same content. QoS 0 tells nothing about the queue.
 2. The hashes are cleared when the broker has no session, before the connector subscribes.
 
-**What is left.** If the connector never gets the answer that says so, or dies before it has cleared them, the hashes stay. No test has shown that.
+That [left a gap](mqtt-dropped-a-replay-after-an-unheard-session.md).
 
 **Tests.** `an_unnumbered_backlog_counts_whatever_overtakes_it`, and in `tests/finds/connectors`: `mqtt_upgrade_drops_the_backlog.py` and `mqtt_replay_after_new_session_is_dropped.py`.

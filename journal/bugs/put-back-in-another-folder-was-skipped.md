@@ -17,4 +17,4 @@ It does not send the file again by itself: the copy may have been a correction, 
 **Cost.** About five more writers' names for a file. If a name has parts, the first run after one was sent whole makes a request for each meter, and for each row of that part's first meter.
 
 **Tests.** `an_unchanged_file_says_so_if_a_part_of_a_copy_elsewhere_may_have_changed_its_readings`, and `tests/finds/import/put_back_in_another_folder_is_skipped.py`.
-That script was changed: it now also accepts a failure that names `--all-new`, runs that, and asks for the same total. A run that ends with 0 and leaves the edit still fails it.
+That script first asked that the run take the edit back unasked, which would undo a correction. It now asks for each run's exit status and total, and for the line and the flag in the message.

@@ -11,7 +11,7 @@ A denied batch is not compared with the saved one, and the client dared not assu
 **Fix.** The note moves on to the end of the run of equal batches, where a repeat that has one too many meets it. A denied batch whose number is used, and which has no note, gets `AlreadySaved`.
 
 **What cannot be mended.** Which of the equal rows gets the error. A retry and a left-out row make the same calls, and a repeat that begins at either has the same `next_seq`.
-So the find's script compares totals, errors and the refused rows' contents, and not their places. With `--between` that also changes the errors' order, so there they are sorted.
+So the find's script asks for exact totals, and for each error in its order and place, except that the repeat's may be on the second of the equal rows.
 
 **A gap in that fix.** If a different batch was refused between the two equal ones, a repeat looked for its note one number too late, and counted rows twice.
 Moving all notes on would have left a million for a retried list of a thousand rows. Now a run works out which batches a repeat can bring to each number, and leaves just those notes (`_leads.py`).

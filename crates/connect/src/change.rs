@@ -165,7 +165,13 @@ async fn read_before(Connector { client, .. }: &Connector, signals: Vec<&str>, w
     }
 }
 
-impl Change<'_> {
+impl<'a> Change<'a> {
+    /// The same change, as part of another frame of its wave.
+    #[cfg(feature = "mqtt")]
+    pub fn within(self, frame: &'a Frame) -> Self {
+        Self { frame, ..self }
+    }
+
     /// The signal's name, and then its key if it has one.
     pub fn name(&self, separator: char) -> String {
         self.key.map_or_else(|| self.signal.into(), |key| format!("{}{separator}{key}", self.signal))

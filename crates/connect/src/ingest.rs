@@ -9,7 +9,7 @@ use crate::sole_writer::SoleWriter;
 use anyhow::{Context, Result, ensure};
 use std::collections::BTreeMap;
 use wavefront_client::{Batch, Error};
-use wavefront_graph::{Merge, SignalId, Update, Value};
+use wavefront_graph::{Merge, Provenance, SignalId, Update, Value};
 
 /// A batch takes no further message past this size.
 const BATCH_BYTES: usize = 1 << 20;
@@ -36,6 +36,8 @@ pub struct Reading {
 #[derive(Default)]
 struct Draft {
     messages: usize,
+    /// That of all its messages with times.
+    repeat_of: Option<u64>,
     updates: Vec<Update>,
     aside: Vec<Entry>,
 }
@@ -76,7 +78,7 @@ impl<'a> Ingest<'a> {
                 }
                 self.connector.config.aside_file().append(&draft.aside)?;
             }
-            if self.write(draft.updates).await? {
+            if self.write(draft.updates, draft.repeat_of.unwrap_or(0)).await? {
                 return Ok(draft.messages);
             }
         }
@@ -86,7 +88,7 @@ impl<'a> Ingest<'a> {
     pub async fn save_positions(&mut self, moved: &[(&str, i64)]) -> Result<()> {
         loop {
             let updates = moved.iter().map(|&(name, position)| plain(self.positions[name], position)).collect();
-            if moved.is_empty() || self.write(updates).await? {
+            if moved.is_empty() || self.write(updates, 0).await? {
                 return Ok(());
             }
         }
@@ -105,6 +107,12 @@ impl<'a> Ingest<'a> {
     fn draft(&self, messages: &[Message]) -> Result<Draft> {
         let (mut draft, mut bytes, mut positions) = (Draft::default(), 0, BTreeMap::new());
         for message in messages {
+            if draft.repeat_of != Some(message.repeat_of) && self.is_dated(message) {
+                if draft.repeat_of.is_some() {
+                    break;
+                }
+                draft.repeat_of = Some(message.repeat_of);
+            }
             bytes += self.add(message, &mut draft);
             draft.messages += 1;
             if let Some(Place { partition, .. }) = message.place {
@@ -121,6 +129,10 @@ impl<'a> Ingest<'a> {
         let counter = self.counter.filter(|_| !draft.aside.is_empty());
         draft.updates.extend(counter.map(|counter| plain(counter, draft.aside.len() as i64)));
         Ok(draft)
+    }
+
+    fn is_dated(&self, message: &Message) -> bool {
+        self.connector.config.routes.iter().any(|route| route.is_dated() && route.takes(&message.topic))
     }
 
     /// Returns the room that the message's updates take.
@@ -151,8 +163,10 @@ impl<'a> Ingest<'a> {
     }
 
     /// False if the updates must be drafted anew, for another graph.
-    async fn write(&mut self, updates: Vec<Update>) -> Result<bool> {
-        let Err(error) = self.writer.write(Batch::of_updates(self.catalog.graph, updates.into_iter())).await else {
+    async fn write(&mut self, updates: Vec<Update>, repeat_of: u64) -> Result<bool> {
+        let batch = Batch::of_updates(self.catalog.graph, updates.into_iter());
+        let Err(error) = self.writer.write(batch.with_provenance(Provenance { file: repeat_of, insists: false })).await
+        else {
             return Ok(true);
         };
         self.writer.check().await?;

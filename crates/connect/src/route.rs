@@ -101,7 +101,11 @@ impl Route {
 
     /// Whether only their order tells a reading from its correction.
     pub fn is_corrected_by_order(&self) -> bool {
-        self.time.is_some() && self.revision.is_none()
+        self.is_dated() && self.revision.is_none()
+    }
+
+    pub fn is_dated(&self) -> bool {
+        self.time.is_some()
     }
 
     /// Gives each reading of the message, or why it cannot be used.

@@ -293,7 +293,7 @@ fn a_file_that_is_edited_renamed_or_cut_undoes_no_correction_and_says_so() {
     import(&site, "a.csv", file(0..1200, 900, 3), "at least 1000 rows were left out", 10_803);
     import(&site, "a.csv", file(1190..1200, 900, 3), "10 rows were left out", 10_803);
     import(&site, "b.csv", file(1190..1200, 900, 2), "11 rows were left out", 10_803);
-    assert!(site.shell.ok("set-aside").starts_with("m: 0 set aside, and rows of files"));
+    assert!(site.shell.ok("set-aside").starts_with("m: 0 set aside, and old values"));
     // A new value corrects, and then is the file's own to take back.
     import(&site, "a.csv", file(1190..1200, 10, 3), "", 10_813);
     import(&site, "a.csv", file(1190..1200, 900, 3), "", 10_803 + 8910);
@@ -390,6 +390,36 @@ fn a_last_line_without_a_line_break_waits_while_the_file_is_open_for_writing() {
     drop(writer);
     site.shell.ok("import a.csv");
     site.assert_counted(100);
+}
+
+#[test]
+fn a_last_line_without_a_line_break_waits_if_the_file_had_one_before() {
+    let site = Site::start(1);
+    site.save("a.csv", numbered(1..=9)).ok("import a.csv");
+    // An editor may drop the line break of a line that was whole.
+    site.save("a.csv", numbered(1..=9).trim_end()).ok("import a.csv");
+    site.save("a.csv", numbered(1..=10) + "tx/17,1").fails("import a.csv", "may be half written");
+    site.assert_counted(10);
+    site.save("a.csv", numbered(1..=11)).ok("import a.csv");
+    site.assert_counted(11);
+}
+
+#[test]
+fn exports_of_dated_events_that_overlap_are_refused() {
+    let site = Site::of(json!({"sources": [{"name": "tx/17", "merge": "sum"}]}), 1, &[]);
+    let import = |name: &str, quarters, flags: &str| {
+        site.save(name, export(quarters)).command(format!("import {name} {flags}").trim()).output().unwrap()
+    };
+    for (name, quarters) in [("a", 2000..2010), ("a", 2000..4000), ("b", 4000..4001), ("c", 1990..2000)] {
+        assert!(import(name, quarters, "").status.success(), "{name}");
+    }
+    let before = site.values();
+    for (name, quarters) in [("d", 3999..4000), ("d", 1000..1991), ("d", 10..5000), ("c", 1990..2001)] {
+        let said = String::from_utf8(import(name, quarters, "").stderr).unwrap();
+        assert!(said.contains("was imported before, from a file of another name"), "{said}");
+    }
+    assert_eq!(site.values(), before);
+    assert!(import("c", 1990..2001, "--all-new").status.success() && import("c", 1990..2002, "").status.success());
 }
 
 #[test]
@@ -561,6 +591,8 @@ fn a_token_that_writes_only_some_sources_can_import_them() {
     let import = || shell.command("import a.csv --token-file token").output().unwrap().status.success();
     eventually("the node to take up the token", || import().then_some(()));
     assert!(shell.ok("import a.csv --token-file token").contains("3 were imported before"));
+    // An admin is another holder.
+    shell.fails("import a.csv", "another holder's token");
     shell.fails("import b.csv --token-file token", "line 5: the graph has no source \"frequency\"");
     assert!(shell.ok("read energy").ends_with("\tenergy\t6\n"));
 }

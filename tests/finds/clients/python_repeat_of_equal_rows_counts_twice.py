@@ -31,18 +31,19 @@ def job(cluster, after_refusal):
             if "new" in row:
                 after_refusal()
     client = wavefront.Client(cluster.http)
-    errors = [(INPUT[at], name) for at, name in refused.items()]
-    if "--between" in sys.argv:
-        errors.sort(
-            key=str
-        )  # A repeat may begin at either of the equal rows, so its first one counts as the saved one.
+    errors = list(refused.items())
     return {"errors": errors} | {name: client.read(name).get(name, int) for name in ("old", "new")}
 
 
 def main():
     with Cluster({"sources": [{"name": "old", "merge": "sum"}]}) as cluster:
         first = job(cluster, lambda: cluster.edit({"sources": [{"name": "new", "merge": "sum"}]}))
-        return first, job(cluster, lambda: None)
+        again = job(cluster, lambda: None)
+    places = [0, 1] if "--between" in sys.argv else [0]
+    right = {"errors": [(at, "Invalid") for at in places], "old": INPUT.count({"old": 1}), "new": 1}
+    # A repeat may begin at either of the equal rows, so their error may move to the second.
+    moved = right | {"errors": [(at + 1, "Invalid") for at in places]}
+    return (right, moved if again == moved and not CONTROL else right), (first, again)
 
 
 run(main)

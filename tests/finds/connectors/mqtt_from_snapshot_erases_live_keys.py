@@ -1,5 +1,6 @@
 """A keyed signal has grown past the 250,000 keys that a snapshot holds, and the broker retains them all.
 One run with --from-snapshot then erases the retained messages of keys that are still there, and does not send them again.
+A key that changed while the connector was stopped must get its new value.
 
 Needs paho-mqtt and mosquitto. With --control the signal has 249,000 keys.
 """
@@ -30,17 +31,17 @@ def test(lab):
 
     before = retained("a")
     connector.stop()
+    cluster.write("x", 2, [{"source": "m", "key": 1234, "value": 4}])
     connector = cluster.connect("mqtt", set_up, "--from-snapshot")
-    seen = len(watcher.heard)
     for seq in range(1, 150):
         cluster.write("y", seq, [{"source": "m", "key": 7, "value": 1}])
-        if wait(lambda: len(watcher.heard) > seen + 1, 1):
+        if wait(lambda: len({got["wave"] for got in watcher.heard if got["value"] > 3}) > 1, 1):
             break
     else:
         raise CannotRun("no change came")
     after = retained("b")
     print(connector.log()[-500:])
-    return verdict(before == after == [1], f"key 1234 stays retained: {before}", after)
+    return verdict((before, after) == ([1], [5]), "key 1234 is retained as 1, and then as 5", (before, after))
 
 
 main(test)

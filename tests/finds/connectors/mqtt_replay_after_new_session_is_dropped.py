@@ -22,7 +22,7 @@ def test(lab):
     need(lambda: len(cluster.set_aside("mqtt")) == 100, "the list")
     time.sleep(0.5)
     connector.stop()
-    end_session(broker)
+    broker.end_session("wavefront-grid-in")
     connector = cluster.connect("mqtt", set_up + 'value = "wh"\n').says("new_session").says("subscribed")
     if not lab.control:
         connector.stop()
@@ -31,16 +31,6 @@ def test(lab):
     wait(lambda: cluster.value("total") == 100, 5)
     got = f"total = {cluster.value('total')}, {len(cluster.set_aside('mqtt')) - 100} more set aside"
     return verdict(got == (expected := "total = 100, 0 more set aside"), expected, got)
-
-
-def end_session(broker):
-    """What `mosquitto_sub -i wavefront-grid-in -t x -E` does."""
-    from paho.mqtt.client import CallbackAPIVersion, Client
-
-    client = Client(CallbackAPIVersion.VERSION2, "wavefront-grid-in", clean_session=True)
-    client.connect(HOST, broker.port)
-    need(lambda: client.loop(0.1) == 0 and client.is_connected(), "the broker")
-    client.disconnect()
 
 
 main(test)

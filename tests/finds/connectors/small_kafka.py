@@ -83,6 +83,7 @@ class Reader(io.BytesIO):
 class Log:
     def __init__(self):
         self.batches, self.first, self.end, self.aborted, self.open, self.bytes_max = [], 0, 0, [], {}, 1_048_588
+        self.asked: list[int] = []
 
     def store(self, batch):
         count = struct.unpack_from(">i", batch, 23)[0] + 1
@@ -166,6 +167,7 @@ class SmallKafka:
 
         def fetch(log):
             offset, _ = ask.take("qi")
+            log.asked.append(offset)
             if not log.first <= offset <= log.end:
                 return pack("hqqii", OUT_OF_RANGE, -1, -1, -1, 0)
             stable = log.stable

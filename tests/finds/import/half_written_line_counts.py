@@ -2,15 +2,19 @@
 """A file is imported while its last line is being written, and 81 of 812 counts. The control cuts it between two lines.
 
 The writer closes the file in between. With --open it keeps it open, as a logger with a buffer does.
+With --grown the file was imported before, when it ended with a whole line.
 """
 
 # Also: --open
+# Also: --grown
 from lib import *
 
 TEXT = "source,value\nm,1\nm,812\n"
 with node(), contextlib.ExitStack() as writer:
     if "--open" in sys.argv:
         writer.enter_context(file("a.csv", "").open("a"))
+    if "--grown" in sys.argv:
+        command("import", file("a.csv", TEXT[:-6])).check_returncode()
     for text in TEXT[: -6 if CONTROL else -2], TEXT:
         command("import", file("a.csv", text))
     total = call("/v1/read?signals=total")["values"]["total"]

@@ -10,6 +10,7 @@ use super::compaction::Compaction;
 use super::log::Log;
 use super::overtaking::Overtaking;
 use super::partition::{BeganTooLate, OtherLog, Partition};
+use super::pauses::Pauses;
 use super::turns::AT_ONCE;
 use super::{Partitions, settings};
 use crate::Connector;
@@ -80,6 +81,8 @@ struct Session<'a> {
     listed_at: Instant,
     /// None until there is progress, so that even a very slow cluster gets some from each session.
     looked_at: Option<Instant>,
+    /// Until then, only these count as standing still.
+    pauses: Pauses,
 }
 
 pub async fn input(connector: &Connector) -> Result<()> {
@@ -182,8 +185,9 @@ impl<'a> Session<'a> {
             let queue = consumer.split_partition_queue(topic, *number).context("the library has no queue for it")?;
             readers.push(Reader { queue, partition, is_at_end: false });
         }
+        let pauses = Pauses::watch();
         consumer.assign(&assignment)?;
-        Ok(Self { readers, all, consumer, log, listed_at: Instant::now(), looked_at: None })
+        Ok(Self { readers, all, consumer, log, listed_at: Instant::now(), looked_at: None, pauses })
     }
 
     async fn run(mut self, ingest: &mut Ingest<'_>, compaction: &mut Compaction<'_>) -> Result<()> {
@@ -235,13 +239,14 @@ impl<'a> Session<'a> {
                 let mut saved = 0;
                 while saved < run.len() {
                     self.look()?;
-                    saved += ingest.save_some(&run[saved..]).await?;
                     self.looked_at.get_or_insert_with(Instant::now);
+                    saved += ingest.save_some(&run[saved..]).await?;
                 }
                 (run, bytes) = (vec![], 0);
                 self.look_at_topics(compaction).await?;
             }
         }
+        self.look()?;
         self.looked_at.get_or_insert_with(Instant::now);
         Ok(())
     }
@@ -326,6 +331,9 @@ impl<'a> Session<'a> {
                 moved.push((partition.source.as_str(), partition.saved));
             }
         }
+        if !moved.is_empty() {
+            self.looked_at.get_or_insert_with(Instant::now);
+        }
         ingest.save_positions(&moved).await
     }
 
@@ -351,7 +359,7 @@ impl<'a> Session<'a> {
             }
         }
         let stood = self.looked_at.as_mut().map(|at| std::mem::replace(at, Instant::now()).elapsed());
-        ensure!(stood.is_none_or(|stood| stood < STANDSTILL_MAX), doubt("reading stood still"));
+        ensure!(stood.unwrap_or_else(|| self.pauses.longest()) < STANDSTILL_MAX, doubt("reading stood still"));
         Ok(())
     }
 }
@@ -381,7 +389,7 @@ impl Reader {
             place: Some(Place { partition: record.partition(), offset: record.offset() }),
             key: record.key().map(Bytes::copy_from_slice),
             timestamp_ms: record.timestamp().to_millis(),
-            position: 0,
+            ..Message::default()
         };
         self.partition.receive(record.offset(), message)
     }

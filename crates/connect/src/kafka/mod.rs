@@ -6,6 +6,7 @@ mod log;
 mod output;
 mod overtaking;
 mod partition;
+mod pauses;
 mod position;
 mod turns;
 

@@ -8,6 +8,7 @@ use super::recent::Recent;
 use crate::message::Message;
 use crate::route::Route;
 use std::collections::HashSet;
+use std::hash::{BuildHasher, RandomState};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The copies for several subscriptions come close together.
@@ -32,18 +33,20 @@ pub struct Copies<'a> {
     cluster: u64,
     /// All packets so far had come before.
     is_resending: bool,
+    connection: u64,
 }
 
 impl<'a> Copies<'a> {
     pub fn new(routes: &'a [Route], cluster_id: &str, received: &'a mut Received, is_resumed: bool) -> Self {
         let cluster = xxh3_64(cluster_id.as_bytes());
         let routes = routes.iter().map(|route| (route, subscription_id(&route.filter()))).collect();
-        Self { routes, counts: Recent::default(), heard: HashSet::new(), received, cluster, is_resending: is_resumed }
+        let (counts, connection) = (Recent::default(), RandomState::new().hash_one(()).max(1));
+        Self { routes, counts, heard: HashSet::new(), received, cluster, is_resending: is_resumed, connection }
     }
 
     /// Tells whether the message is to be saved, and by what hash its packet is known from then on. `number` is 0 with
-    /// QoS 0, and such a packet is never sent again.
-    pub fn judge(&mut self, message: &Message, number: u16, subscriptions: &[usize]) -> (bool, Option<u64>) {
+    /// QoS 0, and such a packet is never sent again. One that looks resent may still be new, so it is only marked.
+    pub fn judge(&mut self, message: &mut Message, number: u16, subscriptions: &[usize]) -> (bool, Option<u64>) {
         let content = xxh3_64_with_seed(&message.payload, xxh3_64_with_seed(message.topic.as_bytes(), self.cluster));
         // Saved again, it would undo a correction that came after it. Without a time, a new one may look just the same.
         let is_at_risk =
@@ -53,8 +56,8 @@ impl<'a> Copies<'a> {
             self.is_resending &= self.received.contains(packet);
             self.received.entry(packet);
         }
-        let is_resent = packet.is_some() && self.is_resending;
-        (self.is_first_copy(message, content, number == 0, subscriptions) && !is_resent, packet)
+        message.repeat_of = if packet.is_some() && self.is_resending { self.connection } else { 0 };
+        (self.is_first_copy(message, content, number == 0, subscriptions), packet)
     }
 
     /// No subscription is ever ended, so a content was published as often as the busiest one has brought it.
@@ -96,7 +99,8 @@ mod tests {
         for order in (0..1 << 10).map(|order: u32| (0..10).map(move |bit| order >> bit & 1 == 1)) {
             let mut received = Received::default();
             let mut copies = Copies::new(&routes, "", &mut received, true);
-            let new = order.clone().filter(|&is_own| copies.judge(&message("1"), 1, &[if is_own { own } else { 7 }]).0);
+            let new =
+                order.clone().filter(|&is_own| copies.judge(&mut message("1"), 1, &[if is_own { own } else { 7 }]).0);
             let (new, by_own) = (new.count(), order.filter(|&is_own| is_own).count());
             assert_eq!(new, by_own.max(10 - by_own));
         }
@@ -106,7 +110,7 @@ mod tests {
     fn what_an_unnumbered_subscription_brings_counts_until_the_numbered_one_is_heard() {
         let (routes, own, mut received) = (routes(""), subscription_id("m/#"), Received::default());
         let mut copies = Copies::new(&routes, "", &mut received, true);
-        let are_new = [&[][..], &[], &[own], &[], &[own, 7], &[]].map(|ids| copies.judge(&message("1"), 1, ids).0);
+        let are_new = [&[][..], &[], &[own], &[], &[own, 7], &[]].map(|ids| copies.judge(&mut message("1"), 1, ids).0);
         assert_eq!(are_new, [true, true, true, false, true, false]);
     }
 
@@ -115,7 +119,7 @@ mod tests {
         let (routes, own, mut received) = (routes(""), subscription_id("m/#"), Received::default());
         let mut copies = Copies::new(&routes, "", &mut received, true);
         let packets = [("1", 0, &[own][..]), ("1", 1, &[]), ("2", 2, &[own]), ("3", 3, &[])];
-        assert_eq!(packets.map(|(text, number, ids)| copies.judge(&message(text), number, ids).0), [true; 4]);
+        assert_eq!(packets.map(|(text, number, ids)| copies.judge(&mut message(text), number, ids).0), [true; 4]);
     }
 
     #[test]
@@ -124,7 +128,12 @@ mod tests {
             let (routes, mut received) = (routes(time), Received::default());
             let mut connection = |packets: &[(u16, &'static str)]| {
                 let mut copies = Copies::new(&routes, "", &mut received, true);
-                packets.iter().map(|&(packet, text)| copies.judge(&message(text), packet, &[7]).0).collect::<Vec<_>>()
+                let is_unmarked = |&(packet, text): &(u16, &'static str)| {
+                    let mut message = message(text);
+                    assert!(copies.judge(&mut message, packet, &[7]).0);
+                    message.repeat_of == 0
+                };
+                packets.iter().map(is_unmarked).collect::<Vec<_>>()
             };
             assert_eq!(connection(&[(1, "a"), (2, "b"), (1, "a")]), [true; 3]);
             assert_eq!(connection(&[(1, "a"), (2, "c"), (2, "b")]), [!is_dated, true, true]);

@@ -104,9 +104,9 @@ async fn receive(
                 let bytes = (OVERHEAD_BYTES + publish.size()).min(UNSAVED_BYTES_MAX);
                 let (ack, room) = (client.prepare_ack(&publish), room.clone().acquire_many_owned(bytes as u32).await?);
                 let topic = String::from_utf8_lossy(&publish.topic).into();
-                let message = Message { topic, payload: publish.payload, ..Message::default() };
+                let mut message = Message { topic, payload: publish.payload, ..Message::default() };
                 let ids = publish.properties.map(|it| it.subscription_identifiers).unwrap_or_default();
-                let (is_new, packet) = copies.judge(&message, publish.pkid, &ids);
+                let (is_new, packet) = copies.judge(&mut message, publish.pkid, &ids);
                 let receipt = Receipt { is_new, packet, ack, _room: room };
                 let _ = inbox.send(Delivery { message: is_new.then_some(message), receipt });
             }

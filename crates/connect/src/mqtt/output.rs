@@ -6,10 +6,10 @@
 use super::retained::{Topics, own_topics, signature};
 use super::{Connection, OVERHEAD_BYTES, options};
 use crate::Connector;
-use crate::change::{Change, OldKeys, with_moved_keys, with_old_keys};
+use crate::change::{Change, OldKeys, changes, with_moved_keys, with_old_keys};
 use crate::config::Out;
 use crate::feed::{Feed, Start};
-use crate::retry::{Lost, reconnecting};
+use crate::retry::{Lost, patiently, reconnecting};
 use crate::template::Template;
 use anyhow::{Context, Result, bail};
 use rumqttc::{
@@ -20,6 +20,8 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 
 /// mosquitto answers so for its `message_size_limit`, though MQTT has that reason only for ending a connection.
 const PACKET_TOO_LARGE: u8 = DisconnectReasonCode::PacketTooLarge as u8;
+/// As many as a read may name.
+const KEYS_PER_READ: usize = 1000;
 
 struct Publisher<'a> {
     connector: &'a Connector,
@@ -137,7 +139,7 @@ impl Publisher<'_> {
     }
 
     /// Empties those of the topics that a snapshot shows to be gone.
-    async fn erase_others(&self, topics: &mut Topics, snapshot: &[Change<'_>]) -> Result<()> {
+    async fn erase_others(&mut self, topics: &mut Topics, snapshot: &[Change<'_>]) -> Result<()> {
         if topics.is_empty() {
             return Ok(());
         }
@@ -147,8 +149,9 @@ impl Publisher<'_> {
             let is_keyed = change.frame.value_type(change.signal) == Some("keyed");
             is_keyed && change.key.is_none() && !change.clears_keys
         };
-        let unlisted: BTreeSet<_> = snapshot.iter().filter(hides_keys).map(|it| it.signal).collect();
-        topics.retain(|_, signal| signal.as_deref().is_none_or(|signal| !unlisted.contains(signal)));
+        for unlisted in snapshot.iter().filter(hides_keys) {
+            self.refresh_keys(topics, unlisted).await?;
+        }
         let mut notices = vec![];
         for topic in topics.keys() {
             let options = PublishOptions::at_least_once().retained();
@@ -161,6 +164,21 @@ impl Publisher<'_> {
             }
         }
         topics.clear();
+        Ok(())
+    }
+
+    /// Sends those of a signal's retained keys again that it has in this wave, and takes them off the list.
+    async fn refresh_keys(&mut self, topics: &mut Topics, &Change { frame, signal, .. }: &Change<'_>) -> Result<()> {
+        let keys: BTreeSet<_> = topics.values().flatten().filter(|it| it.0 == signal).map(|it| it.1).collect();
+        for keys in Vec::from_iter(keys).chunks(KEYS_PER_READ) {
+            let client = self.connector.client.with_keys(keys.iter().copied());
+            let part = [patiently(async || client.read_at([signal], frame.wave).await).await?];
+            // Only the whole frame tells which topics are taken.
+            let present = changes(None, &part)?.into_iter().filter(|it| it.key.is_some());
+            let present: Vec<_> = present.map(|it| it.within(frame)).collect();
+            self.publish(&present).await?;
+            present.iter().for_each(|change| _ = topics.remove(&self.topic(change)));
+        }
         Ok(())
     }
 

@@ -19,17 +19,17 @@ pub fn signature(config: &Config) -> PublishProperties {
     PublishProperties { user_properties: vec![("by".into(), config.name.clone())], ..PublishProperties::default() }
 }
 
-/// Each topic, with the signal if it is that of a key.
-pub type Topics = BTreeMap<String, Option<String>>;
+/// Each topic, with the signal and the key if it is that of one.
+pub type Topics = BTreeMap<String, Option<(String, u64)>>;
 
-fn signal_of_key(payload: &[u8]) -> Option<String> {
+fn key_of(payload: &[u8]) -> Option<(String, u64)> {
     #[derive(Deserialize)]
     struct Named {
         signal: String,
         key: Option<u64>,
     }
     let Named { signal, key } = serde_json::from_slice(payload).ok()?;
-    key.map(|_| signal)
+    Some((signal, key?))
 }
 
 pub async fn own_topics(config: &Config, template: &Template) -> Result<Topics> {
@@ -58,7 +58,7 @@ pub async fn own_topics(config: &Config, template: &Template) -> Result<Topics> 
                 Event::Incoming(Packet::Publish(publish)) if publish.retain => {
                     let is_own = publish.properties.is_some_and(|it| it.user_properties == own);
                     let topic = String::from_utf8_lossy(&publish.topic).into_owned();
-                    topics.extend(is_own.then(|| (topic, signal_of_key(&publish.payload))));
+                    topics.extend(is_own.then(|| (topic, key_of(&publish.payload))));
                 }
                 Event::Incoming(Packet::UnsubAck(_)) => return Ok(topics),
                 _ => continue,

@@ -122,6 +122,12 @@ impl Grant {
         if self.admin || name.is_empty() { name } else { format!("{}:{name}", self.holder) }
     }
 
+    /// As [`own_name`](Self::own_name), but all who may write a source share its marks.
+    pub fn writer_name(&self, name: String) -> String {
+        let source = name.strip_prefix(crate::SHARED_MARK).and_then(|rest| Some(rest.split_once('/')?.1));
+        if source.is_some_and(|source| self.may_write(source)) { name } else { self.own_name(name) }
+    }
+
     /// Whose share of the limits it uses. An admin may use them whole.
     pub fn sharer(&self) -> Option<&str> {
         (!self.admin).then_some(&self.holder)

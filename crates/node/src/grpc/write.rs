@@ -144,7 +144,7 @@ impl WriteStream {
         }
         if !name.is_empty() {
             self.writers.remove(&writer);
-            let name = self.caller.own_name(name);
+            let name = self.caller.writer_name(name);
             Handle::check_batch(&name, 1, 0)?;
             self.writers.insert(writer, name);
         }

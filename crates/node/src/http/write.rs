@@ -55,7 +55,7 @@ pub async fn write(State(handle): State<Handle>, Extension(caller): Extension<Ca
 
 fn encode(program: &Program, caller: &Grant, body: &[u8]) -> Result<Packed, ApiError> {
     let WriteJson { writer, seq, updates: named } = parse_body(body)?;
-    let writer = caller.own_name(writer.into());
+    let writer = caller.writer_name(writer.into());
     Handle::check_batch(&writer, seq, named.len())?;
     let mut updates = Vec::with_capacity(named.len());
     for update in &named {

@@ -35,7 +35,7 @@ fn table(SetAsideReport { wave, signals }: &SetAsideReport) -> Result<String> {
     for SetAsideBy { name, count, readings } in signals {
         let listed = readings.iter().filter(|reading| reading.cause != Cause::Corrected).count();
         let mut shown = String::from_iter((listed as u64 != *count).then(|| format!(", of which the last {listed}")));
-        shown.extend((listed < readings.len()).then_some(", and rows of files that would have undone corrections"));
+        shown.extend((listed < readings.len()).then_some(", and old values that would have undone corrections"));
         writeln!(out, "{name}: {count} set aside{shown}")?;
         for SetAsideReading { wave, key, at_ms, value, cause } in readings {
             let time = i64::try_from(*at_ms).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());

@@ -1,7 +1,7 @@
 //! `wavefront import`.
 
 use super::target::Target;
-use crate::import::{self, Import, Options, Sheet};
+use crate::import::{self, Import, LastLine, Options, Sheet};
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use std::io::{self, Write};
@@ -36,7 +36,12 @@ pub fn run(Args { file, name, play, all_new, dry_run, target, options }: Args) -
     let (bytes, is_being_written) = import::load(&file).with_context(|| format!("cannot read {}", file.display()))?;
     target.with_client(async |client: Client| {
         let (signals, graph) = client.signals(&["*"]).await?;
-        let rows = import::read(&bytes, is_being_written, &options, &signals);
+        let stem = file.file_stem().unwrap_or_default().to_string_lossy();
+        let (is_name_given, name) = (name.is_some(), name.as_deref().unwrap_or(&stem));
+        let last_line = LastLine::of(name, &bytes);
+        // A dry run needs no right to write, which looking for a mark does.
+        let is_unfinished = is_being_written || !dry_run && last_line.is_unfinished(&client).await?;
+        let rows = import::read(&bytes, is_unfinished, &options, &signals);
         let rows = rows.with_context(|| format!("nothing of {} was imported", file.display()))?;
         let content = xxh3_64(&bytes);
         drop(bytes);
@@ -45,8 +50,7 @@ pub fn run(Args { file, name, play, all_new, dry_run, target, options }: Args) -
             let _ = writeln!(io::stderr(), "{} rows would be sent{}", sheet.updates.len(), left_out(&sheet));
             return super::print::finish(print_updates(&sheet));
         }
-        let stem = file.file_stem().unwrap_or_default().to_string_lossy();
-        let (is_name_given, name) = (name.is_some(), name.as_deref().unwrap_or(&stem));
+        last_line.note(&client).await?;
         let sheet = import::arrange(&client, name, &options.only(), rows).await?;
         let paths: Vec<_> = [std::path::absolute(&file), file.canonicalize()].into_iter().flatten().collect();
         let import = Import {
@@ -72,9 +76,12 @@ pub fn run(Args { file, name, play, all_new, dry_run, target, options }: Args) -
         let printed = writeln!(io::stdout(), "{summary}{}", left_out(&sheet));
         ensure!(
             !sheet.is_cut,
-            "the last line of {} was left out, as it has no line break and a program is still writing the file.\n\
-             Run the same command again when that program has ended the line or closed the file.",
-            file.display()
+            "the last line of {} was left out, as it has no line break and {}",
+            file.display(),
+            match is_being_written {
+                true => "a program is still writing the file.\nRun the same command again when that program has ended the line or closed the file.",
+                false => "may be half written: the file ended with one at an earlier import.\nIf it is whole, add the line break. Then run the same command again.",
+            }
         );
         super::print::finish(printed)
     })

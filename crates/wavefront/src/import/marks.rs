@@ -3,10 +3,13 @@
 //! A *mark* is a writer with one empty batch, named after what it stands for: the file as a whole, or its first row.
 //! Their names must never change.
 
+use super::overlaps::Overlaps;
 use super::{Import, Sheet};
 use anyhow::Result;
 use wavefront_client::{Batch, Client, Error, Receipt};
+use wavefront_core::WRITER_NAME_BYTES_MAX;
 use wavefront_graph::Update;
+use wavefront_node::SHARED_MARK;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 /// The name of a writer that only the import of this name uses.
@@ -66,12 +69,12 @@ impl<'a> Marks<'a> {
         Self { import, marks }
     }
 
-    /// Why the file seems to be imported already, and what to do about it.
-    pub async fn likeness(&self) -> Result<Option<String>> {
+    /// Why the file seems to be imported already, and what to do about it. The rows from `start` on are new to it.
+    pub async fn likeness(&self, start: usize) -> Result<Option<String>> {
+        let Import { client, sheet, .. } = *self.import;
         // Files without times often begin alike, so that alone does not outweigh the user's word.
         let is_first_row_telling = !self.import.is_name_given || self.import.sheet.updates[0].at_ms.is_some();
         for (mark, likeness) in self.marks.iter().take(1 + usize::from(is_first_row_telling)) {
-            let client = self.import.client;
             if is_left(client, &format!("import/{mark}")).await? && !is_left(client, &self.import.writer(mark)).await? {
                 return Ok(Some(format!(
                     "a file {likeness} was imported under another name, so nothing was imported now.\n\
@@ -80,7 +83,30 @@ impl<'a> Marks<'a> {
                 )));
             }
         }
-        Ok(None)
+        if let Some(shared) = self.shared()
+            && is_left(client, &shared).await?
+            && !is_left(client, &self.import.writer(&self.marks[0].0)).await?
+        {
+            return Ok(Some(
+                "a file with the same rows was imported with another holder's token, so nothing was imported now.\n\
+                 If all rows are new, add --all-new."
+                    .into(),
+            ));
+        }
+        Ok(Overlaps(self.import).find(start).await?.map(|row| {
+            format!(
+                "line {} was imported before, from a file of another name, so nothing was imported now.\n\
+                 Take out the rows that the two share. If all rows are new, add --all-new.",
+                sheet.lines[row]
+            )
+        }))
+    }
+
+    /// The mark of all the rows that other holders see, if they may write the first of its sources.
+    fn shared(&self) -> Option<String> {
+        let sheet = self.import.sheet;
+        let source = sheet.updates.iter().map(|update| sheet.source_of(update)).min()?;
+        Some(format!("{SHARED_MARK}{}/{source}", self.marks[0].0)).filter(|name| name.len() <= WRITER_NAME_BYTES_MAX)
     }
 
     /// Comes before any row is saved. Each mark has a twin of this import's own, which shows that it is no stranger's.
@@ -90,6 +116,9 @@ impl<'a> Marks<'a> {
                 count_past(self.import.client, &writer, 0).await?;
             }
         }
-        Ok(())
+        if let Some(shared) = self.shared() {
+            count_past(self.import.client, &shared, 0).await?;
+        }
+        Ok(Overlaps(self.import).leave().await?)
     }
 }

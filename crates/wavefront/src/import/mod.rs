@@ -15,6 +15,7 @@ mod nem12;
 mod numbers;
 mod once;
 mod options;
+mod overlaps;
 mod resend;
 mod rows;
 mod sheet;
@@ -33,6 +34,7 @@ pub use once::Import;
 pub use options::Options;
 pub use sheet::Sheet;
 pub use text::load;
+pub use unfinished::LastLine;
 
 use anyhow::{Result, anyhow};
 use wavefront_client::SignalInfo;
@@ -42,12 +44,12 @@ const EXCERPT_CHARS_MAX: usize = 60;
 /// The rows that a file means, or what is wrong with it. `signals` are in rising order.
 pub fn read<'a>(
     bytes: &[u8],
-    is_being_written: bool,
+    is_unfinished: bool,
     options: &Options,
     signals: &'a [SignalInfo],
 ) -> Result<rows::Rows<'a>> {
     let text = text::decode(bytes, options.encoding)?;
-    let whole = if is_being_written { text.rfind(['\n', '\r']).map_or(0, |end| end + 1) } else { text.len() };
+    let whole = if is_unfinished { text.rfind(['\n', '\r']).map_or(0, |end| end + 1) } else { text.len() };
     let (is_cut, text) = (whole < text.len(), &text[..whole]);
     let (mut meters, mut draft) = (meters::Meters::new(options, signals), sheet::Draft::default());
     match nem12::separator(text) {

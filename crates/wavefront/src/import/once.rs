@@ -171,7 +171,7 @@ impl Import<'_> {
                     return Ok(if is_changed { Outcome::Changed(0..all) } else { Outcome::Saved(tally) });
                 }
                 if let Some(unleft) = marks.take_if(|_| seq > taken) {
-                    let likeness = if self.is_all_new { None } else { unleft.likeness().await? };
+                    let likeness = if self.is_all_new { None } else { unleft.likeness(start).await? };
                     // The marks may be those of another run of this very import, which has gone ahead meanwhile.
                     taken = batches.count().await?;
                     match likeness {
