@@ -4,6 +4,8 @@
 
 **How it showed.** A file with 900 was imported, and that reading was corrected to 9 by hand. Another row of the file was edited. The next import put the 900 back, and ended with 0.
 
+A model tester of the connectors showed it with no edit too: one lagging meter makes a growing export pass for an edited one (`import/lagging_meter_undoes_a_correction.py`).
+
 **Cause.** Such a file is sent whole, and among equal revisions the latest value stands. Only the source can know that a reading was corrected, and it kept just the last value.
 
 **Fix.** Under rules 3, a source keeps the former values of each corrected reading, and which file gave the one that stands. An import's batches name their file, by a hash of the import's name and the path.

@@ -1,11 +1,13 @@
 //! A writer's name that one process holds at a time.
 //!
 //! It has one batch under way. Each `seq` is saved once, so it works as a compare-and-swap: a batch is saved only if no
-//! other process has saved one under that name since this one last did.
+//! other process has saved one under that name since this one last did. Its batches carry a number of its own, or
+//! another's equal one would pass for a resend.
 
 use crate::retry::{awaiting, patiently};
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
+use std::hash::{BuildHasher, RandomState};
 use wavefront_client::{Batch, Client, Error};
 
 const CLAIMS_GROWTH: u64 = 4;
@@ -15,16 +17,20 @@ pub struct SoleWriter<'a> {
     client: &'a Client,
     name: String,
     seq: u64,
+    sender: u64,
 }
 
 impl<'a> SoleWriter<'a> {
     /// A busy holder uses the next `seq` before a claim to it arrives. So ever more are claimed at once, until one is won.
     pub async fn take_over(client: &'a Client, name: String) -> Result<Self, Error> {
-        let (mut writer, mut count) = (Self { client, name, seq: 0 }, 1);
+        let sender = RandomState::new().hash_one(()).max(1);
+        let (mut writer, mut count) = (Self { client, name, seq: 0, sender }, 1);
         writer.seq = writer.next_seq().await?;
         loop {
             let seqs = writer.seq..writer.seq + count;
-            let claims = seqs.clone().map(async |seq| client.named_writer(&writer.name, seq).write(Batch::new()).await);
+            let claims = seqs
+                .clone()
+                .map(async |seq| client.named_writer(&writer.name, seq).write(Batch::new().with_sender(sender)).await);
             let mut outcomes = awaiting("it to save a batch", join_all(claims)).await;
             if outcomes.last().is_some_and(Result::is_ok) {
                 return Ok(Self { seq: seqs.end, ..writer });
@@ -38,7 +44,11 @@ impl<'a> SoleWriter<'a> {
     }
 
     pub async fn write(&mut self, batch: Batch) -> Result<(), Error> {
-        awaiting("it to save a batch", self.client.named_writer(&self.name, self.seq).write(batch)).await?;
+        awaiting(
+            "it to save a batch",
+            self.client.named_writer(&self.name, self.seq).write(batch.with_sender(self.sender)),
+        )
+        .await?;
         self.seq += 1;
         Ok(())
     }

@@ -22,6 +22,9 @@ impl Updates {
             uint64::encode(8, &self.file, &mut out);
             prost::encoding::bool::encode(9, &self.insists, &mut out);
         }
+        if self.sender != 0 {
+            uint64::encode(10, &self.sender, &mut out);
+        }
         out
     }
 }
@@ -74,6 +77,7 @@ mod tests {
             revisions: edges().collect(),
             file: u64::MAX,
             insists: true,
+            sender: 7,
         };
         for updates in [full, Updates::default()] {
             assert_eq!(Updates::decode(&updates.encode_quickly()[..]).unwrap(), updates);

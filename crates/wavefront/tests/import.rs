@@ -405,6 +405,16 @@ fn a_last_line_without_a_line_break_waits_if_the_file_had_one_before() {
 }
 
 #[test]
+fn an_event_that_is_set_aside_fails_only_one_run() {
+    let site = Site::of(json!({"sources": [{"name": "sold", "merge": "sum"}]}), 1, &[]);
+    let file = "source,value,time\nsold,1,2021-01-01T00:00Z\nsold,2,2198-01-01T00:00Z\n";
+    site.save("a.csv", file).fails("import a.csv", "line 3: further ahead");
+    site.shell.ok("import a.csv");
+    site.save("a.csv", file.to_owned() + "sold,4,2199-01-01T00:00Z\n")
+        .fails("import a.csv", "1 row was set aside\n  line 4");
+}
+
+#[test]
 fn exports_of_dated_events_that_overlap_are_refused() {
     let site = Site::of(json!({"sources": [{"name": "tx/17", "merge": "sum"}]}), 1, &[]);
     let import = |name: &str, quarters, flags: &str| {

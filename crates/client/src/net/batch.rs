@@ -79,6 +79,12 @@ impl Batch {
         self
     }
 
+    /// Keeps it from passing for a resend of an equal batch with another `sender`. It holds until the batch is emptied.
+    pub fn with_sender(mut self, sender: u64) -> Self {
+        self.updates.sender = sender;
+        self
+    }
+
     /// Empties the batch and keeps its memory.
     pub fn clear(&mut self) {
         self.updates.clear();

@@ -126,6 +126,21 @@ impl Batch {
         Self { epoch, entry }
     }
 
+    /// Makes it differ from an equal batch of another sender. That of sender 0 stays as it is.
+    pub fn with_sender(self, sender: u64) -> Self {
+        if sender == 0 {
+            return self;
+        }
+        let entry = entries(&self.entry).next().expect("a batch is an entry");
+        let mut runs = entry.runs.to_vec();
+        if let Some(others) = self::runs(entry.runs).next().filter(|run| run.route == OTHER_DIGESTS) {
+            for digest in runs[entry.runs.len() - others.updates.len()..].as_chunks_mut().0 {
+                *digest = (u64::from_le_bytes(*digest) ^ sender).to_le_bytes();
+            }
+        }
+        Self::new(self.epoch, entry.writer, entry.seq, entry.digest ^ sender, &runs)
+    }
+
     /// Its digest stays, so that a batch which an earlier release saved is known again.
     pub fn with_provenance(self, provenance: Provenance) -> Self {
         if provenance.file == 0 || self.epoch & MISFIT != 0 {

@@ -173,7 +173,7 @@ impl WriteStream {
                 return Err(forbidden(&self.caller));
             }
             let Packed { batch, misfit } = naming::pack(program, writer, seq, &named);
-            return Ok(Packed { batch: batch.with_provenance(packed.provenance()), misfit });
+            return Ok(Packed { batch: marked(batch, packed), misfit });
         }
         check_sources(&self.caller, program, &packed.sources)?;
         self.updates.clear();
@@ -183,11 +183,13 @@ impl WriteStream {
             self.updates.extend(packed.unpack().map_err(Refusal::Invalid)?);
             graph.admit_all(&mut self.updates).map_err(|error| Refusal::Invalid(error.to_string()))?;
         }
-        Ok(Packed {
-            batch: program.batch(writer, seq, &self.updates).with_provenance(packed.provenance()),
-            misfit: None,
-        })
+        Ok(Packed { batch: marked(program.batch(writer, seq, &self.updates), packed), misfit: None })
     }
+}
+
+#[inline]
+fn marked(batch: wavefront_core::Batch, sent: &proto::Updates) -> wavefront_core::Batch {
+    batch.with_provenance(sent.provenance()).with_sender(sent.sender)
 }
 
 fn check_sources(caller: &Caller, program: &Program, sources: &[u32]) -> Result<(), Unfit> {

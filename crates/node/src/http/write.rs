@@ -14,10 +14,13 @@ use serde_json::Number;
 use serde_json::value::RawValue;
 use std::borrow::Cow;
 use wavefront_core::{Program, Refusal};
+use wavefront_graph::limits::VALUE_BYTES_MAX;
 use wavefront_graph::{SignalId, Update, Value, check_at_ms};
 
 /// About a millisecond of parsing.
 const SHORT_BODY_BYTES_MAX: usize = 256 << 10;
+/// An escape spells one byte with six.
+const VALUE_TEXT_MAX: usize = 6 * VALUE_BYTES_MAX;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -70,6 +73,10 @@ fn encode(program: &Program, caller: &Grant, body: &[u8]) -> Result<Packed, ApiE
 fn parse(update: &UpdateJson) -> Result<Update, String> {
     let value = match update.value.get().parse() {
         Ok(int) => Value::Int(int),
+        // Parsed, it would take forty times its size.
+        Err(_) if update.value.get().bytes().filter(|byte| !byte.is_ascii_whitespace()).count() > VALUE_TEXT_MAX => {
+            return Err(format!("source {:?}: the value is over the limit of {VALUE_BYTES_MAX} bytes", update.source));
+        }
         Err(_) => serde_json::from_str(update.value.get())
             .map(|json| Value::from_json(&json))
             .map_err(|error| format!("the value for {:?} cannot be used: {error}", update.source))?,

@@ -33,6 +33,10 @@ impl<'a> Check<'a> {
         Ok(Listing::now(self.client, self.sheet).await?.findings(self, batches))
     }
 
+    fn is_first(&self) -> bool {
+        self.batches == 1
+    }
+
     pub async fn end(self) -> Result<()> {
         count_past(self.client, &self.writer, self.batches).await?;
         Ok(())
@@ -55,7 +59,7 @@ impl Listing {
         Ok(Self { wave, signals })
     }
 
-    fn findings(&self, Check { sheet, first_wave, before, .. }: &Check, batches: &[Saved]) -> Findings {
+    fn findings(&self, check @ Check { sheet, first_wave, before, .. }: &Check, batches: &[Saved]) -> Findings {
         // Without a receipt, a batch can be told from others' only within the waves of a run that was killed.
         let waves = |batch: &Saved| match batch.waves.clone().into_inner() {
             (first, last) if first < last => *first_wave..=last,
@@ -97,7 +101,17 @@ impl Listing {
             let Some(&(name, _, &Aside { wave, cause, .. })) = own else { continue };
             match cause {
                 Cause::Corrected => kept_out.extend((wave >= *first_wave).then_some(row)),
-                _ => _ = rows.insert(row, Row { signal: name.clone(), cause, is_earlier: wave <= before.wave }),
+                _ => {
+                    _ = rows.insert(
+                        row,
+                        Row {
+                            signal: name.clone(),
+                            cause,
+                            is_earlier: wave <= before.wave,
+                            is_told: wave < *first_wave && !check.is_first(),
+                        },
+                    )
+                }
             }
         }
         Findings { rows, unlisted, kept_out, is_kept_out_cut }
@@ -120,6 +134,8 @@ struct Row {
     cause: Cause,
     /// It was set aside before this run.
     is_earlier: bool,
+    /// A run that ended has named it.
+    is_told: bool,
 }
 
 impl Findings {
@@ -133,6 +149,10 @@ impl Findings {
 
     pub fn take_earlier(&mut self) -> Vec<usize> {
         self.rows.extract_if(.., |_, row| row.is_earlier).map(|(place, _)| place).collect()
+    }
+
+    pub fn drop_told(&mut self) {
+        self.rows.retain(|_, row| !row.is_told);
     }
 
     pub fn add(&mut self, later: Self) {

@@ -82,11 +82,15 @@ impl Import<'_> {
         let check = Check::begin(self.client, self.sheet, checks).await?;
         let Some(editions) = &mut editions else {
             let tally = self.send_unchanged(&mut progress).await?;
-            let findings = check.findings(&tally.batches).await?;
+            let mut findings = check.findings(&tally.batches).await?;
+            // No run sends them again, so they would fail each.
+            findings.drop_told();
             findings.notice(self.sheet).inspect(|it| notify(it));
             check.end().await?;
             let Some(complaint) = findings.complaint(self.sheet) else { return Ok(tally) };
-            bail!("{complaint}\nTo send those rows again, put them in a file of their own.");
+            bail!(
+                "{complaint}\nTo send those rows again, put them in a file of their own, and add --all-new. This is said only once."
+            );
         };
         let mut tally = self.send_as_edition(editions, &mut progress).await?;
         let mut findings = check.findings(&tally.batches).await?;

@@ -123,6 +123,13 @@ mod tests {
         let saved = entries(&saved.entry).next().unwrap().digest;
         let repeats = |batch: Batch| entries(&batch.entry).next().unwrap().repeats(saved);
 
+        let of_sender = program(u32::MAX).batch_by_name("w", 1, &named).unwrap().with_sender(7);
+        let of_sender = entries(&of_sender.entry).next().unwrap().digest;
+        for sender in [0, 7, 8] {
+            let again = program(0).misfit("w", 1, &named).with_sender(sender);
+            assert_eq!(entries(&again.entry).next().unwrap().repeats(of_sender), sender == 7);
+        }
+
         let mut other = named.clone();
         other[3].1.value = Value::from_json(&json!({"per_wh": 3, "band": 1}));
         for (kept, later) in (0..31).map(|kept| (kept, program(kept))) {
