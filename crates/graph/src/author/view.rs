@@ -175,7 +175,7 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
         // A source's changes are kept only if some reader in the same engine asks for them.
         let is_total = !signal.role.is_source() || (signal.role == Role::Events && R::EACH_UPDATE);
         let is_dated = || board.has_dates && own().any(|change| change.at_ms.is_some());
-        let has_no_value = !R::VALUE && board.rule_set > RuleSet::Two;
+        let has_no_value = (!R::VALUE || signal.value.is_error()) && board.rule_set > RuleSet::Two;
         let is_told =
             is_total && (!signal.role.is_source() || has_no_value || signal.previous().is_error() || is_dated());
         own().take_while(move |_| is_told).cloned().flat_map(Change::amounts).flat_map(|it| read_back(Growth::read(it)))

@@ -169,6 +169,14 @@ fn a_period_does_not_take_a_replaced_input_for_the_old_one() {
 }
 
 #[test]
+fn a_period_keeps_the_update_by_which_a_source_overflowed_when_it_is_rewired() {
+    let signals = |input| [source("old", "sum"), source("new", "sum"), by("day", "so_far", input)];
+    let mut rig = Rig::new(&signals("old"));
+    rig.write("old", i64::MAX).wave(NOW - 24 * HOUR).write("old", 5).wave(NOW).write("old", 1).wave(NOW);
+    assert_eq!(rig.edit_to(&signals("new")).wave(NOW).get("so_far"), 6);
+}
+
+#[test]
 fn the_rounding_of_a_float_total_around_an_error_is_no_growth() {
     for input in ["bill", "sum"] {
         let mut rig = Rig::new(&[
