@@ -11,4 +11,6 @@
 **A gap in that fix.** A key of so large a signal that went or changed during the gap stayed retained as it was: 1 for 5. Now the connector reads the retained keys by name, at the snapshot's wave, and sends or erases each.
 That takes a read of the past for each 1,000 keys. The script now changes a key during the gap.
 
+**A second gap,** a model tester's lead: when such a signal was removed, its keys stayed retained, since the cluster could not list them. The connector now asks the broker which it retains (`--removed`).
+
 **Test.** `tests/finds/connectors/mqtt_from_snapshot_erases_live_keys.py`.

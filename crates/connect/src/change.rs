@@ -6,7 +6,7 @@ use crate::message::Message;
 use crate::retry::patiently;
 use anyhow::Result;
 use serde_json::{Map, Value as Json};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use wavefront_client::{Error, Frame};
 use wavefront_graph::Value;
 
@@ -112,10 +112,12 @@ pub async fn with_moved_keys<'a>(connector: &Connector, changes: Vec<Change<'a>>
 }
 
 /// Adds a change for each key that went with all others, where a broker's consumers would otherwise keep it.
+/// `retained` gives the keys that the broker holds, for when the cluster cannot list a signal's.
 pub async fn with_old_keys<'a>(
     connector: &Connector,
     changes: Vec<Change<'a>>,
     broker: OldKeys,
+    retained: impl AsyncFn() -> Vec<(String, u64)>,
 ) -> Result<Vec<Change<'a>>> {
     let is_plain = |change: &Change| change.value.is_some() && !is_keyed(change.frame, change.signal);
     let loses_keys =
@@ -126,8 +128,17 @@ pub async fn with_old_keys<'a>(
         let (wave, signals) = (losses[0].0, losses.iter().map(|&(_, signal)| signal));
         let Some(before) = read_before(connector, signals.collect(), wave).await? else { continue };
         for old in self::changes(None, std::slice::from_ref(&before))? {
-            old_keys.entry((wave, old.signal.to_owned())).or_default().extend(old.key);
+            if old.clears_keys || old.key.is_some() {
+                old_keys.entry((wave, old.signal.to_owned())).or_default().extend(old.key);
+            }
         }
+    }
+    let unlisted: Vec<_> = losses.iter().filter(|it| !old_keys.contains_key(&(it.0, it.1.into()))).collect();
+    let retained = if unlisted.is_empty() { vec![] } else { retained().await };
+    for &(wave, signal) in unlisted {
+        let unsent = changes.iter().filter(|it| it.signal == signal && it.frame.wave < wave).filter_map(|it| it.key);
+        let keys: BTreeSet<_> = retained.iter().filter(|it| it.0 == signal).map(|it| it.1).chain(unsent).collect();
+        old_keys.insert((wave, signal.into()), keys.into_iter().collect());
     }
     let mut all = Vec::with_capacity(changes.len());
     for change in changes {

@@ -178,6 +178,11 @@ pub async fn read(
         selection.signals = selection.signals[start..end].into();
         let frame = in_time(handle.read(selection.clone(), at)).await?;
         let changed = || Refusal::Invalid("that wave is of another graph, with other numbers".into());
+        // An edit meanwhile widens a waiting read to all that its patterns match.
+        let frame = match frame.program == selection.program && frame.values.len() > selection.signals.len() {
+            true => Arc::new(Arc::new(selection.part_of(&frame)).into()),
+            false => frame,
+        };
         return (frame.program == selection.program).then_some((selection, frame)).ok_or_else(changed);
     }
     let frame = in_time(handle.read(selection.clone(), at)).await?;

@@ -1,10 +1,11 @@
 """A keyed signal has grown past the 250,000 keys that a snapshot holds, and the broker retains them all.
 One run with --from-snapshot then erases the retained messages of keys that are still there, and does not send them again.
-A key that changed while the connector was stopped must get its new value.
+A key that changed while the connector was stopped must get its new value. With --removed the signal leaves the graph, and its keys must go.
 
 Needs paho-mqtt and mosquitto. With --control the signal has 249,000 keys.
 """
 
+# Also: --removed
 from lib import *
 
 
@@ -30,6 +31,11 @@ def test(lab):
         return [message["value"] for message in late.heard if message]
 
     before = retained("a")
+    if "--removed" in sys.argv:
+        cluster.apply({"sources": [{"name": "m"}]})
+        last = Device(lab, broker, "last", listen="out/used")
+        need(lambda: any("removed" in got for got in last.heard), "the removal", 150)
+        return verdict((before, after := retained("b")) == ([1], []), "key 1234 is erased", after)
     connector.stop()
     cluster.write("x", 2, [{"source": "m", "key": 1234, "value": 4}])
     connector = cluster.connect("mqtt", set_up, "--from-snapshot")

@@ -55,7 +55,7 @@ pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
     let (known_keys, batch_bytes, refused_bytes) = (HashSet::new(), usize::MAX, usize::MAX);
     let mut outlet = Outlet { connector, topic, settings, producer, known_keys, batch_bytes, refused_bytes };
     let feeding = Feed::new(connector, out).run(Start::Committed, async |_, changes| {
-        outlet.produce(&with_old_keys(connector, changes, OldKeys::Passing).await?).await
+        outlet.produce(&with_old_keys(connector, changes, OldKeys::Passing, async || vec![]).await?).await
     });
     tokio::try_join!(feeding, stay_alone(connector)).map(drop)
 }

@@ -50,12 +50,14 @@ pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
     let (template, retain) = (out.topic.as_ref().context("[out] has no topic")?, out.retain.unwrap_or(true));
     let connect = async || Connection::open(options(&connector.config, "out")?).await;
     let (mut refused_bytes, mut retained) = (None, Topics::new());
+    let list = async || {
+        let warn = |error: &_| tracing::warn!(event = "retained_unknown", "what is gone stays retained: {error:#}");
+        own_topics(&connector.config, template).await.inspect_err(warn).unwrap_or_default()
+    };
     if retain && connector.from_snapshot {
-        match own_topics(&connector.config, template).await {
-            Ok(topics) => retained = topics,
-            Err(error) => tracing::warn!(event = "retained_unknown", "signals that are gone stay retained: {error:#}"),
-        }
+        retained = list().await;
     }
+    let retained_keys = async || list().await.into_values().flatten().collect();
     reconnecting(&connector.config.server, connect, async |Connection { client, mut events, accepted }| {
         let packet_bytes_max = accepted.properties.and_then(|it| it.max_packet_size).unwrap_or(u32::MAX) as usize;
         // It holds for one connection, since a broker that was restarted may take more.
@@ -72,8 +74,14 @@ pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
         };
         let feeding = Feed::new(connector, out).run(Start::Committed, async |_, changes| {
             let changes = match retain {
-                true => with_moved_keys(connector, with_old_keys(connector, changes, OldKeys::Retained).await?).await?,
-                false => with_old_keys(connector, changes, OldKeys::Passing).await?,
+                true => {
+                    with_moved_keys(
+                        connector,
+                        with_old_keys(connector, changes, OldKeys::Retained, retained_keys).await?,
+                    )
+                    .await?
+                }
+                false => with_old_keys(connector, changes, OldKeys::Passing, async || vec![]).await?,
             };
             publisher.publish(&changes).await?;
             publisher.erase_others(&mut retained, &changes).await

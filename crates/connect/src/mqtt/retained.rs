@@ -33,7 +33,7 @@ fn key_of(payload: &[u8]) -> Option<(String, u64)> {
 }
 
 pub async fn own_topics(config: &Config, template: &Template) -> Result<Topics> {
-    let mut options = options(config, "out")?;
+    let mut options = options(config, "list")?;
     options.set_unlimited_incoming_packet_size();
     let Connection { client, mut events, .. } = Connection::open(options).await?;
     let topic = template.with("#");

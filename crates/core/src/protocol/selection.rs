@@ -77,7 +77,7 @@ impl Selection {
     }
 
     /// Its own part of a snapshot of more signals, of the same program.
-    pub(crate) fn part_of(&self, snapshot: &Frame) -> Frame {
+    pub fn part_of(&self, snapshot: &Frame) -> Frame {
         let mut rest = &snapshot.values[..];
         let values = self.signals.iter().filter_map(|signal| {
             // Most selections are runs of neighbours.
