@@ -118,7 +118,7 @@ impl Backfill {
             (self.failures, self.resume_us) = (0, self.resume_us.min(cx.mono_us() + RETRY.base_us));
         }
         match &mut self.step {
-            Step::Resting if cx.mono_us() >= self.resume_us && self.refill.is_hungry() => {
+            Step::Resting if cx.mono_us() >= self.resume_us && self.refill.is_hungry(audience.peers) => {
                 self.begin(cx, audience.peers, view, kept);
             }
             // Fragments are slower to rebuild from, so a slower node's whole blocks get a moment.

@@ -1,6 +1,7 @@
 //! Sends nodes what a backfill has cut for them, a burst at a time, as fast as their links and disks take it beside
 //! the live waves.
 
+use super::peers::Peers;
 use super::recode::Portion;
 use super::saver::{Audience, Saver};
 use crate::context::Context;
@@ -11,10 +12,10 @@ use crate::types::timeout::{BURST_US, OVERDUE};
 use crate::types::{Micros, NodeId};
 use std::collections::{BTreeMap, VecDeque};
 
-/// A burst's bytes, for all nodes together. They double while it takes less than this much longer than a live block,
-/// and halve if it takes twice that.
+/// A burst's bytes, for all nodes together, are at least this and at most this rate for a span. They double while it
+/// takes less than a span longer than a live block, and halve if it takes two.
 const BURST_BYTES_MIN: usize = 256 << 10;
-const BURST_BYTES_MAX: usize = 2 << 20;
+const BURST_BYTES_PER_US_MAX: usize = 84;
 
 #[derive(Default)]
 pub struct Refill {
@@ -42,14 +43,23 @@ fn weigh(Portion { fragment, blob_fragments, .. }: &Portion) -> usize {
         .sum()
 }
 
+/// One burst is under way at a time, so on far links it must fill a round trip.
+fn span_us(peers: &Peers) -> Micros {
+    peers.round_trip_max_us().max(BURST_US)
+}
+
+fn burst_bytes_max(peers: &Peers) -> usize {
+    span_us(peers) as usize * BURST_BYTES_PER_US_MAX
+}
+
 impl Refill {
     pub fn push(&mut self, portions: Vec<Portion>) {
         self.queued_bytes += portions.iter().map(weigh).sum::<usize>();
         self.queue.extend(portions);
     }
 
-    pub fn is_hungry(&self) -> bool {
-        self.queued_bytes < BURST_BYTES_MAX
+    pub fn is_hungry(&self, peers: &Peers) -> bool {
+        self.queued_bytes < burst_bytes_max(peers)
     }
 
     pub fn is_done(&self) -> bool {
@@ -67,9 +77,9 @@ impl Refill {
         let usual_us = saver.latency_us.max(audience.peers.round_trip_max_us());
         if let Some(Burst { attempt, is_full, .. }) = self.burst.take_if(|burst| burst.is_over(cx, audience)) {
             let delay_us = cx.since(attempt).saturating_sub(usual_us);
-            if delay_us > 2 * BURST_US {
+            if delay_us > 2 * span_us(audience.peers) {
                 self.burst_bytes /= 2;
-            } else if delay_us < BURST_US && is_full {
+            } else if delay_us < span_us(audience.peers) && is_full {
                 self.burst_bytes *= 2;
             }
             // Whatever held it up is left to the live waves for as long again.
@@ -84,7 +94,7 @@ impl Refill {
     }
 
     fn send(&mut self, cx: &mut Context, audience: Audience, attempt: u64) {
-        self.burst_bytes = self.burst_bytes.clamp(BURST_BYTES_MIN, BURST_BYTES_MAX);
+        self.burst_bytes = self.burst_bytes.clamp(BURST_BYTES_MIN, burst_bytes_max(audience.peers));
         let (mut bytes, mut by_node) = (0, BTreeMap::<NodeId, (Vec<Fragment>, Vec<BlobFragment>)>::new());
         while let Some(portion) = self.queue.pop_front_if(|_| bytes < self.burst_bytes) {
             bytes += weigh(&portion);
