@@ -94,6 +94,11 @@ async def backup_kb(cluster: Cluster) -> int:
     return size >> 10
 
 
+def memory_mb(cluster: Cluster) -> list[int]:
+    pages = [int(Path(f"/proc/{node.process.pid}/statm").read_text().split()[1]) for node in cluster.nodes]
+    return [count * os.sysconf("SC_PAGESIZE") >> 20 for count in pages]
+
+
 async def main() -> int:
     cluster, minutes = Cluster(sys.argv[1], 3, graph(), ["--set", "history_s=30"]), int(sys.argv[2])
     try:
@@ -103,10 +108,13 @@ async def main() -> int:
         for minute in range(1, minutes + 1):
             for ended in (await asyncio.wait(tasks, timeout=60, return_when=asyncio.FIRST_COMPLETED))[0]:
                 ended.result()
-            pages = [int(Path(f"/proc/{node.process.pid}/statm").read_text().split()[1]) for node in cluster.nodes]
-            totals.append(sum(pages))
-            memory_mb = [count * os.sysconf("SC_PAGESIZE") >> 20 for count in pages]
-            print(f"{minute}: {memory_mb} MB, a backup {await backup_kb(cluster)} KB, {dict(ANSWERS)}", flush=True)
+            totals.append(sum(memory := memory_mb(cluster)))
+            print(f"{minute}: {memory} MB, a backup {await backup_kb(cluster)} KB, {dict(ANSWERS)}", flush=True)
+        for task in tasks:
+            task.cancel()
+        # A busy node keeps what it has freed.
+        await asyncio.sleep(20)
+        print(f"at rest: {memory_mb(cluster)} MB")
         third = max(minutes // 3, 1)
         return int(statistics.mean(totals[-third:]) > 1.1 * statistics.mean(totals[-2 * third : -third]))
     finally:

@@ -153,6 +153,10 @@ impl Evaluator {
         self.engine.amended_by(reactor)
     }
 
+    pub fn backdated(&self) -> std::collections::BTreeSet<(SignalId, SignalId)> {
+        self.engine.backdated()
+    }
+
     pub fn outputs(&self, signal: SignalId) -> Option<wavefront_graph::Outputs> {
         self.engine.outputs(signal)
     }

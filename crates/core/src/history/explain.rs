@@ -44,6 +44,8 @@ fn explain(name: &str, block: &Block, scene: &mut Scene, bench: &mut Bench) -> R
     let changed = has_news[target.index()];
     updates(block, scene).for_each(|(source, ..)| has_news[source.index()] = true);
 
+    let backdated = scene.evaluator.backdated();
+
     const HELD: &str = "the scope holds all upstream of the signal";
     let value = |signal| scene.evaluator.value(signal).expect(HELD).clone();
     let mut accounts = IndexMap::<SignalId, Account, FxBuildHasher>::default();
@@ -52,9 +54,16 @@ fn explain(name: &str, block: &Block, scene: &mut Scene, bench: &mut Bench) -> R
         let (mut causes, mut steady) = (vec![], vec![]);
         let mut inputs: IndexSet<SignalId, FxBuildHasher> = graph.inputs(signal).iter().copied().collect();
         // A former input may have had a correction.
-        inputs.extend(scene.evaluator.amended_by(signal).filter(|input| has_news[input.index()]));
+        let amending = IndexSet::<SignalId, FxBuildHasher>::from_iter(scene.evaluator.amended_by(signal));
+        // A reactor's past can change while its value stays.
+        let is_cause = |input: SignalId| {
+            has_news[input.index()]
+                || backdated.contains(&(input, signal))
+                || (amending.contains(&input) && !graph.is_source(input))
+        };
+        inputs.extend(amending.iter().filter(|&&input| is_cause(input)));
         for &input in &inputs {
-            if !has_news[input.index()] {
+            if !is_cause(input) {
                 let shown = || Steady { name: graph.name(input).into(), value: value(input) };
                 steady.extend((steady.len() < STEADY_MAX).then(shown));
             } else if listed.len() < SIGNALS_MAX || listed.contains(&input) {

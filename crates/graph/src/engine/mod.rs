@@ -248,6 +248,18 @@ impl Engine {
         &self.passed_on
     }
 
+    /// Those of the last wave that are of other times than its own: each owned reactor that made some, with each that read them.
+    pub fn backdated(&self) -> BTreeSet<(SignalId, SignalId)> {
+        let dated = self.passed_on.iter().filter(|(_, change)| change.at_ms.is_some_and(|at_ms| at_ms != self.stamp));
+        let sorts = BTreeSet::from_iter(dated.map(|(id, change)| (*id, Wants::sort_of(change))));
+        let readers_of = |(id, sort): (SignalId, Wants)| {
+            let edges = self.slot(id).into_iter().flat_map(|Slot(slot)| self.readers.get(slot as usize));
+            let wanting = edges.filter(move |&&edge| self.edge_wants[edge as usize].has(sort));
+            wanting.map(move |&edge| (id, self.reactors[self.edge_reactors[edge as usize] as usize].id))
+        };
+        sorts.into_iter().flat_map(readers_of).collect()
+    }
+
     /// What a source that is held, or a reactor that is owned, has set aside.
     pub fn set_aside(&self, id: SignalId) -> Option<&SetAside> {
         let Slot(slot) = self.slot(id)?;

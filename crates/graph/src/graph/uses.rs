@@ -31,7 +31,7 @@ impl BitOrAssign for Use {
 }
 
 /// The news of an input for which a reactor runs, beside its updates. What other readers need does not run it.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Wants(u8);
 
 impl Wants {

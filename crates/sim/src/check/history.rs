@@ -71,8 +71,14 @@ impl Explained {
             );
             let has_a_reading = |&source: &SignalId| oracle.seen(source).changes.iter().any(|it| it.at_ms.is_some());
             let former = Vec::from_iter(former.into_iter().chain(graph.former_prices(id).filter(has_a_reading)));
+            // The oracle does not follow a change of the past from reactor to reactor. It knows where one began.
+            let is_backdated = |&&input: &&SignalId| {
+                let is_named = causes.iter().any(|cause| cause == graph.name(input));
+                is_named && !graph.is_source(input) && has_a_dated_change_behind(oracle, input)
+            };
+            let inputs = graph.inputs(id).iter().chain(&former);
             let mut owed: Vec<&str> =
-                graph.inputs(id).iter().chain(&former).filter(has_news).map(|&input| graph.name(input)).collect();
+                inputs.filter(|it| has_news(it) || is_backdated(it)).map(|&input| graph.name(input)).collect();
             let mut named: Vec<&str> = causes.iter().map(String::as_str).collect();
             owed.sort_unstable();
             owed.dedup();
@@ -120,4 +126,19 @@ impl Exported {
         };
         Err(Violation { promise: Promise::GlitchFree, at_s: seconds(self.at), message: format!("an archive {fault}") })
     }
+}
+
+/// Whether the signal, or one upstream of it, had a change with a time of its own.
+fn has_a_dated_change_behind(oracle: &Oracle, signal: SignalId) -> bool {
+    let (mut unvisited, mut seen) = (vec![signal], std::collections::BTreeSet::new());
+    while let Some(id) = unvisited.pop() {
+        if oracle.seen(id).changes.iter().any(|change| change.at_ms.is_some()) {
+            return true;
+        }
+        let graph = oracle.graph();
+        let amending = oracle.amends(id).iter().filter_map(|amend| graph.find(&amend.input));
+        let behind = graph.inputs(id).iter().copied().chain(amending).chain(graph.former_prices(id));
+        unvisited.extend(behind.filter(|&input| seen.insert(input)));
+    }
+    false
 }
