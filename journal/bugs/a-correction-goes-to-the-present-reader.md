@@ -27,6 +27,9 @@ left out without a word, and one that was added later took a correction for a ne
 eight as foreign samples, whose increments it does not count. Both follow the changes of what they share. This costs a run for each wave with a reading of a former input, and the
 samples until the source forgets them or is removed. A late reading from before a move is now the old reader's. `moves_keep_the_sum_over_all_readers` compares two readers with one that had the meter all along.
 
+The simulator found that a stay was dropped too early if its last reading was dated ahead, so that an undated update before it counted for nobody.
+`a_former_meter_is_kept_until_the_time_of_its_last_sample` tests that.
+
 **Fourth fix: kinds that read input by input.** An input's own `changes()` now end with its amends, so the new reader is right. The runner notes what a kind asks of its list. One that takes changes
 input by input is shown a former input, unless it has asked for a place or a value. To show it to all would break `weights[input.index()]`, and sums of values. A kind that has then missed a correction shows an error.
 This costs three bytes in the state of such a kind.

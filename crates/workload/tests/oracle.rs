@@ -5,7 +5,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use wavefront_graph::{Engine, Graph, GraphSpec, Kinds, SignalId, Update, Value, WaveTime};
+use wavefront_graph::{Engine, Graph, GraphSpec, Kinds, Merge, SignalId, Update, Value, WaveTime};
 use wavefront_workload::{Dater, Draw, Oracle, Schedule, Shape, Size, adds_a_forgetful_price, mesh, metering};
 
 struct Pair {
@@ -226,6 +226,25 @@ fn they_agree_on_corrections_after_meters_have_moved() {
         }
     };
     play_readings(rewire, |random| random.random_range(-50..100));
+}
+
+#[test]
+fn they_agree_on_registers_whose_sources_are_moved_and_replaced() {
+    let change = |pair: &mut Pair, random: &mut Xoshiro256PlusPlus| {
+        if !random.random_ratio(1, 10) {
+            return;
+        }
+        let mut spec = with_other_meters(&pair.graph, random);
+        spec.sources.choose_mut(random).unwrap().merge =
+            *[Merge::Last, Merge::Sum, Merge::SumByKey].choose(random).unwrap();
+        spec.reactors.retain(|it| {
+            it.kind == "register" && it.inputs.iter().all(|it| spec.sources.iter().any(|source| source.name == *it))
+        });
+        if let Ok(new) = Graph::new(&spec, pair.graph.kinds()) {
+            pair.change(new);
+        }
+    };
+    play_readings(change, |random| random.random_range(-50..100));
 }
 
 /// A register gets any source, and a peak any register.

@@ -225,6 +225,20 @@ fn a_register_lets_go_of_a_former_meter_that_is_forgotten_or_removed() {
 }
 
 #[test]
+fn a_former_meter_is_kept_until_the_time_of_its_last_sample() {
+    let mut rig = Rig::new(&[
+        json!({"name": "meter", "remember": 1}),
+        json!({"name": "other"}),
+        reactor("a", "register", &["other", "meter"], json!(null)),
+        reactor("b", "register", &["other"], json!(null)),
+    ]);
+    rig.reading("meter", 0, 1100, Some(50_000)).wave(1000);
+    move_meter(&mut rig, "a", "b");
+    rig.reading("meter", 0, 1110, Some(51_000)).reading("meter", 0, 1120, Some(52_000)).wave(2000);
+    assert_eq!(bills(rig.write("meter", 1000).wave(3000)), [100.0, 20.0]);
+}
+
+#[test]
 fn an_energy_follows_the_increments_that_it_counted_of_a_register() {
     let hourly = || json!({"interval_ms": 3_600_000});
     let mut rig = Rig::new(&[

@@ -189,7 +189,8 @@ impl Register {
                         continue;
                     };
                     let Some(new) = new.as_ref().filter(|_| place > series.forgotten) else {
-                        self.left_out_ms = self.left_out_ms.or(at_ms);
+                        let is_own = Some((place.0, place.1)) > series.joined;
+                        self.left_out_ms = self.left_out_ms.or(at_ms.filter(|_| is_own));
                         continue;
                     };
                     let date_ms = at_ms.unwrap_or(clock_ms);

@@ -84,7 +84,8 @@ impl<N: Number, R: Rule<N>, P> Round<'_, '_, N, R, P> {
             let changes = Vec::from_iter(within.chain(of_sort(Amending::Adds(nth))).cloned());
             self.take(stay, name, is_source, changes.into_iter());
             for change in of_sort(Amending::Relays).filter(|change| change.final_ms != u64::MAX) {
-                if left_stamp(stay, change).is_some_and(|left| left <= stamp(Some(change.final_ms), 0)) {
+                // An undated update can still come before a final reading that is dated ahead.
+                if left_stamp(stay, change).is_some_and(|left| left <= stamp(Some(change.final_ms.min(now_ms)), 0)) {
                     stay.meters.remove(&change.meter());
                 }
             }
