@@ -19,4 +19,4 @@ checkpoint has an allowance. A writer packs its state, and asks before it stores
 **Cost.** Where the state takes over a sixteenth of a disk, a checkpoint waits for the nodes' reports after the last. A large write costs a round trip.
 On disks of under about 4.5 times the share, state is renewed all at once, and not bit by bit. A backup that is still being read then can break off.
 
-**Left.** Disks of under 2.4 times the share keep no such room. And see [a crash in a checkpoint](a-crash-in-a-checkpoint-fills-the-disks.md).
+**Left.** [Rewritten keys](rewritten-keys-fill-the-disks.md) make a state larger.

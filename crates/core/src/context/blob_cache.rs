@@ -187,6 +187,11 @@ impl BlobCache {
             }
         }
         let (mut found, mut joins) = (BTreeMap::new(), vec![]);
+        let (emptied, blob_fragments): (Vec<_>, Vec<_>) =
+            blob_fragments.into_iter().partition(BlobFragment::is_emptied);
+        for BlobFragment { key, code, bytes, .. } in emptied {
+            self.put(key, bytes, code, now_us);
+        }
         for BlobFragment { key, code, index, bytes } in blob_fragments {
             if let Some(search) = self.searches.get_mut(&key).filter(|search| search.step != Step::Joining) {
                 search.shards.add(code, index, bytes);

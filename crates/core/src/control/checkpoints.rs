@@ -50,11 +50,13 @@ const NAMED_BYTES: (usize, usize) = (2 << 20, 16 << 20);
 const NAMED_BYTES_PER_US: usize = 256;
 
 pub struct Checkpoints {
-    /// From which runners start. It is saved, unless it is the first of a new program.
+    /// From which runners start. It is saved, unless it is the first of a new program, or an earlier leader's last.
     pub latest: Box<Checkpoint>,
     /// Some of those that history can start from, ending with the latest that is saved.
     bookmarks: VecDeque<Bookmark>,
     stage: Stage,
+    /// The last that was whole in the log as the term began.
+    inherited: Wave,
     started: (Wave, Micros),
     bytes_since: usize,
     work_since_us: Micros,
@@ -98,7 +100,8 @@ enum Stage {
     },
     /// The latest is a new program's first. Its bytes go into the block after its wave.
     Switching(Bytes),
-    Switched,
+    /// The latest is in force, and is saved with this wave.
+    InForce(Wave),
 }
 
 /// As many as one block names, with waves this far apart.
@@ -121,7 +124,8 @@ impl Checkpoints {
         Self {
             latest: Box::new(latest),
             bookmarks,
-            stage: if is_saved { Stage::Idle } else { Stage::Switched },
+            stage: if is_saved { Stage::Idle } else { Stage::InForce(bookmark.end) },
+            inherited: Checkpoint::whole_in(blocks).max().unwrap_or(0),
             started,
             bytes_since: 0,
             work_since_us: 0,
@@ -162,6 +166,11 @@ impl Checkpoints {
         } else {
             self.latest.wave.max(self.started.0)
         }
+    }
+
+    /// The last that any leader may start from, short of one that is under way.
+    pub fn completed(&self) -> Wave {
+        self.latest.wave.max(self.inherited)
     }
 
     /// The wave of the last that was begun.
@@ -335,7 +344,7 @@ impl Checkpoints {
     ) -> Option<Chunk> {
         if let Stage::Switching(bytes) = &self.stage {
             let chunk = Chunk { checkpoint: self.latest.wave, is_last: true, is_change: true, bytes: bytes.clone() };
-            self.stage = Stage::Switched;
+            self.stage = Stage::InForce(wave);
             return Some(chunk);
         }
         let Stage::Writing { draft, rest, chunk_bytes } = &mut self.stage else { return None };
@@ -365,8 +374,7 @@ impl Checkpoints {
     /// Returns whether there is a new latest checkpoint.
     pub fn on_saved(&mut self, cx: &mut Context, saved: Wave) -> bool {
         let end = match self.stage {
-            Stage::Saving { end, .. } if end <= saved => end,
-            Stage::Switched if self.latest.wave < saved => self.latest.wave + 1,
+            Stage::Saving { end, .. } | Stage::InForce(end) if end <= saved => end,
             _ => return false,
         };
         if let Stage::Saving { draft, .. } = replace(&mut self.stage, Stage::Idle) {

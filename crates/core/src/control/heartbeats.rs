@@ -115,6 +115,7 @@ impl Leader {
                 .dedup_table
                 .quarantines
                 .partition_point(|quarantine| quarantine.logged <= self.saver.saved),
+            given_up: self.given_up(),
         };
         let marks = match crate::types::planted!(cx, FloorIgnored) {
             true => Marks { kept: marks.history, floor: marks.checkpoint, ..marks },

@@ -26,7 +26,7 @@ pub struct Renewer {
     /// No checkpoint may have a lower floor. An earlier leader may have saved one with this, and nodes acted on it.
     floor_min: Wave,
     /// What has been written and not yet matched by any renewal.
-    owed_bytes: usize,
+    pub owed_bytes: usize,
     /// What the present checkpoint was to renew.
     renewed_bytes: usize,
     /// A roster or the history waits for this floor.

@@ -6,11 +6,15 @@
 use super::Leader;
 use crate::context::Context;
 use crate::protocol::message::DiskReport;
+use crate::protocol::view::GivenUp;
+use crate::types::Wave;
 use crate::types::roster::{Role, minority};
 use crate::types::timeout::BEHIND;
 
 /// A state of less than this part of a disk is renewed bit by bit long before room is short.
 const SMALL_PART: usize = 16;
+/// The log calls for a whole checkpoint only once that would free this part of the state's size.
+const FREED_PART: usize = 64;
 /// A writer need not ask for its share of this part of an allowance.
 const UNASKED_PART: usize = 32;
 
@@ -26,9 +30,9 @@ pub struct Space {
 impl Space {
     const AMPLE: Self = Self { state: 0, usable: usize::MAX, free: usize::MAX };
 
-    /// Whether room is kept for a whole checkpoint. On smaller disks one would follow another, or none would fit.
+    /// Whether room is kept for a whole checkpoint. That is so for as long as one fits.
     pub fn keeps_room(self) -> bool {
-        (self.usable / SMALL_PART..=self.free.min(self.usable / 9 * 4)).contains(&self.state) && self.state > 0
+        (self.usable / SMALL_PART..=self.free).contains(&self.state) && self.state > 0
     }
 
     /// What checkpoints and the log may take before a whole checkpoint is due. The disks keep a margin too, for a state
@@ -37,7 +41,7 @@ impl Space {
         if !self.keeps_room() {
             return usize::MAX;
         }
-        let spare = self.usable - 2 * self.state;
+        let spare = self.usable.saturating_sub(2 * self.state);
         // A quarter of the state between whole checkpoints is the rate of renewal on any crowded disk.
         let margin = (spare - (spare / 2).min(self.state / 4)).min(self.state / 4 * 5);
         self.free.saturating_sub(self.state + margin)
@@ -111,13 +115,32 @@ impl Leader {
     /// Whether the next checkpoint waits to hear what the last has taken and freed.
     pub(super) fn awaits_disks(&self, cx: &Context) -> bool {
         let space = self.space();
-        space.state > space.usable / SMALL_PART
+        let is_outdated = space.state > space.usable / SMALL_PART
             && !cx.is_past(self.checkpoints.saved_us, BEHIND)
-            && self.disks().any(|disk| disk.checkpoint < self.checkpoints.saved())
+            && self.disks().any(|disk| disk.checkpoint < self.checkpoints.saved());
+        is_outdated || (!self.has_saved_a_wave() && self.checkpoints.latest.blob_bytes() > 0)
+    }
+
+    /// Until then a later leader may find blocks that this one has not, and most disks have yet to report.
+    fn has_saved_a_wave(&self) -> bool {
+        self.sequencer.lineage.origin(self.saver.saved) == Some(self.term)
+    }
+
+    /// The checkpoints whose blobs the disks may free.
+    pub(super) fn given_up(&self) -> GivenUp {
+        if !self.has_saved_a_wave() {
+            return GivenUp::default();
+        }
+        let is_under_way = !self.checkpoints.is_idle() || self.changes.is_holding();
+        let before = if is_under_way { self.checkpoints.started() } else { Wave::MAX };
+        GivenUp { after: self.checkpoints.completed(), before: before.min(self.saver.saved + 1) }
     }
 
     pub(super) fn review_space(&mut self, cx: &Context) {
-        if self.checkpoints.is_idle() && self.space().slack() == 0 && !self.awaits_disks(cx) {
+        // On the smallest disks a whole checkpoint leaves no slack either, and the next at once would free nothing.
+        let is_due =
+            |space: Space| space.slack() == 0 && self.checkpoints.renewer.owed_bytes > space.state / FREED_PART;
+        if self.checkpoints.is_idle() && is_due(self.space()) && !self.awaits_disks(cx) {
             self.checkpoints.seal(self.sequencer.last + 1);
         }
     }

@@ -126,6 +126,8 @@ impl Leader {
         // A change of program is in force if its block is in the log. All before that block was saved first.
         let changes = blocks.iter().filter_map(|block| block.chunk.as_ref()).filter(|chunk| chunk.is_change);
         let checkpoint = changes.map(|chunk| chunk.checkpoint).fold(known, Wave::max);
+        // A checkpoint that is whole may have been saved, so its blobs stay. Disks may lack the room to write them again.
+        let checkpoint = Checkpoint::whole_in(&blocks).filter(|&wave| wave <= saved).fold(checkpoint, Wave::max);
         blocks.retain(|block| block.wave > checkpoint);
         let found = Checkpoint::find(checkpoint, &blocks);
         let (mut latest, bookmark) = found.ok_or_else(|| match saved {

@@ -139,6 +139,12 @@ impl Anchors {
         self.seals.get(&segment).copied()
     }
 
+    /// Neither anchor names this segment after the next append. Call it between two.
+    pub fn release(&mut self, segment: u64) {
+        self.seals.remove(&segment);
+        self.durable.1 = 0;
+    }
+
     /// Whether an anchor has another seal for the segment, as when the last start found a part of it unreadable.
     pub fn dispute(&self, segment: u64, seal: Seal) -> bool {
         let mut claims = self.in_memory.iter().chain(&self.on_disk);

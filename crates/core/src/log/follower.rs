@@ -54,6 +54,8 @@ impl Follower {
         if self.leader.replace((leader, term)) != Some((leader, term)) {
             (self.echo, self.synced_attempts, self.program_asked) = ((0, cx.mono_us()), vec![], (0, 0));
             (self.serial, self.down_in, cx.bus.root) = (0, 0, None);
+            // If a loss was accepted, its waves are numbered again.
+            self.marks.given_up = Default::default();
             self.report_us = Some(cx.mono_us());
         }
     }

@@ -79,6 +79,12 @@ pub struct Segment {
     extents: Vec<Extent>,
 }
 
+impl Segment {
+    pub fn has_damage(&self) -> bool {
+        self.extents.iter().any(|extent| extent.is_damaged)
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 struct Extent {
     first: Wave,

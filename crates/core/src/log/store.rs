@@ -7,12 +7,14 @@ mod replaced;
 mod scrub;
 mod stored;
 mod summary;
+mod sweep;
 #[cfg(test)]
 mod tests;
 mod turns;
 
 pub use scrub::CheckSegments;
 pub use stored::Stored;
+pub use sweep::Sift;
 
 use crate::context::{Context, DiskError, DiskOp, DiskRange, Output};
 use crate::protocol::blob::BlobFragment;
@@ -82,6 +84,7 @@ pub struct Store {
     failed_us: Option<Micros>,
     reads: BTreeMap<u64, Reading>,
     budget: Budget,
+    sweep: sweep::Sweep,
 }
 
 impl Store {
@@ -111,6 +114,7 @@ impl Store {
             failed_us: None,
             reads: BTreeMap::new(),
             budget: Budget::default(),
+            sweep: Default::default(),
         })
     }
 
@@ -209,6 +213,7 @@ impl Store {
     fn is_current(&self) -> bool {
         self.queue.is_empty()
             && !self.awaits_anchor
+            && !self.sweep.awaits_anchors()
             && self.state.blob_index.is_idle()
             && (self.synced.promised, self.synced.roster) == (self.promised(), self.roster_version())
     }
@@ -233,6 +238,10 @@ impl Store {
             }
             Turn::Bulk(Bulk::Old) => {
                 let (fragments, blob_fragments) = self.refills.take();
+                (fragments, blob_fragments, vec![])
+            }
+            Turn::Bulk(Bulk::Swept) => {
+                let (fragments, blob_fragments) = self.sweep.start_copy();
                 (fragments, blob_fragments, vec![])
             }
             Turn::Live => {
@@ -284,6 +293,7 @@ impl Store {
         if let Err(error) = outcome {
             self.on_failure(cx, &error.text);
             self.state.blob_index.on_failed();
+            self.sweep.on_failed();
             // After a failed sync the file's end is unknown, so nothing more goes there.
             if at.offset == 0 {
                 cx.output(Output::Disk(DiskOp::Delete { segment: at.segment }));
@@ -292,14 +302,19 @@ impl Store {
             self.shed(cx, error.fault);
             return vec![];
         }
-        self.budget.is_full &= record.fragments.is_empty();
+        let is_copy = self.turn == Turn::Bulk(Bulk::Swept);
+        self.budget.is_full &= record.fragments.is_empty() || is_copy;
         self.budget.on_synced(cx, at.len, record.fragments.len());
         (self.offset, self.synced) = (at.offset + at.len, synced);
         self.sync_us = cx.since(since_us);
         self.state.anchors.on_synced();
+        // A copy tells nothing new of which blobs the node has missed.
+        let missing = is_copy.then(|| self.state.inventory.missing.clone());
         self.state.take_stock(at, &record);
+        missing.into_iter().for_each(|missing| self.state.inventory.missing = missing);
         self.state.on_grown(cx, at.segment);
         self.state.blob_index.on_synced(cx);
+        self.advance_sweep(cx);
         acks
     }
 

@@ -12,7 +12,7 @@ use crate::dataflow::snapshots::EncodePart;
 use crate::dataflow::transfers::FillTransfer;
 use crate::history::replay::ReplayStep;
 use crate::log::follower::Unpack;
-use crate::log::store::CheckSegments;
+use crate::log::store::{CheckSegments, Sift};
 use crate::program::prepare::Prepare;
 use crate::store::packing::PackState;
 
@@ -31,6 +31,8 @@ impl Node {
             cx.blob_cache.on_joined(joined, cx.now.mono_us);
         } else if let Some(verdicts) = done.take::<CheckSegments>() {
             self.store.on_scrubbed(cx, job, verdicts);
+        } else if let Some(contents) = done.take::<Sift>() {
+            self.store.on_sifted(cx, job, contents);
         } else if let Some(packed) = done.take::<PackState>() {
             self.cells.on_packed(cx, job, packed);
         } else if let Some(part) = done.take::<EncodePart>() {

@@ -55,6 +55,17 @@ pub struct BlobFragment {
     pub bytes: Bytes,
 }
 
+impl BlobFragment {
+    /// What is left of the blob of a checkpoint that was given up.
+    pub fn emptied(self) -> Self {
+        Self { key: self.key, code: Code { k: 1, ..self.code }, index: None, bytes: Bytes::new() }
+    }
+
+    pub fn is_emptied(&self) -> bool {
+        self.key.is_of_state() && self.bytes.is_empty()
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub enum BlobMessage {
     /// With `is_awaited`, a runner on the receiver is about to need the blob.

@@ -97,6 +97,15 @@ impl Checkpoint {
         found.ok_or_else(|| format!("the checkpoint of wave {wave} is not whole"))
     }
 
+    /// The waves of the checkpoints that end in these blocks.
+    pub fn whole_in(blocks: &[Block]) -> impl Iterator<Item = Wave> {
+        blocks
+            .iter()
+            .filter_map(|block| block.chunk.as_ref())
+            .filter(|chunk| chunk.is_last)
+            .map(|chunk| chunk.checkpoint)
+    }
+
     /// The highest floor of the checkpoints that begin in these blocks. It is in the first few bytes of each.
     pub fn highest_floor(blocks: &[Block]) -> Wave {
         let (mut last, mut highest) = (None, 0);

@@ -1,5 +1,6 @@
 //! What the leader tells every node about the cluster, and what a node knows as a result.
 
+use super::blob::Key;
 use super::block::{Lineage, Quarantine, rewinds};
 use super::message::Producer;
 use super::sharding::Shard;
@@ -201,6 +202,20 @@ pub struct Marks {
     pub saved: Wave,
     /// How many quarantines are saved.
     pub quarantines: usize,
+    pub given_up: GivenUp,
+}
+
+/// No leader will ever save a checkpoint of a wave between these two.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GivenUp {
+    pub after: Wave,
+    pub before: Wave,
+}
+
+impl GivenUp {
+    pub fn has(self, key: Key) -> bool {
+        key.is_of_state() && self.after < key.checkpoint() && key.checkpoint() < self.before
+    }
 }
 
 impl Marks {
@@ -212,6 +227,7 @@ impl Marks {
         self.released = self.released.max(other.released);
         self.saved = self.saved.max(other.saved);
         self.quarantines = self.quarantines.max(other.quarantines);
+        self.given_up = self.given_up.max(other.given_up);
     }
 }
 

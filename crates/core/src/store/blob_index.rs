@@ -6,6 +6,7 @@ use crate::context::{Context, DiskOp, DiskRange, Output};
 use crate::protocol::blob::{BlobFragment, BlobMessage, Kept, Key};
 use crate::protocol::fragment::Code;
 use crate::protocol::message::Message;
+use crate::protocol::view::GivenUp;
 use crate::types::{Invariant, NodeId, Wave, holds};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -171,6 +172,16 @@ impl BlobIndex {
     /// Where the fragments of states are that are no whole copies, each with its `k`.
     pub fn coded_states(&self) -> impl Iterator<Item = (DiskRange, usize)> {
         self.states.iter().filter(|(_, label)| label.index.is_some()).map(|(&(_, at), label)| (at, label.code.k.into()))
+    }
+
+    /// What the blobs of these checkpoints take, in each segment where they take any room.
+    pub fn bytes_by_segment(&self, given_up: GivenUp) -> BTreeMap<u64, u64> {
+        let later = self.states.range((Key::first_after(given_up.after + 1), DiskRange::default())..);
+        let mut bytes = BTreeMap::new();
+        for ((_, at), _) in later.take_while(|((key, _), _)| given_up.has(*key)).filter(|((_, at), _)| at.len > 0) {
+            *bytes.entry(at.segment).or_default() += at.len;
+        }
+        bytes
     }
 
     /// Whether anyone has fetched a blob since the last call.

@@ -32,7 +32,7 @@ pub(super) struct Budget {
     recent_bytes: Option<u64>,
     /// What is older than the latest checkpoint and kept for its blobs. That is state, and not history.
     state_bytes: u64,
-    wants_renewal: bool,
+    pub wants_renewal: bool,
     /// While renewal is put off, so much stays free for it, or holds only history.
     reserve_bytes: u64,
     /// Since it last found no room, it has synced no block.
@@ -106,7 +106,7 @@ impl Store {
     }
 
     /// Deletes what the history on offer does not need, and what there is no room for.
-    pub fn trim(&mut self, cx: &mut Context, Marks { history, kept, .. }: Marks) {
+    pub fn trim(&mut self, cx: &mut Context, Marks { history, kept, given_up, .. }: Marks) {
         if cx.mono_us() >= self.budget.measure_due_us {
             (self.budget.measure_due_us, self.budget.measured_segment) =
                 (Micros::MAX, self.state.index.newest_segment());
@@ -125,6 +125,7 @@ impl Store {
         self.give_up_outdated(cx, limit / 2);
         self.drop_replaced(cx, kept);
         while self.drop_segment(cx, kept, limit).is_some() {}
+        let swept = self.sweep(cx, given_up);
         while self.state.index.bytes() > limit && self.drop_segment(cx, Wave::MAX, limit).is_some() {}
         if self.budget.dropped.0 > kept && !std::mem::replace(&mut self.budget.has_warned, true) {
             cx.warn(
@@ -134,7 +135,7 @@ impl Store {
         }
         cx.disk_waves = limit.saturating_mul(RECENT_WAVES) / self.budget.recent_bytes().max(1);
         // No history is to go for segments that are about to be replaced.
-        let passing = self.given_up_bytes();
+        let passing = self.given_up_bytes() + swept;
         self.budget.crowded_through = self.state.index.excess_through(limit / 4 * 3 + passing);
         self.budget.doomed_through =
             self.state.index.excess_through((limit / 8 * 7).saturating_add(passing).min(limit)).min(self.synced.floor);
@@ -161,6 +162,13 @@ impl Store {
         let (index, reserve) = (&self.state.index, self.budget.reserve_bytes);
         let leaves_reserve = || index.bytes_after(self.state.floor) + bytes + reserve <= DiskReport::usable_of(room);
         index.bytes() + bytes <= DiskReport::usable_of(room) && (reserve == 0 || leaves_reserve())
+    }
+
+    /// What frees more than it takes may have half of the last room.
+    pub(super) fn has_last_room_for(&self, bytes: u64) -> bool {
+        self.budget
+            .room
+            .is_none_or(|room| self.state.index.bytes() + bytes <= room.midpoint(DiskReport::usable_of(room)))
     }
 
     fn nears_reserve(&self) -> bool {
@@ -230,7 +238,9 @@ impl Store {
         let rounded = |room: u64| room & (u64::MAX << (room | 1).ilog2().saturating_sub(ROOM_BITS));
         let room = rounded(self.budget.room.unwrap_or(u64::MAX));
         let part = (DiskReport::usable_of(room) / u64::from(u8::MAX)).max(1);
-        let pinned_parts = self.state.index.bytes_after(self.state.floor).div_ceil(part);
+        // The leader reads this between two checkpoints, when what is not saved is given up.
+        let pinned_parts =
+            self.state.index.bytes_after(self.state.floor).saturating_sub(self.unsaved_bytes()).div_ceil(part);
         DiskReport {
             room,
             checkpoint: self.checkpoint(),

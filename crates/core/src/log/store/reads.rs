@@ -33,7 +33,7 @@ impl Store {
     }
 
     pub fn on_read(&mut self, cx: &mut Context, read: u64, chunks: Vec<Chunk>) {
-        if self.on_scrub_read(cx, read, &chunks) {
+        if self.on_scrub_read(cx, read, &chunks) || self.on_sweep_read(cx, read, &chunks) {
             return;
         }
         let scrub = &mut self.state.scrub;

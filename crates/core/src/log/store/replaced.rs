@@ -17,7 +17,8 @@ impl Store {
             return;
         }
         let mut outdated = index.outdated(blob_index.coded_states());
-        outdated.retain(|it| it.last_wave <= self.synced.floor && scrub.has_seal(it.id) && !scrub.is_damaged(it.id));
+        outdated
+            .retain(|it| it.last_wave <= self.synced.floor && scrub.seal(it.id).is_some() && !scrub.is_damaged(it.id));
         let new_bytes: u64 = outdated.iter().map(|it| it.bytes * it.k as u64 / (k_max as u64 / 2).max(1)).sum();
         if outdated.is_empty() || index.bytes() + new_bytes <= crowded_bytes {
             return;

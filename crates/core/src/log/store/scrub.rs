@@ -97,8 +97,12 @@ impl Scrub {
         self.damaged.iter().map(|&id| (id, self.seals[&id].last_wave))
     }
 
-    pub(super) fn has_seal(&self, segment: u64) -> bool {
-        self.seals.contains_key(&segment)
+    pub(super) fn seal(&self, segment: u64) -> Option<Seal> {
+        self.seals.get(&segment).copied()
+    }
+
+    pub(super) fn is_trusted(&self, segment: u64) -> bool {
+        !self.is_damaged(segment) && !self.suspects.contains_key(&segment) && !self.vanished.contains_key(&segment)
     }
 
     pub(super) fn checkpoint_at(&self, segment: u64) -> Wave {

@@ -42,7 +42,7 @@ pub struct Stored {
     pub(super) format: u8,
     pub(super) anchors: Anchors,
     pub(super) scrub: Scrub,
-    /// The segments that were deleted ahead of their waves, since a refill had replaced them. Each with its last wave.
+    /// The segments that were deleted ahead of their waves, since a refill or a sweep had replaced them. Each with its last wave.
     pub(super) replaced: BTreeMap<u64, Wave>,
     /// The roster in the folder, if the anchors show it to be outgrown.
     pub(super) acquaintances: Option<Arc<Roster>>,
@@ -66,7 +66,9 @@ impl Stored {
             if let Some((_, roster)) = record.identity.as_ref().filter(|_| self.damage_through > 0) {
                 self.note_returns(roster);
             }
-            if let Some(fragment) = record.fragments.last().filter(|fragment| fragment.wave > record.checkpoint)
+            // Waves that are written again say nothing of how far the log had come.
+            let is_new = |fragment: &&Fragment| fragment.wave > record.checkpoint.max(self.newest_wave());
+            if let Some(fragment) = record.fragments.last().filter(is_new)
                 && self.damage_through == Wave::MAX
             {
                 self.damage_through = fragment.wave;

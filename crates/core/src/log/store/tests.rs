@@ -6,7 +6,7 @@ use crate::protocol::blob::{BlobMessage, Key};
 use crate::protocol::block::samples::block;
 use crate::protocol::fragment::Code;
 use crate::protocol::message::Message;
-use crate::protocol::view::Marks;
+use crate::protocol::view::{GivenUp, Marks};
 use crate::types::rules::continues;
 use proptest::prelude::*;
 
@@ -87,17 +87,22 @@ impl Machine {
     fn serve(&mut self, cx: &mut Context, store: &mut Store) {
         store.flush(cx);
         while !cx.outputs.is_empty() {
-            for output in take(&mut cx.outputs) {
-                match output {
-                    Output::Disk(operation) => self.carry_out(cx, store, operation),
-                    Output::Work(job) => {
-                        let mut done = job.run();
-                        store.on_scrubbed(cx, done.id(), done.take::<CheckSegments>().unwrap());
-                    }
-                    _ => {}
+            take(&mut cx.outputs).into_iter().for_each(|output| self.take(cx, store, output));
+            store.flush(cx);
+        }
+    }
+
+    fn take(&mut self, cx: &mut Context, store: &mut Store, output: Output) {
+        match output {
+            Output::Disk(operation) => self.carry_out(cx, store, operation),
+            Output::Work(job) => {
+                let mut done = job.run();
+                match done.take::<Sift>() {
+                    Some(contents) => store.on_sifted(cx, done.id(), contents),
+                    None => store.on_scrubbed(cx, done.id(), done.take::<CheckSegments>().unwrap()),
                 }
             }
-            store.flush(cx);
+            _ => {}
         }
     }
 
@@ -378,4 +383,38 @@ fn a_run_that_only_waited_to_join_is_verified_and_has_no_past() {
     store.promise(Term::default().next(1));
     machine.serve(&mut cx, &mut store);
     assert!(machine.start(2).1.has_past());
+}
+
+#[test]
+fn a_sweep_frees_only_the_blobs_that_are_given_up_wherever_the_node_is_stopped() {
+    let (mut before, keys) = (Machine::default(), [3, 5, 6, 7].map(|wave| Key::for_state(wave, 1)));
+    let (mut cx, mut store) = before.start(1);
+    cx.settings.segment_bytes = 1 << 20;
+    (1..=8).for_each(|wave| before.write(&mut cx, &mut store, wave));
+    keys.into_iter().for_each(|key| before.keep_blob(&mut cx, &mut store, key));
+    before.room = Some(60_000);
+    let given_up = GivenUp { after: 3, before: 7 };
+    let blob_bytes = |store: &mut Store, after| {
+        let range = GivenUp { after, before: after + 2 };
+        store.blob_index().bytes_by_segment(range).values().sum::<u64>()
+    };
+    let (mut cx, mut store) = before.start(2);
+    before.write(&mut cx, &mut store, 9);
+    for steps in 0..10 {
+        let mut machine = before.clone();
+        let (mut cx, mut store) = machine.start(3);
+        machine.pass(&mut cx, &mut store, 2);
+        store.trim(&mut cx, Marks { given_up, ..Marks::default() });
+        for _ in 0..steps {
+            store.flush(&mut cx);
+            take(&mut cx.outputs).into_iter().for_each(|output| machine.take(&mut cx, &mut store, output));
+        }
+        assert!(machine.is_verified_as(1), "{steps}");
+        let (mut cx, mut store) = machine.start(4);
+        machine.pass(&mut cx, &mut store, 1);
+        assert!(store.is_scrubbed() && store.fragments_after(0).count() == 9, "{steps}");
+        assert!(keys.into_iter().all(|key| machine.fetch_blob(&mut cx, &mut store, key) > Some(0)));
+        let held = [2, 4, 6].map(|after| blob_bytes(&mut store, after));
+        assert!(held[0] >= 5000 && held[2] >= 5000 && (steps < 9 || held == [5000, 0, 5000]), "{steps}: {held:?}");
+    }
 }

@@ -38,6 +38,8 @@ pub(super) enum Turn {
 pub(super) enum Bulk {
     Old,
     State,
+    /// What stays of a segment that is swept.
+    Swept,
 }
 
 impl Refills {
@@ -83,6 +85,10 @@ impl Store {
         match self.turn {
             Turn::Opening(bulk) if self.offset > 0 => return Turn::Bulk(bulk),
             Turn::Bulk(_) if self.offset > 0 => self.start_segment(),
+            Turn::Live if self.sweep.is_ready() => {
+                self.start_segment();
+                return Turn::Opening(Bulk::Swept);
+            }
             Turn::Live if self.has_bulk_of_state(cx) => {
                 self.start_segment();
                 return Turn::Opening(Bulk::State);
