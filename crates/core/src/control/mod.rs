@@ -1,6 +1,7 @@
 //! The node that orders waves. It also decides everything else that needs one mind: the roster, who runs which cell,
 //! and when to take a checkpoint.
 
+mod arrears;
 pub mod assembly;
 mod backfill;
 mod bookmarks;
@@ -128,6 +129,7 @@ impl Leader {
     pub fn on_follower_message(&mut self, cx: &mut Context, from: NodeId, message: FollowerMessage) {
         match message {
             FollowerMessage::Report(report) => self.on_report(cx, from, report),
+            FollowerMessage::QuietSink { sink, span } => self.retention.arrears.on_quiet(sink, span),
             FollowerMessage::WantProgram => _ = self.told.lacking_program.insert(from),
             FollowerMessage::WantSeed(cell, process) => {
                 self.seeding.on_want_seed(cx, scene!(self), &self.inspector, from, cell, process)

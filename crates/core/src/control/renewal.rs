@@ -34,6 +34,8 @@ pub struct Renewer {
     pub is_crowded: bool,
     /// The disks have no room for it now.
     pub is_put_off: bool,
+    /// A named sink holds all that it would free, and the disks have no room for both.
+    pub is_in_vain: bool,
     /// The next checkpoint is to write all state again, if the disks keep room for that.
     pub wants_whole: bool,
     /// Before its first checkpoint, a leader knows neither what is owed nor how full the disks are.
@@ -75,14 +77,18 @@ impl Renewer {
         let (one_each, routine) = (in_blobs().count().saturating_mul(blob_bytes), due_at(cx.settings.garbage_percent));
         let due = routine.min(one_each.saturating_mul(ROUTINE_BLOBS).max(SMALL_BYTES)).max(least).min(bytes);
         // On tight disks what is owed adds up until it is all of the state.
-        let is_owed = space.is_tight() && (due == bytes || self.wanted > latest.floor || space.slack() == 0);
+        let is_owed =
+            !self.is_in_vain && space.is_tight() && (due == bytes || self.wanted > latest.floor || space.slack() == 0);
         if (std::mem::take(&mut self.wants_whole) || is_owed) && !holds_waves && space.keeps_room() {
             cx.debug("checkpoint_whole", String::new());
             (self.owed_bytes, self.renewed_bytes) = (0, usize::MAX);
             let allowance = Allowance::new(usize::MAX);
             return Quota { floor_min: Wave::MAX, wanted: 0, urgent_bytes: 0, share: 0, allowance };
         }
-        let may_renew = !self.is_put_off && !space.is_tight() && (!holds_waves || (is_crowded && bytes <= SMALL_BYTES));
+        let may_renew = !self.is_put_off
+            && !self.is_in_vain
+            && !space.is_tight()
+            && (!holds_waves || (is_crowded && bytes <= SMALL_BYTES));
         // Each cell renews one blob at least.
         let due = if may_renew && due >= bytes.min(one_each) { due } else { 0 };
         let unpaid = routine.min(bytes).saturating_sub(due);
@@ -93,7 +99,8 @@ impl Renewer {
         let (wanted, urgent_bytes) =
             (if holds_waves || self.is_put_off { 0 } else { self.wanted }, blob_bytes.saturating_mul(URGENT_BLOBS));
         let share = (due * 1_000_000).div_ceil(bytes.max(1));
-        let allowance = Allowance::new(if holds_waves { space.for_change() } else { space.slack() });
+        let allowed = if holds_waves { space.for_change() } else { space.slack() };
+        let allowance = Allowance::new(if self.is_in_vain { allowed.min(space.beside_arrears()) } else { allowed });
         let quota = Quota { floor_min: self.floor_min, wanted, urgent_bytes, share, allowance };
         self.renewed_bytes = in_blobs().map(|it| quota.for_cell(std::slice::from_ref(it)).bytes.min(it.bytes)).sum();
         quota

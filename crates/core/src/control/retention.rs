@@ -1,5 +1,6 @@
 //! Decides how much history the cluster offers, by its age, the named sinks and what the nodes say of their disks.
 
+use super::arrears::Arrears;
 use super::checkpoints::Checkpoints;
 use super::sequencer::Sequencer;
 use crate::context::Context;
@@ -22,6 +23,9 @@ pub struct Retention {
     counted: Option<RosterVersion>,
     /// What more than a minority say: the waves that they would like to be rid of, and those that they have no room for.
     most: (Wave, Wave),
+    /// The same for the waves that are in the way of a renewal, and of any writes.
+    blocked: (Wave, Wave),
+    pub arrears: Arrears,
     /// The last wave that no member had enough of, and the last that an earlier leader let go of.
     lost_through: Wave,
     expired_through: Wave,
@@ -72,6 +76,7 @@ impl Retention {
             waves.into_iter().nth_back(minority(roster.members.len())).unwrap_or(0)
         };
         self.most = (most(|disk| disk.crowded_through), most(|disk| disk.dropped_through));
+        self.blocked = (most(|disk| disk.tight_through), most(|disk| disk.full_through));
         self.wants_renewal = self.disks.values().any(|disk| disk.wants_renewal);
         self.has_full_disk = self.disks.values().any(|disk| disk.is_failing && disk.is_full);
         self.failing_disks = self.disks.iter().filter(|(_, disk)| disk.is_failing).map(|(&id, _)| id).collect();
@@ -90,12 +95,15 @@ impl Retention {
         let held = sinks.values().copied().filter(|&wave| wave >= checkpoints.history()).min();
         let is_pin_saved = checkpoints.pin(held, last, saved);
         let oldest_ms = time_ms.saturating_sub(cx.settings.history_s * 1000);
-        let too_many = last.saturating_sub(cx.settings.history_disk_bytes / WAVE_BYTES_CHARGED);
+        let too_many = last.saturating_sub(cx.settings.history_bytes() / WAVE_BYTES_CHARGED);
         checkpoints.expire(oldest_ms, crowded.max(too_many), dropped.max(self.lost_through), self.expired_through);
         if is_pin_saved {
             checkpoints.thin(cx.settings.bookmarks_max);
         }
         checkpoints.renewer.is_crowded = self.wants_renewal || crowded.max(too_many) > checkpoints.floor();
+
+        self.arrears.review(cx, checkpoints, sinks, self.blocked);
+        checkpoints.renewer.is_in_vain = self.arrears.has_any();
 
         let history = checkpoints.history();
         let latest = checkpoints.latest.wave;
@@ -106,6 +114,7 @@ impl Retention {
         {
             checkpoints.seal(last);
         }
+        let crowded = if self.arrears.has_any() { crowded.max(self.blocked.0) } else { crowded };
         let safe =
             if crowded > checkpoints.kept() { checkpoints.first_from(crowded).unwrap_or(latest) } else { history };
         let named = |waves: std::ops::Range<Wave>| {

@@ -57,6 +57,11 @@ impl Space {
         self.free.saturating_sub(self.state / 8 * 9).max(self.free / SMALL_PART)
     }
 
+    /// What a checkpoint may write while the disks are full of a named sink's history. A larger one waits for the sink.
+    pub fn beside_arrears(self) -> usize {
+        self.usable / (2 * SMALL_PART)
+    }
+
     /// Whether a whole checkpoint fits, and would free more than a little.
     pub fn has_garbage(self) -> bool {
         self.keeps_room() && self.usable - self.free > self.state / 8 * 9
@@ -119,6 +124,11 @@ impl Leader {
             && !cx.is_past(self.checkpoints.saved_us, BEHIND)
             && self.disks().any(|disk| disk.checkpoint < self.checkpoints.saved());
         is_outdated || (!self.has_saved_a_wave() && self.checkpoints.latest.blob_bytes() > 0)
+    }
+
+    /// Whether the next checkpoint is a whole one, and would take the room of a named sink's history.
+    pub(super) fn awaits_sinks(&self) -> bool {
+        self.checkpoints.renewer.wants_whole && self.checkpoints.renewer.is_in_vain
     }
 
     /// Until then a later leader may find blocks that this one has not, and most disks have yet to report.

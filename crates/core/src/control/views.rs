@@ -91,6 +91,7 @@ impl Leader {
                 short_of_memory: super::memory::shortages(&self.peers),
                 refuses_writes: super::memory::refuses_writes(&self.peers, &self.placement.assignments),
                 lacks_room: self.room.refuses_writes,
+                blocking_sink: self.retention.arrears.blocker(),
                 is_state_lost: self.is_state_lost(),
                 sinks_at_risk: self.retention.sinks_at_risk.clone(),
                 sinks_without_history: self.retention.sinks_without_history.clone(),

@@ -117,8 +117,9 @@ impl Leader {
             || is_mending
             || self.changes.wants_checkpoint(&self.checkpoints)
             || self.checkpoints.is_due(cx, wave);
-        let begins_checkpoint =
-            is_wanted && self.checkpoints.is_idle() && (self.changes.is_holding() || !self.awaits_disks(cx));
+        let begins_checkpoint = is_wanted
+            && self.checkpoints.is_idle()
+            && (self.changes.is_holding() || !(self.awaits_disks(cx) || self.awaits_sinks()));
         let copies = if self.checkpoints.has_chunks() { audience!(self).copies(cx) } else { 1 };
         let states = self.checkpoints.next_names(self.pace.gap_us);
         let block = Block {

@@ -41,7 +41,7 @@ fn flaws(status: &Status) -> impl Iterator<Item = String> {
         nodes("Wrong clocks", |node| node.clock_wrong),
         time,
         listed(
-            "The disks are filling, and these sinks will lose their history unless they commit",
+            "The disks are filling, and these sinks will stop writes or lose their history unless they commit",
             status.sinks_at_risk.iter(),
         ),
         listed("These sinks have lost their history", status.sinks_without_history.iter()),

@@ -31,6 +31,8 @@ impl Node {
             Some(Refusal::Unavailable(format!("the cluster waits for {LOST_STATE}")))
         } else if warnings.refuses_writes {
             Some(Refusal::OutOfMemory)
+        } else if let Some(sink) = &warnings.blocking_sink {
+            Some(Refusal::SinkBehind(sink.clone()))
         } else {
             warnings.lacks_room.then_some(Refusal::OutOfDisk)
         }

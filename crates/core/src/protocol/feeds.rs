@@ -39,6 +39,8 @@ pub enum FeedRequest {
     More,
     /// Asks what this named sink has committed.
     Position(String),
+    /// Tells that this named sink has no frame to commit after the first wave, up to the second.
+    Quiet(String, (Wave, Wave)),
     Cancel,
 }
 

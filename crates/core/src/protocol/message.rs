@@ -142,6 +142,11 @@ pub enum LeaderMessage {
 pub enum FollowerMessage {
     Report(Report),
     WantProgram,
+    /// A named sink has no frame to commit after the first wave, up to the second.
+    QuietSink {
+        sink: String,
+        span: (Wave, Wave),
+    },
     /// Whether the node can run the program of this epoch.
     Fit(u64, Result<(), String>),
     WantSeed(CellId, Incarnation),
@@ -393,6 +398,9 @@ pub struct DiskReport {
     pub room: u64,
     /// The disk is filling, and would be better off without the waves up to this one.
     pub crowded_through: Wave,
+    /// Beside the waves up to the first there is no room to write all state again, and beside the second none for more writes.
+    pub tight_through: Wave,
+    pub full_through: Wave,
     /// The waves up to this one are deleted, or about to be.
     pub dropped_through: Wave,
     /// Some leader has let go of the waves up to this one, so any node may have deleted them.

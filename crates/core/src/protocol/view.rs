@@ -73,6 +73,8 @@ pub struct Warnings {
     pub refuses_writes: bool,
     /// Writes are refused, to keep room for the return of absent members.
     pub lacks_room: bool,
+    /// Writes are refused, to keep this named sink's history.
+    pub blocking_sink: Option<String>,
     /// No runner of some cell can start, as more disks are lost than its state was to outlive.
     pub is_state_lost: bool,
     pub sinks_at_risk: Vec<String>,

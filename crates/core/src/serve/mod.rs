@@ -15,7 +15,7 @@ use crate::history::replay::Replayed;
 use crate::ingest::gateway::{Asker, Gateway};
 use crate::protocol::feeds::{End, FeedId, FeedReply, FeedRequest, FromHub, Notice, ToHub};
 use crate::protocol::fragment::Fragment;
-use crate::protocol::message::{Answer, Flow, Message, Question, Stream};
+use crate::protocol::message::{Answer, Flow, FollowerMessage, Message, Question, Stream};
 use crate::protocol::view::ClusterState;
 use crate::types::timeout::{BEHIND, GIVE_UP_US};
 use crate::types::{Invariant, Micros, NodeId, Refusal, Wave, holds};
@@ -90,6 +90,14 @@ impl Feeds {
                 }
                 return;
             }
+            (FeedRequest::Quiet(sink, span), Ok(around)) => {
+                if !around.cluster_state.view.warnings.sinks_at_risk.is_empty() {
+                    let quiet = FollowerMessage::QuietSink { sink: sink.clone(), span: *span };
+                    around.cx.tell_leader(around.cluster_state, quiet);
+                }
+                return;
+            }
+            (FeedRequest::Quiet(..), Err(_)) => return,
             (_, Err((cx, refusal))) => return refuse(cx, id, refusal),
             (_, Ok(around)) => {
                 let token = around.cx.rng.random();
@@ -110,7 +118,7 @@ impl Feeds {
                 around.ask(token, Question::Fresh { sink: Some(sink) });
                 Source::Position
             }
-            FeedRequest::More | FeedRequest::Cancel => unreachable!("they open nothing"),
+            FeedRequest::More | FeedRequest::Cancel | FeedRequest::Quiet(..) => unreachable!("they open nothing"),
         };
         self.tokens.insert(id, token);
         self.open.insert(token, (id, source));

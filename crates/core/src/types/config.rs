@@ -71,8 +71,8 @@ pub struct Settings {
     pub garbage_percent: usize,
     /// The age at which history goes although the disks have room for it. By default it never does.
     pub history_s: u64,
-    /// The most that a node keeps on disk.
-    pub history_disk_bytes: u64,
+    /// The most that a node keeps on disk, even for named sinks. Without it, writes stop before those lose history.
+    pub history_disk_bytes: Option<u64>,
     /// How many earlier checkpoints each checkpoint lists. The others are found through the log.
     pub bookmarks_max: usize,
     /// Recent outputs that a node keeps in memory. Older ones are computed again from the log.
@@ -92,6 +92,13 @@ pub struct Settings {
     #[cfg(feature = "planted-bugs")]
     #[serde(skip)]
     pub bug: Option<crate::types::Bug>,
+}
+
+impl Settings {
+    /// The most that a node keeps of history that no named sink needs.
+    pub fn history_bytes(&self) -> u64 {
+        self.history_disk_bytes.unwrap_or(8 << 30)
+    }
 }
 
 impl Default for Settings {
@@ -115,7 +122,7 @@ impl Default for Settings {
             garbage_percent: 100,
             history_s: u32::MAX.into(),
             bookmarks_max: 256,
-            history_disk_bytes: 8 << 30,
+            history_disk_bytes: None,
             history_memory_bytes: 16 << 20,
             memory_bytes: None,
             segment_bytes: 16 << 20,

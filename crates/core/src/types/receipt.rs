@@ -34,6 +34,11 @@ pub enum Refusal {
     Unavailable(String),
     #[error("this may be a late copy of a command, and did nothing: if it is still wanted, send it as of wave {as_of}")]
     Outdated { as_of: Wave },
+    #[error(
+        "the cluster's disks are full of history for the named sink {0:?}, and it saved nothing of this request: \
+         let that sink commit, give it up with drop_sink (DELETE /v1/sinks/NAME), or give the disks more room"
+    )]
+    SinkBehind(String),
 }
 
 impl Refusal {

@@ -185,7 +185,9 @@ async fn own_codes(response: axum::response::Response) -> axum::response::Respon
 
 fn pack_refusal(refusal: &Refusal) -> proto::Refusal {
     let (code, expected) = match *refusal {
-        Refusal::Overloaded | Refusal::OutOfMemory | Refusal::OutOfDisk => (RefusalCode::Overloaded, 0),
+        Refusal::Overloaded | Refusal::OutOfMemory | Refusal::OutOfDisk | Refusal::SinkBehind(_) => {
+            (RefusalCode::Overloaded, 0)
+        }
         Refusal::AlreadySaved => (RefusalCode::AlreadySaved, 0),
         Refusal::SequenceReused => (RefusalCode::SequenceReused, 0),
         Refusal::SequenceGap { expected } => (RefusalCode::SequenceGap, expected),
@@ -199,7 +201,9 @@ fn pack_refusal(refusal: &Refusal) -> proto::Refusal {
 pub fn status(refusal: Refusal) -> Status {
     let packed = pack_refusal(&refusal);
     let code = match refusal {
-        Refusal::Overloaded | Refusal::OutOfMemory | Refusal::OutOfDisk => Code::ResourceExhausted,
+        Refusal::Overloaded | Refusal::OutOfMemory | Refusal::OutOfDisk | Refusal::SinkBehind(_) => {
+            Code::ResourceExhausted
+        }
         Refusal::Unavailable(_) => Code::Unavailable,
         Refusal::HistoryGone { .. } => Code::OutOfRange,
         _ => Code::InvalidArgument,

@@ -64,7 +64,7 @@ impl From<Denial> for ApiError {
 
 pub fn status_and_code(refusal: &Refusal) -> (StatusCode, &'static str) {
     match refusal {
-        Refusal::Overloaded | Refusal::OutOfMemory | Refusal::OutOfDisk => {
+        Refusal::Overloaded | Refusal::OutOfMemory | Refusal::OutOfDisk | Refusal::SinkBehind(_) => {
             (StatusCode::TOO_MANY_REQUESTS, "overloaded")
         }
         Refusal::AlreadySaved => (StatusCode::CONFLICT, "already_saved"),

@@ -75,7 +75,7 @@ pub(crate) struct Ledger {
 
 impl Ledger {
     pub fn new(Scenario { settings, .. }: &Scenario) -> Self {
-        let budget_may_bind = settings.history_disk_bytes < Settings::default().history_disk_bytes;
+        let budget_may_bind = settings.history_bytes() < Settings::default().history_bytes();
         Self {
             history_ms: if budget_may_bind { 0 } else { settings.history_s.saturating_mul(1_000) },
             ..Self::default()

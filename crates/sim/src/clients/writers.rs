@@ -101,7 +101,7 @@ impl Clients<'_> {
                 desk.stage.counters.add("write_found_a_gap");
                 Answer::SequenceGap { expected }
             }
-            Response::Reply(Reply::Refused(Refusal::OutOfDisk)) => Answer::Overloaded,
+            Response::Reply(Reply::Refused(Refusal::OutOfDisk | Refusal::SinkBehind(_))) => Answer::Overloaded,
             Response::Reply(Reply::Refused(Refusal::Unavailable(_))) => Answer::Unavailable,
             Response::Lost => Answer::Lost,
             other => {

@@ -1,7 +1,7 @@
 //! Keeps a node's history within the space that its disk really has.
 //!
-//! As the disk fills, the node first asks the leader to let go of what no named sink needs, then of whatever is oldest.
-//! Only after that does it delete unasked. See `journal/small-disks.md`.
+//! As the disk fills, the node first asks the leader to let go of what no named sink needs, then to refuse writes, and
+//! then to let go of whatever is oldest. Only after that does it delete unasked. See `journal/small-disks.md`.
 
 use super::Store;
 use crate::context::{Context, DiskError, DiskFault, DiskOp, Measure, Output};
@@ -38,6 +38,8 @@ pub(super) struct Budget {
     /// Since it last found no room, it has synced no block.
     pub is_full: bool,
     crowded_through: Wave,
+    tight_through: Wave,
+    full_through: Wave,
     doomed_through: Wave,
     /// The last wave that was deleted, and the room at that time.
     dropped: (Wave, u64),
@@ -56,9 +58,13 @@ pub(super) struct Budget {
 
 impl Budget {
     fn limit(&self, cx: &Context) -> u64 {
+        self.limit_for_sinks(cx).min(cx.settings.history_bytes().saturating_add(self.state_bytes))
+    }
+
+    fn limit_for_sinks(&self, cx: &Context) -> u64 {
         self.room
             .map_or(u64::MAX, |room| (room / 8 * 7).saturating_sub(self.refused_bytes.max(self.headroom.min(room / 4))))
-            .min(cx.settings.history_disk_bytes.saturating_add(self.state_bytes))
+            .min(cx.settings.history_disk_bytes.map_or(u64::MAX, |bytes| bytes.saturating_add(self.state_bytes)))
     }
 
     pub fn segment_bytes(&self, cx: &Context) -> u64 {
@@ -115,14 +121,14 @@ impl Store {
         let pinned = self.state.index.bytes_after(self.state.floor);
         self.budget.state_bytes = pinned - self.state.index.bytes_after(self.checkpoint());
         self.budget.wants_renewal = self.budget.room.is_some_and(|room| pinned > room / PINNED_PART);
-        let limit = self.budget.limit(cx);
+        let (usual, limit) = (self.budget.limit(cx), self.budget.limit_for_sinks(cx));
         // With much more room than it had, the node takes its share back.
         if self.has_room(cx) && limit / 2 > self.budget.dropped.1 {
             self.budget.dropped = (0, 0);
         }
         self.state.expired_through = self.state.expired_through.max(history);
         self.state.inventory.forget_through(kept);
-        self.give_up_outdated(cx, limit / 2);
+        self.give_up_outdated(cx, usual / 2);
         self.drop_replaced(cx, kept);
         while self.drop_segment(cx, kept, limit).is_some() {}
         let swept = self.sweep(cx, given_up);
@@ -133,12 +139,22 @@ impl Store {
                 format!("this node has room for {limit} bytes, and leaves older history to the others"),
             );
         }
-        cx.disk_waves = limit.saturating_mul(RECENT_WAVES) / self.budget.recent_bytes().max(1);
+        cx.disk_waves = usual.saturating_mul(RECENT_WAVES) / self.budget.recent_bytes().max(1);
         // No history is to go for segments that are about to be replaced.
         let passing = self.given_up_bytes() + swept;
-        self.budget.crowded_through = self.state.index.excess_through(limit / 4 * 3 + passing);
-        self.budget.doomed_through =
-            self.state.index.excess_through((limit / 8 * 7).saturating_add(passing).min(limit)).min(self.synced.floor);
+        let (index, spares_sinks) = (&self.state.index, cx.settings.history_disk_bytes.is_none());
+        let excess_through = |bytes: u64| index.excess_through(bytes.saturating_add(passing).min(limit));
+        self.budget.crowded_through = index.excess_through(usual / 4 * 3 + passing);
+        // Waves without writes go on for a long time in the room between the last two steps.
+        let (full, doomed) = if spares_sinks { (limit / 16 * 13, limit / 16 * 15) } else { (limit, limit / 8 * 7) };
+        self.budget.doomed_through = excess_through(doomed).min(self.synced.floor);
+        if spares_sinks {
+            let is_near = index.bytes() + pinned > full;
+            let state =
+                if is_near { self.state.blob_index.state_bytes(self.state.floor, self.checkpoint()) } else { 0 };
+            (self.budget.tight_through, self.budget.full_through) =
+                (excess_through(full.saturating_sub(state)), excess_through(full));
+        }
     }
 
     /// Drops the queued fragments if they would take the disk's last room. That is kept for the record of a later
@@ -247,6 +263,8 @@ impl Store {
             free_part: u8::MAX - u8::try_from(pinned_parts).unwrap_or(u8::MAX),
             is_full: self.budget.is_full,
             crowded_through: self.budget.crowded_through,
+            tight_through: self.budget.tight_through,
+            full_through: self.budget.full_through,
             dropped_through: self.budget.dropped_through(),
             expired_through: self.state.expired_through,
             wanted_checkpoint: self.budget.wanted_checkpoint,

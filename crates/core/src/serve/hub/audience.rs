@@ -11,6 +11,8 @@ pub struct Reader {
     pub after: Option<Wave>,
     /// Its first frame is sent even if it is empty.
     pub has_begun: bool,
+    /// It has had only empty frames after this wave.
+    pub quiet_after: Wave,
 }
 
 pub struct Group {
@@ -61,6 +63,7 @@ impl Group {
         let owed = self.readers.iter_mut().filter(|it| it.after < Some(wave) && (is_due || !it.has_begun));
         let note = |reader: &mut Reader| {
             (reader.after, reader.has_begun) = (Some(wave), true);
+            reader.quiet_after = if has_news { wave } else { reader.quiet_after };
             reader.id
         };
         owed.map(note).collect()

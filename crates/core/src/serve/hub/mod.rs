@@ -92,6 +92,8 @@ pub struct Hub {
     /// For all replays together.
     lanes: usize,
     chores: tidy::Chores,
+    /// When the node is next told of named sinks that have nothing to commit.
+    quiet_due_us: Micros,
     outputs: Vec<HubOutput>,
 }
 
@@ -120,6 +122,7 @@ impl Hub {
             paused: vec![],
             lanes: (cores / 2).clamp(LANES.0, LANES.1),
             chores: tidy::Chores::default(),
+            quiet_due_us: 0,
             outputs: vec![],
         }
     }
@@ -147,6 +150,7 @@ impl Hub {
     ) -> Micros {
         self.late.advance(now_us);
         self.tidy(now_us);
+        self.tell_of_quiet_sinks(now_us);
         while self.asked.len() < LOOKUPS_MAX
             && let Some(lookup) = self.unasked.pop_front()
         {
@@ -166,6 +170,23 @@ impl Hub {
         }
         outputs.append(&mut self.outputs);
         self.lines.deadline_us().min(self.chores.deadline_us())
+    }
+
+    fn tell_of_quiet_sinks(&mut self, now_us: Micros) {
+        if now_us < self.quiet_due_us {
+            return;
+        }
+        self.quiet_due_us = now_us + crate::types::timeout::REVIEW_US / 2;
+        for (&id, feed) in &self.feeds {
+            for reader in feed.audience.groups().iter().flat_map(|group| &group.readers) {
+                if let Some(through) = reader.after.filter(|&after| after > reader.quiet_after)
+                    && let Some(sink) = self.readers.sink(reader.id)
+                {
+                    let quiet = FeedRequest::Quiet(sink, (reader.quiet_after, through));
+                    self.outputs.push(HubOutput::ToNode(FromHub(id, quiet)));
+                }
+            }
+        }
     }
 
     fn tell_node(&mut self, id: FeedId, request: FeedRequest) {
@@ -193,7 +214,7 @@ impl Hub {
             Ok(interest) => interest,
             Err(refusal) => return self.outputs.push(HubOutput::Refused { id, refusal }),
         };
-        let reader = Reader { id, after: after.map(|wave| wave.min(Wave::MAX / 2)), has_begun: false };
+        let reader = Reader { id, after: after.map(|wave| wave.min(Wave::MAX / 2)), has_begun: false, quiet_after: 0 };
         let group = Group { interest, selection, quiet_ms, due_ms: 0, readers: vec![reader] };
         match (sink, at) {
             (Some(sink), _) => self.unasked.push_back(Lookup { group, sink, doubt: None }),
@@ -216,10 +237,11 @@ impl Hub {
     }
 
     fn on_position(&mut self, Lookup { mut group, doubt, .. }: Lookup, reply: FeedReply) {
-        let Reader { id, after, .. } = &mut group.readers[0];
+        let Reader { id, after, quiet_after, .. } = &mut group.readers[0];
         let refusal = match (reply, doubt) {
             (FeedReply::Position(position), None) => {
                 *after = position.max(*after);
+                *quiet_after = after.unwrap_or(0);
                 return self.place(group, false);
             }
             (FeedReply::Position(position), _) if position > *after => {
