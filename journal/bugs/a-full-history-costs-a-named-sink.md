@@ -17,6 +17,7 @@ it has nothing to commit. The node does not commit for it, since any reader may 
 
 **Test.** `storage/full_history_costs_a_named_sink`, also with `STATE=1` and `QUIET=1`. It set `history_disk_bytes`, and now has small disks and default settings. It also asks for the refusal,
 a restart, and writes once the sink lets go. `small_disks.rs` still tests the setting.
+The simulator's operator commits for a sink that a refusal names, since writes are no longer owed before that.
 
 **Cost.** One forgotten sink stops all writers, after the warning. So does one that leaves its last frames uncommitted for as long as no more come, on disks of under about five times the share.
 

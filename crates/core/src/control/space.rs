@@ -22,23 +22,32 @@ const UNASKED_PART: usize = 32;
 #[derive(Clone, Copy)]
 pub struct Space {
     state: usize,
+    /// What the state takes of this room with all members there. While some are away or failing, each of the rest gets more.
+    usual: usize,
     usable: usize,
     /// What is empty, or holds only history.
     free: usize,
 }
 
 impl Space {
-    const AMPLE: Self = Self { state: 0, usable: usize::MAX, free: usize::MAX };
+    const AMPLE: Self = Self { state: 0, usual: 0, usable: usize::MAX, free: usize::MAX };
 
     /// Whether room is kept for a whole checkpoint. That is so for as long as one fits.
     pub fn keeps_room(self) -> bool {
         (self.usable / SMALL_PART..=self.free).contains(&self.state) && self.state > 0
     }
 
+    /// Whether a whole checkpoint fits only once more members take their shares.
+    pub fn awaits_members(self) -> bool {
+        self.state > self.free && self.usual < self.state
+    }
+
     /// What checkpoints and the log may take before a whole checkpoint is due. The disks keep a margin too, for a state
     /// that grows and for a checkpoint that is given up.
     pub fn slack(self) -> usize {
-        if !self.keeps_room() {
+        if self.awaits_members() {
+            return self.free.saturating_sub(self.usual / 4 * 5);
+        } else if !self.keeps_room() {
             return usize::MAX;
         }
         let spare = self.usable.saturating_sub(2 * self.state);
@@ -113,7 +122,8 @@ impl Leader {
         let of_state = |bytes: u64| usize::try_from(bytes).unwrap_or(usize::MAX).saturating_mul(k);
         // A renewal that is put off has a reserve of its own.
         let state = if self.checkpoints.renewer.is_put_off { 0 } else { self.checkpoints.latest.blob_bytes() };
-        let space = |&(free, usable)| Space { state, usable: of_state(usable), free: of_state(free) };
+        let usual = state.saturating_mul(k) / roster.state_k(|_, _| true);
+        let space = |&(free, usable)| Space { state, usual, usable: of_state(usable), free: of_state(free) };
         disks.get(unneeded).map_or(Space::AMPLE, space)
     }
 
@@ -126,9 +136,17 @@ impl Leader {
         is_outdated || (!self.has_saved_a_wave() && self.checkpoints.latest.blob_bytes() > 0)
     }
 
-    /// Whether the next checkpoint is a whole one, and would take the room of a named sink's history.
-    pub(super) fn awaits_sinks(&self) -> bool {
-        self.checkpoints.renewer.wants_whole && self.checkpoints.renewer.is_in_vain
+    /// Whether the next checkpoint is a whole one, and has no room before a named sink commits or members return.
+    pub(super) fn awaits_room(&self) -> bool {
+        let renewer = &self.checkpoints.renewer;
+        renewer.wants_whole && (renewer.is_in_vain || self.space().awaits_members())
+    }
+
+    /// Whether more writes would take the room that a whole checkpoint needs once all members are back.
+    pub(super) fn is_out_of_room(&self) -> bool {
+        let space = self.space();
+        space.awaits_members()
+            && (self.checkpoints.renewer.wants_whole || (self.checkpoints.is_idle() && space.slack() == 0))
     }
 
     /// Until then a later leader may find blocks that this one has not, and most disks have yet to report.
@@ -148,8 +166,9 @@ impl Leader {
 
     pub(super) fn review_space(&mut self, cx: &Context) {
         // On the smallest disks a whole checkpoint leaves no slack either, and the next at once would free nothing.
-        let is_due =
-            |space: Space| space.slack() == 0 && self.checkpoints.renewer.owed_bytes > space.state / FREED_PART;
+        let is_due = |space: Space| {
+            space.keeps_room() && space.slack() == 0 && self.checkpoints.renewer.owed_bytes > space.state / FREED_PART
+        };
         if self.checkpoints.is_idle() && is_due(self.space()) && !self.awaits_disks(cx) {
             self.checkpoints.seal(self.sequencer.last + 1);
         }
@@ -165,10 +184,10 @@ mod tests {
         let state = 1 << 20;
         for usable in (state / 2 * 5..16 * state).step_by(state / 7) {
             for free in (state / 16 * 19..=usable - state).step_by(state / 11) {
-                let space = Space { state, usable, free };
+                let space = Space { state, usual: state, usable, free };
                 assert!(free - space.slack() >= state && free - space.for_change() >= state);
             }
-            assert!(Space { state, usable, free: usable - state }.slack() >= state / 4);
+            assert!(Space { state, usual: state, usable, free: usable - state }.slack() >= state / 4);
         }
     }
 }

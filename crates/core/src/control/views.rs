@@ -90,7 +90,7 @@ impl Leader {
                 has_full_disk: self.retention.has_full_disk,
                 short_of_memory: super::memory::shortages(&self.peers),
                 refuses_writes: super::memory::refuses_writes(&self.peers, &self.placement.assignments),
-                lacks_room: self.room.refuses_writes,
+                lacks_room: self.room.refuses_writes || self.is_out_of_room(),
                 blocking_sink: self.retention.arrears.blocker(),
                 is_state_lost: self.is_state_lost(),
                 sinks_at_risk: self.retention.sinks_at_risk.clone(),

@@ -119,7 +119,7 @@ impl Leader {
             || self.checkpoints.is_due(cx, wave);
         let begins_checkpoint = is_wanted
             && self.checkpoints.is_idle()
-            && (self.changes.is_holding() || !(self.awaits_disks(cx) || self.awaits_sinks()));
+            && (self.changes.is_holding() || !(self.awaits_disks(cx) || self.awaits_room()));
         let copies = if self.checkpoints.has_chunks() { audience!(self).copies(cx) } else { 1 };
         let states = self.checkpoints.next_names(self.pace.gap_us);
         let block = Block {

@@ -177,6 +177,9 @@ impl Handover {
         match &mut self.stage {
             // A twin's state was taken.
             _ if cluster_state.marks.checkpoint >= self.last => self.stage = Stage::Idle,
+            Stage::Depositing(..) if cluster_state.marks.given_up.has(Key::for_state(self.last, 0)) => {
+                self.stage = Stage::Idle
+            }
             Stage::Learning(learning) => {
                 let (order, fetch) = &mut **learning;
                 // What cannot be found is written again.

@@ -104,7 +104,9 @@ impl Clients<'_> {
         operator.call.take_if(|_| matches!(step, Step::Apply { .. }));
         let reply = match &response {
             Response::Lost
-            | Response::Reply(Reply::Refused(Refusal::Unavailable(_) | Refusal::Overloaded | Refusal::OutOfDisk | Refusal::SinkBehind(_))) => {
+            | Response::Reply(Reply::Refused(
+                Refusal::Unavailable(_) | Refusal::Overloaded | Refusal::OutOfDisk | Refusal::SinkBehind(_),
+            )) => {
                 return;
             }
             Response::Reply(reply) => reply,

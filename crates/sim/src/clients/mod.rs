@@ -22,7 +22,7 @@ use rand::Rng;
 use std::collections::BTreeMap;
 use std::iter::Peekable;
 use wavefront_client::logic::{Routes, Ticket};
-use wavefront_core::RequestId;
+use wavefront_core::{Refusal, Reply, RequestId};
 
 pub(crate) struct Clients<'a> {
     /// One way, between any client and any node.
@@ -150,6 +150,9 @@ impl<'a> Clients<'a> {
         });
         if !matches!((&purpose, &response), (Purpose::Stream { .. }, Response::Frame(_) | Response::Working)) {
             self.calls.remove(&id);
+        }
+        if let Response::Reply(Reply::Refused(Refusal::SinkBehind(name))) = &response {
+            self.on_sink_blamed(desk, name, node);
         }
         match purpose {
             Purpose::Write { writer, ticket } => self.on_write_answered(desk, writer, ticket, node, response),

@@ -270,10 +270,8 @@ impl Clients<'_> {
                 pause += CHORE_INTERVAL_MAX / 2;
             }
             (Habit::Named, Some(wave)) if self.random.random_ratio(2, 3) => {
-                sink.offered = sink.offered.max(Some(wave));
-                let call = Call::Command(Command::CommitSink { sink: sink.name(), wave, holder: None });
-                let (client, node) = (sink.client, sink.node);
-                self.call(desk, client, node, call, Purpose::Visit(Visit::Commit { sink: index, wave }));
+                let node = sink.node;
+                self.commit(desk, index, wave, node);
             }
             (Habit::Named, _) => {
                 desk.stage.counters.add("named_sink_restarted");
@@ -283,6 +281,22 @@ impl Clients<'_> {
         }
         self.poll_sink(desk, index);
         desk.stage.after(pause, Due::Chore(index));
+    }
+
+    fn commit(&mut self, desk: &mut Desk, index: usize, wave: Wave, node: usize) {
+        let sink = &mut self.sinks[index];
+        sink.offered = sink.offered.max(Some(wave));
+        let (client, call) =
+            (sink.client, Call::Command(Command::CommitSink { sink: sink.name(), wave, holder: None }));
+        self.call(desk, client, node, call, Purpose::Visit(Visit::Commit { sink: index, wave }));
+    }
+
+    /// Writes are refused for this sink, so the operator does as the refusal says, and has it let go of its history.
+    pub(super) fn on_sink_blamed(&mut self, desk: &mut Desk, name: &str, node: usize) {
+        let wave = desk.ledger.heard;
+        if let Some(index) = self.sinks.iter().position(|sink| sink.name() == name && sink.committed < Some(wave)) {
+            self.commit(desk, index, wave, node);
+        }
     }
 
     /// Any wave that a client has heard of, recent ones more often.

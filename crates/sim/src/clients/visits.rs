@@ -122,7 +122,9 @@ impl Clients<'_> {
         }
         let reply = match &response {
             Response::Lost
-            | Response::Reply(Reply::Refused(Refusal::Unavailable(_) | Refusal::Overloaded | Refusal::OutOfDisk | Refusal::SinkBehind(_))) => {
+            | Response::Reply(Reply::Refused(
+                Refusal::Unavailable(_) | Refusal::Overloaded | Refusal::OutOfDisk | Refusal::SinkBehind(_),
+            )) => {
                 return;
             }
             Response::Reply(reply) => reply.clone(),

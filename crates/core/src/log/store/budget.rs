@@ -164,6 +164,13 @@ impl Store {
             return;
         }
         let bytes = self.queue_bytes as u64;
+        // The leader counts history as free, and a burst may come between two ticks.
+        let room = self.budget.room.unwrap_or(u64::MAX);
+        let fits = |kept: u64| kept + bytes <= DiskReport::usable_of(room);
+        while !fits(self.state.index.bytes())
+            && fits(self.state.index.bytes_after(self.synced.floor))
+            && self.drop_segment(cx, Wave::MAX, self.budget.limit_for_sinks(cx)).is_some()
+        {}
         self.budget.refused_bytes = if self.has_room_for(bytes) { 0 } else { bytes };
         if self.budget.refused_bytes > 0 {
             (self.budget.headroom, self.budget.is_full) = (self.budget.headroom + bytes, true);
