@@ -12,4 +12,7 @@ every write name the cause and the remedy: the lost folders, or a backup. The se
 **Not done.** The cluster does not go on. From an empty state its values would be wrong. A replay from an earlier checkpoint was not tried: it needs a log
 that reaches back to a state without blobs, in whole copies, which only a young and small cluster has.
 
+**No fix is possible in general.** On five nodes a fragment has half of a blob's bytes, and so has a fragment of a block, unless the node was its keeper. The script's values are random,
+so half of the bytes do not determine them, and the log before the floor may be deleted. Only whole copies on every node would outlive four of five disks, at twice the room and writes.
+
 **Test.** `operator/accept_loss_never_goes_on`. It takes either right values, or the cause and a restore that works. With `--strict` it asks for a cluster that goes on, and is expected to fail.
