@@ -1,4 +1,4 @@
-# The simulator passes faulty reactors (one of three kinds is open)
+# The simulator passes faulty reactors
 
 **Found by** a model tester who used the product as a newcomer.
 
@@ -8,6 +8,6 @@
 
 **Fix.** Users' graphs get the readings that a seed draws, and new reactors get their copies. One that an edit retunes or rewires still loses them.
 
-**Open, and not tried.** The third kind needs a second process. The manual now says so.
+A program with kinds of its own plays the seed, or a sweep's first four, in a second process too, and fails if a trace differs. That names no reactor, and `Simulation::check` in a test does not do it.
 
-**Tests.** `newcomer/sim_sends_no_readings_to_a_users_graph` and `a_faulty_reactor_that_an_edit_adds_is_named`. `newcomer/sim_passes_a_reactor_that_differs_by_process` is expected to fail.
+**Tests.** `newcomer/sim_sends_no_readings_to_a_users_graph`, `a_faulty_reactor_that_an_edit_adds_is_named` and `newcomer/sim_passes_a_reactor_that_differs_by_process`.

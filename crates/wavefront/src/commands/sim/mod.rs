@@ -1,9 +1,15 @@
 //! `sim`: runs the cluster in the deterministic simulator.
 
+mod repeat;
+
 use crate::App;
+use crate::rereadable::Rereadable;
 use anstream::{print, println};
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
+use repeat::Repeats;
+use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::ops::{ControlFlow, Range};
@@ -11,7 +17,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Instant;
 use wavefront_core::Status;
-use wavefront_graph::GraphSpec;
+use wavefront_graph::{GraphSpec, Kinds};
 use wavefront_sim::{Detail, Report, Scenario, Simulation, Sweep, Violation, Watch};
 use wavefront_workload::Traffic;
 
@@ -19,8 +25,10 @@ use wavefront_workload::Traffic;
 const STATUSES_SHOWN: usize = 30;
 const FAILURES_SHOWN: usize = 30;
 const SEEDS_SHOWN: usize = 8;
+/// The first seeds of a sweep are also played in a second process.
+const SEEDS_REPEATED: usize = 4;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Args {
     /// The run to play [default: the scenario's seed, or 0]
     #[arg(long)]
@@ -59,6 +67,9 @@ pub struct Args {
     /// Prints the scenario that the seed draws, and does not run it
     #[arg(long)]
     print_scenario: bool,
+    /// Does not compare the trace with that of a second process
+    #[arg(long)]
+    one_process: bool,
     /// Threads for --seeds [default: all cores]
     #[arg(long, value_name = "N", requires = "seeds")]
     jobs: Option<std::num::NonZeroUsize>,
@@ -80,21 +91,47 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 }
 
 pub fn run(args: Args, app: &App) -> Result<ExitCode> {
-    let scenario = args.scenario.as_deref().map(Scenario::load).transpose()?;
+    let (inputs, _copies) = args.without_pipes()?;
+    let scenario = inputs.scenario.as_deref().map(Scenario::load).transpose()?;
     let seed = args.seed.or(scenario.as_ref().and_then(|scenario| scenario.seed)).unwrap_or(0);
-    let simulation = args.simulation(app, scenario)?;
+    let simulation = inputs.simulation(app, scenario)?;
     if args.print_scenario {
         print!("{}", args.to_toml(Scenario { seed: Some(seed), ..simulation.scenario_for(seed) })?);
         return Ok(ExitCode::SUCCESS);
     }
+    let (kinds, standard) = (app.kinds(), Kinds::standard());
+    let has_own_code = !kinds.names().eq(standard.names()) || !kinds.type_names().eq(standard.type_names());
+    let count = if has_own_code && !args.one_process && args.until.is_none() { SEEDS_REPEATED } else { 0 };
+    let repeat = |seeds: &mut dyn Iterator<Item = u64>| Repeats::start(seeds.take(count), &inputs.flags());
     let passed = match args.seeds.clone() {
-        Some(seeds) => args.sweep(&simulation, seeds)?,
-        None => args.play(&simulation, seed)?,
+        Some(seeds) => args.sweep(&simulation, seeds.clone(), repeat(&mut { seeds })?)?,
+        None => args.play(&simulation, seed, repeat(&mut std::iter::once(seed))?)?,
     };
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 impl Args {
+    /// A second process must be able to read the files too.
+    fn without_pipes(&self) -> Result<(Self, Vec<Rereadable>)> {
+        let (mut args, mut copies) = (self.clone(), vec![]);
+        for path in [&mut args.scenario, &mut args.graph, &mut args.traffic].into_iter().flatten() {
+            if path.exists() && !path.is_file() {
+                *path = copies.push_mut(Rereadable::new(path)?).path.clone();
+            }
+        }
+        Ok((args, copies))
+    }
+
+    /// Those that describe the simulation.
+    fn flags(&self) -> Vec<OsString> {
+        let mut words =
+            Vec::from_iter(self.nodes.iter().flat_map(|nodes| ["--nodes".into(), nodes.to_string().into()]));
+        for (flag, file) in [("--scenario", &self.scenario), ("--graph", &self.graph), ("--traffic", &self.traffic)] {
+            words.extend(file.iter().flat_map(|file| [flag.into(), file.into()]));
+        }
+        words
+    }
+
     fn simulation(&self, app: &App, scenario: Option<Scenario>) -> Result<Simulation> {
         let mut simulation = Simulation::new(app.kinds().clone());
         let names_a_graph = scenario.as_ref().is_some_and(|scenario| scenario.graph.file.is_some());
@@ -111,7 +148,7 @@ impl Args {
         Ok(self.nodes.into_iter().fold(simulation, Simulation::nodes))
     }
 
-    fn play(&self, simulation: &Simulation, seed: u64) -> Result<bool> {
+    fn play(&self, simulation: &Simulation, seed: u64, mut repeats: Repeats) -> Result<bool> {
         let create = |path: &PathBuf| File::create(path).with_context(|| format!("cannot create {}", path.display()));
         let mut timeline = self.trace.as_ref().map(create).transpose()?.map(BufWriter::new);
         let mut stdout = std::io::stdout();
@@ -126,25 +163,30 @@ impl Args {
             until: self.until,
         };
         let started = Instant::now();
-        let report = simulation.run(seed, watch)?;
+        let mut report = simulation.run(seed, watch)?;
+        let difference = repeats.compare(&report);
+        report.violations.extend(difference.clone());
         let took_s = started.elapsed().as_secs_f64();
         report.statuses.iter().take(STATUSES_SHOWN).for_each(|status| println!("{}", describe_status(status)));
         report.violations.iter().for_each(|violation| println!("violation {violation}"));
         if let Some(violation) = report.violations.first() {
             println!("replay: {}", self.replay_command(seed));
-            self.write_shrunk(simulation, seed, violation)?;
+            if difference.is_none() {
+                self.write_shrunk(simulation, seed, violation)?;
+            }
         }
         println!("{}", if self.json { serde_json::to_string(&report)? } else { describe_run(&report, took_s) });
         Ok(report.violations.is_empty())
     }
 
-    fn sweep(&self, simulation: &Simulation, seeds: Range<u64>) -> Result<bool> {
+    fn sweep(&self, simulation: &Simulation, seeds: Range<u64>, mut repeats: Repeats) -> Result<bool> {
         let threads = self.jobs.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
         let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} seeds, {eta} left {msg}")?;
         let progress = ProgressBar::new(seeds.end - seeds.start).with_style(style);
-        let (started, mut failed) = (Instant::now(), 0);
-        let sweep = simulation.sweep(seeds, threads, |report| {
+        let (started, mut failed, mut differences) = (Instant::now(), 0, BTreeMap::new());
+        let mut sweep = simulation.sweep(seeds, threads, |report| {
             progress.inc(1);
+            differences.extend(repeats.compare(report).map(|difference| (report.seed, difference)));
             if !report.violations.is_empty() {
                 failed += 1;
                 progress.set_message(format!("({failed} failed, lately seed {})", report.seed));
@@ -152,6 +194,7 @@ impl Args {
             ControlFlow::Continue(())
         })?;
         progress.finish_and_clear();
+        sweep.failures.extend(differences.clone());
         let took_s = started.elapsed().as_secs_f64();
         if !self.json {
             println!("{:<36} {:>8} {:>12}", "reached", "seeds", "times");
@@ -168,7 +211,8 @@ impl Args {
             println!("\n{} failed like this, among them {}:\n  {violation}", group.len(), seeds.join(", "));
             println!("  replay: {}", self.replay_command(seed));
         }
-        if let Some(&(seed, violation)) = failures.first().and_then(|group| group.first()) {
+        // The shrinker plays in this process alone.
+        if let Some(&(seed, violation)) = failures.iter().flatten().find(|(seed, _)| !differences.contains_key(seed)) {
             self.write_shrunk(simulation, seed, violation)?;
         }
         println!("{}", if self.json { serde_json::to_string(&sweep)? } else { describe_sweep(&sweep, took_s) });
@@ -199,10 +243,7 @@ impl Args {
     fn replay_command(&self, seed: u64) -> String {
         let program = std::env::args_os().next().map_or("wavefront".into(), |name| name.to_string_lossy().into_owned());
         let mut words = vec![program, "sim".into(), "--seed".into(), seed.to_string()];
-        words.extend(self.nodes.iter().flat_map(|nodes| ["--nodes".into(), nodes.to_string()]));
-        for (flag, file) in [("--scenario", &self.scenario), ("--graph", &self.graph), ("--traffic", &self.traffic)] {
-            words.extend(file.iter().flat_map(|file| [flag.into(), file.display().to_string()]));
-        }
+        words.extend(self.flags().iter().map(|word| word.display().to_string()));
         words.push("--log".into());
         shlex::try_join(words.iter().map(String::as_str)).unwrap_or_else(|_| words.join(" "))
     }
