@@ -15,11 +15,13 @@ use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 use std::{mem, ptr};
 pub use wavefront_graph::guard::RUN_STACK_BYTES as STACK_BYTES;
-use wavefront_graph::guard::Stop;
+use wavefront_graph::guard::{Sighting, Stop};
 
 /// How far below a stack's nominal end an overflow may strike.
 const STACK_SLACK_BYTES: usize = 1 << 20;
 const CRASH_SIGNALS: [c_int; 2] = [SIGSEGV, SIGABRT];
+/// In place of a signal's number.
+const GREED: c_int = -1;
 
 static EARLIER_HANDLERS: OnceLock<[libc::sigaction; 2]> = OnceLock::new();
 
@@ -30,7 +32,7 @@ thread_local! {
 
 struct Protected<'a> {
     guard: &'a Guard,
-    is_in_reactor: &'a dyn Fn() -> bool,
+    look: &'a dyn Fn() -> Option<Sighting>,
 }
 
 /// The guard of one thread.
@@ -45,15 +47,15 @@ impl Guard {
         Self { mailbox, crashed_by: AtomicI32::new(0), is_condemned: AtomicBool::new(false) }
     }
 
-    /// Runs `body`. If that crashes while `is_in_reactor`, wakes the mailbox's reader and never returns.
-    pub fn protect<T>(&self, is_in_reactor: &dyn Fn() -> bool, body: impl FnOnce() -> T) -> T {
+    /// Runs `body`. If that crashes while `look` sees a call, wakes the mailbox's reader and never returns.
+    pub fn protect<T>(&self, look: &dyn Fn() -> Option<Sighting>, body: impl FnOnce() -> T) -> T {
         struct Reset;
         impl Drop for Reset {
             fn drop(&mut self) {
                 PROTECTED.set(ptr::null());
             }
         }
-        let protected = Protected { guard: self, is_in_reactor };
+        let protected = Protected { guard: self, look };
         let _reset = Reset;
         PROTECTED.set(ptr::from_ref(&protected).cast());
         body()
@@ -63,8 +65,15 @@ impl Guard {
         match self.crashed_by.load(SeqCst) {
             0 => None,
             SIGSEGV => Some(Stop::Overflowed),
+            GREED => Some(Stop::Greedy),
             _ => Some(Stop::Aborted),
         }
+    }
+
+    fn stop_own_thread(&self, cause: c_int) -> ! {
+        self.crashed_by.store(cause, SeqCst);
+        self.mailbox.iter().for_each(|mailbox| mailbox.wake());
+        sleep_for_good()
     }
 
     /// Stops this guard's thread, if it is still inside [`Self::protect`].
@@ -72,6 +81,16 @@ impl Guard {
         self.is_condemned.store(true, SeqCst);
         // SAFETY: a thread that is neither joined nor detached has a valid id, even if it has ended.
         unsafe { libc::pthread_kill(thread.as_pthread_t() as libc::pthread_t, sleep_signal()) };
+    }
+}
+
+/// Stops this thread if it is protected, and the call that it is in fails the test.
+pub fn stop_if_greedy(is_greedy: impl FnOnce(Sighting) -> bool) {
+    // SAFETY: `PROTECTED` is null or points to a live frame of this same thread.
+    if let Some(protected) = unsafe { PROTECTED.get().as_ref() }
+        && (protected.look)().is_some_and(is_greedy)
+    {
+        protected.guard.stop_own_thread(GREED);
     }
 }
 
@@ -118,9 +137,7 @@ extern "C" fn on_signal(signal: c_int, info: *mut siginfo_t, _: *mut c_void) {
         return;
     };
     if let Some(protected) = protected.filter(|protected| is_reactor_crash(protected, signal, info)) {
-        protected.guard.crashed_by.store(signal, SeqCst);
-        protected.guard.mailbox.iter().for_each(|mailbox| mailbox.wake());
-        sleep_for_good();
+        protected.guard.stop_own_thread(signal);
     }
     // SAFETY: this restores what `sigaction` returned. A fault then repeats, and a signal that was sent is sent again.
     unsafe {
@@ -141,7 +158,7 @@ fn is_reactor_crash(protected: &Protected, signal: c_int, info: &siginfo_t) -> b
             signal == SIGABRT && info.si_code == libc::SI_TKILL && info.si_pid() == libc::getpid()
         }
     };
-    is_own_doing && (protected.is_in_reactor)()
+    is_own_doing && (protected.look)().is_some()
 }
 
 fn sleep_for_good() -> ! {
