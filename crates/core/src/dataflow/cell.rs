@@ -80,12 +80,16 @@ impl Cell {
         self.engine.snapshot(signal, keys)
     }
 
+    pub fn value_near(&self, signal: SignalId, next: &mut usize) -> Option<&Value> {
+        self.engine.value_near(signal, next)
+    }
+
     pub fn frozen_keys(&self, signal: SignalId) -> Option<FrozenKeys> {
         self.engine.frozen_keys(signal)
     }
 
     pub fn is_keyed(&self, signal: SignalId) -> bool {
-        self.engine.slot(signal).is_some() && self.program.graph().value_type(signal).is_keyed()
+        self.program.graph().value_type(signal).is_keyed() && self.engine.slot(signal).is_some()
     }
 
     pub fn save(&mut self) -> Result<SavedState, Unsaved> {

@@ -76,7 +76,14 @@ pub fn pack(cell: &Cell, wanted: Vec<Signals>) -> Vec<(Signals, Values)> {
 
 fn pack_one(cell: &Cell, signals: &[SignalId], wanted: Option<&[u64]>) -> Values {
     let (mut parts, mut rest, mut rest_keys, mut part_keys) = (Vec::<Part>::new(), vec![], 0, 0);
+    let mut next = 0;
     for &signal in signals {
+        if !cell.is_keyed(signal) {
+            cell.value_near(signal, &mut next)
+                .into_iter()
+                .for_each(|value| codec::put_change(&mut rest, signal, value));
+            continue;
+        }
         let keys = cell.frozen_keys(signal);
         let cost = keys.as_ref().map_or(0, |keys| keys.cost(wanted));
         let Some(keys) = keys.filter(|_| rest_keys + cost > PART_KEYS_MAX) else {

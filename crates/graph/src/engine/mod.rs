@@ -404,7 +404,14 @@ impl Engine {
 
     /// `None` for a signal that is not held, and for another engine's source of which only the updates are read.
     pub fn value(&self, id: SignalId) -> Option<&Value> {
-        let slot = self.ids.get_index_of(&id)?;
+        self.value_near(id, &mut 0)
+    }
+
+    /// For many signals in order, which then need no search. `next` is kept from one call to the next.
+    #[doc(hidden)]
+    pub fn value_near(&self, id: SignalId, next: &mut usize) -> Option<&Value> {
+        let slot = if self.ids.get_index(*next) == Some(&id) { *next } else { self.ids.get_index_of(&id)? };
+        *next = slot + 1;
         self.sources.get(slot).is_none_or(Source::is_read).then(|| &self.board.signals[slot].value)
     }
 

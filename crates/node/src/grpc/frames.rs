@@ -1,5 +1,6 @@
 //! `Resolve`, `Read` and `Subscribe`.
 
+use super::encoding::{self, NextIsLong};
 use super::status;
 use crate::past::{self, Time, WaveOrTime};
 use crate::selecting::Patterns;
@@ -12,7 +13,7 @@ use prost::Message;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::timeout;
-use tonic::Status;
+use tonic::{Response, Status};
 use wavefront_core::{Frame, Refusal, Selection, Start};
 use wavefront_graph::SignalId;
 use wavefront_proto::{self as proto, SubscribeRequest, SubscribeResponse};
@@ -44,14 +45,16 @@ pub async fn read(
     handle: &Handle,
     patterns: Patterns,
     request: proto::ReadRequest,
-) -> Result<proto::ReadResponse, Refusal> {
+) -> Result<Response<proto::ReadResponse>, Refusal> {
     let proto::ReadRequest { wave, numbers, known_graph, at_ms, keys, .. } = request;
     let wave = past::wave(handle, WaveOrTime::either(wave, at_ms.map(Time))?).await?;
     let numbers = numbers.map(|numbers| SignalId(numbers.first)..SignalId(numbers.first.saturating_add(numbers.count)));
     let (selection, frame) = selecting::read(handle, patterns, keys, wave, numbers).await?;
     let is_known = known_graph == Some(selection.program.graph_id());
     let signals = if is_known { None } else { Some(describe(&selection).await) };
-    Ok(proto::ReadResponse { signals, frame: Some(aside_if(frame.is_long(), move || pack(&frame)).await) })
+    let is_long = frame.is_long() || encoding::are_many(signals.as_ref());
+    let frame = Some(aside_if(is_long, move || pack(&frame)).await);
+    Ok(encoding::response(is_long, proto::ReadResponse { signals, frame }))
 }
 
 pub fn subscribe(
@@ -59,10 +62,11 @@ pub fn subscribe(
     patterns: Patterns,
     start: Start,
     request: SubscribeRequest,
-) -> BoxStream<'static, Result<SubscribeResponse, Status>> {
-    let has_leader = handle.has_leader.clone();
+) -> Response<BoxStream<'static, Result<SubscribeResponse, Status>>> {
+    let (has_leader, next) = (handle.has_leader.clone(), NextIsLong::default());
     let responses = open(handle, patterns, start, request).try_flatten_stream().map_err(status).boxed();
-    stream::unfold((responses, has_leader, false), async |(mut responses, has_leader, has_frame)| {
+    let state = (responses, has_leader, false, next.clone());
+    let responses = stream::unfold(state, async |(mut responses, has_leader, has_frame, next)| {
         let response = loop {
             if has_frame {
                 break responses.next().await?;
@@ -75,9 +79,10 @@ pub fn subscribe(
             }
         };
         let has_frame = has_frame || response.as_ref().is_ok_and(|response| !response.frame.is_empty());
-        Some((response, (responses, has_leader, has_frame)))
-    })
-    .boxed()
+        next.announce(response.as_ref().is_ok_and(|response| encoding::are_many(response.signals.as_ref()))).await;
+        Some((response, (responses, has_leader, has_frame, next)))
+    });
+    next.response(responses.boxed())
 }
 
 async fn open(

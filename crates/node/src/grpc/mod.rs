@@ -2,6 +2,7 @@
 
 mod aliases;
 mod arrivals;
+mod encoding;
 mod frames;
 mod intake;
 mod usable;
@@ -49,7 +50,11 @@ pub fn add_routes(routes: Routes, handle: Handle) -> Routes {
         routes.route(
             &format!("/{}/{method}", WavefrontServer::<Service>::NAME),
             role,
-            post_service(server.clone()).layer((map_request(arrivals::watch), map_response(own_codes))),
+            post_service(server.clone()).layer((
+                map_request(arrivals::watch),
+                map_response(own_codes),
+                map_response(encoding::poll_aside),
+            )),
         )
     })
 }
@@ -69,7 +74,8 @@ impl Wavefront for Service {
         let patterns = Patterns::new(request.patterns).map_err(status)?;
         self.handle.fresh_program().await.map_err(status)?;
         let selection = usable::select_usable(&self.handle, &caller, patterns).await?;
-        Ok(Response::new(frames::describe(&selection).await))
+        let signals = frames::describe(&selection).await;
+        Ok(encoding::response(encoding::are_many(Some(&signals)), signals))
     }
 
     async fn write(&self, request: Request<Streaming<proto::WriteRequest>>) -> Reply<Self::WriteStream> {
@@ -83,14 +89,14 @@ impl Wavefront for Service {
         let patterns = Patterns::new(take(&mut request.patterns)).map_err(status)?;
         caller.check_read(patterns.iter())?;
         let start = subscription::start(&caller, request.sink.take(), request.after).map_err(status)?;
-        Ok(Response::new(frames::subscribe(self.handle.on_behalf_of(&caller), patterns, start, request)))
+        Ok(frames::subscribe(self.handle.on_behalf_of(&caller), patterns, start, request))
     }
 
     async fn read(&self, request: Request<proto::ReadRequest>) -> Reply<proto::ReadResponse> {
         let (caller, mut request) = open(request);
         let patterns = Patterns::new(take(&mut request.patterns)).map_err(status)?;
         caller.check_read(patterns.iter())?;
-        frames::read(&self.handle.on_behalf_of(&caller), patterns, request).await.map(Response::new).map_err(status)
+        frames::read(&self.handle.on_behalf_of(&caller), patterns, request).await.map_err(status)
     }
 
     async fn commit_sink(&self, request: Request<proto::CommitSinkRequest>) -> Reply<proto::Done> {
