@@ -1,13 +1,27 @@
-//! More writes than the disks take are refused, and cost no election.
+//! More writes than the disks or the links take are refused, and cost no election.
 
 use std::path::Path;
 use wavefront_graph::Kinds;
 use wavefront_sim::{Scenario, Simulation};
 
-#[test]
-fn a_leader_outlasts_overloaded_disks() {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/cases/disks-overloaded.toml");
+fn outlasts(case: &str) {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/cases").join(case);
     let sweep = Simulation::new(Kinds::standard()).scenario(Scenario::load(&path).unwrap()).check(0..1);
     assert!(sweep.reached.contains_key("write_refused_as_overload"));
     assert!(!sweep.reached.contains_key("stepped_down"));
+}
+
+#[test]
+fn a_leader_outlasts_overloaded_disks() {
+    outlasts("disks-overloaded.toml");
+}
+
+#[test]
+fn a_leader_outlasts_disks_of_half_that_speed() {
+    outlasts("disks-far-overloaded.toml");
+}
+
+#[test]
+fn shards_on_slow_links_do_not_jam() {
+    outlasts("slow-links-overloaded.toml");
 }

@@ -1,7 +1,7 @@
-"""Nothing limits a holder's rate of requests, so one that writes in many loops slows another holder's writes and reads.
+"""One holder floods a node with writes that are costly for the reactors. Another holder's writes got 429 for many seconds.
 
-Needs Python 3. Two clusters of one node each. The loops go first to the other cluster and then to the bystander's, so the
-machine is as busy both times. In the control they go to the other cluster both times.
+Needs Python 3. One node. The other holder must get a write in every 5 s, and its reads must not wait over 2 s.
+They are judged by their median, since the machine may be busy. The control has no flood.
 """
 
 import multiprocessing
@@ -11,10 +11,10 @@ from lib import *
 
 GRAPH = {
     "sources": [{"name": "m", "merge": "sum"}, {"name": "other"}],
-    "reactors": [{"name": f"k/{i}", "kind": "total_by_key", "inputs": ["m"]} for i in range(16)],
+    "reactors": [{"name": f"k/{i}", "kind": "total_by_key", "inputs": ["m"]} for i in range(24)],
 }
-UPDATES = json.dumps([{"source": "m", "key": i * 7919 % 5000, "value": 1} for i in range(5000)]).encode()
-LOOPS, SECONDS = 16, 4
+UPDATES = json.dumps([{"source": "m", "key": i * 7919 % 50_000, "value": 1} for i in range(5000)]).encode()
+LOOPS, SECONDS = 0 if CONTROL else 200, 15
 
 
 def write_in_loops(c: Cluster, token: str) -> None:
@@ -30,35 +30,31 @@ def write_in_loops(c: Cluster, token: str) -> None:
             except (OSError, http.client.HTTPException):
                 link.close()
 
-    for _ in range(LOOPS):
-        threading.Thread(target=loop, args=(time.time_ns(),)).start()
+    for writer in range(LOOPS):
+        threading.Thread(target=loop, args=(writer,)).start()
 
 
-def bystanders_ms(c: Cluster, loaded: Cluster, token: str) -> float:
-    """The median time to write a value and read it back."""
-    load = multiprocessing.get_context("fork").Process(target=write_in_loops, args=(loaded, token), daemon=True)
-    load.start()
-    time.sleep(2)
-    end, times = time.time() + SECONDS, []
+with Cluster(GRAPH, nodes=1, tls=True) as c:
+    flooder, other = c.new_token("gateway", "--write", "m"), c.new_token("site", "--write", "other", "--read", "other")
+    for token in flooder, other:
+        if not any(c.call("/v1/status", token=token)[0] == 200 or time.sleep(0.2) for _ in range(100)):
+            cannot_run("a new token was not taken")
+    flood = multiprocessing.get_context("fork").Process(target=write_in_loops, args=(c, flooder), daemon=True)
+    flood.start()
+    end, seq, refusals, write_s, reads_s = time.time() + SECONDS, 0, 0, 0.0, []
     while (began := time.time()) < end:
-        # A new writer each time, since a batch may have been refused.
-        update = {"source": "other", "value": 1}
-        answers = c.write(f"w{time.time_ns()}", 1, [update]), c.call("/v1/read?signals=other")
-        if any(code not in (0, 200, 429, 503) for code, _ in answers):
-            cannot_run(answers)
-        times.append(time.time() - began)
-    load.kill()
-    load.join()
-    return statistics.median(times) * 1000
-
-
-with Cluster(GRAPH, nodes=1, tls=True, cap_mb=1000) as c, Cluster(GRAPH, nodes=1, tls=True, cap_mb=1000) as other:
-    tokens = {it: it.new_token("gateway", "--write", "m") for it in (c, other)}
-    for it, token in tokens.items():
-        if not any(it.call("/v1/status", token=token)[0] == 200 or time.sleep(0.2) for _ in range(100)):
-            cannot_run("the new token was not taken")
-    loaded = other if CONTROL else c
-    apart, together = bystanders_ms(c, other, tokens[other]), bystanders_ms(c, loaded, tokens[loaded])
-    print(f"expected a write and a read to take about {apart:.0f} ms, as when the loops write to another cluster")
-    print(f"got      {together:.0f} ms")
-    sys.exit(int(together > 4 * apart))
+        seq += 1
+        while c.write("w", seq, [{"source": "other", "value": seq}], token=other)[0] != 200 and time.time() < began + 6:
+            refusals += 1
+            time.sleep(0.05)
+        saved = time.time()
+        c.call("/v1/read?signals=other", token=other)
+        write_s = max(write_s, saved - began)
+        reads_s.append(time.time() - saved)
+    flood.kill()
+    flood.join()
+    read_s = statistics.median(reads_s)
+    print("expected each write within 5 s, and reads within 2 s")
+    print(f"got      {seq} writes and {refusals} refusals, the longest {write_s:.1f} s")
+    print(f"         and reads of {read_s:.1f} s, the longest {max(reads_s):.1f} s")
+    sys.exit(int(write_s > 5 or read_s > 2))

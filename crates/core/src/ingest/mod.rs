@@ -8,4 +8,5 @@
 
 pub mod admission;
 pub mod gateway;
+pub mod holders;
 pub mod primary;
