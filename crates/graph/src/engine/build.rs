@@ -358,7 +358,12 @@ pub(super) fn recall(
         scoped(&chunks, || Source::restore(graph.source_setup(id), true, &value, &state))
             .0
             .map_err(|error| refusal(graph, id, &error))?;
-    let changes = memory.iter().flat_map(|memory| memory.recall()).chain(source.recall(dates.unwrap_or_default()));
+    let undated = source.recall(dates.unwrap_or_default());
+    // Before a key's last undated update there may have been others, so its older readings do not tell its value.
+    let gaps = undated.iter().filter(|_| graph.rule_set() > RuleSet::Two).map(|change| (change.key, change.final_ms));
+    let gaps = BTreeMap::from_iter(gaps);
+    let is_after_gap = |change: &Change<Value>| change.at_ms >= gaps.get(&change.key).copied();
+    let changes = memory.iter().flat_map(|memory| memory.recall()).filter(is_after_gap).chain(undated);
     Ok(changes.map(|change| Change { origin: Some(leaf.name_hash), ..change }).collect())
 }
 

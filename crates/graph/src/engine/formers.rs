@@ -66,7 +66,8 @@ impl Engine {
             let Entry::Vacant(entry) = all.entry(slot as u32) else { continue };
             let has_changed = states[slot].as_ref().is_some_and(|state| state.outputs.last_change > 0);
             let Some(formula) = self.board.formulas.get(&(slot as u32)) else {
-                entry.insert(Earlier { undated: has_changed.then_some(Definition::UNKNOWN), ..Earlier::default() });
+                let has_a_past = has_changed || !graph.formers_of(input).is_empty();
+                entry.insert(Earlier { undated: has_a_past.then_some(Definition::UNKNOWN), ..Earlier::default() });
                 continue;
             };
             let earlier =

@@ -8,6 +8,9 @@ use crate::{ChangePlan, Graph, Merge, RuleSet, SignalId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// Writes wait while new readers take their earlier formulas, so each formula counts as this many values of their room.
+const FORMER_SIZE: usize = 256;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Former {
     pub signal: SignalId,
@@ -47,7 +50,8 @@ impl Graph {
             let formers = later.places.keys().flat_map(|&member| self.formers_of(member));
             let last = formers.filter(|former| former.edit < later.edit).max_by_key(|former| former.edit);
             let Some(&Former { signal, edit, .. }) = last else { break };
-            walk = Walk::before(self, id, edit).filter(|_| formulas.len() < FORMERS_MAX);
+            walk = Walk::before(self, id, edit)
+                .filter(|_| formulas.len() < FORMERS_MAX.min(self.dated_room() / FORMER_SIZE));
             let definition = walk.as_ref().map_or(Definition::UNKNOWN, |walk| Definition(walk.terms.clone()));
             let sources = walk.iter().flat_map(|walk| walk.places.keys().copied()).filter(|&it| self.is_source(it));
             formulas.push(FormerFormula { signal, edit, definition, sources: sources.collect() });
@@ -81,7 +85,7 @@ impl Graph {
         if self.rule_set() == RuleSet::Two {
             return self;
         }
-        // Any other signal of the same name is a new one.
+        // Any other signal of the same name tells nothing of the old one's values.
         let heir = |was: SignalId| {
             let are_reactors = |id| !self.is_source(id) && !old.is_source(was);
             let goes_on = |id| are_reactors(id) && self.value_type(id) == old.value_type(was);
@@ -97,14 +101,18 @@ impl Graph {
         let changed = names.filter_map(|name| old.find(name));
         let mut formers = Vec::new();
         for was in BTreeSet::from_iter(changed.chain(old.formers.iter().map(|former| former.signal))) {
-            let Some((signal, now)) = heir(was).and_then(|id| Some((id, self.term(id)?))) else { continue };
-            let (kept, edit) = (old.formers_of(was), self.edits());
-            let has_state = self.inherits(signal, old, was);
+            let Some(signal) = self.find(old.name(was)) else { continue };
+            let (kept, edit, now) = (old.formers_of(was), self.edits(), self.term(signal));
+            let goes_on = heir(was).is_some() && self.value_type(signal) == old.value_type(was);
             // Without its state, the times of the earlier edits are lost.
-            if self.value_type(signal) != old.value_type(was) || (!has_state && !kept.is_empty()) {
+            if !goes_on || (!self.inherits(signal, old, was) && (!kept.is_empty() || now.is_none())) {
                 formers.push(Former { signal, edit, term: None });
                 continue;
             }
+            let Some(now) = now else {
+                formers.extend(kept.last().map(|last| Former { signal, term: None, ..*last }));
+                continue;
+            };
             formers.extend(kept.iter().map(|it| Former { signal, term: it.term.clone().and_then(renumbered), ..*it }));
             let term = old.term(was).and_then(renumbered);
             formers.extend((term != Some(now)).then_some(Former { signal, edit, term }));

@@ -93,3 +93,23 @@ fn a_later_bill_does_not_take_the_present_value_of_a_price_with_state_for_its_pa
         assert!(if has_changed { bill["error"].is_string() } else { bill == 60 }, "{bill}");
     }
 }
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_later_bill_knows_of_an_undated_price_between_two_dated_ones() {
+    let mut rig = Rig::new(&weighted(1, false));
+    rig.reading("spot", 0, 10, Some(NOW - HOUR)).write("spot", 20).wave(NOW);
+    rig.reading("spot", 0, 30, Some(NOW + HOUR)).wave(NOW + HOUR).edit_to(&weighted(1, true));
+    assert_ne!(rig.reading("m", 0, 1, Some(NOW + 1)).wave(NOW + HOUR).get("bill"), 10, "a known issue");
+}
+
+#[test]
+fn many_later_bills_take_few_definitions_each() {
+    let mut rig = Rig::new(&weighted(1, false));
+    (1..100).for_each(|weight| _ = rig.edit_to(&weighted(weight, false)).wave(NOW + weight as u64));
+    let mut signals = weighted(99, true);
+    signals.extend((0..8000).map(|number| plain(&format!("b{number}"), "bill", &["price", "m"])));
+    let bytes = rig.edit_to(&signals).engine.save().iter().map(|(_, state)| state.bytes()).max().unwrap();
+    assert!(bytes < 1000, "{bytes} bytes");
+    assert_eq!(rig.reading("m", 0, 1, Some(NOW + 95)).wave(NOW + HOUR).get("bill"), 950);
+}
