@@ -15,7 +15,14 @@ Plain writes are as before. A higher revision drops the former values, since it 
 **Wrong guesses.** Marks of the file cannot tell which row changed, and refusing edited files broke documented use: see `parts-of-a-file-misjudged-each-other.md`.
 Keeping out every former value would stop a file from taking back its own edit. Counting these rows with the others that are set aside would raise an alert, and push lost readings off the list.
 
-**What is left.** Corrections from before the upgrade left no former value. That is one reason why the importer keeps its marks. The other is that they spare a growing file from sending rows that its source has forgotten.
+**Gaps in that fix,** found by a model tester of it. Their scripts are in `tests/finds/import`.
+- The import looked for each row among all that were listed for its time, so 80,000 rows that were left out took 29 s. It now looks them up by meter and wave (`left_out_rows_slow_imports.py`).
+- `--all-new` put nothing back in a file that also has rows without identity, as that is never sent whole again. Now its readings that were left out are sent apart (`all_new_puts_nothing_back_in_a_mixed_file.py`).
+- All files that came through one pipe passed for one. A pipe is now known by its bytes, so taking back its own edit needs `--all-new` (`older_copy_undoes_a_correction_in_a_file.py --piped`).
+
+**What is left.** A file that holds a reading and its correction sends only the correction. So the source never learns the old value, and an older copy brings it back (`older_copy_undoes_a_correction_in_a_file.py`, expected to fail).
+Sending both would change the batches by which earlier imports are known, and could show the old value for a wave. That was not tried.
+Corrections from before the upgrade left no former value. That is one reason why the importer keeps its marks. The other is that they spare a growing file from sending rows that its source has forgotten.
 
 **Cost.** Two fields in gRPC's `Updates`, 10 bytes in the log for each run of an import's batch, and a second look-up for each reading that is not the newest int of a low key. Speed was not measured.
 A corrected reading keeps up to 16 former values. Past that, every other file's value for it is kept out. A file that is put back at another path needs `--all-new`.

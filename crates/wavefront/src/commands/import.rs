@@ -58,7 +58,7 @@ pub fn run(Args { file, name, play, all_new, dry_run, target, options }: Args) -
             graph,
             sheet: &sheet,
             paths: paths.iter().cloned().collect(),
-            real_path: paths.last().unwrap_or(&file),
+            real_path: paths.last().map(PathBuf::as_path).filter(|_| file.is_file()),
             content,
             only: &options.only(),
             name,

@@ -70,8 +70,8 @@ impl Listing {
         let written: HashSet<_> = sheet.updates.iter().map(|update| sheet.source_of(update)).collect();
         let reactors: HashSet<_> = sheet.reactors().collect();
         let counts_before: HashMap<_, _> = before.signals.iter().map(|(name, aside)| (name, aside.count)).collect();
-        let (mut listed, mut unlisted) = (HashMap::<_, Vec<_>>::new(), 0);
-        let mut is_kept_out_cut = false;
+        let (mut listed, mut unlisted) = (BTreeMap::new(), 0);
+        let (mut is_kept_out_cut, mut full) = (false, HashSet::new());
         for (name, aside) in &self.signals {
             let is_reactor = reactors.contains(name.as_str());
             if is_reactor || written.contains(name.as_str()) {
@@ -85,36 +85,36 @@ impl Listing {
                 let kept_out =
                     aside.readings.iter().filter(|it| it.cause == Cause::Corrected && it.wave >= *first_wave);
                 is_kept_out_cut |= kept_out.count() == SetAside::LISTED_MAX;
+                if aside.readings.len() - counted().count() == SetAside::LISTED_MAX {
+                    full.insert(name.as_str());
+                }
                 for reading in &aside.readings {
-                    listed.entry(reading.at_ms).or_default().push((name, is_reactor, reading));
+                    // A reactor does not say whose reading it was.
+                    let meter = (!is_reactor).then_some((name.as_str(), reading.key));
+                    listed.insert((reading.at_ms, meter, reading.wave), (name, reading));
                 }
             }
         }
-        let (mut rows, mut kept_out) = (BTreeMap::new(), BTreeSet::new());
+        let (mut rows, mut kept_out, mut ever_kept_out) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
         for (waves, row) in batches.iter().flat_map(|batch| batch.rows.clone().map(|row| (waves(batch), row))) {
-            let update = &sheet.updates[row];
-            let mut alike = update.at_ms.and_then(|at_ms| listed.get(&at_ms)).into_iter().flatten();
-            let own = alike.find(|(name, is_reactor, reading)| {
-                waves.contains(&reading.wave)
-                    && (*is_reactor || *name == sheet.source_of(update) && reading.key == update.key)
-            });
-            let Some(&(name, _, &Aside { wave, cause, .. })) = own else { continue };
-            match cause {
-                Cause::Corrected => kept_out.extend((wave >= *first_wave).then_some(row)),
-                _ => {
-                    _ = rows.insert(
-                        row,
-                        Row {
-                            signal: name.clone(),
-                            cause,
-                            is_earlier: wave <= before.wave,
-                            is_told: wave < *first_wave && !check.is_first(),
-                        },
-                    )
+            let (update, (first, last)) = (&sheet.updates[row], waves.into_inner());
+            let (Some(at_ms), source) = (update.at_ms.filter(|_| first <= last), sheet.source_of(update)) else {
+                continue;
+            };
+            let find = |meter| listed.range((at_ms, meter, first)..=(at_ms, meter, last)).next().map(|(_, it)| it);
+            match find(Some((source, update.key))).or_else(|| find(None)) {
+                Some(&(_, &Aside { wave, cause: Cause::Corrected, .. })) => {
+                    ever_kept_out.push(row);
+                    kept_out.extend((wave >= *first_wave).then_some(row));
                 }
+                Some(&(name, &Aside { wave, cause, .. })) => {
+                    let (is_earlier, is_told) = (wave <= before.wave, wave < *first_wave && !check.is_first());
+                    rows.insert(row, Row { signal: name.clone(), cause, is_earlier, is_told });
+                }
+                None => ever_kept_out.extend((last <= before.wave && full.contains(source)).then_some(row)),
             }
         }
-        Findings { rows, unlisted, kept_out, is_kept_out_cut }
+        Findings { rows, unlisted, kept_out, is_kept_out_cut, ever_kept_out }
     }
 }
 
@@ -127,6 +127,8 @@ pub struct Findings {
     kept_out: BTreeSet<usize>,
     /// More of those may have left the lists.
     is_kept_out_cut: bool,
+    /// Also those of which the user has heard, and all earlier rows of a source whose list is full.
+    ever_kept_out: Vec<usize>,
 }
 
 struct Row {
@@ -155,6 +157,11 @@ impl Findings {
         self.rows.retain(|_, row| !row.is_told);
     }
 
+    pub fn take_kept_out(&mut self) -> Vec<usize> {
+        self.kept_out.clear();
+        std::mem::take(&mut self.ever_kept_out)
+    }
+
     pub fn add(&mut self, later: Self) {
         self.rows.extend(later.rows);
         self.unlisted = self.unlisted.max(later.unlisted);
@@ -176,8 +183,9 @@ impl Findings {
             .map(|line| format!("\n  line {line}: a correction has replaced its value"));
         Some(format!(
             "{rows} left out, so as to undo no correction{}\n\
-             To put such a value back, give its row a higher revision. --all-new puts them all back.",
-            shown.collect::<String>()
+             {}--all-new puts them all back.",
+            shown.collect::<String>(),
+            if sheet.all_have_identity() { "To put such a value back, give its row a higher revision. " } else { "" }
         ))
     }
 

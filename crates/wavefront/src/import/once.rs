@@ -11,7 +11,7 @@ use super::aside::Check;
 use super::batches::{BATCH_ROWS_MAX, BATCHES_PER_WRITER, Batches, Saved};
 use super::editions::Editions;
 use super::marks::{Marks, count_past, is_left, writer_of};
-use super::resend::resend;
+use super::resend::{put_back, resend};
 use anyhow::{Result, bail, ensure};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -26,8 +26,8 @@ pub struct Import<'a> {
     pub sheet: &'a Sheet<'a>,
     /// Absolute: as given, and with its links followed, since a link may lead to another file each day.
     pub paths: BTreeSet<PathBuf>,
-    /// The last of those that there is.
-    pub real_path: &'a Path,
+    /// The last of those that there is. A pipe has none, since any file may come through it.
+    pub real_path: Option<&'a Path>,
     /// A hash of the file's bytes.
     pub content: u64,
     /// The patterns of the meters that are wanted, in order.
@@ -58,6 +58,10 @@ impl Tally {
         self.new + self.earlier
     }
 
+    fn count_as_new(&mut self, resent: usize) {
+        (self.new, self.earlier) = (self.new + resent, self.earlier.saturating_sub(resent));
+    }
+
     fn add(&mut self, batch: Saved, is_new: bool) {
         match is_new {
             true => (self.new, self.wave) = (self.new + batch.rows.len(), Some(*batch.waves.end())),
@@ -81,10 +85,13 @@ impl Import<'_> {
         let checks = editions.as_ref().map_or_else(|| self.writer("checks"), |editions| editions.writer("checks"));
         let check = Check::begin(self.client, self.sheet, checks).await?;
         let Some(editions) = &mut editions else {
-            let tally = self.send_unchanged(&mut progress).await?;
+            let mut tally = self.send_unchanged(&mut progress).await?;
             let mut findings = check.findings(&tally.batches).await?;
             // No run sends them again, so they would fail each.
             findings.drop_told();
+            if self.is_all_new {
+                tally.count_as_new(put_back(self, &check, &mut findings).await?);
+            }
             findings.notice(self.sheet).inspect(|it| notify(it));
             check.end().await?;
             let Some(complaint) = findings.complaint(self.sheet) else { return Ok(tally) };
@@ -96,7 +103,7 @@ impl Import<'_> {
         let mut findings = check.findings(&tally.batches).await?;
         if findings.is_whole() {
             let resent = resend(self, &editions.series().await?, &check, &mut findings).await?;
-            (tally.new, tally.earlier) = (tally.new + resent, tally.earlier.saturating_sub(resent));
+            tally.count_as_new(resent);
         }
         findings.notice(self.sheet).inspect(|it| notify(it));
         let Some(complaint) = findings.complaint(self.sheet) else {
@@ -202,7 +209,8 @@ impl Import<'_> {
     }
 
     pub(super) fn batch(&self, rows: impl Iterator<Item = usize>) -> Batch {
-        let file = xxh3_64(self.writer(&self.real_path.to_string_lossy()).as_bytes()).max(1);
+        let place = self.real_path.map_or_else(|| self.content.to_string().into(), Path::to_string_lossy);
+        let file = xxh3_64(self.writer(&place).as_bytes()).max(1);
         let updates = rows.map(|row| self.sheet.updates[row].clone());
         Batch::of_updates(self.graph, updates).with_provenance(Provenance { file, insists: self.is_all_new })
     }
