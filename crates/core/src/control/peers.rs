@@ -8,7 +8,7 @@ use crate::program::plan::CellId;
 use crate::protocol::message::{Report, RunnerReport};
 use crate::protocol::view::Footing;
 use crate::types::roster::{Incarnation, Member, Roster, RosterVersion};
-use crate::types::timeout::{OVERDUE, ROUND_TRIP_US_MAX, Timeout};
+use crate::types::timeout::{OVERDUE, PROMISE, ROUND_TRIP_US_MAX, Timeout};
 use crate::types::{Invariant, Micros, NodeId, Wave};
 use std::collections::BTreeMap;
 
@@ -110,8 +110,10 @@ impl Peers {
     }
 
     /// Of those that are up, and not whole.
-    pub fn footings(&self) -> BTreeMap<NodeId, Footing> {
-        self.up().map(|(id, peer)| (id, peer.footing)).filter(|&(_, footing)| footing < Footing::Whole).collect()
+    pub fn footings(&self, cx: &Context) -> BTreeMap<NodeId, Footing> {
+        let footing =
+            |peer: &Peer| if cx.is_past(peer.health.alive_us, PROMISE) { Footing::Unheard } else { peer.footing };
+        self.up().map(|(id, peer)| (id, footing(peer))).filter(|&(_, footing)| footing < Footing::Whole).collect()
     }
 
     pub fn is_up(&self, id: NodeId) -> bool {

@@ -22,7 +22,7 @@ use crate::program::Program;
 use crate::protocol::block::Block;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
-use crate::protocol::view::View;
+use crate::protocol::view::{Footing, View};
 use crate::types::roster::Roster;
 use crate::types::rules::Mandate;
 use crate::types::timeout::{LAG, Timeout};
@@ -95,7 +95,7 @@ impl Leader {
             let is_same_run = last_roster.member(member.id).is_some_and(|last| last.incarnation == member.incarnation);
             // One that has not promised is given a moment to answer, but nobody may count on it.
             let known = view.as_ref().filter(|_| is_same_run && has_promised);
-            peer.footing = known.map(|view| view.footing(member.id)).unwrap_or_default();
+            peer.footing = known.map(|view| view.footing(member.id)).unwrap_or_default().max(Footing::Voteless);
             if !has_promised {
                 // One that has not answered the probe either has been silent since that began.
                 let left_us = cx.allow(LAG).saturating_sub(cx.since(campaign.began_us));

@@ -84,7 +84,7 @@ impl Leader {
             history_k: super::backfill::history_k(roster, &self.peers),
             reserve_bytes: self.room.reserve_bytes,
             warnings: Warnings {
-                footings: self.peers.footings(),
+                footings: self.peers.footings(cx),
                 wrong_clocks: self.clock.wrong.clone(),
                 failing_disks: self.retention.failing_disks.clone(),
                 has_full_disk: self.retention.has_full_disk,

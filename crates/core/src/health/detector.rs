@@ -23,6 +23,8 @@ pub struct Detector {
     is_late: bool,
     /// When the latest heartbeat was sent that it has answered. Time in which the leader stood still is added.
     pub heard_us: Micros,
+    /// The same with nothing added: when it was last known to live.
+    pub alive_us: Micros,
     /// When a heartbeat was sent that it has yet to answer, and by when it should.
     owed: Option<(Micros, Micros)>,
     /// It has neither promised nor answered in this term, and so has had its second try already.
@@ -34,7 +36,7 @@ pub struct Detector {
 
 impl Detector {
     pub fn new(is_up: bool, heard_us: Micros) -> Self {
-        Self { is_down: !is_up, heard_us, ..Self::default() }
+        Self { is_down: !is_up, heard_us, alive_us: heard_us, ..Self::default() }
     }
 
     pub fn verdict(&self) -> Verdict {
@@ -74,7 +76,7 @@ impl Detector {
 
     /// It has answered the heartbeat that was sent then.
     pub fn on_answer(&mut self, sent_us: Micros) {
-        self.heard_us = self.heard_us.max(sent_us);
+        (self.heard_us, self.alive_us) = (self.heard_us.max(sent_us), self.alive_us.max(sent_us));
         if self.owed.take_if(|(owed_us, _)| *owed_us <= sent_us).is_some() {
             (self.is_late, self.is_unheard) = (false, false);
         }

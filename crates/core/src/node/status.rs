@@ -16,7 +16,10 @@ pub struct Disk {
 
 /// `cluster_state` is given only while this node and its leader hear each other.
 pub fn describe(cx: &Context, roster: &Roster, disk: Disk, cluster_state: Option<&ClusterState>) -> Status {
-    let is_up = |id| cluster_state.map_or(id == cx.me, |cluster_state| cluster_state.view.is_up(id));
+    let is_up = |id| {
+        cluster_state
+            .map_or(id == cx.me, |it| it.view.is_up(id) && (id == cx.me || it.view.footing(id) > Footing::Unheard))
+    };
     let warnings = cluster_state.map(|cluster_state| cluster_state.view.warnings.clone()).unwrap_or_default();
     // Every row is the leader's word, which this node can only lower for itself, by what it has yet to report.
     let is_failing = |id| warnings.failing_disks.contains(&id) || (id == cx.me && disk.is_failing);

@@ -51,6 +51,8 @@ pub struct View {
 /// How far the cluster may count on a node that is up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Footing {
+    /// It has long been silent, and keeps its work only because the leader stood still too.
+    Unheard,
     /// Its disk has yet to record a vote for this run, or to be checked.
     #[default]
     Voteless,

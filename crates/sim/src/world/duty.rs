@@ -294,23 +294,27 @@ impl Duty {
     }
 
     fn is_enough(&self, is_there: impl Fn(usize) -> bool) -> bool {
-        let [least, most] = self.census(is_there);
+        let [least, .., most] = self.census(is_there);
         // An unverified member may help too, if it makes the minority larger. So the worst roster may have any number.
         let with_fewer = |out| Census { members: most.members - out, unverified: most.unverified - out, ..most };
         let mut rosters = (0..=most.unverified - least.unverified).map(with_fewer).chain([least]);
         rosters.all(|roster| roster.needs_no_operator(self.old_images_max))
     }
 
-    /// Of the two worst rosters that may be in force: with no unsettled node, and with those that are not well.
-    fn census(&self, is_there: impl Fn(usize) -> bool) -> [Census; 2] {
-        let mut rosters = [Census::default(); 2];
+    /// Of the worst rosters that may be in force: with no unsettled node, with those that are silent, with those that
+    /// lost their disks too, and with all that are not well.
+    fn census(&self, is_there: impl Fn(usize) -> bool) -> [Census; 4] {
+        let mut rosters = [Census::default(); 4];
         for (index, node) in self.nodes.iter().enumerate() {
             let disk = is_there(index).then_some(if node.is_vouched { Disk::Intact } else { node.disk });
-            match node.place {
-                Place::Member => rosters.iter_mut().for_each(|roster| roster.add(disk, node.has_lost_change)),
-                Place::Unsettled if disk != Some(Disk::Intact) => rosters[1].add(disk, node.has_lost_change),
-                _ => {}
-            }
+            let first = match (node.place, disk) {
+                (Place::Member, _) => 0,
+                (Place::Unsettled, None) => 1,
+                (Place::Unsettled, Some(Disk::Lost)) => 2,
+                (Place::Unsettled, Some(Disk::Unverified)) => 3,
+                (Place::Unsettled, Some(Disk::Intact)) | (Place::Outside, _) => continue,
+            };
+            rosters[first..].iter_mut().for_each(|roster| roster.add(disk, node.has_lost_change));
         }
         rosters
     }
@@ -429,6 +433,14 @@ mod tests {
             duty.reassess(4, &Vec::from_iter((0..9).map(facts)), false, None::<fn(usize, usize) -> bool>);
             assert_eq!(duty.needs_operator(), is_needed);
         }
+    }
+
+    #[test]
+    fn newcomers_that_lost_power_make_no_majority_for_members_that_lack_one() {
+        let mut duty = duty("pp--pp", &[]);
+        let facts = |node| Facts { works: !(2..4).contains(&node), is_leaving: node > 2, ..Facts::default() };
+        duty.reassess(4, &Vec::from_iter((0..6).map(facts)), false, None::<fn(usize, usize) -> bool>);
+        assert!(!duty.can_recover() && !duty.is_in_touch(0));
     }
 
     #[test]
