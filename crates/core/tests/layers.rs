@@ -67,3 +67,18 @@ fn every_way_of_reaching_upward_is_found() {
         assert_eq!(!upward_paths(Path::new(file), text).is_empty(), is_upward, "{file}: {text}");
     }
 }
+
+/// A job hides the type of its task, so the compiler cannot tell that its outcome has nowhere to go.
+#[test]
+fn the_node_takes_the_outcome_of_every_task() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
+    let (branches, mut tasks) = (fs::read_to_string(root.join("node/jobs.rs")).unwrap(), 0);
+    for path in sources(&root) {
+        for rest in fs::read_to_string(&path).unwrap().split("Task for ").skip(1) {
+            let task = rest.split(|letter: char| !letter.is_alphanumeric()).next().unwrap();
+            assert!(branches.contains(&format!("take::<{task}>")), "node/jobs.rs has no branch for {task}");
+            tasks += 1;
+        }
+    }
+    assert!(tasks > 0);
+}

@@ -170,6 +170,7 @@ impl Simulation {
         let statuses = (0..asked).filter_map(|node| panics::catch(|| world.status(node)).ok()?).collect();
         let speed =
             crate::Speed::measure(&world.ledger, &world.loads(), from_seconds(scenario.seconds).min(world.stage.now));
+        let final_wave = world.final_wave();
         let World { mut stage, ledger, samples, .. } = world;
         stage.trace.finish().map_err(Error::Output)?;
 
@@ -180,6 +181,10 @@ impl Simulation {
         let mut violations = stage.violations;
         violations
             .extend(audit.violation.or_else(|| ledger.archives.iter().find_map(|it| it.check(&setup.kinds).err())));
+        if let Some(last) = final_wave.filter(|&last| violations.is_empty() && audit.waves < last) {
+            let message = format!("values could be checked only up to wave {} of {last}", audit.waves);
+            violations.push(Violation { promise: Promise::GlitchFree, at_s: seconds(stage.now), message });
+        }
         // Once a reactor is not deterministic, all else may follow from that.
         violations.sort_by_key(|violation| (violation.promise != Promise::Deterministic, from_seconds(violation.at_s)));
         let [enforcement, enforcement_under_faults] = measure(&samples, POLL_INTERVAL);

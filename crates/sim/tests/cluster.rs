@@ -201,3 +201,16 @@ cases! {
     twins_disagree: ["twins_disagree", "quarantined"],
     zone_outage: ["ended_with_minority_broken"],
 }
+
+/// Each change of the members takes two changes of the sides, and each of those writes all state again.
+#[test]
+fn newcomers_that_get_their_votes_together_join_together() {
+    let scenario = r#"
+        nodes = 3
+        seconds = 5
+        traffic = { updates_per_s = 20, batch = 1 }
+        links = { delay_ms = [1, 1.5], zone_round_trips_ms = [[90, 90], [90]] }
+        fault = [{ at = 2, do = "join", count = 3 }]"#;
+    let sweep = simulation().scenario(Scenario::from_toml(scenario).unwrap()).check(0..8);
+    assert!(sweep.reached["sides_changed"].times < 8 * 4, "{:?}", sweep.reached["sides_changed"]);
+}

@@ -17,8 +17,9 @@ const OWN_COPY: Timeout = Timeout::with_slack_percent(0, 50);
 /// How much one fetch looks for at a time.
 const SOUGHT_MAX: usize = 4096;
 const SOUGHT_BYTES_MAX: usize = 2 << 20;
-/// Of a state, so many blobs are looked for ahead of the next, if they are no larger together than this.
-const AHEAD_MAX: usize = 64;
+/// Of a state, so many blobs are looked for ahead of the next, if they are no larger together than this. Each such
+/// stretch costs a round trip, and small changes leave a state in many small blobs.
+const AHEAD_MAX: usize = 1024;
 const AHEAD_BYTES_MAX: usize = 4 << 20;
 /// A larger blob is put together in a job.
 const JOINED_BYTES_MAX: usize = 64 << 10;

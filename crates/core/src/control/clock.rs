@@ -75,6 +75,13 @@ fn poll(clocks: &Clocks, roster: &Roster) -> Poll {
     Poll::new(voices(roster).filter_map(|id| clocks.walls_ms.get(&id).copied()).collect(), voices(roster).count())
 }
 
+impl super::Leader {
+    /// The times of the waves that it holds after this one, saved or not.
+    pub fn times_after(&self, wave: Wave) -> impl Iterator<Item = (Wave, WaveTime)> {
+        self.sequencer.tail.after(wave).map(|block| (block.wave, block.time()))
+    }
+}
+
 impl Clock {
     /// The median of the clocks with which a cluster is founded.
     pub fn first_ms(cx: &Context, clocks: &Clocks, roster: &Roster) -> u64 {

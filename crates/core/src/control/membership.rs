@@ -6,7 +6,7 @@ use crate::context::Context;
 use crate::protocol::message::{Hello, Message};
 use crate::types::evicted::{CALLED_MAX, Evicted};
 use crate::types::roster::{Incarnation, MEMBERS_MAX, Member, Role, Roster, Standing, minority};
-use crate::types::timeout::{BEHIND, LASTING_US};
+use crate::types::timeout::{BEHIND, LASTING_US, OVERDUE};
 use crate::types::{Micros, NodeId, Wave};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -30,6 +30,9 @@ pub struct Membership {
     call_us: Micros,
     /// When the roster last took note that a returning node had restarted again.
     restarted_us: Micros,
+    /// When the roster last changed, and since when it has done so without a pause.
+    changed_us: Micros,
+    restless_us: Micros,
 }
 
 impl Membership {
@@ -45,6 +48,8 @@ impl Membership {
             is_put_off: false,
             call_us: 0,
             restarted_us: 0,
+            changed_us: 0,
+            restless_us: 0,
         }
     }
 
@@ -159,6 +164,12 @@ impl Membership {
         });
     }
 
+    /// Whether the roster has changed so often that it must now stand for a while. With shards, each change makes the
+    /// batches that are under way start again, so a run of them would let none through.
+    pub fn needs_pause(&self, cx: &Context) -> bool {
+        self.changed_us - self.restless_us > cx.allow(BEHIND) && !cx.is_past(self.changed_us, BEHIND)
+    }
+
     /// Makes every change that is now safe. `is_needed` tells whether a draining node still has cells or history to pass on.
     pub fn review(&mut self, cx: &mut Context, peers: &Peers, next_wave: Wave, is_needed: impl Fn(&Member) -> bool) {
         self.call_evicted(cx);
@@ -184,6 +195,7 @@ impl Membership {
                 changes_sides = true;
             }
         } else if !self.is_put_off
+            && (cx.is_past(self.changed_us, OVERDUE) || !draft.awaits_joiner(peers))
             && let Some(joint) = draft.joint(cx, &self.roster, peers, is_gone, is_drained)
         {
             match self.settled >= self.sides_since {
@@ -196,12 +208,24 @@ impl Membership {
         }
         self.wants_checkpoint = draft.is_waiting && !self.is_put_off;
         if let Cow::Owned(members) = draft.members {
+            if self.changed_us == 0 || cx.is_past(self.changed_us, BEHIND) {
+                self.restless_us = cx.mono_us();
+            }
+            self.changed_us = cx.mono_us();
             self.replace(members, &removed, changes_sides.then_some(cx.now.wall_ms), next_wave);
         }
         for member in removed {
             cx.info(if member.draining { "node_left" } else { "node_evicted" }, member.profile.name);
         }
     }
+}
+
+fn may_join(member: &Member, peers: &Peers) -> bool {
+    member.role == Role::Learner && member.standing == Standing::Voter && !member.draining && peers.counts(member)
+}
+
+fn is_sound(member: &Member, peers: &Peers) -> bool {
+    peers.get(member.id).is_some_and(|peer| peer.has_synced && !peer.is_damaged)
 }
 
 /// The next roster's members, copied only if something changes.
@@ -274,6 +298,12 @@ impl Draft<'_> {
         true
     }
 
+    /// Whether a learner has yet to sync the vote that it was given. If the others joined without it, it would wait
+    /// until all state has been written twice more.
+    fn awaits_joiner(&self, peers: &Peers) -> bool {
+        self.members.iter().any(|member| may_join(member, peers) && !is_sound(member, peers))
+    }
+
     fn admit_joiners(&mut self) {
         for member in self.members.to_mut().iter_mut().filter(|member| member.role == Role::Joining) {
             (member.role, member.joined) = (Role::Full, self.next_wave);
@@ -290,13 +320,7 @@ impl Draft<'_> {
         is_gone: impl Fn(&Member) -> bool,
         is_drained: impl Fn(&Member) -> bool,
     ) -> Option<Vec<Member>> {
-        let joins = |member: &Member| {
-            member.role == Role::Learner
-                && member.standing == Standing::Voter
-                && !member.draining
-                && peers.counts(member)
-                && peers.get(member.id).is_some_and(|peer| peer.has_synced && !peer.is_damaged)
-        };
+        let joins = |member: &Member| may_join(member, peers) && is_sound(member, peers);
         let leaves = |member: &Member| member.role == Role::Full && (is_drained(member) || is_gone(member));
         let is_joining = self.members.iter().any(joins);
         if !is_joining && !self.members.iter().any(leaves) {

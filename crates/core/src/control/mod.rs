@@ -304,7 +304,9 @@ impl Leader {
         let needed: Vec<NodeId> =
             roster.members.iter().filter(|member| member.draining).filter(is_needed).map(|member| member.id).collect();
         self.membership.is_put_off = self.checkpoints.renewer.is_put_off;
-        self.membership.review(cx, &self.peers, self.sequencer.last + 1, |member| needed.contains(&member.id));
+        if self.shards() == 0 || !self.membership.needs_pause(cx) {
+            self.membership.review(cx, &self.peers, self.sequencer.last + 1, |member| needed.contains(&member.id));
+        }
         self.publish_roster(cx);
     }
 

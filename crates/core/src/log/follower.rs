@@ -10,7 +10,7 @@ use crate::health::Symptoms;
 use crate::program::{PackedProgram, Program};
 use crate::protocol::message::{FollowerMessage, Heartbeat, IDLE_WAVE_US, Message, Report, RunnerReport};
 use crate::protocol::view::{ClusterState, Marks, View};
-use crate::types::timeout::{ACK_DELAY_US, OVERDUE};
+use crate::types::timeout::{ACK_DELAY_US, ANSWER, OVERDUE, PROMISE};
 use crate::types::{Micros, NodeId, Progress, Term, Wave};
 use std::sync::Arc;
 use wavefront_graph::Kinds;
@@ -37,6 +37,8 @@ pub struct Follower {
     pub output: Option<(Wave, Micros, Micros)>,
     /// The latest heartbeat's `sent_us`, and when it came.
     echo: (Micros, Micros),
+    /// Heartbeats that come before then may have waited while this node stood still.
+    stale_until_us: Micros,
     pub time: Timekeeper,
     /// The relay that has brought the message in hand.
     pub relay: Option<NodeId>,
@@ -70,6 +72,18 @@ impl Follower {
     /// Whether the leader hears this node. If not, its heartbeats still come, but its views do not.
     pub fn is_heard(&self) -> bool {
         self.current().is_some_and(|cluster_state| cluster_state.view.version > self.down_in)
+    }
+
+    /// Whether what it knows of the cluster is from after it last stood still.
+    pub fn has_fresh_news(&self) -> bool {
+        self.echo.1 >= self.stale_until_us
+    }
+
+    pub fn on_tick(&mut self, cx: &Context, overslept_us: Micros) {
+        self.symptoms.on_tick(overslept_us);
+        if overslept_us > cx.allow(PROMISE) {
+            self.stale_until_us = cx.mono_us() + cx.allow(ANSWER);
+        }
     }
 
     pub fn on_heartbeat(&mut self, cx: &mut Context, term: Term, heartbeat: Heartbeat) {

@@ -1,9 +1,21 @@
-//! What holds within each layer and between them.
+//! What a checker may ask: what holds within each layer and between them, and what a leader has logged.
 
 use super::Node;
-use crate::types::holds;
+use crate::types::{Term, Wave, holds};
+use wavefront_graph::WaveTime;
 
 impl Node {
+    pub fn term_led(&self) -> Option<Term> {
+        self.leader.as_ref().map(|leader| leader.term)
+    }
+
+    /// A leader's waves after this one and after its checkpoint, each with its graph's id.
+    pub fn log_after(&self, wave: Wave) -> impl Iterator<Item = (Wave, WaveTime, u64)> {
+        self.leader.iter().flat_map(move |leader| {
+            leader.times_after(wave).map(|(wave, time)| (wave, time, leader.program().graph_id()))
+        })
+    }
+
     /// Names a condition that should hold after each [`Node::flush`], and does not. Its cost grows with the node's state.
     pub fn invariant(&self) -> Result<(), &'static str> {
         let promised = self.store.promised();

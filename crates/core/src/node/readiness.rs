@@ -74,6 +74,8 @@ impl Node {
             "the graph, from the leader".into()
         } else if !self.follower.is_heard() {
             "the leader to hear this node".into()
+        } else if !self.follower.has_fresh_news() {
+            "news from the leader, as this node has stood still".into()
         } else if !self.is_flowing(now) {
             "enough nodes to save a wave".into()
         } else {
@@ -96,7 +98,10 @@ impl Node {
     }
 
     pub fn status(&self, now: Now) -> Status {
-        let cluster_state = self.follower.current().filter(|_| self.election.has_leader() && self.follower.is_heard());
+        let cluster_state = self
+            .follower
+            .current()
+            .filter(|_| self.election.has_leader() && self.follower.is_heard() && self.follower.has_fresh_news());
         let missing_history = self.store.gap(self.follower.marks.kept);
         let disk = status::Disk {
             footing: own_footing(&self.cx, &self.store, self.follower.marks.kept),

@@ -29,7 +29,7 @@ pub use progress::Progress;
 pub use receipt::*;
 pub use share::is_within_share;
 pub use status::*;
-pub(crate) use term::Term;
+pub use term::Term;
 
 pub(crate) fn encode(value: &impl serde::Serialize) -> Vec<u8> {
     encode_onto(value, Vec::with_capacity(256))

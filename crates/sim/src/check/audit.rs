@@ -130,12 +130,13 @@ impl Auditor<'_> {
         shadows.start(graph.ids(), 0, &oracle).map_err(|message| violation(Promise::Deterministic, 0, message))?;
         self.trail.extend(shadows.reactors().map(|reactor| (0, reactor, oracle.value(reactor).clone())));
         let mut before = WaveTime::default();
-        for (&wave, &(time_ms, at)) in ledger.times.range(..=last_known.min(last_certain)) {
-            // Windows need every wave's time. If no sink saw one, the rest cannot be judged.
-            if wave > self.audit.waves + 1 {
-                break;
-            }
-            let Some(time) = ledger.clocks.after(before, wave, time_ms) else { break };
+        let mut at = 0;
+        for wave in Wave::from(!ledger.times.contains_key(&0))..=ledger.heard.min(last_known).min(last_certain) {
+            let (told, logged) = (ledger.times.get(&wave), ledger.logged.time(wave));
+            at = told.map_or(at, |&(_, at)| at);
+            let Some(time_ms) = told.map(|&(time_ms, _)| time_ms).or(logged.map(|it| it.time_ms)) else { break };
+            let clock_ms = ledger.clocks.median_ms(wave, time_ms).or(logged.map(|it| it.clock_ms()));
+            let time = before.then(time_ms, clock_ms.unwrap_or(time_ms));
             if time_ms < std::mem::replace(&mut before, time).time_ms {
                 return Err(violation(
                     Promise::InOrder,

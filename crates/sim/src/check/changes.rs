@@ -2,6 +2,7 @@
 
 use super::ledger::Ledger;
 use crate::editions::Editions;
+use std::collections::BTreeSet;
 use wavefront_core::Wave;
 
 impl Ledger {
@@ -13,6 +14,8 @@ impl Ledger {
     pub(super) fn first_waves(&self, editions: &Editions) -> Result<(Vec<Wave>, Wave), String> {
         let mut seen: Vec<_> = self.sightings.iter().map(|it| (it.frame.wave, it.frame.program.graph_id())).collect();
         seen.extend(self.applied.iter().map(|&(wave, edition)| (wave, editions.graphs[edition].1)));
+        let told: BTreeSet<Wave> = seen.iter().map(|&(wave, _)| wave).collect();
+        seen.extend(self.logged.graph_ids(self.heard).filter(|(wave, _)| !told.contains(wave)));
         seen.sort_unstable();
         seen.dedup();
         let (mut firsts, mut last) = (vec![0], 0);

@@ -52,6 +52,7 @@ pub(crate) struct Ledger {
     pub sink_lag_max: (Micros, Micros),
     pub updates_saved: u64,
     pub clocks: Times,
+    pub logged: super::logged::Logged,
     pub explanations: Vec<Explained>,
     pub archives: Vec<Exported>,
     pub(super) writers: Vec<Writer>,

@@ -1,4 +1,4 @@
-//! Checks that need nothing but what clients sent and received.
+//! Checks of what clients sent and received.
 //!
 //! The [`Ledger`] judges each answer as it arrives. After the run, [`audit`] plays the acknowledged batches through a
 //! sequential oracle and compares every value that any client saw.
@@ -9,6 +9,7 @@ mod coverage;
 mod determinism;
 mod history;
 mod ledger;
+mod logged;
 mod time;
 mod withheld;
 

@@ -5,7 +5,6 @@ use crate::time::{Micros, SECOND, seconds, unix_ms};
 use crate::world::Stage;
 use std::collections::BTreeMap;
 use wavefront_core::{Frame, Wave};
-use wavefront_graph::WaveTime;
 
 /// How far a wave's time may be from clocks that are right: the promised second, and the most that they are skewed.
 pub(super) const TIME_ERROR_MS_MAX: u64 = 1_000 + crate::scenario::SKEW_MS_MAX as u64;
@@ -70,14 +69,8 @@ impl Times {
         }
     }
 
-    /// All that a wave logged. If no frame told its median, the waves around it must show that it was the wave's time.
-    pub(super) fn after(&self, before: WaveTime, wave: Wave, time_ms: u64) -> Option<WaveTime> {
-        let clock_ms = match self.clocks.range(wave..).next() {
-            Some((&told, clock_ms)) if told == wave => clock_ms.unwrap_or(time_ms),
-            Some((_, Some(_))) => return None,
-            _ if before.clock_ms() != before.time_ms => return None,
-            _ => time_ms,
-        };
-        Some(before.then(time_ms, clock_ms))
+    /// The median that a wave with this time logged, if a frame told it.
+    pub(super) fn median_ms(&self, wave: Wave, time_ms: u64) -> Option<u64> {
+        self.clocks.get(&wave).map(|clock_ms| clock_ms.unwrap_or(time_ms))
     }
 }

@@ -188,6 +188,10 @@ impl<'a> Clients<'a> {
         self.check_acknowledgements(desk);
     }
 
+    pub fn final_wave(&self) -> Option<wavefront_core::Wave> {
+        self.final_read.wave()
+    }
+
     /// What some client still waits for, once the traffic has ended.
     pub fn unfinished_business(&mut self, desk: &mut Desk) -> Option<String> {
         if let Some(writer) = self.writers.iter().find(|writer| writer.logic.unsettled() > 0) {

@@ -231,6 +231,7 @@ impl Draw {
             sync_ms: self.pick(&[[0.05, 0.1], [0.4, 1.0], [0.4, 1.0], [2.0, 25.0]]),
             disk_mb_s: self.pick(&[50, 500]),
             disk_kb: None,
+            fixed_disks: false,
             takeover_ms: 0,
             skew_ms: self.pick(&[0, 20, 300]),
             drift_ppm: self.pick(&[0, 50, 1_000]),

@@ -170,6 +170,8 @@ pub struct Machines {
     /// Each disk's size is from this range. Without it, disks have no limit.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disk_kb: Option<[u64; 2]>,
+    /// Otherwise a disk is doubled when the log since the last checkpoint takes half of it.
+    pub fixed_disks: bool,
     /// How long a node's own thread is busy once it has won an election.
     pub takeover_ms: u64,
     /// Each clock is off, and runs fast or slow, by up to this much.
@@ -272,6 +274,7 @@ impl Default for Machines {
             sync_ms: [0.4, 1.0],
             disk_mb_s: 500,
             disk_kb: None,
+            fixed_disks: false,
             takeover_ms: 0,
             skew_ms: 20,
             drift_ppm: 50,

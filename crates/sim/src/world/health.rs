@@ -26,6 +26,7 @@ struct Standing {
     back_since: Option<Micros>,
     /// Whether its vote has counted since it last joined.
     member: bool,
+    has_been_member: bool,
     /// When, and at which saved wave, the leader was first seen not to list it.
     unlisted: Option<(Micros, Wave)>,
     /// Known to be in no roster.
@@ -144,7 +145,7 @@ impl Health {
         let is_replica = |status: &Status| status.nodes.iter().any(|entry| entry.votes && entry.name == name);
         let standing = &mut self.nodes[node];
         if !standing.counted && is_replica(status) && is_replica(&self.view) {
-            (standing.counted, standing.member) = (true, true);
+            (standing.counted, standing.member, standing.has_been_member) = (true, true, true);
             standing.damaged_in.take_if(|&mut run| run < standing.run);
         }
         let is_current =
@@ -205,7 +206,7 @@ impl Health {
 
     /// Whether the node may know that its disk is not intact. A newcomer's folder is empty too.
     pub fn may_refuse_vouch(&self, node: usize) -> bool {
-        !self.has_honest_disk(node) || !self.is_member(node)
+        !self.has_honest_disk(node) || !self.nodes[node].has_been_member
     }
 
     /// Whether the disks that are lost stay a minority of the smallest roster possible, if this one is lost too.

@@ -202,6 +202,11 @@ impl<'a> World<'a> {
         }
     }
 
+    /// The wave in which all signals were read, if the cluster came to rest.
+    pub fn final_wave(&self) -> Option<wavefront_core::Wave> {
+        self.clients.final_wave().filter(|_| self.phase == phases::Phase::Over)
+    }
+
     fn dispatch(&mut self, due: Due) {
         match due {
             Due::Packet(packet) => self.on_packet(packet),

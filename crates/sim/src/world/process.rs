@@ -162,6 +162,7 @@ impl World<'_> {
         let inputs = process.inbox.len() as u64;
         process.inbox.drain(..).for_each(|input| process.core.handle(clock, input));
         let wait = process.core.flush(clock, &mut outputs).saturating_sub(clock.mono_us);
+        self.ledger.logged.look(&process.core, machine.is_outgrown);
         process.steps += 1;
         if process.steps.is_multiple_of(STEPS_PER_CHECK)
             && let Err(condition) = process.core.invariant().and_then(|()| process.hub.hub.invariant())
@@ -332,7 +333,7 @@ impl World<'_> {
                 if machine.disk.is_crowded_with(bytes.len()) {
                     self.health.history.crowded.insert(node);
                 }
-                if machine.disk.grow_for(bytes.len()) {
+                if !self.scenario.machines.fixed_disks && machine.disk.grow_for(bytes.len()) {
                     self.stage.note("disk_enlarged", || node_name(node));
                 }
                 let transfer = bytes.len() as u64 / self.scenario.machines.disk_mb_s;
