@@ -1,0 +1,38 @@
+# No write for 5 s, or no output for 2 s, with a working majority (partly open)
+
+**Found by** the simulator's sweeps on 7880328 (K21, K28, K29).
+
+## Causes
+
+- **A. States were fetched 64 blobs at a time, however small.** Each stretch cost a round trip, so 200 KB in small blobs took a replay 2 s on long links.
+  Now 1,024 are asked for, within the same 4 MB. Tests: the regressions `replay-fetches-many-small-blobs`, `runner-fetches-many-small-blobs` and `crowd-resumes-from-many-small-blobs`.
+- **B. Each new roster makes the batches in the shards start again.** Nodes that returned one after another changed it more often than a batch could get through.
+  With shards it now stands for a second after a second of changes. That can delay a node's return by a second. Test: the regression `rosters-starve-the-shards`.
+- **C. Of newcomers that got their votes together, the nearest began to join alone,** and the rest waited for all state to be written twice more.
+  A join now waits up to 450 ms for them. Test: `newcomers_that_get_their_votes_together_join_together`.
+- **D. A join takes over 5 s (open).** Each step writes all state again, in four or five checkpoints. The simulator takes a newcomer for a member after 5 s, and its next fault then leaves no majority of the
+  true members. The status does not count on that newcomer. A newcomer that misses the others' checkpoint still joins after them.
+- **E. Several leaders are lost in a row (open).** Each costs an election, and the times add up.
+
+## Failures in seeds 0 to 400 of each scenario
+
+"Before" is 6d821d9. The causes are from the logs of one to three failing seeds.
+
+| Scenario | Symptom on 7880328 | Before | After | Cause | Now |
+|---|---|---|---|---|---|
+| 11927672 | no write | 8 | 1 | B, then E | open |
+| 11929702 | no write | 15 | 16 | D | open |
+| 11705959 | no write | 0 | 4 seeds pass | not known | `partitions-after-replacements` |
+| 11907761 | no write | 0 | 4 seeds pass | not known | `many-join-and-are-replaced` |
+| 11952980 | no write | 0 | 4 seeds pass | not known | `small-disks-are-replaced` |
+| 11986529 | late | 110 | 0 | A | `replay-fetches-many-small-blobs` |
+| 11770283 | late | 46 | 0 | A | `crowd-resumes-from-many-small-blobs` |
+| 11949299 | late | 2 | 0 | probably A | `runner-fetches-many-small-blobs` |
+| 11902919 | late | 60 | 10 | C, then D | open |
+| 11932263 | late | 2 | 1 | a replay after a lost leader and a muted link | open |
+| 11952983 | late | 0 | 0 | not known | `drain-during-a-change` |
+| four-leaders | late | 9 | 9 | E | open |
+
+Not counted, for lack of time: 11714273, 11908935, 11720920 and 11934684, whose own seeds passed before these fixes, and the two of 150 nodes, 11967413 and 11912622.
+
+**A wrong guess.** In 11929702 a candidate seemed to ignore a promise from a node that had missed its probe. The packets showed that it had them all, and that one was a newcomer's.
