@@ -10,4 +10,5 @@ The same held for the readers of a `register` whose increments moved while its v
 **Fix.** An input is also a cause if it passed on a change for another time than the wave's, and this reader reads such changes.
 
 **Test.** `changes/explain_hides_the_cause_of_a_correction`. The simulator's check takes such a cause only if its oracle has a dated change there or upstream.
+It demands one where a register has taken an increment back, since a second reader found that it would pass without the fix.
 At first it asked for a dated write, but an undated one can move a register's earlier increments too.

@@ -12,6 +12,7 @@ use super::placement::Placement;
 use super::quarantine::Inspector;
 use super::seeding::Seeding;
 use super::space::Allowance;
+use super::editors::Editors;
 use crate::context::Context;
 use crate::context::job::JobId;
 use crate::dataflow::outlet::Outlet;
@@ -40,8 +41,8 @@ const HOLD_US: Micros = 700_000;
 const HOLDS_MAX: u32 = 3;
 /// Every cell costs its messages in every wave, so past this many they get larger instead.
 const PARTS_PER_NODE_MAX: usize = 4;
-/// A node hears of the program, asks a shard, and that saves a blob and offers it.
-const WRITE_ROUND_TRIPS: Micros = 3;
+/// A node hears of the program, asks a shard, and that saves a blob and offers it. Each may wait for a link and a disk.
+const WRITE_STEPS: Micros = 4;
 const EDITS_REMEMBERED: usize = 1_000;
 
 pub struct Changes {
@@ -53,6 +54,7 @@ pub struct Changes {
     /// What was asked for, and by whom. `None` for a new cut of the same graph.
     apply: Option<Apply>,
     askers: Vec<(NodeId, u64)>,
+    editors: Editors,
     /// The editions that this leader's latest edits led from and to, the newest first.
     begun: VecDeque<(u64, u64)>,
     /// From the previous program to the present one.
@@ -96,7 +98,7 @@ struct Next {
 
 impl Changes {
     pub fn new(program: &Program) -> Self {
-        let (stage, apply, askers, begun, bridge, unsplit) = Default::default();
+        let (stage, apply, askers, editors, begun, bridge, unsplit) = Default::default();
         let (since_us, stage_wave, size, rules_due_us, writers_turn_us) = Default::default();
         let cut_for = program.nodes;
         Self {
@@ -105,6 +107,7 @@ impl Changes {
             stage_wave,
             apply,
             askers,
+            editors,
             begun,
             bridge,
             cut_for,
@@ -147,13 +150,16 @@ impl Leader {
         self.program.graph().rule_set() == RuleSet::NEWEST
     }
 
-    /// A node asks again and again until it has the outcome. One whose change must wait its turn is not remembered.
+    /// A node asks again and again until it has the outcome. Those whose changes must wait take turns.
     pub(super) fn on_apply(&mut self, cx: &mut Context, from: NodeId, ticket: u64, apply: Apply) {
         self.send(cx, from, LeaderMessage::Working { ticket });
-        let must_wait = !matches!(self.changes.stage, Stage::Idle) || !self.has_newest_rules();
+        let is_busy = !matches!(self.changes.stage, Stage::Idle) || !self.has_newest_rules();
         let (changes, present) = (&mut self.changes, self.program.graph_id());
-        if must_wait {
-            changes.askers.extend((changes.apply.as_ref() == Some(&apply)).then_some((from, ticket)));
+        if changes.apply.as_ref() == Some(&apply) {
+            return changes.askers.push((from, ticket));
+        }
+        let would_begin = apply.graph_id() != present && apply.base == self.program.edition();
+        if (is_busy || would_begin) && !changes.editors.take_turn(cx, from, is_busy) {
             return;
         }
         changes.askers.push((from, ticket));
@@ -402,7 +408,7 @@ impl Leader {
         let assignments = self.placement.after_change(&bridge, shards);
         self.checkpoints.switch(checkpoint, bytes, blob_refs);
         self.changes.unsplit.clear();
-        let turn_us = cx.allow(OVERDUE) + WRITE_ROUND_TRIPS * self.peers.round_trip_max_us();
+        let turn_us = cx.allow(OVERDUE) + WRITE_STEPS * self.peers.round_trip_max_us().max(self.saver.latency_us);
         self.changes.writers_turn_us = (shards > 0).then(|| cx.mono_us() + turn_us);
         self.dedup_table.lift_quarantines(&bridge);
         (self.sequencer.tail, self.sequencer.shares) = (Default::default(), Outlet::new(self.sequencer.last, true));

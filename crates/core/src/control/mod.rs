@@ -11,6 +11,7 @@ mod clock;
 mod collection;
 mod commands;
 mod desk;
+mod editors;
 mod enrolment;
 mod fences;
 mod fitness;

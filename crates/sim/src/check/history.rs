@@ -5,7 +5,7 @@ use crate::time::{Micros, seconds};
 use std::sync::Arc;
 use wavefront_core::Wave;
 use wavefront_core::history::{Account, Archive, Explanation, Written};
-use wavefront_graph::{Kinds, SignalId, Value};
+use wavefront_graph::{Change, Kinds, SignalId, Value};
 use wavefront_workload::Oracle;
 
 pub(crate) struct Explained {
@@ -71,10 +71,13 @@ impl Explained {
             );
             let has_a_reading = |&source: &SignalId| oracle.seen(source).changes.iter().any(|it| it.at_ms.is_some());
             let former = Vec::from_iter(former.into_iter().chain(graph.former_prices(id).filter(has_a_reading)));
-            // The oracle does not follow a change of the past from reactor to reactor. It knows where one began.
+            // The oracle does not follow a change of the past from reactor to reactor. It knows where one began, and
+            // the increments that were taken back.
             let is_backdated = |&&input: &&SignalId| {
                 let is_named = causes.iter().any(|cause| cause == graph.name(input));
-                is_named && !graph.is_source(input) && has_a_dated_change_behind(oracle, input)
+                let is_taken_back = |it: &Change<Value>| it.origin.is_none() && it.old.is_some() && it.at_ms.is_some();
+                let is_owed = graph.kind(input) == "register" && oracle.seen(input).changes.iter().any(is_taken_back);
+                is_owed || (is_named && !graph.is_source(input) && has_a_dated_change_behind(oracle, input))
             };
             let inputs = graph.inputs(id).iter().chain(&former);
             let mut owed: Vec<&str> =
