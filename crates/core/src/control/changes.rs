@@ -6,13 +6,13 @@
 
 use super::Leader;
 use super::checkpoints::Checkpoints;
+use super::editors::Editors;
 use super::hold::Hold;
 use super::jobs::{Carried, Pack};
 use super::placement::Placement;
 use super::quarantine::Inspector;
 use super::seeding::Seeding;
 use super::space::Allowance;
-use super::editors::Editors;
 use crate::context::Context;
 use crate::context::job::JobId;
 use crate::dataflow::outlet::Outlet;
