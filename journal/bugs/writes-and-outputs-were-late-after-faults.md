@@ -36,8 +36,3 @@
 Not counted, for lack of time: 11714273, 11908935, 11720920 and 11934684, whose own seeds passed before these fixes, and the two of 150 nodes, 11967413 and 11912622.
 
 **A wrong guess.** In 11929702 a candidate seemed to ignore a promise from a node that had missed its probe. The packets showed that it had them all, and that one was a newcomer's.
-
-## Seed 77130027 (open)
-
-After a power cut all three nodes are ready and save waves, but no write is acknowledged for 5 s. Two writers are told thousands of times that their batches leave a gap.
-Whether the writers' logic or the node is at fault is not known, and no fix was tried. **Test:** `scenarios/open/77130027.toml`.
