@@ -93,8 +93,9 @@ impl Instance {
     /// The evaluation before the first wave, on each input's first value.
     pub fn start<'a>(&mut self, values: impl IntoIterator<Item = &'a Value>) -> &Value {
         self.load(values.into_iter().map(|value| Seen { value, changes: &[] }), false);
-        self.end_wave();
+        self.board.signals.iter_mut().for_each(Live::end_wave);
         self.run(&[], Moment::START);
+        self.board.recent.clear();
         &self.value
     }
 
@@ -119,7 +120,7 @@ impl Instance {
         &self.value
     }
 
-    /// Before the first step after a change of the graph: the last few updates of each key of an input that is a source.
+    /// Before the start, or the first step after a change of the graph: the last few updates of each key of an input that is a source.
     #[doc(hidden)]
     pub fn offer_recent(&mut self, input: usize, changes: Vec<Change<Value>>) {
         self.board.recent.insert(input as u32, Box::new(move || changes.clone()));

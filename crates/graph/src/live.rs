@@ -47,6 +47,8 @@ pub struct Board {
     pub(crate) has_looked_back: std::cell::Cell<bool>,
     /// For the reactor that runs: see [`habits`](crate::author::habits).
     pub(crate) habits: std::cell::Cell<u8>,
+    /// By input, the places of its `amends`.
+    pub(crate) amend_places: std::cell::RefCell<BTreeMap<std::sync::Arc<str>, Vec<usize>>>,
     pub(crate) shows_former: std::cell::Cell<bool>,
 }
 

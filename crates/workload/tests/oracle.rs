@@ -237,6 +237,7 @@ fn they_agree_on_registers_whose_sources_are_moved_and_replaced() {
         let mut spec = with_other_meters(&pair.graph, random);
         spec.sources.choose_mut(random).unwrap().merge =
             *[Merge::Last, Merge::Sum, Merge::SumByKey].choose(random).unwrap();
+        spec.reactors.iter_mut().filter(|_| random.random_ratio(1, 5)).for_each(|it| it.name.push('+'));
         spec.reactors.retain(|it| {
             it.kind == "register" && it.inputs.iter().all(|it| spec.sources.iter().any(|source| source.name == *it))
         });
@@ -293,14 +294,17 @@ fn a_rise_beyond_64_bits_counts_in_full_until_it_is_corrected() {
 
 #[test]
 fn an_input_of_a_peak_takes_back_only_its_own_updates() {
-    let mut pair = Pair::new(&metered("a"));
-    read(&mut pair, 1, 1, 100);
-    read(&mut pair, 2, 2, 150);
-    let mut without_a = metered("b");
-    without_a.reactors.retain(|it| ["b", "peak"].contains(&it.name.as_str()));
-    pair.change(Graph::new(&without_a, pair.graph.kinds()).unwrap());
-    read(&mut pair, 3, 2, 110);
-    assert_eq!(pair.oracle.value(pair.graph.find("peak").unwrap()), &Value::Int(50));
+    // If `a` stays, the peak gets its correction of the update that it saw.
+    for (a_stays, peak) in [(false, 50), (true, 10)] {
+        let mut pair = Pair::new(&metered("a"));
+        read(&mut pair, 1, 1, 100);
+        read(&mut pair, 2, 2, 150);
+        let mut spec = metered("b");
+        spec.reactors.retain(|it| a_stays || ["b", "peak"].contains(&it.name.as_str()));
+        pair.change(Graph::new(&spec, pair.graph.kinds()).unwrap());
+        read(&mut pair, 3, 2, 110);
+        assert_eq!(pair.oracle.value(pair.graph.find("peak").unwrap()), &Value::Int(peak));
+    }
 }
 
 fn with_other_prices(graph: &Graph, random: &mut impl Rng) -> GraphSpec {

@@ -60,8 +60,10 @@ class Metering:
         self.stays = [{"dial": dial, "dates": {}, "joined": {}, "left": None} for dial in spec["inputs"]]
         self.counted, self.hours = collections.Counter(), []
 
-    def follow(self, spec: dict, time_ms: int, readings: dict) -> None:
+    def follow(self, spec: dict, time_ms: int, readings: dict, lost: set[str]) -> None:
         self.kind = spec["kind"]
+        # A new one goes on from the last readings of the dials that another has lost.
+        self.stays = [stay for stay in self.stays if self.hours or stay["dial"] not in lost]
         self.hours.append((time_ms, spec.get("params", {}).get("interval_ms", 0) // HOUR_MS))
         for dial in DIALS:
             present, times = self.present(dial), spec["inputs"].count(dial)
@@ -103,8 +105,10 @@ class Model:
         return {dial: self.state[dial].get("seen", {}) for dial in DIALS}
 
     def follow_meters(self, time_ms: int, names: Iterable[str]) -> None:
+        meters = [(self.state[name], spec["inputs"]) for name, spec in self.graph.items() if name[0] == "m"]
+        lost = {stay["dial"] for state, inputs in meters for stay in state.stays if stay["dial"] not in inputs}
         for name in filter(lambda name: name[0] == "m", names):
-            self.state[name].follow(self.graph[name], time_ms, self.readings())
+            self.state[name].follow(self.graph[name], time_ms, self.readings(), lost)
 
     def shape(self, graph, name):
         return graph[name].get("kind") or graph[name]["merge"]
@@ -331,6 +335,9 @@ def test():
     )
     graph |= {dial: source(dial, merge="sum_by_key", initial=0) for dial in DIALS}
     for _ in range(12):
+        graph = mutate(rng, graph, 0)
+    # One sink asks for these from the first wave on.
+    while not any(name.startswith("r/1") for name in graph):
         graph = mutate(rng, graph, 0)
     settings = (
         ["cell_state_bytes=60000", "large_state_bytes=4000", "blob_bytes=16384", "history_memory_bytes=200000"]

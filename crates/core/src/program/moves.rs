@@ -78,6 +78,7 @@ impl Moves {
         };
         for &signal in &bridge.started {
             order(signal, true, true);
+            new.graph.taken_over_sources(signal).into_iter().for_each(|source| order(source, true, true));
             new.graph.inputs(signal).iter().for_each(|&input| order(input, false, true));
             new.graph.formula_sources(signal).into_iter().for_each(|source| order(source, true, true));
         }

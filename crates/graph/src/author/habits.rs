@@ -38,6 +38,11 @@ impl Habits {
     pub fn begin(&mut self, board: &Board, inputs_are_new: bool) {
         self.missed.take_if(|_| inputs_are_new);
         board.habits.set(0);
+        let mut places = board.amend_places.borrow_mut();
+        places.clear();
+        for (place, amend) in board.amends.iter().enumerate() {
+            places.entry(amend.input.clone()).or_default().push(place);
+        }
         board.shows_former.set(self.shown == APART);
     }
 

@@ -120,9 +120,10 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
     {
         self.board.note(if self.former.is_some() { AMENDED } else { APART * u8::from(!self.list.is_empty()) });
         let is_first = || self.list.iter().position(|&slot| slot == self.slot) == Some(self.index);
-        let name = (!self.board.amends.is_empty() && (self.former.is_some() || is_first())).then(|| self.name());
-        let amends = self.board.amends.iter().filter(move |amend| Some(&*amend.input) == name);
-        self.listed_changes().chain(amends.map(|amend| typed(&amend.change)))
+        let board = self.board;
+        let places = (!board.amends.is_empty()).then(|| board.amend_places.borrow().get(self.name()).cloned());
+        let places = places.flatten().filter(|_| self.former.is_some() || is_first()).unwrap_or_default();
+        self.listed_changes().chain(places.into_iter().map(move |place| typed(&board.amends[place].change)))
     }
 
     /// Without its [amends](crate::counted).

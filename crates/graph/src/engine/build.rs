@@ -49,12 +49,16 @@ impl Engine {
         for (slot, state) in states.into_iter().enumerate() {
             let id = engine.ids[slot];
             let is_owned = owned.binary_search(&id).is_ok();
+            if state.is_none() && is_owned && !graph.is_source(id) {
+                engine.offer_taken_over(id, &metered);
+            }
             let started = match state {
                 _ if engine.graph.is_source(id) => engine.start_source(slot, state),
                 Some(import) if !is_owned => Ok(import.value),
                 _ => on_reactor(&graph, id, || engine.start_reactor(slot, state, &pasts, &mut wirings)),
             };
             let value = started.map_err(|error| refusal(&engine.graph, id, &error))?;
+            engine.board.recent.clear();
             engine.set(slot, value);
             engine.board.signals[slot].end_wave();
         }

@@ -5,7 +5,7 @@ use super::{Engine, SignalState, Source};
 use crate::chunk::scoped;
 use crate::graph::SourceSetup;
 use crate::series::stamp;
-use crate::{Change, Merge, Value};
+use crate::{Change, Merge, SignalId, Value};
 use std::collections::{BTreeMap, VecDeque};
 
 /// Of each key.
@@ -23,13 +23,21 @@ impl Engine {
     /// Only a reactor knows which of its inputs are new to it, so a state is read when one asks.
     pub(super) fn offer_recent(&mut self, states: BTreeMap<u32, SignalState>) {
         if self.reactors.iter().any(|owned| owned.runner.is_outdated()) {
-            for (slot, state) in states {
-                let (graph, id) = (self.graph.clone(), self.ids[slot as usize]);
-                self.board
-                    .recent
-                    .insert(slot, Box::new(move || recent(graph.source_setup(id), &state).unwrap_or_default()));
-            }
+            states.into_iter().for_each(|(slot, state)| self.offer(slot, state));
         }
+    }
+
+    /// Before a new reactor starts.
+    pub(super) fn offer_taken_over(&mut self, id: SignalId, states: &BTreeMap<u32, SignalState>) {
+        for source in self.graph.taken_over_sources(id) {
+            let slot = self.ids.get_index_of(&source).expect("an input is held") as u32;
+            states.get(&slot).into_iter().for_each(|state| self.offer(slot, state.clone()));
+        }
+    }
+
+    fn offer(&mut self, slot: u32, state: SignalState) {
+        let (graph, id) = (self.graph.clone(), self.ids[slot as usize]);
+        self.board.recent.insert(slot, Box::new(move || recent(graph.source_setup(id), &state).unwrap_or_default()));
     }
 }
 

@@ -10,8 +10,8 @@ const REMEDY: &str = "give it an `initial`, or `\"starts_empty\": true` so that 
 /// Alarms that may be on at a graph's start because of sources that may have left out `initial`.
 #[derive(Default)]
 pub struct Doubted {
+    /// All three are rising.
     alarms: Vec<SignalId>,
-    /// These two are rising.
     unset: Vec<SignalId>,
     /// What they rest on that the change touches or leads to.
     affected: Vec<SignalId>,
@@ -53,6 +53,7 @@ impl Doubted {
         let (mut alarms, standard): (Vec<_>, _) = alarms.into_iter().partition(|alarm| has_own_code[alarm.index()]);
         let blamed = blamed(graph, standard, &unset, &|source| unwritten(graph, source), &|_, _| None);
         alarms.extend(blamed.into_iter().map(|(alarm, _)| alarm));
+        alarms.sort_unstable();
         let signals = upstream(graph, alarms.iter().copied());
         unset.retain(|source| signals.contains(source));
         Self { alarms, unset, affected: signals.into_iter().filter(|id| is_affected[id.index()]).collect() }
@@ -83,7 +84,7 @@ impl Doubted {
         let kept = |id: SignalId, inputs: &[Value]| {
             let is_stateless = graph.setup(id).is_stateless(graph.rule_set());
             let may_jump = self.affected.binary_search(&id).is_ok() && (is_stateless || is_resting[id.index()]);
-            if may_jump || self.alarms.contains(&id) || (is_stateless && !graph.has_own_kind(id)) {
+            if may_jump || self.alarms.binary_search(&id).is_ok() || (is_stateless && !graph.has_own_kind(id)) {
                 return failed(id);
             }
             let is_blind = |input: &&Value| matches!(input, Value::Error(cause) if cause.ends_with(REMEDY));

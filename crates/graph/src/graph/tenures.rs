@@ -63,6 +63,19 @@ impl Graph {
         }
     }
 
+    /// The sources of a `register` or an `energy` that another has lost. If it is new, it goes on from their last updates.
+    #[doc(hidden)]
+    pub fn taken_over_sources(&self, id: SignalId) -> Vec<SignalId> {
+        if self.tenures.is_empty() || !self.keeps_samples(id) {
+            return Vec::new();
+        }
+        let was_lost = |&input: &SignalId| {
+            let is_former = |&it: &SignalId| it != id && self.keeps_samples(it) && self.has_lost(it, input);
+            self.is_source(input) && self.readers(input).iter().any(is_former)
+        };
+        self.inputs(id).iter().copied().filter(was_lost).collect()
+    }
+
     /// The inputs in its list, if it may add up their updates.
     #[doc(hidden)]
     pub fn summed_inputs(&self, id: SignalId) -> impl Iterator<Item = SignalId> {

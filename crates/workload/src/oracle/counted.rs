@@ -89,6 +89,17 @@ impl Oracle {
         }
     }
 
+    /// The places of a new `register`'s or `energy`'s sources that another of those has lost.
+    pub(super) fn taken_over(&self, id: SignalId) -> Vec<(usize, SignalId)> {
+        let graph = &*self.graph;
+        let was_lost = |input| {
+            let mut readers = self.counts.range((input, SignalId(0))..=(input, SignalId(u32::MAX)));
+            readers.any(|(&(_, reader), count)| count.times == 0 && has_increments(graph, reader))
+        };
+        let inputs = graph.inputs(id).iter().copied().enumerate().take_while(|_| has_increments(graph, id));
+        inputs.filter(|&(_, input)| graph.is_source(input) && was_lost(input)).collect()
+    }
+
     pub(super) fn begin_counts(&mut self, time: WaveTime) {
         self.name_counts();
         for count in self.counts.values_mut().filter(|count| count.times_before != count.times) {

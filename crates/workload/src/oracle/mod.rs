@@ -154,8 +154,14 @@ impl Oracle {
         if model.as_ref().is_none_or(Model::is_timed) {
             mark(&mut self.timed, &[id]);
         }
+        let taken_over = self.taken_over(id);
         let (value, reactor) = match model {
             Some(mut model) => {
+                if let Model::Register { register, .. } = &mut model {
+                    for (_, input) in taken_over {
+                        register.join(self.graph.name(input), self.mergers[input.index()].recent());
+                    }
+                }
                 if let Model::Bill(bill) = &mut model {
                     bill.price.present.recall(&self.mergers);
                 }
@@ -163,6 +169,9 @@ impl Oracle {
             }
             None => {
                 let mut instance = Box::new(self.graph.instance(id));
+                for (place, input) in taken_over {
+                    instance.offer_recent(place, self.mergers[input.index()].recent());
+                }
                 let values = self.graph.inputs(id).iter().map(|input| &self.signals.values[input.index()]);
                 (instance.start(values).clone(), Reactor::Foreign(instance))
             }

@@ -18,7 +18,7 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
             amends.entry(name_hash(&amend.input)).or_default().push((amend.sort, change));
         }
         if wave.inputs_are_new() {
-            self.relist(inputs, wave.is_start());
+            self.relist(inputs);
             self.former.retain(|name, _| amends.contains_key(name));
         }
         let Self { total, inputs: present, former, aside, tunings, count, unknown_ms } = self;
@@ -28,14 +28,16 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
         let mut round = Round { total, aside, count, unknown_ms, tunings, retuned_ms, wave };
         let is_retuned = retuned_ms.is_some();
         let (mut relayed, mut places) = (BTreeSet::new(), BTreeMap::<u64, u32>::new());
+        for input in inputs.changed().take_while(|_| !amends.is_empty()) {
+            *places.entry(name_hash(input.name())).or_default() += 1;
+        }
         for input in inputs.iter().take_while(|_| is_retuned).chain(inputs.changed().take_while(|_| !is_retuned)) {
             let (name, is_source) = (name_hash(input.name()), input.signal().role.is_source());
             let mut undone = BTreeSet::new();
             if let Some(amends) = amends.get(&name).filter(|_| !is_source) {
                 // The places that it got last are those that never counted an increment.
-                let times = inputs.changed().filter(|other| other.name() == input.name()).count() as u32;
-                let place = places.entry(name).and_modify(|place| *place += 1).or_default();
-                let own = amends.iter().filter(|(sort, _)| *sort == Amending::Undoes(times.wrapping_sub(*place + 1)));
+                let later = *places.entry(name).and_modify(|left| *left = left.saturating_sub(1)).or_default();
+                let own = amends.iter().filter(|(sort, _)| *sort == Amending::Undoes(later));
                 undone.extend(own.map(|(_, change)| (change.meter(), change.at_ms)));
             }
             let changes = input.listed_changes().filter(|change| !undone.contains(&(change.meter(), change.at_ms)));
@@ -52,7 +54,7 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
         }
     }
 
-    fn relist(&mut self, inputs: &View<Updates<N>>, is_start: bool) {
+    fn relist(&mut self, inputs: &View<Updates<N>>) {
         let join = |input: InputView<N, _>| {
             if !input.signal().role.is_source() {
                 // A reactor remembers no increments to go on from, so its last stay goes on.
@@ -60,7 +62,7 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
                 stay.meters.values_mut().for_each(|meter| meter.left_stamp = None);
                 return stay;
             }
-            let recent = if is_start { Vec::new() } else { input.recent() };
+            let recent = input.recent();
             let keys = recent.chunk_by(|one, next| one.key == next.key);
             let meters = keys.map(|recent| (recent[0].key, Meter::joining(recent, &self.tunings))).collect();
             Metered { meters, ..Metered::default() }
