@@ -1,14 +1,16 @@
-# Old copies around a power cut lose acknowledged writes, with `old_images_max = 0` (open)
+# An emptied machine believed an old copy of its folder, with `old_images_max` lowered
 
-**Found by** the simulator, in seed 77130027. It was not tried on real processes.
+**Found by** the simulator, in seed 77130027, and then repeated on real processes.
 
-**How it shows.** Of three nodes, n0 and n2 save wave 51 while n1 is cut off, and its batch is acknowledged. n0 restarts on an old copy, and logs `folder_is_old`.
-It is rolled back, all lose power, and it gets another old copy. It does not log `folder_is_old` again. While n2 is paused, n0 and n1 elect n0, which goes on from wave 49.
-The writers are then told for ever that their batches leave a gap. The simulator reports only that no write is acknowledged.
+**How it showed.** Two of three nodes saved a batch. One of them was emptied, anchors and all, started, and was then given an old copy of its folder. It did not log `folder_is_old`.
+While the other witness was away, it helped to elect a leader without the batch. With the default setting, that election waits for the third node.
+The simulator reported only that no write was acknowledged, since the writers were told that their batches left a gap.
 
-**Cause.** Not shown. Either n0 escaped its anchors, which that setting says that no node does, so that the simulator was unfair. Or n0 forgot that it was damaged, and should not have.
-With the default setting, two restarted nodes of three do not elect without the third.
+**Cause.** The empty node had written an anchor, and the copy did not match it. But an anchor on disk may lag, so segments that it names are excused if the folder has gone past them.
+Those of a node that has only waited hold no wave, so any folder with a higher segment had gone past them.
 
-**Not tried.** No fix, for lack of time.
+**Fix.** An anchor that names no cluster excuses nothing in a folder that has a roster. A node's first roster is anchored on disk at once, so its own anchor cannot lag like that.
 
-**Test.** `scenarios/open/77130027.toml`.
+**What is left.** An emptied machine that gets the copy before it has written any anchor has escaped its anchors, and counts against `old_images_max`.
+
+**Tests.** `operator/emptied_machine_believes_an_old_folder`, and `scenarios/regressions/old-folder-on-an-emptied-machine.toml`. Both fail without the fix.

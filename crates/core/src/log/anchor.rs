@@ -75,12 +75,14 @@ impl Claim {
         self.anchor.seals.keys().next_back().copied().unwrap_or(0)
     }
 
-    fn convicts(&self, folder: &BTreeMap<u64, Seal>, floor: Wave) -> bool {
+    fn convicts(&self, folder: &BTreeMap<u64, Seal>, floor: Wave, has_roster: bool) -> bool {
+        // A first roster goes to the anchor on disk at once, so a folder with one cannot have left this anchor behind.
+        let may_lag = self.anchor.tie.is_some() || !has_roster;
         // It may have been deleted, or have rotted unread.
         let is_outlived = |(&segment, seal): (&u64, &Seal)| {
             seal.last_wave <= floor && folder.last_key_value().is_some_and(|(&newest, _)| newest > segment)
         };
-        !self.open.iter().all(is_outlived)
+        !self.open.iter().all(|seal| may_lag && is_outlived(seal))
     }
 }
 
@@ -169,7 +171,14 @@ impl Anchors {
 
     /// Call this once the folder is loaded. It raises `segment` past all that the anchors name, so that no older copy
     /// can look newer than what is written from now on.
-    pub fn judge(&mut self, cx: &Context, config: &Config, floor: Wave, segment: &mut u64) -> Verdict {
+    pub fn judge(
+        &mut self,
+        cx: &Context,
+        config: &Config,
+        floor: Wave,
+        has_roster: bool,
+        segment: &mut u64,
+    ) -> Verdict {
         let is_own = |claim: &Claim| claim.anchor.cluster_name == config.cluster && claim.anchor.node == cx.me;
         let (in_memory, on_disk) = (self.in_memory.take().filter(is_own), self.on_disk.take().filter(is_own));
         let claims = || in_memory.iter().chain(&on_disk);
@@ -185,7 +194,7 @@ impl Anchors {
         };
         match in_memory.as_ref().filter(is_latest) {
             Some(claim) if crate::types::planted!(cx, AnyFolderVerified) => Verdict::Verified(claim.anchor.incarnation),
-            _ if claims().any(|claim| claim.convicts(&self.seals, floor)) => Verdict::Old,
+            _ if claims().any(|claim| claim.convicts(&self.seals, floor, has_roster)) => Verdict::Old,
             Some(claim) if !claim.open.contains_key(&claim.newest()) => Verdict::Verified(claim.anchor.incarnation),
             _ => Verdict::Unknown,
         }

@@ -26,7 +26,7 @@ impl Stored {
         // Nothing rests on what a node wrote before it was last readmitted.
         let was_readmitted = std::mem::take(&mut self.returns).get(&cx.me) == Some(&true);
         let is_unreadable = self.damage_through > self.floor && !was_readmitted;
-        match self.anchors.judge(cx, config, self.floor, &mut self.segment) {
+        match self.anchors.judge(cx, config, self.floor, self.identity.is_some(), &mut self.segment) {
             Verdict::Verified(earlier) if !is_unreadable => {
                 cx.incarnation = successor(earlier, cx.rng.random());
                 cx.info("restart_verified", "the data folder has all that this node ever synced".into());
