@@ -5,22 +5,23 @@
 
 use super::checkpoints::Checkpoints;
 use crate::context::Context;
-use crate::types::timeout::PROMISE;
+use crate::types::timeout::{BEHIND, PROMISE};
 use crate::types::{Micros, Wave};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct Arrears {
-    /// By sink: a node has found nothing for it after the first wave, up to the second.
-    quiet: BTreeMap<String, (Wave, Wave)>,
+    /// By sink: a node has found nothing for it after the first wave, up to the second. And when it said so,
+    /// which it does again and again while the sink is connected.
+    quiet: BTreeMap<String, ((Wave, Wave), Micros)>,
     /// The sink that is furthest behind, and since when any has been in arrears.
     worst: Option<(String, Micros)>,
     refuses_writes: bool,
 }
 
 impl Arrears {
-    pub fn on_quiet(&mut self, sink: String, span: (Wave, Wave)) {
-        self.quiet.insert(sink, span);
+    pub fn on_quiet(&mut self, cx: &Context, sink: String, span: (Wave, Wave)) {
+        self.quiet.insert(sink, (span, cx.mono_us()));
     }
 
     pub fn has_any(&self) -> bool {
@@ -40,10 +41,10 @@ impl Arrears {
         sinks: &BTreeMap<String, Wave>,
         (tight_through, full_through): (Wave, Wave),
     ) {
-        self.quiet.retain(|sink, _| sinks.contains_key(sink));
+        self.quiet.retain(|sink, (_, told_us)| sinks.contains_key(sink) && !cx.is_past(*told_us, BEHIND));
         // A sink that gets no frames has nothing to commit, and would stop writes for good.
         let owed_after = |sink: &String, position: Wave| match self.quiet.get(sink) {
-            Some(&(after, through)) if after <= position => position.max(through),
+            Some(&((after, through), _)) if after <= position => position.max(through),
             _ => position,
         };
         let holding = sinks.iter().filter(|(_, position)| tight_through > 0 && **position >= checkpoints.history());

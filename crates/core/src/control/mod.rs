@@ -131,7 +131,7 @@ impl Leader {
     pub fn on_follower_message(&mut self, cx: &mut Context, from: NodeId, message: FollowerMessage) {
         match message {
             FollowerMessage::Report(report) => self.on_report(cx, from, report),
-            FollowerMessage::QuietSink { sink, span } => self.retention.arrears.on_quiet(sink, span),
+            FollowerMessage::QuietSink { sink, span } => self.retention.arrears.on_quiet(cx, sink, span),
             FollowerMessage::WantProgram => _ = self.told.lacking_program.insert(from),
             FollowerMessage::WantSeed(cell, process) => {
                 self.seeding.on_want_seed(cx, scene!(self), &self.inspector, from, cell, process)

@@ -45,7 +45,7 @@ impl Leader {
     /// When the next wave is to be closed.
     pub(super) fn wave_due_us(&self, cx: &Context) -> Micros {
         let Some(closed_us) = self.pace.closed_us() else { return 0 };
-        let wants_checkpoint = self.membership.wants_checkpoint && self.checkpoints.is_idle();
+        let wants_checkpoint = self.membership.wants_checkpoint && self.checkpoints.is_idle() && !self.awaits_room();
         let is_asked = self.desk.has_questions(cx, self.has_newest_rules())
             || !self.offers.is_empty()
             || self.desk.awaits_wave_after(self.sequencer.last);
