@@ -8,6 +8,6 @@
 
 **Fix.** Nodes whose changes wait get a place in a line (`control/editors.rs`). One keeps it while it plans its edit anew, and loses it after 2 s without asking.
 
-**Cost.** Editors on several nodes get about one edit a second between them. One that gives up can hold up the next for 2 s.
+**Cost.** Editors on several nodes get under two edits a second between them, where a tester had got nine. Those on one node share its place. One that gives up can hold up the next for 2 s.
 
 **Test.** `operator/one_editor_starves_another`. The edit took 1.3 s.

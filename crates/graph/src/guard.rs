@@ -35,7 +35,6 @@ pub enum Activity {
 pub enum Stop {
     Overflowed,
     Aborted,
-    Greedy,
     TimedOut { after_ms: u64 },
 }
 
@@ -44,7 +43,6 @@ impl fmt::Display for Stop {
         match self {
             Self::Overflowed => out.write_str("overflowed its stack"),
             Self::Aborted => out.write_str("tried to abort the process"),
-            Self::Greedy => out.write_str("took over half of its node's free memory"),
             Self::TimedOut { after_ms } => write!(out, "ran for more than {after_ms} ms"),
         }
     }

@@ -44,7 +44,7 @@ pub use shared_frame::SharedFrame;
 pub use start::{Error, Options, run};
 pub use subscription::Subscription;
 pub use wavefront_proto::CLUSTER_KEY;
-pub use workers::{Metered, guard_authors_code};
 
 /// Begins a writer's name that goes on with a word, a slash and a source. No holder's name has a slash.
 pub const SHARED_MARK: &str = "import-mark/";
+pub use workers::guard_authors_code;

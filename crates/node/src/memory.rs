@@ -36,9 +36,7 @@ pub fn watch(mailbox: &Arc<Mailbox>, limit: Option<u64>) -> io::Result<()> {
     let gauge = move || {
         while let Some(mailbox) = mailbox.upgrade() {
             let own = || Some(Room { total: limit?, free: limit?.saturating_sub(process::resident_bytes()?) });
-            let fatal = Vec::from_iter(machine().into_iter().chain(control_groups()));
-            crate::workers::note_free_memory(fatal.iter().map(|room| room.free).chain(free_under_ulimit()).min());
-            let rooms = fatal.into_iter().chain(own());
+            let rooms = machine().into_iter().chain(control_groups()).chain(own());
             let level = rooms.map(|room| room.level(present)).max().unwrap_or_default();
             if std::mem::replace(&mut present, level) != level {
                 mailbox.send(Message::Input(Input::Memory(level)));
@@ -53,12 +51,6 @@ pub fn watch(mailbox: &Arc<Mailbox>, limit: Option<u64>) -> io::Result<()> {
 fn machine() -> Option<Room> {
     let kilobytes = fs::read_to_string("/proc/meminfo").ok()?;
     Some(Room { total: field(&kilobytes, "MemTotal:")? << 10, free: field(&kilobytes, "MemAvailable:")? << 10 })
-}
-
-/// It counts what is only reserved too, and so does not say when writes should stop.
-fn free_under_ulimit() -> Option<u64> {
-    let limit = rustix::process::getrlimit(rustix::process::Resource::Data).current?;
-    Some(limit.saturating_sub(field(&fs::read_to_string("/proc/self/status").ok()?, "VmData:")? << 10))
 }
 
 /// Those of version 2 that the process is in, and that have a limit. Cached files count as free.

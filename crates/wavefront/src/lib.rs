@@ -31,13 +31,12 @@ mod reactors_manual {}
 pub use app::App;
 pub use wavefront_client as client;
 pub use wavefront_graph::*;
-pub use wavefront_node::Metered;
 pub use wavefront_sim as sim;
 
 // A reactor that is stopped inside the system's allocator would keep that allocator's lock for ever.
 #[cfg(feature = "mimalloc")]
 #[global_allocator]
-static ALLOCATOR: Metered<mimalloc::MiMalloc> = Metered(mimalloc::MiMalloc);
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn random() -> u64 {
     getrandom::u64().expect("the system has a source of randomness")

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Needs the program of reactors.rs. Usage: SCRIPT PROGRAM [--control]
-# A reactor asks for more memory than its node may have, which is 300 MB more than it has. Each node must go on without it.
+# A reactor asks for more memory than its node may have, which is 300 MB more than it has. The node must go on without it.
 # In the control it asks for 10 MB.
 import resource
 from pathlib import Path
@@ -11,33 +11,26 @@ from lib import *
 os.environ["MIMALLOC_ARENA_RESERVE"] = "32MiB"
 
 
-def outcome(nodes: int) -> tuple[list[int], object]:
+def test() -> int:
     c = Cluster(
         [source("kib"), source("meter")],
         [reactor("greedy", "greedy", ["kib"]), reactor("used", "total", ["meter"])],
-        nodes=nodes,
+        nodes=1,
         settings=["reactor_timeout_ms=10000"],
     )
-    processes = [c.process[i] for i in range(nodes)]
-    for node in processes:
-        limit = (int(Path(f"/proc/{node.pid}/status").read_text().split("VmData:")[1].split()[0]) << 10) + (300 << 20)
-        resource.prlimit(node.pid, resource.RLIMIT_CORE, (0, 0))
-        resource.prlimit(node.pid, resource.RLIMIT_DATA, (limit, limit))
-    # A node measures its memory four times a second, and a limit is normally there from its start.
-    time.sleep(2)
+    node = c.process[0]
+    limit = (int(Path(f"/proc/{node.pid}/status").read_text().split("VmData:")[1].split()[0]) << 10) + (300 << 20)
+    resource.prlimit(node.pid, resource.RLIMIT_CORE, (0, 0))
+    resource.prlimit(node.pid, resource.RLIMIT_DATA, (limit, limit))
     updates = [{"source": "kib", "value": 10_000 if CONTROL else 1_000_000}, {"source": "meter", "value": 5}]
 
     end, used = time.monotonic() + 25, None
-    while used != 5 and all(node.poll() is None for node in processes) and time.monotonic() < end:
+    while used != 5 and node.poll() is None and time.monotonic() < end:
         c.request(0, "POST", "/v1/write", {"writer": "w", "seq": 1, "updates": updates}, timeout=2)
         used = c.request(0, "GET", "/v1/read?signals=greedy,used", timeout=2)[1].get("values", {}).get("used")
         time.sleep(0.1)
     print(c.log(0)[-600:])
-    return [node.returncode for node in processes if node.poll() is not None], used
-
-
-def test() -> int:
-    return judge("the nodes that ended, and another reactor's value", [([], 5)] * 2, [outcome(1), outcome(3)])
+    return judge("the node's exit status, and another reactor's value", (None, 5), (node.poll(), used))
 
 
 main(test)

@@ -42,7 +42,6 @@ mod states;
 mod tail;
 mod takeover;
 mod tree;
-mod turns;
 mod views;
 mod waves;
 
@@ -280,7 +279,6 @@ impl Leader {
         self.advance_change(cx);
         let (save_us, bytes) = (self.saver.latency_us, self.sequencer.tail.bytes());
         self.pace.review(cx, &self.peers, &self.placement.assignments, &self.program, save_us, bytes);
-        self.desk.turns.review(cx, self.pace.released(), self.pace.is_on_trial);
         if cx.mono_us() >= self.wave_due_us(cx) {
             self.close_wave(cx);
         } else if cx.mono_us() >= self.heartbeats.due_us() {

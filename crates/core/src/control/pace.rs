@@ -29,8 +29,6 @@ pub struct Pace {
     /// And the least that the slowest cell can keep up with.
     pub cells_us: Micros,
     pub has_room: bool,
-    /// Whether a reactor has run out of time and has no verdict yet.
-    pub is_on_trial: bool,
     /// What a wave costs the slowest cell.
     pub work_us: Micros,
     /// The latest waves, and when each was closed.
@@ -94,7 +92,7 @@ impl Pace {
         self.reviewed_us = cx.mono_us();
         let (mut cells_us, mut work_us) = (0, 0);
         self.reached.resize(assignments.len(), 0);
-        self.is_on_trial = self.find_held_cells(cx, peers, assignments, program);
+        let is_on_trial = self.find_held_cells(cx, peers, assignments, program);
         for ((cell, assignments), reached) in (0..).zip(assignments).zip(&mut self.reached) {
             let runners = || assignments.iter().filter_map(|&node| peers.runner(node, cell));
             let Some(ahead) = runners().max_by_key(|runner| runner.wave) else { continue };
@@ -120,14 +118,14 @@ impl Pace {
             .unwrap_or(self.cells_us.max(messages_us).max(queues_us))
             .max(if assignments.len() > program.cells.len() { SHARDED_WAVE_US } else { 1 });
         // Fewer writes would not help a reactor that is given longer, and the other signals need them.
-        let lag_us = match self.is_on_trial && unchecked_bytes < TRIAL_BYTES_MAX {
+        let lag_us = match is_on_trial && unchecked_bytes < TRIAL_BYTES_MAX {
             true => (0..).zip(&self.reached).map(|(cell, &wave)| self.own_lag_us(cx, cell, wave)).fold(0, Micros::max),
             false => self.lag_us(cx, self.released()),
         };
         (self.work_us, self.has_room) = (work_us, lag_us < BEHIND.base_us);
     }
 
-    /// Returns whether a reactor is on trial.
+    /// Returns whether a reactor has run out of time and has no verdict yet.
     fn find_held_cells(&mut self, cx: &Context, peers: &Peers, assignments: &[Vec<NodeId>], program: &Program) -> bool {
         self.held_us.resize(program.cells.len(), 0);
         let mut is_on_trial = false;

@@ -46,7 +46,7 @@ impl Leader {
     pub(super) fn wave_due_us(&self, cx: &Context) -> Micros {
         let Some(closed_us) = self.pace.closed_us() else { return 0 };
         let wants_checkpoint = self.membership.wants_checkpoint && self.checkpoints.is_idle() && !self.awaits_room();
-        let is_asked = self.desk.has_questions(cx, self.has_newest_rules())
+        let is_asked = self.desk.has_questions(self.has_newest_rules())
             || !self.offers.is_empty()
             || self.desk.awaits_wave_after(self.sequencer.last);
         let has_business = is_asked
@@ -82,16 +82,13 @@ impl Leader {
             .bytes_in(cx.mono_us(), BURST_US.max(2 * self.pace.cells_us))
             .clamp(WAVE_BYTES_MIN, if is_for_reactors { WAVE_BYTES_MAX.1 } else { WAVE_BYTES_MAX.0 });
         while draft.bytes < bytes_max
-            && let Some(Asked { from, ticket, question, holder, has_room, .. }) =
-                self.desk.pop(cx, self.has_newest_rules())
+            && let Some(Asked { from, ticket, question, has_room, .. }) = self.desk.pop(self.has_newest_rules())
         {
             draft.has_room = has_room && self.pace.has_room;
-            let bytes_before = draft.bytes;
             let answers = self.answer(cx, &mut draft, question);
-            self.desk.turns.charge(cx, receipt.wave, holder, draft.bytes - bytes_before);
             self.desk.answer_after(receipt.wave, from, ticket, answers);
         }
-        self.desk.has_leftovers = self.desk.has_questions(cx, self.has_newest_rules());
+        self.desk.has_leftovers = self.desk.has_questions(self.has_newest_rules());
         let verdict = self.inspector.verdict(cx, scene!(self), &mut self.seeding, receipt.wave);
         self.mark_overrunning(cx);
         if let Some(verdict) = verdict {

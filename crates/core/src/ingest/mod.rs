@@ -8,5 +8,4 @@
 
 pub mod admission;
 pub mod gateway;
-pub mod holders;
 pub mod primary;

@@ -118,7 +118,7 @@ impl Node {
             (out_of_touch.or_else(|| self.stalled_outputs(now)), self.follower.marks, self.store.usage());
         self.cells.add_usage(&mut usage);
         usage.queued_bytes +=
-            self.gateway.bytes.all + self.primaries.bytes() + self.cx.blob_cache.bytes() + self.sinks.queued_bytes();
+            self.gateway.bytes + self.primaries.bytes() + self.cx.blob_cache.bytes() + self.sinks.queued_bytes();
         usage.queued_bytes += self.cx.bus.net.bytes();
         usage.log_bytes += self.leader.as_ref().map_or(0, |leader| leader.bytes());
         let mut status = Status {

@@ -26,16 +26,3 @@ impl Window {
         (self.bytes as u64 * self.span_us / (self.span_us + age_us).max(1)) as usize
     }
 }
-
-/// How much a stage can hold, if bytes are to pass it in some time. Unlike a [`Window`], it shrinks when they take longer.
-#[derive(Clone, Copy, Default)]
-pub struct Capacity {
-    pub bytes: usize,
-}
-
-impl Capacity {
-    /// Something has passed, with which the stage held so many bytes when it came in.
-    pub fn shown_by(bytes: usize, took_us: Micros, target_us: Micros) -> Self {
-        Self { bytes: (bytes as u64 * target_us / took_us.max(1)) as usize }
-    }
-}

@@ -52,7 +52,7 @@ impl Helper {
             let watch = Watch::supervise_this_thread();
             let _ = introduce.send(watch.clone());
             for errand in given {
-                own_guard.protect(&|| watch.look(), errand);
+                own_guard.protect(&|| watch.look().is_some(), errand);
                 let _ = report.send(());
             }
         })?;

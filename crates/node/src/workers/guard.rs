@@ -15,13 +15,11 @@ use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 use std::{mem, ptr};
 pub use wavefront_graph::guard::RUN_STACK_BYTES as STACK_BYTES;
-use wavefront_graph::guard::{Sighting, Stop};
+use wavefront_graph::guard::Stop;
 
 /// How far below a stack's nominal end an overflow may strike.
 const STACK_SLACK_BYTES: usize = 1 << 20;
 const CRASH_SIGNALS: [c_int; 2] = [SIGSEGV, SIGABRT];
-/// In place of a signal's number.
-const GREED: c_int = -1;
 
 static EARLIER_HANDLERS: OnceLock<[libc::sigaction; 2]> = OnceLock::new();
 
@@ -32,7 +30,7 @@ thread_local! {
 
 struct Protected<'a> {
     guard: &'a Guard,
-    look: &'a dyn Fn() -> Option<Sighting>,
+    is_in_reactor: &'a dyn Fn() -> bool,
 }
 
 /// The guard of one thread.
@@ -47,15 +45,15 @@ impl Guard {
         Self { mailbox, crashed_by: AtomicI32::new(0), is_condemned: AtomicBool::new(false) }
     }
 
-    /// Runs `body`. If that crashes while `look` sees a call, wakes the mailbox's reader and never returns.
-    pub fn protect<T>(&self, look: &dyn Fn() -> Option<Sighting>, body: impl FnOnce() -> T) -> T {
+    /// Runs `body`. If that crashes while `is_in_reactor`, wakes the mailbox's reader and never returns.
+    pub fn protect<T>(&self, is_in_reactor: &dyn Fn() -> bool, body: impl FnOnce() -> T) -> T {
         struct Reset;
         impl Drop for Reset {
             fn drop(&mut self) {
                 PROTECTED.set(ptr::null());
             }
         }
-        let protected = Protected { guard: self, look };
+        let protected = Protected { guard: self, is_in_reactor };
         let _reset = Reset;
         PROTECTED.set(ptr::from_ref(&protected).cast());
         body()
@@ -65,15 +63,8 @@ impl Guard {
         match self.crashed_by.load(SeqCst) {
             0 => None,
             SIGSEGV => Some(Stop::Overflowed),
-            GREED => Some(Stop::Greedy),
             _ => Some(Stop::Aborted),
         }
-    }
-
-    fn stop_own_thread(&self, cause: c_int) -> ! {
-        self.crashed_by.store(cause, SeqCst);
-        self.mailbox.iter().for_each(|mailbox| mailbox.wake());
-        sleep_for_good()
     }
 
     /// Stops this guard's thread, if it is still inside [`Self::protect`].
@@ -81,16 +72,6 @@ impl Guard {
         self.is_condemned.store(true, SeqCst);
         // SAFETY: a thread that is neither joined nor detached has a valid id, even if it has ended.
         unsafe { libc::pthread_kill(thread.as_pthread_t() as libc::pthread_t, sleep_signal()) };
-    }
-}
-
-/// Stops this thread if it is protected, and the call that it is in fails the test.
-pub fn stop_if_greedy(is_greedy: impl FnOnce(Sighting) -> bool) {
-    // SAFETY: `PROTECTED` is null or points to a live frame of this same thread.
-    if let Some(protected) = unsafe { PROTECTED.get().as_ref() }
-        && (protected.look)().is_some_and(is_greedy)
-    {
-        protected.guard.stop_own_thread(GREED);
     }
 }
 
@@ -137,7 +118,9 @@ extern "C" fn on_signal(signal: c_int, info: *mut siginfo_t, _: *mut c_void) {
         return;
     };
     if let Some(protected) = protected.filter(|protected| is_reactor_crash(protected, signal, info)) {
-        protected.guard.stop_own_thread(signal);
+        protected.guard.crashed_by.store(signal, SeqCst);
+        protected.guard.mailbox.iter().for_each(|mailbox| mailbox.wake());
+        sleep_for_good();
     }
     // SAFETY: this restores what `sigaction` returned. A fault then repeats, and a signal that was sent is sent again.
     unsafe {
@@ -158,7 +141,7 @@ fn is_reactor_crash(protected: &Protected, signal: c_int, info: &siginfo_t) -> b
             signal == SIGABRT && info.si_code == libc::SI_TKILL && info.si_pid() == libc::getpid()
         }
     };
-    is_own_doing && (protected.look)().is_some()
+    is_own_doing && (protected.is_in_reactor)()
 }
 
 fn sleep_for_good() -> ! {

@@ -1,16 +1,13 @@
 //! The threads that run reactors, and the watchdog over them.
 //!
-//! A reactor that runs too long, takes too much memory, overflows its stack or aborts costs one thread, which sleeps
-//! for good and is replaced.
+//! A reactor that runs too long, overflows its stack or aborts costs one thread, which sleeps for good and is replaced.
 
-mod appetite;
 mod errands;
 mod guard;
 #[cfg(test)]
 mod tests;
 mod watchdog;
 
-pub use appetite::{Metered, note_free_memory};
 pub use errands::guard_authors_code;
 
 use crate::clock::NEVER;
@@ -223,7 +220,7 @@ fn work<W: Work>(desk: &Desk<W::Probe>, queue: &Mutex<Queue<W>>, mailbox: &Mailb
     loop {
         let work = next.unwrap_or_else(|| wait_for_work(queue));
         *desk.job.lock() = Some(Running { probe: work.probe(), watch: watch.clone(), patience: work.patience() });
-        let done = desk.guard.protect(&|| watch.look(), || work.run());
+        let done = desk.guard.protect(&|| watch.look().is_some(), || work.run());
         if desk.job.lock().take().is_none() {
             return;
         }

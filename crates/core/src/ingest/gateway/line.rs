@@ -3,7 +3,6 @@
 use super::Asker;
 use super::queue::Queue;
 use crate::context::Context;
-use crate::ingest::holders::holder_of;
 use crate::protocol::message::Question;
 use std::borrow::Cow;
 use std::mem::take;
@@ -13,7 +12,7 @@ const QUESTION_BYTES_MAX: usize = 192 << 10;
 
 /// `A` is who waits for a batch, and `T` tells one holder of the place from the next.
 pub struct Line<A, T> {
-    /// Batches of one epoch and holder that are not yet a question.
+    /// Batches of one epoch that are not yet a question.
     epoch: u64,
     entries: Vec<u8>,
     askers: Vec<A>,
@@ -31,10 +30,7 @@ where
     Asker: From<Vec<A>>,
 {
     pub fn add(&mut self, cx: &Context, asker: A, epoch: u64, entries: Cow<[u8]>) {
-        if self.epoch != epoch
-            || self.entries.len() > QUESTION_BYTES_MAX
-            || holder_of(&self.entries) != holder_of(&entries)
-        {
+        if self.epoch != epoch || self.entries.len() > QUESTION_BYTES_MAX {
             self.close(cx);
         }
         self.epoch = epoch;
@@ -43,10 +39,6 @@ where
             false => self.entries.extend_from_slice(&entries),
         }
         self.askers.push(asker);
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.queue.bytes + self.entries.len()
     }
 
     pub fn close(&mut self, cx: &Context) {

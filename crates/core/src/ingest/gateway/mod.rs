@@ -4,10 +4,8 @@
 mod line;
 mod queue;
 mod shards;
-mod valve;
 
 use super::admission::Gate;
-use super::holders::{BytesByHolder, holder_of};
 use crate::context::Context;
 use crate::context::bus::Route;
 use crate::program::prepare::STALE_PLAN;
@@ -31,7 +29,7 @@ pub struct Gateway {
     /// Its questions rest on the term, and on the root that they go through.
     leader: Line<Client, (Term, Option<NodeId>)>,
     shards: Shards,
-    pub bytes: BytesByHolder,
+    pub bytes: usize,
     window: Window,
     /// Answers for the node's watches.
     pub for_watches: Vec<(u64, Answer)>,
@@ -102,19 +100,17 @@ fn reply(cx: &mut Context, (id, count): Client, mut answers: impl Iterator<Item 
 
 impl Gateway {
     pub fn write(&mut self, cx: &mut Context, client: Client, epoch: u64, entries: Vec<u8>) {
-        let holder = holder_of(&entries);
-        let bytes = self.bytes.against(holder);
         let has_room = match self.shards.is_empty() {
-            true => Gate::GATEWAY.admits_beside(cx, bytes, self.leader.queue.waiting_us(cx), &self.window),
-            false => Gate::GATEWAY.admits(cx, bytes, 0),
+            true => Gate::GATEWAY.admits_beside(cx, self.bytes, self.leader.queue.waiting_us(cx), &self.window),
+            false => Gate::GATEWAY.admits(cx, self.bytes, 0),
         };
         if !has_room {
             return cx.reply(client.0, Reply::Refused(Refusal::Overloaded));
         }
         if !self.shards.is_empty() && !entries.is_empty() {
-            return self.shards.write(cx, client, epoch, &entries, &mut self.bytes);
+            return self.bytes += self.shards.write(cx, client, epoch, &entries);
         }
-        self.bytes.add(holder, entries.len());
+        self.bytes += entries.len();
         self.leader.add(cx, client, epoch, entries.into());
     }
 
@@ -128,9 +124,8 @@ impl Gateway {
     }
 
     pub fn on_answers(&mut self, cx: &mut Context, ticket: u64, answers: Vec<Answer>) {
-        let mut remove = |copies| {
-            self.leader.queue.remove(ticket, copies).or_else(|| self.shards.remove(cx, ticket, copies, &answers))
-        };
+        let mut remove =
+            |copies| self.leader.queue.remove(ticket, copies).or_else(|| self.shards.remove(ticket, copies));
         // Where saving takes longer than a question waits, only earlier copies are ever answered.
         let earlier =
             || if answers.iter().all(holds_for_later_copies) { Copies::Earlier } else { Copies::EarlierOfWatches };
@@ -145,7 +140,7 @@ impl Gateway {
 
     fn settle(&mut self, cx: &mut Context, pending: Pending, answers: impl IntoIterator<Item = Answer>) {
         if let Question::Writes { entries, .. } = &pending.question {
-            self.bytes.remove(holder_of(entries), entries.len());
+            self.bytes -= entries.len();
             self.window.count(cx.mono_us(), entries.len(), cx.allow(WINDOW));
         }
         let times_sent = pending.times_sent();

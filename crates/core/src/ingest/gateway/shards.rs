@@ -3,11 +3,9 @@
 use super::Client;
 use super::line::Line;
 use super::queue::{Copies, Pending};
-use super::valve::Valve;
 use crate::context::Context;
 use crate::context::bus::Route;
 use crate::ingest::admission::Gate;
-use crate::ingest::holders::{BytesByHolder, holder_of};
 use crate::program::batch;
 use crate::protocol::RequestId;
 use crate::protocol::message::{Answer, Message, Question, ToPrimary};
@@ -25,7 +23,6 @@ pub struct Shards {
     lines: Vec<Line<(RequestId, usize), Way>>,
     /// For each line, the batches since its queue was last seen to move.
     bytes_behind: Vec<usize>,
-    valves: Vec<Valve>,
     requests: FxHashMap<RequestId, Request>,
 }
 
@@ -46,14 +43,14 @@ impl Shards {
             return vec![];
         }
         self.lines.iter_mut().for_each(|line| line.close(cx));
-        (self.bytes_behind, self.valves) = (vec![0; count], (0..count).map(|_| Valve::default()).collect());
+        self.bytes_behind = vec![0; count];
         let old = std::mem::replace(&mut self.lines, (0..count).map(|_| Line::default()).collect());
         old.into_iter().flat_map(|line| line.queue.abandon()).collect()
     }
 
-    /// Counts the bytes that it takes.
-    pub fn write(&mut self, cx: &mut Context, client: Client, epoch: u64, entries: &[u8], taken: &mut BytesByHolder) {
-        let (mut answers, mut missing) = (vec![], 0);
+    /// Returns the bytes that it took.
+    pub fn write(&mut self, cx: &mut Context, client: Client, epoch: u64, entries: &[u8]) -> usize {
+        let (mut answers, mut missing, mut bytes) = (vec![], 0, 0);
         for entry in batch::entries(entries) {
             let shard = sharding::shard_of(entry.writer, self.lines.len());
             let (line, bytes_behind) = (&mut self.lines[shard], &mut self.bytes_behind[shard]);
@@ -61,26 +58,21 @@ impl Shards {
             let is_queued = Gate::LINE.is_queued(cx, waited_us);
             *bytes_behind = if is_queued { *bytes_behind + entry.whole.len() } else { 0 };
             answers.push(Answer::Refused(Refusal::Overloaded));
-            if !Gate::LINE.admits(cx, *bytes_behind, waited_us) || !self.valves[shard].admits(cx, line.bytes()) {
+            if !Gate::LINE.admits(cx, *bytes_behind, waited_us) {
                 continue;
             }
             line.add(cx, (client.0, answers.len() - 1), epoch, entry.whole.into());
-            taken.add(holder_of(entry.whole), entry.whole.len());
-            missing += 1;
+            (missing, bytes) = (missing + 1, bytes + entry.whole.len());
         }
         match missing {
             0 => super::reply(cx, client, answers.into_iter()),
             _ => _ = self.requests.insert(client.0, Request { client, answers, missing }),
         }
+        bytes
     }
 
-    pub fn remove(&mut self, cx: &Context, ticket: u64, copies: Copies, answers: &[Answer]) -> Option<Pending> {
-        self.lines.iter_mut().zip(&mut self.valves).find_map(|(line, valve)| {
-            let pending = line.queue.remove(ticket, copies)?;
-            let is_overloaded = matches!(answers.first(), Some(Answer::Refused(Refusal::Overloaded)));
-            valve.on_answer(cx, pending.load_bytes, cx.since(pending.since_us), is_overloaded);
-            Some(pending)
-        })
+    pub fn remove(&mut self, ticket: u64, copies: Copies) -> Option<Pending> {
+        self.lines.iter_mut().find_map(|line| line.queue.remove(ticket, copies))
     }
 
     pub fn settle(
