@@ -25,6 +25,8 @@ pub struct Ingest<'a> {
     /// The sources that hold Kafka's positions, by name.
     positions: BTreeMap<String, SignalId>,
     counter: Option<SignalId>,
+    /// By this run, from messages.
+    pub updates_saved: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,7 +51,8 @@ impl<'a> Ingest<'a> {
         let catalog = Catalog::load(&connector.client, &source_patterns(connector), &connector.kinds).await?;
         ensure!(!catalog.is_empty(), "the graph has no source for any [[in]]: {:?}", source_patterns(connector));
         let writer = SoleWriter::take_over(&connector.client, connector.config.identity()).await?;
-        let mut ingest = Self { connector, writer, catalog, positions: BTreeMap::new(), counter: None };
+        let mut ingest =
+            Self { connector, writer, catalog, positions: BTreeMap::new(), counter: None, updates_saved: 0 };
         ingest.load_catalog().await?;
         Ok(ingest)
     }
@@ -78,7 +81,9 @@ impl<'a> Ingest<'a> {
                 }
                 self.connector.config.aside_file().append(&draft.aside)?;
             }
+            let updates = draft.updates.len() as u64;
             if self.write(draft.updates, draft.repeat_of.unwrap_or(0)).await? {
+                self.updates_saved += updates;
                 return Ok(draft.messages);
             }
         }

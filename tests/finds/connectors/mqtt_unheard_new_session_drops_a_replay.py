@@ -3,8 +3,10 @@ killed before it hears that its session is new. The gateway then sends the same 
 of the first time, so the connector takes them for a broker's repeats: acknowledged, not saved, not listed.
 
 Needs paho-mqtt and mosquitto. With --control the connector hears of the new session.
+With --counted another message counts before the session is ended.
 """
 
+# Also: --counted
 from lib import *
 
 
@@ -25,6 +27,10 @@ def test(lab):
     upload()
     need(lambda: len(cluster.set_aside("mqtt")) == 100, "the list")
     need(lambda: sum(file.stat().st_size for file in lab.folder.glob("*.received")) == 800, "the hashes")
+    others = int("--counted" in sys.argv)
+    if others:
+        device.publish("meter", {"kwh": 1, "at": AN_HOUR_AGO_MS + 100})
+        need(lambda: sum(file.stat().st_size for file in lab.folder.glob("*.received")) == 808, "its hash")
     connector.stop()
     broker.end_session("wavefront-grid-in")
     before = logins()
@@ -38,8 +44,8 @@ def test(lab):
     proxy.cut()
     connector.start().says("subscribed")
     upload()
-    wait(lambda: cluster.value("total") == 100, 15)
-    return verdict(cluster.value("total") == 100, 100, cluster.value("total"))
+    wait(lambda: cluster.value("total") == 100 + others, 15)
+    return verdict(cluster.value("total") == 100 + others, 100 + others, cluster.value("total"))
 
 
 main(test)

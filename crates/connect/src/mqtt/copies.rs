@@ -29,6 +29,8 @@ pub struct Copies<'a> {
     /// Subscriptions, each with whether it has brought a packet of QoS 0. Those overtake what is queued.
     heard: HashSet<(usize, bool)>,
     received: &'a mut Received,
+    /// Those of them that were set aside, and after which nothing has counted.
+    uncounted: Received,
     /// A cluster that was restored may lack what its original had received.
     cluster: u64,
     /// All packets so far had come before.
@@ -41,11 +43,17 @@ impl<'a> Copies<'a> {
         let cluster = xxh3_64(cluster_id.as_bytes());
         let routes = routes.iter().map(|route| (route, subscription_id(&route.filter()))).collect();
         let (counts, connection) = (Recent::default(), RandomState::new().hash_one(()).max(1));
-        Self { routes, counts, heard: HashSet::new(), received, cluster, is_resending: is_resumed, connection }
+        let (heard, uncounted) = (HashSet::new(), Received::default());
+        Self { routes, counts, heard, received, uncounted, cluster, is_resending: is_resumed, connection }
+    }
+
+    /// These are saved even if they look resent. They may be new, of a session whose beginning went unheard.
+    pub fn sparing(self, uncounted: Received) -> Self {
+        Self { uncounted, ..self }
     }
 
     /// Tells whether the message is to be saved, and by what hash its packet is known from then on. `number` is 0 with
-    /// QoS 0, and such a packet is never sent again. One that looks resent may still be new, so it is only marked.
+    /// QoS 0, and such a packet is never sent again.
     pub fn judge(&mut self, message: &mut Message, number: u16, subscriptions: &[usize]) -> (bool, Option<u64>) {
         let content = xxh3_64_with_seed(&message.payload, xxh3_64_with_seed(message.topic.as_bytes(), self.cluster));
         // Saved again, it would undo a correction that came after it. Without a time, a new one may look just the same.
@@ -56,8 +64,10 @@ impl<'a> Copies<'a> {
             self.is_resending &= self.received.contains(packet);
             self.received.entry(packet);
         }
-        message.repeat_of = if packet.is_some() && self.is_resending { self.connection } else { 0 };
-        (self.is_first_copy(message, content, number == 0, subscriptions), packet)
+        let resent = packet.filter(|_| self.is_resending);
+        message.repeat_of = resent.map_or(0, |_| self.connection);
+        let may_count = resent.is_none_or(|packet| self.uncounted.contains(packet));
+        (self.is_first_copy(message, content, number == 0, subscriptions) && may_count, packet)
     }
 
     /// No subscription is ever ended, so a content was published as often as the busiest one has brought it.
@@ -128,12 +138,10 @@ mod tests {
             let (routes, mut received) = (routes(time), Received::default());
             let mut connection = |packets: &[(u16, &'static str)]| {
                 let mut copies = Copies::new(&routes, "", &mut received, true);
-                let is_unmarked = |&(packet, text): &(u16, &'static str)| {
-                    let mut message = message(text);
-                    assert!(copies.judge(&mut message, packet, &[7]).0);
-                    message.repeat_of == 0
-                };
-                packets.iter().map(is_unmarked).collect::<Vec<_>>()
+                packets
+                    .iter()
+                    .map(|&(packet, text)| copies.judge(&mut message(text), packet, &[7]).0)
+                    .collect::<Vec<_>>()
             };
             assert_eq!(connection(&[(1, "a"), (2, "b"), (1, "a")]), [true; 3]);
             assert_eq!(connection(&[(1, "a"), (2, "c"), (2, "b")]), [!is_dated, true, true]);

@@ -2,7 +2,7 @@
 
 use super::copies::{Copies, subscription_id};
 use super::events::Events;
-use super::received::ReceivedFile;
+use super::received::{ReceivedFile, Uncounted};
 use super::{Connection, OVERHEAD_BYTES, PUBLISHED_IN_FLIGHT_MAX, UNSAVED_MESSAGES_MAX, options};
 use crate::Connector;
 use crate::ingest::Ingest;
@@ -42,6 +42,7 @@ pub async fn input(connector: &Connector) -> Result<()> {
     let config = &connector.config;
     let file = ReceivedFile(config.aside_file().0.with_extension("received"));
     let (mut ingest, mut received) = (Ingest::take_over(connector).await?, file.load()?);
+    let mut uncounted = Uncounted::beside(&file);
     let connect = async || {
         let mut options = options(config, "in")?;
         options.set_clean_start(false).set_session_expiry_interval(Some(SESSION_NEVER_EXPIRES));
@@ -54,14 +55,16 @@ pub async fn input(connector: &Connector) -> Result<()> {
         if !accepted.session_present {
             tracing::warn!(event = "new_session", "the broker has no session of this name, so it has kept no messages");
             received = file.clear()?;
+            uncounted.clear()?;
         }
         let subscriptions = subscribe(&client, &config.routes, &accepted).await?;
         let (inbox, unsaved) = mpsc::unbounded_channel();
         let copies =
-            Copies::new(&config.routes, &connector.client.cluster_id(), &mut received, accepted.session_present);
+            Copies::new(&config.routes, &connector.client.cluster_id(), &mut received, accepted.session_present)
+                .sparing(uncounted.load()?);
         // Joined, since a batch that is under way must be settled even if the connection breaks.
         let receiving = async { Ok(receive(&client, events, subscriptions, copies, inbox).await) };
-        tokio::try_join!(receiving, save(&client, &mut ingest, &file, unsaved))?.0
+        tokio::try_join!(receiving, save(&client, &mut ingest, &file, &mut uncounted, unsaved))?.0
     })
     .await
 }
@@ -129,6 +132,7 @@ async fn save(
     client: &AsyncClient,
     ingest: &mut Ingest<'_>,
     file: &ReceivedFile,
+    uncounted: &mut Uncounted,
     mut unsaved: mpsc::UnboundedReceiver<Delivery>,
 ) -> Result<()> {
     let (mut arrived, mut messages, mut receipts) = (vec![], VecDeque::new(), VecDeque::new());
@@ -144,12 +148,18 @@ async fn save(
                 ingest.follow_graph().await?;
                 followed_at = Some(Instant::now());
             }
+            let updates_before = ingest.updates_saved;
             let mut saved = if messages.is_empty() { 0 } else { ingest.save_some(messages.make_contiguous()).await? };
             messages.drain(..saved);
             let mut done = vec![];
             while let Some(receipt) = receipts.pop_front_if(|receipt| !receipt.is_new || saved > 0) {
                 saved -= usize::from(receipt.is_new);
                 done.push(receipt);
+            }
+            if ingest.updates_saved > updates_before {
+                uncounted.clear()?;
+            } else {
+                uncounted.append(&Vec::from_iter(done.iter().filter(|it| it.is_new).filter_map(|it| it.packet)))?;
             }
             let packets: Vec<_> = done.iter().filter_map(|receipt| receipt.packet).collect();
             if !packets.is_empty() {

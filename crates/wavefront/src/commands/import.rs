@@ -52,13 +52,13 @@ pub fn run(Args { file, name, play, all_new, dry_run, target, options }: Args) -
         }
         last_line.note(&client).await?;
         let sheet = import::arrange(&client, name, &options.only(), rows).await?;
-        let paths: Vec<_> = [std::path::absolute(&file), file.canonicalize()].into_iter().flatten().collect();
+        let real_path = file.canonicalize().ok();
         let import = Import {
             client: &client,
             graph,
             sheet: &sheet,
-            paths: paths.iter().cloned().collect(),
-            real_path: paths.last().map(PathBuf::as_path).filter(|_| file.is_file()),
+            paths: std::path::absolute(&file).into_iter().chain(real_path.clone()).collect(),
+            real_path: real_path.as_deref().filter(|_| file.is_file()),
             content,
             only: &options.only(),
             name,

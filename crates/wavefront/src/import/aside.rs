@@ -96,11 +96,17 @@ impl Listing {
             }
         }
         let (mut rows, mut kept_out, mut ever_kept_out) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
-        for (waves, row) in batches.iter().flat_map(|batch| batch.rows.clone().map(|row| (waves(batch), row))) {
-            let (update, (first, last)) = (&sheet.updates[row], waves.into_inner());
-            let (Some(at_ms), source) = (update.at_ms.filter(|_| first <= last), sheet.source_of(update)) else {
+        for (batch, row) in batches.iter().flat_map(|batch| batch.rows.clone().map(move |row| (batch, row))) {
+            let (update, (first, last)) = (&sheet.updates[row], waves(batch).into_inner());
+            let (Some(at_ms), source) = (update.at_ms, sheet.source_of(update)) else { continue };
+            if first > last {
+                // The entry may be another's, but a reading that is put back needlessly still counts once.
+                let meter = Some((source, update.key));
+                let mut entries = listed.range((at_ms, meter, *batch.waves.start())..=(at_ms, meter, last));
+                let may_be_kept_out = full.contains(source) || entries.any(|(_, it)| it.1.cause == Cause::Corrected);
+                ever_kept_out.extend(may_be_kept_out.then_some(row));
                 continue;
-            };
+            }
             let find = |meter| listed.range((at_ms, meter, first)..=(at_ms, meter, last)).next().map(|(_, it)| it);
             match find(Some((source, update.key))).or_else(|| find(None)) {
                 Some(&(_, &Aside { wave, cause: Cause::Corrected, .. })) => {

@@ -93,12 +93,18 @@ impl<'a> Marks<'a> {
                     .into(),
             ));
         }
-        Ok(Overlaps(self.import).find(start).await?.map(|row| {
-            format!(
+        Ok(Overlaps(self.import).find(start).await?.map(|(row, is_saved)| match is_saved {
+            true => format!(
                 "line {} was imported before, from a file of another name, so nothing was imported now.\n\
-                 Take out the rows that the two share. If all rows are new, add --all-new.",
+                 Take out the rows that the two share, once all of that file is imported. If all rows are new, add --all-new.",
                 sheet.lines[row]
-            )
+            ),
+            false => format!(
+                "line {} is also in a file of another name, whose import was interrupted or still runs, so nothing was imported now.\n\
+                 Run that import to its end first: until then, the rows that the two share may count nowhere.\n\
+                 If all rows are new, add --all-new.",
+                sheet.lines[row]
+            ),
         }))
     }
 

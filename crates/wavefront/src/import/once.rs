@@ -11,6 +11,7 @@ use super::aside::Check;
 use super::batches::{BATCH_ROWS_MAX, BATCHES_PER_WRITER, Batches, Saved};
 use super::editions::Editions;
 use super::marks::{Marks, count_past, is_left, writer_of};
+use super::overlaps::Overlaps;
 use super::resend::{put_back, resend};
 use anyhow::{Result, bail, ensure};
 use std::collections::BTreeSet;
@@ -26,7 +27,7 @@ pub struct Import<'a> {
     pub sheet: &'a Sheet<'a>,
     /// Absolute: as given, and with its links followed, since a link may lead to another file each day.
     pub paths: BTreeSet<PathBuf>,
-    /// The last of those that there is. A pipe has none, since any file may come through it.
+    /// The second of those. A pipe or an unlinked file has none, since any file may come that way.
     pub real_path: Option<&'a Path>,
     /// A hash of the file's bytes.
     pub content: u64,
@@ -86,6 +87,7 @@ impl Import<'_> {
         let check = Check::begin(self.client, self.sheet, checks).await?;
         let Some(editions) = &mut editions else {
             let mut tally = self.send_unchanged(&mut progress).await?;
+            Overlaps(self).confirm().await?;
             let mut findings = check.findings(&tally.batches).await?;
             // No run sends them again, so they would fail each.
             findings.drop_told();

@@ -16,8 +16,8 @@ const SPAN_BITS: [Option<u32>; 4] = [Some(30), Some(24), Some(18), None];
 pub struct Overlaps<'a>(pub &'a Import<'a>);
 
 impl Overlaps<'_> {
-    /// The first such row from this one on.
-    pub async fn find(&self, start: usize) -> Result<Option<usize>, Error> {
+    /// The first such row from this one on, and whether its import has saved all its rows. One that has not comes first.
+    pub async fn find(&self, start: usize) -> Result<Option<(usize, bool)>, Error> {
         let (client, mut rows) = (self.0.client, Vec::from_iter(self.events(start)));
         for bits in SPAN_BITS {
             let mut spans = BTreeMap::<_, Vec<_>>::new();
@@ -29,18 +29,49 @@ impl Overlaps<'_> {
             };
             rows = stream::iter(spans).map(look).buffered(BATCHES_IN_FLIGHT_MAX).try_concat().await?;
         }
-        Ok(rows.into_iter().min())
+        rows.sort_unstable();
+        for &row in &rows {
+            if !is_left(client, &self.saved_mark(row)).await? {
+                return Ok(Some((row, false)));
+            }
+        }
+        Ok(rows.first().map(|&row| (row, true)))
     }
 
     /// As with other marks, a twin shows that the row is this import's own.
     pub async fn leave(&self) -> Result<(), Error> {
-        for row in [self.events(0).next(), self.events(0).next_back()].into_iter().flatten() {
+        for row in self.edges() {
             count_past(self.0.client, &self.0.writer(&self.mark(row, None)), 0).await?;
             for bits in SPAN_BITS {
                 count_past(self.0.client, &format!("import/{}", self.mark(row, bits)), 0).await?;
             }
         }
         Ok(())
+    }
+
+    /// Comes once all rows are saved, by whichever run or release.
+    pub async fn confirm(&self) -> Result<(), Error> {
+        let mut missing = Vec::new();
+        for mark in self.edges().map(|row| self.saved_mark(row)) {
+            if !is_left(self.0.client, &mark).await? {
+                missing.push(mark);
+            }
+        }
+        if !missing.is_empty() {
+            self.leave().await?;
+        }
+        for mark in missing {
+            count_past(self.0.client, &mark, 0).await?;
+        }
+        Ok(())
+    }
+
+    fn saved_mark(&self, row: usize) -> String {
+        format!("import/saved-{}", self.mark(row, None))
+    }
+
+    fn edges(&self) -> impl Iterator<Item = usize> {
+        [self.events(0).next(), self.events(0).next_back()].into_iter().flatten()
     }
 
     fn events(&self, start: usize) -> impl DoubleEndedIterator<Item = usize> {

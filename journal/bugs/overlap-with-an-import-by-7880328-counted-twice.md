@@ -1,0 +1,11 @@
+# An overlap with an import by 7880328 counted twice
+
+**Found by** a model tester of the fixes.
+
+**How it showed.** 7880328 imported events 0 to 9. After the upgrade that import was run again, and then one of events 5 to 14. The sum was 20.
+
+**Cause.** The marks of the first and last rows were left only before a new batch, and the repeat had none.
+
+**Fix.** Any run that finds all its rows saved leaves the marks that are missing. A file that is not imported again after the upgrade has none, as the changelog says.
+
+**Test.** `tests/finds/import/overlap_with_an_import_by_7880328_counts_twice.py`.

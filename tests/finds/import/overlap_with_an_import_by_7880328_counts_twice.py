@@ -1,0 +1,29 @@
+#!/usr/bin/env python3
+"""7880328 imported dated events. After the upgrade that import is run again, and then an export that overlaps its end. The shared rows count twice.
+
+Needs WAVEFRONT_7880328. In the control the new program makes the first import too.
+"""
+
+import lib
+from lib import *
+
+GRAPH["sources"].append({"name": "e", "merge": "sum"})
+
+
+def events(name, first, end):
+    text = "source,value,time\n" + "".join(f"e,1,{1767225600000 + n * 1000}\n" for n in range(first, end))
+    done = command("import", file(name, text))
+    print(name, "exit", done.returncode, done.stdout, done.stderr)
+    return done
+
+
+lib.PROGRAM = PROGRAM if CONTROL else os.environ.get("WAVEFRONT_7880328") or sys.exit(2)
+with node():
+    events("a.csv", 0, 10).returncode and sys.exit(2)
+lib.PROGRAM = PROGRAM
+with node():
+    events("a.csv", 0, 10).returncode and sys.exit(2)
+    events("b.csv", 5, 15)
+    total = call("/v1/read?signals=e")["values"]["e"]
+print(f"expected 10 and a refusal, or 15; got {total}")
+sys.exit(total > 15)
