@@ -10,7 +10,7 @@ had only its header at first, and with --utf16 it is in UTF-16. The control has 
 from lib import *
 
 GRAPH["sources"].append({"name": "e", "merge": "sum"})
-HEADER, UTF16 = "--header" in sys.argv, "--utf16" in sys.argv
+HEADER, UTF16 = (flag in sys.argv and not CONTROL for flag in ("--header", "--utf16"))
 rows = [] if HEADER else [5, 7 if CONTROL or UTF16 else 81]
 text = "source,value\n" + "".join(f"e,{value}\n" for value in rows)
 
