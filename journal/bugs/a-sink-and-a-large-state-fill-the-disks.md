@@ -5,7 +5,9 @@
 **How it shows.** Three nodes have disks of 24 MB, of which a fifth is state, and a named sink commits nothing. After 35 batches each disk held 22 MB, and writes got 503 for lack of a leader,
 where they should get 429 with the sink's name. After a restart of all, the nodes were not back within 30 s.
 
-**Cause.** Not diagnosed. More room was not tried, so it is not known whether the sink's history survives.
+Eight runs side by side just afterwards all failed, and in one of them the sink got 410. Minutes later, three runs each of that build and two earlier ones passed, in less than half the time.
+
+**Cause.** Not diagnosed. Neither is it known what made the failing runs slow.
 
 **Not tried.**
 
