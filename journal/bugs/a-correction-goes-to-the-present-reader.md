@@ -39,7 +39,6 @@ This costs three bytes in the state of such a kind.
 **Still open.**
 - A kind with a `PerInput` drops a former input's state, and is right without the correction. If it has a total beside that, it is wrong, and nothing tells the two apart. An error would stop the first sort for nothing.
   A keyed output cannot show the error, since its readers would miss changes. `a_total_beside_state_by_input_gets_a_former_inputs_corrections` shows it.
-- The next reader of a `register` judges doubtful readings by the last eight, and not by the meter's whole past.
 - Increments of users' kinds have no identity, so they go to the present readers.
 - Nothing is known of moves under earlier releases. A tenure also ends if its `register` is rewired to depend on the former reader.
 

@@ -1,13 +1,26 @@
 # A meter that is moved while it sends 0 bills its whole dial
 
-**Found by** a model tester of the fixes. **Open.**
+**Found by** a model tester of the fixes. **Fixed.**
 
 **How it showed.** A meter whose last undated update was 0, or whose last eight readings were, was moved between registers. The two together showed 507,800 for 5,900, with no error.
 
 **Cause.** The new register goes on from what the source has: eight readings, or one undated update. It does not get the old register's dial, so it takes the 0 for the meter's start,
 and counts the return as a jump.
 
-**Not tried,** for lack of time. More readings would only move the limit, and a source keeps no earlier undated updates. The change of the graph would have to hand the old register's
-state of that meter to the new one, which may be in another cell.
+**Fix.** The change of the graph has a register that had the meter *hand it over*: its samples from 16 before the last that it believed, and the state of its dial before those.
+They travel in a transfer and in the new cell's patch, so replays and restores have them too. The heir keeps them as foreign samples, by the rollover that they had.
+That also holds between ints and floats, and for an input that is a reactor's value, where each move had lost one rise.
 
-**Test.** `tests/finds/changes/move_during_zeros_bills_the_whole_dial.py` shows it.
+If no register has the meter at the time, the one that had it last hands it over, and the source's later updates follow. If those leave a rise in doubt, the heir goes on from them
+alone, or it would count the time in which nobody had the meter.
+
+**Cost.** A few hundred bytes for each moved meter pass through the leader, and more for one that has sent nothing good for long. Patches and states of format 3 have a new part.
+The simulator cannot follow a move between a plain register of ints and one of floats or with `leave_out_forgotten`, and says so.
+
+**Ruled out.** More of the source's readings would only move the limit, and a source keeps no earlier undated updates. To hand over all samples would send 41 days of each meter through the leader.
+
+**Left.** A late change of a reading before those 16 reaches only the old register. It can change the meter's largest rise there, by which later jumps are judged.
+A meter that no register has had begins with what its source shows, as with any first reading.
+
+**Tests.** `tests/finds/changes/move_during_zeros_bills_the_whole_dial.py`, `moves_among_zeros_dips_and_roll_overs_keep_the_sum` and the two tests after it.
+`edit_fuzz.py` now moves meters that send zeros and dips and roll over.

@@ -126,6 +126,18 @@ impl Instance {
         self.board.recent.insert(input as u32, Box::new(move || changes.clone()));
     }
 
+    /// What a register tells another, whose list a change of the graph has given so many more places for this input.
+    #[doc(hidden)]
+    pub fn hand_over(&self, input: &str, places: u32) -> Vec<u8> {
+        self.runner.hand_over(&[(crate::formula::name_hash(input), places)])
+    }
+
+    /// Before the first step after that change.
+    #[doc(hidden)]
+    pub fn take_over(&mut self, handed: &[u8]) {
+        self.runner.take_over(handed);
+    }
+
     /// Before a step: what makes up for the corrections of readings that it counted more or less often than it gets them.
     #[doc(hidden)]
     pub fn amend(&mut self, amends: &[crate::Amend]) {

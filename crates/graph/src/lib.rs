@@ -92,6 +92,8 @@ pub use graph::change::ChangePlan;
 pub use graph::codec::{Extras, FoldedGraph};
 pub use graph::edited::Edited;
 #[doc(hidden)]
+pub use graph::handovers::Handover;
+#[doc(hidden)]
 pub use graph::lineage::RuleSet;
 pub use graph::pattern::{PatternSet, pattern_matches};
 #[doc(hidden)]

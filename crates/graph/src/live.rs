@@ -38,6 +38,8 @@ pub struct Board {
     pub(crate) earlier: BTreeMap<u32, crate::author::history::Earlier>,
     /// In a graph's first wave, by slot: see [`InputView::recent`](crate::InputView::recent).
     pub(crate) recent: BTreeMap<u32, Recent>,
+    /// For the reactor that runs: see [`InputsView::handed`](crate::InputsView::handed).
+    pub(crate) handed: std::cell::Cell<Vec<u8>>,
     /// See [`Wave::room`](crate::Wave::room).
     pub room: usize,
     /// See [`Graph::dated_room`].

@@ -14,7 +14,7 @@ use crate::guard::{Activity, faulty_price, guarded, watched};
 use crate::kinds::Migration;
 use crate::live::{Board, Wires};
 use crate::state::{Codec, Form, NEW_KIND};
-use crate::{Chunk, Data, Error, History, Ports, Reactor, Result, SetAside, Value, Wave};
+use crate::{Chunk, Data, Error, History, Ports, Reactor, Result, SetAside, SignalState, Value, Wave};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -41,6 +41,7 @@ pub(crate) trait Body: Send {
     fn set_aside(&self) -> Option<&SetAside>;
     fn history(&mut self) -> Option<&mut History>;
     fn keys(&self) -> Option<&Keys>;
+    fn hand_over(&self, inputs: &[(u64, u32)]) -> Vec<u8>;
     fn dispose(self: Box<Self>);
 }
 
@@ -235,6 +236,10 @@ impl<R: Reactor> Body for Typed<R> {
         self.keys.as_deref()
     }
 
+    fn hand_over(&self, inputs: &[(u64, u32)]) -> Vec<u8> {
+        self.state.hand_over(inputs)
+    }
+
     fn dispose(self: Box<Self>) {
         if std::mem::needs_drop::<R>() {
             self.codec.dispose(self);
@@ -262,6 +267,8 @@ pub(crate) struct Runner {
     pub counted: Option<Box<Counted>>,
     /// Of an author's kind that has a list.
     habits: Option<Box<Habits>>,
+    /// For its next run.
+    handed: Option<Box<[u8]>>,
 }
 
 /// Comes before the [`Form`] and the reactor's own bytes.
@@ -271,6 +278,16 @@ struct Header {
     version: u32,
     wiring: [u8; 4],
     wake_ms: Option<u64>,
+}
+
+impl SignalState {
+    /// Gives a reactor what others have [handed over](crate::Graph::hand_over).
+    #[doc(hidden)]
+    pub fn take_over(&mut self, handed: Vec<u8>) {
+        let Ok((_, rest)) = postcard::take_from_bytes::<Header>(&self.state) else { return };
+        let start = self.state.len() - rest.len();
+        self.state.splice(start..start, postcard::to_stdvec(&Form::Handed(handed)).expect("bytes encode"));
+    }
 }
 
 impl Drop for Runner {
@@ -293,6 +310,7 @@ impl Runner {
             awaits_new_rules: false,
             barred: None,
             counted: None,
+            handed: None,
         }
     }
 
@@ -305,7 +323,11 @@ impl Runner {
     }
 
     fn restore_in_scope(&mut self, setup: &Setup, bytes: &[u8]) -> Result<()> {
-        let (header, state) = postcard::take_from_bytes::<Header>(bytes)?;
+        let (header, mut state) = postcard::take_from_bytes::<Header>(bytes)?;
+        while let (Form::Handed(handed), rest) = postcard::take_from_bytes(state)? {
+            self.take_over(&handed);
+            state = rest;
+        }
         let (barred, state) = match postcard::take_from_bytes(state)? {
             (Form::Barred(kinds), rest) => (Some(Arc::new(kinds)), rest),
             _ => (None, state),
@@ -359,6 +381,7 @@ impl Runner {
         let (kind, wiring) = (setup.kind_hash.to_le_bytes(), self.wiring_seen.to_le_bytes());
         let header = Header { kind, version: setup.kind.version, wiring, wake_ms: self.wake_ms };
         append(out, &header).expect("a header encodes");
+        self.handed.iter().for_each(|handed| append(out, &Form::Handed(handed.to_vec())).expect("bytes encode"));
         self.barred.iter().for_each(|kinds| append(out, &Form::Barred(kinds.to_vec())).expect("text encodes"));
         self.counted.iter().for_each(|counted| append(out, &(Form::Counted, counted)).expect("numbers encode"));
         for habits in self.habits.iter().filter(|habits| !habits.is_blank()) {
@@ -381,6 +404,15 @@ impl Runner {
 
     pub fn set_aside(&self) -> Option<&SetAside> {
         self.body.as_ref().ok()?.set_aside()
+    }
+
+    /// One in quarantine has nothing to tell.
+    pub fn hand_over(&self, inputs: &[(u64, u32)]) -> Vec<u8> {
+        self.body.as_ref().map_or(Vec::new(), |body| body.hand_over(inputs))
+    }
+
+    pub fn take_over(&mut self, handed: &[u8]) {
+        self.handed = Some([&self.handed.take().unwrap_or_default(), handed].concat().into());
     }
 
     /// What a new reader gets in place of the value that it shows, if its output is keyed.
@@ -429,7 +461,9 @@ impl Runner {
 
     /// Whether it must run in the next wave even without updates, given the value that it shows.
     pub fn is_stale(&self, value: &Value) -> bool {
-        self.wiring != self.wiring_seen || self.body.as_ref().is_err_and(|cause| *value != Value::Error(cause.clone()))
+        self.wiring != self.wiring_seen
+            || self.handed.is_some()
+            || self.body.as_ref().is_err_and(|cause| *value != Value::Error(cause.clone()))
     }
 
     /// The first cause stays. One that blames a [price](faulty_price) costs no state.
@@ -449,9 +483,11 @@ impl Runner {
         call.moment.inputs_are_new |= self.is_outdated();
         self.wiring_seen = self.wiring;
         self.wake_ms.take_if(|wake_ms| call.moment.time.is_due(*wake_ms));
+        let handed = self.handed.take();
         match &mut self.body {
             Ok(body) => {
                 let Wires { board, names, slots, .. } = call.wires;
+                handed.into_iter().for_each(|handed| board.handed.set(handed.into()));
                 let mut habits = self.habits.as_mut().filter(|_| board.rule_set > crate::RuleSet::Two);
                 habits.iter_mut().for_each(|habits| habits.begin(board, call.moment.inputs_are_new));
                 let outcome = staggered(self.wiring, || barring(&self.barred, || body.react(call, &mut self.wake_ms)));

@@ -23,9 +23,10 @@ impl Pair {
 
     fn change(&mut self, new: Graph) {
         let new = self.graph.edited(&self.graph.edit_to(&new)).unwrap().graph;
-        let (new, mut saved) = (Arc::new(new), BTreeMap::from_iter(self.engine.save()));
-        let mut carry = |id| saved.remove(&new.predecessor(id, &self.graph)?);
+        let (new, saved) = (Arc::new(new), BTreeMap::from_iter(self.engine.save()));
+        let mut carry = |id| saved.get(&new.predecessor(id, &self.graph)?).cloned();
         self.engine = Engine::new(new.clone(), &new.ids().collect::<Vec<_>>(), &mut carry).unwrap();
+        self.engine.take_over(&self.graph, |id| saved.get(&id)).unwrap();
         self.oracle.change(new.clone()).unwrap();
         self.graph = new;
     }

@@ -2,12 +2,13 @@
 # Needs the program of reactors.rs. Usage: SCRIPT PROGRAM SEED SECONDS [faults] [small] [shards] [grow] [calm] [unruly]
 # Load and checker. Writers, sinks and readers run while the graph is edited at random, and nodes are killed and paused.
 # Every frame, snapshot and past read is then compared with a sequential model. Exits 1 if one differs.
+# Meters that send zeros and dips and roll over move between two registers, whose sum must be that of a third.
 # small: cells are split. grow: nodes join. calm: few edits. unruly: reactors hang, crash and disagree.
 import collections
 import copy
 import itertools
 import threading
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from lib import *
 
@@ -36,6 +37,7 @@ KINDS = [
 KINDS += ["unruly"] * 3 * ("unruly" in FLAGS)
 ADDERS = (*KEYED, "probe", "probe_v2", "tallied", "apart", "total")
 DIALS, HOUR_MS, SLOT_MS = [f"d/{n}" for n in range(4)], 3_600_000, 1000
+ERRATIC, ROLLOVER = ["u/undated", "u/dated", "u/mixed"], 100_000
 CAUSES = {
     1: "the reactor ran for more than 1000 ms in one wave",
     2: "the reactor overflowed its stack",
@@ -324,8 +326,34 @@ def mutate(rng, graph, version):
     return dict(sorted(graph.items(), key=lambda item: rank(item[0])))
 
 
-def as_file(graph):
-    return [it for it in graph.values() if "kind" not in it], [it for it in graph.values() if "kind" in it]
+def as_file(graph: dict, version: int) -> tuple[list, list]:
+    "With the erratic meters, of which the model knows nothing."
+    rng, signals = random.Random(f"{SEED}/{version}"), [*graph.values(), source("u/none", initial=0)]
+    for meter in ERRATIC:
+        signals.append(source(meter, merge="sum_by_key", initial=0))
+        readers = (rng.choice("ab"), "all")
+        for it in ("a", "b", "all"):
+            inputs = ["u/none", *[meter] * (it in readers)]
+            signals.append(reactor(f"{meter}/{it}", "register", inputs, rollover=ROLLOVER))
+    return [it for it in signals if "kind" not in it], [it for it in signals if "kind" in it]
+
+
+def erratic_dial(rng: random.Random) -> Iterator[int]:
+    dial = rng.randrange(ROLLOVER)
+    while True:
+        sort = rng.choice(["zero", "dip", "no value", "good", "good", "good"])
+        for _ in range(rng.randrange(1, rng.choice([4, 12, 60]))):
+            dial = (dial + rng.randrange(200, 400)) % ROLLOVER
+            yield {"zero": 0, "dip": max(0, dial - 900), "no value": ROLLOVER - 1}.get(sort, dial)
+
+
+def take_erratic(values: dict) -> dict:
+    return {name: values.pop(name) for name in list(values) if name.startswith("u/")}
+
+
+def unkept_sums(values: dict) -> dict:
+    triples = {meter: [values.get(f"{meter}/{it}", 0) for it in ("a", "b", "all")] for meter in ERRATIC}
+    return {meter: it for meter, it in triples.items() if any(map(is_error, it)) or it[0] + it[1] != it[2]}
 
 
 def test():
@@ -345,7 +373,7 @@ def test():
         else []
     )
     c = Cluster(
-        *as_file(graph),
+        *as_file(graph, 0),
         nodes=3 if "grow" in FLAGS else 5,
         settings=settings + ["ingest_shards=2"] * ("shards" in FLAGS),
     )
@@ -406,11 +434,29 @@ def test():
                 odd.append(("write", code, answer))
             time.sleep(rng.random() * 0.04)
 
+    def erratic_writer() -> None:
+        rng, last = random.Random(f"{SEED}u"), {}
+        dials = {(meter, key): erratic_dial(rng) for meter in ERRATIC for key in range(2)}
+        for seq in itertools.takewhile(lambda _: not stop.is_set(), itertools.count(1)):
+            updates, now_ms = [], int(time.time() * 1000)
+            for (meter, key), dial in dials.items():
+                is_dated = meter == "u/dated" or (meter == "u/mixed" and rng.random() < 0.5)
+                updates.append(
+                    {"source": meter, "key": key, "value": next(dial), **({"at_ms": now_ms} if is_dated else {})}
+                )
+                # One of the last few readings is corrected.
+                last[meter, key] = [*last.get((meter, key), []), updates[-1]][-8:]
+                if rng.random() < 0.1 and "at_ms" in (it := rng.choice(last[meter, key])):
+                    updates.append({**it, "value": rng.choice([0, max(0, it["value"] - 50)])})
+            code, answer = insist(rng, "POST", "/v1/write", {"writer": "u", "seq": seq, "updates": updates}, 2)
+            odd.extend([("write", code, answer)] * (code not in (0, 200)))
+            time.sleep(0.02)
+
     def editor():
         while not stop.is_set():
             version = max(graphs) + 1
             graphs[version] = mutate(rng, graphs[version - 1], version)
-            sources, reactors = as_file(graphs[version])
+            sources, reactors = as_file(graphs[version], version)
             base = insist(rng, "POST", "/v1/graph", {"edit": {}, "dry_run": True}, 5)[1].get("base")
             body = {"graph": {"sources": sources, "reactors": reactors}, "drop_state": ["*"], "base": base}
             code, answer = insist(rng, "POST", "/v1/graph", body, 8)
@@ -457,7 +503,7 @@ def test():
                 odd.append(("read", wave, code, answer))
             time.sleep(0.1)
 
-    jobs = [(writer, f"w{n}") for n in range(3)] + [(editor,), (reader,)]
+    jobs = [(writer, f"w{n}") for n in range(3)] + [(editor,), (reader,), (erratic_writer,)]
     jobs += [
         (sink, "all", "signals=*", 30),
         (sink, "some", "signals=r/1*,s/0&keys=1,2,3", 3),
@@ -486,8 +532,8 @@ def test():
             time.sleep(dice.uniform(0, 2.5))
             [(c.start if "kill" in fault else c.resume)(i) for i in nodes]
     stop.set()
-    [thread.join(40) for thread in threads[:5]]
-    odd.extend(("never answered", n) for n, thread in enumerate(threads[:5]) if thread.is_alive())
+    [thread.join(40) for thread in threads[:6]]
+    odd.extend(("never answered", n) for n, thread in enumerate(threads[:6]) if thread.is_alive())
     top = max([it["wave"] for it, _ in batches] + [it["wave"] for it in reads])
     until(lambda: sinks["all"] and sinks["all"][-1]["wave"] >= top or odd, 40, "the sink")
     stop_all.set()
@@ -542,8 +588,17 @@ def test():
                 part.update({name: value} if value != {"changed": {}} else {})
         return part
 
+    erratic = {}
     for frame in list(sinks["all"]):
         wave, graph = frame["wave"], None
+        news = take_erratic(frame["values"])
+        erratic |= news
+        others = [take_erratic(got["values"]) for name, got in seen[wave] if name not in ("all", "some")]
+        unequal = [differences(news, it) for it in others] + [
+            differences({name: erratic.get(name, 0) for name in it}, it)
+            for it in [take_erratic(read["values"]) for read in snapshots[wave]]
+        ]
+        wrong.extend((wave, "erratic", it) for it in [unkept_sums(erratic), *unequal] if it)
         if f"v/{version + 1}" in frame["values"]:
             version += 1
             graph = graphs[version]
@@ -582,7 +637,7 @@ def test():
             break
     print(
         f"seed {SEED} {FLAGS}: waves {len(sinks['all'])} frames {sum(map(len, sinks.values()))} batches {len(batches)} refused {len(refused)}",
-        f"changes {len(changes)} recuts {recuts} quarantined {quarantines} reads {len(reads)} faults {sum(faults.values())} wrong {len(wrong)} odd {len(odd)}",
+        f"changes {len(changes)} recuts {recuts} quarantined {quarantines} reads {len(reads)} faults {sum(faults.values())} metered {erratic.get('u/mixed/all')} wrong {len(wrong)} odd {len(odd)}",
     )
     for line in wrong[:4] + odd[:5]:
         print("  ", str(line)[:900])

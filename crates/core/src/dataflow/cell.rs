@@ -41,7 +41,7 @@ impl Cell {
     pub fn restore(
         program: &Arc<Program>,
         id: CellId,
-        Opened { states, fresh, saver }: Opened,
+        Opened { states, fresh, saver, .. }: Opened,
     ) -> Result<Self, String> {
         let sizes = Sizes::of_states(&states).into();
         let (part, mut states) = (&program.cells[id as usize], FxHashMap::from_iter(states));

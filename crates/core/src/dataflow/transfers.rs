@@ -11,7 +11,7 @@ use crate::store::state_write::{StatePacker, StateWrite};
 use crate::types::roster::Roster;
 use crate::types::{NodeId, Progress, Term, Wave};
 use std::sync::Arc;
-use wavefront_graph::SavedState;
+use wavefront_graph::{Graph, SavedState};
 
 #[derive(Default)]
 pub struct Transfers(Vec<(Term, TransferOrder, Stage)>);
@@ -23,13 +23,13 @@ enum Stage {
     Writing(StateWrite, bool),
 }
 
-pub struct FillTransfer(Transfer, Arc<SavedState>, StatePacker);
+pub struct FillTransfer(Transfer, Arc<SavedState>, StatePacker, Arc<Graph>);
 
 impl Task for FillTransfer {
     type Outcome = Result<StateWrite, String>;
 
     fn run(mut self, progress: &Progress, work_ns: &mut u64) -> Self::Outcome {
-        Ok(self.2.pack(self.0.fill(&self.1)?, progress, work_ns))
+        Ok(self.2.pack(self.0.fill(&self.3, &self.1)?, progress, work_ns))
     }
 }
 
@@ -86,8 +86,8 @@ impl Transfers {
                 _ if (*term, order.epoch) != (view.term, view.epoch) || marks.saved > order.wave => return false,
                 Stage::Waiting => {
                     if let Some(saved) = held(order.transfer.cell, order.wave) {
-                        let packer = StatePacker::new(cx, order.wave);
-                        *stage = Stage::Filling(cx.work(FillTransfer(order.transfer.clone(), saved, packer)));
+                        let (packer, graph) = (StatePacker::new(cx, order.wave), cluster_state.program.graph().clone());
+                        *stage = Stage::Filling(cx.work(FillTransfer(order.transfer.clone(), saved, packer, graph)));
                     }
                 }
                 Stage::Writing(write, true) if write.deposits.bytes > order.allowed => {}

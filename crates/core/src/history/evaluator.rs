@@ -110,9 +110,12 @@ impl Evaluator {
     ) -> Result<Self, String> {
         let mut converted = states.converted_for(graph)?;
         let mut saved = |signal| converted.remove(&signal).or_else(|| states.get(graph, signal).cloned());
-        let engine = Engine::new(graph.clone(), owned, &mut saved);
-        let mut evaluator =
-            Self { program: program.clone(), engine: engine.map_err(|error| error.to_string())?, feeds: vec![] };
+        let mut engine = Engine::new(graph.clone(), owned, &mut saved).map_err(|error| error.to_string())?;
+        if !Arc::ptr_eq(graph, &states.graph) {
+            let taken = engine.take_over(&states.graph, |signal| states.get(&states.graph, signal));
+            taken.map_err(|error| error.to_string())?;
+        }
+        let mut evaluator = Self { program: program.clone(), engine, feeds: vec![] };
         evaluator.listen_to(program)?;
         Ok(evaluator)
     }

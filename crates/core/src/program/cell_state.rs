@@ -15,6 +15,8 @@ use wavefront_graph::{SavedState, SignalId, SignalState};
 const LARGEST_LISTED: usize = 16;
 
 type States = Vec<(SignalId, SignalState)>;
+/// What registers [hand over](wavefront_graph::Handover), each with the heir's number in the new graph.
+pub type Handed = Vec<(SignalId, Vec<u8>)>;
 
 /// Stored, so variants may only be appended.
 #[derive(Serialize, Deserialize)]
@@ -23,6 +25,8 @@ enum Tail {
     Flat(Vec<usize>),
     /// No state is listed.
     Packed(saver::Layout),
+    /// As `Flat`, in a transfer or a patch.
+    Handing(Vec<usize>, Handed),
 }
 
 pub struct Opened {
@@ -32,6 +36,18 @@ pub struct Opened {
     pub fresh: Vec<SignalId>,
     /// It goes on from this state.
     pub saver: Saver,
+    pub handed: Handed,
+}
+
+impl Opened {
+    /// Puts what was handed over into the heirs' states.
+    pub fn taken_over(mut self) -> Result<Self, String> {
+        for (heir, handed) in std::mem::take(&mut self.handed) {
+            let place = self.states.binary_search_by_key(&heir, |&(signal, _)| signal);
+            self.states[place.map_err(|_| unreadable("it lacks a signal"))?].1.take_over(handed);
+        }
+        Ok(self)
+    }
 }
 
 /// The bytes of a cell's signals' states.
@@ -62,20 +78,28 @@ impl Sizes {
 
 /// A state that lists its signals' chunks as they are.
 pub fn flat(states: &[(SignalId, SignalState)], fresh: &[SignalId]) -> SavedState {
+    handing(states, fresh, vec![])
+}
+
+pub fn handing(states: &[(SignalId, SignalState)], fresh: &[SignalId], handed: Handed) -> SavedState {
     let chunks: Vec<_> = states.iter().flat_map(|(_, state)| &state.chunks).cloned().collect();
     let mut root = encode(&(states, fresh));
-    if !chunks.is_empty() {
-        root.extend(encode(&Tail::Flat(states.iter().map(|(_, state)| state.chunks.len()).collect())));
+    let counts = || states.iter().map(|(_, state)| state.chunks.len()).collect();
+    if !handed.is_empty() {
+        root.extend(encode(&Tail::Handing(counts(), handed)));
+    } else if !chunks.is_empty() {
+        root.extend(encode(&Tail::Flat(counts())));
     }
     SavedState { root: root.into(), chunks }
 }
 
 pub fn open(saved: &SavedState) -> Result<Opened, String> {
-    let (mut states, fresh, tail) = read_root(&saved.root)?;
+    let (mut states, fresh, mut tail) = read_root(&saved.root)?;
     let mut saver = Saver::default();
+    let handed = if let Some(Tail::Handing(_, handed)) = &mut tail { std::mem::take(handed) } else { vec![] };
     match tail {
         None => {}
-        Some(Tail::Flat(counts)) => {
+        Some(Tail::Flat(counts) | Tail::Handing(counts, _)) => {
             let mut chunks = &saved.chunks[..];
             for ((_, state), count) in states.iter_mut().zip(counts) {
                 state.chunks = chunks.split_off(..count).ok_or_else(|| unreadable("it lacks chunks"))?.to_vec();
@@ -85,7 +109,7 @@ pub fn open(saved: &SavedState) -> Result<Opened, String> {
             (saver, states) = Saver::open(layout, &saved.chunks).ok_or_else(|| unreadable("its packs do not fit"))?;
         }
     }
-    Ok(Opened { states, fresh, saver })
+    Ok(Opened { states, fresh, saver, handed })
 }
 
 /// The states of these signals, rising. It is an error if one is missing.

@@ -8,7 +8,7 @@ use super::plan::CellId;
 use super::{Program, cell_state};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use wavefront_graph::{Engine, IdRuns, SavedState, SignalId, SignalState, Use, Value};
+use wavefront_graph::{Engine, Graph, Handover, IdRuns, SavedState, SignalId, SignalState, Use, Value};
 
 const WORK_NS_PER_SIGNAL: u64 = 300;
 
@@ -29,6 +29,7 @@ pub struct Transfer {
     pub is_for_starting: bool,
     whole: IdRuns,
     values: IdRuns,
+    handovers: Vec<Handover>,
 }
 
 #[derive(Default)]
@@ -47,14 +48,19 @@ pub struct Patch {
 
 impl Transfer {
     /// Takes it out of its cell's state.
-    pub fn fill(&self, cell: &SavedState) -> Result<SavedState, String> {
+    pub fn fill(&self, graph: &Graph, cell: &SavedState) -> Result<SavedState, String> {
         let (whole, values) = (self.whole.to_vec(), self.values.to_vec());
         let mut states = cell_state::open_some(cell, &[&whole[..], &values].concat())?;
         for (_, state) in states.iter_mut().filter(|(signal, _)| values.binary_search(signal).is_ok()) {
             let outputs = if self.is_for_starting { std::mem::take(&mut state.outputs) } else { Default::default() };
             *state = SignalState { outputs, ..SignalState::of_value(state.value.clone()) };
         }
-        Ok(cell_state::flat(&states, &[]))
+        let donors = Vec::from_iter(self.handovers.iter().map(|handover| handover.donor));
+        let donors =
+            BTreeMap::from_iter(if donors.is_empty() { vec![] } else { cell_state::open_some(cell, &donors)? });
+        let hand_over = |it: &Handover| graph.hand_over(it, &donors[&it.donor]).map(|handed| (it.heir, handed));
+        let handed = self.handovers.iter().map(hand_over).collect::<Result<_, _>>();
+        Ok(cell_state::handing(&states, &[], handed.map_err(|error| error.to_string())?))
     }
 }
 
@@ -117,9 +123,15 @@ impl Moves {
         for was in bridge.ended() {
             wanted.entry((old.cell_of(was), true)).or_default().entry(was).or_default();
         }
+        let mut handovers = BTreeMap::<_, Vec<_>>::new();
+        for handover in new.graph.handovers(&old.graph) {
+            wanted.entry((old.cell_of(handover.donor), true)).or_default();
+            handovers.entry((old.cell_of(handover.donor), true)).or_default().push(handover);
+        }
         let transfer = |((cell, is_for_starting), signals): (_, BTreeMap<SignalId, bool>)| {
+            let handovers = handovers.remove(&(cell, is_for_starting)).unwrap_or_default();
             let (whole, values): (Vec<SignalId>, Vec<SignalId>) = signals.keys().partition(|id| signals[id]);
-            Transfer { cell, is_for_starting, whole: IdRuns::new(&whole), values: IdRuns::new(&values) }
+            Transfer { cell, is_for_starting, whole: IdRuns::new(&whole), values: IdRuns::new(&values), handovers }
         };
         Self { transfers: wanted.into_iter().map(transfer).collect(), lacking }
     }
@@ -154,13 +166,15 @@ impl Bridge {
     /// Gives each new cell's patch. `contents` has each transfer for starting, and any of the others.
     pub fn patches(&self, contents: &[Option<SavedState>], work_ns: &mut u64) -> Result<Vec<Patch>, String> {
         let (mut known, mut for_starting, mut unread) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+        let mut handed = vec![vec![]; self.moves.lacking.len()];
         for (number, (transfer, content)) in self.moves.transfers.iter().zip(contents).enumerate() {
             let Some(content) = content else {
                 unread.insert(transfer.cell, number);
                 continue;
             };
-            let states = cell_state::open(content)?.states.into_iter();
-            let states = states.filter_map(|(was, state)| Some((self.heirs[was.index()]?, state)));
+            let opened = cell_state::open(content)?;
+            opened.handed.into_iter().for_each(|it| handed[self.new.cell_of(it.0) as usize].push(it));
+            let states = opened.states.into_iter().filter_map(|(was, state)| Some((self.heirs[was.index()]?, state)));
             if transfer.is_for_starting { &mut for_starting } else { &mut known }.extend(states);
         }
         *work_ns += WORK_NS_PER_SIGNAL * (known.len() + for_starting.len() + self.started.len()) as u64;
@@ -180,7 +194,8 @@ impl Bridge {
             // Sinks must hear of a converted value, as of a new signal.
             let is_fresh = |id: &SignalId| self.predecessors[id.index()].is_none() || self.converts(*id).is_some();
             let fresh = lacks.iter().map(|&(id, _)| id).filter(is_fresh).filter(|&id| self.new.cell_of(id) == cell);
-            Ok(Patch { saved: cell_state::flat(&states, &Vec::from_iter(fresh)), transfers })
+            let handed = std::mem::take(&mut handed[cell as usize]);
+            Ok(Patch { saved: cell_state::handing(&states, &Vec::from_iter(fresh), handed), transfers })
         };
         (0..).zip(&self.moves.lacking).map(patch).collect()
     }

@@ -45,8 +45,9 @@ impl StoredCell {
 
     /// Where several states have a signal, the last counts. It may give signals that the cell no longer holds.
     pub fn open(&self, basis: &SavedState, found: &Found) -> Result<Opened, String> {
-        let Opened { states, fresh, saver } = cell_state::open(basis)?;
-        let Some((_, transfers)) = self.inherited.split_first() else { return Ok(Opened { states, fresh, saver }) };
+        let opened = cell_state::open(basis)?;
+        let Some((_, transfers)) = self.inherited.split_first() else { return opened.taken_over() };
+        let Opened { states, saver, .. } = opened;
         let renumber = |(was, state)| Some((self.renumbering.heir(was)?, state));
         let mut later = BTreeMap::new();
         for transfer in transfers {
@@ -58,6 +59,6 @@ impl StoredCell {
         states.retain(|(signal, _)| !later.contains_key(signal));
         states.extend(later);
         states.sort_by_key(|&(signal, _)| signal);
-        Ok(Opened { states, fresh: patch.fresh, saver: saver.renumbered() })
+        Opened { states, fresh: patch.fresh, saver: saver.renumbered(), handed: patch.handed }.taken_over()
     }
 }

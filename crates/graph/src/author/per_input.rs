@@ -65,6 +65,11 @@ impl<S: Clone + Default> PerInput<S> {
         old.into_iter().map(|(hash, states)| (u64::from_le_bytes(hash), states)).collect()
     }
 
+    /// By the hash of its name, that of each input's first place.
+    pub(crate) fn first_states(&self) -> BTreeMap<u64, &S> {
+        self.name_hashes.iter().map(|&hash| u64::from_le_bytes(hash)).zip(&self.states).rev().collect()
+    }
+
     pub(crate) fn states_mut(&mut self) -> &mut [S] {
         &mut self.states
     }

@@ -50,6 +50,12 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
         None
     }
 
+    /// Lets a standard kind tell another reactor of the inputs that a change of the graph gives to that.
+    #[doc(hidden)]
+    fn hand_over(&self, _inputs: &[(u64, u32)]) -> Vec<u8> {
+        Vec::new()
+    }
+
     /// Lets a standard kind read what an earlier release of Wavefront saved, in postcard, under a lower `VERSION`.
     #[doc(hidden)]
     fn upgrade(_version: u32, _state: &[u8]) -> Option<Result<Self>> {

@@ -361,6 +361,11 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
         self.wires.changed.iter().map(|&edge| self.wires.slots[(edge - self.wires.first_edge) as usize])
     }
 
+    /// In a graph's first wave, what others have [handed over](crate::graph::handovers).
+    pub(crate) fn handed(&self) -> Vec<u8> {
+        self.wires.board.handed.take()
+    }
+
     /// Each with its change in the list's type.
     pub(crate) fn amends(&self) -> impl Iterator<Item = (&'a Amend, Change<T>)> + use<'a, T, R> {
         self.note(AMENDED);

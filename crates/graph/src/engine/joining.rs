@@ -5,7 +5,7 @@ use super::{Engine, SignalState, Source};
 use crate::chunk::scoped;
 use crate::graph::SourceSetup;
 use crate::series::stamp;
-use crate::{Change, Merge, SignalId, Value};
+use crate::{Change, Graph, GraphError, Merge, SignalId, Value};
 use std::collections::{BTreeMap, VecDeque};
 
 /// Of each key.
@@ -33,6 +33,22 @@ impl Engine {
             let slot = self.ids.get_index_of(&source).expect("an input is held") as u32;
             states.get(&slot).into_iter().for_each(|state| self.offer(slot, state.clone()));
         }
+    }
+
+    /// For a new engine that has all of a graph, beside the states that it had from the `old` one.
+    #[doc(hidden)]
+    pub fn take_over<'a>(
+        &mut self,
+        old: &Graph,
+        saved: impl Fn(SignalId) -> Option<&'a SignalState>,
+    ) -> Result<(), GraphError> {
+        for handover in self.graph.handovers(old) {
+            let place = self.reactors.binary_search_by_key(&handover.heir, |owned| owned.id);
+            let (Ok(place), Some(state)) = (place, saved(handover.donor)) else { continue };
+            self.reactors[place].runner.take_over(&old.hand_over(&handover, state)?);
+            self.marked.insert(self.reactors[place].wake_edge);
+        }
+        Ok(())
     }
 
     fn offer(&mut self, slot: u32, state: SignalState) {

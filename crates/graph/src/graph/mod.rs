@@ -9,6 +9,7 @@ mod directory;
 pub mod edited;
 pub(crate) mod former_prices;
 pub(crate) mod formers;
+pub(crate) mod handovers;
 pub mod limits;
 pub mod lineage;
 mod order;

@@ -107,7 +107,7 @@ impl<P: Metering<EnergyParams>> Reactor for Energy<P> {
     const HAS_INCREMENTS: bool = true;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<P>) -> Result<f64> {
-        self.0.react(&inputs, wave)
+        self.0.react(&inputs, Vec::new(), wave)
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {

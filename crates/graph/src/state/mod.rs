@@ -40,6 +40,8 @@ pub(crate) enum Form {
     Counted,
     /// Likewise its [habits](crate::author::habits).
     Habits,
+    /// What others have [handed over](crate::graph::handovers) for its next run. Another form follows.
+    Handed(Vec<u8>),
 }
 
 /// Saves and loads one Rust type.
@@ -110,7 +112,7 @@ impl Codec {
             Form::Postcard(shape) | Form::Described(shape) if Some(*shape) != self.shape => {
                 Err(Error::new(format!("the kind's fields or their types have changed: {NEW_KIND}")))
             }
-            Form::Keyed | Form::Barred(_) | Form::Counted | Form::Habits => {
+            Form::Keyed | Form::Barred(_) | Form::Counted | Form::Habits | Form::Handed(_) => {
                 Err(Error::new("its parts are out of order"))
             }
             Form::Plain | Form::Postcard(_) => load_postcard(bytes),

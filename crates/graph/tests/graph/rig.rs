@@ -92,13 +92,14 @@ impl Rig {
     }
 
     pub fn switch_to(&mut self, new: Arc<Graph>) -> &mut Self {
-        let (old, mut saved) = (self.engine.graph(), BTreeMap::from_iter(self.engine.save()));
+        let (old, saved) = (&self.engine.graph().clone(), BTreeMap::from_iter(self.engine.save()));
         let all: Vec<_> = new.ids().collect();
         let mut carry = |id| {
             let was = new.predecessor(id, old)?;
-            Some(new.carry_state(id, old, was, saved.remove(&was)?).unwrap())
+            Some(new.carry_state(id, old, was, saved.get(&was)?.clone()).unwrap())
         };
         self.engine = Engine::new(new.clone(), &all, &mut carry).unwrap();
+        self.engine.take_over(old, |id| saved.get(&id)).unwrap();
         self
     }
 

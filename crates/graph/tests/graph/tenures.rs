@@ -207,6 +207,73 @@ fn moves_keep_the_sum_over_all_readers() {
     }
 }
 
+/// What a meter with five digits sends in each hour: mostly its dial, and runs of zeros, dips and codes for "no value".
+fn unruly_dial(random: &mut Xoshiro256PlusPlus, hours: usize) -> Vec<i64> {
+    let (mut shown, mut dial) = (Vec::new(), random.random_range(60_000..99_000));
+    while shown.len() < hours {
+        let (sort, longest) = (random.random_range(0..6), if random.random_ratio(1, 6) { 70 } else { 10 });
+        for _ in 0..random.random_range(1..longest) {
+            dial = (dial + random.random_range(200..400)) % 100_000;
+            shown.push([0, (dial - 900).max(0), 99_999].get(sort).copied().unwrap_or(dial));
+        }
+    }
+    shown
+}
+
+#[test]
+fn moves_among_zeros_dips_and_roll_overs_keep_the_sum() {
+    for seed in 0..60 {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let of = |name, inputs| reactor(name, "register", inputs, json!({"rollover": 100_000}));
+        let input = match seed % 3 {
+            0 => reactor("meter", "sum", &["dial"], json!(null)),
+            _ => json!({"name": "meter"}),
+        };
+        let mut rig = Rig::new(&[
+            input,
+            json!({"name": "dial"}),
+            json!({"name": "other"}),
+            json!({"name": "float", "type": "float"}),
+            of("a", &["other", "meter"]),
+            of("b", &[if seed % 2 == 0 { "other" } else { "float" }]),
+            of("all", &["meter"]),
+        ]);
+        let (mut readers, source) = (["a", "b"], if seed % 3 == 0 { "dial" } else { "meter" });
+        for (hour, shows) in (1..).zip(unruly_dial(&mut random, 200)) {
+            if random.random_ratio(1, 8) {
+                move_meter(&mut rig, readers[0], readers[1]);
+                readers.reverse();
+            }
+            let [a, b] = bills(rig.reading(source, 0, shows, (seed % 3 == 1).then_some(hour * 1000)).wave(hour * 1000));
+            assert_eq!(a + b, rig.get("all").as_f64().unwrap(), "seed {seed}, hour {hour}");
+        }
+    }
+}
+
+#[test]
+fn both_registers_follow_a_correction_of_the_last_reading_before_many_zeros() {
+    let mut rig = two_of("register");
+    (1..200).for_each(|step| _ = rig.reading("meter", 0, 0, Some(1000 + step)));
+    move_meter(rig.wave(2000), "b", "a");
+    assert_eq!(bills(rig.reading("meter", 0, 1300, Some(2500)).wave(3000)), [300.0, 0.0]);
+    assert_eq!(bills(rig.reading("meter", 0, 1150, Some(200)).wave(4000)), [300.0, 0.0]);
+}
+
+#[test]
+fn a_meter_that_nobody_had_for_a_while_bills_no_dial() {
+    for (meanwhile, is_added, billed) in [(0, false, 200), (0, true, 200), (900_000, false, 100)] {
+        let of = |name, inputs| reactor(name, "register", inputs, json!(null));
+        let sources = ["meter", "other"].map(|name| json!({"name": name}));
+        let mut rig = Rig::new(&[&sources[..], &[of("a", &["other", "meter"]), of("b", &["other"])]].concat());
+        rig.write("meter", 500_000).wave(1000).write("meter", 500_100).wave(2000);
+        edit(&mut rig, json!({"rewire": [{"name": "a", "remove": ["meter"]}]}));
+        rig.wave(3000).write("meter", meanwhile).wave(4000);
+        let (heir, dial) = (if is_added { "c" } else { "b" }, meanwhile.max(500_200));
+        edit(&mut rig, json!({"reactors": [of(heir, &["meter"])]}));
+        assert_eq!(rig.write("meter", dial).wave(5000).write("meter", dial + 100).wave(6000).get(heir), billed);
+    }
+}
+
 #[test]
 fn a_register_lets_go_of_a_former_meter_that_is_forgotten_or_removed() {
     for is_removed in [false, true] {

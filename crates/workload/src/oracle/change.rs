@@ -23,11 +23,13 @@ impl Oracle {
         let old = std::mem::replace(self, Self::with_sources(graph.clone()));
         let (before, after) = (old.graph.to_spec(), graph.to_spec());
         let mut mergers: Vec<_> = old.mergers.into_iter().map(Some).collect();
-        let mut reactors: Vec<_> = old.reactors.into_iter().map(Some).collect();
         let (mut fresh, mut untouched, mut stirred) = (vec![], vec![], vec![]);
         let keeps_shape =
             |id| graph.predecessor(id, &old.graph).is_some_and(|was| old.graph.kind(was) == graph.kind(id));
+        let tenured = Vec::from_iter(old.counts.keys().copied());
         let recounted = self.carry_counts(&old.graph, old.counts);
+        let mut gifts = self.gifts(&old.graph, &old.reactors, &tenured);
+        let mut reactors: Vec<_> = old.reactors.into_iter().map(Some).collect();
         let mut models = self.plan(&after.reactors).into_iter();
         for id in graph.ids() {
             let was = graph.predecessor(id, &old.graph);
@@ -50,7 +52,11 @@ impl Oracle {
             }
             let spec = spec_of(&after, &graph, id);
             self.add_reactor(id, models.next().and_then(|(_, model)| model));
-            let Some(was) = was else { continue };
+            let gifts = gifts.remove(&id).unwrap_or_default();
+            let Some(was) = was else {
+                self.give(id, gifts, true)?;
+                continue;
+            };
             let inputs_keep_shape = graph.inputs(id).iter().all(|&input| keeps_shape(input));
             let price =
                 |graph: &Graph, spec: &GraphSpec, bill| Price::definition(graph, &spec.reactors, graph.inputs(bill)[0]);
@@ -87,6 +93,7 @@ impl Oracle {
                     _ => {}
                 }
             }
+            self.give(id, gifts, false)?;
             self.set(id, old.signals.values[was.index()].clone());
             if is_untouched { untouched.push((id, was)) } else { stirred.push(id) }
         }

@@ -4,6 +4,7 @@ mod bill;
 mod by_key;
 mod change;
 mod counted;
+mod handover;
 mod identity;
 mod kinds;
 mod merge;

@@ -13,6 +13,11 @@ use wavefront_graph::{Amending, Change, Graph, SignalId, Value, WaveTime};
 type Place = (u64, bool, u64);
 /// A time and an amount.
 type Increment = (u64, i128);
+/// By key.
+pub type Pasts = BTreeMap<u64, Series>;
+
+/// Another register follows the changes of so many updates before the last that was believed.
+const SHARED: usize = 16;
 
 #[derive(Default)]
 pub struct Register {
@@ -27,6 +32,8 @@ pub struct Register {
     pub left_out_ms: Option<u64>,
     /// By name, the sources that are new in the next wave, with their last updates.
     joining: BTreeMap<String, Vec<Change<Value>>>,
+    /// By name, how many new places they have, and how other registers had them.
+    offered: BTreeMap<String, (usize, Pasts)>,
 }
 
 /// A rollover that it has had.
@@ -38,8 +45,8 @@ struct Dial {
     is_in_doubt: bool,
 }
 
-#[derive(Default)]
-struct Series {
+#[derive(Clone, Default)]
+pub struct Series {
     /// The number of its place in the list.
     listing: u64,
     steps: BTreeMap<Place, Step>,
@@ -48,9 +55,12 @@ struct Series {
     /// It counts what the updates add that come after the first of these times, and up to the second.
     joined: Option<(u64, bool)>,
     left: Option<(u64, bool)>,
+    /// The serial number as of then, and whether all its updates have since become final.
+    ended: u64,
+    is_over: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Step {
     value: i64,
     has_identity: bool,
@@ -73,6 +83,39 @@ struct Meter {
 impl Register {
     pub fn join(&mut self, source: &str, recent: Vec<Change<Value>>) {
         self.joining.insert(source.to_owned(), recent);
+    }
+
+    /// The series in an input's first place, or else the last that it had.
+    pub fn pasts(&self, name: &str) -> Pasts {
+        let first = self.places.get(name).and_then(|places| places.first());
+        let best = |all: &Vec<Series>| {
+            let fitting = all.iter().filter(|it| first.map_or(!it.is_over, |&first| it.listing == first));
+            fitting.max_by_key(|it| (it.ended, std::cmp::Reverse(it.listing))).filter(|it| it.last().is_some()).cloned()
+        };
+        let own = self.meters.iter().filter(|((input, _), _)| input == name);
+        own.filter_map(|((_, key), all)| Some((*key, best(all)?))).collect()
+    }
+
+    pub fn offer_pasts(&mut self, name: String, places: usize, pasts: Pasts) {
+        let (_, known) = self.offered.entry(name).or_insert((places, Pasts::new()));
+        for (key, past) in pasts {
+            if known.get(&key).and_then(Series::last) < past.last() {
+                known.insert(key, past);
+            }
+        }
+    }
+
+    pub fn take_pasts(&mut self) {
+        for (name, (places, pasts)) in std::mem::take(&mut self.offered) {
+            for (&listing, (&key, past)) in
+                self.places[&name].iter().rev().take(places).flat_map(|it| std::iter::repeat(it).zip(&pasts))
+            {
+                let all = self.meters.entry((name.clone(), key)).or_default();
+                let recent = all.iter().position(|it| it.listing == listing).map(|place| all.remove(place));
+                all.extend(past.followed_by(recent.as_ref(), listing).or(recent));
+                self.serial = past.steps.keys().fold(self.serial, |serial, place| serial.max(place.2));
+            }
+        }
     }
 
     fn dial_at(&self, at_ms: Option<u64>) -> Option<i128> {
@@ -115,6 +158,7 @@ impl Register {
     /// Ends the series that have lost their places, and keeps them if their inputs can still be corrected.
     fn relist(&mut self, names: &[&str], tenured: &BTreeSet<&str>) {
         let joining = std::mem::take(&mut self.joining);
+        self.serial += 1;
         for name in BTreeSet::from_iter(self.places.keys().cloned().chain(names.iter().map(|&it| it.into()))) {
             let (mut places, times) =
                 (self.places.remove(&name).unwrap_or_default(), names.iter().filter(|&&it| it == name).count());
@@ -129,10 +173,11 @@ impl Register {
         }
         for ((name, _), all) in &mut self.meters {
             for series in all.iter_mut().filter(|it| it.left.is_none() && !self.places[name].contains(&it.listing)) {
-                series.left = series.steps.keys().next_back().map(|place| (place.0, place.1));
+                (series.left, series.ended) = (series.last(), self.serial);
             }
             all.retain(|series| series.left.is_none() || tenured.contains(name.as_str()));
         }
+        self.take_pasts();
     }
 
     pub fn step(
@@ -182,6 +227,7 @@ impl Register {
                 self.serial += 1;
                 let new_place = (at_ms.unwrap_or(now_ms), at_ms.is_none(), self.serial);
                 for (nth, series) in all.iter_mut().enumerate() {
+                    series.is_over |= has_identity && series.left.is_some_and(|left| left.0 < final_ms.min(now_ms));
                     let mut same = series.steps.range((new_place.0, false, 0)..new_place);
                     let revised = same.next_back().filter(|(_, step)| step.has_identity).map(|(&place, _)| place);
                     let place = if old.is_some() { revised } else { Some(new_place) };
@@ -231,6 +277,32 @@ impl Register {
 }
 
 impl Series {
+    fn last(&self) -> Option<(u64, bool)> {
+        self.steps.keys().next_back().map(|place| (place.0, place.1))
+    }
+
+    fn end(&self) -> Option<Meter> {
+        self.steps.values().next_back()?.after
+    }
+
+    /// A copy for another register, with the later updates of `recent`. `None` if those leave a rise in doubt.
+    fn followed_by(&self, recent: Option<&Self>, listing: u64) -> Option<Self> {
+        let mut copy = Self { listing, steps: self.steps.clone(), forgotten: self.forgotten, ..Self::default() };
+        let is_believed = |step: &Step| self.end().is_some_and(|end| end.high == step.value.into());
+        let unshared = self.steps.iter().rev().skip_while(|(_, step)| !is_believed(step)).nth(SHARED + 1);
+        copy.forgotten = unshared.map_or(self.forgotten, |(&place, _)| place.max(self.forgotten));
+        let later = recent.iter().flat_map(|it| &it.steps).filter(|(place, _)| Some((place.0, place.1)) > self.last());
+        let later = BTreeMap::from_iter(later.map(|(&place, step)| (place, step.clone())));
+        copy.steps.extend(later.clone());
+        copy.steps.values_mut().for_each(|step| step.increments.clear());
+        copy.joined = copy.last();
+        if let Some(&from) = later.keys().next() {
+            copy.redo(from);
+            copy.end().is_none_or(|end| end.doubted.is_none_or(|(_, doubted)| doubted <= end.high)).then_some(())?;
+        }
+        Some(copy)
+    }
+
     /// The readings that are dated from this time on get the rollovers of their dates. Gives the first that had another.
     fn retune(&mut self, from_ms: u64, dial_at: impl Fn(u64) -> Option<i128>) -> Option<Place> {
         let steps =

@@ -152,7 +152,13 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         }
     }
 
-    fn edit(&mut self, visit: &mut Visit<N, R>, place: Place, old: Option<Sample<N>>, new: Option<Sample<N>>) {
+    pub(super) fn edit(
+        &mut self,
+        visit: &mut Visit<N, R>,
+        place: Place,
+        old: Option<Sample<N>>,
+        new: Option<Sample<N>>,
+    ) {
         let end_stamp = self.samples.last_key().map_or(0, |(last, _)| last).max(self.tail.0);
         match new {
             Some(new) => self.samples.insert(place, new),
@@ -224,7 +230,7 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
     }
 
     /// The last state that it keeps up to this stamp, with its own.
-    fn mark_before(&self, stamp: u64, id: u64, marks: &Marks<R>) -> (u64, R) {
+    pub(super) fn mark_before(&self, stamp: u64, id: u64, marks: &Marks<R>) -> (u64, R) {
         let mark = marks.at_or_before((id, stamp)).filter(|&(key, _)| key > (id, self.base_stamp));
         mark.map_or_else(|| (self.base_stamp, self.base.clone()), |((_, stamp), state)| (stamp, state))
     }

@@ -2,6 +2,7 @@
 
 mod increment;
 mod meter;
+mod past;
 mod rule_set_two;
 mod sample;
 mod stays;
@@ -11,6 +12,7 @@ use crate::{Change, Error, ExactSum, Number, PerInput, Result, RuleSet, SetAside
 pub(super) use increment::Increment;
 pub(super) use meter::Meter;
 use meter::{Marks, Visit};
+pub(super) use past::{Past, PastOf};
 pub(super) use sample::Step;
 use sample::Tunings;
 use serde::de::DeserializeOwned;
@@ -32,6 +34,16 @@ pub(super) trait Rule<N>: Clone + Default + PartialEq + Serialize + DeserializeO
     /// A reading's increment, if it depends on no other reading.
     fn alone(_tuning: Self::Tuning, _value: N) -> Option<Self::Increment> {
         None
+    }
+
+    /// Whether this is the last value that it has believed.
+    fn stands_at(&self, _value: N) -> bool {
+        true
+    }
+
+    /// Whether the next reading may make it count a rise that it has not believed so far.
+    fn doubts_a_rise(&self) -> bool {
+        false
     }
 
     /// By rule set two, new params hold for the readings so far too.
@@ -90,13 +102,14 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
     pub fn react<P: Metering<R::Tuning>>(
         &mut self,
         inputs: &View<Updates<N>>,
+        handed: Vec<PastOf<N, R>>,
         wave: &mut Wave<P>,
     ) -> Result<R::Increment> {
         if wave.rule_set() == RuleSet::Two {
             self.take_by_rule_set_two(inputs, wave);
         } else {
             let retuned_ms = self.tunings.follow(wave.params().tuning(), wave);
-            self.take(inputs, retuned_ms, wave);
+            self.take(inputs, handed, retuned_ms, wave);
         }
         self.unknown_ms.take_if(|_| wave.params().leaves_out_forgotten());
         if let Some(at_ms) = self.unknown_ms {

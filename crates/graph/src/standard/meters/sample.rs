@@ -69,9 +69,12 @@ pub(in crate::standard) struct Step<N, T> {
     pub rule_set: RuleSet,
 }
 
-/// The params that a reactor has had.
+/// The params that a reactor has had, and any others by which the samples count that it has taken over.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Tunings<T>(Vec<Era<T>>);
+pub(super) struct Tunings<T>(Vec<Era<T>>, Vec<T>);
+
+/// The eras from this one on stand for those others.
+const BORROWED: u32 = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct Era<T> {
@@ -88,7 +91,7 @@ struct Era<T> {
 impl<T: Copy + PartialEq> Tunings<T> {
     /// Those of all samples.
     pub fn only(tuning: T) -> Self {
-        Self(vec![Era { tuning, from_ms: 0, clock_ms: 0, time_ms: 0, is_moved: false }])
+        Self(vec![Era { tuning, from_ms: 0, clock_ms: 0, time_ms: 0, is_moved: false }], Vec::new())
     }
 
     pub fn last(&self) -> Option<T> {
@@ -116,6 +119,15 @@ impl<T: Copy + PartialEq> Tunings<T> {
         self.0.iter().rposition(|era| era.from_ms <= at_ms).unwrap_or(0) as u32
     }
 
+    /// Some era that has these params.
+    pub fn era_with(&mut self, tuning: T) -> u32 {
+        if let Some(era) = self.0.iter().position(|era| era.tuning == tuning) {
+            return era as u32;
+        }
+        self.1.extend((!self.1.contains(&tuning)).then_some(tuning));
+        BORROWED + self.1.iter().position(|&it| it == tuning).expect("it was added") as u32
+    }
+
     pub fn as_of(&self, at_ms: u64) -> T {
         self.0[self.era_at(at_ms) as usize].tuning
     }
@@ -124,7 +136,11 @@ impl<T: Copy + PartialEq> Tunings<T> {
         let is_old = matches!(origin, Origin::LooseByRuleSetTwo | Origin::ReadingByRuleSetTwo);
         let rule_set = if is_old { RuleSet::Two } else { RuleSet::Three };
         let at_ms = time_of(stamp).saturating_sub_signed(origin.behind_ms());
-        Step { value, at_ms, tuning: self.0[origin.era() as usize].tuning, rule_set }
+        let tuning = match origin.era().checked_sub(BORROWED) {
+            Some(nth) => self.1[nth as usize],
+            None => self.0[origin.era() as usize].tuning,
+        };
+        Step { value, at_ms, tuning, rule_set }
     }
 
     /// Takes a step, and gives its increments if the sample is the meter's own.

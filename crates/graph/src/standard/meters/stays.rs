@@ -3,7 +3,7 @@
 //! A reactor keeps the samples of a stay that has ended, and the next reader goes on from the last of them. Both follow
 //! the changes of the samples that they share, and each counts the increments of its own. So their sum is kept.
 
-use super::{Meter, Metered, Meters, Round, Rule};
+use super::{Meter, Metered, Meters, PastOf, Round, Rule};
 use crate::formula::name_hash;
 use crate::series::stamp;
 use crate::{Amending, Change, InputView, Number, Updates, View, Wave};
@@ -12,7 +12,13 @@ use std::collections::{BTreeMap, BTreeSet};
 type Amends<N> = Vec<(Amending, Change<N>)>;
 
 impl<N: Number, R: Rule<N>> Meters<N, R> {
-    pub(super) fn take<P>(&mut self, inputs: &View<Updates<N>>, retuned_ms: Option<u64>, wave: &mut Wave<P>) {
+    pub(super) fn take<P>(
+        &mut self,
+        inputs: &View<Updates<N>>,
+        handed: Vec<PastOf<N, R>>,
+        retuned_ms: Option<u64>,
+        wave: &mut Wave<P>,
+    ) {
         let mut amends = BTreeMap::<u64, Amends<N>>::new();
         for (amend, change) in inputs.amends() {
             amends.entry(name_hash(&amend.input)).or_default().push((amend.sort, change));
@@ -20,6 +26,9 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
         if wave.inputs_are_new() {
             self.relist(inputs);
             self.former.retain(|name, _| amends.contains_key(name));
+        }
+        if !handed.is_empty() {
+            self.take_over(inputs, handed);
         }
         let Self { total, inputs: present, former, aside, tunings, count, unknown_ms } = self;
         if wave.inputs_are_new() || *count == 0 {

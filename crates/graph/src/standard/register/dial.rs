@@ -2,7 +2,7 @@
 
 use super::super::meters::{Increment, Rule, Step};
 use super::size::Size;
-use crate::{ExactSum, Number, RuleSet};
+use crate::{ExactSum, Number, RuleSet, Value};
 use serde::{Deserialize, Serialize};
 
 /// A rise is doubtful if it is more than this many times the meter's largest so far.
@@ -41,6 +41,9 @@ struct Stretch {
 
 /// The fields of a [`Dial`] in format 2.
 pub(super) type SavedDial<N> = (Option<N>, f64, Option<(u64, N)>, Option<(N, f64, N)>, Option<u64>);
+
+/// What it believes, for another register.
+pub(super) type ToldDial = (Option<Value>, Size, Option<(u64, Value)>, Option<(Value, Size, Value)>);
 
 /// The difference of two readings, which need not fit a value.
 #[derive(Clone, Copy)]
@@ -160,6 +163,14 @@ impl<N: Number> Rule<N> for Dial<N> {
         self.doubt.map(|(at_ms, _)| at_ms)
     }
 
+    fn stands_at(&self, value: N) -> bool {
+        self.high == Some(value)
+    }
+
+    fn doubts_a_rise(&self) -> bool {
+        self.doubt.is_some_and(|(_, doubted)| Some(doubted) > self.high)
+    }
+
     fn begin_stretch(&mut self) {
         self.stretch = Stretch::default();
     }
@@ -181,6 +192,17 @@ impl<N: Number> Dial<N> {
     pub fn of_format_2((high, largest_rise, doubt, former, newest_ms): SavedDial<N>) -> Self {
         let former = former.map(|(high, largest_rise, start)| (high, Size::Rounded(largest_rise), start));
         Self { high, largest_rise: Size::Rounded(largest_rise), doubt, former, newest_ms, stretch: Stretch::default() }
+    }
+
+    pub fn told(self, value: impl Fn(N) -> Value) -> ToldDial {
+        let former = self.former.map(|(high, rise, start)| (value(high), rise, value(start)));
+        (self.high.map(&value), self.largest_rise, self.doubt.map(|(at_ms, it)| (at_ms, value(it))), former)
+    }
+
+    pub fn as_told((high, largest_rise, doubt, former): ToldDial, number: impl Fn(Value) -> N) -> Self {
+        let former = former.map(|(high, rise, start)| (number(high), rise, number(start)));
+        let doubt = doubt.map(|(at_ms, it)| (at_ms, number(it)));
+        Self { high: high.map(number), largest_rise, doubt, former, ..Self::default() }
     }
 
     fn is_near_former(&self, shown: Shown<N>, high: N) -> bool {

@@ -1,6 +1,7 @@
 //! Consumption from meters that report a running total.
 
 mod dial;
+mod handover;
 mod size;
 #[cfg(test)]
 mod tests;
@@ -57,7 +58,15 @@ impl<N: Number, P: Metering<Option<i64>>> Reactor for Register<N, P> {
     const HAS_INCREMENTS: bool = true;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<P>) -> Result<N> {
-        if wave.has_old_rules() { self.react_as_format_1(&inputs, wave) } else { self.0.react(&inputs, wave) }
+        if wave.has_old_rules() {
+            return self.react_as_format_1(&inputs, wave);
+        }
+        let handed = inputs.handed();
+        self.0.react(&inputs, if handed.is_empty() { Vec::new() } else { handover::read(&handed) }, wave)
+    }
+
+    fn hand_over(&self, inputs: &[(u64, u32)]) -> Vec<u8> {
+        handover::write(self.0.pasts(inputs))
     }
 
     fn check(params: &P, _: usize) -> Result<()> {

@@ -45,7 +45,7 @@ impl Reactor for CountedRegister {
     type Params = RegisterParams;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<RegisterParams>) -> Result<i64> {
-        self.0.react(&inputs, wave)
+        self.0.react(&inputs, Vec::new(), wave)
     }
 }
 

@@ -1,0 +1,95 @@
+//! Which `register` tells which other what it believes of a meter, when a change of the graph gives that one the meter.
+//!
+//! A source cannot tell that: it keeps one undated update, and does not know which readings were bad.
+
+use crate::formula::name_hash;
+use crate::runner::Runner;
+use crate::{Graph, GraphError, SignalId, SignalState};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Handover {
+    /// In the old graph.
+    pub donor: SignalId,
+    /// In the new one.
+    pub heir: SignalId,
+    /// The hash of each input's name, and how many more places it has in the heir's list.
+    pub inputs: Vec<(u64, u32)>,
+}
+
+/// How many times a reactor lists each input.
+type Times<'a> = BTreeMap<&'a str, u32>;
+
+/// The old graph's registers, each with its list before and, if it goes on, after the change.
+struct Donors<'a> {
+    graphs: [&'a Graph; 2],
+    lists: BTreeMap<SignalId, (Times<'a>, Option<Times<'a>>)>,
+}
+
+impl Graph {
+    #[doc(hidden)]
+    pub fn handovers(&self, old: &Graph) -> Vec<Handover> {
+        let (mut donors, mut handovers) = (Donors { graphs: [old, self], lists: BTreeMap::new() }, Vec::new());
+        let mut by_input = BTreeMap::new();
+        for heir in self.ids().skip(self.source_count()).filter(|&id| self.is_register(id)) {
+            let was = self.predecessor(heir, old);
+            let before = was.map(|was| old.times_by_name(was)).unwrap_or_default();
+            let taken_over = BTreeSet::from_iter(was.map_or_else(|| self.taken_over_sources(heir), |_| Vec::new()));
+            let mut by_donor = BTreeMap::<_, Vec<_>>::new();
+            for (name, times) in self.times_by_name(heir) {
+                let places = times.saturating_sub(before.get(name).copied().unwrap_or(0));
+                let Some(input) = (places > 0).then(|| self.find(name)).flatten() else { continue };
+                let has_increments = !self.is_source(input) && self.setup(input).kind.has_increments;
+                let Some(earlier) = self.predecessor(input, old).filter(|_| !has_increments) else { continue };
+                let (donors, is_lost) = by_input.entry(earlier).or_insert_with(|| donors.of(earlier));
+                // An added one begins with its first reading, unless it takes another's place.
+                if was.is_some() || *is_lost || taken_over.contains(&input) {
+                    donors.iter().for_each(|&it| by_donor.entry(it).or_default().push((name_hash(name), places)));
+                }
+            }
+            handovers.extend(by_donor.into_iter().map(|(donor, inputs)| Handover { donor, heir, inputs }));
+        }
+        handovers
+    }
+
+    /// What the donor's state tells the heir. Several of these may be joined.
+    #[doc(hidden)]
+    pub fn hand_over(&self, handover: &Handover, saved: &SignalState) -> Result<Vec<u8>, GraphError> {
+        let (setup, name) = (self.setup(handover.donor), self.name(handover.donor));
+        let mut runner = Runner::new(setup, 0);
+        let restored = runner.restore(setup, &saved.state, &saved.chunks);
+        restored.map_err(|error| GraphError::about("reactor", name, format!("it cannot hand over: {error}")))?;
+        Ok(runner.hand_over(&handover.inputs))
+    }
+
+    fn is_register(&self, id: SignalId) -> bool {
+        self.is_mended(self.kind(id), &["register"])
+    }
+
+    fn times_by_name(&self, id: SignalId) -> Times<'_> {
+        let mut times = Times::new();
+        self.inputs(id).iter().for_each(|&input| *times.entry(self.name(input)).or_default() += 1);
+        times
+    }
+}
+
+impl Donors<'_> {
+    /// One that has the input, and rather one that loses it. If none has it, all that once had.
+    /// Also tells whether one that goes on loses it.
+    fn of(&mut self, input: SignalId) -> (Vec<SignalId>, bool) {
+        let ([old, new], mut former, mut present) = (self.graphs, Vec::new(), Vec::new());
+        for reader in BTreeSet::from_iter(old.readers(input).iter().copied().filter(|&it| old.is_register(it))) {
+            let (before, after) = self.lists.entry(reader).or_insert_with(|| {
+                let heir = new.find(old.name(reader)).filter(|&id| new.inherits(id, old, reader));
+                (old.times_by_name(reader), heir.filter(|&id| new.is_register(id)).map(|id| new.times_by_name(id)))
+            });
+            let keeps = after.as_ref().map(|after| after.contains_key(old.name(input)));
+            match before.contains_key(old.name(input)) {
+                true => present.push((keeps == Some(true), keeps.is_none(), reader)),
+                false => former.push(reader),
+            }
+        }
+        present.into_iter().min().map_or((former, false), |(keeps, ends, donor)| (vec![donor], !keeps && !ends))
+    }
+}

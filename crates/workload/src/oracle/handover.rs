@@ -1,0 +1,90 @@
+//! A `register` that gets a meter goes on as one that had it would have.
+
+use super::kinds::Model;
+use super::register::Pasts;
+use super::signals::has_increments;
+use super::{Oracle, Reactor, mark, standard_kind};
+use std::collections::BTreeMap;
+use wavefront_graph::{Graph, SignalId};
+
+/// What an heir gets of one input from one donor.
+pub enum Gift {
+    Modelled(String, usize, Pasts),
+    Foreign(Vec<u8>),
+}
+
+fn registers(graph: &Graph) -> Vec<SignalId> {
+    graph.ids().filter(|&id| standard_kind(graph, id) == "register").collect()
+}
+
+fn times(graph: &Graph, reactor: SignalId, name: &str) -> usize {
+    graph.inputs(reactor).iter().filter(|&&input| graph.name(input) == name).count()
+}
+
+impl Oracle {
+    /// By heir. `earlier` has the reactors of the `old` graph.
+    pub(super) fn gifts(
+        &self,
+        old: &Graph,
+        earlier: &[Reactor],
+        tenured: &[(SignalId, SignalId)],
+    ) -> BTreeMap<SignalId, Vec<Gift>> {
+        let (graph, mut gifts) = (&*self.graph, BTreeMap::<_, Vec<_>>::new());
+        let (before, after) = (registers(old), registers(graph));
+        let heirs = BTreeMap::from_iter(after.iter().filter_map(|&id| Some((graph.predecessor(id, old)?, id))));
+        for (heir, &input) in after.iter().flat_map(|&heir| {
+            std::collections::BTreeSet::from_iter(graph.inputs(heir)).into_iter().map(move |it| (heir, it))
+        }) {
+            let (name, was) = (graph.name(input), graph.predecessor(heir, old));
+            let places = times(graph, heir, name).saturating_sub(was.map_or(0, |was| times(old, was, name)));
+            let goes_on = graph.predecessor(input, old).filter(|_| places > 0 && !has_increments(graph, input));
+            let Some(former_input) = goes_on else { continue };
+            let having = Vec::from_iter(before.iter().copied().filter(|&it| times(old, it, name) > 0));
+            let loser = having.iter().find(|it| heirs.get(it).is_some_and(|&now| times(graph, now, name) == 0));
+            if was.is_none() && loser.is_none() && self.taken_over(heir).iter().all(|&(_, it)| it != input) {
+                continue;
+            }
+            let donors = match loser.or(having.iter().find(|it| !heirs.contains_key(it))).or(having.first()) {
+                Some(&donor) => vec![donor],
+                None => before.iter().copied().filter(|&it| tenured.contains(&(former_input, it))).collect(),
+            };
+            for donor in donors {
+                gifts.entry(heir).or_default().extend(match &earlier[donor.index() - old.source_count()] {
+                    Reactor::Modelled(Model::Register { register, .. }) => {
+                        Some(Gift::Modelled(name.into(), places, register.pasts(name)))
+                    }
+                    Reactor::Foreign(instance) => Some(Gift::Foreign(instance.hand_over(name, places as u32))),
+                    _ => None,
+                });
+            }
+        }
+        gifts
+    }
+
+    /// For the reactor that was added last.
+    pub(super) fn give(&mut self, id: SignalId, gifts: Vec<Gift>, has_started: bool) -> Result<(), String> {
+        let heir = self.reactors.last_mut().expect("it was added");
+        for gift in gifts {
+            match (&mut *heir, gift) {
+                (Reactor::Modelled(Model::Register { register, .. }), Gift::Modelled(name, places, pasts)) => {
+                    register.offer_pasts(name, places, pasts);
+                }
+                (Reactor::Foreign(instance), Gift::Foreign(handed)) => {
+                    instance.take_over(&handed);
+                    mark(&mut self.signals.news, &[id]);
+                }
+                (Reactor::Quarantined(_), _) => {}
+                _ => {
+                    return Err(format!(
+                        "the oracle cannot move a meter to {:?} from another sort of register",
+                        self.graph.name(id)
+                    ));
+                }
+            }
+        }
+        if let (Reactor::Modelled(Model::Register { register, .. }), true) = (heir, has_started) {
+            register.take_pasts();
+        }
+        Ok(())
+    }
+}
