@@ -169,11 +169,13 @@ def _restart_beside_dead(cluster: Cluster, nodes: list[Node], rng: random.Random
     others = _others(cluster, nodes)
     kill(nodes)
     time.sleep(2)
+    began = time.time()
     kill(restarted := rng.sample(others, rng.randint(1, len(others))))
     time.sleep(0.1)
     for node in restarted:
         node.start()
     _time_service(cluster, "restarted processes serve beside a dead minority", 2, time.time(), others)
+    cluster.session.record.add("outage", began=began)
     for node in nodes:
         node.start()
 
@@ -290,6 +292,9 @@ class Fault:
     pick: Pick
     harm: Harm
     may_stall: bool = False
+    """Whether it leaves no working majority."""
+    holds_outputs_s: float = 0
+    """What docs/guarantees.md allows the sinks on top of their limit."""
     needs_root: bool = False
     """Or a program that not every machine has."""
 
@@ -313,10 +318,10 @@ FAULTS = {
     "vouch": Fault(_minority, _vouch, may_stall=True),
     "strand-minority": Fault(_minority, _strand(helpers=0, longest_s=3), may_stall=True),
     "strand-majority": Fault(_minority, _strand(helpers=1, longest_s=0.5), may_stall=True),
-    "flurry": Fault(_everyone, _flurry, may_stall=True),
-    "hang-reactor": Fault(_any, _provoke("poison"), may_stall=True),
+    "flurry": Fault(_everyone, _flurry),
+    "hang-reactor": Fault(_any, _provoke("poison"), holds_outputs_s=4),
     "twins-differ": Fault(_any, _provoke("whim")),
-    "restart-beside-dead": Fault(_minority, _restart_beside_dead, may_stall=True),
+    "restart-beside-dead": Fault(_minority, _restart_beside_dead),
     "reboot-everyone": Fault(_everyone, _reboot, may_stall=True),
     "fill-minority": Fault(_minority, _fill_disks),
     "kill-zone": Fault(_zone, _crash(_intact)),
@@ -341,6 +346,8 @@ def inject(cluster: Cluster, name: str, rng: random.Random) -> None:
         time.sleep(1)
     finally:
         names = [node.name for node in nodes]
-        cluster.session.record.add("fault", name=name, nodes=names, began=began, may_stall=fault.may_stall)
+        cluster.session.record.add("fault", name=name, nodes=names, began=began, holds_outputs_s=fault.holds_outputs_s)
+        if fault.may_stall:
+            cluster.session.record.add("outage", began=began)
     if rng.random() < 0.5:
         copy_disk(rng.choice(cluster.nodes))

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import pairwise
 
-from .record import Record
+from .record import Json, Record
 
 Span = tuple[float, float]
 
@@ -26,13 +26,19 @@ class Figure:
 
 
 def figures(record: Record) -> Iterator[Figure]:
-    excused = [(fault["began"], fault["t"]) for fault in record["fault"] if fault["may_stall"]]
+    excused = [(outage["began"], outage["t"]) for outage in record["outage"]]
     excused += [(0, ebbed["t"]) for ebbed in record["ebbed"]]
+
+    def during(start: float, end: float) -> list[Json]:
+        return [fault for fault in record["fault"] if start < fault["t"] and fault["began"] < end]
+
+    def less_hangs(start: float, end: float) -> Span:
+        return start, end - max((fault["holds_outputs_s"] for fault in during(start, end)), default=0)
 
     def figure(what: str, limit_s: float, spans: list[Span]) -> Figure:
         judged = [(start, end) for start, end in spans if not any(start < b and a < end for a, b in excused)]
         start, end = max(judged, key=lambda span: span[1] - span[0], default=(0, 0))
-        faults = [fault["name"] for fault in record["fault"] if start < fault["t"] and fault["began"] < end]
+        faults = [fault["name"] for fault in during(start, end)]
         over = sum(end - start > limit_s for start, end in judged)
         return Figure(what, limit_s, end - start, ", ".join(faults) or f"at {start:.1f}", over, len(judged))
 
@@ -43,7 +49,7 @@ def figures(record: Record) -> Iterator[Figure]:
     for sink in ("rust/1", "python/1"):
         frames, waves = streams[sink], [frame["wave"] for frame in streams[sink]]
         places = ((receipt["t"], bisect_left(waves, receipt["wave"])) for receipt in receipts)
-        spans = [(acknowledged, frames[at]["t"]) for acknowledged, at in places if at < len(frames)]
+        spans = [less_hangs(acknowledged, frames[at]["t"]) for acknowledged, at in places if at < len(frames)]
         yield figure(f"the sink {sink} has an acknowledged wave", 2, spans)
     loaded = [r["t"] for r in receipts if any(r["t"] < idle["loaded_until"] for idle in record["idle"])]
     yield figure("some write is acknowledged", 5, list(pairwise(sorted(loaded))))
