@@ -46,6 +46,6 @@ The first version brought a stall of its own, which 100,000 seeds missed and a r
 It now grows only while the consumer makes no progress (`losses-far-apart-add-up`).
 
 ## What is left
-- A head always lets in 12 MB with copies, a second of a 100 Mbit/s link, so the right-hand column stayed jammed. A lower floor would refuse the start of a storm on fast links.
+- A head always lets in 12 MB with copies, a second of a 100 Mbit/s link, so the right-hand column stayed jammed. A lower floor would refuse the start of a storm on fast links. It is [fixed since](bugs/slow-links-stay-jammed.md).
 - Overloaded clusters still take live nodes for dead, and serve well under their highest rate.
 - The core does not know how much its sockets hold. One rule, that bulk waits while they are full, could replace most of this. It is not built.

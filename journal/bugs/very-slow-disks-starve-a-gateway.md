@@ -9,6 +9,6 @@
 
 **Likely cause.** A gateway and the leader's desk always take 4 MB, which is seconds of such disks. Gateways ask again after one, and the repeats compete for the desk.
 
-**Not tried.** A limit like the one that was [tried for shards](slow-links-stay-jammed.md) could serve for the leader too, but that one refused plain load.
+**Not tried.** The [valve for shards](slow-links-stay-jammed.md) could serve for the leader too. It would then act in every small cluster after each lost leader, which seemed the larger risk.
 
 **Test.** `scenarios/open/very-slow-disks.toml`.

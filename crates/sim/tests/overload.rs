@@ -1,4 +1,4 @@
-//! More writes than the disks take are refused, and cost no election.
+//! More writes than the disks or the links take are refused, and cost no election.
 
 use std::path::Path;
 use wavefront_graph::Kinds;
@@ -19,4 +19,9 @@ fn a_leader_outlasts_overloaded_disks() {
 #[test]
 fn a_leader_outlasts_disks_of_half_that_speed() {
     outlasts("disks-far-overloaded.toml");
+}
+
+#[test]
+fn shards_on_slow_links_do_not_jam() {
+    outlasts("slow-links-overloaded.toml");
 }

@@ -9,3 +9,4 @@
 pub mod admission;
 pub mod gateway;
 pub mod primary;
+pub mod valve;

@@ -2,6 +2,7 @@
 //! again.
 
 use super::admission::{BYTES_MAX, Gate};
+use super::valve::Links;
 use crate::context::Context;
 use crate::context::bus::Route;
 use crate::dataflow::deduplicator::{self, Answers};
@@ -24,10 +25,9 @@ use std::sync::Arc;
 /// A blob must be given its place within so many waves. Disks keep it until then, so small ones allow fewer.
 /// The least is about what is under way on far links.
 const HORIZON_WAVES: (Wave, Wave) = (12, 512);
-/// Counting all copies, a primary has as much under way as it has answered in this time, or else the minimum. More
-/// would fill its links until it seemed to have failed.
+/// Counting all copies, a primary takes in as much as it has answered in this time, or else the minimum.
 const WINDOW: Timeout = Timeout::one_way(500_000);
-const SENT_BYTES_MIN: usize = 12 << 20;
+const TAKEN_BYTES_MIN: usize = 12 << 20;
 
 #[derive(Default)]
 pub struct Primaries {
@@ -47,6 +47,8 @@ struct Primary {
     open: Vec<Asked>,
     closed_us: Micros,
     answered: Window,
+    /// More would fill them until this node seemed to have failed.
+    links: Links,
     /// In the order in which they were made, which a writer's batches must keep.
     blobs: VecDeque<Blob>,
     roster: RosterVersion,
@@ -63,6 +65,8 @@ struct Asked {
 struct Blob {
     deposit: Deposit,
     askers: Vec<(NodeId, u64)>,
+    /// What was on the links once it was sent, with all copies.
+    load_bytes: usize,
     is_offered: bool,
     /// The wave that it is in, once this node has run it.
     outcome: Option<(Wave, Answers)>,
@@ -107,8 +111,7 @@ impl Primaries {
         if self.tempo.has_room && primary.has_room(cx, copies(cluster_state, self.tempo.k)) {
             primary.open.push(Asked { asker: (from, ticket), stamp, epoch, entries, since_us: cx.mono_us() });
         } else {
-            let refusals = batch::entries(&entries).map(|_| Answer::Refused(Refusal::Overloaded));
-            answer(cx, (from, ticket), refusals.collect());
+            refuse(cx, (from, ticket), &entries);
         }
     }
 
@@ -145,7 +148,7 @@ impl Primaries {
         for (&shard, primary) in &mut self.primaries {
             primary.forget_before(Stamp::of(roster, cluster_state));
             if primary.is_waiting() && cx.since(primary.closed_us) >= gap_us {
-                primary.close(cx, cluster_state, roster, shard, self.tempo.disk_waves);
+                primary.close(cx, cluster_state, roster, shard, self.tempo);
             }
             primary.advance(cx, cluster_state, shard, self.tempo.k, lane);
             let due_us = primary.is_waiting().then_some(primary.closed_us + unbidden_us);
@@ -170,9 +173,13 @@ impl Primary {
         open.chain(self.blobs.iter().map(|blob| blob.deposit.blob_ref.len)).sum()
     }
 
+    fn unsaved_bytes(&self) -> usize {
+        self.blobs.iter().filter(|blob| !blob.deposit.is_saved).map(|blob| blob.deposit.blob_ref.len).sum()
+    }
+
     fn has_room(&self, cx: &mut Context, copies: usize) -> bool {
         let waited_us = self.oldest().map_or(0, |oldest| cx.since(oldest.deposit.made_us));
-        let bytes_max = (self.answered.bytes(cx.mono_us()).max(SENT_BYTES_MIN) / copies).min(BYTES_MAX);
+        let bytes_max = (self.answered.bytes(cx.mono_us()).max(TAKEN_BYTES_MIN) / copies).min(BYTES_MAX);
         Gate::PRIMARY.admits_within(cx, self.bytes(), waited_us, bytes_max)
     }
 
@@ -192,17 +199,36 @@ impl Primary {
         self.blobs.retain(|blob| blob.deposit.roster.version == roster || blob.is_offered);
     }
 
+    /// The oldest questions, as far as the links have room. Of the rest, those that have waited long are refused, so
+    /// that they are answered before their gateways ask again.
+    fn take_what_fits(&mut self, cx: &mut Context, stamp: Stamp, copies: usize) -> Vec<Asked> {
+        let bytes_max = self.links.bytes_max() / copies;
+        let mut bytes = self.unsaved_bytes();
+        let fits = |asked: &mut Asked| {
+            let fits = asked.stamp == stamp && bytes <= bytes_max;
+            bytes += if fits { asked.entries.len() } else { 0 };
+            fits
+        };
+        let taken = self.open.extract_if(.., fits).collect();
+        let is_overdue =
+            |asked: &mut Asked| asked.stamp == stamp && Gate::PRIMARY.is_queued(cx, cx.since(asked.since_us));
+        for Asked { asker, entries, .. } in Vec::from_iter(self.open.extract_if(.., is_overdue)) {
+            cx.debug("shed_at_head", String::new());
+            refuse(cx, asker, &entries);
+        }
+        taken
+    }
+
     fn close(
         &mut self,
         cx: &mut Context,
         cluster_state: &ClusterState,
         roster: &Arc<Roster>,
         shard: Shard,
-        disk_waves: Wave,
+        Tempo { disk_waves, k, .. }: Tempo,
     ) {
         self.closed_us = cx.mono_us();
-        let asked: Vec<Asked> =
-            self.open.extract_if(.., |asked| asked.stamp == Stamp::of(roster, cluster_state)).collect();
+        let asked = self.take_what_fits(cx, Stamp::of(roster, cluster_state), copies(cluster_state, k));
         if !asked.is_empty() {
             let content = deduplicator::wrap(asked.iter().map(|asked| (asked.epoch, &asked.entries)));
             let horizon = (disk_waves / 8).clamp(HORIZON_WAVES.0, HORIZON_WAVES.1);
@@ -210,13 +236,14 @@ impl Primary {
             let keepers = cluster_state.view.assignments[cluster_state.deduplicator(shard) as usize].clone();
             let deposit = Deposit::new(cx, roster, BlobRef { key, len: content.len(), keepers }, content, true);
             let askers = asked.iter().map(|asked| asked.asker).collect();
-            self.blobs.push_back(Blob { deposit, askers, is_offered: false, outcome: None });
+            let load_bytes = (self.unsaved_bytes() + deposit.blob_ref.len) * copies(cluster_state, k);
+            self.blobs.push_back(Blob { deposit, askers, load_bytes, is_offered: false, outcome: None });
         }
     }
 
     fn advance(&mut self, cx: &mut Context, cluster_state: &ClusterState, shard: Shard, k: usize, lane: usize) {
         let mut is_next = true;
-        for Blob { deposit, is_offered, .. } in self.blobs.iter_mut().filter(|blob| !blob.is_offered) {
+        for Blob { deposit, load_bytes, is_offered, .. } in self.blobs.iter_mut().filter(|blob| !blob.is_offered) {
             // Only the oldest is sent again, since the others may just be queued behind it.
             if is_next || !deposit.is_sent() {
                 deposit.flush(cx, &cluster_state.view, k, lane);
@@ -229,6 +256,7 @@ impl Primary {
                     FollowerMessage::Offer(Offer { shard, blob_ref, stamp, incarnation: cx.incarnation }),
                 );
                 *is_offered = true;
+                self.links.on_passed(cx, *load_bytes, cx.since(deposit.made_us));
             }
         }
         let is_final =
@@ -246,6 +274,10 @@ impl Primary {
 /// How many times a blob's bytes go out. It is more, the more nodes are missing.
 fn copies(cluster_state: &ClusterState, k: usize) -> usize {
     cluster_state.view.up.len().div_ceil(k.max(1)).max(1)
+}
+
+fn refuse(cx: &mut Context, asker: (NodeId, u64), entries: &[u8]) {
+    answer(cx, asker, batch::entries(entries).map(|_| Answer::Refused(Refusal::Overloaded)).collect());
 }
 
 fn answer(cx: &mut Context, (node, ticket): (NodeId, u64), answers: Vec<Answer>) {

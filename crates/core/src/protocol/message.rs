@@ -515,6 +515,13 @@ pub enum Question {
     Seal(Option<Wave>),
 }
 
+impl Question {
+    /// Its batches, if it has any.
+    pub fn entries(&self) -> &[u8] {
+        if let Self::Writes { entries, .. } = self { entries } else { &[] }
+    }
+}
+
 /// A wave that was saved before a command was sent, by the word of its client or else of the node that it came to.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum AsOf {

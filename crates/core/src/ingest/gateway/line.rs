@@ -41,6 +41,10 @@ where
         self.askers.push(asker);
     }
 
+    pub fn bytes(&self) -> usize {
+        self.queue.bytes + self.entries.len()
+    }
+
     pub fn close(&mut self, cx: &Context) {
         if !self.askers.is_empty() {
             let question = Question::Writes { epoch: self.epoch, entries: take(&mut self.entries).into() };

@@ -124,8 +124,9 @@ impl Gateway {
     }
 
     pub fn on_answers(&mut self, cx: &mut Context, ticket: u64, answers: Vec<Answer>) {
-        let mut remove =
-            |copies| self.leader.queue.remove(ticket, copies).or_else(|| self.shards.remove(ticket, copies));
+        let mut remove = |copies| {
+            self.leader.queue.remove(ticket, copies).or_else(|| self.shards.remove(cx, ticket, copies, &answers))
+        };
         // Where saving takes longer than a question waits, only earlier copies are ever answered.
         let earlier =
             || if answers.iter().all(holds_for_later_copies) { Copies::Earlier } else { Copies::EarlierOfWatches };

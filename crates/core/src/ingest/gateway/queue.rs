@@ -16,6 +16,8 @@ pub struct Queue<T> {
     /// Those that are being worked on. They hold up no others.
     working: BTreeMap<u64, Pending>,
     asked: Option<T>,
+    /// Of all writes.
+    pub bytes: usize,
 }
 
 pub struct Pending {
@@ -23,7 +25,9 @@ pub struct Pending {
     pub asker: Asker,
     /// One for each time that it was sent.
     tickets: Vec<u64>,
-    since_us: Micros,
+    pub since_us: Micros,
+    /// The queue's bytes once this was in it.
+    pub load_bytes: usize,
     sent_us: Micros,
 }
 
@@ -44,13 +48,15 @@ impl Pending {
 
 impl<T> Default for Queue<T> {
     fn default() -> Self {
-        Self { unsent: VecDeque::new(), sent: BTreeMap::new(), working: BTreeMap::new(), asked: None }
+        Self { unsent: VecDeque::new(), sent: BTreeMap::new(), working: BTreeMap::new(), asked: None, bytes: 0 }
     }
 }
 
 impl<T: Copy + PartialEq> Queue<T> {
     pub fn push(&mut self, cx: &Context, asker: Asker, question: Question) {
-        self.unsent.push_back(Pending { question, asker, tickets: vec![], since_us: cx.mono_us(), sent_us: 0 });
+        self.bytes += question.entries().len();
+        let (since_us, load_bytes) = (cx.mono_us(), self.bytes);
+        self.unsent.push_back(Pending { question, asker, tickets: vec![], since_us, load_bytes, sent_us: 0 });
     }
 
     /// How long the oldest question that was sent has waited.
@@ -59,7 +65,7 @@ impl<T: Copy + PartialEq> Queue<T> {
     }
 
     pub fn remove(&mut self, ticket: u64, copies: Copies) -> Option<Pending> {
-        match copies {
+        let removed = match copies {
             Copies::Latest => self.sent.remove(&ticket).or_else(|| self.working.remove(&ticket)),
             Copies::Earlier | Copies::EarlierOfWatches => {
                 let is_meant =
@@ -67,7 +73,8 @@ impl<T: Copy + PartialEq> Queue<T> {
                 let mut resent = self.sent.extract_if(ticket.., |_, it| is_meant(it) && it.tickets.contains(&ticket));
                 resent.next().map(|(_, pending)| pending)
             }
-        }
+        };
+        removed.inspect(|pending| self.bytes -= pending.question.entries().len())
     }
 
     pub fn on_working(&mut self, ticket: u64) {
@@ -96,7 +103,8 @@ impl<T: Copy + PartialEq> Queue<T> {
         let now_us = cx.mono_us();
         let overdue = self.working.extract_if(.., |_, pending| pending.sent_us + BEHIND.base_us < now_us);
         self.unsent.extend(overdue.map(|(_, pending)| Pending { since_us: now_us, ..pending }));
-        std::iter::from_fn(|| self.unsent.pop_front_if(|pending| pending.since_us + GIVE_UP_US < now_us)).collect()
+        let late = std::iter::from_fn(|| self.unsent.pop_front_if(|pending| pending.since_us + GIVE_UP_US < now_us));
+        late.inspect(|pending| self.bytes -= pending.question.entries().len()).collect()
     }
 
     pub fn flush(&mut self, cx: &mut Context, holder: T, mut send: impl FnMut(&mut Context, u64, &Pending)) {

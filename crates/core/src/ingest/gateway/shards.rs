@@ -6,6 +6,7 @@ use super::queue::{Copies, Pending};
 use crate::context::Context;
 use crate::context::bus::Route;
 use crate::ingest::admission::Gate;
+use crate::ingest::valve::Valve;
 use crate::program::batch;
 use crate::protocol::RequestId;
 use crate::protocol::message::{Answer, Message, Question, ToPrimary};
@@ -23,6 +24,8 @@ pub struct Shards {
     lines: Vec<Line<(RequestId, usize), Way>>,
     /// For each line, the batches since its queue was last seen to move.
     bytes_behind: Vec<usize>,
+    /// A batch that a primary refuses has filled its link already, and one that waits long is sent again.
+    valves: Vec<Valve>,
     requests: FxHashMap<RequestId, Request>,
 }
 
@@ -43,7 +46,7 @@ impl Shards {
             return vec![];
         }
         self.lines.iter_mut().for_each(|line| line.close(cx));
-        self.bytes_behind = vec![0; count];
+        (self.bytes_behind, self.valves) = (vec![0; count], (0..count).map(|_| Valve::default()).collect());
         let old = std::mem::replace(&mut self.lines, (0..count).map(|_| Line::default()).collect());
         old.into_iter().flat_map(|line| line.queue.abandon()).collect()
     }
@@ -58,7 +61,9 @@ impl Shards {
             let is_queued = Gate::LINE.is_queued(cx, waited_us);
             *bytes_behind = if is_queued { *bytes_behind + entry.whole.len() } else { 0 };
             answers.push(Answer::Refused(Refusal::Overloaded));
-            if !Gate::LINE.admits(cx, *bytes_behind, waited_us) {
+            if !Gate::LINE.admits(cx, *bytes_behind, waited_us)
+                || !self.valves[shard].admits(cx, line.bytes(), entry.writer)
+            {
                 continue;
             }
             line.add(cx, (client.0, answers.len() - 1), epoch, entry.whole.into());
@@ -71,8 +76,17 @@ impl Shards {
         bytes
     }
 
-    pub fn remove(&mut self, ticket: u64, copies: Copies) -> Option<Pending> {
-        self.lines.iter_mut().find_map(|line| line.queue.remove(ticket, copies))
+    pub fn remove(&mut self, cx: &Context, ticket: u64, copies: Copies, answers: &[Answer]) -> Option<Pending> {
+        self.lines.iter_mut().zip(&mut self.valves).find_map(|(line, valve)| {
+            let pending = line.queue.remove(ticket, copies)?;
+            match answers.first() {
+                Some(Answer::Refused(Refusal::Overloaded)) => {
+                    valve.on_failed(cx, pending.load_bytes, cx.since(pending.since_us))
+                }
+                _ => valve.on_passed(cx, pending.load_bytes, cx.since(pending.since_us)),
+            }
+            Some(pending)
+        })
     }
 
     pub fn settle(
@@ -103,7 +117,14 @@ impl Shards {
     }
 
     pub fn tick(&mut self, cx: &mut Context) -> Vec<Pending> {
-        self.lines.iter_mut().flat_map(|line| line.queue.tick(cx)).collect()
+        let mut late = vec![];
+        for (line, valve) in self.lines.iter_mut().zip(&mut self.valves) {
+            for pending in line.queue.tick(cx) {
+                valve.on_failed(cx, pending.load_bytes, cx.since(pending.since_us));
+                late.push(pending);
+            }
+        }
+        late
     }
 
     pub fn flush(&mut self, cx: &mut Context, cluster: Option<(&ClusterState, &Roster)>) {

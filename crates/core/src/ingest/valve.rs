@@ -1,0 +1,137 @@
+//! Limits on what is under way in a stage, by how long it has lately taken to get through.
+
+use crate::context::Context;
+use crate::types::Micros;
+use crate::types::timeout::{BEHIND, MEMORY_US, Timeout};
+use rustc_hash::FxHashSet;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// What a stage takes with no queue in it. Distance and slow disks are no reason to send less.
+#[derive(Default)]
+struct Baseline(Option<Micros>);
+
+impl Baseline {
+    /// It rises only under the least load, or a lasting queue would be taken for distance.
+    fn after(&mut self, took_us: Micros, is_least_load: bool) -> Micros {
+        *self.0.insert(self.0.filter(|_| !is_least_load).map_or(took_us, |least_us| least_us.min(took_us)))
+    }
+}
+
+/// How many bytes get through in `time_us`, if `load_bytes` took `took_us`.
+fn fitting(load_bytes: usize, took_us: Micros, time_us: Micros) -> usize {
+    (load_bytes as u64 * time_us / took_us.max(1)) as usize
+}
+
+/// How much a node may have on its links. It starts small, since one burst can fill slow links for seconds.
+#[derive(Default)]
+pub struct Links {
+    bytes: usize,
+    baseline: Baseline,
+}
+
+impl Links {
+    const BYTES_MIN: usize = 512 << 10;
+    const QUEUE: Timeout = Timeout::round_trip(300_000);
+
+    pub fn bytes_max(&self) -> usize {
+        self.bytes.max(Self::BYTES_MIN)
+    }
+
+    /// Something got through in that time. With it, `load_bytes` had been under way.
+    pub fn on_passed(&mut self, cx: &Context, load_bytes: usize, took_us: Micros) {
+        let least_us = self.baseline.after(took_us, self.bytes.max(load_bytes / 2) <= Self::BYTES_MIN);
+        self.bytes = fitting(load_bytes, took_us, least_us + cx.allow(Self::QUEUE));
+    }
+}
+
+/// It is wide open until something is [`BEHIND`] for a queue, and again once its limit has not been reached for a while.
+#[derive(Default)]
+pub struct Valve {
+    limit_bytes: Option<usize>,
+    reached_us: Micros,
+    /// The writers that have had a turn since that time.
+    served: FxHashSet<u64>,
+    round_us: Micros,
+    baseline: Baseline,
+}
+
+impl Valve {
+    const BYTES_MIN: usize = 16 << 10;
+
+    /// A writer that has just been answered is the first to ask again. So half of the room is kept for the others.
+    pub fn admits(&mut self, cx: &Context, load_bytes: usize, writer: &[u8]) -> bool {
+        self.limit_bytes.take_if(|_| cx.since(self.reached_us) > MEMORY_US);
+        let Some(limit) = self.limit_bytes.map(|limit| limit.max(Self::BYTES_MIN)) else { return true };
+        if cx.is_past(self.round_us, BEHIND) {
+            (self.served, self.round_us) = (FxHashSet::default(), cx.mono_us());
+        }
+        let admits = load_bytes <= 2 * limit && (self.served.insert(xxh3_64(writer)) || load_bytes <= limit);
+        if !admits {
+            self.reached_us = cx.mono_us();
+        }
+        admits
+    }
+
+    /// As [`Links::on_passed`].
+    pub fn on_passed(&mut self, cx: &Context, load_bytes: usize, took_us: Micros) {
+        let is_shut = self.limit_bytes.is_some_and(|limit| limit.max(load_bytes / 2) <= Self::BYTES_MIN);
+        let least_us = self.baseline.after(took_us, is_shut);
+        let patience_us = self.patience_us(cx);
+        let bytes = fitting(load_bytes, took_us, least_us.midpoint(patience_us));
+        if took_us > patience_us {
+            (self.limit_bytes, self.reached_us) = (Some(bytes), cx.mono_us());
+        } else if let Some(limit) = &mut self.limit_bytes {
+            *limit = bytes.min(2 * load_bytes).max(*limit);
+        }
+    }
+
+    /// Something was refused or given up. That says nothing of what the stage can do, and a quick refusal is no jam.
+    pub fn on_failed(&mut self, cx: &Context, load_bytes: usize, took_us: Micros) {
+        if self.limit_bytes.is_some() || took_us > self.patience_us(cx) {
+            (self.limit_bytes, self.reached_us) = (Some(load_bytes / 2), cx.mono_us());
+        }
+    }
+
+    fn patience_us(&self, cx: &Context) -> Micros {
+        cx.allow(BEHIND).max(2 * self.baseline.0.unwrap_or(0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The bytes that a sender has under way after 100 round trips on a way of 1 MB/s, if it has 8 MB to send.
+    fn settled(distance_us: Micros, mut limit_after: impl FnMut(&Context, usize, Micros) -> usize) -> usize {
+        let mut cx = Context::for_tests();
+        (0..100).fold(1000, |load_bytes: usize, _| {
+            let took_us = distance_us.max(load_bytes as Micros);
+            cx.now.mono_us += took_us;
+            limit_after(&cx, load_bytes, took_us).min(8 << 20)
+        })
+    }
+
+    #[test]
+    fn links_are_kept_full_at_any_distance_with_a_short_queue() {
+        for distance_us in [1_000, 400_000, 3_000_000] {
+            let mut links = Links::default();
+            let bytes = settled(distance_us, |cx, load_bytes, took_us| {
+                links.on_passed(cx, load_bytes, took_us);
+                links.bytes_max()
+            }) as Micros;
+            assert!((distance_us..distance_us + 900_000).contains(&bytes), "{distance_us}: {bytes}");
+        }
+    }
+
+    #[test]
+    fn a_valve_takes_no_distance_for_a_queue() {
+        for distance_us in [1_000, 600_000, 3_000_000] {
+            let mut valve = Valve::default();
+            let bytes = settled(distance_us, |cx, load_bytes, took_us| {
+                valve.on_passed(cx, load_bytes, took_us);
+                valve.limit_bytes.unwrap_or(usize::MAX)
+            }) as Micros;
+            assert!((distance_us..(2 * distance_us).max(1_000_000)).contains(&bytes), "{distance_us}: {bytes}");
+        }
+    }
+}
