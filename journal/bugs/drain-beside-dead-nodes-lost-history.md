@@ -14,5 +14,4 @@ a minority. Meanwhile the view names the `k` that those who are up can bear. Wid
 
 **A first attempt** only waited. Drains beside nodes that were gone for good then never ended (seed 2007).
 
-**Cost.** Such a drain writes the history again, in larger shares. Past 32 nodes it waits instead, if about a sixth are away, until they
-return or are evicted or drained.
+**Cost.** Such a drain writes the history again, in larger shares. Past 32 nodes it [waited instead](a-large-cluster-put-off-a-drain.md) at first.

@@ -8,8 +8,25 @@
 |---|---|---|
 | The audit of values ended at the first wave whose time no client had heard, and the run passed | A run that comes to rest fails unless every wave up to its last read is checked. Where no client was told a wave's time or graph, the audit takes it from the leader's log | 4 of 600 seeds had passed with most waves unchecked, one with all 573. Their values are right |
 | Any node that was not a member just then might refuse a vouch | Only one whose disk was lost, or that has never been a member | Nothing in seeds 0 to 1,000 |
+| A sink that replayed by its own choice was owed nothing | It is owed each frame within 2 s of the last | [A wait for an expired blob](a-sink-waited-for-an-expired-blob.md) |
+| Only the first writer's 5 s were timed | Every writer's are | Nothing in seeds 0 to 1,000 |
+| A sink was owed nothing during the first time-out of a reactor that it rests on | That second counts towards the 2 s | Nothing in those seeds |
+| Wave time could lag for the rest of a run, once a quarter of the clocks were wrong while a node was unheard | Only if a leader is elected just then, and only until the clocks are right | Nothing in those seeds |
+| Once most disks had been two fifths full, history was owed only from the leader's floor on, for the rest of the run | The floor may rise only within 5 s of that, and past a named sink only at 55% | Nothing in those seeds |
+| After the loss of most disks, the audit ended at the first batch without a receipt | It takes that batch's place from the leader's log | Nothing in those seeds |
+| `Books.backup` in `tests/finds/storage` tried three times | It tries once | |
 
 Refusing a vouch for a lost or new disk is what the manual promises, so that much is no excuse.
+
+## Weakened by fixes, and mended
+
+Second readers found three checks weaker than at 6d821d9.
+
+| What had happened | Now | Test |
+|---|---|---|
+| The operator committed for any sink that a refusal named, even waves that it never got | The refusal must fit the simulator's own facts. The sink commits what it has, or is dropped | `a_sink_that_seldom_commits_stops_writes_only_until_it_does`. A leader that was patched to blame a sink on empty disks failed 5 of 8 seeds |
+| Service was owed only if the worst of four imagined rosters had a majority | The rosters that leaders really made decide. A node that should have joined by now still counts in all | `a_dead_node_excuses_nothing_once_no_roster_in_force_has_it`, `a_node_that_is_being_drained_is_part_of_a_majority` |
+| An explanation could name an unchanged input if any dated change lay behind it | The input must have made a dated change in that wave, or be a formula of a source that had a reading in it | `a_late_reading_changes_the_past_of_a_formula_and_of_nothing_behind_a_threshold` |
 
 ## Taken out, and put back
 
@@ -23,16 +40,13 @@ So the doubling stays, unless a scenario says `fixed_disks`. **Test:** `scenario
 
 ## Left
 
-None of these was taken out, so what they hide is not known.
+`corrupt` still ends early if evictions would leave the rotten disks no minority. The brief promises nothing beyond a minority, so that is no excuse.
 
 | Where | Excuse | Why it stays |
 |---|---|---|
-| simulator | After most disks were two fifths full, history is owed only from the leader's own floor on | To say how much must fit, it would need its own model of what a disk holds |
-| simulator | A run that loses more than a minority of the disks is audited only up to its first batch without a receipt | Nothing tells whether that batch was saved |
-| simulator | `corrupt` ends early if evictions would leave the rotten disks no minority | The scrub reads 1 MB/s, so a node may not know in time |
+| simulator | A sink is owed nothing while a reactor that it rests on is given longer than the default time-out | After the loss of both runners, a slow replay must not be taken for a hang. Without the excuse, 5 of seeds 0 to 1,000 fail. Test: `excuses::no_sink_waits_for_a_reactor_that_is_given_longer` |
+| simulator | With ingest shards, a run that loses most disks is audited only up to its first batch without a receipt | The leader's log does not list the shards' batches. Test: `excuses::so_it_is_with_ingest_shards` |
 | simulator | With dated readings, no drawn change adds a source with a short memory to a bill's price | The oracle does not know when a bill is unknown |
-| simulator | Wave time may lag for the rest of a run once a quarter of the clocks were wrong while some node was unheard | Only part of that is [unavoidable](wave-time-was-behind-after-a-power-cut.md) |
-| simulator | A sink is owed nothing while a reactor that it rests on runs out of time, or while it replays by its own choice. A writer's 5 s are timed for the first writer only | Not tried |
 | `checks/` | A wait is dropped if it overlaps one of ten faults, though three of them (`restart-beside-dead`, `flurry`, `hang-reactor`) may leave a majority | Not tried. The first has a limit of its own |
 | CI | `.ci/promises` runs with `--safety-only` | It runs a debug build beside the other tests, so a missed limit would say little of the node. `checks/run` has no such flag by default |
 

@@ -5,9 +5,9 @@
 ## Causes
 
 - **A. States were fetched 64 blobs at a time, however small.** Each stretch cost a round trip, so 200 KB in small blobs took a replay 2 s on long links.
-  Now 1,024 are asked for, within the same 4 MB. Tests: the regressions `replay-fetches-many-small-blobs`, `runner-fetches-many-small-blobs` and `crowd-resumes-from-many-small-blobs`.
+  Now 1,024 are asked for, within the same 4 MB. Tests: `a_thousand_small_blobs_of_a_state_cost_one_round_trip`, and the regressions `runner-fetches-many-small-blobs` and `crowd-resumes-from-many-small-blobs`.
 - **B. Each new roster makes the batches in the shards start again.** Nodes that returned one after another changed it more often than a batch could get through.
-  With shards it now stands for a second after a second of changes. That can delay a node's return by a second. Test: the regression `rosters-starve-the-shards`.
+  With shards it now stands for a second after a second of changes. That can delay a node's return by a second. Tests: the regressions `restarts-in-turn-starve-the-shards` and `rosters-starve-the-shards`.
 - **C. Of newcomers that got their votes together, the nearest began to join alone,** and the rest waited for all state to be written twice more.
   A join now waits up to 450 ms for them. Test: `newcomers_that_get_their_votes_together_join_together`.
 - **D. A join takes over 5 s (open).** Each step writes all state again, in four or five checkpoints. The simulator takes a newcomer for a member after 5 s, and its next fault then leaves no majority of the
@@ -32,6 +32,9 @@
 | 11932263 | late | 2 | 1 | a replay after a lost leader and a muted link | open |
 | 11952983 | late | 0 | 0 | not known | `drain-during-a-change` |
 | four-leaders | late | 9 | 9 | E | open |
+
+The four whose cause is not known fail on 7880328 in their own seeds, and passed before any of these fixes. So they test none of them, and are kept only as hard cases.
+Each of A to C was taken out again in turn, and its regressions or its test's scenario then failed.
 
 Not counted, for lack of time: 11714273, 11908935, 11720920 and 11934684, whose own seeds passed before these fixes, and the two of 150 nodes, 11967413 and 11912622.
 

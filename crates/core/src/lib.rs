@@ -28,6 +28,7 @@ pub use context::job::{Done, Job, JobId, PATIENCE};
 pub use context::{AnchorWrite, Chunk, DiskError, DiskFault, DiskOp, DiskRange, Event, Input, Level, Measure, Output};
 pub use log::store::Stored;
 pub use node::Node;
+pub use node::invariant::LoggedWave;
 pub use program::batch::{BATCH_UPDATES_MAX, Batch, Batches, WRITER_NAME_BYTES_MAX};
 #[doc(hidden)]
 pub use program::cell_state;

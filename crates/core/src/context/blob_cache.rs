@@ -106,6 +106,12 @@ impl BlobFetch {
         self.contents.len()
     }
 
+    /// Whether all that are up have answered for the next one, and had too little. It may yet be on its way to them.
+    pub fn is_in_doubt(&self, blob_cache: &BlobCache) -> bool {
+        let search = self.blob_refs.get(self.found()).and_then(|next| blob_cache.searches.get(&next.key));
+        search.is_some_and(|search| search.step == Step::Everyone && search.awaited.is_empty())
+    }
+
     /// Gives their contents in the references' order, once all are here.
     pub fn poll(&mut self, blob_cache: &mut BlobCache, now_us: Micros) -> Result<Option<Vec<Bytes>>, Lost> {
         let found = self.poll_coded(blob_cache, now_us)?;
@@ -279,5 +285,19 @@ impl BlobCache {
 
     pub fn bytes(&self) -> usize {
         self.blobs.values().map(|blob| blob.content.len()).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thousand_small_blobs_of_a_state_cost_one_round_trip() {
+        let blob_refs =
+            (0..1000).map(|number| BlobRef { key: Key::for_state(1, number << 15), len: 200, keepers: vec![] });
+        let mut blob_cache = BlobCache::default();
+        assert!(matches!(BlobFetch::new(blob_refs.collect()).poll(&mut blob_cache, 0), Ok(None)));
+        assert_eq!(blob_cache.searches.len(), 1000);
     }
 }

@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::context::blob_cache::{BlobFetch, Lost};
 use crate::context::job::JobId;
 use crate::log::block_fetch::{BlockFetch, FetchState};
-use crate::protocol::fragment::{Code, Fragment, NAMING_NODES_MAX};
+use crate::protocol::fragment::{Code, Fragment};
 use crate::protocol::view::View;
 use crate::types::roster::{Member, Role, Roster, minority};
 use crate::types::rules::holders_needed;
@@ -59,12 +59,11 @@ fn can_take(cx: &Context, peer: &Peer) -> bool {
 }
 
 /// Codes allow for one member that lacks its fragment. With more away, the history is cut again before a node leaves.
-/// Fragments that do not name their blobs cannot tell that it has been, so a large cluster waits for the absent.
 pub fn history_k(roster: &Roster, peers: &Peers) -> Option<usize> {
     let is_drained = roster.members.iter().any(|member| member.draining && peers.is_up(member.id));
     let staying = || roster.members.iter().filter(|member| member.is_staying());
     let k = || staying().filter(|it| peers.is_up(it.id)).count().saturating_sub(minority(staying().count())).max(1);
-    (is_drained && roster.members.len() <= NAMING_NODES_MAX.into()).then(k).filter(|&k| k < roster.k_max())
+    is_drained.then(k).filter(|&k| k < roster.k_max())
 }
 
 impl Backfill {

@@ -76,9 +76,9 @@ fn poll(clocks: &Clocks, roster: &Roster) -> Poll {
 }
 
 impl super::Leader {
-    /// The times of the waves that it holds after this one, saved or not.
-    pub fn times_after(&self, wave: Wave) -> impl Iterator<Item = (Wave, WaveTime)> {
-        self.sequencer.tail.after(wave).map(|block| (block.wave, block.time()))
+    /// Those that it holds after this wave, saved or not.
+    pub fn blocks_after(&self, wave: Wave) -> impl Iterator<Item = &crate::protocol::block::Block> {
+        self.sequencer.tail.after(wave)
     }
 }
 

@@ -220,6 +220,13 @@ impl Membership {
     }
 }
 
+impl super::Leader {
+    /// Its roster, and whether a wave is saved under the present sides. Until then an election may go by earlier ones.
+    pub fn roster_in_force(&self) -> (&Roster, bool) {
+        (&self.membership.roster, self.saver.saved >= self.membership.sides_since)
+    }
+}
+
 fn may_join(member: &Member, peers: &Peers) -> bool {
     member.role == Role::Learner && member.standing == Standing::Voter && !member.draining && peers.counts(member)
 }

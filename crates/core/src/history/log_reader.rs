@@ -85,7 +85,9 @@ impl LogReader {
         let (first, gone) = (self.unfilled[0].wave, if is_export { marks.kept } else { marks.history });
         let mut contents = match blob_fetch.poll(&mut cx.blob_cache, cx.now.mono_us) {
             Ok(Some(contents)) => contents.into_iter(),
-            Ok(None) => return Ok(None),
+            // An expired blob that nobody has is not on its way either.
+            Ok(None) if first > gone || !blob_fetch.is_in_doubt(&cx.blob_cache) => return Ok(None),
+            Ok(None) => return Err(Refusal::HistoryGone { oldest: marks.history }),
             Err(_) if first <= gone => return Err(Refusal::HistoryGone { oldest: marks.history }),
             Err(Lost { for_good }) => {
                 let mut waves = self.unfilled.iter().flat_map(|block| blobs_of(block, is_export).map(|_| block.wave));

@@ -1,19 +1,42 @@
 //! What a checker may ask: what holds within each layer and between them, and what a leader has logged.
 
 use super::Node;
-use crate::types::{Term, Wave, holds};
+use crate::program::batch::entries;
+use crate::types::{NodeId, Term, Wave, holds};
 use wavefront_graph::WaveTime;
+
+pub struct LoggedWave {
+    pub wave: Wave,
+    pub time: WaveTime,
+    pub graph_id: u64,
+    /// Each with its writer and `seq`, in order. `None` if they are with the ingest shards.
+    pub batches: Option<Vec<(Vec<u8>, u64)>>,
+}
 
 impl Node {
     pub fn term_led(&self) -> Option<Term> {
         self.leader.as_ref().map(|leader| leader.term)
     }
 
-    /// A leader's waves after this one and after its checkpoint, each with its graph's id.
-    pub fn log_after(&self, wave: Wave) -> impl Iterator<Item = (Wave, WaveTime, u64)> {
+    /// A leader's waves after this one and after its checkpoint.
+    pub fn log_after(&self, wave: Wave) -> impl Iterator<Item = LoggedWave> {
         self.leader.iter().flat_map(move |leader| {
-            leader.times_after(wave).map(|(wave, time)| (wave, time, leader.program().graph_id()))
+            leader.blocks_after(wave).map(|block| {
+                let batches = entries(&block.batches).map(|entry| (entry.writer.to_vec(), entry.seq));
+                let batches = block.blobs.batches.is_empty().then(|| batches.collect());
+                LoggedWave { wave: block.wave, time: block.time(), graph_id: leader.program().graph_id(), batches }
+            })
         })
+    }
+
+    /// The version of a leader's roster, and whether no election can go by an earlier one any more.
+    pub fn roster_led(&self) -> Option<((Term, u64), bool)> {
+        self.leader.as_ref().map(|leader| leader.roster_in_force()).map(|(roster, is_saved)| (roster.version, is_saved))
+    }
+
+    /// The sets of members of which a leader needs a majority each.
+    pub fn sides_led(&self) -> impl Iterator<Item = Vec<NodeId>> {
+        self.leader.iter().flat_map(|leader| leader.roster_in_force().0.ids_by_side())
     }
 
     /// Names a condition that should hold after each [`Node::flush`], and does not. Its cost grows with the node's state.

@@ -1,7 +1,7 @@
 //! The node: its parts, and the order in which they act.
 
 mod identity;
-mod invariant;
+pub(crate) mod invariant;
 mod jobs;
 mod joining;
 mod messages;

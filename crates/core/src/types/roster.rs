@@ -189,6 +189,11 @@ impl Roster {
         drained.split_off(drained.len().saturating_sub(DRAINED_MAX))
     }
 
+    /// The members of the old side, and those of the new.
+    pub fn ids_by_side(&self) -> [Vec<NodeId>; 2] {
+        [0, 1].map(|side| self.members.iter().filter(|member| member.sides()[side]).map(|member| member.id).collect())
+    }
+
     /// For the old side and the new: its size, and how many of its members pass the test.
     fn sides(&self, test: impl Fn(usize, &Member) -> bool) -> [(usize, usize); 2] {
         let mut sides = [(0, 0); 2];

@@ -232,7 +232,7 @@ impl Auditor<'_> {
         written
     }
 
-    /// All acknowledged batches, and the last wave in which no other batch can be.
+    /// All batches that were acknowledged or logged, and the last wave in which no other batch can be.
     fn places(&self) -> Result<(Vec<Place>, Wave), Violation> {
         let (mut places, mut last_known) = (Vec::<Place>::new(), Wave::MAX);
         let clash = |one: &Place, other: &Place, how: &str| {
@@ -240,16 +240,20 @@ impl Auditor<'_> {
                 let Place { wave, index, writer, seq } = place;
                 format!("batch {seq} of c{} (wave {wave}, index {index})", self.ledger.writers[*writer].client)
             };
-            let at = self.ledger.times[&one.wave.max(other.wave)].1;
+            let at = self.ledger.times.range(one.wave.max(other.wave)..).next().map_or(0, |(_, &(_, at))| at);
             violation(Promise::ExactlyOnce, at, format!("{} {how} {}", name(one), name(other)))
         };
         for (writer, record) in self.ledger.writers.iter().enumerate() {
             for (batch, seq) in record.batches.iter().zip(1..) {
-                let Some(receipt) = batch.receipt else {
-                    last_known = last_known.min(batch.made_after);
-                    continue;
+                let logged = || self.ledger.logged.place(&format!("c{}", record.client), seq as u64, batch.made_after);
+                let place = match batch.receipt.map_or_else(logged, |receipt| Ok((receipt.wave, receipt.index))) {
+                    Ok((wave, _)) if wave > self.ledger.heard => continue,
+                    Ok((wave, index)) => Place { wave, index, writer, seq },
+                    Err(last) => {
+                        last_known = last_known.min(last);
+                        continue;
+                    }
                 };
-                let place = Place { wave: receipt.wave, index: receipt.index, writer, seq };
                 if let Some(earlier) = places.last().filter(|earlier| earlier.writer == writer && **earlier > place) {
                     return Err(clash(&place, earlier, "comes before"));
                 }

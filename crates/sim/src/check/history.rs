@@ -2,11 +2,15 @@
 
 use crate::report::{Promise, Violation};
 use crate::time::{Micros, seconds};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use wavefront_core::Wave;
 use wavefront_core::history::{Account, Archive, Explanation, Written};
-use wavefront_graph::{Change, Kinds, SignalId, Value};
+use wavefront_graph::{Change, Graph, Kinds, SignalId, Value};
 use wavefront_workload::Oracle;
+
+/// The standard kinds that can be worked out for a time in the past.
+const STATELESS: [&str; 7] = ["sum", "min", "max", "linear", "sum_known", "count_known", "tariff"];
 
 pub(crate) struct Explained {
     pub at: Micros,
@@ -71,13 +75,11 @@ impl Explained {
             );
             let has_a_reading = |&source: &SignalId| oracle.seen(source).changes.iter().any(|it| it.at_ms.is_some());
             let former = Vec::from_iter(former.into_iter().chain(graph.former_prices(id).filter(has_a_reading)));
-            // The oracle does not follow a change of the past from reactor to reactor. It knows where one began, and
-            // the increments that were taken back.
             let is_backdated = |&&input: &&SignalId| {
                 let is_named = causes.iter().any(|cause| cause == graph.name(input));
                 let is_taken_back = |it: &Change<Value>| it.origin.is_none() && it.old.is_some() && it.at_ms.is_some();
                 let is_owed = graph.kind(input) == "register" && oracle.seen(input).changes.iter().any(is_taken_back);
-                is_owed || (is_named && !graph.is_source(input) && has_a_dated_change_behind(oracle, input))
+                is_owed || (is_named && !graph.is_source(input) && has_a_new_past(oracle, input))
             };
             let inputs = graph.inputs(id).iter().chain(&former);
             let mut owed: Vec<&str> =
@@ -131,17 +133,41 @@ impl Exported {
     }
 }
 
-/// Whether the signal, or one upstream of it, had a change with a time of its own.
-fn has_a_dated_change_behind(oracle: &Oracle, signal: SignalId) -> bool {
-    let (mut unvisited, mut seen) = (vec![signal], std::collections::BTreeSet::new());
+/// Whether the reactor itself made a dated change in this wave, or is a formula of a source that had a reading in it.
+fn has_a_new_past(oracle: &Oracle, reactor: SignalId) -> bool {
+    let is_dated = |id: SignalId| oracle.seen(id).changes.iter().any(|it| it.at_ms.is_some() && it.origin.is_none());
+    is_dated(reactor) || formula_sources(oracle.graph(), reactor).into_iter().flatten().any(is_dated)
+}
+
+/// Nothing if any reactor on the way has state. Such a one's past stays as it was, unless it tells otherwise.
+fn formula_sources(graph: &Graph, reactor: SignalId) -> Option<BTreeSet<SignalId>> {
+    let (mut unvisited, mut seen) = (vec![reactor], BTreeSet::new());
     while let Some(id) = unvisited.pop() {
-        if oracle.seen(id).changes.iter().any(|change| change.at_ms.is_some()) {
-            return true;
+        if !graph.has_own_kind(id) && !STATELESS.contains(&graph.kind(id)) {
+            return None;
         }
-        let graph = oracle.graph();
-        let amending = oracle.amends(id).iter().filter_map(|amend| graph.find(&amend.input));
-        let behind = graph.inputs(id).iter().copied().chain(amending).chain(graph.former_prices(id));
-        unvisited.extend(behind.filter(|&input| seen.insert(input)));
+        unvisited.extend(graph.inputs(id).iter().filter(|&&input| seen.insert(input) && !graph.is_source(input)));
     }
-    false
+    Some(seen.into_iter().filter(|&id| graph.is_source(id)).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use wavefront_graph::{GraphSpec, Update};
+
+    #[test]
+    fn a_late_reading_changes_the_past_of_a_formula_and_of_nothing_behind_a_threshold() {
+        let spec = r#"{"sources": [{"name": "a"}, {"name": "b"}], "reactors": [
+            {"name": "formula", "kind": "sum", "inputs": ["a", "b"]},
+            {"name": "other", "kind": "sum", "inputs": ["b"]},
+            {"name": "alarm", "kind": "threshold", "inputs": ["formula"], "params": {"on_above": 9, "off_below": 5}},
+            {"name": "count", "kind": "count", "inputs": ["alarm"]},
+            {"name": "behind", "kind": "sum", "inputs": ["count"]}]}"#;
+        let graph = Arc::new(Graph::new(&GraphSpec::from_json(spec).unwrap(), &Kinds::standard()).unwrap());
+        let (mut oracle, source) = (Oracle::new(graph.clone()), graph.find("a").unwrap());
+        oracle.step(1, 9000, [&Update { source, key: 0, value: Value::Int(1), at_ms: Some(1000), revision: 0 }]);
+        let names = ["formula", "other", "alarm", "behind"];
+        assert_eq!(names.map(|name| has_a_new_past(&oracle, graph.find(name).unwrap())), [true, false, false, false]);
+    }
 }

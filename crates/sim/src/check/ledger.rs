@@ -46,7 +46,7 @@ pub(crate) struct Ledger {
     pub heard: Wave,
     /// When that was.
     pub heard_at: Micros,
-    /// When the last reactor that hung runs out of time.
+    /// When the last reactor that was given longer than the default time-out runs out of time.
     pub hang_ends_at: Micros,
     /// The longest that a healthy sink has waited for an acknowledged wave while progress was owed, and until when.
     pub sink_lag_max: (Micros, Micros),
@@ -114,7 +114,8 @@ impl Ledger {
             let message = format!("{} landed in wave {wave}, but was made after wave {heard} was heard of", name());
             stage.violate(Promise::ExactlyOnce, message);
         }
-        let earliest_ms = if self.clocks.may_lag { 0 } else { unix_ms(batch.made_at) - TIME_ERROR_MS_MAX };
+        let earliest_ms =
+            if self.clocks.may_lag(batch.made_at) { 0 } else { unix_ms(batch.made_at) - TIME_ERROR_MS_MAX };
         let plausible = earliest_ms..=unix_ms(stage.now) + TIME_ERROR_MS_MAX;
         if health.clocks_trusted && !plausible.contains(&receipt.time_ms) {
             let error_s = (receipt.time_ms as f64 - unix_ms(stage.now) as f64) / 1e3;
@@ -221,7 +222,7 @@ impl Ledger {
         if pinned && stage.counters.get("sink_history_gone") == 0 {
             stage.violate(Promise::InOrder, format!("n{node} has lost a named sink's history, and no leader said so"));
         }
-        if health.history_is_owed(wanted)
+        if health.history_is_owed(wanted, pinned)
             && self.history_ms > 0
             && (pinned || age_ms + TIME_ERROR_MS_MAX < self.history_ms)
         {

@@ -15,9 +15,10 @@ const HEARD_WITHIN: Micros = 3 * SECOND;
 
 #[derive(Default)]
 pub(crate) struct Times {
-    /// Wrong clocks may have been half of those that were heard. A cluster that has restarted then cannot tell which
-    /// are right, and takes the earlier time.
-    pub may_lag: bool,
+    /// Wrong clocks may be half of those that are heard.
+    pub are_split: bool,
+    /// A leader was elected then. It cannot tell which are right, and takes the earlier time until they are mended.
+    has_lagged: bool,
     /// The median that each wave logged, if it was not the wave's time. Only frames of changes tell.
     clocks: BTreeMap<Wave, Option<u64>>,
     /// A receipt's time and when it came, and when the latest came.
@@ -34,6 +35,15 @@ impl Times {
         if !are_right {
             self.right_waves = (0, 0);
         }
+    }
+
+    pub fn on_elected(&mut self) {
+        self.has_lagged |= self.are_split;
+    }
+
+    /// Whether the wave of a batch that was made then may have a time that is behind.
+    pub(super) fn may_lag(&self, made_at: Micros) -> bool {
+        self.has_lagged && self.right_since.is_none_or(|since| made_at <= since + HEARD_WITHIN)
     }
 
     /// `made_at` is when the batch was made, so its wave is later.

@@ -185,7 +185,7 @@ impl<'a> Clients<'a> {
     pub fn check_progress(&mut self, desk: &mut Desk) {
         self.guide(desk);
         (0..self.sinks.len()).for_each(|sink| self.check_sink_lag(desk, sink));
-        self.check_acknowledgements(desk);
+        (0..self.writers.len()).for_each(|writer| self.check_acknowledgements(desk, writer));
     }
 
     pub fn final_wave(&self) -> Option<wavefront_core::Wave> {

@@ -1,7 +1,7 @@
 //! Sinks: they follow every wave, across failures. Some start over from far back, and some keep their place by name.
 
 use super::visits::Visit;
-use super::{Call, Clients, Purpose, Response};
+use super::{Call, Clients, Purpose, Response, VISITOR};
 use crate::check::LAG_MAX;
 use crate::hostile;
 use crate::report::Promise;
@@ -27,11 +27,11 @@ enum Habit {
     Named,
 }
 
-/// How a sink stands with history that only an absent member can have.
+/// How a sink stands with the history that it needs.
 #[derive(Clone, Copy, PartialEq)]
 enum Wait {
     None,
-    /// It was refused for that reason, and the reason still holds. It is owed nothing.
+    /// It was refused what only an absent member can have, and that still holds. It is owed nothing.
     Excused,
     /// It has yet to catch up, and is owed each frame within 2 s of the last.
     Over,
@@ -50,13 +50,15 @@ pub(super) struct Sink {
     expected: Expected,
     /// Since when it has been owed its frames, as of the last check.
     owed_since: Micros,
-    replaying: bool,
+    hung_until: Micros,
     wait: Wait,
-    /// The highest position that the cluster has confirmed, and the highest that it was sent.
-    pub committed: Option<Wave>,
+    /// The positions that the cluster has confirmed, rising, each with its time. And the highest that it was sent.
+    commits: Vec<(Micros, Wave)>,
     offered: Option<Wave>,
+    /// The first and the last of a run of refusals that named it while it had nothing to commit.
+    blamed: Option<(Micros, Micros)>,
     /// Whether a commit was confirmed while the history after it was still on offer.
-    pub pins_history: bool,
+    pins_history: bool,
 }
 
 /// What the next frame of the open subscription may be.
@@ -94,6 +96,10 @@ impl Sink {
         self.wait == Wait::Excused
     }
 
+    fn committed(&self) -> Option<Wave> {
+        self.commits.last().map(|&(_, wave)| wave)
+    }
+
     fn name(&self) -> String {
         format!("c{}", self.client)
     }
@@ -101,7 +107,7 @@ impl Sink {
     fn start(&self, after: Option<Wave>, heard: Wave) -> (Start, Expected) {
         match (self.habit, after) {
             (Habit::Named, at_least) => {
-                let (first, last) = (self.committed.max(at_least), self.offered.max(at_least));
+                let (first, last) = (self.committed().max(at_least), self.offered.max(at_least));
                 let after = last.map(|last| (first.unwrap_or(0), last));
                 let snapshot = first.is_none().then_some(heard);
                 (Start::Named { sink: self.name(), at_least }, Expected { snapshot, after, may_skip: false })
@@ -139,9 +145,10 @@ impl Clients<'_> {
                 node: 0,
                 expected: Expected::after(0),
                 owed_since: desk.stage.now,
-                replaying: false,
+                hung_until: 0,
                 wait: Wait::None,
-                committed: None,
+                commits: vec![],
+                blamed: None,
                 offered: None,
                 pins_history: false,
             });
@@ -204,7 +211,6 @@ impl Clients<'_> {
                 sink.expected = Expected { may_skip: sink.quiet_ms > 0, ..Expected::after(frame.wave) };
                 if sink.logic.handle_frame(now, routes, round, frame.wave) {
                     let is_behind = frame.wave < desk.ledger.heard;
-                    sink.replaying &= is_behind;
                     if sink.is_catching_up() {
                         (sink.wait, sink.owed_since) = (Wait::Over, now);
                     }
@@ -247,8 +253,8 @@ impl Clients<'_> {
         self.cancel(desk, self.sinks[index].call);
         let sink = &mut self.sinks[index];
         sink.logic = SinkLogic::new(self.random.random(), after);
-        sink.replaying = after.is_some() || sink.habit == Habit::Named;
-        (sink.wait, sink.owed_since) = (Wait::None, desk.stage.now);
+        let replays = after.is_some() || sink.habit == Habit::Named;
+        (sink.wait, sink.owed_since) = (if replays { Wait::Over } else { Wait::None }, desk.stage.now);
     }
 
     fn draw_pause(&mut self, habit: Habit) -> Micros {
@@ -291,12 +297,60 @@ impl Clients<'_> {
         self.call(desk, client, node, call, Purpose::Visit(Visit::Commit { sink: index, wave }));
     }
 
-    /// Writes are refused for this sink, so the operator does as the refusal says, and has it let go of its history.
+    /// Writes are refused for this sink. If that is right, the sink commits what it has got. One that has nothing to
+    /// commit for as long as a frame may take is dropped, and goes on without a name.
     pub(super) fn on_sink_blamed(&mut self, desk: &mut Desk, name: &str, node: usize) {
-        let wave = desk.ledger.heard;
-        if let Some(index) = self.sinks.iter().position(|sink| sink.name() == name && sink.committed < Some(wave)) {
-            self.commit(desk, index, wave, node);
+        let now = desk.stage.now;
+        let index = match self.check_blame(desk, name, node) {
+            Ok(index) => index,
+            Err(flaw) => {
+                let message = format!("n{node} refused a write for the sink {name:?}, though {flaw}");
+                return desk.stage.violate(Promise::Timely, message);
+            }
+        };
+        desk.stage.counters.add("write_refused_for_a_sink");
+        let sink = &mut self.sinks[index];
+        let first = sink.blamed.filter(|&(_, last)| now < last + LAG_MAX).map_or(now, |(first, _)| first);
+        sink.blamed = Some((first, now));
+        match (sink.habit, sink.logic.position()) {
+            (Habit::Named, Some(wave)) if Some(wave) > sink.committed() => {
+                sink.blamed = None;
+                self.commit(desk, index, wave, node);
+            }
+            (Habit::Named, _) if now < first + LAG_MAX => {}
+            (habit, position) => {
+                (sink.habit, sink.pins_history) = (Habit::Steady, false);
+                let call = Call::Command(Command::DropSink { sink: sink.name() });
+                self.call(desk, VISITOR, node, call, Purpose::Visit(Visit::Drop));
+                if habit == Habit::Named {
+                    self.restart_sink(desk, index, position);
+                    self.poll_sink(desk, index);
+                }
+            }
         }
+    }
+
+    /// Gives the sink, if it was behind a checkpoint and the disks were short of room. A node that owes service knows
+    /// how things stood 2 s ago. What any other says may be of any age.
+    fn check_blame(&self, desk: &Desk, name: &str, node: usize) -> Result<usize, &'static str> {
+        let lately = desk.stage.now.saturating_sub(LAG_MAX);
+        let since = if desk.health.duty.owed_by(node).is_some_and(|since| since <= lately) { lately } else { 0 };
+        let index = self.sinks.iter().position(|sink| sink.name() == name && sink.offered.is_some());
+        let index = index.ok_or("none of that name has ever committed")?;
+        let committed = self.sinks[index].commits.iter().rfind(|&&(at, _)| at < since);
+        if committed.is_some_and(|&(_, wave)| wave >= desk.health.view.checkpoint_wave) {
+            Err("that is past the last checkpoint")
+        } else if !desk.health.were_disks_short(since) {
+            Err("most disks have room")
+        } else {
+            Ok(index)
+        }
+    }
+
+    pub(super) fn on_committed(&mut self, desk: &Desk, index: usize, wave: Wave) {
+        let sink = &mut self.sinks[index];
+        sink.commits.extend((Some(wave) > sink.committed()).then_some((desk.stage.now, wave)));
+        sink.pins_history |= sink.habit == Habit::Named && desk.health.view.history_wave <= wave;
     }
 
     /// Any wave that a client has heard of, recent ones more often.
@@ -307,27 +361,31 @@ impl Clients<'_> {
 
     /// Since when the first sink has been owed its frames, as of the last check.
     pub fn first_sink_owed_since(&self) -> Micros {
-        self.sinks[0].owed_since
+        self.sinks[0].owed_since.max(self.sinks[0].hung_until)
     }
 
-    /// A sink is owed nothing while its node is not, while it replays by its own choice, while it waits for history
-    /// on an absent member, or while a reactor that its own signals depend on has yet to run out of time.
+    /// A sink is owed nothing while its node is not, while it waits for history on an absent member, or while a
+    /// reactor that its own signals depend on is given longer than the default time-out.
     pub(super) fn check_sink_lag(&mut self, desk: &mut Desk, index: usize) {
         let (now, sink) = (desk.stage.now, &mut self.sinks[index]);
         // No time that a guided sink spends on a failed node is excused, since its guide knows better.
         let guided_to = self.seats[sink.client].guided_to;
         let since = desk.health.duty.owed_by(guided_to.unwrap_or(sink.node));
         let since = since.or(desk.health.duty.owed_since().filter(|_| guided_to.is_some()));
-        let since = since.filter(|_| !sink.replaying && sink.wait != Wait::Excused);
+        let since = since.filter(|_| sink.wait != Wait::Excused);
         sink.owed_since = sink.owed_since.max(since.unwrap_or(now));
         if sink.reads_a_hanging_reactor {
-            sink.owed_since = sink.owed_since.max(desk.ledger.hang_ends_at.min(now));
+            sink.hung_until = desk.ledger.hang_ends_at.min(now);
         }
         if sink.wait == Wait::Excused && !desk.health.may_lack_history() {
             sink.wait = Wait::Over;
         }
         let Some((wave, acknowledged_at)) = desk.ledger.first_receipt_after(sink.logic.position()) else { return };
-        let lag = now - acknowledged_at.max(sink.owed_since);
+        let waited = now - acknowledged_at.max(sink.owed_since);
+        let lag = waited.min(now - sink.hung_until);
+        if waited > LAG_MAX && lag <= LAG_MAX {
+            desk.stage.counters.add("sink_late_behind_a_hang");
+        }
         desk.ledger.sink_lag_max = desk.ledger.sink_lag_max.max((lag, now));
         if lag > LAG_MAX && desk.stage.violations.is_empty() {
             let message = format!(

@@ -40,6 +40,7 @@ pub(super) enum Visit {
         sink: usize,
         wave: Wave,
     },
+    Drop,
     Drain(usize),
     Inquire(Box<Errand>),
     Vouch {
@@ -144,10 +145,8 @@ impl Clients<'_> {
             ) if desk.ledger.may_be_forgotten(writer, seq) => {}
             (Visit::ReuseSeq { .. }, Reply::Refused(Refusal::SequenceReused)) => {}
             (Visit::SkipSeq { saved, .. }, Reply::Refused(Refusal::SequenceGap { expected })) if expected > saved => {}
-            (Visit::Commit { sink, wave }, Reply::Done) => {
-                self.sinks[sink].committed = self.sinks[sink].committed.max(Some(wave));
-                self.sinks[sink].pins_history |= desk.health.view.history_wave <= wave;
-            }
+            (Visit::Commit { sink, wave }, Reply::Done) => self.on_committed(desk, sink, wave),
+            (Visit::Drop, Reply::Done) => desk.stage.counters.add("sink_dropped_by_operator"),
             (Visit::Drain(_), Reply::Done) => {}
             (Visit::Drain(drained), Reply::Refused(Refusal::Invalid(_))) if !desk.health.is_listed(drained) => {}
             (Visit::Drain(drained), Reply::Refused(Refusal::Invalid(_))) => {

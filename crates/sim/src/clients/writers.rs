@@ -19,6 +19,7 @@ pub(super) struct Writer {
     pub logic: WriterLogic<Rc<[Update]>>,
     pipelined: bool,
     last_call: RequestId,
+    node: usize,
     /// Since when the writer has had a batch open and no acknowledgement.
     waiting_since: Micros,
 }
@@ -30,7 +31,7 @@ impl Clients<'_> {
             let pipelined = self.random.random_bool(self.scenario.clients.pipelined);
             let logic = WriterLogic::new(writer as u64, 1, if pipelined { BATCHES_IN_FLIGHT_MAX } else { 1 });
             let name = format!("c{client}").into();
-            self.writers.push(Writer { client, name, logic, pipelined, last_call: 0, waiting_since: 0 });
+            self.writers.push(Writer { client, name, logic, pipelined, last_call: 0, node: 0, waiting_since: 0 });
             desk.ledger.add_writer(client);
         }
         self.plan_batch(desk);
@@ -67,6 +68,8 @@ impl Clients<'_> {
                 self.cancel(desk, self.writers[writer].last_call);
             }
             let node = self.seats[client].guided_to.unwrap_or(ticket.node);
+            self.check_acknowledgements(desk, writer);
+            self.writers[writer].node = node;
             let call = Call::Write { writer: self.writers[writer].name.clone(), seq: ticket.seq, updates };
             self.writers[writer].last_call = self.call(desk, client, node, call, Purpose::Write { writer, ticket });
         }
@@ -113,15 +116,15 @@ impl Clients<'_> {
         self.poll_writer(desk, writer);
     }
 
-    pub(super) fn check_acknowledgements(&mut self, desk: &mut Desk) {
-        let now = desk.stage.now;
-        let Some(writer) = self.writers.first_mut().filter(|writer| writer.logic.unsettled() > 0) else { return };
-        let node = self.seats[writer.client].guided_to.expect("the first writer is guided");
-        let Some(owed_since) = desk.health.duty.owed_by(node) else { return };
-        writer.waiting_since = writer.waiting_since.max(owed_since);
-        if now > writer.waiting_since + SILENCE_MAX {
-            let message =
-                format!("no write was acknowledged by n{node} for 5 s, though {}", desk.health.duty.describe());
+    /// A writer is owed nothing while the node that it last turned to is not.
+    pub(super) fn check_acknowledgements(&mut self, desk: &mut Desk, index: usize) {
+        let (now, writer) = (desk.stage.now, &mut self.writers[index]);
+        let node = self.seats[writer.client].guided_to.unwrap_or(writer.node);
+        let owed_since = desk.health.duty.owed_by(node).filter(|_| writer.logic.unsettled() > 0);
+        writer.waiting_since = writer.waiting_since.max(owed_since.unwrap_or(now));
+        if now > writer.waiting_since + SILENCE_MAX && desk.stage.violations.is_empty() {
+            let (name, facts) = (&writer.name, desk.health.duty.describe());
+            let message = format!("no write was acknowledged by n{node} to {name} for 5 s, though {facts}");
             desk.stage.violate(Promise::Timely, message);
         }
     }

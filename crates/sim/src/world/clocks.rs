@@ -41,7 +41,7 @@ impl World<'_> {
         self.health.clocks_trusted &= wrong_members == 0 || 2 * wrong_members < members;
         let wrong = wrong().count();
         let are_all_heard = 2 * wrong < sound && sound == self.health.roster_size_max();
-        self.ledger.clocks.may_lag |= wrong > 0 && 4 * wrong >= members && !are_all_heard;
+        self.ledger.clocks.are_split = wrong > 0 && 4 * wrong >= members && !are_all_heard;
         self.ledger.clocks.on_clocks(self.stage.now, wrong == 0 && self.health.duty.owed_since().is_some());
     }
 }

@@ -73,10 +73,9 @@ impl Disk {
         self.room.is_some_and(|room| bytes.sum::<usize>() as u64 > room)
     }
 
-    /// Whether the node may be short of room. It keeps up to three eighths free, and asks for more at three quarters of the rest.
-    pub fn is_crowded_with(&self, more: usize) -> bool {
+    pub fn percent_full_with(&self, more: usize) -> u64 {
         let bytes = || self.segments.values().map(|content| content.len() as u64).sum::<u64>();
-        self.room.is_some_and(|room| bytes() + more as u64 > room * 2 / 5)
+        self.room.map_or(0, |room| (100 * (bytes() + more as u64)).div_ceil(room.max(1)))
     }
 
     /// The promises assume room for the log since the last checkpoint, which no node may delete. So where faults hold

@@ -3,13 +3,14 @@
 //! 1. A machine *works* while its node runs at about full speed on a disk that takes writes. A wrong clock does not
 //!    matter. A link works unless it is cut, clogged or loses more than a few packets in a hundred.
 //! 2. The cluster owes service while some member reaches enough working members for the restart rule of
-//!    `docs/guarantees.md`. A majority with intact disks is always enough.
+//!    `docs/guarantees.md`, in each [roster in force](super::rosters). A majority with intact disks is always enough.
 //! 3. Then each working member that has its disk and reaches a majority owes service to its own clients.
 //! 4. A reactor that is given longer than the default time-out holds up the checkpoint that a returned node needs to
 //!    count again, so that time is no part of [`CATCH_UP`]. It excuses only the sinks that depend on it.
 //!
 //! A node cannot talk itself out of any of this. Its word that it has caught up only ends [`CATCH_UP`] early.
 
+use super::rosters::{Rosters, Side};
 use crate::time::{MILLISECOND, Micros, SECOND};
 use std::cmp::Reverse;
 use wavefront_core::Settings;
@@ -36,7 +37,7 @@ pub(super) enum Disk {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Place {
     Member,
-    /// It is joining, draining, or was away for long enough to be evicted, so it may or may not be in the roster.
+    /// It is joining, draining, or was away for long enough to be evicted, so it counts only in the rosters that have it.
     #[default]
     Unsettled,
     Outside,
@@ -129,6 +130,7 @@ enum Change {
 
 #[derive(Default)]
 pub(crate) struct Duty {
+    pub(super) rosters: Rosters,
     change: Change,
     nodes: Vec<Node>,
     evict_after: Micros,
@@ -262,7 +264,7 @@ impl Duty {
         self.has_majority = false;
         for node in 0..self.nodes.len() {
             let reaches = |other| self.reaches(node, other);
-            let rosters = if self.nodes[node].broken.is_empty() { among_all } else { self.census(reaches) };
+            let rosters = if self.nodes[node].broken.is_empty() { among_all.clone() } else { self.census(reaches) };
             let own = &mut self.nodes[node];
             let is_in_touch = own.works && rosters.iter().all(Census::is_majority);
             self.has_majority |= own.works && rosters.iter().all(Census::is_majority_with_disks);
@@ -294,29 +296,23 @@ impl Duty {
     }
 
     fn is_enough(&self, is_there: impl Fn(usize) -> bool) -> bool {
-        let [least, .., most] = self.census(is_there);
-        // An unverified member may help too, if it makes the minority larger. So the worst roster may have any number.
-        let with_fewer = |out| Census { members: most.members - out, unverified: most.unverified - out, ..most };
-        let mut rosters = (0..=most.unverified - least.unverified).map(with_fewer).chain([least]);
-        rosters.all(|roster| roster.needs_no_operator(self.old_images_max))
+        self.census(is_there).iter().all(|roster| roster.needs_no_operator(self.old_images_max))
     }
 
-    /// Of the worst rosters that may be in force: with no unsettled node, with those that are silent, with those that
-    /// lost their disks too, and with all that are not well.
-    fn census(&self, is_there: impl Fn(usize) -> bool) -> [Census; 4] {
-        let mut rosters = [Census::default(); 4];
-        for (index, node) in self.nodes.iter().enumerate() {
-            let disk = is_there(index).then_some(if node.is_vouched { Disk::Intact } else { node.disk });
-            let first = match (node.place, disk) {
-                (Place::Member, _) => 0,
-                (Place::Unsettled, None) => 1,
-                (Place::Unsettled, Some(Disk::Lost)) => 2,
-                (Place::Unsettled, Some(Disk::Unverified)) => 3,
-                (Place::Unsettled, Some(Disk::Intact)) | (Place::Outside, _) => continue,
-            };
-            rosters[first..].iter_mut().for_each(|roster| roster.add(disk, node.has_lost_change));
-        }
-        rosters
+    /// Of each side of the rosters in force. A node that should be a member by now counts in all of them.
+    fn census(&self, is_there: impl Fn(usize) -> bool) -> Vec<Census> {
+        let census_of = |side: &Side| {
+            let mut census = Census::default();
+            for (index, node) in self.nodes.iter().enumerate() {
+                if node.place == Place::Member || (node.place == Place::Unsettled && side.contains(&index)) {
+                    let disk = is_there(index).then_some(if node.is_vouched { Disk::Intact } else { node.disk });
+                    census.add(disk, node.has_lost_change);
+                }
+            }
+            census
+        };
+        let sides = self.rosters.sides();
+        if sides.is_empty() { vec![census_of(&Side::new())] } else { sides.into_iter().map(census_of).collect() }
     }
 
     fn count(&self, test: impl Fn(&Node) -> bool) -> usize {
@@ -373,6 +369,8 @@ fn keep_since(since: &mut Option<Micros>, holds: bool, now: Micros) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::ops::Range;
+    use wavefront_core::Term;
 
     /// After one letter a node: working (`w`), dead (`-`), back from a power loss (`p`), or with a lost disk (`x`).
     fn duty(nodes: &str, broken: &[[usize; 2]]) -> Duty {
@@ -425,22 +423,46 @@ mod tests {
         assert!(!duty("pppppppppp", &[]).needs_operator());
     }
 
+    /// These nodes are joining or leaving, and leaders have made rosters of these sides since the first was saved.
+    fn with_rosters(mut duty: Duty, unsettled: Range<usize>, sides: &[Range<usize>]) -> Duty {
+        for (side, count) in sides.iter().zip(1..) {
+            duty.rosters.on_led((Term::default(), count), count == 1, || vec![side.clone().collect()]);
+        }
+        let facts = |(node, own): (usize, &Node)| Facts {
+            works: own.works,
+            is_leaving: unsettled.contains(&node),
+            ..Facts::default()
+        };
+        let facts = Vec::from_iter(duty.nodes.iter().enumerate().map(facts));
+        duty.reassess(4, &facts, false, None::<fn(usize, usize) -> bool>);
+        duty
+    }
+
     #[test]
-    fn eight_of_nine_need_an_operator_unless_all_nine_are_known_to_be_members() {
-        for (unsettled, is_needed) in [(&[8][..], false), (&[7, 8], true)] {
-            let mut duty = duty_with(Some(3), "pppppppp-", &[]);
-            let facts = |node| Facts { works: node != 8, is_leaving: unsettled.contains(&node), ..Facts::default() };
-            duty.reassess(4, &Vec::from_iter((0..9).map(facts)), false, None::<fn(usize, usize) -> bool>);
-            assert_eq!(duty.needs_operator(), is_needed);
+    fn eight_of_nine_need_an_operator_unless_all_nine_are_members() {
+        for (sides, is_needed) in [([0..9, 0..9], false), ([0..9, 0..8], true)] {
+            let duty = with_rosters(duty_with(Some(3), "-pppppppp", &[]), 8..9, &sides);
+            assert_eq!(duty.needs_operator(), is_needed, "{sides:?}");
         }
     }
 
     #[test]
     fn newcomers_that_lost_power_make_no_majority_for_members_that_lack_one() {
-        let mut duty = duty("pp--pp", &[]);
-        let facts = |node| Facts { works: !(2..4).contains(&node), is_leaving: node > 2, ..Facts::default() };
-        duty.reassess(4, &Vec::from_iter((0..6).map(facts)), false, None::<fn(usize, usize) -> bool>);
+        let duty = with_rosters(duty("pp--pp", &[]), 3..6, &[0..4, 0..6]);
         assert!(!duty.can_recover() && !duty.is_in_touch(0));
+    }
+
+    #[test]
+    fn a_dead_node_excuses_nothing_once_no_roster_in_force_has_it() {
+        let mut duty = with_rosters(duty("ww--", &[]), 3..4, &[0..4, 0..3]);
+        assert_eq!(duty.owed_since(), None);
+        duty.rosters.on_led((Term::default(), 2), true, Vec::new);
+        assert_eq!(serving(&with_rosters(duty, 3..4, &[])), [0, 1]);
+    }
+
+    #[test]
+    fn a_node_that_is_being_drained_is_part_of_a_majority() {
+        assert_eq!(serving(&with_rosters(duty("w-w", &[]), 2..3, &[0..3, 0..3])), [0]);
     }
 
     #[test]

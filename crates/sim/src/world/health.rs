@@ -166,7 +166,7 @@ impl Health {
             standing.shaky &= standing.back_since.is_none_or(|since| now < since + RETURN_SETTLES);
         }
         let staying = (0..self.nodes.len()).filter(|&node| self.nodes[node].member && !self.nodes[node].draining);
-        self.history.reassess(staying);
+        self.history.reassess(now, staying);
     }
 
     /// What an operator has seen and done, to be completed with the state of the machine.
@@ -250,8 +250,14 @@ impl Health {
         self.count(|node| node.member)
     }
 
-    pub fn history_is_owed(&self, after: Wave) -> bool {
-        self.clocks_trusted && self.history.is_owed_after(after)
+    pub fn history_is_owed(&self, after: Wave, is_pinned: bool) -> bool {
+        self.clocks_trusted && self.history.is_owed_after(after, is_pinned)
+    }
+
+    /// Whether at least half of the members' disks have been short of room since then.
+    pub fn were_disks_short(&self, since: Micros) -> bool {
+        let short = self.history.crowded(since).count();
+        short > 0 && 2 * short >= self.members()
     }
 
     /// Whether sinks and nodes may have to wait for history that only an absent member can still have.

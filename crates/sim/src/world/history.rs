@@ -3,8 +3,15 @@
 //! A node votes again before it has its share of old history back. So history outlasts the loss of any minority of the
 //! disks, counted from the last moment at which every member said that it lacked nothing.
 
-use std::collections::BTreeSet;
+use crate::time::{Micros, SECOND};
+use std::collections::{BTreeMap, BTreeSet};
 use wavefront_core::Wave;
+
+/// How full a disk is at least when history goes, and when that of a named sink does. A node's budget is five eighths
+/// of its disk or more, and it reaches those steps at 3/4 and 15/16 of that, less a checkpoint that is under way.
+const FULL_PERCENT: [u64; 2] = [40, 55];
+/// For this long after a disk was so full, history may still go for it.
+const NEWS_MAX: Micros = 5 * SECOND;
 
 #[derive(Default)]
 pub(super) struct History {
@@ -14,12 +21,31 @@ pub(super) struct History {
     lost: BTreeSet<usize>,
     staying_min: usize,
     pub is_forfeit: bool,
-    /// The leader's floor when it was first asked after room had lacked. What went does not come back when more nodes join.
-    given_up: Wave,
-    lacked_room: bool,
-    /// Those whose disks have been filling, and those of them that have said that they leave history to the others.
-    pub crowded: BTreeSet<usize>,
+    /// One for each of [`FULL_PERCENT`].
+    shortages: [Shortage; 2],
+    /// Those that have been short of room, and have said that they leave history to the others.
     pub shed: BTreeSet<usize>,
+}
+
+#[derive(Default)]
+struct Shortage {
+    /// The disks that have been so full, each with the time up to which it was.
+    until: BTreeMap<usize, Micros>,
+    /// Whether too many are, and whether they were when the leader was last asked or since.
+    is_on: bool,
+    was_on: bool,
+    /// The leader's floor when it was first asked after that. What went does not come back when more nodes join.
+    given_up: Wave,
+}
+
+impl Shortage {
+    fn disks(&self, since: Micros) -> impl Iterator<Item = usize> {
+        self.until.iter().filter(move |&(_, &until)| until >= since).map(|(&node, _)| node)
+    }
+}
+
+fn is_beyond_minority(count: usize, members: usize) -> bool {
+    count > 0 && 2 * count >= members
 }
 
 impl History {
@@ -30,6 +56,21 @@ impl History {
         };
     }
 
+    pub fn on_append(&mut self, now: Micros, node: usize, percent_full: u64) {
+        for (shortage, limit) in self.shortages.iter_mut().zip(FULL_PERCENT) {
+            if percent_full > limit {
+                shortage.until.insert(node, Micros::MAX);
+            } else if let Some(until) = shortage.until.get_mut(&node) {
+                *until = now.min(*until);
+            }
+        }
+    }
+
+    /// The nodes whose disks have been short of room since then.
+    pub fn crowded(&self, since: Micros) -> impl Iterator<Item = usize> {
+        self.shortages[0].disks(since)
+    }
+
     pub fn on_lost(&mut self, node: usize) {
         self.whole.remove(&node);
         self.lost.insert(node);
@@ -38,35 +79,33 @@ impl History {
     /// Whether history may be only with these members. It is still owed, but not before they return.
     pub fn is_out_of_reach(&self, absent: impl Iterator<Item = usize>) -> bool {
         let lacking = BTreeSet::from_iter(self.lost.union(&self.shed).copied().chain(absent));
-        self.is_forfeit || self.is_beyond_minority(lacking.len())
-    }
-
-    /// Whether so many disks are short of room that the oldest history may go.
-    fn lacks_room(&self) -> bool {
-        !self.crowded.is_empty() && self.is_beyond_minority(self.lost.union(&self.crowded).count())
+        self.is_forfeit || is_beyond_minority(lacking.len(), self.staying_min)
     }
 
     /// `floor` is the wave after which the leader says that it has history.
     pub fn on_floor(&mut self, floor: Wave) {
-        if self.lacked_room {
-            self.given_up = self.given_up.max(floor);
+        for shortage in &mut self.shortages {
+            if std::mem::replace(&mut shortage.was_on, shortage.is_on) {
+                shortage.given_up = shortage.given_up.max(floor);
+            }
         }
-        self.lacked_room = self.lacks_room();
     }
 
-    pub fn is_owed_after(&self, wave: Wave) -> bool {
-        !self.is_forfeit && !self.lacked_room && !self.lacks_room() && wave >= self.given_up
+    pub fn is_owed_after(&self, wave: Wave, is_pinned: bool) -> bool {
+        let shortage = &self.shortages[usize::from(is_pinned)];
+        !self.is_forfeit && !shortage.was_on && wave >= shortage.given_up
     }
 
-    fn is_beyond_minority(&self, count: usize) -> bool {
-        count > 0 && 2 * count >= self.staying_min
-    }
-
-    pub fn reassess(&mut self, staying: impl Iterator<Item = usize> + Clone) {
+    pub fn reassess(&mut self, now: Micros, staying: impl Iterator<Item = usize> + Clone) {
         let count = staying.clone().count();
         self.staying_min = self.staying_min.min(count);
-        self.lacked_room |= self.lacks_room();
-        self.is_forfeit |= self.is_beyond_minority(self.lost.len());
+        for shortage in &mut self.shortages {
+            let mut lacking = BTreeSet::from_iter(shortage.disks(now.saturating_sub(NEWS_MAX)));
+            lacking.extend(self.lost.iter().filter(|_| !shortage.until.is_empty()));
+            shortage.is_on = is_beyond_minority(lacking.len(), self.staying_min);
+            shortage.was_on |= shortage.is_on;
+        }
+        self.is_forfeit |= is_beyond_minority(self.lost.len(), self.staying_min);
         if staying.into_iter().all(|node| self.whole.contains(&node)) {
             (self.lost, self.staying_min) = (BTreeSet::new(), count);
         }

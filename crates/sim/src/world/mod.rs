@@ -13,6 +13,7 @@ mod machine;
 mod network;
 mod phases;
 mod process;
+mod rosters;
 mod targets;
 mod truth;
 

@@ -163,6 +163,10 @@ impl World<'_> {
         process.inbox.drain(..).for_each(|input| process.core.handle(clock, input));
         let wait = process.core.flush(clock, &mut outputs).saturating_sub(clock.mono_us);
         self.ledger.logged.look(&process.core, machine.is_outgrown);
+        if let Some((version, is_saved)) = process.core.roster_led().filter(|_| !machine.is_outgrown) {
+            let machines_of = |side: Vec<NodeId>| side.iter().map(|id| self.by_id[id]).collect();
+            self.health.duty.rosters.on_led(version, is_saved, || process.core.sides_led().map(machines_of).collect());
+        }
         process.steps += 1;
         if process.steps.is_multiple_of(STEPS_PER_CHECK)
             && let Err(condition) = process.core.invariant().and_then(|()| process.hub.hub.invariant())
@@ -330,9 +334,7 @@ impl World<'_> {
                 self.stage.record(actor, Kind::Disk, [segment << 40 ^ offset, xxh3_64(&bytes)], || {
                     format!("append: {} bytes to segment {segment} at {offset}", bytes.len())
                 });
-                if machine.disk.is_crowded_with(bytes.len()) {
-                    self.health.history.crowded.insert(node);
-                }
+                self.health.history.on_append(self.stage.now, node, machine.disk.percent_full_with(bytes.len()));
                 if !self.scenario.machines.fixed_disks && machine.disk.grow_for(bytes.len()) {
                     self.stage.note("disk_enlarged", || node_name(node));
                 }
@@ -427,7 +429,9 @@ impl World<'_> {
         let (now, promised) = (self.stage.now, Settings::default().reactor_timeout_ms * MILLISECOND);
         let has_slow_starts = !self.scenario.graph.slow_replays.is_empty();
         let crawls = |process: &Process| has_slow_starts && process.started > 0 && now < process.started + STARTING;
-        self.ledger.hang_ends_at = self.ledger.hang_ends_at.max(now + timeout);
+        if timeout > promised {
+            self.ledger.hang_ends_at = self.ledger.hang_ends_at.max(now + timeout);
+        }
         if crawls(self.process(node)) {
             let processes = self.machines.iter_mut().filter_map(|machine| machine.process.as_mut());
             for process in processes.filter(|process| crawls(process)) {
@@ -479,7 +483,7 @@ impl World<'_> {
         {
             self.health.history.on_lost(node);
         }
-        if name == "disk_small" && self.health.history.crowded.contains(&node) {
+        if name == "disk_small" && self.health.history.crowded(0).any(|crowded| crowded == node) {
             self.health.history.shed.insert(node);
         }
         self.health.duty.on_event(name);
@@ -491,6 +495,9 @@ impl World<'_> {
         }
         if name == "checkpoint_started" {
             self.machines.iter_mut().for_each(|machine| machine.disk.on_checkpoint_started());
+        }
+        if name == "elected" {
+            self.ledger.clocks.on_elected();
         }
         if name == "roster_changed" {
             self.judge_clocks_of_roster(node);
