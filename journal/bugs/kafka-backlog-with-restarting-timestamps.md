@@ -10,12 +10,18 @@
 
 **Wrong guess.** Letting each partition wait at a step until the others reach theirs. That would hold up one that has a run from a wrong clock, and set its readings aside instead.
 
-**What is left.** Only the next 4,096 records of each partition are seen, so readings that lie further back in one can still be passed. With 9,000 records in a row to one partition, 36,000 of 45,000 counted, and the rest were set aside.
-`tests/finds/connectors/kafka_long_runs_set_backlog_aside.py` shows that, and is expected to fail. These were weighed, and not built:
+**A gap in that fix.** Only the next 4,096 records of each partition were seen. With 9,000 records in a row to one partition, 36,000 of 45,000 counted. And fewer than 16 readings could be passed for ever.
+
+Now a second consumer reads ahead, and keeps each meter's earliest reading in each block of 1,024 records. That summary outlasts a session, so a bad link cannot make it begin again and again.
+A record that passes no reading goes before one that passes a few. The survey runs only in a round whose timestamps have proved not to be the times of production: one equals its reading's time, or 1,024 in a row lie behind the merge.
+Tansu reports an end within its last batch, so a round now takes what the survey saw past it.
+
+**Not taken.**
 - Holding the partition that stepped back, until another would pass its readings. Within the window, a new meter's upload looks just like a long run from a clock that is behind, which this would then set aside.
-- A larger window only moves the limit.
-- A second reader could sum up the whole backlog first. That fetches it twice, and its summary must outlast the sessions that so long a wait ends.
+- Surveying every backlog. It would fetch and parse all of them twice, though a broker's or a producer's clock gives the right order.
 
-**Cost.** Where timestamps step back, records are parsed twice.
+**Limits.** The summary has half a million entries for all partitions, and moves on as they are used up. Timestamps that are neither the readings' times nor those of production are doubted only once the merge meets a step.
 
-**Test.** `tests/finds/connectors/kafka_reading_times_as_timestamps_set_backlog_aside.py`.
+**Cost.** Where timestamps step back, records are parsed twice. A backlog that is surveyed is fetched twice and parsed three times, and nothing is saved during a survey.
+
+**Tests.** In `tests/finds/connectors`: `kafka_reading_times_as_timestamps_set_backlog_aside.py`, and `kafka_long_runs_set_backlog_aside.py` in four forms.

@@ -95,6 +95,11 @@ impl Config {
         format!("{}/{}", self.protocol, self.name)
     }
 
+    /// Whether messages of this topic may have readings.
+    pub(crate) fn is_dated(&self, topic: &str) -> bool {
+        self.routes.iter().any(|route| route.is_dated() && route.takes(topic))
+    }
+
     pub(crate) fn password(&self) -> Result<Option<String>> {
         let read = |file: &PathBuf| std::fs::read_to_string(file).with_context(|| format!("cannot read {file:?}"));
         Ok(self.password_file.as_ref().map(read).transpose()?.map(|text| text.trim_end_matches(['\r', '\n']).into()))

@@ -99,6 +99,10 @@ impl<'a> Ingest<'a> {
         }
     }
 
+    pub fn graph(&self) -> u64 {
+        self.catalog.graph
+    }
+
     pub fn readings(&self, message: &Message) -> Vec<Reading> {
         let mut draft = Draft::default();
         self.add(message, &mut draft);
@@ -112,7 +116,7 @@ impl<'a> Ingest<'a> {
     fn draft(&self, messages: &[Message]) -> Result<Draft> {
         let (mut draft, mut bytes, mut positions) = (Draft::default(), 0, BTreeMap::new());
         for message in messages {
-            if draft.repeat_of != Some(message.repeat_of) && self.is_dated(message) {
+            if draft.repeat_of != Some(message.repeat_of) && self.connector.config.is_dated(&message.topic) {
                 if draft.repeat_of.is_some() {
                     break;
                 }
@@ -134,10 +138,6 @@ impl<'a> Ingest<'a> {
         let counter = self.counter.filter(|_| !draft.aside.is_empty());
         draft.updates.extend(counter.map(|counter| plain(counter, draft.aside.len() as i64)));
         Ok(draft)
-    }
-
-    fn is_dated(&self, message: &Message) -> bool {
-        self.connector.config.routes.iter().any(|route| route.is_dated() && route.takes(&message.topic))
     }
 
     /// Returns the room that the message's updates take.

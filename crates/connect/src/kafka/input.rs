@@ -1,33 +1,32 @@
 //! Reads topics. Each partition's position is the value of a source, and is written in the same batch as its updates.
 //!
 //! A source remembers only so many readings, so partitions must not run ahead of each other. They are read in rounds:
-//! each asks where they end, and takes the records up to there in the order of their timestamps.
+//! each asks where they end, and takes the records up to there in their [`Order`].
 //!
 //! The library reconnects by itself, and would read on in whatever log it finds. So a broken connection or a long
 //! pause ends the session, and the next begins with a look at the records that were counted last.
 
 use super::compaction::Compaction;
+use super::consuming::{Quiet, judge, message, reading};
 use super::log::Log;
-use super::overtaking::Overtaking;
+use super::order::Order;
+use super::overtaking::{Block, Overtaking};
 use super::partition::{BeganTooLate, OtherLog, Partition};
 use super::pauses::Pauses;
-use super::turns::AT_ONCE;
+use super::scout::{BATCH_RECORDS, Scout};
 use super::{Partitions, settings};
 use crate::Connector;
 use crate::ingest::Ingest;
-use crate::message::{Message, Place};
 use crate::retry::{Lost, patiently, reconnecting};
 use anyhow::{Context, Result, anyhow, ensure};
-use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::select_all;
 use rdkafka::consumer::stream_consumer::StreamPartitionQueue;
-use rdkafka::consumer::{Consumer, ConsumerContext, StreamConsumer};
+use rdkafka::consumer::{Consumer, StreamConsumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode as Code};
 use rdkafka::message::Message as _;
-use rdkafka::{ClientConfig, ClientContext, Offset, TopicPartitionList};
-use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap};
+use rdkafka::{ClientConfig, Offset, TopicPartitionList};
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -49,27 +48,16 @@ const RUN_BYTES: usize = 16 << 20;
 const PAST_END_MAX: usize = 2_000;
 /// Each search for the record that was counted last reaches this many times as far back as the one before.
 const BACK_GROWTH: i64 = 64;
-/// What is fetched ahead of all partitions together, and at least of each.
-const AHEAD_KIB: usize = 64 << 10;
-const AHEAD_KIB_MIN: usize = 1 << 10;
-
-/// The library would log the end of a partition as an error. Each real error ends a session, and is logged then.
-struct Quiet;
-
-impl ConsumerContext for Quiet {}
-
-impl ClientContext for Quiet {
-    fn error(&self, _: KafkaError, _: &str) {}
-}
-
-/// A record's time, how many its partition has given in this round, and that partition.
-type Turn = Reverse<(i64, u64, usize)>;
+/// A scout fetches as far ahead as one of this many partitions.
+const SCOUT_SHARE: usize = 8;
 
 struct Reader {
     queue: StreamPartitionQueue<Quiet>,
     partition: Partition,
     /// The library's last word was that there is no more.
     is_at_end: bool,
+    /// Its records may have readings.
+    is_dated: bool,
 }
 
 struct Session<'a> {
@@ -78,6 +66,8 @@ struct Session<'a> {
     all: Partitions,
     consumer: Arc<StreamConsumer<Quiet>>,
     log: &'a Log,
+    overtaking: &'a mut Overtaking,
+    scouting: ClientConfig,
     listed_at: Instant,
     /// None until there is progress, so that even a very slow cluster gets some from each session.
     looked_at: Option<Instant>,
@@ -90,6 +80,7 @@ pub async fn input(connector: &Connector) -> Result<()> {
     asking.set("isolation.level", "read_committed").remove("group.id");
     let topics: BTreeSet<_> = connector.config.routes.iter().map(|route| route.topic.clone()).collect();
     let (mut ingest, mut compaction, mut back) = (None, Compaction::new(&asking, &connector.config.routes), 0_i64);
+    let mut overtaking = Overtaking::default();
     reconnecting(
         &connector.config.server,
         async || Log::open(&asking, &topics).await,
@@ -104,7 +95,8 @@ pub async fn input(connector: &Connector) -> Result<()> {
                 none => none.insert(Ingest::take_over(connector).await?),
             };
             ingest.keep_positions(names.iter().cloned()).await?;
-            let session = Session::begin(connector, &log, all.clone(), &names, &compaction, back).await?;
+            let session =
+                Session::begin(connector, &log, all.clone(), &names, &compaction, &mut overtaking, back).await?;
             let Err(mut error) = session.run(ingest, &mut compaction).await else { return Ok(()) };
             if error.is::<BeganTooLate>() {
                 back = back.max(1).saturating_mul(BACK_GROWTH);
@@ -119,19 +111,6 @@ pub async fn input(connector: &Connector) -> Result<()> {
         },
     )
     .await
-}
-
-/// The settings of a consumer of this many partitions.
-fn reading(connector: &Connector, partitions: usize) -> Result<ClientConfig> {
-    let ahead_kib = (AHEAD_KIB / partitions.max(1)).max(AHEAD_KIB_MIN).to_string();
-    let defaults =
-        [("fetch.queue.backoff.ms", "10"), ("fetch.wait.max.ms", "100"), ("queued.max.messages.kbytes", &ahead_kib)];
-    let mut settings = settings(&connector.config, &defaults)?;
-    // The library wants a group's name, but no group is joined and no offset is committed to it.
-    settings.set("group.id", format!("wavefront-{}", connector.config.name)).set("enable.auto.commit", "false");
-    settings.set("isolation.level", "read_committed").set("auto.offset.reset", "error");
-    settings.set("enable.partition.eof", "true");
-    Ok(settings)
 }
 
 async fn saved_positions(connector: &Connector, names: &[String]) -> Result<Vec<i64>> {
@@ -155,6 +134,7 @@ impl<'a> Session<'a> {
         all: Partitions,
         names: &[String],
         compaction: &Compaction<'_>,
+        overtaking: &'a mut Overtaking,
         back: i64,
     ) -> Result<Self> {
         let (saved, settings) = (saved_positions(connector, names).await?, reading(connector, all.len())?);
@@ -183,11 +163,23 @@ impl<'a> Session<'a> {
             assignment.add_partition_offset(topic, *number, Offset::Offset(partition.read_to()))?;
             // Before the assignment, or the first records would go to the consumer's own queue.
             let queue = consumer.split_partition_queue(topic, *number).context("the library has no queue for it")?;
-            readers.push(Reader { queue, partition, is_at_end: false });
+            readers.push(Reader { queue, partition, is_at_end: false, is_dated: connector.config.is_dated(topic) });
         }
         let pauses = Pauses::watch();
         consumer.assign(&assignment)?;
-        Ok(Self { readers, all, consumer, log, listed_at: Instant::now(), looked_at: None, pauses })
+        overtaking.forget_records();
+        let scouting = reading(connector, SCOUT_SHARE)?;
+        Ok(Self {
+            readers,
+            all,
+            consumer,
+            log,
+            overtaking,
+            scouting,
+            listed_at: Instant::now(),
+            looked_at: None,
+            pauses,
+        })
     }
 
     async fn run(mut self, ingest: &mut Ingest<'_>, compaction: &mut Compaction<'_>) -> Result<()> {
@@ -219,23 +211,28 @@ impl<'a> Session<'a> {
     }
 
     async fn round(&mut self, ingest: &mut Ingest<'_>, compaction: &mut Compaction<'_>) -> Result<()> {
-        let (mut turns, mut run, mut bytes) = (BinaryHeap::new(), vec![], 0);
-        for at in 0..self.readers.len() {
-            turns.extend(self.turn_ms(at).await?.map(|ms| Reverse((ms, 0, at))));
-        }
-        let (mut overtaking, mut reached_ms) = (Overtaking::new(self.readers.len()), AT_ONCE + 1);
-        // Among equal timestamps, the partitions take turns.
-        while let Some(first @ Reverse((ms, ..))) = turns.pop() {
-            let Reverse((ms, taken, at)) = match ms < reached_ms && !turns.is_empty() {
-                true => self.by_readings(first, &mut turns, &mut overtaking, ingest),
-                false => first,
-            };
-            reached_ms = reached_ms.max(ms);
-            overtaking.pass(at);
+        let (mut order, mut run, mut bytes) = (Order::default(), vec![], 0);
+        self.line_up(&mut order, ingest).await?;
+        while !order.is_empty() {
+            self.overtaking.keep_for(ingest.graph(), self.readers.len());
+            if order.needs_readings() {
+                let mut wants_survey = false;
+                for (at, Reader { partition, .. }) in self.readers.iter().enumerate().filter(|it| it.1.is_dated) {
+                    self.overtaking.learn(at, partition, |record| ingest.readings(record));
+                    wants_survey |= order.doubts_timestamps() && self.overtaking.wants_survey(at, partition);
+                }
+                if wants_survey {
+                    self.survey(ingest).await?;
+                    self.line_up(&mut order, ingest).await?;
+                    continue;
+                }
+            }
+            let (at, taken) = order.next(self.overtaking);
+            self.overtaking.pass(at);
             run.push(self.readers[at].partition.take()?);
             bytes += run[run.len() - 1].payload.len();
-            turns.extend(self.turn_ms(at).await?.map(|ms| Reverse((ms, taken + 1_u64, at))));
-            if run.len() >= RUN_RECORDS || bytes >= RUN_BYTES || turns.is_empty() {
+            self.enter(at, taken + 1, &mut order, ingest).await?;
+            if run.len() >= RUN_RECORDS || bytes >= RUN_BYTES || order.is_empty() {
                 let mut saved = 0;
                 while saved < run.len() {
                     self.look()?;
@@ -251,30 +248,81 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    /// Takes the earliest turn that overtakes no readings, or else the first.
-    fn by_readings(
-        &self,
-        first: Turn,
-        turns: &mut BinaryHeap<Turn>,
-        overtaking: &mut Overtaking,
-        ingest: &Ingest<'_>,
-    ) -> Turn {
-        for (at, reader) in self.readers.iter().enumerate() {
-            overtaking.learn(at, &reader.partition, |record| ingest.readings(record));
+    async fn line_up(&mut self, order: &mut Order, ingest: &Ingest<'_>) -> Result<()> {
+        order.clear();
+        for at in 0..self.readers.len() {
+            self.enter(at, 0, order, ingest).await?;
         }
-        let mut seen = vec![first];
-        while let Some(&Reverse((.., at))) = seen.last()
-            && overtaking.overtakes(at)
+        Ok(())
+    }
+
+    async fn enter(&mut self, at: usize, taken: u64, order: &mut Order, ingest: &Ingest<'_>) -> Result<()> {
+        if let Some(ms) = self.turn_ms(at).await?
+            && let Some((_, record)) = self.readers[at].partition.waiting_after(0).next()
         {
-            let Some(next) = turns.pop() else {
-                seen.reverse();
-                break;
-            };
-            seen.push(next);
+            order.enter(at, taken, ms, || {
+                ingest.readings(record).iter().any(|it| record.timestamp_ms == Some(it.at_ms as i64))
+            });
         }
-        let chosen = seen.pop().unwrap_or(first);
-        turns.extend(seen);
-        chosen
+        Ok(())
+    }
+
+    /// Learns which readings lie behind the records that have come.
+    async fn survey(&mut self, ingest: &Ingest<'_>) -> Result<()> {
+        let (mut scout, ends) = (Scout::new(self.scouting.clone())?, self.ends().await?);
+        for (at, place) in self.all.clone().iter().enumerate() {
+            let partition = &self.readers[at].partition;
+            if !self.readers[at].is_dated || !self.overtaking.wants_survey(at, partition) {
+                continue;
+            }
+            let (mut next, end) = (self.overtaking.surveyed_to(at).max(partition.read_to()), partition.end());
+            scout.go_to(place, next, ends[at])?;
+            let mut block = Block::default();
+            loop {
+                let is_over = match timeout(SETTLE_EVERY, scout.next()).await.ok().transpose()? {
+                    Some(Some((offset, record))) => {
+                        block.add(offset, &record, ingest.readings(&record));
+                        next = offset + 1;
+                        next >= end + BATCH_RECORDS
+                    }
+                    Some(None) => true,
+                    None => next >= end,
+                };
+                self.look()?;
+                if is_over || block.is_full() {
+                    let to = if is_over { next.max(end) } else { next };
+                    if !self.overtaking.add(at, std::mem::take(&mut block), to) || is_over {
+                        break;
+                    }
+                }
+            }
+        }
+        scout.dismiss();
+        // What a broker that reports too early an end holds past it belongs to this round.
+        for (at, reported) in self.ends().await?.into_iter().enumerate() {
+            let partition = &mut self.readers[at].partition;
+            let seen = self.overtaking.surveyed_to(at).max(partition.read_to());
+            if seen > reported {
+                partition.set_end(seen);
+            }
+        }
+        Ok(())
+    }
+
+    async fn ends(&mut self) -> Result<Vec<i64>> {
+        let (log, all) = (self.log, self.all.clone());
+        self.looking(log.offsets(&all, Offset::End)).await
+    }
+
+    /// A slow answer is no standstill.
+    async fn looking<T>(&mut self, answer: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut answer = pin!(answer);
+        loop {
+            match timeout(SETTLE_EVERY, &mut answer).await {
+                Ok(answer) => return answer,
+                Err(_) => self.look()?,
+            }
+        }
     }
 
     /// Waits for as much of this partition as it takes to tell.
@@ -302,11 +350,7 @@ impl<'a> Session<'a> {
     async fn look_at_topics(&mut self, compaction: &mut Compaction<'_>) -> Result<()> {
         if self.listed_at.elapsed() >= LOOK_AT_TOPICS_EVERY {
             ensure!(self.log.partitions().await? == self.all, doubt("a topic has other partitions now"));
-            // A slow answer is no standstill.
-            let mut check = pin!(compaction.check());
-            while timeout(SETTLE_EVERY, &mut check).await.ok().transpose()?.is_none() {
-                self.look()?;
-            }
+            self.looking(compaction.check()).await?;
             self.listed_at = Instant::now();
         }
         Ok(())
@@ -383,39 +427,10 @@ impl Reader {
             Err(_) if self.is_at_end => return Ok(()),
             Err(error) => return Err(judge(error)),
         };
-        let message = Message {
-            topic: record.topic().into(),
-            payload: Bytes::copy_from_slice(record.payload().unwrap_or_default()),
-            place: Some(Place { partition: record.partition(), offset: record.offset() }),
-            key: record.key().map(Bytes::copy_from_slice),
-            timestamp_ms: record.timestamp().to_millis(),
-            ..Message::default()
-        };
-        self.partition.receive(record.offset(), message)
+        self.partition.receive(record.offset(), message(&record))
     }
 }
 
 fn doubt(cause: &str) -> anyhow::Error {
     anyhow!("{cause}, so the positions are checked again").context(Lost)
-}
-
-/// The next session tells whether the records are still there, and what to do if they are not.
-fn judge(error: KafkaError) -> anyhow::Error {
-    match error {
-        KafkaError::MessageConsumption(
-            Code::BrokerTransportFailure
-            | Code::AllBrokersDown
-            | Code::Resolve
-            | Code::OperationTimedOut
-            | Code::SSL
-            | Code::Authentication
-            | Code::AutoOffsetReset
-            | Code::LogTruncation
-            | Code::UnknownTopic
-            | Code::UnknownPartition
-            | Code::UnknownTopicOrPartition,
-        ) => anyhow::Error::from(error).context(Lost),
-        // After others, such as a batch that cannot be unpacked, the library may skip records.
-        error => anyhow::Error::from(error).context("cannot read on without losing records"),
-    }
 }

@@ -1,13 +1,16 @@
 //! Kafka, through librdkafka.
 
 mod compaction;
+mod consuming;
 mod input;
 mod log;
+mod order;
 mod output;
 mod overtaking;
 mod partition;
 mod pauses;
 mod position;
+mod scout;
 mod turns;
 
 pub use input::input;

@@ -110,6 +110,10 @@ impl Partition {
         self.read_to
     }
 
+    pub fn end(&self) -> i64 {
+        self.end
+    }
+
     /// What has come is in the log, whatever the broker says.
     pub fn set_end(&mut self, end: i64) {
         self.end = end.max(self.read_to);
