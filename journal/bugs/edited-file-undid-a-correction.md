@@ -20,12 +20,14 @@ Keeping out every former value would stop a file from taking back its own edit. 
 - `--all-new` put nothing back in a file that also has rows without identity, as that is never sent whole again. Now its readings that were left out are sent apart (`all_new_puts_nothing_back_in_a_mixed_file.py`).
 - All files that came through one pipe passed for one. A pipe is now known by its bytes, so taking back its own edit needs `--all-new` (`older_copy_undoes_a_correction_in_a_file.py --piped`).
 
-**What is left.** A file that holds a reading and its correction sends only the correction. So the source never learns the old value, and an older copy brings it back (`older_copy_undoes_a_correction_in_a_file.py`, expected to fail).
-Sending both would change the batches by which earlier imports are known, and could show the old value for a wave. That was not tried.
-Corrections from before the upgrade left no former value. That is one reason why the importer keeps its marks. The other is that they spare a growing file from sending rows that its source has forgotten.
+**A correction within a file.** Only the correction was sent, so the source never learnt the old value, and an older copy brought it back (`older_copy_undoes_a_correction_in_a_file.py`).
+The import now sends such values afterwards, in batches marked `is_replaced`. The source only adds them to the former values (`a_correction_within_a_file_stands_until_that_file_takes_it_back`).
+Sending both as updates would have changed the batches by which earlier imports are known, and could have undone a later correction. The cost is a third field in `Updates`, and the memory of those values.
+
+**What is left.** Corrections from before the upgrade left no former value. That is one reason why the importer keeps its marks. The other is that they spare a growing file from sending rows that its source has forgotten.
 
 **Cost.** Two fields in gRPC's `Updates`, 10 bytes in the log for each run of an import's batch, and a second look-up for each reading that is not the newest int of a low key. Speed was not measured.
 A corrected reading keeps up to 16 former values. Past that, every other file's value for it is kept out. A file that is put back at another path needs `--all-new`.
 
 **Tests.** `a_file_that_is_edited_renamed_or_cut_undoes_no_correction_and_says_so`, `a_file_takes_back_no_correction_but_its_own_even_of_a_reading_that_waits`, and `tests/finds/import/edited_file_undoes_a_correction.py`.
-The model of `rows_that_are_appended_in_any_order_undo_no_correction` changed: it let an appended row bring back a value from before a correction.
+The model of `rows_that_are_appended_in_any_order_undo_no_correction` changed: it let an appended row bring back a value from before a correction, and later still one that the file itself had corrected before it was sent.

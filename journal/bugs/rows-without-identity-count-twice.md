@@ -8,7 +8,10 @@ Files with all the same rows, or the same first row, are refused already. See `t
 
 **Dated rows for a `sum` source** tell more, so overlapping exports are now refused. An import marks its first and last such row, and the spans of time around them. Another looks for its new rows in the spans that are marked.
 That costs up to ten writers' names for each run with new rows. Two tills that report one value at one time are refused too, until `--all-new`.
-A file that lies wholly within an earlier one is not noticed. Marks within a file would show it, but would refuse nearly every second file of tills with coarse times, so they were not built.
+
+A file that lies wholly within an earlier one has neither end. So an import also marks the hash of each period between its first and its last, at the shortest length that gives at most 256.
+One equal period says little about tills with coarse times. So a new file is refused only if all of its inner periods are marked, and three rows are alike (`an_export_within_another_is_refused_but_not_one_that_only_has_rows_alike`).
+That finds a day within a month, but not within a year (`--short`). To find every stretch, a mark of each row would have to be kept for ever. Refusing every short file within another's time would refuse other tills.
 See `exports_of_dated_events_that_overlap_are_refused`, and `tests/finds/import/overlapping_events_count_twice.py`.
 
 **Two holders imported one such file,** and each row counted twice. All that an import remembers is in writers' names, which the cluster keeps apart by holder.
@@ -22,4 +25,6 @@ So the import looks for a process that has the file open for writing, and for gr
 (`a_last_line_without_a_line_break_waits_while_the_file_is_open_for_writing`, and `--open` of the script). It cannot see a writer that has closed the file, or one of another user, container or machine.
 A growing file shows its writer's habit, though. A run that finds the last line ended marks the file's first two lines and that one. A later run leaves out a last line that is neither ended nor marked
 (`a_last_line_without_a_line_break_waits_if_the_file_had_one_before`, and `--grown`). At a file's first import nothing tells.
+One plain rule would close that: a last line without a line break counts only with a flag. It was not built. The manual of 7880328 forbade importing a file that is being written, and took whole ones without a last line break.
+A job that keeps to it would lose a row and fail every night, until it adds the flag that takes the protection away again.
 Then the next run revises such a reading, and refuses a file of other rows with the lines that differ. See `tests/finds/import/half_written_line_counts.py`.

@@ -170,7 +170,8 @@ impl<'a> Ingest<'a> {
     /// False if the updates must be drafted anew, for another graph.
     async fn write(&mut self, updates: Vec<Update>, repeat_of: u64) -> Result<bool> {
         let batch = Batch::of_updates(self.catalog.graph, updates.into_iter());
-        let Err(error) = self.writer.write(batch.with_provenance(Provenance { file: repeat_of, insists: false })).await
+        let Err(error) =
+            self.writer.write(batch.with_provenance(Provenance { file: repeat_of, ..Provenance::default() })).await
         else {
             return Ok(true);
         };

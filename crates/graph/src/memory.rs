@@ -140,13 +140,10 @@ impl Memory {
 
     /// Notes a correction. False if the reading would undo one that it must leave.
     fn admits(&mut self, reading: &Dated, provenance: Provenance, wave: u64) -> bool {
-        let &Dated { key, at_ms, .. } = reading;
-        let held = self.rare.as_ref().and_then(|rare| rare.held.get(&(at_ms, key))?.last().cloned());
-        let standing = self.readings.get(key, at_ms).into_iter().chain(held).max_by_key(|&(_, revision)| revision);
-        match standing {
+        match self.standing(reading) {
             Some((value, revision)) if revision == reading.revision && value != reading.value => {
                 let corrections = self.corrections.get_or_insert_default();
-                corrections.forget(key, self.readings.first_ms(key));
+                corrections.forget(reading.key, self.readings.first_ms(reading.key));
                 return corrections.admit(reading, value, provenance, wave);
             }
             Some((_, revision)) if revision < reading.revision => {
@@ -155,6 +152,24 @@ impl Memory {
             _ => {}
         }
         true
+    }
+
+    /// Notes a correction that was made within a file.
+    pub fn note_replaced(&mut self, reading: &Dated, file: u64) {
+        if self
+            .standing(reading)
+            .is_some_and(|(value, revision)| revision == reading.revision && value != reading.value)
+        {
+            let corrections = self.corrections.get_or_insert_default();
+            corrections.forget(reading.key, self.readings.first_ms(reading.key));
+            corrections.note_replaced(reading, file);
+        }
+    }
+
+    /// The value and revision that this reading has, or will have when it is due.
+    fn standing(&self, &Dated { key, at_ms, .. }: &Dated) -> Option<(Value, u64)> {
+        let held = self.rare.as_ref().and_then(|rare| rare.held.get(&(at_ms, key))?.last().cloned());
+        self.readings.get(key, at_ms).into_iter().chain(held).max_by_key(|&(_, revision)| revision)
     }
 
     /// Fetches what a new reading of this key will touch.

@@ -21,6 +21,7 @@ impl Updates {
         if self.file != 0 {
             uint64::encode(8, &self.file, &mut out);
             prost::encoding::bool::encode(9, &self.insists, &mut out);
+            prost::encoding::bool::encode(11, &self.is_replaced, &mut out);
         }
         if self.sender != 0 {
             uint64::encode(10, &self.sender, &mut out);
@@ -78,6 +79,7 @@ mod tests {
             file: u64::MAX,
             insists: true,
             sender: 7,
+            is_replaced: true,
         };
         for updates in [full, Updates::default()] {
             assert_eq!(Updates::decode(&updates.encode_quickly()[..]).unwrap(), updates);

@@ -102,7 +102,7 @@ impl Updates {
 
     #[inline]
     pub fn provenance(&self) -> graph::Provenance {
-        graph::Provenance { file: self.file, insists: self.insists }
+        graph::Provenance { file: self.file, insists: self.insists, is_replaced: self.is_replaced }
     }
 
     fn push_other(&mut self, value: &graph::Value) {

@@ -310,20 +310,22 @@ fn rows_that_are_appended_in_any_order_undo_no_correction() {
         let (mut in_file, mut standing) = (BTreeMap::new(), BTreeMap::new());
         let mut had = BTreeSet::new();
         for round in 0..12_u64 {
-            let mut appended = BTreeMap::new();
+            let mut appended = Vec::new();
             for _ in 0..[1, 3, 90][round as usize % 3] {
                 // Rows come late, before the first, again, and with other values.
                 let reading @ (key, quarter) = (draws.random_range(1..4), draws.random_range(12 - round..40));
                 let value = draws.random_range(1..3_u64);
                 file += &format!("tx/17,{key},{value},{}\n", at_ms(quarter));
-                appended.insert(reading, value);
+                appended.push((reading, value));
             }
-            for (reading, it) in appended.into_iter().filter(|&(reading, it)| in_file.insert(reading, it) != Some(it)) {
+            let latest = BTreeMap::from_iter(appended.clone());
+            for (reading, it) in latest.into_iter().filter(|&(reading, it)| in_file.insert(reading, it) != Some(it)) {
                 // Not even a new row brings back a value from before a correction.
                 if had.insert((reading, it)) || standing[&reading] != 1000 {
                     standing.insert(reading, it);
                 }
             }
+            had.extend(appended);
             site.save("a.csv", &file).ok(format!("import a.csv {flag}").trim());
             assert_eq!(site.values()["energy"], standing.values().sum::<u64>(), "round {round}");
             let (key, quarter) = *standing.keys().nth(draws.random_range(0..standing.len())).unwrap();
@@ -430,6 +432,36 @@ fn exports_of_dated_events_that_overlap_are_refused() {
     }
     assert_eq!(site.values(), before);
     assert!(import("c", 1990..2001, "--all-new").status.success() && import("c", 1990..2002, "").status.success());
+}
+
+#[test]
+fn an_export_within_another_is_refused_but_not_one_that_only_has_rows_alike() {
+    let site = Site::of(json!({"sources": [{"name": "tx/17", "merge": "sum"}]}), 1, &[]);
+    site.save("month", export(0..31 * 96)).ok("import month");
+    for quarters in [96..2 * 96, 1001..1097, 1..31 * 96 - 1] {
+        site.save("part", export(quarters)).fails("import part", "lie within those of a file of another name");
+    }
+    let day = export(96..2 * 96);
+    let fewer = day.lines().enumerate().filter(|(line, _)| *line != 50).map(|(_, row)| format!("{row}\n"));
+    site.save("till", String::from_iter(fewer)).ok("import till");
+}
+
+#[test]
+fn a_correction_within_a_file_stands_until_that_file_takes_it_back() {
+    let site = Site::start(1);
+    let file = |rows: &[(u32, u32)]| {
+        let rows = rows.iter().map(|(hour, value)| format!("tx/17,{value},2021-01-05 {hour}:00Z\n"));
+        String::from_iter(["source,value,time\n".to_owned()].into_iter().chain(rows))
+    };
+    let all = [(10, 900), (11, 800), (10, 90), (10, 9), (11, 8)];
+    site.save("a.csv", file(&all)).ok("import a.csv");
+    site.shell.ok("write tx/17 7 --at 2021-01-05T11:00:00Z");
+    for rows in 1..=all.len() {
+        site.save(&format!("b{rows}.csv"), file(&all[..rows])).ok(&format!("import b{rows}.csv"));
+        assert_eq!(site.values()["energy"], 9 + 7, "{rows}");
+    }
+    site.save("a.csv", file(&all[..3])).ok("import a.csv");
+    assert_eq!(site.values()["energy"], 90 + 7);
 }
 
 #[test]

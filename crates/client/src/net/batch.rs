@@ -75,7 +75,8 @@ impl Batch {
 
     /// Makes its updates a file's, as `wavefront import` does. It holds until the batch is emptied.
     pub fn with_provenance(mut self, provenance: Provenance) -> Self {
-        (self.updates.file, self.updates.insists) = (provenance.file, provenance.insists);
+        Provenance { file: self.updates.file, insists: self.updates.insists, is_replaced: self.updates.is_replaced } =
+            provenance;
         self
     }
 

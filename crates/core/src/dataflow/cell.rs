@@ -171,6 +171,10 @@ impl Cell {
 pub fn write_run<'a>(engine: &mut Engine, run: &'a [u8], slot: impl Fn(usize) -> Option<Slot>) {
     let mut updates = batch::updates(run);
     engine.set_provenance(updates.provenance);
+    if updates.provenance.is_replaced {
+        let held = updates.filter_map(|update| Some((slot(update.place)?, update)));
+        return held.for_each(|(slot, it)| engine.note_replaced(slot, it.key, it.value, it.at_ms, it.revision));
+    }
     let ahead = |mut updates: batch::Updates<'a>| std::iter::from_fn(move || updates.next_int());
     engine.warm(ahead(updates.clone()).filter_map(|(place, ..)| slot(place)));
     let dated = ahead(updates.clone()).take_while(|(.., at_ms)| at_ms.is_some());

@@ -139,7 +139,7 @@ fn updates<'a>(
     scene: &'a Scene,
 ) -> impl Iterator<Item = (SignalId, (&'a [u8], u64, u32), batch::PackedUpdate)> {
     scene.indexes.iter().copied().chain(0..).zip(batch::entries(&block.batches)).flat_map(move |(index, entry)| {
-        batch::runs(entry.runs).flat_map(move |run| {
+        batch::runs(entry.runs).filter(|run| !batch::updates(run.updates).provenance.is_replaced).flat_map(move |run| {
             let sources = scene.program.routes[run.route as usize].sources();
             batch::updates(run.updates)
                 .map(move |update| (sources[update.place], (entry.writer, entry.seq, index), update))

@@ -88,6 +88,17 @@ impl Engine {
         }
     }
 
+    /// Takes the place of [`write`](Self::write) if the provenance [says so](Provenance::is_replaced). No value changes.
+    #[cold]
+    pub fn note_replaced(&mut self, Slot(slot): Slot, key: u64, value: Value, at_ms: Option<u64>, revision: u64) {
+        let rules = self.graph.rules(self.ids[slot as usize]);
+        if let Some(at_ms) = at_ms.filter(|_| rules.has_identity && rules.rule_set > crate::RuleSet::Two) {
+            let file = self.provenance.file;
+            self.remembered(slot).memory.note_replaced(&Dated { key, at_ms, value, revision }, file);
+            self.unsaved.insert(slot);
+        }
+    }
+
     /// [`write`](Self::write) without a [`Value`], whose trip through memory would stall each cache miss on the last.
     #[inline(always)]
     pub fn write_int(&mut self, Slot(slot): Slot, key: u64, int: i64, at_ms: Option<u64>) {

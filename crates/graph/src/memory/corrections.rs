@@ -15,6 +15,8 @@ pub struct Provenance {
     pub file: u64,
     /// It is meant to take back others' too.
     pub insists: bool,
+    /// They are no updates, but values that later rows of the file have replaced.
+    pub is_replaced: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -50,6 +52,16 @@ impl Corrections {
         self.pasts
             .insert((key, at_ms), Past { file: provenance.file, former: former.filter(|it| it.len() <= FORMER_MAX) });
         true
+    }
+
+    /// Takes a value that the reading had in this file, before the one that stands.
+    pub(super) fn note_replaced(&mut self, &Dated { key, at_ms, ref value, .. }: &Dated, file: u64) {
+        let mut past = self.pasts.get((key, at_ms)).unwrap_or(Past { file, former: Some(vec![]) });
+        if let Some(former) = past.former.as_mut().filter(|former| !former.contains(value)) {
+            former.push(value.clone());
+            past.former.take_if(|former| former.len() > FORMER_MAX);
+            self.pasts.insert((key, at_ms), past);
+        }
     }
 
     /// A higher revision keeps the earlier values out by itself.

@@ -210,7 +210,7 @@ fn what_is_too_far_ahead_or_forgotten_is_set_aside_and_may_be_sent_again() {
 
 #[test]
 fn a_file_takes_back_no_correction_but_its_own_even_of_a_reading_that_waits() {
-    let [plain, a, b] = [0, 1, 2].map(|file| wavefront_graph::Provenance { file, insists: false });
+    let [plain, a, b] = [0, 1, 2].map(|file| wavefront_graph::Provenance { file, ..Default::default() });
     let insisting = wavefront_graph::Provenance { insists: true, ..a };
     let many = || (100..117).map(|value| (plain, value, 0));
     let cases: [(Vec<_>, i64); 8] = [

@@ -38,11 +38,13 @@ pub fn run(Args { file, name, play, all_new, dry_run, target, options }: Args) -
         let (signals, graph) = client.signals(&["*"]).await?;
         let stem = file.file_stem().unwrap_or_default().to_string_lossy();
         let (is_name_given, name) = (name.is_some(), name.as_deref().unwrap_or(&stem));
-        let last_line = LastLine::of(name, &bytes);
+        let nothing = || format!("nothing of {} was imported", file.display());
+        let text = import::decode(&bytes, options.encoding).with_context(nothing)?;
+        let last_line = LastLine::of(name, &text);
         // A dry run needs no right to write, which looking for a mark does.
         let is_unfinished = is_being_written || !dry_run && last_line.is_unfinished(&client).await?;
-        let rows = import::read(&bytes, is_unfinished, &options, &signals);
-        let rows = rows.with_context(|| format!("nothing of {} was imported", file.display()))?;
+        let rows = import::read(&text, is_unfinished, &options, &signals).with_context(nothing)?;
+        drop(text);
         let content = xxh3_64(&bytes);
         drop(bytes);
         if dry_run {

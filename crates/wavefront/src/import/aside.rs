@@ -33,6 +33,12 @@ impl<'a> Check<'a> {
         Ok(Listing::now(self.client, self.sheet).await?.findings(self, batches))
     }
 
+    /// Where the rows of this run begin, with those of the runs before it that did not end.
+    pub fn first_unanswered_row(&self, batches: &[Saved]) -> usize {
+        let first = batches.iter().find(|batch| *batch.waves.end() >= self.first_wave);
+        first.map_or(self.sheet.updates.len(), |batch| batch.rows.start)
+    }
+
     fn is_first(&self) -> bool {
         self.batches == 1
     }

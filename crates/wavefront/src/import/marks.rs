@@ -4,8 +4,12 @@
 //! Their names must never change.
 
 use super::overlaps::Overlaps;
+use super::periods::Periods;
+use super::turn::Turn;
 use super::{Import, Sheet};
 use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use wavefront_client::logic::BATCHES_IN_FLIGHT_MAX;
 use wavefront_client::{Batch, Client, Error, Receipt};
 use wavefront_core::WRITER_NAME_BYTES_MAX;
 use wavefront_graph::Update;
@@ -29,6 +33,22 @@ pub async fn count_past(client: &Client, writer: &str, count: u64) -> Result<Rec
 
 pub async fn is_left(client: &Client, mark: &str) -> Result<bool, Error> {
     Ok(count(client, mark).await? > 0)
+}
+
+/// Of these marks, those that are not left.
+pub async fn missing(client: &Client, marks: Vec<String>) -> Result<Vec<String>, Error> {
+    let look = async |mark: String| Ok((!is_left(client, &mark).await?).then_some(mark));
+    stream::iter(marks)
+        .map(look)
+        .buffered(BATCHES_IN_FLIGHT_MAX)
+        .try_filter_map(async |mark| Ok(mark))
+        .try_collect()
+        .await
+}
+
+pub async fn leave_all(client: &Client, marks: Vec<String>) -> Result<(), Error> {
+    let leave = async |mark: String| count_past(client, &mark, 0).await.map(drop);
+    stream::iter(marks).map(leave).buffered(BATCHES_IN_FLIGHT_MAX).try_collect().await
 }
 
 /// Has a writer of empty batches remember this moment.
@@ -69,8 +89,24 @@ impl<'a> Marks<'a> {
         Self { import, marks }
     }
 
-    /// Why the file seems to be imported already, and what to do about it. The rows from `start` on are new to it.
-    pub async fn likeness(&self, start: usize) -> Result<Option<String>> {
+    /// Or else tells why the file seems to be imported already, and what to do about it. The rows from `start` on are new to it.
+    pub async fn leave_unless_alike(&self, start: usize) -> Result<Option<String>> {
+        if self.import.is_all_new {
+            return self.leave().await.map(|()| None);
+        }
+        loop {
+            let turn = Turn::take(self.import.client).await?;
+            let likeness = turn.holding(self.likeness(start)).await?;
+            if likeness.is_none() && turn.is_held().await? {
+                turn.holding(self.leave()).await?;
+            }
+            if turn.end().await? {
+                return Ok(likeness);
+            }
+        }
+    }
+
+    async fn likeness(&self, start: usize) -> Result<Option<String>> {
         let Import { client, sheet, .. } = *self.import;
         // Files without times often begin alike, so that alone does not outweigh the user's word.
         let is_first_row_telling = !self.import.is_name_given || self.import.sheet.updates[0].at_ms.is_some();
@@ -93,7 +129,20 @@ impl<'a> Marks<'a> {
                     .into(),
             ));
         }
-        Ok(Overlaps(self.import).find(start).await?.map(|(row, is_saved)| match is_saved {
+        let overlap = Overlaps(self.import).find(start).await?;
+        // Once it has begun, the marks may be its own.
+        if overlap.is_none()
+            && start == 0
+            && !is_left(client, &self.import.writer(&self.marks[1].0)).await?
+            && Periods(self.import).lie_within_another().await?
+        {
+            return Ok(Some(
+                "its rows lie within those of a file of another name, so nothing was imported now.\n\
+                 If that import was interrupted, run it to its end. If all rows are new, add --all-new."
+                    .into(),
+            ));
+        }
+        Ok(overlap.map(|(row, is_saved)| match is_saved {
             true => format!(
                 "line {} was imported before, from a file of another name, so nothing was imported now.\n\
                  Take out the rows that the two share, once all of that file is imported. If all rows are new, add --all-new.",
@@ -116,7 +165,7 @@ impl<'a> Marks<'a> {
     }
 
     /// Comes before any row is saved. Each mark has a twin of this import's own, which shows that it is no stranger's.
-    pub async fn leave(&self) -> Result<()> {
+    async fn leave(&self) -> Result<()> {
         for (mark, _) in &self.marks {
             for writer in [self.import.writer(mark), format!("import/{mark}")] {
                 count_past(self.import.client, &writer, 0).await?;

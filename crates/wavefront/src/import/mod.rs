@@ -16,6 +16,8 @@ mod numbers;
 mod once;
 mod options;
 mod overlaps;
+mod periods;
+mod replaced;
 mod resend;
 mod rows;
 mod sheet;
@@ -24,6 +26,7 @@ mod table;
 mod tests;
 mod text;
 mod times;
+mod turn;
 mod unfinished;
 mod units;
 mod values;
@@ -33,7 +36,7 @@ pub use ends::arrange;
 pub use once::Import;
 pub use options::Options;
 pub use sheet::Sheet;
-pub use text::load;
+pub use text::{decode, load};
 pub use unfinished::LastLine;
 
 use anyhow::{Result, anyhow};
@@ -43,13 +46,12 @@ const EXCERPT_CHARS_MAX: usize = 60;
 
 /// The rows that a file means, or what is wrong with it. `signals` are in rising order.
 pub fn read<'a>(
-    bytes: &[u8],
+    text: &str,
     is_unfinished: bool,
     options: &Options,
     signals: &'a [SignalInfo],
 ) -> Result<rows::Rows<'a>> {
-    let text = text::decode(bytes, options.encoding)?;
-    let whole = if is_unfinished { text.rfind(['\n', '\r']).map_or(0, |end| end + 1) } else { text.len() };
+    let whole = if is_unfinished { unfinished::ended(text) } else { text.len() };
     let (is_cut, text) = (whole < text.len(), &text[..whole]);
     let (mut meters, mut draft) = (meters::Meters::new(options, signals), sheet::Draft::default());
     match nem12::separator(text) {

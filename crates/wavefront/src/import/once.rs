@@ -12,6 +12,7 @@ use super::batches::{BATCH_ROWS_MAX, BATCHES_PER_WRITER, Batches, Saved};
 use super::editions::Editions;
 use super::marks::{Marks, count_past, is_left, writer_of};
 use super::overlaps::Overlaps;
+use super::replaced::tell_replaced;
 use super::resend::{put_back, resend};
 use anyhow::{Result, bail, ensure};
 use std::collections::BTreeSet;
@@ -87,13 +88,14 @@ impl Import<'_> {
         let check = Check::begin(self.client, self.sheet, checks).await?;
         let Some(editions) = &mut editions else {
             let mut tally = self.send_unchanged(&mut progress).await?;
-            Overlaps(self).confirm().await?;
+            Overlaps(self).confirm(check.first_unanswered_row(&tally.batches)).await?;
             let mut findings = check.findings(&tally.batches).await?;
             // No run sends them again, so they would fail each.
             findings.drop_told();
             if self.is_all_new {
                 tally.count_as_new(put_back(self, &check, &mut findings).await?);
             }
+            tell_replaced(self, true).await?;
             findings.notice(self.sheet).inspect(|it| notify(it));
             check.end().await?;
             let Some(complaint) = findings.complaint(self.sheet) else { return Ok(tally) };
@@ -107,8 +109,10 @@ impl Import<'_> {
             let resent = resend(self, &editions.series().await?, &check, &mut findings).await?;
             tally.count_as_new(resent);
         }
+        let complaint = findings.complaint(self.sheet);
+        tell_replaced(self, complaint.is_none()).await?;
         findings.notice(self.sheet).inspect(|it| notify(it));
-        let Some(complaint) = findings.complaint(self.sheet) else {
+        let Some(complaint) = complaint else {
             check.end().await?;
             let Some(row) = editions.take_overwritten().await? else { return Ok(tally) };
             bail!(
@@ -184,13 +188,13 @@ impl Import<'_> {
                     return Ok(if is_changed { Outcome::Changed(0..all) } else { Outcome::Saved(tally) });
                 }
                 if let Some(unleft) = marks.take_if(|_| seq > taken) {
-                    let likeness = if self.is_all_new { None } else { unleft.likeness(start).await? };
+                    let likeness = unleft.leave_unless_alike(start).await?;
                     // The marks may be those of another run of this very import, which has gone ahead meanwhile.
                     taken = batches.count().await?;
                     match likeness {
                         Some(likeness) if seq > taken => bail!("{likeness}"),
                         Some(_) => marks = Some(unleft),
-                        None => unleft.leave().await?,
+                        None => {}
                     }
                 }
                 match batches.save(seq, seq <= taken, start).await? {
@@ -211,10 +215,17 @@ impl Import<'_> {
     }
 
     pub(super) fn batch(&self, rows: impl Iterator<Item = usize>) -> Batch {
+        Batch::of_updates(self.graph, rows.map(|row| self.sheet.updates[row].clone()))
+            .with_provenance(self.provenance())
+    }
+
+    pub(super) fn provenance(&self) -> Provenance {
         let place = self.real_path.map_or_else(|| self.content.to_string().into(), Path::to_string_lossy);
-        let file = xxh3_64(self.writer(&place).as_bytes()).max(1);
-        let updates = rows.map(|row| self.sheet.updates[row].clone());
-        Batch::of_updates(self.graph, updates).with_provenance(Provenance { file, insists: self.is_all_new })
+        Provenance {
+            file: xxh3_64(self.writer(&place).as_bytes()).max(1),
+            insists: self.is_all_new,
+            is_replaced: false,
+        }
     }
 
     /// The name of a writer that only this import uses.

@@ -59,7 +59,7 @@ pub struct Options {
     pub(super) decimal: Option<Decimal>,
     /// The encoding of a file without a byte-order mark, such as windows-1252
     #[arg(long, default_value = "utf-8", value_parser = |name: &str| Encoding::for_label(name.as_bytes()).ok_or("unknown encoding"))]
-    pub(super) encoding: &'static Encoding,
+    pub encoding: &'static Encoding,
 }
 
 impl Options {

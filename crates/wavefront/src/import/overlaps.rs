@@ -3,8 +3,8 @@
 //! Such a row leaves a mark. So do the ever shorter spans of time around it, which lead a search there.
 
 use super::Import;
-use super::marks::{count_past, hash, is_left, row_hash};
-use super::sheet::{has_identity, signal};
+use super::marks::{count_past, hash, is_left, leave_all, missing, row_hash};
+use super::periods::Periods;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use std::collections::BTreeMap;
 use wavefront_client::Error;
@@ -18,24 +18,30 @@ pub struct Overlaps<'a>(pub &'a Import<'a>);
 impl Overlaps<'_> {
     /// The first such row from this one on, and whether its import has saved all its rows. One that has not comes first.
     pub async fn find(&self, start: usize) -> Result<Option<(usize, bool)>, Error> {
-        let (client, mut rows) = (self.0.client, Vec::from_iter(self.events(start)));
-        for bits in SPAN_BITS {
-            let mut spans = BTreeMap::<_, Vec<_>>::new();
-            rows.into_iter().for_each(|row| spans.entry(self.mark(row, bits)).or_default().push(row));
-            let look = async |(mark, rows): (String, Vec<usize>)| {
-                let is_another = is_left(client, &format!("import/{mark}")).await?
-                    && (bits.is_some() || !is_left(client, &self.0.writer(&mark)).await?);
-                Ok::<_, Error>(if is_another { rows } else { Vec::new() })
-            };
-            rows = stream::iter(spans).map(look).buffered(BATCHES_IN_FLIGHT_MAX).try_concat().await?;
-        }
-        rows.sort_unstable();
+        let (client, rows) = (self.0.client, self.marked(start, false).await?);
         for &row in &rows {
             if !is_left(client, &self.saved_mark(row)).await? {
                 return Ok(Some((row, false)));
             }
         }
         Ok(rows.first().map(|&row| (row, true)))
+    }
+
+    /// The rows from this one on with which this import began or ended, or else another.
+    async fn marked(&self, start: usize, is_own: bool) -> Result<Vec<usize>, Error> {
+        let (client, mut rows) = (self.0.client, Vec::from_iter(self.0.sheet.events(start)));
+        for bits in SPAN_BITS {
+            let mut spans = BTreeMap::<_, Vec<_>>::new();
+            rows.into_iter().for_each(|row| spans.entry(self.mark(row, bits)).or_default().push(row));
+            let look = async |(mark, rows): (String, Vec<usize>)| {
+                let is_found = is_left(client, &format!("import/{mark}")).await?
+                    && (bits.is_some() || is_left(client, &self.0.writer(&mark)).await? == is_own);
+                Ok::<_, Error>(if is_found { rows } else { Vec::new() })
+            };
+            rows = stream::iter(spans).map(look).buffered(BATCHES_IN_FLIGHT_MAX).try_concat().await?;
+        }
+        rows.sort_unstable();
+        Ok(rows)
     }
 
     /// As with other marks, a twin shows that the row is this import's own.
@@ -46,24 +52,17 @@ impl Overlaps<'_> {
                 count_past(self.0.client, &format!("import/{}", self.mark(row, bits)), 0).await?;
             }
         }
-        Ok(())
+        Periods(self.0).leave().await
     }
 
-    /// Comes once all rows are saved, by whichever run or release.
-    pub async fn confirm(&self) -> Result<(), Error> {
-        let mut missing = Vec::new();
-        for mark in self.edges().map(|row| self.saved_mark(row)) {
-            if !is_left(self.0.client, &mark).await? {
-                missing.push(mark);
-            }
-        }
+    /// Comes once all rows are saved, by whichever run or release. From `start` on, a run that was killed may have had its end.
+    pub async fn confirm(&self, start: usize) -> Result<(), Error> {
+        let edges = self.marked(start, true).await?.into_iter().chain(self.edges());
+        let missing = missing(self.0.client, edges.map(|row| self.saved_mark(row)).collect()).await?;
         if !missing.is_empty() {
             self.leave().await?;
         }
-        for mark in missing {
-            count_past(self.0.client, &mark, 0).await?;
-        }
-        Ok(())
+        leave_all(self.0.client, missing).await
     }
 
     fn saved_mark(&self, row: usize) -> String {
@@ -71,15 +70,7 @@ impl Overlaps<'_> {
     }
 
     fn edges(&self) -> impl Iterator<Item = usize> {
-        [self.events(0).next(), self.events(0).next_back()].into_iter().flatten()
-    }
-
-    fn events(&self, start: usize) -> impl DoubleEndedIterator<Item = usize> {
-        let sheet = self.0.sheet;
-        (start..sheet.updates.len()).filter(|&row| {
-            let update = &sheet.updates[row];
-            update.at_ms.is_some() && !has_identity(signal(sheet.signals, update.source), update.at_ms)
-        })
+        [self.0.sheet.events(0).next(), self.0.sheet.events(0).next_back()].into_iter().flatten()
     }
 
     fn mark(&self, row: usize, bits: Option<u32>) -> String {

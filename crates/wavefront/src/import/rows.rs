@@ -3,7 +3,7 @@
 //! That is by time, within each *stretch*: what the file gained between two imports. So a late row moves none that was sent.
 
 use super::sheet::{Entry, Identity, Sheet, has_identity, signal};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io::Write;
 use wavefront_graph::Update;
 use xxhash_rust::xxh3::xxh3_64;
@@ -43,7 +43,9 @@ impl<'a> Rows<'a> {
 
     /// `stretch` is higher for a row that came later. It never falls from one row of a reading to the next.
     pub fn arrange(self, stretch: impl Fn(usize) -> usize) -> Sheet<'a> {
-        let (mut order, standing) = self.sift(&stretch);
+        let (mut order, mut standing) = self.sift(&stretch);
+        let replaced = self.replaced(&standing);
+        standing.retain(|_, it| it.earlier.is_some());
         order.sort_by_key(|&place| stretch(place));
         let Self { entries, mut sheet } = self;
         // A row without a time keeps its place, since its order is all that it has.
@@ -56,6 +58,7 @@ impl<'a> Rows<'a> {
             let ((source, key), value) = (entry.meter(), entry.value.clone().expect("gaps are left out"));
             Update { source, key, value, at_ms: entry.at_ms(), revision: entry.revision }
         };
+        sheet.replaced = replaced.into_iter().map(|place| update(&entries[place])).collect();
         sheet.superseded = entries.len() - order.len();
         for (row, entry) in order.into_iter().map(|place| &entries[place]).enumerate() {
             let best = standing.get(&(entry.meter(), entry.at_ms())).map_or(entry, |it| &entries[it.best]);
@@ -85,8 +88,16 @@ impl<'a> Rows<'a> {
             it.best = place;
             is_kept[place] = it.earlier.is_none_or(|earlier| !entries[earlier].says_the_same(entry));
         }
-        standing.retain(|_, it| it.earlier.is_some());
         ((0..entries.len()).filter(|&place| is_kept[place]).collect(), standing)
+    }
+
+    fn replaced(&self, standing: &HashMap<Identity, Standing>) -> Vec<usize> {
+        let corrected = self.entries.iter().enumerate().filter_map(|(place, entry)| {
+            let best = standing.get(&(entry.meter(), entry.at_ms()))?.best;
+            (entry.revision == self.entries[best].revision && !entry.says_the_same(&self.entries[best]))
+                .then_some((best, place))
+        });
+        BTreeSet::from_iter(corrected).into_iter().map(|(_, place)| place).collect()
     }
 
     fn has_identity(&self, entry: &Entry) -> bool {

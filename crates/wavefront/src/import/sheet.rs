@@ -60,6 +60,8 @@ pub struct Sheet<'a> {
     pub lines: Vec<u32>,
     /// What updates were before an appended row revised them. They have its value now, so that the old one never shows again.
     pub(super) revised: HashMap<usize, Update>,
+    /// The rows that another of the same revision has corrected, in the order of those.
+    pub(super) replaced: Vec<Update>,
     pub gaps: usize,
     pub unwanted: usize,
     pub ignored_meters: BTreeSet<String>,
@@ -100,8 +102,18 @@ impl Draft {
         let all = entries.len();
         entries.retain(|entry| entry.value.is_some());
         let (updates, lines, revised, gaps) = (Vec::new(), Vec::new(), HashMap::new(), all - entries.len());
-        let sheet =
-            Sheet { updates, lines, revised, gaps, unwanted, ignored_meters, superseded: 0, is_cut: false, signals };
+        let sheet = Sheet {
+            updates,
+            lines,
+            revised,
+            replaced: Vec::new(),
+            gaps,
+            unwanted,
+            ignored_meters,
+            superseded: 0,
+            is_cut: false,
+            signals,
+        };
         Ok(Rows { entries, sheet })
     }
 
@@ -190,6 +202,14 @@ impl Sheet<'_> {
 
     pub fn reactors(&self) -> impl Iterator<Item = &str> {
         self.signals.iter().filter(|signal| !signal.is_source).map(|signal| signal.name.as_str())
+    }
+
+    /// The dated rows without identity, from this one on.
+    pub(super) fn events(&self, start: usize) -> impl DoubleEndedIterator<Item = usize> {
+        (start..self.updates.len()).filter(|&row| {
+            let update = &self.updates[row];
+            update.at_ms.is_some() && !has_identity(signal(self.signals, update.source), update.at_ms)
+        })
     }
 
     /// Whether the cluster knows each of the updates when it comes again.

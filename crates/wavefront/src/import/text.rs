@@ -74,7 +74,7 @@ impl Row {
 }
 
 /// Files that were joined have byte-order marks in their middle, and DOS ends a file with a control character.
-fn trimmed(cell: &str) -> &str {
+pub fn trimmed(cell: &str) -> &str {
     cell.trim_matches(|c: char| c.is_whitespace() || matches!(c, '\u{feff}' | '\x1a'))
 }
 

@@ -1,12 +1,12 @@
 //! Tells whether a file's last line may be half written. Its bytes cannot, since many whole files end without a line break.
 
-use super::marks::{count_past, is_left, writer_of};
+use super::marks::{count_past, hash, is_left, missing, writer_of};
+use super::text::trimmed;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 use wavefront_client::{Client, Error};
-use xxhash_rust::xxh3::xxh3_128;
 
 /// Linux gives the link of an open file this permission if it is open for writing.
 const WRITABLE: u32 = 0o200;
@@ -17,29 +17,41 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// What earlier runs tell of a file's last line: a program that has always ended its lines will end this one too.
 pub struct LastLine {
     is_ended: bool,
-    /// Marks of the first two lines and of the last, as they are spelled. A run leaves them if the last is ended.
-    marks: [String; 2],
+    /// Marks of the file's first line, and of its first two. A file whose last line is ended leaves the longest that it has.
+    beginnings: Vec<String>,
+    /// That of the last line in its place, which such a file leaves too.
+    whole: String,
 }
 
 impl LastLine {
-    pub fn of(name: &str, bytes: &[u8]) -> Self {
-        let mut lines = bytes.split_inclusive(|&byte| byte == b'\n');
-        let first: Vec<u8> = lines.clone().take(2).flatten().copied().collect();
-        let last = lines.next_back().unwrap_or_default().trim_ascii_end();
-        let mark = |what: &str, text: &[u8]| writer_of(name, &format!("{what}-{:032x}", xxh3_128(text)));
-        Self { is_ended: bytes.ends_with(b"\n"), marks: [mark("ends-lines", &first), mark("whole-line", last)] }
+    pub fn of(name: &str, text: &str) -> Self {
+        let lines = || text.split(['\n', '\r']).map(trimmed).filter(|line| !line.is_empty());
+        let beginning = |count| writer_of(name, &format!("ends-lines-{}", hash(&Vec::from_iter(lines().take(count)))));
+        let last = (lines().count(), Vec::from_iter(lines().rev().take(2)));
+        Self {
+            is_ended: trimmed(&text[ended(text)..]).is_empty(),
+            beginnings: (1..=last.1.len()).map(beginning).collect(),
+            whole: writer_of(name, &format!("whole-line-{}", hash(&last))),
+        }
     }
 
     pub async fn is_unfinished(&self, client: &Client) -> Result<bool, Error> {
-        Ok(!self.is_ended && is_left(client, &self.marks[0]).await? && !is_left(client, &self.marks[1]).await?)
+        Ok(!self.is_ended
+            && missing(client, self.beginnings.clone()).await?.len() < self.beginnings.len()
+            && !is_left(client, &self.whole).await?)
     }
 
     pub async fn note(&self, client: &Client) -> Result<(), Error> {
-        for mark in self.marks.iter().rev().filter(|_| self.is_ended) {
+        for mark in [&self.whole].into_iter().chain(self.beginnings.last()).filter(|_| self.is_ended) {
             count_past(client, mark, 0).await?;
         }
         Ok(())
     }
+}
+
+/// The length of the lines that are ended.
+pub fn ended(text: &str) -> usize {
+    text.rfind(['\n', '\r']).map_or(0, |end| end + 1)
 }
 
 /// Whether a process that this one can see has the file open for writing, or has written to it since `length` was read.

@@ -55,8 +55,8 @@ pub fn put<'a>(out: &mut Vec<u8>, updates: impl ExactSizeIterator<Item = (u32, &
 }
 
 /// Gives a provenance to what [`put`] wrote.
-pub fn of_file(Provenance { file, insists }: Provenance, updates: &[u8]) -> Vec<u8> {
-    [&[OF_FILE], &file.to_le_bytes()[..], &[insists.into()], updates].concat()
+pub fn of_file(Provenance { file, insists, is_replaced }: Provenance, updates: &[u8]) -> Vec<u8> {
+    [&[OF_FILE], &file.to_le_bytes()[..], &[u8::from(insists) | u8::from(is_replaced) << 1], updates].concat()
 }
 
 #[inline]
@@ -116,7 +116,8 @@ pub fn updates(bytes: &[u8]) -> Updates<'_> {
         let provenance = match reader.0.strip_prefix(&[OF_FILE]) {
             Some(rest) => {
                 reader.0 = rest;
-                Provenance { file: reader.word()?, insists: reader.varint()? > 0 }
+                let (file, flags) = (reader.word()?, reader.varint()?);
+                Provenance { file, insists: flags & 1 != 0, is_replaced: flags & 2 != 0 }
             }
             None => Provenance::default(),
         };
