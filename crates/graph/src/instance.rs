@@ -7,7 +7,7 @@ use crate::graph::uses::Wants;
 use crate::graph::{Passing, Setup, Wirings};
 use crate::live::{Board, Live, Role, SlotNames, Wires};
 use crate::runner::{Call, Outcome, Runner};
-use crate::time::BY_CLOCKS;
+use crate::time::{AFTER_OUTAGE, BY_CLOCKS};
 use crate::{Change, Graph, GraphError, SavedState, SetAside, SignalId, Value, WaveTime};
 
 /// One input in one wave.
@@ -100,7 +100,7 @@ impl Instance {
     }
 
     /// One wave, given every input in order. As in a cluster, the reactor runs only if an input has news or a wake-up
-    /// is due, so waves with neither may be left out.
+    /// is due, so waves with neither may be left out, unless they follow an [outage](WaveTime::outage_ms).
     pub fn step<'a>(
         &mut self,
         wave: u64,
@@ -219,7 +219,8 @@ impl Instance {
 
     /// The time, of waves or of the clocks, from which it wants to run without news.
     pub fn wake_ms(&self) -> Option<u64> {
-        self.runner.wake_ms().map(|wake| if (BY_CLOCKS..u64::MAX).contains(&wake) { wake - BY_CLOCKS } else { wake })
+        let wake = self.runner.wake_ms().filter(|&wake| wake != AFTER_OUTAGE);
+        wake.map(|wake| if (BY_CLOCKS..u64::MAX).contains(&wake) { wake - BY_CLOCKS } else { wake })
     }
 
     /// The same root and chunks as in an engine's [`SignalState`](crate::SignalState).

@@ -4,6 +4,10 @@ use serde::{Deserialize, Serialize};
 
 /// Wake-ups from this number up go by the clocks. No wave time comes near it.
 pub(crate) const BY_CLOCKS: u64 = 3 << 62;
+/// The wake-up for the first wave after an outage.
+pub(crate) const AFTER_OUTAGE: u64 = u64::MAX - 1;
+/// A working cluster makes a wave every 250 ms, so a longer gap than this is an outage.
+pub(crate) const GAP_MS_MAX: u64 = 1000;
 
 /// Wave time measures how long things take, and never falls. The clocks tell the date, and may have been set back.
 /// While most clocks have been right, the two are equal.
@@ -12,6 +16,8 @@ pub struct WaveTime {
     pub time_ms: u64,
     /// `None` in a wave that was logged in format 1.
     pub clocks: Option<Clocks>,
+    /// The time since the wave before, if that is over a second, and else 0. Formats 1 and 2 did not log it.
+    pub outage_ms: u64,
 }
 
 /// The median of the nodes' clocks, as a wave logs it.
@@ -32,14 +38,16 @@ impl WaveTime {
     /// The time of the next wave, in which the clocks show `clock_ms`.
     pub fn then(self, time_ms: u64, clock_ms: u64) -> Self {
         let behind_ms = time_ms.wrapping_sub(clock_ms) as i64;
-        Self { time_ms, clocks: Some(Clocks { behind_ms, fell: clock_ms < self.clock_ms() }) }
+        let gap_ms = time_ms.saturating_sub(self.time_ms);
+        let outage_ms = if gap_ms > GAP_MS_MAX && self.time_ms > 0 { gap_ms } else { 0 };
+        Self { time_ms, clocks: Some(Clocks { behind_ms, fell: clock_ms < self.clock_ms() }), outage_ms }
     }
 
-    /// The wake-ups that are due: those by wave time, and those by the clocks.
-    pub(crate) fn due(self) -> [std::ops::RangeInclusive<u64>; 2] {
+    /// The wake-ups that are due: those by wave time, those by the clocks, and those that wait for an outage.
+    pub(crate) fn due(self) -> [std::ops::RangeInclusive<u64>; 3] {
         let has_fallen = self.clocks.is_some_and(|clocks| clocks.fell);
         let last = if has_fallen { u64::MAX - 1 } else { BY_CLOCKS.saturating_add(self.clock_ms()) };
-        [0..=self.time_ms, BY_CLOCKS..=last]
+        [0..=self.time_ms, BY_CLOCKS..=last, AFTER_OUTAGE..=AFTER_OUTAGE - u64::from(self.outage_ms == 0)]
     }
 
     pub(crate) fn is_due(self, wake: u64) -> bool {
@@ -50,6 +58,6 @@ impl WaveTime {
 /// A wave whose time the clocks agree with.
 impl From<u64> for WaveTime {
     fn from(time_ms: u64) -> Self {
-        Self { time_ms, clocks: Some(Clocks::default()) }
+        Self { time_ms, clocks: Some(Clocks::default()), outage_ms: 0 }
     }
 }

@@ -92,6 +92,7 @@ class Model:
             defaultdict(int),
         )
         self.tape, self.state, self.value, self.now, self.serial = defaultdict(list), defaultdict(dict), {}, 0, 0
+        self.outages: list[tuple[int, int]] = []
         self.is_float = {name: it.get("type") == "float" for name, it in self.sources.items()}
         for name, it in self.reactors.items():
             params = repr([v for k, v in it.get("params", {}).items() if k != "zone"])
@@ -246,16 +247,8 @@ class Model:
             amounts[period(it["params"], at)[1]] += amount
         return amounts
 
-    def ages(self, state: dict, dates: set, ms: int) -> tuple[dict, int]:
-        """Without the outages that began while a meter was fresh. A reactor measures those between its own runs, which
-        are up to 250 ms before a wave, so it also gives by how much the ages may be off."""
-        outages, start = state.setdefault("outages", []), state.get("last", 0)
-        if state.get("was_fresh") and self.now - start > 750:
-            outages += [(start, self.now)] * (self.now - start > 1000)
-            state["slack"] = state.get("slack", 0) + (250 if self.now - start > 1000 else 1250)
-        ages = {at: self.now - at - sum(max(0, end - max(start, at)) for start, end in outages) for at in dates}
-        state.update(last=self.now, was_fresh=any(age < ms for age in ages.values()))
-        return ages, state.get("slack", 0)
+    def age(self, at: int) -> int:
+        return self.now - at - sum(max(0, end - max(start, at)) for start, end in self.outages)
 
     def react(self, name, it):
         kind, params, inputs, now = it["kind"], it.get("params", {}), it["inputs"], self.now
@@ -282,10 +275,7 @@ class Model:
             return len(rows)
         if kind in ("fresh", "fresh_sum", "fresh_keys", "stale_keys"):
             newest = {(i, key): (at, v) for i, _, key, at, v in rows}
-            ages, slack = self.ages(self.state[name], {at for at, _ in newest.values()}, params["ms"])
-            if any(abs(age - params["ms"]) < slack for age in ages.values()):
-                return None
-            fresh = {meter: v for meter, (at, v) in newest.items() if ages[at] < params["ms"]}
+            fresh = {meter: v for meter, (at, v) in newest.items() if self.age(at) < params["ms"]}
             return {
                 "fresh": len({i for i, _ in fresh}),
                 "fresh_keys": len(fresh),
@@ -317,6 +307,8 @@ class Model:
         return sum(amount for at, amount in self.growth(inputs[0]) if start <= at < end)
 
     def step(self, now, updates):
+        if self.now and now - self.now > 1000:
+            self.outages.append((self.now, now))
         self.now, self.cache = now, {}
         for name in list(self.held):
             for u in sorted(

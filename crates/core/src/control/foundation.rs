@@ -130,8 +130,10 @@ impl Foundation {
             "founded",
             format!("{nodes} nodes, {cells} cells, {shards} ingest shards, a graph of {graph_bytes} bytes"),
         );
-        let mut blocks: Vec<Block> = vec![];
+        let (mut blocks, time) = (Vec::<Block>::new(), WaveTime::from(time_ms).then(time_ms, clock_ms));
         while blocks.last().is_none_or(|last| last.chunk.is_none()) {
+            let backup = self.past.as_ref().filter(|_| blocks.is_empty());
+            let outage_ms = backup.map_or(0, |past| WaveTime::from(past.end.time_ms).then(time_ms, clock_ms).outage_ms);
             let states = super::checkpoints::take_names(&mut self.unnamed, 0);
             let chunk = || Chunk { checkpoint: first, is_last: true, is_change: false, bytes: checkpoint.encode() };
             blocks.push(Block {
@@ -142,9 +144,7 @@ impl Foundation {
                 time_ms,
                 checkpoint: false,
                 batches: Bytes::new(),
-                log_commands: Vec::from_iter(
-                    WaveTime::from(time_ms).then(time_ms, clock_ms).clocks.map(LogCommand::Clocks),
-                ),
+                log_commands: Vec::from_iter(LogCommand::of_time(WaveTime { outage_ms, ..time })),
                 chunk: self.unnamed.is_empty().then(chunk),
                 blobs: Blobs { states, ..Blobs::default() },
             });

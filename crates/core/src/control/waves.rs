@@ -71,8 +71,7 @@ impl Leader {
         let time = self.clock.next(cx);
         let receipt = Receipt { wave: self.sequencer.last + 1, time_ms: time.time_ms, index: 0 };
         let signpost = self.checkpoints.bookmarks(cx.settings.bookmarks_max).signpost(receipt.wave);
-        let log_commands =
-            Vec::from_iter(time.clocks.map(LogCommand::Clocks).into_iter().chain(signpost.map(LogCommand::Signpost)));
+        let log_commands = Vec::from_iter(LogCommand::of_time(time).chain(signpost.map(LogCommand::Signpost)));
         let mut draft = Draft { receipt, batches: vec![], bytes: 0, log_commands, has_room: true };
         let is_for_reactors = self.pace.cells_us > IDLE_WAVE_US / 8;
         // Sending a wave must never keep the leader from its heartbeats. Batches past this wait for the next.

@@ -98,7 +98,7 @@ impl Runner {
             taken: base,
             computed_before,
             patient_through,
-            time: WaveTime { time_ms, clocks: None },
+            time: WaveTime { time_ms, clocks: None, outage_ms: 0 },
             handover: Handover::new(id, base),
             unsaved: vec![],
             state: State::Seeding(stored, fetch.into()),

@@ -31,11 +31,15 @@ pub struct Block {
 
 impl Block {
     pub fn time(&self) -> WaveTime {
-        let clocks = self
-            .log_commands
-            .iter()
-            .find_map(|log_command| if let LogCommand::Clocks(it) = log_command { Some(*it) } else { None });
-        WaveTime { time_ms: self.time_ms, clocks }
+        let mut time = WaveTime { time_ms: self.time_ms, ..WaveTime::default() };
+        for log_command in &self.log_commands {
+            match *log_command {
+                LogCommand::Clocks(clocks) => time.clocks = Some(clocks),
+                LogCommand::Outage(ms) => time.outage_ms = ms,
+                _ => {}
+            }
+        }
+        time
     }
 }
 
@@ -72,6 +76,15 @@ pub enum LogCommand {
     Clocks(Clocks),
     /// The latest checkpoint that was saved when this block was made.
     Signpost(Bookmark),
+    /// See [`WaveTime::outage_ms`].
+    Outage(u64),
+}
+
+impl LogCommand {
+    /// Those from which a block tells its [time](Block::time).
+    pub fn of_time(time: WaveTime) -> impl Iterator<Item = Self> {
+        time.clocks.map(Self::Clocks).into_iter().chain((time.outage_ms > 0).then_some(Self::Outage(time.outage_ms)))
+    }
 }
 
 /// The processes that may run a cell from this block on.

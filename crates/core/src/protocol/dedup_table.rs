@@ -153,7 +153,7 @@ impl DedupTable {
                 let position = self.sinks.entry(sink.clone()).or_default();
                 *position = (*position).max(*wave);
             }
-            LogCommand::Clocks(_) | LogCommand::Signpost(_) => {}
+            LogCommand::Clocks(_) | LogCommand::Signpost(_) | LogCommand::Outage(_) => {}
             LogCommand::DropSink { sink } => _ = self.sinks.remove(sink),
             LogCommand::Quarantine(quarantine) => self.quarantines.push(quarantine.clone()),
             LogCommand::Enrol(_) => {}

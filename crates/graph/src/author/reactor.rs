@@ -1,6 +1,6 @@
 //! The trait that every reactor implements.
 
-use crate::time::BY_CLOCKS;
+use crate::time::{AFTER_OUTAGE, BY_CLOCKS};
 use crate::{Aside, Cause, Change, Data, History, Ports, RuleSet, SetAside, Value, View, WaveTime};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -94,8 +94,11 @@ pub(crate) struct Moment {
 }
 
 impl Moment {
-    pub const START: Self =
-        Self { is_start: true, inputs_are_new: true, ..Self::wave(0, WaveTime { time_ms: 0, clocks: None }) };
+    pub const START: Self = Self {
+        is_start: true,
+        inputs_are_new: true,
+        ..Self::wave(0, WaveTime { time_ms: 0, clocks: None, outage_ms: 0 })
+    };
 
     pub const fn wave(number: u64, time: WaveTime) -> Self {
         Self { number, time, is_start: false, inputs_are_new: false, dates_are_read: false, reports_are_read: false }
@@ -145,6 +148,11 @@ impl<'a, P> Wave<'a, P> {
     /// Like [`wake_at`](Self::wake_at), but by [`clock_ms`](Self::clock_ms). It also runs the reactor if that falls.
     pub fn wake_at_clock(&mut self, clock_ms: u64) {
         *self.wake_ms = Some(BY_CLOCKS.saturating_add(clock_ms));
+    }
+
+    /// Like [`wake_at`](Self::wake_at), for the next wave that follows an outage.
+    pub(crate) fn wake_after_outage(&mut self) {
+        *self.wake_ms = Some(AFTER_OUTAGE);
     }
 
     pub fn cancel_wake(&mut self) {

@@ -177,7 +177,7 @@ impl Engine {
         self.relay_sources();
         self.dates.end_wave(self.stamp);
         self.relay_former_prices();
-        for due in time.due() {
+        for due in time.due().into_iter().filter(|due| !due.is_empty()) {
             for &(_, reactor) in self.wakes.range((*due.start(), 0)..=(*due.end(), u32::MAX)) {
                 self.marked.insert(self.reactors[reactor as usize].wake_edge);
             }

@@ -1,5 +1,6 @@
 //! Tells missing from zero.
 
+use crate::time::GAP_MS_MAX;
 use crate::{Data, PerInput, Reactor, Result, RuleSet, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeSet, VecDeque};
@@ -7,8 +8,6 @@ use std::marker::PhantomData;
 
 /// It looks at the clock this often while any input is fresh.
 const TICK_MS: u64 = 250;
-/// A working cluster makes a wave every 250 ms, so a longer gap between two runs is its own outage.
-const GAP_MS_MAX: u64 = 1000;
 /// Beyond this many, the two oldest count as one, unless no fresh reading can be older than the first.
 const OUTAGES_MAX: usize = 64;
 
@@ -56,14 +55,24 @@ impl Uptime {
         (self.now_ms + 1).saturating_sub(wave.params().ms)
     }
 
-    /// If the newest of all that was heard was stale, the reactor asked for no runs, and a gap is no outage.
-    pub fn advance(&mut self, wave: &Wave<FreshParams>, newest_ms: Option<u64>) {
-        let was_idle = newest_ms < Some(self.stale_before_ms);
+    /// Begins a run. `newest_ms` is the newest of all that was heard before.
+    pub fn advance(&mut self, wave: &mut Wave<FreshParams>, newest_ms: Option<u64>) {
+        let was_ticking = newest_ms >= Some(self.stale_before_ms);
         let gap_ms = wave.time_ms().saturating_sub(std::mem::replace(&mut self.last_run_ms, wave.time_ms()));
-        if gap_ms <= GAP_MS_MAX || was_idle {
-            self.now_ms += gap_ms;
+        let is_old = wave.rule_set() == RuleSet::Two;
+        let outage_ms = match wave.moment.time.outage_ms {
+            logged_ms @ 1.. if !is_old => logged_ms.min(gap_ms),
+            // Where waves do not tell of outages, only a run that comes late does.
+            _ if was_ticking && gap_ms > GAP_MS_MAX + if is_old { 0 } else { TICK_MS } => gap_ms,
+            _ => 0,
+        };
+        self.now_ms += gap_ms - outage_ms;
+        self.outages.extend((outage_ms > 0).then_some((wave.time_ms(), outage_ms)));
+        // A reading from within an outage may come later, so it must know of those in which nothing is fresh too.
+        if is_old {
+            wave.cancel_wake()
         } else {
-            self.outages.push_back((wave.time_ms(), gap_ms));
+            wave.wake_after_outage()
         }
         self.stale_before_ms = self.fresh_from_ms(wave);
         if let Some(&(end_ms, gap_ms)) = self.outages.front().filter(|_| self.outages.len() > OUTAGES_MAX) {
@@ -126,7 +135,6 @@ impl<T: Data> Reactor for Fresh<T> {
                 *heard_ms = newest_ms;
             }
         }
-        wave.cancel_wake();
         while let Some(&(oldest_ms, input)) = fresh.first()
             && !self.uptime.wake_while_fresh(oldest_ms, wave)
         {

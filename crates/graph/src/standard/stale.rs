@@ -143,7 +143,6 @@ impl<N: Number> Keys<N> {
                 }
             }
         }
-        wave.cancel_wake();
         while let Some(&(heard_ms, meter @ (input, _, id))) = sorted.fresh.first()
             && !self.uptime.wake_while_fresh(heard_ms, wave)
         {

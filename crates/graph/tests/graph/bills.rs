@@ -126,10 +126,11 @@ fn a_bill_from_format_1_learns_its_prices_when_the_rules_are_raised() {
     let under = |rules| graph(&Kinds::standard(), &signals).unwrap().under(rules);
     for has_run_between in [false, true] {
         let mut rig = Rig::of(under(RuleSet::Two));
-        rig.write("spot", 20)
-            .write("parts", 20)
-            .reading("parts", 1, 2, None)
-            .wave(WaveTime { time_ms: NOW, clocks: None });
+        rig.write("spot", 20).write("parts", 20).reading("parts", 1, 2, None).wave(WaveTime {
+            time_ms: NOW,
+            clocks: None,
+            outage_ms: 0,
+        });
         if has_run_between {
             rig.write("spot", 30).write("parts", 30).wave(NOW + MINUTE);
         }

@@ -313,7 +313,7 @@ fn energy_comes_from_power_samples() {
 
 #[test]
 fn readings_from_before_an_upgrade_count_as_forgotten() {
-    let old = |time_ms| WaveTime { time_ms, clocks: None };
+    let old = |time_ms| WaveTime { time_ms, clocks: None, outage_ms: 0 };
     let mut rig = Rig::new(&[
         source("m", "last"),
         over("total", &["m"]),

@@ -246,6 +246,29 @@ fn an_outage_is_no_part_of_the_age_of_a_reading_that_waited_for_its_end() {
 }
 
 #[test]
+fn an_age_leaves_out_exactly_the_gaps_of_over_a_second() {
+    for seed in 0..20 {
+        let random = &mut Random::seed_from_u64(seed);
+        let (mut rig, mut time) = (Rig::new(&watching("tx")), WaveTime::from(NOW));
+        let (mut waves, mut heard_ms) = (vec![(NOW, 0)], None);
+        rig.wave(time);
+        for _ in 0..200 {
+            let gap_ms = [10, 10, 240, 900, 1000, 1001, HOUR][random.random_range(0..7)];
+            time = time.then(time.time_ms + gap_ms, time.time_ms + gap_ms);
+            let uptime_ms = waves[waves.len() - 1].1 + if gap_ms > 1000 { 0 } else { gap_ms };
+            waves.push((time.time_ms, uptime_ms));
+            if random.random_ratio(1, 20) {
+                let (at_ms, then_ms) = waves[waves.len().saturating_sub(random.random_range(1..20))];
+                rig.reading("tx", 1, 1, Some(at_ms));
+                heard_ms = heard_ms.max(Some(then_ms));
+            }
+            let is_fresh = heard_ms.is_some_and(|heard_ms| uptime_ms - heard_ms < 3000);
+            assert_eq!([rig.wave(time).get("fresh") == 1, rig.get("fresh_sum") == 1], [is_fresh; 2], "seed {seed}");
+        }
+    }
+}
+
+#[test]
 fn a_meter_that_reports_is_not_stale_whatever_its_readings_were_dated_before() {
     for seed in 0..20 {
         let random = &mut Random::seed_from_u64(seed);

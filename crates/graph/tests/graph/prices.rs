@@ -52,7 +52,7 @@ fn a_reading_that_was_dated_ahead_gets_the_new_tariff() {
 #[test]
 fn a_tariff_from_before_an_upgrade_holds_until_it_is_retuned() {
     let mut rig = Rig::new(&tariff(10, 4));
-    rig.wave(WaveTime { time_ms: NOON, clocks: None }).wave(NOON + HOUR);
+    rig.wave(WaveTime { time_ms: NOON, clocks: None, outage_ms: 0 }).wave(NOON + HOUR);
     switch(&mut rig, &tariff(20, 4)).reading("m", 0, 1, Some(NOON + HOUR));
     assert_eq!(rig.wave(NOON + 2 * HOUR).get("bill"), 10);
 }

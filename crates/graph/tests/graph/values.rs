@@ -32,7 +32,7 @@ impl Reactor for Inverts {
 fn infinity_inside_a_value_is_an_error_except_in_waves_that_emitted_null() {
     let signals = [json!({"name": "in", "type": "float"}), reactor("out", "inverts", &["in"], json!({}))];
     let graph = graph(&Kinds::standard().kind::<Inverts>("inverts"), &signals).unwrap();
-    let (new, old) = (WaveTime::from(1), WaveTime { time_ms: 1, clocks: None });
+    let (new, old) = (WaveTime::from(1), WaveTime { time_ms: 1, clocks: None, outage_ms: 0 });
     let output = |input: f64, time: WaveTime| {
         let mut instance = graph.instance(graph.find("out").unwrap());
         instance.start([&Value::Float(1.0)]);

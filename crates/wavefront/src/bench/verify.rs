@@ -53,7 +53,8 @@ impl<'a> Verifier<'a> {
         let stream = |batch: &Landed| &self.plan.load.schedule.streams[batch.stream as usize];
         let reach = |batch: &Landed| stream(batch).reach(batch.number);
         self.oracle.write_batches(batches, reach, |batch| stream(batch).updates(batch.number), time_ms);
-        let mut changed = self.oracle.finish(wave, time_ms).to_vec();
+        let time = wavefront_graph::WaveTime::from(before.time_ms).then(time_ms, time_ms);
+        let mut changed = self.oracle.finish(wave, time).to_vec();
         let due_us = batches.iter().map(|batch| stream(batch).due_us(batch.number)).min();
         self.truth.note(frame, due_us.map(|due_us| start + Duration::from_micros(due_us)), &changed, &self.oracle);
         changed.retain(|id| self.is_sink[id.index()]);

@@ -246,7 +246,8 @@ impl Price {
             }
             Self::Tariff(tariff) => {
                 // Clocks that fell make it look at its calendar again.
-                let time = WaveTime { time_ms: date_ms, clocks: Some(Clocks { behind_ms: 0, fell: true }) };
+                let time =
+                    WaveTime { time_ms: date_ms, clocks: Some(Clocks { behind_ms: 0, fell: true }), outage_ms: 0 };
                 good(tariff.step(1, time, []))
             }
             Self::Stateless(kind, inputs) => {
