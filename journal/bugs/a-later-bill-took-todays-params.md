@@ -22,8 +22,6 @@ A later bill whose price has state shows an error for a reading from before it w
 - A source keeps only its last undated update, and its older readings were taken to hold until that. They now count as forgotten: `later_bill_takes_a_replaced_price.py`.
 - The fix made writes wait 6 s when 20,000 bills were added for a price with 200 definitions. A bill now takes a 256th of its room in definitions, which is 4 there: `many_later_bills_take_few_definitions_each`.
 
-**Still open.** 7880328 left no trace of its edits, so a later bill takes the graph of the upgrade for all earlier times: `later_bill_misses_a_retune_by_7880328.py`. An error for all times before the upgrade
-would mend that, but also stop the bills of prices that never changed. It was not tried.
-And a source keeps no trace of an undated update once a later reading has replaced it: `a_later_bill_knows_of_an_undated_price_between_two_dated_ones`. That needs a new field in each source, and was not tried either.
+Two more are in their own files: [an undated price that a reading replaced](a-later-bill-missed-an-undated-price.md), and [edits by 7880328](a-later-bill-missed-an-edit-by-7880328.md).
 
 **Tests.** `crates/graph/tests/graph/later_bills.rs`, and `tests/finds/readings/later_bill_takes_todays_params.py`.

@@ -10,8 +10,12 @@
 
 **Cost.** Up to 10 bytes in both kinds' states.
 
-**Still open.** 7880328 saved neither. If it rewired such a reactor to an input that shows an error until the upgrade, the first good value is set against the old input's last.
-A reactor that was never rewired has the same state, and needs that value. So no fix can be right for both, and an error would stop every period whose input fails at the upgrade.
-`a_period_that_rule_set_two_rewired_in_an_error_counts_only_growth` shows it.
+**After 7880328,** which saved neither. If it rewired such a reactor to an input that showed an error until the upgrade, the first good value was set against the old input's last: a `so_far` showed 3 for 1,000.
+A reactor that was never rewired has the same state, and needs that value, so no number is right for both. Three cases can be told apart:
+- The input is a source that has never had a value. The last good one was another's, and is dropped.
+- The graph [was never edited](a-later-bill-missed-an-edit-by-7880328.md). The value is the input's own.
+- Otherwise the period in which the error ends shows an error with both amounts, if they differ. That costs one period's number also where nothing was rewired.
+
+The tests are `a_period_that_rule_set_two_rewired_in_an_error_counts_only_growth` and the two after it.
 
 **Tests.** `a_period_does_not_take_a_replaced_input_for_the_old_one`, and `tests/finds/changes/replaced_input_loses_a_periods_growth.py`.

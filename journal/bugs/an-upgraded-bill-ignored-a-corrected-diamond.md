@@ -13,10 +13,12 @@ before the stop makes the bill unknown. No state tells when that was, so the lea
 
 **A first fix** went by the time of the last price. A late price that was dated between that and the stop left the amounts as they were, with no error.
 
+**A second fix** took a bill that owed nothing for one without amounts, though they may have cost 0: `a_late_price_of_a_diamond_reaches_amounts_that_had_cost_nothing`. Now only its meters can tell that it had none.
+They must be sources that were never written, in a graph that was never edited. Any other such bill turns unknown.
+
 **Cost.** A bill's state and the graph have one more field. If the leader changes between the start and the raising of the rules, a price of the outage makes the bill unknown too. That run works out the price for up to a sixteenth of the changes that the bill has room for.
 
 **Still open.** No number can be right for the earlier amounts, as the state has only their sum: `a_late_price_of_a_diamond_reaches_the_amounts_from_before_the_upgrade`.
-A bill whose amounts were all undated and had cost 0 in all has the state of one that had none, and shows no error: `a_late_price_of_a_diamond_reaches_amounts_that_had_cost_nothing`.
 An author's `History` takes such a price by its readings only from the upgrade on.
 
 **Not tried.** The amounts could be rebuilt from what the meters' sources remember, but nothing tells which of those readings a bill has counted.

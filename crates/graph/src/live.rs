@@ -30,8 +30,8 @@ pub struct Board {
     pub(crate) formulas: BTreeMap<u32, Formula>,
     /// For the formulas that those had in earlier graphs.
     pub(crate) tuner: Option<Tuner>,
-    /// In a graph's first wave, by the hash of its name, what a source remembers that may be new to an author's `History`.
-    pub(crate) recalled: BTreeMap<u64, Vec<Change<Value>>>,
+    /// While new reactors start, and in a graph's first wave: by the hash of its name, what a source remembers that may be new to a `History`.
+    pub(crate) recalled: BTreeMap<u64, crate::author::history::Recalled>,
     /// By slot, for the inputs of `so_far` and `close`.
     pub(crate) followed: BTreeMap<u32, crate::graph::totals::Followed>,
     /// While new reactors start, by slot, for the inputs that they read over time.

@@ -9,7 +9,8 @@ pub(crate) use corrections::Corrections;
 pub use corrections::Provenance;
 
 use crate::limits::DUE_LEAD_MS;
-use crate::{Aside, Cause, Change, Result, RuleSet, SetAside, Value};
+use crate::series::{Revised, time_of};
+use crate::{Aside, Cause, Change, Reading, Result, RuleSet, SetAside, Table, Value};
 use readings::Readings;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -41,11 +42,15 @@ pub(crate) struct Memory {
     /// Of the reading that gives a `last` source its value.
     pub newest_key: u64,
     rare: Option<Box<Rare>>,
-    /// If some reader has a [tenure](crate::Tenure) of it. These two are saved after all that format 2 saved.
+    /// If some reader has a [tenure](crate::Tenure) of it. These three are saved after all that format 2 saved.
     #[serde(skip)]
     pub latecomers: Option<Box<crate::counted::Latecomers>>,
     #[serde(skip)]
     pub corrections: Option<Box<Corrections>>,
+    /// By key, the stamp and the value of the last undated update that a later reading stands in place of.
+    /// Only a copy that has the source's value keeps them.
+    #[serde(skip)]
+    pub outdone: Option<Box<Table<u64, (u64, Revised)>>>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -222,7 +227,24 @@ impl Memory {
             *value = convert(value)?;
         }
         self.corrections.iter_mut().for_each(|corrections| corrections.convert(convert));
+        for outdone in self.outdone.as_deref_mut().into_iter() {
+            let converted = outdone.iter().map(|(key, (stamp, value))| Ok((key, (stamp, value.convert(convert)?))));
+            *outdone = converted.collect::<Result<_>>()?;
+        }
         self.readings.convert(convert)
+    }
+
+    #[cold]
+    pub fn note_outdone(&mut self, key: u64, stamp: u64, value: &Value) {
+        self.outdone.get_or_insert_default().insert(key, (stamp, Revised::new(value, 0)));
+    }
+
+    /// Each with its time as its `final_ms`, as what came before it is not known.
+    pub fn recall_outdone(&self) -> impl Iterator<Item = Change<Value>> {
+        self.outdone.iter().flat_map(|outdone| outdone.iter()).map(|(key, (stamp, value))| {
+            let update = Reading { value: value.into_parts().0, key, at_ms: None };
+            Change { final_ms: time_of(stamp), ..update.into() }
+        })
     }
 
     /// Every remembered reading, as if it were new.

@@ -40,6 +40,7 @@ pub(crate) trait Body: Send {
     fn save(&self, out: &mut Vec<u8>) -> Result<()>;
     fn set_aside(&self) -> Option<&SetAside>;
     fn history(&mut self) -> Option<&mut History>;
+    fn note_no_amounts(&mut self);
     fn keys(&self) -> Option<&Keys>;
     fn hand_over(&self, inputs: &[(u64, u32)]) -> Vec<u8>;
     fn dispose(self: Box<Self>);
@@ -230,6 +231,10 @@ impl<R: Reactor> Body for Typed<R> {
 
     fn history(&mut self) -> Option<&mut History> {
         self.codec.call(Activity::State, || Ok(self.state.history())).ok()?
+    }
+
+    fn note_no_amounts(&mut self) {
+        self.state.note_no_amounts();
     }
 
     fn keys(&self) -> Option<&Keys> {
@@ -453,6 +458,11 @@ impl Runner {
     pub fn history(&mut self) -> Option<(&mut History, bool)> {
         let is_outdated = self.is_outdated();
         Some((self.body.as_mut().ok()?.history()?, is_outdated))
+    }
+
+    /// Only for a standard kind.
+    pub fn note_no_amounts(&mut self) {
+        self.body.iter_mut().for_each(|body| body.note_no_amounts());
     }
 
     pub fn wake_ms(&self) -> Option<u64> {

@@ -449,7 +449,9 @@ impl Leader {
         let has_earlier_rules = !self.has_newest_rules();
         match &mut self.changes.stage {
             Stage::Idle if has_earlier_rules && cx.mono_us() >= self.changes.rules_due_us => {
-                self.prepare(cx, Goal::NewestRules { stopped_ms: self.clock.inherited_ms })
+                let stopped_ms = self.clock.inherited_ms;
+                let edited_ms = self.checkpoints.latest.last_change_ms(stopped_ms);
+                self.prepare(cx, Goal::NewestRules { stopped_ms, edited_ms })
             }
             Stage::Idle if lacks_a_shard && cx.mono_us() >= self.changes.size.1 => {
                 self.prepare(cx, Goal::Split([].into(), 1))

@@ -22,8 +22,9 @@ impl<R: Read> Archive<R> {
         };
         dedup_table.quarantines.extend(late.map(in_force));
         drop(found);
+        let edited_ms = checkpoint.last_change_ms(end.time_ms);
         let genesis = Graph::decode(&program.graph().encode(), kinds).and_then(|graph| {
-            Genesis::with_states(graph.raised(end.time_ms), nodes, end.time_ms, |signal| {
+            Genesis::with_states(graph.last_edited_by(edited_ms).raised(end.time_ms), nodes, end.time_ms, |signal| {
                 states.get(program.graph(), signal).cloned()
             })
         });

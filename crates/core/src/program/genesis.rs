@@ -70,6 +70,11 @@ pub struct Past {
 }
 
 impl Past {
+    /// Whether only a [restart](Self::restart) can have led to this wave.
+    pub(crate) fn is_after_one(wave: Wave) -> bool {
+        wave >= wavefront_graph::limits::AT_MS_MIN * WAVES_PER_MS
+    }
+
     /// The wave after which the new cluster begins: the time in microseconds. The old cluster went on after its backup,
     /// and so may have others that were restored before, but none can have counted that far.
     pub fn restart(&self, wall_ms: u64) -> Moment {

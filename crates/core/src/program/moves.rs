@@ -93,6 +93,7 @@ impl Moves {
         let mut repriced = vec![BTreeSet::new(); new.cells.len()];
         for &reactor in &bridge.repriced {
             repriced[new.cell_of(reactor) as usize].extend(new.graph.formula_sources(reactor));
+            repriced[new.cell_of(reactor) as usize].extend(new.graph.meters_to_ask(reactor, &old.graph));
         }
         for (reactor, was) in new.graph.ids().zip(&bridge.predecessors).skip(new.graph.source_count()) {
             let joined = was.iter().flat_map(|&was| new.graph.joined_sources(reactor, &old.graph, was));

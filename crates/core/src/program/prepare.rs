@@ -31,6 +31,8 @@ pub enum Goal {
     /// The same graph and cells, under this program's rules. No earlier release made a wave after this time.
     NewestRules {
         stopped_ms: u64,
+        /// If the graph may have been edited, a time by which that was over.
+        edited_ms: Option<u64>,
     },
     /// Cells that suit the cluster's size.
     Resize,
@@ -44,9 +46,9 @@ impl Prepare {
         let namesakes = || Vec::from_iter(old.graph.ids().map(Some));
         let (cut, origins, nodes) = match &self.goal {
             Goal::Edit(apply) => return self.edit(apply),
-            &Goal::NewestRules { stopped_ms } => {
+            &Goal::NewestRules { stopped_ms, edited_ms } => {
                 let copy = graph.fold().open(graph.kinds()).map_err(|error| error.to_string())?;
-                graph = Arc::new(copy.raised(stopped_ms));
+                graph = Arc::new(copy.last_edited_by(edited_ms).raised(stopped_ms));
                 let kept = self.present_cut();
                 (kept.cut, kept.origins, old.nodes)
             }

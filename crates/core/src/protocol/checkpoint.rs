@@ -5,9 +5,9 @@ use super::block::{Block, Lineage};
 use super::carry::{Carry, StoredCell};
 use super::dedup_table::DedupTable;
 use super::state::{CellState, Found};
-use crate::program::PackedProgram;
 use crate::program::moves::Parting;
 use crate::program::plan::CellId;
+use crate::program::{PackedProgram, Past};
 use crate::types::{Moment, Wave};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -137,6 +137,13 @@ impl Checkpoint {
 
     pub fn bookmark(&self, end: Wave) -> Bookmark {
         Bookmark { wave: self.wave, time_ms: self.time_ms, end, since: self.since, floor: self.floor }
+    }
+
+    /// A time by which its program was in force, up to that of the present wave.
+    /// `None` if the cluster has never had another, nor come from a backup.
+    pub fn last_change_ms(&self, present_ms: u64) -> Option<u64> {
+        let first = self.earlier.iter().copied().chain([self.bookmark(0)]).find(|it| it.wave > self.since);
+        (self.since > 0 || Past::is_after_one(self.wave)).then(|| first.map_or(present_ms, |it| it.time_ms))
     }
 
     /// The cells', then the deduplicators', and then those that the cells inherit.

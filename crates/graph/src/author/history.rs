@@ -3,10 +3,12 @@
 mod earlier;
 mod former;
 mod migration;
+mod recalled;
 mod upgrade;
 
 pub(crate) use earlier::Earlier;
 pub(crate) use migration::converting_histories;
+pub(crate) use recalled::Recalled;
 
 use super::eras::Eras;
 use super::ports::reads::OverTime;
@@ -19,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-/// Most graphs never date a reading, so until one comes a history keeps only this share of a reactor's room.
+/// Most graphs never date a reading, so until one comes a history keeps only this share of its room.
 const UNDATED_SHARE: usize = 8;
 /// An earlier definition takes about as much room as this many values.
 const ERA_SIZE: usize = 16;
@@ -111,11 +113,11 @@ impl History {
     /// Tells whether the input has another definition than before.
     #[cold]
     fn follow_graph<T: Data, P>(&mut self, input: &InputView<T, OverTime>, wave: &Wave<P>) -> bool {
-        if let Some(earlier) = input.earlier().filter(|earlier| earlier.has_eras()) {
-            self.begin_with(earlier, input.formula(), wave.dated_room);
+        if let Some(earlier) = input.earlier().filter(|earlier| earlier.has_eras() || input.formula().is_some()) {
+            self.begin_with(earlier, input, wave.dated_room);
             return false;
         }
-        self.recall_new_sources(input, wave.dated_room);
+        self.recall_lacking(input.formula().into_iter().flat_map(Formula::leaves), input);
         let definition = input.formula().map(Formula::definition);
         if self.past.as_ref().and_then(|past| past.eras.present.as_ref()) == definition.as_ref() {
             return false;
@@ -140,41 +142,12 @@ impl History {
         !self.is_blank() && !self.past.as_deref().is_some_and(has)
     }
 
-    #[cold]
-    fn recall_new_sources<T: Data>(&mut self, input: &InputView<T, OverTime>, room: usize) {
-        for leaf in input.formula().into_iter().flat_map(Formula::leaves) {
-            if let Some(changes) = input.recalled(leaf).filter(|_| self.lacks(leaf)) {
-                self.recall(leaf, changes, room);
+    fn recall_lacking<'a, T: Data>(&mut self, leaves: impl Iterator<Item = &'a Leaf>, input: &InputView<T, OverTime>) {
+        for leaf in leaves {
+            if let Some(recalled) = input.recalled(leaf).filter(|_| self.lacks(leaf)) {
+                self.recall(leaf, recalled);
             }
         }
-    }
-
-    /// Takes all that the source remembers.
-    pub(crate) fn recall(&mut self, leaf: &Leaf, changes: &[Change<Value>], room: usize) {
-        let past = self.past();
-        past.whole.insert(leaf.name_hash);
-        changes.iter().for_each(|change| past.recall(leaf, change, room));
-    }
-
-    /// Whether it began after the source did, as in a folder of format 1, and cannot tell the source's value without it.
-    pub(crate) fn has_missed(&self, leaf: &Leaf) -> bool {
-        let knows = |past: &Past| {
-            past.whole.contains(&leaf.name_hash) || (leaf.merge == Merge::Last && past.keys_of(leaf).next().is_some())
-        };
-        !self.past.as_deref().is_some_and(knows)
-    }
-
-    /// Takes what the source remembers of the keys that it has not followed.
-    pub(crate) fn catch_up(&mut self, formula: &Formula, leaf: &Leaf, mut changes: Vec<Change<Value>>, room: usize) {
-        if self.is_blank() {
-            self.past().eras.present = Some(formula.definition());
-        }
-        let readings = &mut self.past().readings;
-        changes.retain(|change| !readings.contains_key(&(leaf.name_hash, change.key)));
-        for (_, Series(followed)) in readings.range_mut((leaf.name_hash, 0)..=(leaf.name_hash, u64::MAX)) {
-            followed.note_forgotten(followed.oldest().unwrap_or(0));
-        }
-        self.recall(leaf, &changes, room);
     }
 
     fn past(&mut self) -> &mut Past {
@@ -185,7 +158,7 @@ impl History {
     /// How many changes it keeps for now. What depends on them need be kept no longer.
     #[inline]
     pub fn room<P>(&self, wave: &Wave<P>) -> usize {
-        self.past.as_ref().map_or(wave.room() / UNDATED_SHARE, |past| past.room(wave))
+        self.past.as_ref().map_or(wave.dated_room / UNDATED_SHARE, |past| past.room(wave))
     }
 
     /// The value as of that time, or the error that it was. `None` if it is forgotten.
@@ -331,18 +304,9 @@ impl Past {
     fn note<P>(&mut self, leaf: &Leaf, change: &Change<Value>, wave: &Wave<P>, shift: &mut Shift) {
         self.has_met_a_date |= change.at_ms.is_some();
         let (stamp, room) = (stamp(change.at_ms, wave.time_ms()), self.room(wave));
-        if wave.is_start() {
-            return self.recall(leaf, change, wave.dated_room);
-        }
         let series = self.enter(leaf, change, wave.time_ms(), room);
         let Some(from_ms) = change.at_ms else { return shift.is_from_now = true };
         shift.widen(from_ms, series.after(stamp).map_or(u64::MAX, time_of));
-    }
-
-    /// Takes an update that its source remembers.
-    fn recall(&mut self, leaf: &Leaf, change: &Change<Value>, room: usize) {
-        self.has_met_a_date |= change.at_ms.is_some();
-        self.enter(leaf, change, change.final_ms, room).0.note_forgotten(change.final_ms << 1);
     }
 
     fn enter(&mut self, leaf: &Leaf, change: &Change<Value>, wave_time_ms: u64, room: usize) -> &mut Series {
@@ -356,7 +320,7 @@ impl Past {
     }
 
     fn room<P>(&self, wave: &Wave<P>) -> usize {
-        if self.has_met_a_date { wave.dated_room } else { wave.room() / UNDATED_SHARE }
+        if self.has_met_a_date { wave.dated_room } else { wave.dated_room / UNDATED_SHARE }
     }
 
     fn keys_of(&self, leaf: &Leaf) -> impl Iterator<Item = &Series> {
@@ -383,7 +347,7 @@ impl Past {
             }
         }
         Some(match (leaf.merge, &leaf.initial) {
-            _ if newest.is_empty() => leaf.unwritten.clone(),
+            _ if newest.is_empty() => leaf.first_value()?.clone(),
             (Merge::Last, _) => newest.into_iter().max_by_key(|(stamp, _)| *stamp)?.1,
             (_, Value::Int(_)) => sum_of::<i64>(leaf, &newest),
             _ => sum_of::<f64>(leaf, &newest),

@@ -56,6 +56,10 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
         Vec::new()
     }
 
+    /// Tells a bill that none of its meters has ever had an update.
+    #[doc(hidden)]
+    fn note_no_amounts(&mut self) {}
+
     /// Lets a standard kind read what an earlier release of Wavefront saved, in postcard, under a lower `VERSION`.
     #[doc(hidden)]
     fn upgrade(_version: u32, _state: &[u8]) -> Option<Result<Self>> {
@@ -234,6 +238,10 @@ impl Error {
 
     pub(crate) fn is_missing(value: &Value) -> bool {
         matches!(value, Value::Error(cause) if cause.ends_with(MISSING))
+    }
+
+    pub(crate) fn is_for_lack(&self) -> bool {
+        self.cause.ends_with(MISSING)
     }
 
     /// A bill has forgotten what it needs for this time.

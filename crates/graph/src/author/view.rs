@@ -217,8 +217,8 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
         self.board.formulas.get(&self.slot)
     }
 
-    pub(crate) fn recalled(&self, leaf: &Leaf) -> Option<&'a [Change<Value>]> {
-        self.board.recalled.get(&leaf.name_hash).map(Vec::as_slice)
+    pub(crate) fn recalled(&self, leaf: &Leaf) -> Option<&'a super::history::Recalled> {
+        self.board.recalled.get(&leaf.name_hash)
     }
 
     pub(crate) fn followed(&self) -> crate::graph::totals::Followed {

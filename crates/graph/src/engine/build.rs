@@ -2,6 +2,7 @@
 
 use super::source::Restored;
 use super::{Alarm, Amends, Engine, Inlet, Marks, Owned, SignalState, Source, on_reactor};
+use crate::author::history::Recalled;
 use crate::author::ports::Port;
 use crate::author::reactor::Moment;
 use crate::chunk::{scoped, set_chunk_bytes};
@@ -19,8 +20,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub(super) type Saved<'a> = &'a mut dyn FnMut(SignalId) -> Option<SignalState>;
-/// By slot.
-type Pasts = BTreeMap<u32, Vec<Change<Value>>>;
 
 impl Engine {
     /// Holds the `owned` signals, every source that they read, and the values of the other reactors that they read.
@@ -37,15 +36,14 @@ impl Engine {
         let mut engine = Self::lay_out(graph.clone(), &owned);
         engine.watch_former_prices();
         let mut states: Vec<_> = engine.ids.iter().map(|&id| saved(id)).collect();
-        let pasts = engine.recall_pasts(&states, saved)?;
-        engine.board.earlier = engine.recall_earlier(&states, saved)?;
+        engine.recall_earlier(&states, saved)?;
         engine.take_redefinitions(&mut states);
         let priced = engine.board.formulas.values().flat_map(Formula::sources);
         let held = priced.filter_map(|(id, _)| Some((id, states[engine.ids.get_index_of(&id)?].clone())));
         let mut behind_formulas: BTreeMap<_, _> = held.collect();
         let metered = engine.metered_states(&states);
         engine.evaluate_unsaved_imports(&owned, &mut states, saved)?;
-        let mut wirings = Wirings::new(&graph);
+        let (mut wirings, mut unwritten) = (Wirings::new(&graph), Vec::new());
         for (slot, state) in states.into_iter().enumerate() {
             let id = engine.ids[slot];
             let is_owned = owned.binary_search(&id).is_ok();
@@ -53,9 +51,9 @@ impl Engine {
                 engine.offer_taken_over(id, &metered);
             }
             let started = match state {
-                _ if engine.graph.is_source(id) => engine.start_source(slot, state),
+                _ if engine.graph.is_source(id) => engine.start_source(slot, state, &mut unwritten),
                 Some(import) if !is_owned => Ok(import.value),
-                _ => on_reactor(&graph, id, || engine.start_reactor(slot, state, &pasts, &mut wirings)),
+                _ => on_reactor(&graph, id, || engine.start_reactor(slot, state, &mut wirings)),
             };
             let value = started.map_err(|error| refusal(&engine.graph, id, &error))?;
             engine.board.recent.clear();
@@ -63,37 +61,41 @@ impl Engine {
             engine.board.signals[slot].end_wave();
         }
         engine.board.earlier.clear();
-        engine.complete_histories(&mut |id| behind_formulas.entry(id).or_insert_with(|| saved(id)).clone())?;
+        engine.board.recalled.clear();
+        engine
+            .complete_histories(&unwritten, &mut |id| behind_formulas.entry(id).or_insert_with(|| saved(id)).clone())?;
         engine.offer_recent(metered);
         engine.mark_all_unsaved();
         Ok(engine)
     }
 
     /// Tells reactors that stay what the sources remember that are new to their formulas.
-    fn complete_histories(&mut self, saved: Saved) -> Result<(), GraphError> {
+    fn complete_histories(&mut self, unwritten: &[SignalId], saved: Saved) -> Result<(), GraphError> {
         for owned in self.reactors.iter_mut().filter(|owned| owned.wake_edge + 1 < owned.end_edge) {
             let formula = self.board.formulas.get(&self.edge_slots[owned.wake_edge as usize + 1]);
             let Some(formula) = formula else { continue };
             let Some((history, is_outdated)) = owned.runner.history() else { continue };
+            let was_by_waves = is_outdated && history.is_by_waves();
             for (id, leaf) in formula.sources() {
-                if is_outdated && history.lacks(leaf) {
-                    history.recall(leaf, &recall(&self.graph, id, leaf, saved(id))?, self.board.dated_room);
-                } else if self.graph.rule_set() > crate::RuleSet::Two
-                    && history.has_missed(leaf)
-                    && let state @ Some(_) = saved(id).filter(|saved| !saved.state.is_empty())
-                {
-                    history.catch_up(formula, leaf, recall(&self.graph, id, leaf, state)?, self.board.dated_room);
+                let lacks = is_outdated && history.lacks(leaf);
+                let has_missed = || self.graph.rule_set() > RuleSet::Two && history.has_missed(leaf);
+                if lacks || (has_missed() && saved(id).is_some_and(|saved| !saved.state.is_empty())) {
+                    let recalled = recall(&mut self.board.recalled, &self.graph, id, saved)?;
+                    if lacks { history.recall(leaf, recalled) } else { history.catch_up(formula, leaf, recalled) }
                 }
             }
+            let is_unwritten = |id: &SignalId| unwritten.binary_search(id).is_ok();
+            if was_by_waves && self.graph.only_meters(owned.id).is_some_and(|meters| meters.iter().all(is_unwritten)) {
+                owned.runner.note_no_amounts();
+            }
         }
+        self.board.recalled.clear();
         // Where an author's kind keeps its histories is not known, so they help themselves in the first wave.
         let is_authors = |id| self.graph.rule_set() > RuleSet::Two && self.graph.setup(id).kind.codec.is_authors();
         for owned in self.reactors.iter().filter(|owned| owned.runner.is_outdated() && is_authors(owned.id)) {
             let inputs = self.edge_slots[owned.wake_edge as usize + 1..owned.end_edge as usize].iter();
-            for (id, leaf) in inputs.filter_map(|slot| self.board.formulas.get(slot)).flat_map(Formula::sources) {
-                if let Entry::Vacant(past) = self.board.recalled.entry(leaf.name_hash) {
-                    past.insert(recall(&self.graph, id, leaf, saved(id))?);
-                }
+            for (id, _) in inputs.filter_map(|slot| self.board.formulas.get(slot)).flat_map(Formula::sources) {
+                recall(&mut self.board.recalled, &self.graph, id, saved)?;
             }
         }
         Ok(())
@@ -263,33 +265,24 @@ impl Engine {
         Ok(())
     }
 
-    /// For each input that a new reactor reads over time, all that the sources of its formula remember.
-    fn recall_pasts(&self, states: &[Option<SignalState>], saved: Saved) -> Result<Pasts, GraphError> {
-        let mut pasts = Pasts::new();
-        let new = self.reactors.iter().filter(|owned| states[owned.slot as usize].is_none());
-        let inputs = new.flat_map(|owned| &self.edge_slots[owned.wake_edge as usize + 1..owned.end_edge as usize]);
-        for (&slot, formula) in inputs.filter_map(|slot| self.board.formulas.get_key_value(slot)) {
-            let Entry::Vacant(past) = pasts.entry(slot) else { continue };
-            let past = past.insert(Vec::new());
-            for (id, leaf) in formula.sources() {
-                let state = self.ids.get_index_of(&id).map_or_else(|| saved(id), |slot| states[slot].clone());
-                past.extend(recall(&self.graph, id, leaf, state)?);
-            }
-        }
-        Ok(pasts)
-    }
-
-    fn start_source(&mut self, slot: usize, saved: Option<SignalState>) -> Result<Value> {
+    /// Adds it to `unwritten` if its state tells that it has never had an update.
+    fn start_source(
+        &mut self,
+        slot: usize,
+        saved: Option<SignalState>,
+        unwritten: &mut Vec<SignalId>,
+    ) -> Result<Value> {
         let Some(saved) = saved else { return Ok(self.source_value(slot)) };
         let (setup, is_read) = (self.graph.source_setup(self.ids[slot]), self.sources[slot].is_read());
         // The value alone is enough for an engine that only starts the source's readers, and runs no wave.
         if saved.state.is_empty() {
             return Ok(if is_read { saved.value } else { self.source_value(slot) });
         }
-        let Restored { source, dates, memory, last_old_wave_ms } =
+        let Restored { source, dates, memory, last_old_wave_ms, is_unwritten } =
             scoped(&saved.chunks, || Source::restore(setup, is_read, &saved.value, &saved.state)).0?;
         (self.sources[slot], self.last_old_wave_ms) = (source, self.last_old_wave_ms.max(last_old_wave_ms));
         dates.into_iter().for_each(|dates| *self.dates.of(slot) = dates);
+        unwritten.extend(is_unwritten.then_some(self.ids[slot]));
         if let Some(memory) = memory {
             self.held.extend(memory.due_ms().map(|due_ms| (due_ms, slot as u32)));
             self.inlets[slot].has_readings = memory.has_readings();
@@ -306,24 +299,11 @@ impl Engine {
         Ok(saved.value)
     }
 
-    fn start_reactor(
-        &mut self,
-        slot: usize,
-        saved: Option<SignalState>,
-        pasts: &Pasts,
-        wirings: &mut Wirings,
-    ) -> Result<Value> {
+    fn start_reactor(&mut self, slot: usize, saved: Option<SignalState>, wirings: &mut Wirings) -> Result<Value> {
         let place = self.reactors.partition_point(|owned| (owned.slot as usize) < slot);
         let Some(saved) = saved else {
-            let Owned { wake_edge, end_edge, .. } = self.reactors[place];
-            let inputs = self.edge_slots[wake_edge as usize + 1..end_edge as usize].iter();
-            let pasts: Vec<_> = inputs.filter_map(|input| pasts.get_key_value(input)).collect();
-            for &(&input, past) in &pasts {
-                past.iter().for_each(|change| self.board.log(input, change.clone()));
-            }
+            let wake_edge = self.reactors[place].wake_edge;
             self.evaluate(place, Moment::START);
-            pasts.iter().for_each(|&(&input, _)| self.board.signals[input as usize].end_wave());
-            self.board.log.clear();
             let slots = self.graph.read_over_time(self.ids[slot]).filter_map(|input| self.ids.get_index_of(&input));
             if slots.filter_map(|input| self.board.earlier.get(&(input as u32))).any(|it| it.awaits_a_wave()) {
                 self.reactors[place].runner.outdate();
@@ -350,25 +330,36 @@ impl Engine {
     }
 }
 
-/// All that a source remembers, as if it were new.
-pub(super) fn recall(
+/// All that a source remembers. It is read only if it is not among those that are `known`.
+pub(super) fn recall<'a>(
+    known: &'a mut BTreeMap<u64, Recalled>,
     graph: &Graph,
     id: SignalId,
-    leaf: &Leaf,
-    saved: Option<SignalState>,
-) -> Result<Vec<Change<Value>>, GraphError> {
+    saved: Saved,
+) -> Result<&'a Recalled, GraphError> {
+    let leaf = Leaf::new(graph.name(id), graph.source_setup(id));
+    Ok(match known.entry(leaf.name_hash) {
+        Entry::Occupied(entry) => entry.into_mut(),
+        Entry::Vacant(entry) => {
+            entry.insert(Recalled::new(&leaf, remembered(graph, id, saved(id))?.into_iter(), graph.dated_room()))
+        }
+    })
+}
+
+fn remembered(graph: &Graph, id: SignalId, saved: Option<SignalState>) -> Result<Vec<Change<Value>>, GraphError> {
     let Some(SignalState { value, state, chunks, .. }) = saved else { return Ok(Vec::new()) };
     let Restored { source, dates, memory, .. } =
         scoped(&chunks, || Source::restore(graph.source_setup(id), true, &value, &state))
             .0
             .map_err(|error| refusal(graph, id, &error))?;
-    let undated = source.recall(dates.unwrap_or_default());
+    let mut undated = source.recall(dates.unwrap_or_default());
+    let standing = BTreeSet::from_iter(undated.iter().map(|change| change.key));
+    undated.extend(memory.iter().flat_map(|it| it.recall_outdone()).filter(|change| !standing.contains(&change.key)));
     // Before a key's last undated update there may have been others, so its older readings do not tell its value.
     let gaps = undated.iter().filter(|_| graph.rule_set() > RuleSet::Two).map(|change| (change.key, change.final_ms));
     let gaps = BTreeMap::from_iter(gaps);
     let is_after_gap = |change: &Change<Value>| change.at_ms >= gaps.get(&change.key).copied();
-    let changes = memory.iter().flat_map(|memory| memory.recall()).filter(is_after_gap).chain(undated);
-    Ok(changes.map(|change| Change { origin: Some(leaf.name_hash), ..change }).collect())
+    Ok(memory.iter().flat_map(|memory| memory.recall()).filter(is_after_gap).chain(undated).collect())
 }
 
 fn sorted(mut ids: Vec<SignalId>) -> Vec<SignalId> {

@@ -30,9 +30,10 @@ impl Engine {
         for &slot in self.touched.iter().take_while(|_| !readers.is_empty()) {
             let Some(places) = readers.get(&slot) else { continue };
             let (source, signal) = (self.ids[slot as usize], &self.board.signals[slot as usize]);
-            let changes = Vec::from_iter(self.graph.as_former_price(source, self.board.changes(signal)));
+            let changes = Vec::from_iter(self.board.changes(signal).filter(|change| change.at_ms.is_some()));
             for &place in places.iter().filter(|_| !changes.is_empty()) {
-                waiting.entry(place).or_default().extend_from_slice(&changes);
+                let marked = self.graph.as_former_price(self.reactors[place].id, source, changes.iter().copied());
+                waiting.entry(place).or_default().extend(marked);
                 self.marked.insert(self.reactors[place].wake_edge);
                 self.amends.made.insert((self.reactors[place].id, source));
             }

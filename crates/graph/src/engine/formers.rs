@@ -3,7 +3,7 @@
 use super::build::{Saved, recall};
 use super::{Engine, SignalState};
 use crate::author::history::Earlier;
-use crate::formula::{Definition, Leaf};
+use crate::formula::Definition;
 use crate::{GraphError, RuleSet, SignalId};
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -48,25 +48,22 @@ impl Engine {
         }
     }
 
-    /// By slot, for each input with a past that a new reactor reads over time.
-    pub(super) fn recall_earlier(
-        &self,
-        states: &[Option<SignalState>],
-        saved: Saved,
-    ) -> Result<BTreeMap<u32, Earlier>, GraphError> {
-        let (graph, mut others, mut all) = (&self.graph, BTreeMap::new(), BTreeMap::new());
+    /// Puts on the board the past of each input that a new reactor reads over time.
+    pub(super) fn recall_earlier(&mut self, states: &[Option<SignalState>], saved: Saved) -> Result<(), GraphError> {
+        let (graph, mut others) = (&self.graph, BTreeMap::new());
         let mut state_of = |id: SignalId| match self.ids.get_index_of(&id) {
             Some(slot) => states[slot].clone(),
             None => others.entry(id).or_insert_with(|| saved(id)).clone(),
         };
-        let new =
-            self.reactors.iter().filter(|it| states[it.slot as usize].is_none() && graph.rule_set() > RuleSet::Two);
+        let new = self.reactors.iter().filter(|it| states[it.slot as usize].is_none());
+        let is_old = graph.rule_set() == RuleSet::Two;
         for input in new.flat_map(|owned| graph.read_over_time(owned.id)) {
             let slot = self.ids.get_index_of(&input).expect("an input is held");
-            let Entry::Vacant(entry) = all.entry(slot as u32) else { continue };
-            let has_changed = states[slot].as_ref().is_some_and(|state| state.outputs.last_change > 0);
+            let Entry::Vacant(entry) = self.board.earlier.entry(slot as u32) else { continue };
+            let has_changed = !is_old && states[slot].as_ref().is_some_and(|state| state.outputs.last_change > 0);
             let Some(formula) = self.board.formulas.get(&(slot as u32)) else {
-                let has_a_past = has_changed || !graph.formers_of(input).is_empty();
+                let has_a_past =
+                    has_changed || !graph.formers_of(input).is_empty() || graph.untraced_until_ms(input).is_some();
                 entry.insert(Earlier { undated: has_a_past.then_some(Definition::UNKNOWN), ..Earlier::default() });
                 continue;
             };
@@ -86,14 +83,15 @@ impl Engine {
                     }
                 }
             }
-            let has_eras = earlier.has_eras();
-            for id in sources.into_iter().chain(formula.sources().map(|(id, _)| id)).filter(|_| has_eras) {
-                let leaf = Leaf::new(graph.name(id), graph.source_setup(id));
-                if let Entry::Vacant(past) = earlier.readings.entry(leaf.name_hash) {
-                    past.insert(recall(graph, id, &leaf, state_of(id))?);
-                }
+            // A first definition that is forgotten ended after the upgrade, and so covers the times before.
+            let first = earlier.ended.first().map(|(_, first)| first).or(earlier.undated.as_ref());
+            if first != Some(&Definition::UNKNOWN) {
+                earlier.ended.splice(..0, graph.untraced_formula(input));
+            }
+            for id in sources.into_iter().chain(formula.sources().map(|(id, _)| id)) {
+                recall(&mut self.board.recalled, graph, id, &mut state_of)?;
             }
         }
-        Ok(all)
+        Ok(())
     }
 }

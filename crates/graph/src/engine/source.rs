@@ -77,7 +77,7 @@ impl Tail {
     fn read(bytes: &[u8]) -> Result<Self> {
         let (mut tail, rest) = postcard::take_from_bytes::<Self>(bytes)?;
         if let Some(memory) = tail.memory.as_mut().filter(|_| !rest.is_empty()) {
-            (memory.latecomers, memory.corrections) = postcard::from_bytes(rest)?;
+            (memory.latecomers, memory.corrections, memory.outdone) = postcard::from_bytes(rest)?;
         }
         Ok(tail)
     }
@@ -85,7 +85,8 @@ impl Tail {
 
 /// What follows the [`Tail`], if anything does.
 fn appendix(memory: Option<&Memory>) -> Option<impl Serialize> {
-    memory.filter(|it| it.latecomers.is_some() || it.corrections.is_some()).map(|it| (&it.latecomers, &it.corrections))
+    let has_any = |it: &&Memory| it.latecomers.is_some() || it.corrections.is_some() || it.outdone.is_some();
+    memory.filter(has_any).map(|it| (&it.latecomers, &it.corrections, &it.outdone))
 }
 
 pub(super) struct Restored {
@@ -93,6 +94,8 @@ pub(super) struct Restored {
     pub dates: Option<Dates>,
     pub memory: Option<Memory>,
     pub last_old_wave_ms: Option<u64>,
+    /// False if a copy without the value saved it.
+    pub is_unwritten: bool,
 }
 
 /// Leaves `initial` out, so that it can change.
@@ -185,7 +188,7 @@ impl Source {
 
     /// The key under which an update's date is kept, if it is.
     #[inline]
-    fn date_key(&self, key: u64) -> Option<u64> {
+    pub fn date_key(&self, key: u64) -> Option<u64> {
         match self.merge? {
             Merge::SumByKey => Some(key),
             Merge::Last => Some(0),
@@ -205,28 +208,43 @@ impl Source {
         }
     }
 
-    /// Notes an update's date. False if it would replace one with a later date.
+    /// Notes an update's date, and gives that of the one which it replaces, or 0. `None` if that is later, and stays.
     #[inline]
-    pub fn takes(&mut self, key: u64, date: u64, dates: &mut Dates) -> bool {
+    pub fn takes(&mut self, key: u64, date: u64, dates: &mut Dates) -> Option<u64> {
         if self.merge == Some(Merge::Last) && key != 0 {
             dates.0[KEYED] = date;
         }
-        let Some(key) = self.date_key(key) else { return true };
+        let Some(key) = self.date_key(key) else { return Some(0) };
         let newest = match flat_entry(&mut dates.0, key) {
             Some(newest) => std::mem::replace(newest, date.max(*newest)),
             None => self.replace_high_date(key, |newest| date.max(newest)),
         };
-        newest <= date
+        (newest <= date).then_some(newest)
     }
 
     /// The same for a reading. Of two at one time on a `last` source, that with the higher key stands.
     #[inline]
-    pub fn takes_reading(&mut self, key: u64, date: u64, dates: &mut Dates, newest_key: &mut u64) -> bool {
+    pub fn takes_reading(&mut self, key: u64, date: u64, dates: &mut Dates, newest_key: &mut u64) -> Option<u64> {
         if self.merge == Some(Merge::Last) && (date, key) >= (dates.0[0], *newest_key) {
-            (dates.0[0], *newest_key) = (date, key);
-            return true;
+            *newest_key = key;
+            return Some(std::mem::replace(&mut dates.0[0], date));
         }
-        self.merge != Some(Merge::Last) && self.takes(key, date, dates)
+        if self.merge == Some(Merge::Last) { None } else { self.takes(key, date, dates) }
+    }
+
+    /// The undated update that stands under this [key](Self::date_key) and date. Format 1 left 0 as the date.
+    #[inline(never)]
+    pub fn undated(&self, key: u64, date: u64) -> Option<Value> {
+        if self.merge == Some(Merge::Last) {
+            return self.value()?.ok();
+        }
+        let flat = self.flat.get(key as usize).filter(|&&int| self.is_int && int != ELSEWHERE);
+        let bits = flat.map(|&int| int.into()).or_else(|| Some(self.rest.as_ref()?.keys.get(key)?.bits))?;
+        (bits != 0 || date > 0).then(|| self.number(bits))
+    }
+
+    fn number(&self, bits: i64) -> Value {
+        if self.is_int { Value::Int(bits) } else { Value::Float(float_of(bits)) }
     }
 
     /// Whether it cannot tell which key an undated update had.
@@ -244,14 +262,13 @@ impl Source {
     /// is not known.
     pub fn recall(&self, Dates(dates): Dates) -> Vec<Change<Value>> {
         let keys = self.rest.iter().map(|rest| &rest.keys);
-        let number = |bits| if self.is_int { Value::Int(bits) } else { Value::Float(float_of(bits)) };
         let low = (0..).zip(self.flat).filter(|&(key, int)| int != ELSEWHERE && (int != 0 || dates[key] > 0));
         let low = low.map(|(key, int)| (key as u64, int.into())).filter(|_| self.is_int);
         let latest: Vec<_> = match self.merge {
             Some(Merge::Last) => self.value().into_iter().flatten().map(|value| (0, value)).collect(),
             _ => {
                 let high = keys.clone().flat_map(Table::iter).map(|(key, latest)| (key, latest.bits));
-                low.chain(high).map(|(key, bits)| (key, number(bits))).collect()
+                low.chain(high).map(|(key, bits)| (key, self.number(bits))).collect()
             }
         };
         let date = |key| dates.get(key as usize).copied().or_else(|| Some(keys.clone().next()?.get(key)?.date));
@@ -346,11 +363,12 @@ impl Source {
             let date = |key| ages.get(key).filter(|&&age| age > 0).map_or(0, |age| newest.wrapping_sub(age - 1));
             dates = Some(std::array::from_fn(date));
         }
+        let is_unwritten = !is_written && !matches!(saved, Saved::Unread | Saved::Last { is_written: true });
         let mut source = if is_read { Self::of_saved(setup, value, saved, keys)? } else { Self::default() };
         if is_read {
             source.is_written |= is_written;
         }
-        Ok(Restored { source, dates: dates.filter(|_| is_read).map(Dates), memory, last_old_wave_ms })
+        Ok(Restored { source, dates: dates.filter(|_| is_read).map(Dates), memory, last_old_wave_ms, is_unwritten })
     }
 
     fn of_saved(setup: &SourceSetup, value: &Value, saved: Saved, keys: Option<OldKeys>) -> Result<Self> {

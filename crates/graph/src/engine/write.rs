@@ -5,7 +5,7 @@ use crate::chunk::set_chunk_bytes;
 use crate::live::{Role, as_int};
 use crate::memory::{Dated, Memory, Rules, Taken};
 use crate::series::stamp;
-use crate::{Change, Provenance, Reading, Value, WaveTime, limits};
+use crate::{Change, Provenance, Reading, RuleSet, Value, WaveTime, limits};
 
 /// A source's memory, on a cache line with all else that a reading needs.
 #[repr(align(64))]
@@ -155,8 +155,14 @@ impl Engine {
     fn write_plain(&mut self, slot: u32, update: Reading<Value>) {
         let source = &mut self.sources[slot as usize];
         let date = if self.stamp == 0 { update.trusted_at_ms(self.time.time_ms) } else { Some(self.stamp) };
-        if date.is_none_or(|date| source.takes(update.key, date, self.dates.of(slot as usize))) {
+        if date.is_none_or(|date| source.takes(update.key, date, self.dates.of(slot as usize)).is_some()) {
             source.merge(update.key, &update.value);
+        } else if let Some(key) = source.date_key(update.key)
+            && self.stamp > 0
+            && self.board.rule_set > RuleSet::Two
+        {
+            let stamp = self.stamp;
+            self.remembered(slot).memory.note_outdone(key, stamp, &update.value);
         }
         if self.inlets[slot as usize].is_logged {
             self.board.log(slot, update.into());
@@ -197,8 +203,15 @@ impl Engine {
                 self.dates.note(slot, std::mem::take(&mut source.undated_keys));
                 self.dates.enter_notes(self.stamp);
             }
-            let dates = self.dates.of(slot as usize);
-            source.takes_reading(key, stamp(Some(at_ms), 0), dates, &mut self.memories[slot as usize].memory.newest_key)
+            let (dates, memory) = (self.dates.of(slot as usize), &mut self.memories[slot as usize].memory);
+            let replaced = source.takes_reading(key, stamp(Some(at_ms), 0), dates, &mut memory.newest_key);
+            if let Some(date) = replaced.filter(|&date| date % 2 == 1 || date == 0)
+                && self.board.rule_set > RuleSet::Two
+                && let Some(key) = source.date_key(key)
+            {
+                source.undated(key, date).iter().for_each(|value| memory.note_outdone(key, date, value));
+            }
+            replaced.is_some()
         }
     }
 

@@ -24,6 +24,9 @@ pub struct ChangePlan {
     pub retuned: Vec<String>,
     /// Those of `removed` and `replaced` that have state to lose: sources, and reactors with a saved field or keys.
     pub drops_state: Vec<String>,
+    /// The bills that stay and keep fewer past prices and amounts, since more now share the room.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub less_room: Vec<String>,
 }
 
 impl Graph {
@@ -39,6 +42,7 @@ impl Graph {
     pub(super) fn plan_by(&self, new: &Graph, namesakes: &[Option<SignalId>]) -> ChangePlan {
         let (mut plan, mut is_kept) = (ChangePlan::default(), vec![false; self.len()]);
         let mut has_namesake = is_kept.clone();
+        let has_less_room = new.rule_set() == self.rule_set() && new.dated_room() < self.dated_room();
         for (id, &namesake) in new.ids().zip(namesakes) {
             let name = || new.name(id).to_owned();
             namesake.into_iter().for_each(|old| has_namesake[old.index()] = true);
@@ -56,6 +60,8 @@ impl Graph {
                 false => tuning(self.setup(old)) != tuning(new.setup(id)),
             };
             plan.retuned.extend(is_retuned.then(name));
+            plan.less_room
+                .extend((has_less_room && !new.is_source(id) && new.read_over_time(id).next().is_some()).then(name));
         }
         for old in self.ids().filter(|old| !is_kept[old.index()]) {
             let name = || self.name(old).to_owned();
@@ -189,7 +195,7 @@ impl ChangePlan {
 impl fmt::Display for ChangePlan {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         const NAMES_SHOWN_MAX: usize = 10;
-        let Self { added, removed, replaced, migrated, rewired, retuned, drops_state } = self;
+        let Self { added, removed, replaced, migrated, rewired, retuned, drops_state, less_room } = self;
         let sorts = [
             ("add", added),
             ("remove", removed),
@@ -198,6 +204,7 @@ impl fmt::Display for ChangePlan {
             ("rewire", rewired),
             ("retune", retuned),
             ("drop the state of", drops_state),
+            ("shrink the room of", less_room),
         ];
         for (verb, names) in sorts.into_iter().filter(|(_, names)| !names.is_empty()) {
             let shown = names[..names.len().min(NAMES_SHOWN_MAX)].join(", ");

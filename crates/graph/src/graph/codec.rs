@@ -8,6 +8,7 @@ use super::packed::{NameReader, read_inputs};
 use super::remembering::Remembering;
 use super::section::{FoldedSection, add_run, each_setup};
 use super::tenures::Tenure;
+use super::untraced::Untraced;
 use super::{Merging, Setup, Signals, SourceSetup};
 use crate::zones::{Atlas, Zones};
 use crate::{Graph, GraphError, Kinds, Value};
@@ -49,6 +50,7 @@ pub struct Extras {
     formers: Vec<Former>,
     former_prices: FormerPrices,
     remembering: Remembering,
+    untraced: Option<Untraced>,
 }
 
 /// Stored, so variants may only be appended.
@@ -61,6 +63,7 @@ enum Extra {
     Remembering(Remembering),
     Stopped(u64),
     FormerPrices(FormerPrices),
+    Untraced(Untraced),
 }
 
 impl Default for Extras {
@@ -78,6 +81,7 @@ impl Extras {
             formers: Vec::new(),
             former_prices: Vec::new(),
             remembering: Vec::new(),
+            untraced: None,
         }
     }
 
@@ -94,9 +98,8 @@ impl Extras {
         let formers = (!self.formers.is_empty()).then(|| Extra::Formers(self.formers.clone()));
         let remembering = (!self.remembering.is_empty()).then(|| Extra::Remembering(self.remembering.clone()));
         let prices = (!self.former_prices.is_empty()).then(|| Extra::FormerPrices(self.former_prices.clone()));
-        for extra in
-            [zones, tenures, formers, prices, remembering, stopped_ms.map(Extra::Stopped), lineage].iter().flatten()
-        {
+        let (untraced, stopped) = (self.untraced.clone().map(Extra::Untraced), stopped_ms.map(Extra::Stopped));
+        for extra in [zones, tenures, formers, prices, remembering, untraced, stopped, lineage].iter().flatten() {
             crate::append::append(out, extra).expect("text and numbers encode");
         }
     }
@@ -113,6 +116,7 @@ impl Extras {
                 Extra::Formers(formers) => extras.formers = formers,
                 Extra::FormerPrices(prices) => extras.former_prices = prices,
                 Extra::Remembering(remembering) => extras.remembering = remembering,
+                Extra::Untraced(untraced) => extras.untraced = Some(untraced),
                 Extra::Stopped(stopped_ms) => extras.lineage.stopped_ms = Some(stopped_ms),
             }
         }
@@ -138,6 +142,7 @@ impl FoldedGraph {
             formers: self.extras.formers,
             former_prices: self.extras.former_prices,
             remembering: self.extras.remembering,
+            untraced: self.extras.untraced,
             ..graph
         }
         .with_lineage(self.extras.lineage))
@@ -184,6 +189,7 @@ impl Graph {
                 formers: self.formers.clone(),
                 former_prices: self.former_prices.clone(),
                 remembering: self.remembering.clone(),
+                untraced: self.untraced.clone(),
             },
         }
     }
@@ -243,8 +249,8 @@ impl Graph {
         if !encoded.inputs.is_empty() {
             return Err(damaged());
         }
-        let graph =
-            Graph { remembering: extras.remembering, ..assembly.finish()? }.with_former_prices(extras.former_prices);
+        let graph = Graph { remembering: extras.remembering, untraced: extras.untraced, ..assembly.finish()? }
+            .with_former_prices(extras.former_prices);
         Ok(graph.with_lineage(extras.lineage).with_tenures(extras.tenures).with_formers(extras.formers))
     }
 }

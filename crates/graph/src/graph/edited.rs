@@ -248,7 +248,7 @@ impl<'a> Draft<'a> {
         }
         graph.lineage.edits += u64::from(!plan.is_empty());
         graph = graph.with_formers_after(old, &plan).with_remembering_after(old, &namesakes);
-        graph = graph.with_former_prices_after(old, &namesakes);
+        graph = graph.with_former_prices_after(old, &namesakes).with_untraced_after(old, &namesakes);
         let is_listed = |name: &str| self.number(name).is_some_and(|number| self.entries.contains_key(&number));
         let doubted = Doubted::after(&graph, &plan, is_listed);
         match self.idle {

@@ -4,26 +4,33 @@ use crate::formula::{Formula, Leaf};
 use crate::{Change, Graph, Merge, RuleSet, SignalId, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Each is a reader and a source, rising.
-pub(super) type FormerPrices = Vec<(SignalId, SignalId)>;
+/// Each is a reader, a source, and how often that has left its price, rising.
+pub(super) type FormerPrices = Vec<(SignalId, SignalId, u64)>;
 
 impl Graph {
     /// Rising. One may have come back since.
     #[doc(hidden)]
     pub fn former_prices(&self, reader: SignalId) -> impl Iterator<Item = SignalId> + Clone {
-        let rest = &self.former_prices[self.former_prices.partition_point(|&(other, _)| other < reader)..];
-        rest.iter().take_while(move |&&(other, _)| other == reader).map(|&(_, source)| source)
+        self.stays(reader).map(|(source, _)| source)
     }
 
-    /// Those of a source's changes that such a reader gets, each marked with the source.
+    /// The same, each with how often it has left. Any earlier stay under its name was another source's.
+    pub(crate) fn stays(&self, reader: SignalId) -> impl Iterator<Item = (SignalId, u64)> + Clone {
+        let rest = &self.former_prices[self.former_prices.partition_point(|&(other, ..)| other < reader)..];
+        rest.iter().take_while(move |&&(other, ..)| other == reader).map(|&(_, source, stays)| (source, stays))
+    }
+
+    /// Those of a source's changes that such a reader gets, each marked with the source, and with its stays as `via`.
     #[doc(hidden)]
     pub fn as_former_price<'a>(
         &self,
+        reader: SignalId,
         source: SignalId,
         changes: impl Iterator<Item = &'a Change<Value>>,
     ) -> impl Iterator<Item = Change<Value>> {
         let origin = Some(Leaf::new(self.name(source), self.source_setup(source)).identity());
-        changes.filter(|change| change.at_ms.is_some()).map(move |change| Change { origin, ..change.clone() })
+        let via = self.stays(reader).find(|&(other, _)| other == source).map_or(0, |(_, stays)| stays);
+        changes.filter(|change| change.at_ms.is_some()).map(move |change| Change { origin, via, ..change.clone() })
     }
 
     /// It must have its [formers](super::formers).
@@ -47,19 +54,24 @@ impl Graph {
                     before.iter().enumerate().flat_map(|(port, &input)| &then(input) - &now(port)).collect()
                 }
             });
-            let kept = was.into_iter().flat_map(|was| old.former_prices(was)).filter_map(heir);
-            pairs.extend(kept.chain(left.iter().copied()).map(|source| (reader, source)));
+            let kept =
+                was.into_iter().flat_map(|was| old.stays(was)).filter_map(|(it, stays)| Some((heir(it)?, stays)));
+            pairs.extend(kept.chain(left.iter().map(|&it| (it, 1))).map(|(source, stays)| (reader, source, stays)));
         }
         self.with_former_prices(pairs)
     }
 
     pub(super) fn with_former_prices(self, mut former_prices: FormerPrices) -> Self {
-        former_prices.retain(|&(reader, source)| {
+        former_prices.retain(|&(reader, source, _)| {
             (self.source_count()..self.len()).contains(&reader.index())
                 && (self.is_source(source) && self.merge(source) != Merge::Sum)
         });
         former_prices.sort_unstable();
-        former_prices.dedup();
+        former_prices.dedup_by(|next, first| {
+            let is_same = (next.0, next.1) == (first.0, first.1);
+            first.2 = first.2.saturating_add(if is_same { next.2 } else { 0 });
+            is_same
+        });
         Self { former_prices, readers: Default::default(), ..self }
     }
 
@@ -67,8 +79,8 @@ impl Graph {
         Formula::of(self, input).iter().flat_map(Formula::sources).map(|(source, _)| source).collect()
     }
 
-    /// For a reader that is added now.
-    fn sources_that_have_left(&self, input: SignalId) -> BTreeSet<SignalId> {
+    /// For a reader that is added now. Each comes once for each stay.
+    fn sources_that_have_left(&self, input: SignalId) -> Vec<SignalId> {
         let formers = self.former_formulas(input).into_iter().map(|former| BTreeSet::from_iter(former.sources));
         let all = Vec::from_iter(formers.chain([self.sources_behind(input)]));
         all.windows(2).flat_map(|pair| &pair[0] - &pair[1]).collect()

@@ -60,6 +60,22 @@ impl Graph {
         formulas
     }
 
+    /// What is known of a formula before the last [untraced](super::untraced) edit, with the time of that.
+    /// A `last` source has its updates, whatever else it was. Any other old signal leaves nothing known.
+    pub(crate) fn untraced_formula(&self, id: SignalId) -> Option<(u64, Definition)> {
+        let Walk { mut terms, places, .. } = Walk::before(self, id, 0)?;
+        let mut until_ms = None;
+        for (member, place) in places {
+            let Some(time_ms) = self.untraced_until_ms(member) else { continue };
+            match &mut terms[place? as usize] {
+                SavedTerm::Source(leaf) if leaf.merge == Merge::Last => leaf.forget_initial(),
+                _ => return Some((time_ms, Definition::UNKNOWN)),
+            }
+            until_ms = Some(time_ms);
+        }
+        Some((until_ms?, Definition(terms)))
+    }
+
     /// The signals whose states tell these new reactors the past of the inputs that they read over time.
     #[doc(hidden)]
     pub fn witnesses(&self, new: &[SignalId]) -> BTreeSet<SignalId> {

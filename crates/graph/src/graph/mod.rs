@@ -24,6 +24,7 @@ mod setup;
 pub(crate) mod tables;
 pub mod tenures;
 pub(crate) mod totals;
+mod untraced;
 pub mod uses;
 mod wiring;
 
@@ -60,6 +61,7 @@ pub struct Graph {
     formers: Vec<formers::Former>,
     former_prices: former_prices::FormerPrices,
     remembering: remembering::Remembering,
+    untraced: Option<untraced::Untraced>,
     source_setups: Vec<SourceSetup>,
     has_only_int_sources: bool,
     setups: Vec<Setup>,
@@ -115,6 +117,7 @@ impl Graph {
             formers: Vec::new(),
             former_prices: Vec::new(),
             remembering: Vec::new(),
+            untraced: None,
             source_setups,
             has_only_int_sources,
             setups,

@@ -106,7 +106,8 @@ impl Graph {
     #[doc(hidden)]
     pub fn following(self, old: &Graph) -> Self {
         let namesakes = self.namesakes(old);
-        self.with_tenures_after(old, &namesakes).with_former_prices_after(old, &namesakes)
+        let graph = self.with_tenures_after(old, &namesakes).with_former_prices_after(old, &namesakes);
+        graph.with_untraced_after(old, &namesakes)
     }
 
     pub(super) fn with_tenures_after(self, old: &Graph, namesakes: &[Option<SignalId>]) -> Self {

@@ -11,6 +11,9 @@ pub(crate) struct Followed {
     pub shape: u64,
     /// It is a float that passes on all its growth, also while it is an error. So its rounded values add nothing.
     pub tells_all: bool,
+    /// An [untraced](super::untraced) edit may have put it in place of another input.
+    pub is_untraced: bool,
+    pub is_source: bool,
 }
 
 impl Graph {
@@ -20,7 +23,12 @@ impl Graph {
     }
 
     pub(crate) fn followed(&self, input: SignalId) -> Followed {
-        Followed { shape: self.shape(input), tells_all: self.value_type(input) == f64::TYPE && self.tells_all(input) }
+        Followed {
+            shape: self.shape(input),
+            tells_all: self.value_type(input) == f64::TYPE && self.tells_all(input),
+            is_untraced: self.untraced_until_ms(input).is_some(),
+            is_source: self.is_source(input),
+        }
     }
 
     fn tells_all(&self, id: SignalId) -> bool {

@@ -175,14 +175,54 @@ fn reactors_without_a_history_take_no_room_from_a_bill_with_dated_readings() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
 fn a_reading_that_is_seconds_late_finds_its_price_on_a_large_graph() {
     let mut signals = vec![source("p", "sum"), source("m", "last"), source("other", "last")];
     signals.extend([plain("price", "total", &["p"]), plain("bill", "bill", &["price", "m"])]);
     signals.extend((0..6000).map(|number| plain(&format!("r{number}"), "max", &["other"])));
     let mut rig = Rig::new(&signals);
     (0..1000).for_each(|step| _ = rig.write("p", 1).wave_without_failover(NOW + step * 10));
+    assert_eq!(rig.reading("m", 0, 5, Some(NOW + 10)).wave(NOW + 10_000).get("bill"), 10);
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_reading_that_is_seconds_late_finds_its_price_among_thousands_of_bills() {
+    let mut signals = vec![source("p", "sum"), source("m", "last"), source("other", "last")];
+    signals.extend([plain("price", "total", &["p"]), plain("bill", "bill", &["price", "m"])]);
+    signals.extend((0..6000).map(|number| plain(&format!("r{number}"), "bill", &["other", "other"])));
+    let mut rig = Rig::new(&signals);
+    (0..1000).for_each(|step| _ = rig.write("p", 1).wave_without_failover(NOW + step * 10));
     assert_eq!(rig.reading("m", 0, 5, Some(NOW + 10)).wave(NOW + 10_000).get("bill"), 10, "a known issue");
+}
+
+#[test]
+fn a_plan_names_the_bills_that_lose_room() {
+    let of = |bills: usize, sums: usize| {
+        let bills = (0..bills).map(|number| plain(&format!("b{number}"), "bill", &["m", "m"]));
+        let sums = (0..sums).map(|number| plain(&format!("s{number}"), "sum", &["m"]));
+        graph(&Kinds::standard(), &Vec::from_iter(bills.chain(sums).chain([source("m", "last")]))).unwrap()
+    };
+    assert!(of(2, 1).plan_change(&of(16, 100)).less_room.is_empty());
+    assert!(of(2, 1).plan_change(&of(17, 1)).to_string().ends_with("shrink the room of 2: b0, b1\n"));
+}
+
+#[test]
+fn a_source_prices_its_own_stays_and_not_those_of_a_removed_namesake() {
+    let signals = |price, has_spot: bool| {
+        let others =
+            [json!({"name": "fixed", "initial": 30}), source("m", "last"), plain("bill", "bill", &[price, "m"])];
+        Vec::from_iter(others.into_iter().chain(has_spot.then(|| source("spot", "last"))))
+    };
+    let mut rig = Rig::new(&signals("spot", true));
+    rig.reading("spot", 0, 10, Some(NOW - HOUR))
+        .write("m", 5)
+        .wave(NOW)
+        .edit_to(&signals("fixed", false))
+        .wave(NOW + 1);
+    for at_ms in [NOW + 2, NOW + 4] {
+        rig.edit_to(&signals("spot", true)).write("m", 1).wave(at_ms).edit_to(&signals("fixed", true)).wave(at_ms + 1);
+    }
+    assert_eq!(rig.reading("spot", 0, 900, Some(NOW - HOUR)).wave(NOW + 9).get("bill"), 50 + 2 * 900);
 }
 
 #[test]

@@ -95,12 +95,64 @@ fn a_later_bill_does_not_take_the_present_value_of_a_price_with_state_for_its_pa
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
 fn a_later_bill_knows_of_an_undated_price_between_two_dated_ones() {
     let mut rig = Rig::new(&weighted(1, false));
     rig.reading("spot", 0, 10, Some(NOW - HOUR)).write("spot", 20).wave(NOW);
     rig.reading("spot", 0, 30, Some(NOW + HOUR)).wave(NOW + HOUR).edit_to(&weighted(1, true));
-    assert_ne!(rig.reading("m", 0, 1, Some(NOW + 1)).wave(NOW + HOUR).get("bill"), 10, "a known issue");
+    assert_eq!(rig.reading("m", 0, 1, Some(NOW + 1)).wave(NOW + HOUR).get("bill"), 20);
+}
+
+#[test]
+fn a_later_bill_is_right_or_unknown_however_dated_and_undated_prices_mix() {
+    for seed in 0..400 {
+        let mut random = rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(seed);
+        let (merge, sort) = (["last", "sum_by_key"][seed as usize % 2], ["int", "float"][seed as usize / 2 % 2]);
+        let mut signals = vec![json!({"name": "spot", "merge": merge, "type": sort}), source("m", "last")];
+        signals.push(plain("first", "bill", &["spot", "m"]));
+        let (mut rig, mut undated_ms) = (Rig::new(&signals), 0);
+        for now_ms in (NOW..).step_by(10_000).take(12) {
+            let at_ms = random.random_ratio(3, 4).then(|| now_ms + random.random_range(0..60_000) - 30_000);
+            let value = [0, 7, 20, 1_i64 << 40][random.random_range(0..4)];
+            rig.reading("spot", [0, 0, 1, 99][random.random_range(0..4)], value, at_ms).wave(now_ms);
+            undated_ms = if at_ms.is_none() { now_ms } else { undated_ms };
+        }
+        signals.push(plain("later", "bill", &["spot", "m"]));
+        rig.edit_to(&signals);
+        for at_ms in (0..30).rev().map(|step| NOW + step * 5000) {
+            let later = rig.reading("m", 0, 1, Some(at_ms)).wave(NOW + HOUR).get("later");
+            assert!(later == rig.get("first") || (at_ms < undated_ms && later["error"].is_string()), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn an_estimate_gives_way_to_a_late_price_and_is_taken_back_at_what_it_cost() {
+    let signals = |bill: Option<Json>| {
+        let sources = [json!({"name": "spot", "remember": 2}), source("m", "last")];
+        Vec::from_iter(sources.into_iter().chain(bill.map(|params| reactor("bill", "bill", &["spot", "m"], params))))
+    };
+    let (at_ms, now_ms) = (NOW + 5 * HOUR + 7, NOW + 50 * HOUR);
+    for (first, has_price) in
+        [(json!({}), true), (json!({"fallback_price": 30}), true), (json!({"fallback_price": 30}), false)]
+    {
+        let mut rig = Rig::new(&signals(None));
+        [0, 1, 10, 11].into_iter().for_each(|hour| _ = rig.reading("spot", 0, 20, Some(NOW + hour * HOUR)));
+        rig.wave(now_ms).edit_to(&signals(Some(first))).reading("m", 0, 100, Some(at_ms)).wave(now_ms);
+        if has_price {
+            rig.reading("spot", 0, 90, Some(at_ms)).wave(now_ms);
+        }
+        rig.edit_to(&signals(Some(json!({"fallback_price": 40})))).wave(now_ms);
+        assert_eq!(rig.get("bill"), if has_price { 9000 } else { 3000 });
+        assert_eq!(rig.reading("m", 0, 0, Some(at_ms)).wave(now_ms).get("bill"), 0);
+    }
+}
+
+#[test]
+fn a_later_bill_knows_of_an_undated_price_before_the_first_dated_one() {
+    let mut rig = Rig::new(&weighted(1, false));
+    rig.write("spot", 20).wave(NOW).reading("spot", 0, 30, Some(NOW + HOUR)).wave(NOW + HOUR);
+    rig.edit_to(&weighted(1, true));
+    assert_eq!(rig.reading("m", 0, 1, Some(NOW + 1)).wave(NOW + HOUR).get("bill"), 20);
 }
 
 #[test]
@@ -112,4 +164,19 @@ fn many_later_bills_take_few_definitions_each() {
     let bytes = rig.edit_to(&signals).engine.save().iter().map(|(_, state)| state.bytes()).max().unwrap();
     assert!(bytes < 1000, "{bytes} bytes");
     assert_eq!(rig.reading("m", 0, 1, Some(NOW + 95)).wave(NOW + HOUR).get("bill"), 950);
+}
+
+#[test]
+fn a_sources_past_is_put_together_once_for_all_bills() {
+    let signals = |price, bills| {
+        let bills = (0..bills).map(|number| plain(&format!("b{number}"), "bill", &[price, "m"]));
+        Vec::from_iter(["fixed", "spot", "m"].map(|name| source(name, "last")).into_iter().chain(bills))
+    };
+    for before in [0, 20] {
+        let mut rig = Rig::new(&signals("fixed", before));
+        (0..4000).for_each(|step| _ = rig.reading("spot", 0, step, Some(NOW - step * HOUR)));
+        let saved = rig.wave(NOW).edit_to(&signals("spot", 20)).engine.save();
+        let places = Vec::from_iter(saved[3..].iter().map(|(_, state)| state.chunks[0].pieces()[0].as_ptr()));
+        assert_eq!(places, [places[0]; 20], "they share the bytes");
+    }
 }

@@ -44,8 +44,13 @@ fn old_graph(signals: &[Json]) -> Graph {
 
 /// Saves and restores once more before the next wave, as a restore from a backup does.
 fn raise(rig: &mut Rig) -> &mut Rig {
+    raise_after_edits(rig, None)
+}
+
+fn raise_after_edits(rig: &mut Rig, edited_ms: Option<u64>) -> &mut Rig {
     let old = rig.engine.graph();
-    let new = std::sync::Arc::new(Graph::decode(&old.encode(), old.kinds()).unwrap().raised(rig.time_ms));
+    let copy = Graph::decode(&old.encode(), old.kinds()).unwrap();
+    let new = std::sync::Arc::new(copy.last_edited_by(edited_ms).raised(rig.time_ms));
     rig.switch_to(new.clone()).switch_to(new)
 }
 
@@ -187,15 +192,13 @@ fn a_late_price_of_a_diamond_leaves_no_amount_from_before_the_upgrade_unnoticed(
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
 fn a_late_price_of_a_diamond_reaches_amounts_that_had_cost_nothing() {
     let mut rig = diamond();
     raise(rig.write("meter", 5).wave(NOW + 2000)).wave(NOW + HOUR);
-    assert_ne!(price(&mut rig, 40, Some(NOW)).wave(NOW + HOUR).get("bill"), 0, "a known issue");
+    assert!(price(&mut rig, 40, Some(NOW)).wave(NOW + HOUR).error("bill").contains("fallback_price"));
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
 fn a_period_that_rule_set_two_rewired_in_an_error_counts_only_growth() {
     let reading = |input| {
         let today = reactor("today", "so_far", &[input], json!({"zone": "UTC", "period": "day"}));
@@ -203,7 +206,64 @@ fn a_period_that_rule_set_two_rewired_in_an_error_counts_only_growth() {
     };
     let mut rig = Rig::of(reading("old"));
     raise(rig.write("old", 1000).wave(NOW).switch_to(reading("new").into()).wave(NOW + 1)).wave(NOW + 2);
-    assert_eq!(rig.write("new", 3).wave(NOW + 3).get("today"), 1000, "a known issue");
+    assert_eq!(rig.write("new", 3).wave(NOW + 3).get("today"), 1000);
+}
+
+#[test]
+fn a_period_that_rule_set_two_may_have_rewired_in_an_error_names_both_amounts() {
+    let reading = |input| {
+        let hourly = |kind| reactor(kind, kind, &[input], json!({"zone": "UTC", "period": "hour"}));
+        let sum = reactor("sum", "sum", &["new"], json!({}));
+        let new = json!({"name": "new", "starts_empty": true});
+        old_graph(&[source("old", "last"), new, sum, hourly("so_far"), hourly("close")])
+    };
+    let mut rig = Rig::of(reading("old"));
+    rig.write("old", 1000).wave(NOW).switch_to(reading("sum").into()).wave(NOW + 1);
+    raise_after_edits(&mut rig, Some(NOW + 1)).wave(NOW + 2).write("new", 3).wave(NOW + 3);
+    let both = "has 1004 if an edit gave it that input during the error, and else 7";
+    assert!(rig.write("new", 7).wave(NOW + 4).error("so_far").ends_with(both));
+    assert!(rig.write("new", 9).wave(NOW + HOUR).error("close").ends_with(both));
+    assert_eq!([&rig.get("so_far"), &rig.wave(NOW + 2 * HOUR).get("close")["amount"]], [2, 2]);
+}
+
+#[test]
+fn a_period_of_a_graph_that_was_never_edited_goes_on_through_an_error_at_the_upgrade() {
+    let today = reactor("today", "so_far", &["sum"], json!({"zone": "UTC", "period": "day"}));
+    let sum = reactor("sum", "sum", &["a", "b"], json!({}));
+    let mut rig = Rig::of(old_graph(&[source("a", "last"), source("b", "last"), sum, today]));
+    raise(rig.write("a", 10).wave(NOW).write("b", i64::MAX).wave(NOW + 1)).wave(NOW + 2);
+    assert_eq!(rig.write("b", 5).wave(NOW + 3).get("today"), 15);
+}
+
+#[test]
+fn a_later_bill_is_unknown_only_where_an_edit_by_rule_set_two_may_have_changed_its_price() {
+    let rate = |name| reactor(name, "tariff", &[], json!({"zone": "UTC", "price": 30}));
+    let old = [source("spot", "last"), json!({"name": "fee", "initial": 30}), source("m", "last"), rate("rate")];
+    let added = [rate("copy"), source("other", "last"), reactor("twice", "sum", &["spot", "spot"], json!({}))];
+    let cases = [("rate", None), ("fee", None), ("spot", Some(10)), ("twice", Some(20)), ("copy", Some(30))];
+    for (price, before) in cases.into_iter().chain([("other", Some(10))]) {
+        for edited_ms in [None, Some(NOW)] {
+            let mut rig = Rig::of(old_graph(&old));
+            let mut signals = [&old[..], &added].concat();
+            raise_after_edits(rig.wave(NOW + HOUR), edited_ms).wave(NOW + HOUR).edit_to(&signals).wave(NOW + HOUR);
+            signals.push(reactor("bill", "bill", &[price, "m"], json!({})));
+            rig.edit_to(&signals).reading("spot", 0, 10, Some(NOW - HOUR)).reading("other", 0, 10, Some(NOW - HOUR));
+            let each = rig.reading("m", 0, 1, Some(NOW)).wave(NOW + HOUR).get("bill").as_i64().unwrap();
+            let both = rig.reading("m", 0, 1, Some(NOW - 1)).wave(NOW + HOUR).get("bill").as_i64();
+            assert_eq!(both, before.or(edited_ms.is_none().then_some(30)).map(|it| it + each), "{price}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_later_bill_knows_of_an_undated_price_that_rule_set_two_replaced() {
+    let mut signals = vec![source("spot", "last"), source("m", "last")];
+    let mut rig = Rig::of(old_graph(&signals));
+    signals.push(reactor("bill", "bill", &["spot", "m"], json!({})));
+    rig.reading("spot", 0, 10, Some(NOW - HOUR)).write("spot", 20).wave(NOW);
+    raise(rig.reading("spot", 0, 30, Some(NOW + HOUR)).wave(NOW + HOUR)).wave(NOW + HOUR).edit_to(&signals);
+    assert_ne!(rig.reading("m", 0, 1, Some(NOW + 1)).wave(NOW + HOUR).get("bill"), 10, "a known issue");
 }
 
 #[test]

@@ -37,6 +37,8 @@ struct Rare {
     last_key: u64,
     /// It is a `last` source, and has had an undated update whose key is not 0.
     mixes_keys: bool,
+    /// The rank and the value of each key's last undated update, from its first reading on.
+    undated: BTreeMap<u64, (u64, i64)>,
 }
 
 enum Total {
@@ -91,6 +93,10 @@ impl Merger {
         if self.merge == Merge::Last && update.key != 0 {
             self.rare.get_or_insert_default().mixes_keys = true;
         }
+        if let Some(rare) = &mut self.rare {
+            let key = if self.merge == Merge::Last { 0 } else { update.key };
+            rare.undated.insert(key, (2 * time.time_ms + 1, number(&update.value)));
+        }
         // An undated update ranks just above a reading of its wave's time.
         self.apply(update.key, &update.value, 2 * time.time_ms + 1);
         if self.is_watched {
@@ -108,7 +114,7 @@ impl Merger {
         self.rare.as_ref().map(|rare| &rare.known)
     }
 
-    /// The moment, the key and the value of each reading that it knows, and of each latest update.
+    /// The moment, the key and the value of each reading that it knows, of each latest update, and of each last undated one.
     pub fn remembered(&self) -> Vec<((Moment, u64), i64)> {
         let large_keys = self.rare.iter().flat_map(|rare| rare.large_keys.iter().map(|(&key, latest)| (key, latest)));
         let keys = (0..).zip(&self.small_keys).chain(large_keys).map(|(key, it)| (it.rank, key, it.bits as i64));
@@ -116,7 +122,8 @@ impl Merger {
         let last = if let Total::Last(last) = &self.total { Some((self.rank, last_key, number(last))) } else { None };
         let readings = self.known().into_iter().flat_map(Known::readings);
         let all = readings.map(|(key, at_ms, value)| (2 * at_ms, key, number(value))).chain(keys).chain(last);
-        all.filter(|&(rank, ..)| rank > 0).map(|(rank, key, value)| (((rank / 2, rank % 2), key), value)).collect()
+        let undated = self.rare.iter().flat_map(|rare| &rare.undated).map(|(&key, &(rank, value))| (rank, key, value));
+        all.chain(undated).filter(|&(rank, ..)| rank > 0).map(|(rank, key, value)| (((rank / 2, rank % 2), key), value)).collect()
     }
 
     /// What a new reader of meters goes on from: the last eight updates of each key that are known, by key and time.
@@ -150,6 +157,12 @@ impl Merger {
         };
         *news.count += u64::from(old.is_none());
         *news.sum += i128::from(number(new)) - i128::from(old.as_ref().map_or(0, number));
+        let standing = match &self.total {
+            Total::Last(last) => Some((0, (self.rank, number(last)))),
+            _ if self.merge == Merge::SumByKey => Some(*self.latest(*key)).map(|it| (*key, (it.rank, it.bits as i64))),
+            _ => None,
+        };
+        self.rare.get_or_insert_default().undated.extend(standing.filter(|(_, (rank, _))| rank % 2 == 1));
         self.apply(*key, new, 2 * at_ms);
         news.changes.push(change);
     }

@@ -81,7 +81,7 @@ impl Reactor {
             Self::Foreign(instance) => {
                 instance.amend(signals.amends_of(id));
                 for source in graph.former_prices(id) {
-                    instance.amend_prices(graph.as_former_price(source, signals.changes[source.index()].iter()));
+                    instance.amend_prices(graph.as_former_price(id, source, signals.changes[source.index()].iter()));
                 }
                 instance.step(signals.wave, signals.time, graph.inputs(id).iter().map(|&input| signals.seen(input)));
                 passed.extend_from_slice(instance.passed_on());

@@ -1,9 +1,9 @@
 //! A history that begins after its input did.
 
 use super::{End, History};
+use crate::author::ports::reads::OverTime;
 use crate::formula::{Definition, Formula};
-use crate::{Change, Value};
-use std::collections::BTreeMap;
+use crate::{Data, InputView};
 
 /// What the graph and the states tell a new reader of an input's past.
 #[derive(Default)]
@@ -12,8 +12,6 @@ pub(crate) struct Earlier {
     pub ended: Vec<(u64, Definition)>,
     /// One that ends with the next wave.
     pub undated: Option<Definition>,
-    /// What the sources of those and of the present one remember, by the hashes of their names.
-    pub readings: BTreeMap<u64, Vec<Change<Value>>>,
     /// It has shown other values, which only the waves could tell.
     pub lacks_waves: bool,
 }
@@ -32,25 +30,19 @@ impl Earlier {
 impl History {
     /// Goes through the definitions as a reader would have that was there all the time.
     #[cold]
-    pub(super) fn begin_with(&mut self, earlier: &Earlier, formula: Option<&Formula>, room: usize) {
-        let present = formula.map(Formula::definition);
+    pub(super) fn begin_with<T: Data>(&mut self, earlier: &Earlier, input: &InputView<T, OverTime>, room: usize) {
+        let present = input.formula().map(Formula::definition);
         let definitions = earlier.ended.iter().map(|(_, it)| it).chain(earlier.undated.as_ref().or(present.as_ref()));
         let starts = [None].into_iter().chain(earlier.ended.iter().map(|&(end_ms, _)| Some(end_ms)));
+        // One that is blank lacks nothing.
+        self.past();
         for (start_ms, definition) in starts.zip(definitions) {
-            self.recall_lacking(definition, earlier, room);
+            self.recall_lacking(definition.leaves(), input);
             match start_ms {
                 Some(time_ms) => self.past().begin_era(Some(definition.clone()), End { time_ms, old_wave: None }, room),
                 None => self.past().eras.present = Some(definition.clone()),
             }
         }
-        present.iter().for_each(|present| self.recall_lacking(present, earlier, room));
-    }
-
-    fn recall_lacking(&mut self, definition: &Definition, earlier: &Earlier, room: usize) {
-        for leaf in definition.leaves() {
-            if self.is_blank() || self.lacks(leaf) {
-                self.recall(leaf, &earlier.readings[&leaf.name_hash], room);
-            }
-        }
+        self.recall_lacking(present.iter().flat_map(Definition::leaves), input);
     }
 }

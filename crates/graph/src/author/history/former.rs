@@ -44,7 +44,7 @@ impl Past {
                 let hash = stay_hash(source, era.end_ms);
                 Some((era.definition.as_ref()?.leaves().find(|leaf| leaf.name_hash == hash)?.clone(), era.end_ms))
             });
-            for (leaf, end_ms) in Vec::from_iter(stays) {
+            for (leaf, end_ms) in Vec::from_iter(stays.take(change.via as usize)) {
                 let mut own = Shift::default();
                 self.note(&leaf, change, wave, &mut own);
                 own.dated.into_iter().for_each(|times| shift.widen(at_ms, end_ms.min(*times.end())));

@@ -7,8 +7,8 @@ use crate::series::time_of;
 use crate::{Data, InputView, Wave};
 
 impl History {
-    pub(crate) fn has_met_a_date(&self) -> bool {
-        self.past.as_ref().is_some_and(|past| past.has_met_a_date)
+    pub(crate) fn is_by_waves(&self) -> bool {
+        self.past.as_ref().is_none_or(|past| past.eras.present.is_none())
     }
 
     /// If this wave has made the input a formula, though the graph is the same, lets that hold for earlier times too.

@@ -69,7 +69,7 @@ struct Ledger<N: Number> {
     held_ms: Option<u64>,
     /// A time for which it needed what it had forgotten. While there is one, the bill is unknown.
     unknown_ms: Option<u64>,
-    /// The amounts whose price is forgotten, by the start of their quarter hour.
+    /// The amounts whose price is forgotten, by their time. Beyond its room and by rule set two, by their quarter hour.
     priceless: BTreeMap<u64, N::Sum>,
 }
 
@@ -100,6 +100,7 @@ struct Pricing<'a, N: Number> {
     now_ms: u64,
     behind_ms: i64,
     rule_set: RuleSet,
+    dated_room: usize,
     growth: &'a mut Growing<N>,
     /// The last run of errors that it has walked through, and the price at its end.
     errors: Option<(Range<u64>, Option<Result<N>>)>,
@@ -136,6 +137,7 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
             now_ms: wave.time_ms(),
             behind_ms,
             rule_set: wave.rule_set(),
+            dated_room: wave.dated_room,
             growth: &mut growth,
             errors: None,
             last: None,
@@ -205,6 +207,10 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
 
     fn history(&mut self) -> Option<&mut History> {
         Some(&mut self.prices)
+    }
+
+    fn note_no_amounts(&mut self) {
+        self.by_rule_set_two.iter_mut().for_each(|charged| charged.has_any = false);
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
@@ -309,10 +315,14 @@ impl<N: Number> Ledger<N> {
         let behind_ms = if is_dated { 0 } else { pricing.behind_ms };
         let mut entry = Entry { value, price: None, is_taken_back, is_dated, behind_ms };
         let Some(price) = pricing.price_at(at_ms, entry.date_ms(at_ms)) else {
-            return self.keep_priceless(at_ms, &entry);
+            return self.keep_priceless(at_ms, &entry, pricing);
         };
         entry.is_dated |= pricing.has_borrowed_ahead(at_ms);
-        pricing.charge(at_ms, &mut entry, price.ok());
+        self.enter(at_ms, entry, price.ok(), pricing);
+    }
+
+    fn enter(&mut self, at_ms: u64, mut entry: Entry<N>, price: Option<N>, pricing: &mut Pricing<N>) {
+        pricing.charge(at_ms, &mut entry, price);
         self.hold_if_unpriced(at_ms, &entry);
         if entry.price.is_none() || !pricing.settled().contains(&at_ms) {
             self.entries.push(at_ms, entry);
@@ -328,22 +338,31 @@ impl<N: Number> Ledger<N> {
     }
 
     #[cold]
-    fn keep_priceless(&mut self, at_ms: u64, entry: &Entry<N>) {
+    fn keep_priceless(&mut self, at_ms: u64, entry: &Entry<N>, pricing: &Pricing<N>) {
         let (at_ms, Entry { value, is_taken_back, .. }) = (entry.date_ms(at_ms), *entry);
         if value != N::default() {
             self.unknown_ms.get_or_insert(at_ms);
-            let sum = self.priceless.entry(at_ms - at_ms % QUARTER_HOUR_MS).or_default();
+            let has_room = self.priceless.len() < pricing.dated_room || self.priceless.contains_key(&at_ms);
+            let step_ms = if has_room && pricing.rule_set > RuleSet::Two { 1 } else { QUARTER_HOUR_MS };
+            let sum = self.priceless.entry(at_ms - at_ms % step_ms).or_default();
             Amount { at_ms: None, value, is_taken_back }.add_to(sum);
         }
     }
 
     /// Amounts whose price is forgotten get this one. Those that are forgotten themselves keep the one they had.
-    fn estimate(&mut self, price: N, pricing: &mut Pricing<N>) {
+    fn estimate(&mut self, fallback: N, pricing: &mut Pricing<N>) {
         self.unknown_ms = None;
         for (at_ms, sum) in std::mem::take(&mut self.priceless) {
             for value in parts(sum) {
                 let mut entry = Entry { value, price: None, is_taken_back: false, is_dated: true, behind_ms: 0 };
-                pricing.charge(at_ms, &mut entry, Some(price));
+                if pricing.rule_set == RuleSet::Two {
+                    pricing.charge(at_ms, &mut entry, Some(fallback));
+                    continue;
+                }
+                // The price may have come since. If not, a correction must cost what the amount did that it takes back.
+                let same_time = self.entries.range((at_ms, 0)..=(at_ms, u32::MAX)).find_map(|(_, it)| it.price);
+                let price = pricing.price_at(at_ms, at_ms).map_or(same_time.or(Some(fallback)), Result::ok);
+                self.enter(at_ms, entry, price, pricing);
             }
         }
     }
@@ -404,7 +423,7 @@ impl<N: Number> Ledger<N> {
                     }
                 }
                 (None, None) => {
-                    self.keep_priceless(at_ms, &entry);
+                    self.keep_priceless(at_ms, &entry, pricing);
                     self.entries.remove(place);
                 }
                 (None, _) if at_ms >= changed_ms => _ = self.unknown_ms.get_or_insert(at_ms),

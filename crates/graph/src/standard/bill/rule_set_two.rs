@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Charged {
-    has_any: bool,
+    /// Amounts that cost nothing leave no trace in a bill, so only its meters can tell that it had none.
+    pub has_any: bool,
     /// The time of its last run in this program, or 0. Format 2 did not keep it.
     last_ms: u64,
 }
@@ -14,8 +15,7 @@ pub(super) struct Charged {
 impl<N: Number, P> Bill<N, P> {
     #[cold]
     pub(super) fn note_rule_set_two(&mut self, last_ms: u64) {
-        let has_any = self.owed != N::Sum::default() || self.prices.has_met_a_date();
-        self.by_rule_set_two = Some(Charged { has_any, last_ms });
+        self.by_rule_set_two = Some(Charged { has_any: true, last_ms });
     }
 
     /// It kept no amounts for such a price, so all up to the stop count as forgotten.

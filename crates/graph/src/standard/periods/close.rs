@@ -58,7 +58,7 @@ where
         }
         // Periods take turns, so that none waits for ever behind older ones that keep changing.
         let mut turn_ms = if self.pending.is_empty() { 0 } else { self.closed.end_ms + 1 };
-        let (dated, undated) = self.growth.follow(&total, wave.rule_set());
+        let (dated, undated) = self.growth.follow(&total, wave);
         if undated != N::Sum::default() {
             self.add(now_ms.max(self.first_ms), &undated, &mut next, calendar)?;
         }
@@ -92,7 +92,8 @@ where
         self.next = Some(next);
         wave.wake_at_clock(if self.pending.is_empty() { next.1 } else { 0 });
         let Statement { start_ms, end_ms, amount } = &self.closed;
-        Ok(Closing { start_ms: *start_ms, end_ms: *end_ms, amount: amount.get()?, revision: self.revision })
+        let amount = self.growth.amount_of(*start_ms..*end_ms, amount)?;
+        Ok(Closing { start_ms: *start_ms, end_ms: *end_ms, amount, revision: self.revision })
     }
 
     fn set_aside(&self) -> Option<&SetAside> {

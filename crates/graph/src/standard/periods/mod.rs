@@ -6,10 +6,11 @@ use super::calendar::{Period, QUARTER_HOUR_MS, Zone};
 use super::growing::ByDate;
 use super::saved_as;
 use crate::graph::totals::Followed;
-use crate::{Custom, ExactSum, Feeds, Input, Number, Reactor, Result, RuleSet, View, Wave};
+use crate::{Custom, Error, ExactSum, Feeds, Input, Number, Reactor, Result, RuleSet, View, Wave};
 pub use close::Close;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// `so_far` keeps this many other periods: those just ahead, and those that come back if the clocks were wrong.
 const OTHER_PERIODS_MAX: usize = 64;
@@ -96,6 +97,10 @@ struct Growth<N: Number> {
     input: Option<(String, u64)>,
     /// `last_good` is from a wave of rules 2, by which a float did not pass on all its growth.
     is_from_rule_set_two: bool,
+    /// `last_good` may be of another input, which rules 2 left while this one showed an error.
+    may_be_rewired: bool,
+    /// What it then counted as growth, which may be the step between the two, and when by the clocks.
+    doubted: Option<(u64, N::Sum)>,
 }
 
 /// The fields of a [`Growth`] in format 2.
@@ -111,20 +116,31 @@ impl<N: Number> Growth<N> {
     }
 
     /// Starts afresh on another input, whose values say nothing of the last one's. Gives what was left to those.
-    fn leave_for(&mut self, name: &str, shape: u64) -> N::Sum {
+    fn leave_for(&mut self, total: &View<Input<N>>) -> N::Sum {
+        let (name, Followed { shape, is_untraced, is_source, .. }) = (total.name(), total.followed());
         let input = || Some((name.to_owned(), shape));
         match &self.input {
-            None => (self.input, self.is_from_rule_set_two) = (input(), self.last_good.is_some()),
+            // A source that has never had a value did not give the last one.
+            None if is_source && total.previous().is_err_and(|error| error.is_for_lack()) => {
+                *self = Self { input: input(), ..Self::default() };
+            }
+            None => {
+                (self.input, self.is_from_rule_set_two) = (input(), self.last_good.is_some());
+                self.may_be_rewired = is_untraced && self.last_good.is_some() && total.previous().is_err();
+            }
             Some(known) if known.0 == name && known.1 == shape => {}
-            Some(_) => return std::mem::replace(self, Self { input: input(), ..Self::default() }).deferred,
+            Some(_) => {
+                let fresh = Self { input: input(), doubted: self.doubted.take(), ..Self::default() };
+                return std::mem::replace(self, fresh).deferred;
+            }
         }
         N::Sum::default()
     }
 
     /// This wave's growth by date, and what has none.
-    fn follow(&mut self, total: &View<Input<N>>, rule_set: RuleSet) -> (Vec<(u64, N::Sum)>, N::Sum) {
-        let Followed { shape, tells_all } = total.followed();
-        let left = if rule_set == RuleSet::Two { N::Sum::default() } else { self.leave_for(total.name(), shape) };
+    fn follow(&mut self, total: &View<Input<N>>, wave: &Wave<PeriodParams>) -> (Vec<(u64, N::Sum)>, N::Sum) {
+        let (rule_set, tells_all) = (wave.rule_set(), total.followed().tells_all);
+        let left = if rule_set == RuleSet::Two { N::Sum::default() } else { self.leave_for(total) };
         let before = total.previous().ok().or(self.last_good).filter(|_| !total.has_jumped());
         self.last_good = total.value().ok().or(before);
         let (mut sums, mut has_told) = (ByDate::new(if rule_set == RuleSet::Two { 1 } else { QUARTER_HOUR_MS }), false);
@@ -145,17 +161,38 @@ impl<N: Number> Growth<N> {
             undated.add_sum(&std::mem::take(&mut self.deferred));
         }
         let Ok(now) = total.value() else { return (dated, undated) };
-        let told = std::mem::take(&mut self.told);
-        self.deferred = N::Sum::default();
+        let (told, deferred) = (std::mem::take(&mut self.told), std::mem::take(&mut self.deferred));
+        let may_be_rewired = std::mem::take(&mut self.may_be_rewired);
         // Two floats differ by their rounding too, which is no growth.
         let has_told_all = !std::mem::take(&mut self.is_from_rule_set_two) && tells_all;
         let may_have_more = if total.previous().is_err() { !has_told_all } else { !has_told };
         if let Some(before) = before.filter(|_| N::IS_EXACT || may_have_more) {
-            undated.add(now);
-            undated.remove(before);
-            undated.remove_sum(&told);
+            let mut step = N::Sum::default();
+            step.add(now);
+            step.remove(before);
+            step.remove_sum(&told);
+            undated.add_sum(&step);
+            if may_be_rewired && step != deferred {
+                step.remove_sum(&deferred);
+                self.doubted = Some((wave.clock_ms(), step));
+            }
         }
         (dated, undated)
+    }
+
+    /// The amount of a period, unless that has the doubted growth.
+    fn amount_of(&self, times: Range<u64>, amount: &N::Sum) -> Result<N> {
+        let Some((_, step)) = self.doubted.as_ref().filter(|(at_ms, _)| times.contains(at_ms)) else {
+            return amount.get();
+        };
+        let mut less = amount.clone();
+        less.remove_sum(step);
+        let [with, without] = [amount.get()?.into_value()?, less.get()?.into_value()?];
+        let end = jiff::Timestamp::from_millisecond(times.end as i64).unwrap_or_default();
+        Err(Error::new(format!(
+            "unknown, since its input showed an error at the upgrade from an earlier release; \
+             the period to {end} has {without} if an edit gave it that input during the error, and else {with}"
+        )))
     }
 }
 
@@ -190,7 +227,7 @@ impl<N: Number> Reactor for SoFar<N> {
             self.amount = self.others.remove(&self.end_ms).unwrap_or_default();
         }
         wave.wake_at_clock(self.end_ms);
-        let (dated, undated) = self.growth.follow(&total, wave.rule_set());
+        let (dated, undated) = self.growth.follow(&total, wave);
         self.amount.add_sum(&undated);
         for (at_ms, growth) in dated {
             match calendar.end_of(at_ms)? {
@@ -202,7 +239,7 @@ impl<N: Number> Reactor for SoFar<N> {
             self.others.pop_first();
         }
         total.check()?;
-        self.amount.get()
+        self.growth.amount_of(self.start_ms..self.end_ms, &self.amount)
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {

@@ -1,0 +1,17 @@
+# A later bill missed an edit by 7880328
+
+**Found by** a model tester of the fixes.
+
+**How it showed.** 7880328 retuned a tariff from 10 to 30. A bill that was added after the upgrade charged 30 for a reading from before the retune.
+
+**Cause.** 7880328 kept no earlier definitions in the graph, so the graph of the upgrade passed for that of all earlier times.
+
+**Fix.** A checkpoint tells whether the cluster has had another program or came from a backup, and the first checkpoint after that gives a time. The upgrade notes that time in the graph, and edits carry along which signals are that old.
+Before that time, a later bill knows nothing of an old reactor or `sum_by_key` source, and of an old `last` source only its updates. A cluster that was never changed, and signals that are added later, lose nothing.
+
+**Ruled out.** An older bill of the same price has its earlier definitions, but nothing tells that it read that price all the time. An error for all times before the upgrade would stop bills in clusters that were never edited.
+
+**Cost.** Format 3 has a new part in graphs. Nothing tells which signals an edit changed, or an edit from a new cut of the cells. So a later bill is also unknown for those times if its price never changed.
+A copy of the price under another name holds for all times.
+
+**Tests.** `a_later_bill_is_unknown_only_where_an_edit_by_rule_set_two_may_have_changed_its_price`, and `tests/finds/changes/later_bill_misses_a_retune_by_7880328.py`.
