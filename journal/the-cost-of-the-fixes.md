@@ -21,4 +21,6 @@
 By the medians, the storm takes about a quarter more processor time on 5 nodes, and an eighth more with dated readings. Memory rose by 15 to 35 MB.
 The ranges of p99 overlap in every load. The cost was not split among the fixes. Their files in [`bugs`](bugs) give the costs in availability.
 
+On 200 nodes with four shards, two storms at once took 21.7, 21.4 and 22.0 cores on 95970fc, against 17.8, 16.9 and 18.2 on 7880328.
+
 The host was slower than in an earlier comparison, in which the storm on 5 nodes had a p99 of 9.3 to 14.1 ms on 7880328 and took 4.3 to 4.5 cores. 937551b then had 10.7 to 15.4 ms, and 5.0 to 5.2 cores.

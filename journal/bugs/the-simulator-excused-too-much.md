@@ -15,6 +15,8 @@
 | Once most disks had been two fifths full, history was owed only from the leader's floor on, for the rest of the run | The floor may rise only within 5 s of that, and past a named sink only at 55% | Nothing in those seeds |
 | After the loss of most disks, the audit ended at the first batch without a receipt | It takes that batch's place from the leader's log | Nothing in those seeds |
 | `Books.backup` in `tests/finds/storage` tried three times | It tries once | |
+| `checks/` dropped every wait during `restart-beside-dead`, `flurry` and `hang-reactor` | It drops those from the restart until service is back, none in a flurry, and allows sinks the 4 s of a hang | Nothing in six runs on a busy machine. The worst wait of a sink was 1.87 s, in a flurry |
+| CI ran `checks/` with `--safety-only` | It runs a release build alone, with the limits on time | Nothing |
 
 Refusing a vouch for a lost or new disk is what the manual promises, so that much is no excuse.
 
@@ -47,7 +49,5 @@ So the doubling stays, unless a scenario says `fixed_disks`. **Test:** `scenario
 | simulator | A sink is owed nothing while a reactor that it rests on is given longer than the default time-out | After the loss of both runners, a slow replay must not be taken for a hang. Without the excuse, 5 of seeds 0 to 1,000 fail. Test: `excuses::no_sink_waits_for_a_reactor_that_is_given_longer` |
 | simulator | With ingest shards, a run that loses most disks is audited only up to its first batch without a receipt | The leader's log does not list the shards' batches. Test: `excuses::so_it_is_with_ingest_shards` |
 | simulator | With dated readings, no drawn change adds a source with a short memory to a bill's price | The oracle does not know when a bill is unknown |
-| `checks/` | A wait is dropped if it overlaps one of ten faults, though three of them (`restart-beside-dead`, `flurry`, `hang-reactor`) may leave a majority | Not tried. The first has a limit of its own |
-| CI | `.ci/promises` runs with `--safety-only` | It runs a debug build beside the other tests, so a missed limit would say little of the node. `checks/run` has no such flag by default |
 
 **Test.** `.ci/determinism`. Without the leaders' log, seeds 379, 429, 437 and 577 failed the new rule.
