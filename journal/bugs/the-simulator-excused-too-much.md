@@ -9,7 +9,7 @@
 | The audit of values ended at the first wave whose time no client had heard, and the run passed | A run that comes to rest fails unless every wave up to its last read is checked. Where no client was told a wave's time or graph, the audit takes it from the leader's log | 4 of 600 seeds had passed with most waves unchecked, one with all 573. Their values are right |
 | Any node that was not a member just then might refuse a vouch | Only one whose disk was lost, or that has never been a member | Nothing in seeds 0 to 1,000 |
 | A sink that replayed by its own choice was owed nothing | It is owed each frame within 2 s of the last | [A wait for an expired blob](a-sink-waited-for-an-expired-blob.md) |
-| Only the first writer's 5 s were timed | Every writer's are | Nothing in seeds 0 to 1,000 |
+| Only the first writer's 5 s were timed | Every writer's are. One that is refused as overload is owed only that its node acknowledges some write | Nothing in seeds 0 to 1,000. In `slow-links-overloaded`, one writer of 100 got 429 for 5 s while others were served |
 | A sink was owed nothing during the first time-out of a reactor that it rests on | That second counts towards the 2 s | Nothing in those seeds |
 | Wave time could lag for the rest of a run, once a quarter of the clocks were wrong while a node was unheard | Only if a leader is elected just then, and only until the clocks are right | Nothing in those seeds |
 | Once most disks had been two fifths full, history was owed only from the leader's floor on, for the rest of the run | The floor may rise only within 5 s of that, and past a named sink only at 55% | Nothing in those seeds |

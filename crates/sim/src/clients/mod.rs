@@ -37,6 +37,8 @@ pub(crate) struct Clients<'a> {
     seats: Vec<Seat>,
     sinks: Vec<sinks::Sink>,
     writers: Vec<writers::Writer>,
+    /// When each node last acknowledged a write.
+    acknowledged_at: BTreeMap<usize, Micros>,
     operator: changes::Operator,
     calls: BTreeMap<RequestId, OpenCall>,
     calls_made: RequestId,
@@ -81,6 +83,7 @@ impl<'a> Clients<'a> {
             seats: Vec::new(),
             sinks: Vec::new(),
             writers: Vec::new(),
+            acknowledged_at: BTreeMap::new(),
             operator: Default::default(),
             calls: BTreeMap::new(),
             calls_made: 0,

@@ -347,6 +347,18 @@ impl Clients<'_> {
         }
     }
 
+    /// Sinks commit no more once the traffic has ended, but for those of which the status warns.
+    pub fn commit_sinks_at_risk(&mut self, desk: &mut Desk) {
+        for index in 0..self.sinks.len() {
+            let sink = &self.sinks[index];
+            if let Some(wave) = sink.logic.position().filter(|_| sink.habit == Habit::Named)
+                && desk.health.view.sinks_at_risk.contains(&sink.name())
+            {
+                self.commit(desk, index, wave, sink.node);
+            }
+        }
+    }
+
     pub(super) fn on_committed(&mut self, desk: &Desk, index: usize, wave: Wave) {
         let sink = &mut self.sinks[index];
         sink.commits.extend((Some(wave) > sink.committed()).then_some((desk.stage.now, wave)));

@@ -91,6 +91,7 @@ impl Clients<'_> {
             Response::Reply(Reply::Saved(receipt @ Receipt { wave, time_ms, index })) => {
                 desk.ledger.on_receipt(desk.stage, desk.health, writer, seq, receipt);
                 self.writers[writer].waiting_since = desk.stage.now;
+                self.acknowledged_at.insert(node, desk.stage.now);
                 Answer::Saved(logic::Receipt { wave, time_ms, index })
             }
             Response::Reply(Reply::Refused(Refusal::AlreadySaved)) if desk.ledger.may_be_forgotten(writer, seq) => {
@@ -98,6 +99,10 @@ impl Clients<'_> {
             }
             Response::Reply(Reply::Refused(Refusal::Overloaded)) => {
                 desk.stage.counters.add("write_refused_as_overload");
+                // Backpressure may turn one writer away for as long as the node serves others, but never the first.
+                if let Some(&at) = self.acknowledged_at.get(&node).filter(|_| writer > 0) {
+                    self.writers[writer].waiting_since = self.writers[writer].waiting_since.max(at);
+                }
                 Answer::Overloaded
             }
             Response::Reply(Reply::Refused(Refusal::SequenceGap { expected })) => {

@@ -174,9 +174,10 @@ impl Duty {
         !self.have_disks && self.count(|node| node.place == Place::Unsettled) > 0
     }
 
-    /// Whether it can go on as things are, by itself or with an operator.
-    pub(super) fn can_recover(&self) -> bool {
-        self.have_disks
+    /// Whether it can go on as things are, by itself or with an operator, also once the drained nodes have left.
+    pub(super) fn can_recover(&self, is_draining: impl Fn(usize) -> bool) -> bool {
+        let staying = self.census_among(|node| !is_draining(node), |node| self.nodes[node].is_connected);
+        self.have_disks && staying.iter().all(Census::is_majority_with_disks)
     }
 
     pub(super) fn is_in_touch(&self, node: usize) -> bool {
@@ -301,9 +302,13 @@ impl Duty {
 
     /// Of each side of the rosters in force. A node that should be a member by now counts in all of them.
     fn census(&self, is_there: impl Fn(usize) -> bool) -> Vec<Census> {
+        self.census_among(|_| true, is_there)
+    }
+
+    fn census_among(&self, counts: impl Fn(usize) -> bool, is_there: impl Fn(usize) -> bool) -> Vec<Census> {
         let census_of = |side: &Side| {
             let mut census = Census::default();
-            for (index, node) in self.nodes.iter().enumerate() {
+            for (index, node) in self.nodes.iter().enumerate().filter(|&(index, _)| counts(index)) {
                 if node.place == Place::Member || (node.place == Place::Unsettled && side.contains(&index)) {
                     let disk = is_there(index).then_some(if node.is_vouched { Disk::Intact } else { node.disk });
                     census.add(disk, node.has_lost_change);
@@ -449,7 +454,7 @@ mod tests {
     #[test]
     fn newcomers_that_lost_power_make_no_majority_for_members_that_lack_one() {
         let duty = with_rosters(duty("pp--pp", &[]), 3..6, &[0..4, 0..6]);
-        assert!(!duty.can_recover() && !duty.is_in_touch(0));
+        assert!(!duty.can_recover(|_| false) && !duty.is_in_touch(0));
     }
 
     #[test]
@@ -462,7 +467,9 @@ mod tests {
 
     #[test]
     fn a_node_that_is_being_drained_is_part_of_a_majority() {
-        assert_eq!(serving(&with_rosters(duty("w-w", &[]), 2..3, &[0..3, 0..3])), [0]);
+        let duty = with_rosters(duty("w-w", &[]), 2..3, &[0..3, 0..3]);
+        assert_eq!(serving(&duty), [0]);
+        assert!(!duty.can_recover(|node| node == 2), "it cannot leave while the other is dead");
     }
 
     #[test]

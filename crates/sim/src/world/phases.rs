@@ -87,12 +87,15 @@ impl World<'_> {
 
     fn while_calm(&mut self, since: Micros) {
         let waited = self.stage.now - since;
+        if waited > 0 && self.stage.now.is_multiple_of(OPERATOR_INTERVAL) {
+            self.with_clients(|clients, desk| clients.commit_sinks_at_risk(desk));
+        }
         if self.health.doomed {
             if waited >= DOOMED_WATCH {
                 self.stage.note("ended_beyond_minority", String::new);
                 self.phase = Phase::Over;
             }
-        } else if !self.health.duty.can_recover() && !self.faults.active.is_empty() {
+        } else if !self.health.duty.can_recover(|node| self.health.is_draining(node)) && !self.faults.active.is_empty() {
             // Faults that are for good may add up to a majority, which leaves nothing to check.
             self.end_faults(|_| true);
             self.phase = Phase::Calm { since: self.stage.now };
