@@ -95,7 +95,8 @@ impl World<'_> {
                 self.stage.note("ended_beyond_minority", String::new);
                 self.phase = Phase::Over;
             }
-        } else if !self.health.duty.can_recover(|node| self.health.is_draining(node)) && !self.faults.active.is_empty() {
+        } else if !self.health.duty.can_recover(|node| self.health.is_draining(node)) && !self.faults.active.is_empty()
+        {
             // Faults that are for good may add up to a majority, which leaves nothing to check.
             self.end_faults(|_| true);
             self.phase = Phase::Calm { since: self.stage.now };
