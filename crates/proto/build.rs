@@ -7,7 +7,7 @@ const ENCODED_FIELDS: [(&str, &str); 2] = [("Batch", "updates"), ("SubscribeResp
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=wavefront.proto");
     let mut files = protox::compile(["wavefront.proto"], ["."])?;
-    let mut builder = tonic_prost_build::configure().build_transport(false);
+    let mut builder = tonic_prost_build::configure().build_transport(false).codec_path("crate::codec::Counting");
     for (message, field) in ENCODED_FIELDS {
         let found = files.file[0].message_type.iter_mut().find(|found| found.name() == message).ok_or(message)?;
         let found = found.field.iter_mut().find(|found| found.name() == field).ok_or(field)?;

@@ -1,4 +1,4 @@
-# Refused input takes much memory (open for gRPC)
+# Refused input takes much memory
 
 **Found by** a model tester of input, as a lead.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The value was parsed into a tree before its size was checked. A gRPC message is decoded whole, and each batch gets an answer of its own.
 
-**Fix.** Over HTTP, a value whose text cannot fit the limit in any spelling is refused unparsed.
+**Fix.** Over HTTP, a value whose text cannot fit the limit in any spelling is refused unparsed. Over gRPC, a message's batches and aliases are counted before it is decoded, and over 262,144 end the stream.
 
-**What is left.** The gRPC case was not tried. It needs a decoder that counts batches as it reads them, in place of the generated one. No client of ours sends such a message.
+**Cost.** One more pass over each message's batches, whose time was not measured. No client of ours sends a message that is over the limit.
 
-**Test.** `tests/finds/input/refused_input_takes_much_memory.py`. With `--grpc` it is expected to fail.
+**Test.** `tests/finds/input/refused_input_takes_much_memory.py`, also with `--grpc`.

@@ -172,19 +172,23 @@ pub async fn read(
     at: Option<Wave>,
     numbers: Option<Range<SignalId>>,
 ) -> Result<(Selection, Arc<SharedFrame>), Refusal> {
-    let mut selection = select(handle, patterns, at.is_some()).await?.with_keys(keys);
-    if let Some(numbers) = numbers {
+    while let Some(numbers) = &numbers {
+        let mut selection = select(handle, patterns.clone(), at.is_some()).await?.with_keys(keys.clone());
         let [start, end] = [numbers.start, numbers.end].map(|id| selection.signals.partition_point(|&it| it < id));
         selection.signals = selection.signals[start..end].into();
         let frame = in_time(handle.read(selection.clone(), at)).await?;
-        let changed = || Refusal::Invalid("that wave is of another graph, with other numbers".into());
         // An edit meanwhile widens a waiting read to all that its patterns match.
         let frame = match frame.program == selection.program && frame.values.len() > selection.signals.len() {
             true => Arc::new(Arc::new(selection.part_of(&frame)).into()),
             false => frame,
         };
-        return (frame.program == selection.program).then_some((selection, frame)).ok_or_else(changed);
+        match at {
+            _ if frame.program == selection.program => return Ok((selection, frame)),
+            Some(_) => return Err(Refusal::Invalid("that wave is of another graph, with other numbers".into())),
+            None => _ = handle.fresh_program().await?,
+        }
     }
+    let selection = select(handle, patterns, at.is_some()).await?.with_keys(keys);
     let frame = in_time(handle.read(selection.clone(), at)).await?;
     match at.is_none() && frame.program == selection.program {
         true => Ok((selection, frame)),

@@ -1,5 +1,6 @@
 //! The messages and stubs made from `wavefront.proto`, and how updates and frames are packed into them.
 
+mod codec;
 mod columns;
 
 use wavefront_graph::{self as graph, SignalId, Update};
@@ -8,6 +9,8 @@ tonic::include_proto!("wavefront.v1");
 
 /// Of one message to a node.
 pub const REQUEST_BYTES_MAX: usize = 4 << 20;
+/// The batches and aliases of one message. Only empty ones are so small that more would fit.
+pub const REQUEST_PARTS_MAX: usize = 1 << 18;
 pub const WRITERS_PER_STREAM_MAX: u32 = 1 << 18;
 pub const BATCH_UPDATES_MAX: usize = 100_000;
 /// The metadata, or HTTP header, with the id of the cluster that a request is meant for.

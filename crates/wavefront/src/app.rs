@@ -3,7 +3,6 @@
 use crate::commands::Cli;
 use anstream::eprintln;
 use anyhow::{Context, Result};
-use clap::Parser;
 use std::path::Path;
 use std::process::ExitCode;
 use wavefront_graph::{Custom, Data, Graph, GraphSpec, Kinds, Reactor};
@@ -58,7 +57,7 @@ impl App {
 
     /// Runs the command that the process's arguments name.
     pub fn main(self) -> ExitCode {
-        Cli::parse().run(&self).unwrap_or_else(|error| {
+        Cli::of_process().run(&self).unwrap_or_else(|error| {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE
         })

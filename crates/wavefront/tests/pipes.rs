@@ -90,6 +90,22 @@ fn a_reader_that_has_left_fails_no_backup() {
 }
 
 #[test]
+fn a_reader_that_has_left_fails_no_simulation() {
+    let (mut sim, (_, closed)) = (Command::new(WAVEFRONT), std::io::pipe().unwrap());
+    assert!(sim.args(["sim", "--seed=1", "--until=1", "--log"]).stdout(closed).status().unwrap().success());
+}
+
+#[test]
+fn a_backup_that_is_killed_leaves_no_file() {
+    let (silent, dir) = (TcpListener::bind("127.0.0.1:0").unwrap(), tempfile::tempdir().unwrap());
+    let (mut command, address) = (Command::new(WAVEFRONT), silent.local_addr().unwrap().to_string());
+    let mut backup = Running::start(command.args(["backup", "--http", &address]).arg(dir.path().join("file")));
+    let _connection = silent.accept().unwrap();
+    backup.kill().and_then(|()| backup.wait()).unwrap();
+    assert_eq!(dir.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
 fn a_backup_that_breaks_off_begins_again_on_another_node() {
     let (cluster, dir) = (Cluster::start(1), tempfile::tempdir().unwrap());
     let (dying, status) = (TcpListener::bind("127.0.0.1:0").unwrap(), cluster.node(0).get("/v1/status").to_string());

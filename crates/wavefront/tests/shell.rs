@@ -34,6 +34,13 @@ fn what_is_written_is_read_now_and_as_it_was() {
 }
 
 #[test]
+fn a_negative_value_with_an_exponent_is_no_flag() {
+    let cluster = Cluster::start(1);
+    write(&Shell::of(&cluster), "ratio -1e-5 --timeout-s 20");
+    assert_eq!(cluster.node(0).values("ratio")["ratio"], -1e-5);
+}
+
+#[test]
 fn mistakes_are_named_and_write_nothing() {
     let cluster = Cluster::start(1);
     let shell = Shell::of(&cluster);

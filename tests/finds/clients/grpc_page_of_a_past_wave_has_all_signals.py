@@ -1,15 +1,17 @@
 """Readers page through a past wave over gRPC while the graph is edited. A page of 4 signals now and then comes with the values of all 200,
 though it names only its 4.
 
-Needs grpcio. --control makes no edits.
+Needs grpcio. --control makes no edits. With --present they page through the present, and an edit gets a page refused as invalid.
 """
 
+# Also: --present
 import collections
 
 import grpc
 from lib import *
 
 SIGNALS, READERS, SECONDS = 200, 12, 25
+IS_PAST = "--present" not in sys.argv
 
 
 def varint(number):
@@ -37,11 +39,20 @@ def main():
 
         def pages(first):
             while time.time() < end and len(sizes) < 2:
-                with contextlib.suppress(grpc.RpcError):
-                    request = b"\x0a\x03m/*\x10" + varint(wave) + b"\x1a\x04\x08" + varint(first) + b"\x10\x04"
+                try:
+                    request = (
+                        b"\x0a\x03m/*"
+                        + (b"\x10" + varint(wave)) * IS_PAST
+                        + b"\x1a\x04\x08"
+                        + varint(first)
+                        + b"\x10\x04"
+                    )
                     answer = fields(read(request, timeout=5))
                     # Each value takes one byte.
                     sizes[len(fields(answer[1][0])[2]), len(fields(answer[2][0])[5][0])] += 1
+                except grpc.RpcError as error:
+                    if not IS_PAST and error.code() == grpc.StatusCode.INVALID_ARGUMENT:
+                        sizes[0, 0] += 1
 
         readers = [threading.Thread(target=pages, args=[4 * n + 1]) for n in range(READERS)]
         for reader in readers:

@@ -85,15 +85,17 @@ fn save<R: Read>(
         let mut copied = io::copy(&mut fetch(&mut courier)?, draft);
         for _ in 1..DOWNLOADS_MAX {
             if copied.is_err() {
-                draft.rewind().and_then(|()| draft.as_file().set_len(0))?;
+                draft.rewind().and_then(|()| draft.set_len(0))?;
                 copied = io::copy(&mut fetch(&mut courier)?, draft);
             }
         }
         let bytes = copied.with_context(|| format!("the archive broke off, and {} is as it was", path.display()))?;
-        read(draft.path(), |archive| {
+        draft.rewind()?;
+        let checked = Archive::open(BufReader::new(draft)).and_then(|archive| {
             let outcome = (archive.first(), archive.last(), bytes);
             archive.check().map(|()| outcome)
-        })
+        });
+        checked.with_context(|| format!("cannot use the archive that came, and {} is as it was", path.display()))
     })
 }
 

@@ -95,6 +95,11 @@ enum Command {
 }
 
 impl Cli {
+    pub fn of_process() -> Self {
+        let is_write = std::env::args_os().nth(1).is_some_and(|command| command == "write");
+        Self::parse_from(std::env::args_os().map(|word| if is_write { write::shielded(word) } else { word }))
+    }
+
     pub fn run(self, app: &App) -> Result<ExitCode> {
         match self.command {
             Command::Demo(args) => demo::run(args, app),

@@ -7,9 +7,23 @@ use wavefront_client::Frame;
 
 /// A reader such as `head` may leave early, which is no failure.
 pub fn finish(printed: io::Result<()>) -> Result<ExitCode> {
-    match printed {
-        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(ExitCode::SUCCESS),
+    Ok(unless_left(printed.map(|()| ExitCode::SUCCESS), ExitCode::SUCCESS)?)
+}
+
+fn unless_left<T>(printed: io::Result<T>, otherwise: T) -> io::Result<T> {
+    printed.or_else(|error| if error.kind() == io::ErrorKind::BrokenPipe { Ok(otherwise) } else { Err(error) })
+}
+
+/// The standard output of a command that goes on without its reader, since its exit code is a verdict.
+pub struct Unheeding;
+
+impl Write for Unheeding {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        unless_left(io::stdout().write(bytes), bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        unless_left(io::stdout().flush(), ())
     }
 }
 

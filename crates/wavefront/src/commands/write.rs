@@ -4,6 +4,7 @@ use super::print;
 use super::target::Target;
 use anyhow::{Context, Result, bail, ensure};
 use jiff::Timestamp;
+use std::ffi::OsString;
 use std::io::{self, Write};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -43,6 +44,13 @@ pub struct Args {
     json: bool,
     #[command(flatten)]
     target: Target,
+}
+
+/// The parser takes `-1e-5` for flags. With a space before it, it is the same JSON.
+pub fn shielded(word: OsString) -> OsString {
+    let is_mistaken =
+        |text: &&str| text.starts_with('-') && text[1..].contains(['-', '+']) && text.parse::<f64>().is_ok();
+    word.to_str().filter(is_mistaken).map(|text| format!(" {text}").into()).unwrap_or(word)
 }
 
 pub fn run(Args { updates, key, at, revision, writer, seq, timeout_s, json, target }: Args) -> Result<ExitCode> {

@@ -151,7 +151,7 @@ impl Args {
     fn play(&self, simulation: &Simulation, seed: u64, mut repeats: Repeats) -> Result<bool> {
         let create = |path: &PathBuf| File::create(path).with_context(|| format!("cannot create {}", path.display()));
         let mut timeline = self.trace.as_ref().map(create).transpose()?.map(BufWriter::new);
-        let mut stdout = std::io::stdout();
+        let mut stdout = super::print::Unheeding;
         let detail = self.log.map(|log| match log {
             Log::Events => Detail::Events,
             Log::Clients => Detail::Clients,
