@@ -123,7 +123,10 @@ impl Merger {
         let readings = self.known().into_iter().flat_map(Known::readings);
         let all = readings.map(|(key, at_ms, value)| (2 * at_ms, key, number(value))).chain(keys).chain(last);
         let undated = self.rare.iter().flat_map(|rare| &rare.undated).map(|(&key, &(rank, value))| (rank, key, value));
-        all.chain(undated).filter(|&(rank, ..)| rank > 0).map(|(rank, key, value)| (((rank / 2, rank % 2), key), value)).collect()
+        all.chain(undated)
+            .filter(|&(rank, ..)| rank > 0)
+            .map(|(rank, key, value)| (((rank / 2, rank % 2), key), value))
+            .collect()
     }
 
     /// What a new reader of meters goes on from: the last eight updates of each key that are known, by key and time.
