@@ -15,7 +15,7 @@ use super::ports::reads::OverTime;
 use crate::formula::{Definition, Formula, Leaf, Unworked};
 use crate::series::{Series, stamp, time_of};
 use crate::tape::Tape;
-use crate::{Change, Data, ExactSum, InputView, Merge, Number, Result, Value, Wave};
+use crate::{Change, Data, Error, ExactSum, InputView, Merge, Number, Result, RuleSet, Value, Wave};
 use former::End;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -191,15 +191,16 @@ impl History {
         value.map(|value| T::from_value(&value))
     }
 
-    /// The value as of the wave's time. It differs from the input's while a reading is dated ahead.
+    /// The value as of the wave's time. It differs from the input's while a reading is dated ahead, and is an
+    /// error if the value before that reading is forgotten.
     #[inline(always)]
     pub fn now<T: Data, P>(&mut self, input: &InputView<T, OverTime>, wave: &Wave<P>) -> Result<T> {
         let is_ahead = |series: &Series| series.newest() > Some(stamp(None, wave.time_ms()));
         let is_ahead = self.past.as_ref().is_some_and(|past| past.readings.values().any(is_ahead));
-        is_ahead
-            .then(|| self.at_wave(input, wave.time_ms(), wave.clock_ms()))
-            .flatten()
-            .unwrap_or_else(|| input.value())
+        match is_ahead.then(|| self.at_wave(input, wave.time_ms(), wave.clock_ms())) {
+            Some(None) if wave.rule_set() > RuleSet::Two => Err(Error::unknown(wave.clock_ms())),
+            then => then.flatten().unwrap_or_else(|| input.value()),
+        }
     }
 
     /// Up to which later time the value stays for sure, as long as the clocks show the same minute.

@@ -253,3 +253,14 @@ fn a_float_bill_needs_no_price_for_the_correction_of_a_reading_that_it_never_cou
     rig.reading("m", 0, 10, Some(NOW - HOUR)).write("price", 3).wave(NOW).edit_to(&signals).wave(NOW + 1);
     assert_eq!(rig.reading("m", 0, 20, Some(NOW - HOUR)).wave(NOW + 2).get("bill"), 0.0);
 }
+
+#[test]
+fn an_undated_amount_does_not_take_a_price_from_ahead_for_one_that_is_forgotten() {
+    let signals = |price| {
+        let spot = json!({"name": "spot", "remember": 1});
+        [spot, source("fixed", "last"), source("m", "last"), plain("bill", "bill", &[price, "m"])]
+    };
+    let mut rig = Rig::new(&signals("fixed"));
+    rig.reading("spot", 0, 10, Some(NOW)).reading("spot", 0, 90, Some(NOW + 30_000)).wave(NOW);
+    assert!(rig.edit_to(&signals("spot")).write("m", 1).wave(NOW + 1).error("bill").contains("fallback_price"));
+}
