@@ -34,11 +34,15 @@ The simulator found that a stay was dropped too early if its last reading was da
 input by input is shown a former input, unless it has asked for a place or a value. To show it to all would break `weights[input.index()]`, and sums of values. A kind that has then missed a correction shows an error.
 This costs three bytes in the state of such a kind.
 
+**Fifth fix: state by input, and keyed outputs.** A kind with a `PerInput` is right without a former input's correction, unless it has a total beside that. An error for both would stop the first sort for nothing,
+and the fields do not tell them apart, since a total may be a cache. So two copies get the reading as their first input's, one also the correction, and both then drop their state by input. If they differ, the kind shows the error.
+This costs two copies of its state in a wave with such a correction. A keyed output now shows the error too. Its readers keep the keys from before, and get all changes when it ends.
+`a_total_beside_state_by_input_says_that_it_missed_a_former_inputs_correction` and `a_keyed_output_says_so_too_and_its_readers_miss_no_change` test both.
+
 **The oracle** took its tenures from the graph. It now finds them by comparing the graphs of each change. Its tests had made most changes without an edit, so that neither side had any.
 
 **Still open.**
-- A kind with a `PerInput` drops a former input's state, and is right without the correction. If it has a total beside that, it is wrong, and nothing tells the two apart. An error would stop the first sort for nothing.
-  A keyed output cannot show the error, since its readers would miss changes. `a_total_beside_state_by_input_gets_a_former_inputs_corrections` shows it.
+- A total beside a `PerInput` goes unnoticed if the kind adds to it only for some inputs, and not for the first.
 - Increments of users' kinds have no identity, so they go to the present readers.
 - Nothing is known of moves under earlier releases. A tenure also ends if its `register` is rewired to depend on the former reader.
 

@@ -11,8 +11,12 @@ and counts the return as a jump.
 They travel in a transfer and in the new cell's patch, so replays and restores have them too. The heir keeps them as foreign samples, by the rollover that they had.
 That also holds between ints and floats, and for an input that is a reactor's value, where each move had lost one rise.
 
-If no register has the meter at the time, the one that had it last hands it over, and the source's later updates follow. If those leave a rise in doubt, the heir goes on from them
-alone, or it would count the time in which nobody had the meter.
+If no register has the meter at the time, the one that had it last hands it over, and the source's later updates follow. A jump among those counts for nobody.
+
+**The same cause.** A model tester of the operator's tools found that no zero is needed. The new register doubted a rise that the old one had believed, and counted it again: after eight quiet hours
+(`move_after_a_quiet_night_bills_twice.py`), or between a dated history and the last undated update (`move_after_imported_history_bills_twice.py`). The handover mends both. A register that gets a meter which none had
+no longer counts such a jump either. The same tester saw outputs wait 3.5 s after 5,000 meters were moved, since each remembered reading was decoded to find the last eight. They are now looked up from the end
+(`move_of_many_meters_stalls_the_outputs.py`).
 
 **Cost.** A few hundred bytes for each moved meter pass through the leader, and more for one that has sent nothing good for long. Patches and states of format 3 have a new part.
 The simulator cannot follow a move between a plain register of ints and one of floats or with `leave_out_forgotten`, and says so.
@@ -22,5 +26,5 @@ The simulator cannot follow a move between a plain register of ints and one of f
 **Left.** A late change of a reading before those 16 reaches only the old register. It can change the meter's largest rise there, by which later jumps are judged.
 A meter that no register has had begins with what its source shows, as with any first reading.
 
-**Tests.** `tests/finds/changes/move_during_zeros_bills_the_whole_dial.py`, `moves_among_zeros_dips_and_roll_overs_keep_the_sum` and the two tests after it.
+**Tests.** `tests/finds/changes/move_during_zeros_bills_the_whole_dial.py`, `moves_among_zeros_dips_and_roll_overs_keep_the_sum` and the three tests after it.
 `edit_fuzz.py` now moves meters that send zeros and dips and roll over.

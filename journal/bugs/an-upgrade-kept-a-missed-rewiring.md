@@ -16,6 +16,8 @@ another value than it shows, and has asked for nothing but values. `an_authors_r
 
 **Still open, and why.** Take a kind that counts its runs, and two clusters of 7880328 with the same graph at the end. One rewired the reactor from a source that it then removed, and the other never had that source.
 They can store the same bytes for it, yet the first owes it a run and the second must not give it one. Only the log of the edit tells them apart, and that may be gone. To try a copy of a reactor with state would take made-up
-times and values, on which sound code may hang. Such a reactor is right from its input's next update. `so_does_one_with_state` shows it.
+times and values, on which sound code may hang. A copy that runs in the first wave, on real values, does not settle it either: a kind that shows whether its input rose
+gives another value then, just as a rewired alarm does, and must keep its own. An error for each reactor in doubt would hit all such kinds that read a source with a short name.
+Such a reactor is right from its input's next update. `so_does_one_with_state` shows it.
 
 **Tests.** `a_reactor_whose_rewiring_was_missed_runs_when_the_rules_are_raised`, `a_running_delay_goes_on_when_the_rules_are_raised`, and `tests/finds/operator/upgrade_keeps_a_wrong_alarm.py`.

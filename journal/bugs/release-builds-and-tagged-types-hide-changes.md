@@ -11,5 +11,9 @@ tells the name when the field comes twice. `state/parts.rs` finds optional field
 so the names in the type's default are tried. The hash is a new entry, `parts of type …`, which a graph of an earlier release gets with its next change.
 `a_changed_optional_part_of_a_tagged_type_is_noticed` and `so_are_names_contents_and_flattened_fields` test it.
 
-**Still open.** An `untagged` enum drops the complaints of its variants, so no name comes out. A flattened optional field that the default lacks has neither a number
-nor a known name. `a_renamed_field_of_an_untagged_type_is_noticed` shows the first.
+**Untagged enums.** They drop the complaints of their variants, so we first held that no name comes out. But each complaint is made by our own error type, which now notes it (`state/hearing.rs`).
+Each variant is then explored by the complaint in its place. The first version never ended on an enum that holds itself in several ways, so only two enums deep are followed, and the offers have a limit.
+`a_renamed_field_of_an_untagged_type_is_noticed` and `the_names_of_untagged_variants_may_change` test it.
+
+**Still open.** A flattened optional field that the default lacks has neither a number nor a known name, and serde never complains of it. Only the stored values could tell.
+`a_flattened_optional_field_that_the_default_lacks_is_noticed` shows it.

@@ -52,6 +52,7 @@ pub struct Board {
     /// By input, the places of its `amends`.
     pub(crate) amend_places: std::cell::RefCell<BTreeMap<std::sync::Arc<str>, Vec<usize>>>,
     pub(crate) shows_former: std::cell::Cell<bool>,
+    pub(crate) trial: std::cell::RefCell<crate::author::trial::Trial>,
 }
 
 type Recent = Box<dyn Fn() -> Vec<Change<Value>> + Send + Sync>;

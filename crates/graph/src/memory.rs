@@ -249,7 +249,16 @@ impl Memory {
 
     /// Every remembered reading, as if it were new.
     pub fn recall(&self) -> impl Iterator<Item = Change<Value>> {
-        self.readings.iter().map(|((key, at_ms), value)| {
+        self.as_changes(self.readings.iter())
+    }
+
+    /// Only so many of each key, newest first.
+    pub fn recall_last(&self, count: usize) -> impl Iterator<Item = Change<Value>> {
+        self.as_changes(self.readings.last(count))
+    }
+
+    fn as_changes(&self, readings: impl Iterator<Item = ((u64, u64), Value)>) -> impl Iterator<Item = Change<Value>> {
+        readings.map(|((key, at_ms), value)| {
             let final_ms = self.readings.first_ms(key);
             Change { key, at_ms: Some(at_ms), old: None, new: Some(value), final_ms, origin: None, via: 0 }
         })

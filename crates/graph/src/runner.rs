@@ -13,7 +13,7 @@ use crate::graph::Setup;
 use crate::guard::{Activity, faulty_price, guarded, watched};
 use crate::kinds::Migration;
 use crate::live::{Board, Wires};
-use crate::state::{Codec, Form, NEW_KIND};
+use crate::state::{Codec, Form, NEW_KIND, Survey};
 use crate::{Chunk, Data, Error, History, Ports, Reactor, Result, SetAside, SignalState, Value, Wave};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -43,6 +43,9 @@ pub(crate) trait Body: Send {
     fn note_no_amounts(&mut self);
     fn keys(&self) -> Option<&Keys>;
     fn hand_over(&self, inputs: &[(u64, u32)]) -> Vec<u8>;
+    /// Of its state, without the keys of its output.
+    fn copy(&self) -> Result<Box<dyn Body>>;
+    fn survey(&self) -> Result<Survey>;
     fn dispose(self: Box<Self>);
 }
 
@@ -66,7 +69,7 @@ pub(crate) enum Outcome {
 }
 
 impl Call<'_> {
-    fn give(&mut self, result: Result<Value>) -> Outcome {
+    pub fn give(&mut self, result: Result<Value>) -> Outcome {
         self.other = Some(result);
         Outcome::Other
     }
@@ -245,6 +248,18 @@ impl<R: Reactor> Body for Typed<R> {
         self.state.hand_over(inputs)
     }
 
+    fn copy(&self) -> Result<Box<dyn Body>> {
+        let (codec, mut saved) = (self.codec, Vec::new());
+        let copy =
+            || codec.save(&self.state, &mut saved).and_then(|()| Stored::new(R::VERSION, &saved)?.load::<R>(codec));
+        let state = scoped(&[], || codec.call(Activity::State, copy)).0?;
+        Ok(Box::new(Self { state, keys: None, params: self.params.clone(), codec }))
+    }
+
+    fn survey(&self) -> Result<Survey> {
+        self.codec.survey(&self.state)
+    }
+
     fn dispose(self: Box<Self>) {
         if std::mem::needs_drop::<R>() {
             self.codec.dispose(self);
@@ -341,7 +356,7 @@ impl Runner {
             (Form::Counted, rest) => postcard::take_from_bytes(rest).map(|(counted, rest)| (Some(counted), rest))?,
             _ => (None, state),
         };
-        let (habits, state) = match postcard::take_from_bytes(state)? {
+        let (mut habits, state) = match postcard::take_from_bytes(state)? {
             (Form::Habits, rest) => postcard::take_from_bytes(rest)?,
             _ => (Habits::default(), state),
         };
@@ -359,6 +374,8 @@ impl Runner {
                 body => Ok(body?),
             },
             (_, Some(Migration { state, keys, timelines, .. })) => {
+                // Readers get converted keys as a whole.
+                habits.shown_keys.take_if(|_| keys.is_some());
                 let migrated = || {
                     let keys = match (&stored.keys, keys) {
                         (Some(old), Some(convert)) => Some(old.converted(&**convert)?),
@@ -373,8 +390,8 @@ impl Runner {
             }
         };
         self.set_body(body);
-        if let Some(own) = &mut self.habits {
-            **own = habits;
+        if self.habits.is_some() || habits.shown_keys.is_some() {
+            self.habits = Some(Box::new(habits));
         }
         (self.barred, self.counted) = (barred, counted);
         (self.wake_ms, self.wiring_seen) = (header.wake_ms, u32::from_le_bytes(header.wiring));
@@ -426,7 +443,8 @@ impl Runner {
     }
 
     pub fn keys(&self) -> Option<&Keys> {
-        self.body.as_ref().ok()?.keys()
+        let own = self.body.as_ref().ok()?.keys()?;
+        Some(self.habits.as_ref().and_then(|habits| habits.shown_keys.as_ref()).unwrap_or(own))
     }
 
     /// Takes the hash that earlier rules gave to the same inputs and params for its own. If it `must_run`, that hash stays
@@ -451,7 +469,7 @@ impl Runner {
     }
 
     pub fn frozen_keys(&self, shown: &Value) -> Option<crate::FrozenKeys> {
-        Some(crate::FrozenKeys(self.body.as_ref().ok()?.keys()?.clone(), shown.clone()))
+        Some(crate::FrozenKeys(self.keys()?.clone(), shown.clone()))
     }
 
     /// With whether its inputs or params are other than those of its last run.
@@ -496,15 +514,13 @@ impl Runner {
         let handed = self.handed.take();
         match &mut self.body {
             Ok(body) => {
-                let Wires { board, names, slots, .. } = call.wires;
+                let board = call.wires.board;
                 handed.into_iter().for_each(|handed| board.handed.set(handed.into()));
-                let mut habits = self.habits.as_mut().filter(|_| board.rule_set > crate::RuleSet::Two);
-                habits.iter_mut().for_each(|habits| habits.begin(board, call.moment.inputs_are_new));
-                let outcome = staggered(self.wiring, || barring(&self.barred, || body.react(call, &mut self.wake_ms)));
-                let is_listed = |name: &str| slots.iter().any(|&slot| names.name(slot) == name);
-                // The readers of a keyed output must not miss its changes.
-                let missed = habits.and_then(|habits| habits.end(board, is_listed)).filter(|_| body.keys().is_none());
-                missed.map_or(outcome, |error| call.give(Err(error)))
+                let run = || match self.habits.as_mut().filter(|_| board.rule_set > crate::RuleSet::Two) {
+                    Some(habits) => habits.run(&mut **body, call, &mut self.wake_ms),
+                    None => body.react(call, &mut self.wake_ms),
+                };
+                staggered(self.wiring, || barring(&self.barred, run))
             }
             Err(cause) => {
                 self.wake_ms = None;

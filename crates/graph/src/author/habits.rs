@@ -2,9 +2,12 @@
 //!
 //! One that takes changes input by input gets that input after the others, unless it needs each one's place or value.
 
-use crate::live::Board;
-use crate::{Amending, Error};
+use super::keyed::Keys;
+use crate::live::{Board, Wires};
+use crate::runner::{Body, Call, Outcome};
+use crate::{Amend, Amending, Error};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// It has asked one input for its changes.
 pub(crate) const APART: u8 = 1;
@@ -21,6 +24,8 @@ pub(crate) struct Habits {
     shown: u8,
     /// A former input whose correction it did not take.
     missed: Option<Box<str>>,
+    /// What the readers of a keyed output have, since they get no changes during an error.
+    pub shown_keys: Option<Keys>,
 }
 
 impl Board {
@@ -35,7 +40,26 @@ impl Habits {
         self.shown == 0
     }
 
-    pub fn begin(&mut self, board: &Board, inputs_are_new: bool) {
+    pub fn run(&mut self, body: &mut dyn Body, call: &mut Call, wake_ms: &mut Option<u64>) -> Outcome {
+        let board = call.wires.board;
+        self.begin(board, call.moment.inputs_are_new);
+        let keys_before = body.keys().filter(|_| !board.amends.is_empty()).cloned();
+        let outcome = body.react(call, wake_ms);
+        self.end(body, call);
+        if let Some(missed) = &self.missed {
+            self.shown_keys = self.shown_keys.take().or(keys_before);
+            return call.give(Err(Error::new(format!(
+                "it has missed a correction of its former input {missed:?}, which comes with the changes() of its \
+                 whole list; rewire or retune it to go on without that"
+            ))));
+        }
+        match self.shown_keys.take_if(|_| !matches!(call.other, Some(Err(_)))).zip(body.keys()) {
+            Some((shown, keys)) => call.give(Ok(keys.since_error(&shown))),
+            None => outcome,
+        }
+    }
+
+    fn begin(&mut self, board: &Board, inputs_are_new: bool) {
         self.missed.take_if(|_| inputs_are_new);
         board.habits.set(0);
         let mut places = board.amend_places.borrow_mut();
@@ -46,21 +70,20 @@ impl Habits {
         board.shows_former.set(self.shown == APART);
     }
 
-    /// Gives the error that it shows in place of its output.
-    pub fn end(&mut self, board: &Board, is_listed: impl Fn(&str) -> bool) -> Option<Error> {
+    fn end(&mut self, body: &dyn Body, call: &Call) {
+        let Wires { board, names, slots, .. } = call.wires;
         let seen = board.habits.get() | self.shown;
         board.shows_former.set(false);
         if seen & APART != 0 {
             self.shown = seen & !AMENDED;
         }
-        if seen & (APART | FORGETS | AMENDED) == APART && self.missed.is_none() {
-            let mut added = board.amends.iter().filter(|amend| matches!(amend.sort, Amending::Adds(_)));
-            self.missed = added.find(|amend| !is_listed(&amend.input)).map(|amend| (*amend.input).into());
+        if seen & (APART | AMENDED) != APART || self.missed.is_some() || board.amends.is_empty() {
+            return;
         }
-        Some(Error::new(format!(
-            "it has missed a correction of its former input {:?}, which comes with the changes() of its whole list; \
-             rewire or retune it to go on without that",
-            self.missed.as_ref()?
-        )))
+        let listed = BTreeSet::from_iter(slots.iter().map(|&slot| names.name(slot)));
+        let is_missed = |amend: &&Amend| matches!(amend.sort, Amending::Adds(_)) && !listed.contains(&*amend.input);
+        let missed = Vec::from_iter(board.amends.iter().filter(is_missed));
+        let needs_them = || super::trial::needs(body, call, &Vec::from_iter(missed.iter().map(|it| &it.change)));
+        self.missed = missed.first().filter(|_| seen & FORGETS == 0 || needs_them()).map(|it| (*it.input).into());
     }
 }

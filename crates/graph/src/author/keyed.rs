@@ -188,6 +188,13 @@ impl Keys {
         (!values.is_empty() || ends_error || shown.is_none()).then(|| changes(&values, ends_error))
     }
 
+    /// The value that ends an error, for readers that have those other keys.
+    pub fn since_error(&self, shown: &Self) -> Value {
+        let keys = self.0.iter().chain(shown.0.iter()).map(|(key, _)| key);
+        let now = keys.map(|key| (key, self.0.get(key)));
+        changes(&now.filter(|(key, now)| *now != shown.0.get(*key)).collect(), true)
+    }
+
     /// The value of a keyed signal before any change.
     pub fn no_change() -> Value {
         changes(&BTreeMap::new(), false)

@@ -12,4 +12,5 @@ pub mod keyed;
 pub mod per_input;
 pub mod ports;
 pub mod reactor;
+pub(crate) mod trial;
 pub mod view;

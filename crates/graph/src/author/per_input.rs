@@ -2,6 +2,7 @@
 
 use super::habits::{FORGETS, PRESENT};
 use super::ports::reads::EachInput;
+use super::trial::Trial;
 use crate::formula::name_hash;
 use crate::{Data, InputView, InputsView, Wave};
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,11 @@ impl<S: Clone + Default> PerInput<S> {
     /// An input that was added starts from `Default`, and the state of one that was removed is dropped.
     pub fn of<T: Data, R: EachInput, P>(&mut self, inputs: &InputsView<T, R>, wave: &Wave<P>) -> &mut [S] {
         inputs.note(PRESENT | FORGETS);
+        match inputs.trial() {
+            Trial::None => {}
+            Trial::Changes(_) => self.states.resize_with(self.states.len().max(1), S::default),
+            Trial::Forgetting => *self = Self::default(),
+        }
         if wave.inputs_are_new() {
             let mut old: BTreeMap<_, _> = self.name_hashes.drain(..).zip(self.states.drain(..)).collect();
             self.name_hashes.extend(inputs.listed().map(|input| name_hash(input.name()).to_le_bytes()));

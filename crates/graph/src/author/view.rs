@@ -3,6 +3,7 @@
 use super::change::REPORT;
 use super::habits::{AMENDED, APART, PRESENT};
 use super::ports::reads::{self, Reads};
+use super::trial::Trial;
 use crate::formula::{Formula, Leaf, Tuner};
 use crate::live::{Board, Live, Role, SlotNames, Wires};
 use crate::{Amend, Amount, Change, Data, Error, Growth, Number, Result, RuleSet, Value};
@@ -123,7 +124,18 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
         let board = self.board;
         let places = (!board.amends.is_empty()).then(|| board.amend_places.borrow().get(self.name()).cloned());
         let places = places.flatten().filter(|_| self.former.is_some() || is_first()).unwrap_or_default();
-        self.listed_changes().chain(places.into_iter().map(move |place| typed(&board.amends[place].change)))
+        let amends = places.into_iter().map(move |place| typed(&board.amends[place].change));
+        self.listed_changes().chain(amends).chain(self.tried_changes())
+    }
+
+    fn tried_changes(&self) -> Vec<Change<T>> {
+        match &*self.board.trial.borrow() {
+            Trial::Changes(changes) if self.index == 0 && (self.former.is_some() || !self.list.is_empty()) => {
+                self.board.note(AMENDED);
+                changes.iter().map(typed).collect()
+            }
+            _ => Vec::new(),
+        }
     }
 
     /// Without its [amends](crate::counted).
@@ -306,6 +318,10 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
         InputView { list: &[], ..self.at(0) }
     }
 
+    pub(crate) fn trial(&self) -> Trial {
+        self.wires.board.trial.borrow().clone()
+    }
+
     pub(crate) fn note(&self, habit: u8) {
         self.wires.board.note(habit);
     }
@@ -329,7 +345,7 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
         index: F,
     ) -> impl ExactSizeIterator<Item = InputView<'a, T, R>> + use<'a, T, R, F> {
         let (inputs, Wires { board, names, slots, .. }) = (Self::new(self.wires), self.wires);
-        let former = if board.shows_former.get() && !board.amends.is_empty() { self.former() } else { Vec::new() };
+        let former = if board.amends.is_empty() { Vec::new() } else { self.former() };
         (0..count + former.len()).map(move |place| match place.checked_sub(count) {
             None => inputs.at(index(place)),
             Some(nth) => {
@@ -350,6 +366,10 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
 
     #[cold]
     fn former(&self) -> Vec<&'a str> {
+        if !self.wires.board.shows_former.get() {
+            let is_needed = self.wires.slots.is_empty() && matches!(self.trial(), Trial::Changes(_));
+            return Vec::from_iter(is_needed.then_some(""));
+        }
         let mut names = BTreeSet::from_iter(self.wires.board.amends.iter().map(|amend| &*amend.input));
         self.listed_with_news().for_each(|input| _ = names.remove(input.name()));
         names.into_iter().collect()
@@ -542,7 +562,9 @@ impl<'a, T: Data, R: reads::EachInput> InputsView<'a, T, R> {
     pub fn changed(&self) -> impl ExactSizeIterator<Item = InputView<'a, T, R>> + use<'a, T, R> {
         let Wires { board, changed, first_edge, .. } = self.wires;
         board.has_looked_back.set(true);
-        self.with_former(changed.len(), move |place| (changed[place] - first_edge) as usize)
+        let is_tried = !board.amends.is_empty() && !self.is_empty() && matches!(self.trial(), Trial::Changes(_));
+        let index = move |place| changed.get(place).map_or(0, |&edge: &u32| (edge - first_edge) as usize);
+        self.with_former(changed.len() + usize::from(is_tried), index)
     }
 
     pub fn values(&self) -> impl Iterator<Item = Result<T>> + use<'a, T, R>

@@ -63,7 +63,7 @@ fn recent(setup: &SourceSetup, saved: &SignalState) -> Option<Vec<Change<Value>>
         (setup.merge != Merge::Sum).then(|| scoped(&saved.chunks, restore).0)??;
     let (dates, mut keys) = (dates.unwrap_or_default(), BTreeMap::<u64, VecDeque<Change<Value>>>::new());
     let undated = if source.has_lost_keys(dates) { Vec::new() } else { source.recall(dates) };
-    for change in memory.iter().flat_map(|memory| memory.recall()).chain(undated) {
+    for change in memory.iter().flat_map(|memory| memory.recall_last(RECENT_MAX)).chain(undated) {
         let (kept, order) = (keys.entry(change.key).or_default(), |it: &Change<Value>| stamp(it.at_ms, it.final_ms));
         kept.insert(kept.partition_point(|other| order(other) < order(&change)), change);
         kept.drain(..kept.len().saturating_sub(RECENT_MAX));

@@ -101,6 +101,23 @@ impl Readings {
         low.chain(high).map(|(place, revised)| (place, revised.into_parts().0))
     }
 
+    /// As [`iter`](Self::iter), but of each key only so many, newest first.
+    pub fn last(&self, count: usize) -> impl Iterator<Item = ((u64, u64), Value)> {
+        let low = (0..self.low.len() as u64).map(|key| (key, u64::MAX));
+        let high = self.high.iter().flat_map(|high| high.spans.iter().map(|(key, span)| (key, span.newest_ms)));
+        let as_of = |key: u64, at_ms: u64| match &self.high {
+            Some(high) if key >= LOW_KEYS => {
+                let (place, revised) = high.readings.at_or_before((key, at_ms)).filter(|(place, _)| place.0 == key)?;
+                Some((place, revised.into_parts().0))
+            }
+            _ => self.low(key)?.as_of(at_ms).map(|(at_ms, value)| ((key, at_ms), value)),
+        };
+        low.chain(high).flat_map(move |(key, newest_ms)| {
+            let earlier = move |&((_, at_ms), _): &((u64, u64), Value)| as_of(key, at_ms.checked_sub(1)?);
+            std::iter::successors(as_of(key, newest_ms), earlier).take(count)
+        })
+    }
+
     pub fn convert(&mut self, convert: &impl Fn(&Value) -> Result<Value>) -> Result<()> {
         self.low.iter_mut().try_for_each(|series| series.convert(convert))?;
         if let Some(High { readings, .. }) = self.high.as_deref_mut() {

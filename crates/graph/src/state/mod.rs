@@ -1,6 +1,7 @@
 //! How a reactor's struct becomes bytes and comes back, such that it never comes back as something else.
 
 mod described;
+mod hearing;
 mod parts;
 mod probe;
 mod shape;
@@ -10,7 +11,7 @@ mod tests;
 mod tokens;
 
 pub(crate) use shape::Shape;
-pub(crate) use survey::has_non_finite;
+pub(crate) use survey::{Survey, has_non_finite};
 
 use crate::append::append;
 use crate::guard::{self, Activity, dispose, guarded, watched_if};
@@ -18,7 +19,6 @@ use crate::{Error, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use survey::Survey;
 
 pub(crate) const NEW_KIND: &str = "keep the old code under its name, and add the new under another with a migration";
 
@@ -118,6 +118,10 @@ impl Codec {
             Form::Plain | Form::Postcard(_) => load_postcard(bytes),
             Form::Described(_) => load_described(bytes),
         })
+    }
+
+    pub fn survey(self, state: &impl Serialize) -> Result<Survey> {
+        self.call(Activity::State, || self.with_stack(|| Ok(Survey::of(state)?)))
     }
 
     /// Whether these are bytes that format 1 wrote and that no code can read, since they lack the types.

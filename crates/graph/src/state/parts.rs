@@ -3,6 +3,7 @@
 //! Serde takes a field's number in place of its name, and tells the name when the field comes twice. Data folders hold
 //! hashes of these texts, so the text of a type must never change.
 
+use super::hearing::complaints;
 use super::shape::{Offer, SAMPLES, Tokens, variants};
 use super::tokens::{Fault, Token};
 use std::cell::Cell;
@@ -10,21 +11,29 @@ use std::cell::Cell;
 const DEPTH_MAX: usize = 6;
 /// Types that hold each other in many ways have more parts than can be tried.
 const LOOKS_MAX: usize = 2000;
+/// An untagged enum that holds itself is followed this often.
+const UNTAGGED_MAX: usize = 2;
 const ELEMENTS_MAX: usize = 16;
 /// So many numbers in a row that give no field end a struct.
 const GAP_MAX: usize = 4;
+/// No type that JSON can hold takes it.
+const UNFIT: &[Token] = &[Token::Bytes(&[0xff])];
 
 pub(super) struct Parts<'a> {
     /// A flattened field has no number, so these are tried as names.
     names: &'a [String],
     looks: Cell<usize>,
+    /// Of the complaints about a value that is wrong at this level: the place of the one that counts, and their number.
+    followed: Cell<(usize, usize)>,
+    /// How many untagged enums it is within.
+    within: Cell<usize>,
 }
 
 type Run<'a> = Vec<Token<'a>>;
 
 impl<'a> Parts<'a> {
     pub fn new(names: &'a [String]) -> Self {
-        Self { names, looks: Cell::new(0) }
+        Self { names, looks: Cell::new(0), followed: Cell::new((0, 1)), within: Cell::new(0) }
     }
 
     /// Gives a value that the type takes.
@@ -36,7 +45,11 @@ impl<'a> Parts<'a> {
         let goes_on =
             taken.len() < SAMPLES.len() && depth < DEPTH_MAX && self.looks.replace(self.looks.get() + 1) < LOOKS_MAX;
         let mut built = None;
-        if let Some(names) = variants(offer).filter(|_| goes_on) {
+        let (place, count) = self.followed.get();
+        let heard = complaints(|| offer(UNFIT)).len();
+        if heard > count && depth < DEPTH_MAX && self.looks.replace(self.looks.get() + 1) < LOOKS_MAX {
+            built = self.untagged(offer, place..place + heard - count, heard, |it| self.look(it, depth, text));
+        } else if let Some(names) = variants(offer).filter(|_| goes_on) {
             for name in names {
                 text.extend(["|", name]);
                 built = built.or(self.within(offer, &[Token::Map, Token::Name(name)], depth, text));
@@ -49,6 +62,24 @@ impl<'a> Parts<'a> {
         }
         text.push('>');
         value.or(built)
+    }
+
+    /// An untagged enum makes a complaint for each variant that it tries. This looks at those in these places, of so many.
+    fn untagged(
+        &self,
+        offer: Offer,
+        places: std::ops::Range<usize>,
+        count: usize,
+        mut look: impl FnMut(Offer) -> Option<Run<'a>>,
+    ) -> Option<Run<'a>> {
+        let (outer, within) = (self.followed.get(), self.within.replace(self.within.get() + 1));
+        let built = places.filter(|_| within < UNTAGGED_MAX).fold(None, |built, place| {
+            self.followed.set((place, count));
+            built.or(look(&|value| complaints(|| offer(value)).into_iter().nth(place).map_or(Ok(()), Err)))
+        });
+        self.followed.set(outer);
+        self.within.set(within);
+        built
     }
 
     /// Looks at the last part of a list or map that begins so.
@@ -101,6 +132,11 @@ impl<'a> Parts<'a> {
             if let Some(value) = value {
                 return self.fields(offer, with(&value), depth, text);
             }
+        }
+        if self.followed.get() == (0, 1) {
+            // One that is flattened is tried when the struct has all its own fields.
+            let dropped = complaints(|| close(&[])).len().saturating_sub(close(&[]).is_err().into());
+            self.untagged(offer, 0..dropped, dropped + 1, |it| self.fields(it, known.clone(), depth + 1, text));
         }
         let answer = |key, sample: &[Token]| words(twice(&close, key, sample).map(drop));
         let is_read = |key| SAMPLES.iter().any(|(_, sample)| answer(key, sample) != answer(key, SAMPLES[0].1));

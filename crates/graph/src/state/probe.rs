@@ -51,7 +51,7 @@ macro_rules! enter {
         match ($input.path, $input.offer, $input.findings) {
             (Some([]), Some(offer), findings) => {
                 let $input = &mut Reader::new(offer);
-                findings.answer.set(Some($read.map(drop)));
+                findings.answer.set(Some(super::hearing::reading(|| $read.map(drop))));
                 Err(ended())
             }
             _ => $read,

@@ -35,7 +35,7 @@ pub enum Token<'a> {
 }
 
 /// Keeps apart the complaints from which a type's shape can be learnt.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum Fault {
     #[error("it nests more than {DEPTH_MAX} levels deep")]
     TooDeep,
@@ -59,23 +59,23 @@ impl ser::Error for Fault {
 
 impl serde::de::Error for Fault {
     fn custom<T: fmt::Display>(message: T) -> Self {
-        Self::Other(message.to_string())
+        Self::Other(message.to_string()).heard()
     }
 
     fn invalid_length(len: usize, _: &dyn serde::de::Expected) -> Self {
-        Self::InvalidLength(len)
+        Self::InvalidLength(len).heard()
     }
 
     fn missing_field(field: &'static str) -> Self {
-        Self::MissingField(field)
+        Self::MissingField(field).heard()
     }
 
     fn duplicate_field(field: &'static str) -> Self {
-        Self::DuplicateField(field)
+        Self::DuplicateField(field).heard()
     }
 
     fn unknown_variant(_: &str, expected: &'static [&'static str]) -> Self {
-        Self::UnknownVariant(expected)
+        Self::UnknownVariant(expected).heard()
     }
 }
 

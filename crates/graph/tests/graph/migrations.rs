@@ -262,10 +262,48 @@ fn so_are_names_contents_and_flattened_fields() {
 
 #[test]
 #[rustfmt::skip]
-#[should_panic(expected = "the change goes unnoticed")]
 fn a_renamed_field_of_an_untagged_type_is_noticed() {
     assert!(is_noticed!(
         {#[serde(untagged)] enum T { #[default] A, B { kw: i64 } }}
         {#[serde(untagged)] enum T { #[default] A, B { watts: i64 } }}
+    ), "the change goes unnoticed");
+    assert!(is_noticed!(
+        {#[serde(untagged)] enum T { #[default] A, B { x: i64, kw: Option<i64> }, C { x: i64 } }}
+        {#[serde(untagged)] enum T { #[default] A, B { x: i64, watts: Option<i64> }, C { x: i64 } }}
+    ));
+    assert!(is_noticed!(
+        {struct T { all: Vec<U> } #[serde(untagged)] enum U { #[default] A, B(i64), C { x: u8 }, D { y: V, z: u8 } } struct V { v: u8 }}
+        {struct T { all: Vec<U> } #[serde(untagged)] enum U { #[default] A, B(i64), C { x: u8 }, D { y: V, z: f64 } } struct V { v: u8 }}
+    ));
+    assert!(is_noticed!(
+        {#[serde(tag = "t")] enum T { #[default] A, B { u: U } } #[serde(untagged)] enum U { #[default] V, W { x: u8, kw: i64 } }}
+        {#[serde(tag = "t")] enum T { #[default] A, B { u: U } } #[serde(untagged)] enum U { #[default] V, W { x: u8, watts: i64 } }}
+    ));
+    assert!(is_noticed!(
+        {#[serde(untagged)] enum T { #[default] A, B { u: U }, C(Vec<T>) } #[serde(untagged)] enum U { #[default] V, W { x: u8, kw: i64 } }}
+        {#[serde(untagged)] enum T { #[default] A, B { u: U }, C(Vec<T>) } #[serde(untagged)] enum U { #[default] V, W { x: u8, watts: i64 } }}
+    ));
+    assert!(is_noticed!(
+        {struct T { x: i64, #[serde(flatten)] u: U } #[serde(untagged)] enum U { V { y: u8, kw: i64 }, #[default] W }}
+        {struct T { x: i64, #[serde(flatten)] u: U } #[serde(untagged)] enum U { V { y: u8, watts: i64 }, #[default] W }}
+    ));
+}
+
+#[test]
+#[rustfmt::skip]
+fn the_names_of_untagged_variants_may_change() {
+    assert!(!is_noticed!(
+        {#[serde(untagged)] enum T { #[default] A, B { kw: Box<T> }, C(Vec<T>), D(std::collections::BTreeMap<String, T>), E(i64) }}
+        {#[serde(untagged)] enum T { #[default] V, W { kw: Box<T> }, X(Vec<T>), Y(std::collections::BTreeMap<String, T>), Z(i64) }}
+    ));
+}
+
+#[test]
+#[rustfmt::skip]
+#[should_panic(expected = "the change goes unnoticed")]
+fn a_flattened_optional_field_that_the_default_lacks_is_noticed() {
+    assert!(is_noticed!(
+        {struct T { all: Vec<U> } struct U { x: i64, #[serde(flatten)] v: V } struct V { kw: Option<i64> }}
+        {struct T { all: Vec<U> } struct U { x: i64, #[serde(flatten)] v: V } struct V { watts: Option<i64> }}
     ), "the change goes unnoticed");
 }

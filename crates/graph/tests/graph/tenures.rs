@@ -129,7 +129,9 @@ fn two_of(kind: &str) -> Rig {
         .kind::<Apart>("apart")
         .kind::<Together>("together")
         .kind::<Weighted>("weighted")
-        .kind::<Paired>("paired");
+        .kind::<Paired<false>>("paired")
+        .kind::<Paired<true>>("keeping")
+        .kind::<Placed>("placed");
     let mut rig = Rig::of(graph(&kinds, &signals).unwrap());
     rig.reading("meter", 0, 1000, Some(100)).reading("meter", 0, 1100, Some(200)).wave(1000);
     move_meter(&mut rig, "a", "b");
@@ -275,6 +277,15 @@ fn a_meter_that_nobody_had_for_a_while_bills_no_dial() {
 }
 
 #[test]
+fn a_register_counts_no_jump_from_before_any_had_the_meter() {
+    let mut rig = two_of("total");
+    edit(&mut rig, json!({"reactors": [reactor("a", "register", &["other"], json!(null))]}));
+    rig.write("meter", 90_000).wave(2000);
+    edit(&mut rig, json!({"rewire": [{"name": "a", "add": ["meter"]}]}));
+    assert_eq!(rig.write("meter", 90_100).wave(3000).get("a"), 100);
+}
+
+#[test]
 fn a_register_lets_go_of_a_former_meter_that_is_forgotten_or_removed() {
     for is_removed in [false, true] {
         let mut rig = two_of("register");
@@ -403,36 +414,87 @@ fn an_authors_kind_that_has_no_place_for_a_former_input_says_so() {
     assert_eq!(rig.wave(5000).get("a"), 4201);
 }
 
-/// The total of its present inputs, or with `true` of all that it has had.
+/// It keeps each input's total, weighted as above. With `true` it shows the total of all that it has had, and else that
+/// of its present inputs.
 #[derive(Default, Serialize, Deserialize)]
-struct Paired(PerInput<i64>, i64);
+struct Paired<const KEEPS: bool> {
+    by_input: PerInput<i64>,
+    total: i64,
+    last_news_ms: u64,
+}
 
-impl Reactor for Paired {
-    type Inputs = Updates<i64>;
+impl<const KEEPS: bool> Reactor for Paired<KEEPS> {
+    type Inputs = (Level<i64>, Updates<i64>);
     type Output = i64;
-    type Params = Option<bool>;
+    type Params = ();
 
-    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<Self::Params>) -> Result<i64> {
-        let totals = self.0.of(&inputs, wave);
-        for input in inputs.changed() {
-            totals[input.index()] += added(&input);
-            self.1 += added(&input);
+    fn react(&mut self, (_, inputs): View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
+        let totals = self.by_input.of(&inputs, wave);
+        if wave.inputs_are_new() && !KEEPS {
+            self.total = totals.iter().sum();
         }
-        Ok(if wave.params().is_some() { self.1 } else { totals.iter().sum() })
+        for input in inputs.changed() {
+            let amount = [1, 2][input.index()] * added(&input);
+            totals[input.index()] += amount;
+            (self.total, self.last_news_ms) = (self.total + amount, wave.time_ms());
+        }
+        Ok(self.total)
     }
+}
+
+/// With an empty list, and with one that has another input.
+fn corrected_after_a_move(kind: &str) -> [Rig; 2] {
+    [false, true].map(|has_other| {
+        let mut rig = two_of(kind);
+        if has_other {
+            edit(&mut rig, json!({"reactors": [reactor("a", kind, &["other", "other"], json!(null))]}));
+        }
+        rig.reading("meter", 0, 100, Some(200)).wave(2000);
+        rig
+    })
 }
 
 #[test]
 fn state_by_input_goes_with_its_input_and_takes_no_correction_of_anothers() {
-    assert_eq!(bills(two_of("paired").reading("meter", 0, 100, Some(200)).wave(2000)), [0.0, 0.0]);
+    assert_eq!(corrected_after_a_move("paired").each_ref().map(bills), [[0.0, 0.0]; 2]);
 }
 
 #[test]
-#[should_panic(expected = "it is left out")]
-fn a_total_beside_state_by_input_gets_a_former_inputs_corrections() {
-    let mut rig = two_of("paired");
-    edit(&mut rig, json!({"reactors": [reactor("a", "paired", &["other"], json!(true))]}));
-    assert_eq!(rig.reading("meter", 0, 100, Some(200)).wave(2000).get("a"), 1100, "it is left out");
+fn a_total_beside_state_by_input_says_that_it_missed_a_former_inputs_correction() {
+    for rig in corrected_after_a_move("keeping") {
+        assert!(rig.error("a").contains("correction of its former input \"meter\""));
+        assert_eq!(rig.get("b"), 0);
+    }
+}
+
+/// Each input's total, by its place.
+#[derive(Default, Serialize, Deserialize)]
+struct Placed([i64; 2]);
+
+impl Reactor for Placed {
+    type Inputs = Updates<i64>;
+    type Output = Keyed<i64>;
+    type Params = ();
+
+    fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<Keyed<i64>> {
+        let total = |input: InputView<_, _>| {
+            self.0[input.index()] += added(&input);
+            (input.index() as u64, self.0[input.index()])
+        };
+        Ok(inputs.changed().map(total).collect())
+    }
+}
+
+#[test]
+fn a_keyed_output_says_so_too_and_its_readers_miss_no_change() {
+    let mut rig = two_of("placed");
+    let keys = |rig: &Rig| Vec::from_iter(rig.engine.keys(rig.id("a")).unwrap().iter());
+    rig.reading("meter", 0, 100, Some(200)).write("other", 1).wave(2000).write("other", 2).wave(3000);
+    assert!(rig.error("a").contains("correction of its former input \"meter\""));
+    assert_eq!(keys(&rig), [(1, Value::Int(2100))]);
+    edit(&mut rig, json!({"rewire": [{"name": "a", "add": ["meter"]}]}));
+    assert_eq!(rig.wave(4000).get("a"), json!({"error": null, "changed": {"0": 3}}));
+    assert_eq!(keys(&rig), [(0, Value::Int(3)), (1, Value::Int(2100))]);
 }
 
 #[test]

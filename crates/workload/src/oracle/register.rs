@@ -64,6 +64,8 @@ pub struct Series {
 struct Step {
     value: i64,
     has_identity: bool,
+    /// It came while no register had the meter.
+    is_unclaimed: bool,
     /// By the clocks.
     date_ms: u64,
     dial: Option<i128>,
@@ -75,7 +77,8 @@ struct Step {
 struct Meter {
     high: i128,
     largest_rise: i128,
-    doubted: Option<(u64, i128)>,
+    /// With its time, unless no register had the meter then.
+    doubted: Option<(Option<u64>, i128)>,
     /// Since a new meter began: the old one's high and largest rise, and the new one's first reading.
     old: Option<(i128, i128, i128)>,
 }
@@ -112,7 +115,7 @@ impl Register {
             {
                 let all = self.meters.entry((name.clone(), key)).or_default();
                 let recent = all.iter().position(|it| it.listing == listing).map(|place| all.remove(place));
-                all.extend(past.followed_by(recent.as_ref(), listing).or(recent));
+                all.push(past.followed_by(recent.as_ref(), listing));
                 self.serial = past.steps.keys().fold(self.serial, |serial, place| serial.max(place.2));
             }
         }
@@ -146,9 +149,10 @@ impl Register {
         for change in recent {
             let (date_ms, has_identity) = (change.at_ms.unwrap_or(change.final_ms), change.at_ms.is_some());
             let (value, dial) = (change.new.as_ref().map_or(0, number), self.dial_at(Some(date_ms)));
-            series
-                .steps
-                .insert((date_ms, !has_identity, 0), Step { value, has_identity, date_ms, dial, ..Step::default() });
+            series.steps.insert(
+                (date_ms, !has_identity, 0),
+                Step { value, has_identity, is_unclaimed: true, date_ms, dial, ..Step::default() },
+            );
             series.joined = Some((date_ms, !has_identity));
         }
         series.redo((0, false, 0));
@@ -285,8 +289,8 @@ impl Series {
         self.steps.values().next_back()?.after
     }
 
-    /// A copy for another register, with the later updates of `recent`. `None` if those leave a rise in doubt.
-    fn followed_by(&self, recent: Option<&Self>, listing: u64) -> Option<Self> {
+    /// A copy for another register, with the later updates of `recent`.
+    fn followed_by(&self, recent: Option<&Self>, listing: u64) -> Self {
         let mut copy = Self { listing, steps: self.steps.clone(), forgotten: self.forgotten, ..Self::default() };
         let is_believed = |step: &Step| self.end().is_some_and(|end| end.high == step.value.into());
         let unshared = self.steps.iter().rev().skip_while(|(_, step)| !is_believed(step)).nth(SHARED + 1);
@@ -298,9 +302,8 @@ impl Series {
         copy.joined = copy.last();
         if let Some(&from) = later.keys().next() {
             copy.redo(from);
-            copy.end().is_none_or(|end| end.doubted.is_none_or(|(_, doubted)| doubted <= end.high)).then_some(())?;
         }
-        Some(copy)
+        copy
     }
 
     /// The readings that are dated from this time on get the rollovers of their dates. Gives the first that had another.
@@ -320,8 +323,12 @@ impl Series {
             step.increments.drain(..).for_each(|(at_ms, amount)| by_time.entry(at_ms).or_default()[0].push(amount));
             let value = step.value.into();
             if dial.is_none_or(|dial| (0..dial).contains(&value)) {
-                step.increments =
-                    meter.get_or_insert(Meter { high: value, ..Meter::default() }).read(at_ms, value, dial);
+                step.increments = meter.get_or_insert(Meter { high: value, ..Meter::default() }).read(
+                    at_ms,
+                    value,
+                    dial,
+                    step.is_unclaimed,
+                );
             }
             step.increments.retain(|&(_, amount)| amount != 0 && Some((place.0, place.1)) > self.joined);
             step.increments.iter().for_each(|&(at_ms, amount)| by_time.entry(at_ms).or_default()[1].push(amount));
@@ -343,7 +350,7 @@ fn reach(high: i128, largest_rise: i128) -> i128 {
 
 impl Meter {
     /// Gives the increments that the reading makes.
-    fn read(&mut self, at_ms: u64, value: i128, dial: Option<i128>) -> Vec<Increment> {
+    fn read(&mut self, at_ms: u64, value: i128, dial: Option<i128>, is_unclaimed: bool) -> Vec<Increment> {
         if self.doubted.is_some_and(|(_, doubted)| doubted == value) {
             return vec![];
         }
@@ -373,20 +380,20 @@ impl Meter {
             && (value - old).abs() <= self::reach(old, largest_rise)
         {
             *self = Self { high: old, largest_rise, ..Self::default() };
-            return [vec![(at_ms, first - high)], self.read(at_ms, value, dial)].concat();
+            return [vec![(at_ms, first - high)], self.read(at_ms, value, dial, is_unclaimed)].concat();
         }
-        let goes_on = |&(_, doubted): &(u64, i128)| {
+        let goes_on = |&(_, doubted): &(Option<u64>, i128)| {
             value > doubted && if doubted > high { value - doubted <= 100 * (doubted - high) } else { value < high }
         };
         let Some((doubted_ms, doubted)) = doubted.filter(goes_on) else {
-            self.doubted = Some((at_ms, value));
+            self.doubted = Some(((!is_unclaimed).then_some(at_ms), value));
             return vec![];
         };
         let mut jump = round(doubted - high);
         if doubted < high && !is_ordinary(jump) {
             (jump, self.old) = (0, Some((high, self.largest_rise, doubted)));
         }
-        vec![(doubted_ms, jump), self.advance(at_ms, value, value - doubted)]
+        doubted_ms.map(|ms| (ms, jump)).into_iter().chain([self.advance(at_ms, value, value - doubted)]).collect()
     }
 
     fn advance(&mut self, at_ms: u64, value: i128, rise: i128) -> Increment {

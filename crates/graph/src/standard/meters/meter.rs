@@ -78,7 +78,7 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         let mut meter = Self::default();
         for change in recent {
             let (stamp, is_dated) = (stamp(change.at_ms, change.final_ms), change.at_ms.is_some());
-            let origin = Origin::new(by.era_at(time_of(stamp)), 0, is_dated, false);
+            let origin = Origin::Unclaimed { era: by.era_at(time_of(stamp)), has_identity: is_dated };
             let sample = Sample { origin, value: change.new.unwrap_or_default() };
             meter.head.step(by.step(stamp, sample), &mut |_| {});
             meter.samples.push(stamp, sample);
@@ -127,6 +127,7 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         let is_own = revised.map_or_else(|| self.owns(stamp, is_alone()), |(_, it)| it.origin.is_own());
         let behind_ms = change.at_ms.map_or(wave.behind_ms(), |_| 0);
         let origin = Origin::new(era, behind_ms, change.at_ms.is_some() && change.final_ms != u64::MAX, is_own);
+        let origin = revised.map_or(origin, |(_, it)| origin.after(it.origin));
         if origin.has_identity() {
             visit.final_ms = change.final_ms;
         }
@@ -147,7 +148,7 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         let due: Vec<_> = self.samples.range((stamp(Some(from_ms), 0), 0)..).filter(is_due).collect();
         for (place, old) in due {
             let origin = Origin::new(by.era_at(time_of(place.0)), 0, old.origin.has_identity(), old.origin.is_own());
-            self.edit(visit, place, Some(old), Some(Sample { origin, ..old }));
+            self.edit(visit, place, Some(old), Some(Sample { origin: origin.after(old.origin), ..old }));
             visit.has_dates = true;
         }
     }

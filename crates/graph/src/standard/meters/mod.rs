@@ -41,11 +41,6 @@ pub(super) trait Rule<N>: Clone + Default + PartialEq + Serialize + DeserializeO
         true
     }
 
-    /// Whether the next reading may make it count a rise that it has not believed so far.
-    fn doubts_a_rise(&self) -> bool {
-        false
-    }
-
     /// By rule set two, new params hold for the readings so far too.
     fn retune(&mut self, _tuning: Self::Tuning) {}
 

@@ -66,9 +66,7 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
             for &place in places.get(&name).into_iter().flatten().rev().take(past.places as usize) {
                 let Metered { meters, marks } = &mut self.inputs.states_mut()[place];
                 let recent = meters.entry(id).or_default();
-                if let Some(meter) = Meter::after(past, recent, marks, &mut self.tunings) {
-                    *recent = meter;
-                }
+                *recent = Meter::after(past, recent, marks, &mut self.tunings);
             }
         }
         self.count = 0;
@@ -100,28 +98,22 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
     }
 
     /// One that goes on from a past, and from those samples of `recent` that came while nobody had the meter.
-    /// `None` if it would count how far the meter has advanced in that time.
-    fn after(past: &PastOf<N, R>, recent: &Self, marks: &mut Marks<R>, by: &mut Tunings<R::Tuning>) -> Option<Self> {
+    fn after(past: &PastOf<N, R>, recent: &Self, marks: &mut Marks<R>, by: &mut Tunings<R::Tuning>) -> Self {
         let &Past { base_stamp, via, lag, .. } = past;
         let has_had_dates = past.has_had_dates || recent.has_had_dates;
         let mut meter = Self { base_stamp, has_had_dates, via, lag, ..Self::at(past.base.clone()) };
         let mut samples = Vec::new();
         for &(stamp, origin, tuning, value) in &past.samples {
-            let origin = Origin::new(by.era_with(tuning), origin.behind_ms(), origin.has_identity(), false);
-            samples.push((stamp, Sample { origin, value }));
+            let foreign = Origin::new(by.era_with(tuning), origin.behind_ms(), origin.has_identity(), false);
+            samples.push((stamp, Sample { origin: foreign.after(origin), value }));
         }
         samples.extend(recent.samples.range((past.last_stamp() + 1, 0)..).map(|((stamp, _), it)| (stamp, it)));
-        if samples.len() > past.samples.len() {
-            let mut head = past.base.clone();
-            samples.iter().for_each(|&(stamp, sample)| head.step(by.step(stamp, sample), &mut |_| {}));
-            (!head.doubts_a_rise()).then_some(())?;
-        }
         meter.joined_stamp = samples.last().map_or(base_stamp, |&(stamp, _)| stamp) + 1;
         let mut visit = Visit::default();
         for (stamp, sample) in samples {
             meter.edit(&mut visit, meter.samples.next_place(stamp), None, Some(sample));
         }
         meter.follow(&mut visit, past.meter.1, marks, by);
-        Some(meter)
+        meter
     }
 }

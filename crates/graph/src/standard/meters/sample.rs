@@ -31,19 +31,41 @@ pub(super) enum Origin {
         behind_ms: i64,
         has_identity: bool,
     },
+    /// One from a time in which no reactor had the meter, so that its increments count for nobody.
+    Unclaimed {
+        era: u32,
+        has_identity: bool,
+    },
 }
 
 impl Origin {
     pub fn has_identity(self) -> bool {
-        matches!(self, Self::ReadingByRuleSetTwo | Self::Reading { .. } | Self::Foreign { has_identity: true, .. })
+        match self {
+            Self::Foreign { has_identity, .. } | Self::Unclaimed { has_identity, .. } => has_identity,
+            _ => matches!(self, Self::ReadingByRuleSetTwo | Self::Reading { .. }),
+        }
     }
 
     pub fn is_own(self) -> bool {
-        !matches!(self, Self::Foreign { .. })
+        !matches!(self, Self::Foreign { .. } | Self::Unclaimed { .. })
     }
 
     pub fn era(self) -> u32 {
-        if let Self::Reading { era } | Self::Loose { era, .. } | Self::Foreign { era, .. } = self { era } else { 0 }
+        match self {
+            Self::LooseByRuleSetTwo | Self::ReadingByRuleSetTwo => 0,
+            Self::Reading { era }
+            | Self::Loose { era, .. }
+            | Self::Foreign { era, .. }
+            | Self::Unclaimed { era, .. } => era,
+        }
+    }
+
+    /// For a sample that takes the place of one with that origin.
+    pub fn after(self, earlier: Self) -> Self {
+        match earlier {
+            Self::Unclaimed { .. } => Self::Unclaimed { era: self.era(), has_identity: self.has_identity() },
+            _ => self,
+        }
     }
 
     pub fn behind_ms(self) -> i64 {
@@ -67,6 +89,7 @@ pub(in crate::standard) struct Step<N, T> {
     pub at_ms: u64,
     pub tuning: T,
     pub rule_set: RuleSet,
+    pub is_unclaimed: bool,
 }
 
 /// The params that a reactor has had, and any others by which the samples count that it has taken over.
@@ -140,7 +163,7 @@ impl<T: Copy + PartialEq> Tunings<T> {
             Some(nth) => self.1[nth as usize],
             None => self.0[origin.era() as usize].tuning,
         };
-        Step { value, at_ms, tuning, rule_set }
+        Step { value, at_ms, tuning, rule_set, is_unclaimed: matches!(origin, Origin::Unclaimed { .. }) }
     }
 
     /// Takes a step, and gives its increments if the sample is the meter's own.

@@ -24,6 +24,8 @@ pub(super) struct Dial<N: Number> {
     largest_rise: Size,
     /// A reading that waits for the next to go on from it, with its time.
     doubt: Option<(u64, N)>,
+    /// That reading came while no reactor had the meter.
+    is_unclaimed: bool,
     /// After a change of meter: the old one's `high` and `largest_rise`, and the new one's first reading.
     former: Option<(N, Size, N)>,
     /// In waves of format 1, the newest date of any reading.
@@ -43,7 +45,7 @@ struct Stretch {
 pub(super) type SavedDial<N> = (Option<N>, f64, Option<(u64, N)>, Option<(N, f64, N)>, Option<u64>);
 
 /// What it believes, for another register.
-pub(super) type ToldDial = (Option<Value>, Size, Option<(u64, Value)>, Option<(Value, Size, Value)>);
+pub(super) type ToldDial = (Option<Value>, Size, Option<(u64, Value)>, bool, Option<(Value, Size, Value)>);
 
 /// The difference of two readings, which need not fit a value.
 #[derive(Clone, Copy)]
@@ -121,6 +123,7 @@ impl<N: Number> Rule<N> for Dial<N> {
         }
         let high = *self.high.get_or_insert(shows);
         let (doubt, reach) = (self.doubt.take(), shown.reach(high, self.largest_rise));
+        let is_unclaimed = std::mem::take(&mut self.is_unclaimed);
         let rise_to = |to| shown.turn(high, to, shown.on_dial(reach, 2));
         let rise = rise_to(shows).filter(|_| shows >= high || shows != zero);
         if let Some(rise) = rise.filter(|_| !self.is_rather_a_return(shown, high)) {
@@ -149,10 +152,11 @@ impl<N: Number> Rule<N> for Dial<N> {
             goes_on.then_some((doubted_ms, doubted, (doubted > high).then_some(jump), rise))
         });
         let Some((doubted_ms, doubted, jump, rise)) = confirmed else {
-            self.doubt = Some((at_ms, shows));
+            (self.doubt, self.is_unclaimed) = (Some((at_ms, shows)), shown.is_unclaimed);
             return add(Increment::new(at_ms, zero));
         };
         match jump.or_else(|| rise_to(doubted)) {
+            Some(_) if is_unclaimed => {}
             Some(jump) => jump.count(doubted_ms, add),
             None => self.former = Some((high, self.largest_rise, doubted)),
         }
@@ -165,10 +169,6 @@ impl<N: Number> Rule<N> for Dial<N> {
 
     fn stands_at(&self, value: N) -> bool {
         self.high == Some(value)
-    }
-
-    fn doubts_a_rise(&self) -> bool {
-        self.doubt.is_some_and(|(_, doubted)| Some(doubted) > self.high)
     }
 
     fn begin_stretch(&mut self) {
@@ -191,18 +191,24 @@ impl<N: Number> Dial<N> {
 
     pub fn of_format_2((high, largest_rise, doubt, former, newest_ms): SavedDial<N>) -> Self {
         let former = former.map(|(high, largest_rise, start)| (high, Size::Rounded(largest_rise), start));
-        Self { high, largest_rise: Size::Rounded(largest_rise), doubt, former, newest_ms, stretch: Stretch::default() }
+        Self { high, largest_rise: Size::Rounded(largest_rise), doubt, former, newest_ms, ..Self::default() }
     }
 
     pub fn told(self, value: impl Fn(N) -> Value) -> ToldDial {
         let former = self.former.map(|(high, rise, start)| (value(high), rise, value(start)));
-        (self.high.map(&value), self.largest_rise, self.doubt.map(|(at_ms, it)| (at_ms, value(it))), former)
+        (
+            self.high.map(&value),
+            self.largest_rise,
+            self.doubt.map(|(at_ms, it)| (at_ms, value(it))),
+            self.is_unclaimed,
+            former,
+        )
     }
 
-    pub fn as_told((high, largest_rise, doubt, former): ToldDial, number: impl Fn(Value) -> N) -> Self {
+    pub fn as_told((high, largest_rise, doubt, is_unclaimed, former): ToldDial, number: impl Fn(Value) -> N) -> Self {
         let former = former.map(|(high, rise, start)| (number(high), rise, number(start)));
         let doubt = doubt.map(|(at_ms, it)| (at_ms, number(it)));
-        Self { high: high.map(number), largest_rise, doubt, former, ..Self::default() }
+        Self { high: high.map(number), largest_rise, doubt, is_unclaimed, former, ..Self::default() }
     }
 
     fn is_near_former(&self, shown: Shown<N>, high: N) -> bool {

@@ -32,6 +32,8 @@ impl<const F: i64> Reactor for Probe<F> {
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<Salt>) -> Result<i64> {
         let counts = self.counts.of(&inputs, wave);
+        // It does without the corrections of former inputs, and says so by asking for them.
+        drop(inputs.changes());
         let is_due = self.due.is_some_and(|due| due <= wave.time_ms());
         let has_news = |it: wavefront::InputView<i64>| it.changes().count() > 0 || it.value() != it.previous();
         if !(wave.inputs_are_new() || is_due || inputs.changed().any(has_news)) {
