@@ -2,6 +2,7 @@
 
 Usage: stopped_founder_never_founds.py PROGRAM [--control]. Uses operator/lib.py, and preloads storage/failing_disk.c, which kills the
 founder before the first byte of that write, and in a second cluster half way through it. The control kills it while it waits for the others.
+A third cluster has the empty first segment that 7880328 left at such a kill. The control has none.
 """
 
 from lib import *
@@ -35,4 +36,23 @@ def founds_after(program: str, control: bool, percent: int) -> str | None:
     return None
 
 
-main(lambda program, control: founds_after(program, control, 0) or founds_after(program, control, 50))
+def founds_on_an_empty_segment(program: str, control: bool) -> str | None:
+    cluster = Cluster(program, 3)
+    founder = cluster.nodes[0]
+    founder.start("--found", "--nodes", "3", "--graph", cluster.file("graph.json", GRAPH))
+    if not until(founder.status, 20):
+        raise CannotRun("the founder did not start")
+    founder.stop()
+    if not control:
+        open(f"{founder.dir}/{0:012}.segment", "x").close()
+    if not cluster.found(GRAPH, wait=False).wait(20):
+        return f"all wait for {[node.status().get('waiting_for') for node in cluster.nodes]}\n{founder.log(2)}"
+    return None
+
+
+def test(program: str, control: bool) -> str | None:
+    killed = founds_after(program, control, 0) or founds_after(program, control, 50)
+    return killed or founds_on_an_empty_segment(program, control)
+
+
+main(test)

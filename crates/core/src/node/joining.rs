@@ -30,13 +30,15 @@ pub(super) fn start(
     let has_data = store.roster().is_some() || store.old_addresses().next().is_some();
     // The leader calls its members, so one that had company need not know where they are.
     let is_stranded = join.is_empty() && store.lost_tie().is_none_or(|tie| tie.is_alone);
+    // It may also have lost all. But then the others, for whom it waits, tell it of their cluster.
+    let was_stopped = store.is_only_begun() && genesis.as_ref().is_some_and(|genesis| genesis.nodes > 1);
     match store.roster() {
         _ if restores && has_data => return Err(StartError::RestoreOverData),
         Some(roster) => cx.bus.learn_roster(roster),
         None if genesis.is_none() && is_stranded => return Err(StartError::NothingToJoin),
         // A founder may count on this run, and only an anchor lets the next one take its place.
         None if genesis.is_none() => store.anchor_run(),
-        None if restores || !store.has_past() => return Ok((join, genesis)),
+        None if restores || was_stopped || !store.has_past() => return Ok((join, genesis)),
         None if is_stranded => return Err(StartError::FoundedBefore),
         None => cx.warn("not_founding", StartError::FoundedBefore.to_string()),
     }

@@ -66,6 +66,12 @@ impl Store {
         *segment > 0 && !(has_only_waited && anchors.tie.is_none())
     }
 
+    /// Whether the folder is as 7880328 left it when it was stopped in its first write.
+    pub fn is_only_begun(&self) -> bool {
+        let Stored { segment, index, anchors, .. } = &self.state;
+        *segment == 1 && index.bytes() == 0 && anchors.tie.is_none()
+    }
+
     /// Has a record written, though there is nothing to keep yet.
     pub fn anchor_run(&mut self) {
         self.awaits_anchor = true;
