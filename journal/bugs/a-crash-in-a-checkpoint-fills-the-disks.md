@@ -19,7 +19,7 @@ after a 64th of the state was written. With that, room is kept for as long as a 
 
 **Tests.** `storage/crash_in_a_checkpoint_fills_the_disks`, which now kills three times and cannot run if a kill misses.
 `a_sweep_frees_only_the_blobs_that_are_given_up_wherever_the_node_is_stopped`. `checkpoints-cut-short.toml` checks the promises beside sweeps.
-It passes without them too, since the simulator enlarges such a disk.
+It passes without them too, since the simulator enlarges such a disk. `checkpoints_that_are_cut_short_do_not_fill_the_disks` has fixed disks, and failed in 8 of 24 seeds without sweeps.
 
 **Cost.** Where states are in blobs, a new leader's first checkpoint waits for one saved wave. Heartbeats have two more numbers. No stored format changed.
 

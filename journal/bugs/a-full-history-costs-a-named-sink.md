@@ -16,10 +16,10 @@ it has nothing to commit. The node does not commit for it, since any reader may 
 **Failed attempt.** Checkpoints at first went on at any size. On disks that held 4 s of writes, one of two runs still lost the history. In the other, a checkpoint of 1.5 MB followed the refusal.
 
 **Test.** `storage/full_history_costs_a_named_sink`, also with `STATE=1` and `QUIET=1`. It set `history_disk_bytes`, and now has small disks and default settings. It also asks for the refusal,
-a restart, and writes once the sink lets go. `small_disks.rs` still tests the setting.
+a restart, and writes once the sink lets go. `LIMIT=1` is the case with the setting.
 The simulator's operator commits for a sink that a refusal names, since writes are no longer owed before that.
 
 **Cost.** One forgotten sink stops all writers, after the warning. So does one that leaves its last frames uncommitted for as long as no more come, on disks of under about five times the share.
 
 **Left.** Waves without writes, and other programs, can take the rest of the disks. The history then goes, as a cluster without room could not even save `drop_sink`.
-`OTHERS=1` shows that, and is expected to fail. A quiet sink that commits no empty frames loses its position as before.
+`OTHERS=15` shows that, and is expected to fail. A quiet sink that commits no empty frames loses its position as before.

@@ -1,13 +1,15 @@
-# A join beside absent nodes fills small disks (open)
+# A join beside absent nodes filled small disks
 
 **Found by** a model tester of the fixes.
 
-**How it shows.** Five nodes have disks of 4.5 times their share, and two are down. One joins, and the three disks fill. No write is taken after the two are back, or after a restart of all. It held at 5.5 times.
+**How it showed.** Five nodes have disks of 4.5 times their share, and two are down. One joins, and the three disks fill. No write was taken after the two were back, or after a restart of all.
+In 3 of 16 runs, two deaths just as a whole checkpoint began also stopped checkpoints for the 30 to 60 s that were watched.
 
-**Cause,** by reading and from logs. While a renewal is put off, `Leader::space` takes the state for 0, so no room is kept. The join's checkpoint writes whole copies and leaves the floor where it was.
+**Cause.** While a renewal was put off, `Leader::space` took the state for 0, so a checkpoint could write any amount. And a checkpoint kept its allowance when members went,
+though each of the rest then got whole copies. Full disks count as failing, which kept `k` at 1.
 
-In 3 of 16 runs, two deaths just as a whole checkpoint began also stopped checkpoints for the 30 to 60 s that were watched. Three disks then count as failing, which keeps `k` at 1.
+**Fix.** A renewal that is put off keeps room like any that awaits members. On each tick the leader checks what a checkpoint has been allowed against the present `k`, and gives it up if it no longer fits.
 
-**Not tried.**
+**Cost.** On such disks, writes get 429 until the others are back.
 
 **Tests.** `storage/new_node_beside_absent_ones_fills_the_disks`, `storage/two_deaths_in_a_checkpoint_fill_the_disks`.

@@ -10,6 +10,7 @@ Such writes touch nearly all pages between two checkpoints, so each writes nearl
 
 **Tried.** The leader kept no room for a whole checkpoint once the state took 4/9 of a disk. It now does for as long as one fits. Writes then stopped after
 481,600 updates in place of 289,600, in one run each. Freeing replaced blobs sooner cannot help while one checkpoint replaces nearly all.
+Keeping room for the next whole checkpoint when writes are admitted did not help either: the state twice is more than the disk.
 
 **Not tried.** Tables that merge sooner. That changes their pages, and so needs a branch for the old rules.
 

@@ -36,7 +36,7 @@ A disk is doubled once the log since the checkpoint takes half of it. Without th
 
 - `replaced-states` has the 4 MB that it speaks of only by the doubling. Its 2 MB are less than the manual asks for.
 - `refill-waits-for-a-checkpoint` shows **an open bug**, in 5 of 12 seeds. Faults hold checkpoints up for some seconds, and the leader takes writes until two disks of three are full.
-  Then no checkpoint has room. The status names the cause, and writes stop until an operator makes room. No fix was tried.
+  Then no checkpoint has room. The status names the cause, and writes stop until an operator makes room. The leader now [keeps that room](a-sink-and-a-large-state-fill-the-disks.md), which helps unless the state outgrows the disks meanwhile.
 
 So the doubling stays, unless a scenario says `fixed_disks`. **Test:** `scenarios/open/log-fills-the-disks.toml`.
 

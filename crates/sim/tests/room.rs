@@ -4,7 +4,7 @@ use wavefront_graph::{GraphSpec, Kinds};
 use wavefront_sim::{Report, Scenario, Simulation, Watch};
 
 /// It has about 1.6 MB from 11 s on, and hardly changes after that.
-fn run(nodes: usize, more: &str, until: Option<f64>) -> Report {
+fn simulation(nodes: usize, more: &str) -> Simulation {
     let graph = r#"{"sources": [{"name": "a", "merge": "sum_by_key"}, {"name": "b", "merge": "sum_by_key"}],
                     "reactors": [{"name": "sum", "kind": "sum", "inputs": ["a", "b"]}]}"#;
     let scenario = format!(
@@ -14,11 +14,27 @@ fn run(nodes: usize, more: &str, until: Option<f64>) -> Report {
         {more}"
     );
     let simulation = Simulation::new(Kinds::standard()).graph(GraphSpec::from_json(graph).unwrap());
-    let report =
-        simulation.scenario(Scenario::from_toml(&scenario).unwrap()).run(0, Watch { until, ..Watch::default() });
-    let report = report.unwrap();
-    assert_eq!(report.violations, [], "{scenario}");
+    simulation.scenario(Scenario::from_toml(&scenario).unwrap())
+}
+
+fn run(nodes: usize, more: &str, until: Option<f64>) -> Report {
+    let report = simulation(nodes, more).run(0, Watch { until, ..Watch::default() }).unwrap();
+    assert_eq!(report.violations, [], "{more}");
     report
+}
+
+#[test]
+fn checkpoints_that_are_cut_short_do_not_fill_the_disks() {
+    let kill = |at| {
+        format!(r#"{{ at = {at}, on = "checkpoint_started", after = 0.12, do = "kill", nodes = "all", for = 0.1 }}"#)
+    };
+    let more = format!(
+        r#"machines = {{ disk_kb = [5400, 5400], fixed_disks = true, disk_mb_s = 10 }}
+        settings = {{ blob_bytes = 100000 }}
+        fault = [{{ at = 22, do = "power-loss", nodes = "follower", for = 0.1 }}, {}]"#,
+        [22.0, 22.35, 22.7, 23.05, 23.4].map(kill).join(", ")
+    );
+    simulation(3, &more).check(0..12);
 }
 
 #[test]

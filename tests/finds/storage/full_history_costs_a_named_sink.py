@@ -3,24 +3,61 @@
 
 Needs Linux, Python 3.9, and root or user namespaces. Three nodes have default settings and disks of 24 MB, and over
 twice that would be needed. All restart while writes are refused. The control commits after each batch.
-STATE=1: a fifth of each disk is state, and the sink catches up where it is otherwise dropped.
+STATE=fifth: a fifth of each disk is state, and the sink catches up and keeps up where it is otherwise dropped.
+STATE=1: likewise, but the state grows to half. Writes may then be refused for that, and must go on once there is room.
 QUIET=1: the sink is connected, and none of its signals changes. It has nothing to commit, so writes must go on.
-OTHERS=1: while writes are refused, another program takes the rest of each disk for 3 s.
+Its position goes with the history, as the status says, and it still gets the next change.
+LIMIT=1: `history_disk_bytes` is 2 MB, so writes go first. The sink's history goes, as the status says.
+OTHERS=1: while writes are refused, another program takes the rest of each disk for 3 s. OTHERS=15: for 15 s.
 """
 
+# Also: STATE=fifth
 # Also: STATE=1
 # Also: QUIET=1
 # Also: OTHERS=1
+# Also: OTHERS=15
+# Also: LIMIT=1
 from lib import *
 
 own_mounts()
-STATE, QUIET = "STATE" in os.environ, "QUIET" in os.environ
+STATE, QUIET = os.environ.get("STATE"), "QUIET" in os.environ
 BATCHES = 100
 
 
 def batch(seq: int) -> "list[dict]":
-    first = seq % 16 * 20000 if STATE else 0
+    first = seq % {None: 1, "fifth": 6, "1": 16}[STATE] * 20000
     return [{"source": "k/0", "key": first + key, "value": random.getrandbits(56)} for key in range(20000)]
+
+
+def untold_loss(c: Cluster, wave: int) -> "str | None":
+    "The sink's wave must be gone, and both the status and the log must name the sink."
+    began = now()
+    while c.status(0).get("sinks_without_history") != ["billing"]:
+        if now() - began > 10:
+            return f"expected: the sink is listed as without history. Got: {c.status(0)}"
+        sleep(0.1)
+    code, answer = c.request(0, "GET", f"/v1/read?signals=v/acc&wave={wave}", timeout=10)
+    if code != 410 or c.status(0)["history_wave"] <= wave:
+        return f"expected: 410 for wave {wave}. Got: {code} {answer}"
+    if not any("sink_history_gone" in c.tail(i, 1 << 30) for i in c.members):
+        return "expected: a warning. Got: none"
+    return None
+
+
+def with_a_limit(control: bool) -> "str | None":
+    c = Cluster(3, [] if control else ["history_disk_bytes=2000000"])
+    first = c.write("w", 1, [{"source": "acc", "value": 1}])["wave"]
+    if c.request(0, "POST", "/v1/sinks/billing/commit", {"wave": first}, timeout=10)[0] != 200:
+        raise CannotRun("no commit")
+    for seq in range(2, 200):
+        if not c.write("w", seq, [{"source": "acc", "value": random.getrandbits(40)} for _ in range(10000)], 10):
+            return f"expected: writes go first. Got: batch {seq} is refused"
+    if any("sink_stops_writes" in c.tail(i, 1 << 30) for i in c.members):
+        return "expected: writes go first. Got: some were refused for the sink"
+    if not control:
+        return untold_loss(c, first)
+    code, answer = c.request(0, "GET", f"/v1/read?signals=v/acc&wave={first}", timeout=10)
+    return None if code == 200 else f"expected: wave {first}, which the sink holds. Got: {code} {answer}"
 
 
 def test(control: bool) -> "str | None":
@@ -47,18 +84,28 @@ def test(control: bool) -> "str | None":
 
     first = c.write("first", 1, [{"source": "acc", "value": 1}])["wave"]
     commit(first)
+    frames: list[tuple[int, dict]] = []
     if QUIET:
-        threading.Thread(target=lambda: list(c.frames(0, "signals=v/acc&sink=billing", 60)), daemon=True).start()
+        read = lambda: [frames.append(it) for it in c.frames(0, "signals=v/acc&sink=billing", 60)]
+        threading.Thread(target=read, daemon=True).start()
     seq, cause = next(((seq, it) for seq in range(1, BATCHES) if (it := refusal(seq))), (BATCHES, None))
     log(f"batch {seq}: {cause}. In use, in MB:", [c.used(i) >> 20 for i in c.members])
-    if control or QUIET:
+    if control or (QUIET and cause):
         return cause and f"expected: writes go on. Got: {cause}"
+    if QUIET:
+        wave, began = c.write("first", 2, [{"source": "acc", "value": 2}])["wave"], now()
+        changes = lambda: [(code, it.get("wave"), it.get("values")) for code, it in frames if it.get("values") != {}]
+        while not changes() and now() - began < 10:
+            sleep(0.1)
+        if changes() != [(200, wave, {"v/acc": 3})]:
+            return f"expected: the sink gets the change of wave {wave}, and no other. Got: {changes()}"
+        return untold_loss(c, first)
 
     if "OTHERS" in os.environ:
         others = [f"{c.dir}/n{i}/other" for i in c.members]
         for path in others:
             subprocess.run(["dd", "if=/dev/zero", f"of={path}", "bs=64k"], capture_output=True)
-        sleep(3)
+        sleep(max(3, int(os.environ["OTHERS"])))
         for path in others:
             os.remove(path)
     c.kill(*c.members)
@@ -72,11 +119,26 @@ def test(control: bool) -> "str | None":
     if not (cause and cause.startswith("429") and "billing" in cause and "drop_sink" in cause):
         return f"expected: 429, with the sink and the remedy. Got: {cause}"
     if STATE:
-        commit(c.status(0)["saved_wave"])
+        # The checkpoint that follows leaves its first commit behind, which then stops writes again.
+        def keep_up() -> None:
+            while True:
+                c.request(0, "POST", "/v1/sinks/billing/commit", {"wave": c.status(0).get("saved_wave", first)})
+                sleep(0.5)
+
+        threading.Thread(target=keep_up, daemon=True).start()
     elif c.request(0, "DELETE", "/v1/sinks/billing")[0] != 200:
         return "expected: the sink can be dropped. Got: it cannot"
-    if not all(c.write("later", later, batch(later), 10) for later in range(1, 6)):
-        return "expected: writes go on once the sink has let go. Got: they do not"
+    for later in range(1, 6):
+        updates = batch(later)
+        if c.write("later", later, updates, 10):
+            continue
+        code, answer = c.request(0, "POST", "/v1/write", {"writer": "later", "seq": later, "updates": updates})
+        if STATE != "1" or code != 429 or "give them more room" not in str(answer):
+            return f"expected: writes go on once the sink has let go. Got: {code} {answer}"
+        for path in c.mounts:
+            subprocess.run(["mount", "-o", f"remount,size={64 << 20}", path], check=True)
+        if not c.write("later", later, updates, 10):
+            return "expected: writes go on once there is room. Got: they do not"
 
 
-main(test)
+main(with_a_limit if "LIMIT" in os.environ else test)

@@ -7,6 +7,7 @@ EVENT=reboot: writes are refused for the sink, and then one follower of three is
 EVENT=leaders: likewise, and then the leader is killed and started again, up to 12 times. This has held.
 EVENT=migrate: half of each disk is in use, and the reactors are migrated.
 EVENT=drain: half of each disk is in use, and five nodes are drained to three.
+Those two may be refused in the sink's name, and must then succeed once it has committed.
 """
 # Also: EVENT=migrate
 # Also: EVENT=drain
@@ -79,17 +80,38 @@ def test(control: bool) -> "str | None":
             log(count, write_until(100), f"at {percent()}%")
             if is_lost():
                 break
-    elif EVENT == "migrate" and not control:
-        log("the change:", c.request(0, "POST", "/v1/graph", {"graph": books("book_v2")}, timeout=20)[0])
-    elif EVENT == "drain" and not control:
-        for node in (4, 3):
-            log("the drain:", c.request(0, "POST", "/v1/drain", {"node": f"n{node}"}, timeout=15)[0])
-            c.procs[node].wait(30), c.members.remove(node), sleep(3)
+
+    def ask(path: str, body: dict) -> bool:
+        "Whether it is done, and not refused for the sink."
+        code, answer = c.request(0, "POST", path, body, timeout=30)
+        log(path, code, answer.get("message", ""))
+        if code == 429 and "billing" in str(answer):
+            return False
+        if code != 200:
+            raise CannotRun(f"{code} {answer}")
+        if "node" in body:
+            c.procs[node := int(body["node"][1:])].wait(30), c.members.remove(node), sleep(3)
+        return True
+
+    events = {
+        "migrate": [("/v1/graph", {"graph": books("book_v2")})],
+        "drain": [("/v1/drain", {"node": "n4"}), ("/v1/drain", {"node": "n3"})],
+    }
+    refused = [event for event in events.get(EVENT, []) if not control and not ask(*event)]
     sleep(3)
     code, answer = c.request(0, "GET", f"/v1/read?signals=x&wave={held}", timeout=10)
     if code not in (200, 410):
         raise CannotRun(f"{code} {answer}")
-    return code == 410 and f"expected: wave {held}, which the sink holds. Got: {answer}"
+    if code == 410:
+        return f"expected: wave {held}, which the sink holds. Got: {answer}"
+    for event in refused:
+        began = now()
+        while not ask(*event):
+            if now() - began > 15:
+                return "expected: it is done once the sink has caught up. Got: it is still refused"
+            c.request(0, "POST", "/v1/sinks/billing/commit", {"wave": c.status(0)["saved_wave"]})
+            sleep(0.5)
+    return None
 
 
 main(test)

@@ -14,8 +14,11 @@ pub struct Arrears {
     /// By sink: a node has found nothing for it after the first wave, up to the second. And when it said so,
     /// which it does again and again while the sink is connected.
     quiet: BTreeMap<String, ((Wave, Wave), Micros)>,
-    /// The sink that is furthest behind, and since when any has been in arrears.
-    worst: Option<(String, Micros)>,
+    /// Named sinks need the log after this wave.
+    pub owed_after: Option<Wave>,
+    /// The sink that is furthest behind, unless writes go first. And since when any has been in arrears.
+    pub furthest: Option<String>,
+    since_us: Option<Micros>,
     refuses_writes: bool,
 }
 
@@ -25,12 +28,12 @@ impl Arrears {
     }
 
     pub fn has_any(&self) -> bool {
-        self.worst.is_some()
+        self.since_us.is_some()
     }
 
     /// The sink for which writes are refused.
     pub fn blocker(&self) -> Option<String> {
-        self.worst.as_ref().filter(|_| self.refuses_writes).map(|(sink, _)| sink.clone())
+        self.furthest.clone().filter(|_| self.refuses_writes)
     }
 
     /// Takes the waves up to which history must go for the state to fit once more, and for the log to grow at all.
@@ -47,13 +50,15 @@ impl Arrears {
             Some(&((after, through), _)) if after <= position => position.max(through),
             _ => position,
         };
-        let holding = sinks.iter().filter(|(_, position)| tight_through > 0 && **position >= checkpoints.history());
+        let are_spared = tight_through > 0 || cx.settings.history_disk_bytes.is_none();
+        let holding = sinks.iter().filter(|(_, position)| are_spared && **position >= checkpoints.history());
         let worst = holding.map(|(sink, &position)| (owed_after(sink, position), sink)).min();
         let floor = worst.and_then(|(wave, _)| checkpoints.locate(wave)).map_or(Wave::MAX, |bookmark| bookmark.floor);
         // Nothing after the latest floor could go anyway.
         let is_in_the_way = |through: Wave| floor < through.min(checkpoints.floor());
-        let since_us = self.worst.take().map_or(cx.mono_us(), |(_, since_us)| since_us);
-        self.worst = worst.filter(|_| is_in_the_way(tight_through)).map(|(_, sink)| (sink.clone(), since_us));
+        let since_us = self.since_us.unwrap_or(cx.mono_us());
+        (self.owed_after, self.furthest) = (Some(floor), worst.map(|(_, sink)| sink.clone()));
+        self.since_us = is_in_the_way(tight_through).then_some(since_us);
         let refuses = self.has_any() && (is_in_the_way(full_through) || cx.is_past(since_us, PROMISE));
         if !std::mem::replace(&mut self.refuses_writes, refuses)
             && let Some(sink) = self.blocker()

@@ -267,7 +267,7 @@ impl Leader {
             && self.changes.writers_turn_us.is_none_or(|until_us| cx.mono_us() >= until_us)
             && self.checkpoints.is_idle()
             && !self.checkpoints.is_exports_turn()
-            && !self.checkpoints.renewer.wants_whole
+            && (!self.checkpoints.renewer.wants_whole || self.awaits_room())
             && !self.awaits_disks(cx)
             && self.peers.up().all(|(node, _)| next.offers.get(&node) == Some(&None) || is_passed_over(node))
     }
@@ -319,7 +319,7 @@ impl Leader {
         let Stage::Holding(next, _) = take(&mut self.changes.stage) else { return };
         self.peers.excuse_hold(cx, self.changes.since_us);
         if next.has_made_room || !self.space().has_garbage() {
-            return self.refuse_change(cx, Refusal::OutOfDisk);
+            return self.refuse_change(cx, self.refusal_of_change());
         }
         self.checkpoints.make_room(cx);
         self.changes.enter(cx, Stage::Offering(Next { has_made_room: true, ..next }));

@@ -29,7 +29,7 @@ const WORK_US_MAX: Micros = 250_000;
 const WAVES_MAX: Wave = 2048;
 const BYTES_MIN: usize = 1 << 20;
 /// About what a wave takes on a disk beside its batches.
-const RECORD_BYTES: usize = 128;
+pub const RECORD_BYTES: usize = 128;
 const BUSY_US_MAX: Micros = 10_000_000;
 const IDLE_US_MAX: Micros = 60_000_000;
 // These bound what checkpoints cost.
@@ -68,6 +68,8 @@ pub struct Checkpoints {
     pub allowance: Allowance,
     /// When the latest was saved.
     pub saved_us: Micros,
+    /// When one was last seen to be under way, or else when the term began.
+    pub ended_us: Micros,
     /// How many waves a quorum's disks hold.
     pub disk_waves: Wave,
     /// The runner that last wrote each cell's state into blobs.
@@ -134,6 +136,7 @@ impl Checkpoints {
             renewer: Renewer::new(Checkpoint::highest_floor(blocks)),
             allowance: Allowance::default(),
             saved_us: cx.mono_us(),
+            ended_us: cx.mono_us(),
             disk_waves: cx.disk_waves,
             writers: BTreeMap::new(),
             unnamed: VecDeque::new(),
@@ -251,7 +254,7 @@ impl Checkpoints {
             dedup_table.clone()
         };
         let quota = self.renewer.quota(cx, &self.latest, space, holds_waves);
-        self.allowance = quota.allowance;
+        (self.allowance, self.ended_us) = (quota.allowance, cx.mono_us());
         self.stage = Stage::Collecting(Collection::new(cx, draft, dedup_table, roster, quota).into());
         (self.started, self.bytes_since, self.work_since_us) = ((block.wave, cx.mono_us()), 0, 0);
     }
@@ -274,12 +277,18 @@ impl Checkpoints {
         collection.on_needs(from, cell, bytes, &mut self.allowance)
     }
 
-    /// Gives up one that would leave no room for a whole one.
-    pub fn make_room(&mut self, cx: &mut Context) {
+    /// For one that the disks have no room for.
+    pub fn give_up(&mut self, cx: &mut Context) {
         if self.is_collecting() {
             cx.debug("checkpoint_too_large", format!("wave {}", self.started.0));
             self.stage = Stage::Idle;
+            self.renewer.count(self.allowance.drawn);
         }
+    }
+
+    /// Gives up one that would leave no room for a whole one.
+    pub fn make_room(&mut self, cx: &mut Context) {
+        self.give_up(cx);
         self.renewer.wants_whole = true;
     }
 
@@ -392,6 +401,7 @@ impl Checkpoints {
     }
 
     pub fn tick(&mut self, cx: &mut Context, runners: Runners) {
+        self.ended_us = if self.is_idle() { self.ended_us } else { cx.mono_us() };
         // Another checkpoint would only give them the same work again.
         if let Stage::Collecting(collection) = &mut self.stage
             && collection.awaits_slow_runners(runners)

@@ -28,7 +28,10 @@ impl Leader {
                 self.check_room(&sink, holder).map(|()| Some(LogCommand::CommitSink { sink, wave }))
             }
             Command::DropSink { sink } => Ok(Some(LogCommand::DropSink { sink })),
-            Command::Drain { node, id } => self.membership.drain(&self.peers, (&node, id), wave).map(|()| None),
+            Command::Drain { node, id } => {
+                self.check_drain(&node)?;
+                self.membership.drain(&self.peers, (&node, id), wave).map(|()| None)
+            }
             Command::ConfirmLeft { node } if self.membership.is_draining(&node) => {
                 Err(format!("{node} has yet to leave"))
             }

@@ -5,7 +5,7 @@ use super::saver::audience;
 use super::scene::scene;
 use crate::context::Context;
 use crate::protocol::message::{Heartbeat, IDLE_WAVE_US, LeaderMessage, Message, Tempo};
-use crate::protocol::view::Marks;
+use crate::protocol::view::{Marks, Owed};
 use crate::types::roster::bolder_k;
 use crate::types::timeout::{OVERDUE, TICK_US, Timeout};
 use crate::types::{Micros, NodeId, Wave};
@@ -93,7 +93,8 @@ impl Leader {
         }
         let k = usize::from(audience!(self).code(cx, usize::MAX).k);
         let k = if cx.bus.net.slack.is_large_cluster() { bolder_k(k).min(self.membership.roster.k_max()) } else { k };
-        Tempo { gap_us: self.pace.gap_us, has_room: self.pace.has_room, k, disk_waves: self.checkpoints.disk_waves }
+        let has_room = self.pace.has_room && self.ledger.admits(0);
+        Tempo { gap_us: self.pace.gap_us, has_room, k, disk_waves: self.checkpoints.disk_waves }
     }
 
     /// How many waves the smallest disk holds that a quorum needs.
@@ -104,6 +105,7 @@ impl Leader {
     }
 
     fn next_heartbeat(&self, cx: &Context) -> Heartbeat {
+        let is_scarce = self.ledger.is_scarce || self.changes.is_holding();
         let marks = Marks {
             history: self.checkpoints.history(),
             checkpoint: self.checkpoints.saved(),
@@ -116,6 +118,7 @@ impl Leader {
                 .quarantines
                 .partition_point(|quarantine| quarantine.logged <= self.saver.saved),
             given_up: self.given_up(),
+            owed: self.retention.arrears.owed_after.map(|after| Owed { after, is_scarce }),
         };
         let marks = match crate::types::planted!(cx, FloorIgnored) {
             true => Marks { kept: marks.history, floor: marks.checkpoint, ..marks },

@@ -20,6 +20,7 @@ mod gauges;
 mod heartbeats;
 mod hold;
 pub mod jobs;
+mod ledger;
 mod membership;
 mod memory;
 mod offers;
@@ -94,6 +95,7 @@ pub struct Leader {
     heartbeats: heartbeats::Heartbeats,
     retention: retention::Retention,
     room: room::Room,
+    ledger: ledger::Ledger,
 }
 
 impl Leader {
@@ -240,6 +242,7 @@ impl Leader {
         self.review_room(cx);
         self.review_space(cx);
         self.retention.review(cx, &mut self.checkpoints, &self.dedup_table.sinks, &self.sequencer, self.saver.saved);
+        self.review_ledger(cx);
         self.sequencer.lineage.forget_before(self.checkpoints.kept());
         self.review_membership(cx);
         self.peers.has_changed |= self.placement.is_due(cx);

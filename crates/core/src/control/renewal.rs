@@ -38,6 +38,11 @@ pub struct Renewer {
     pub is_in_vain: bool,
     /// The next checkpoint is to write all state again, if the disks keep room for that.
     pub wants_whole: bool,
+    /// Whether the last that was begun does.
+    pub is_whole: bool,
+    /// What a whole checkpoint, and any other, had asked for when it was given up. The state has grown since the latest.
+    pub least_whole: usize,
+    least_other: usize,
     /// Before its first checkpoint, a leader knows neither what is owed nor how full the disks are.
     has_begun: bool,
 }
@@ -65,6 +70,21 @@ impl Renewer {
     /// Takes all that a checkpoint has written.
     pub fn on_collected(&mut self, bytes: usize) {
         self.count(bytes.saturating_sub(self.renewed_bytes));
+        (self.least_whole, self.least_other) = (0, 0);
+    }
+
+    pub fn on_too_large(&mut self, asked_bytes: usize) {
+        match self.least_other {
+            _ if self.is_whole => self.least_whole = asked_bytes,
+            // The next renews nothing.
+            0 => self.least_other = asked_bytes.saturating_sub(self.renewed_bytes).max(1),
+            _ => self.least_other = asked_bytes,
+        }
+    }
+
+    /// Whether no checkpoint can follow one that was too large. If no whole one ever fits, a smaller one is tried.
+    pub fn is_stuck(&self, space: Space) -> bool {
+        !space.fits_whole() && (space.keeps_room() || space.awaits_members() || !space.fits(self.least_other))
     }
 
     /// A checkpoint that waves wait for renews only what it must, or a small state on crowded disks.
@@ -79,15 +99,17 @@ impl Renewer {
         // On tight disks what is owed adds up until it is all of the state.
         let is_owed =
             !self.is_in_vain && space.is_tight() && (due == bytes || self.wanted > latest.floor || space.slack() == 0);
-        if (std::mem::take(&mut self.wants_whole) || is_owed) && !holds_waves && space.keeps_room() {
+        self.is_whole = (std::mem::take(&mut self.wants_whole) || is_owed) && !holds_waves && space.fits_whole();
+        if self.is_whole {
             cx.debug("checkpoint_whole", String::new());
             (self.owed_bytes, self.renewed_bytes) = (0, usize::MAX);
-            let allowance = Allowance::new(usize::MAX);
+            let allowance = Allowance::exact(space.for_checkpoint());
             return Quota { floor_min: Wave::MAX, wanted: 0, urgent_bytes: 0, share: 0, allowance };
         }
         let may_renew = !self.is_put_off
             && !self.is_in_vain
             && !space.is_tight()
+            && self.least_other == 0
             && (!holds_waves || (is_crowded && bytes <= SMALL_BYTES));
         // Each cell renews one blob at least.
         let due = if may_renew && due >= bytes.min(one_each) { due } else { 0 };
@@ -99,7 +121,7 @@ impl Renewer {
         let (wanted, urgent_bytes) =
             (if holds_waves || self.is_put_off { 0 } else { self.wanted }, blob_bytes.saturating_mul(URGENT_BLOBS));
         let share = (due * 1_000_000).div_ceil(bytes.max(1));
-        let allowed = if holds_waves { space.for_change() } else { space.slack() };
+        let allowed = if holds_waves { space.for_change() } else { space.slack().min(space.for_checkpoint()) };
         let allowance = Allowance::new(if self.is_in_vain { allowed.min(space.beside_arrears()) } else { allowed });
         let quota = Quota { floor_min: self.floor_min, wanted, urgent_bytes, share, allowance };
         self.renewed_bytes = in_blobs().map(|it| quota.for_cell(std::slice::from_ref(it)).bytes.min(it.bytes)).sum();

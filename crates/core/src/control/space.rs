@@ -1,59 +1,108 @@
 //! Keeps room on the disks for the checkpoint that frees them.
 //!
 //! Nothing after the floor can be deleted, and only a *whole* checkpoint, which writes all state again, is sure to raise
-//! it. So any other checkpoint, and a change of the graph, may write only what leaves room for a whole one.
+//! it. So any other checkpoint, and a change of the graph, may write only what leaves room for a whole one. So may
+//! the log. And nothing at all may take the room of a named sink's history, or the last of a disk.
 
 use super::Leader;
 use crate::context::Context;
 use crate::protocol::message::DiskReport;
-use crate::protocol::view::GivenUp;
-use crate::types::Wave;
-use crate::types::roster::{Role, minority};
-use crate::types::timeout::BEHIND;
+use crate::protocol::view::{Footing, GivenUp};
+use crate::types::roster::{Member, Role, Roster, minority};
+use crate::types::timeout::{BEHIND, PROMISE, RETRY};
+use crate::types::{Refusal, Wave};
 
-/// A state of less than this part of a disk is renewed bit by bit long before room is short.
+/// A state of less than this part of a disk cannot take much room between two reports.
 const SMALL_PART: usize = 16;
 /// The log calls for a whole checkpoint only once that would free this part of the state's size.
 const FREED_PART: usize = 64;
 /// A writer need not ask for its share of this part of an allowance.
 const UNASKED_PART: usize = 32;
+/// These parts of a disk stay empty for waves without writes, and for elections. Writes stop at the first. Checkpoints
+/// stop at the second if a sink's history is at stake, and else at the third.
+const LAST_PARTS: [usize; 3] = [16, 32, 64];
 
 /// What the disks have, counted in bytes of state.
 #[derive(Clone, Copy)]
 pub struct Space {
-    state: usize,
+    /// So many of those take one byte of a disk.
+    pub k: usize,
+    pub state: usize,
     /// What the state takes of this room with all members there. While some are away or failing, each of the rest gets more.
     usual: usize,
+    /// What a checkpoint takes in the log itself.
+    top: usize,
     usable: usize,
-    /// What is empty, or holds only history.
-    free: usize,
+    /// What is empty, or holds only history. And that without what named sinks are owed, if any is.
+    pub free: usize,
+    pub spare: Option<usize>,
+    /// No old state is written again before members return.
+    is_put_off: bool,
 }
 
 impl Space {
-    const AMPLE: Self = Self { state: 0, usual: 0, usable: usize::MAX, free: usize::MAX };
+    const AMPLE: Self =
+        Self { k: 1, state: 0, usual: 0, top: 0, usable: usize::MAX, free: usize::MAX, spare: None, is_put_off: false };
+
+    /// As it would be once no named sink is behind.
+    pub fn without_sinks(self) -> Self {
+        Self { spare: None, ..self }
+    }
+
+    /// What no checkpoint may exceed.
+    pub fn for_checkpoint(self) -> usize {
+        let spare = self.spare.map_or(usize::MAX, |spare| spare.saturating_sub(self.usable / LAST_PARTS[1]));
+        spare.min(self.free.saturating_sub(self.usable / LAST_PARTS[2])).saturating_sub(self.top)
+    }
+
+    /// Whether a checkpoint fits that asks for so much.
+    pub fn fits(self, bytes: usize) -> bool {
+        Allowance::new(self.for_checkpoint()).covers(bytes)
+    }
+
+    /// Whether a whole one may be taken now.
+    pub fn fits_whole(self) -> bool {
+        !self.is_put_off && self.state <= self.for_checkpoint()
+    }
 
     /// Whether room is kept for a whole checkpoint. That is so for as long as one fits.
     pub fn keeps_room(self) -> bool {
-        (self.usable / SMALL_PART..=self.free).contains(&self.state) && self.state > 0
+        self.without_sinks().fits_whole()
     }
 
     /// Whether a whole checkpoint fits only once more members take their shares.
     pub fn awaits_members(self) -> bool {
-        self.state > self.free && self.usual < self.state
+        self.is_put_off || (!self.keeps_room() && self.usual < self.state)
+    }
+
+    /// What writes may add to the log, beside a checkpoint that has been allowed so much and may be a whole one.
+    pub fn for_log(self, drawn: usize, is_whole: bool) -> usize {
+        let last = self.usable / LAST_PARTS[0] + self.top;
+        let whole = self.state + last;
+        let whole = match self.keeps_room() {
+            // Otherwise the state has outgrown the disks, and writes would stay refused after the checkpoint.
+            true if self.state + whole + last <= self.usable => whole,
+            true => last,
+            false if self.awaits_members() => (self.usual / 4 * 5).max(last),
+            false => last,
+        };
+        let kept = if is_whole { whole.max(drawn + last) } else { whole + drawn };
+        self.free.saturating_sub(kept).min(self.spare.map_or(usize::MAX, |spare| spare.saturating_sub(drawn + last)))
     }
 
     /// What checkpoints and the log may take before a whole checkpoint is due. The disks keep a margin too, for a state
     /// that grows and for a checkpoint that is given up.
     pub fn slack(self) -> usize {
+        let for_log = self.without_sinks().for_log(0, false);
         if self.awaits_members() {
-            return self.free.saturating_sub(self.usual / 4 * 5);
+            return for_log;
         } else if !self.keeps_room() {
             return usize::MAX;
         }
         let spare = self.usable.saturating_sub(2 * self.state);
         // A quarter of the state between whole checkpoints is the rate of renewal on any crowded disk.
         let margin = (spare - (spare / 2).min(self.state / 4)).min(self.state / 4 * 5);
-        self.free.saturating_sub(self.state + margin)
+        self.free.saturating_sub(self.state + margin).min(for_log)
     }
 
     /// Whether it is too little to renew the state bit by bit. That frees nothing before its end.
@@ -63,7 +112,8 @@ impl Space {
 
     /// What a change of the graph may write. A small one is possible on any disks.
     pub fn for_change(self) -> usize {
-        self.free.saturating_sub(self.state / 8 * 9).max(self.free / SMALL_PART)
+        let whole = if self.is_put_off { self.usual } else { self.state };
+        self.free.saturating_sub(whole / 8 * 9).max(self.free / SMALL_PART).min(self.for_checkpoint())
     }
 
     /// What a checkpoint may write while the disks are full of a named sink's history. A larger one waits for the sink.
@@ -73,7 +123,7 @@ impl Space {
 
     /// Whether a whole checkpoint fits, and would free more than a little.
     pub fn has_garbage(self) -> bool {
-        self.keeps_room() && self.usable - self.free > self.state / 8 * 9
+        self.state > 0 && self.fits_whole() && self.usable - self.free > self.state / 8 * 9
     }
 }
 
@@ -82,12 +132,18 @@ impl Space {
 pub struct Allowance {
     bytes: usize,
     left: usize,
+    pub drawn: usize,
 }
 
 impl Allowance {
     pub fn new(bytes: usize) -> Self {
         // Both the cells and the transfers have a part that they do not ask for.
-        Self { bytes, left: bytes - bytes / UNASKED_PART * 2 }
+        Self { bytes, left: bytes - bytes / UNASKED_PART * 2, drawn: 0 }
+    }
+
+    /// Every writer asks, so that all of it can be used.
+    pub fn exact(bytes: usize) -> Self {
+        Self { bytes: 0, left: bytes, drawn: 0 }
     }
 
     /// What each of so many writers may write without asking.
@@ -101,15 +157,21 @@ impl Allowance {
 
     /// Takes nothing if less is left.
     pub fn draw(&mut self, bytes: usize) -> bool {
-        self.left.checked_sub(bytes).map(|left| self.left = left).is_some()
+        self.left.checked_sub(bytes).map(|left| (self.left, self.drawn) = (left, self.drawn + bytes)).is_some()
     }
 }
 
 impl Leader {
-    fn disks(&self) -> impl Iterator<Item = DiskReport> {
+    pub(super) fn disks(&self) -> impl Iterator<Item = DiskReport> {
         let members = self.membership.roster.members.iter();
         let present = members.filter(|member| member.role != Role::Learner && self.peers.is_up(member.id));
         present.filter_map(|member| self.retention.disk(member.id))
+    }
+
+    /// The sink that is furthest behind, if it holds more than the latest checkpoint does.
+    fn sink_behind_floor(&self) -> Option<&String> {
+        let arrears = &self.retention.arrears;
+        arrears.furthest.as_ref().filter(|_| arrears.owed_after < Some(self.checkpoints.floor()))
     }
 
     /// That of the fullest disk among those that it takes to save a blob.
@@ -120,33 +182,69 @@ impl Leader {
         disks.sort_unstable();
         let unneeded = disks.len().saturating_sub(k + minority(roster.members.len()));
         let of_state = |bytes: u64| usize::try_from(bytes).unwrap_or(usize::MAX).saturating_mul(k);
-        // A renewal that is put off has a reserve of its own.
-        let state = if self.checkpoints.renewer.is_put_off { 0 } else { self.checkpoints.latest.blob_bytes() };
+        let (latest, renewer) = (&self.checkpoints.latest, &self.checkpoints.renewer);
+        let (state, top) = (latest.blob_bytes().max(renewer.least_whole), of_state(latest.log_bytes() as u64));
         let usual = state.saturating_mul(k) / roster.state_k(|_, _| true);
-        let space = |&(free, usable)| Space { state, usual, usable: of_state(usable), free: of_state(free) };
-        disks.get(unneeded).map_or(Space::AMPLE, space)
+        let Some((free, usable)) = disks.get(unneeded).map(|&(free, usable)| (of_state(free), of_state(usable))) else {
+            return Space::AMPLE;
+        };
+        // History outlasts any minority of the disks, so the smallest few decide nothing.
+        let spare = self.sink_behind_floor().and_then(|_| {
+            let mut spares: Vec<_> = self.disks().map(|disk| disk.spare()).collect();
+            spares.sort_unstable();
+            spares.get(minority(roster.members.len())).or(spares.last()).copied().map(of_state)
+        });
+        Space { k, state, usual, top, usable, free, spare, is_put_off: renewer.is_put_off && state > 0 }
     }
 
-    /// Whether the next checkpoint waits to hear what the last has taken and freed.
+    /// Whether the next checkpoint waits to hear what the last has taken and freed, or for that to be swept.
     pub(super) fn awaits_disks(&self, cx: &Context) -> bool {
         let space = self.space();
         let is_outdated = space.state > space.usable / SMALL_PART
             && !cx.is_past(self.checkpoints.saved_us, BEHIND)
             && self.disks().any(|disk| disk.checkpoint < self.checkpoints.saved());
-        is_outdated || (!self.has_saved_a_wave() && self.checkpoints.latest.blob_bytes() > 0)
+        // Reports show what the last has left only a little later.
+        let (since_us, drawn) = (cx.since(self.checkpoints.ended_us), self.checkpoints.allowance.drawn);
+        let is_fresh = self.checkpoints.started() > self.checkpoints.latest.wave && since_us < cx.allow(RETRY);
+        let unswept = self.disks().map(|disk| disk.unswept() as usize).max().unwrap_or(0).saturating_mul(space.k);
+        let left = unswept.max(if is_fresh { drawn } else { 0 });
+        let awaits_sweeps = left > 0
+            && left > space.for_checkpoint().saturating_sub(space.state + space.state / 4)
+            && since_us < cx.allow(PROMISE);
+        is_outdated || awaits_sweeps || (!self.has_saved_a_wave() && self.checkpoints.latest.blob_bytes() > 0)
     }
 
-    /// Whether the next checkpoint is a whole one, and has no room before a named sink commits or members return.
+    /// Whether the next checkpoint has no room before a named sink commits, members return, or someone makes some.
     pub(super) fn awaits_room(&self) -> bool {
         let renewer = &self.checkpoints.renewer;
-        renewer.wants_whole && (renewer.is_in_vain || self.space().awaits_members())
+        renewer.wants_whole && (renewer.is_in_vain || renewer.is_stuck(self.space()))
     }
 
-    /// Whether more writes would take the room that a whole checkpoint needs once all members are back.
-    pub(super) fn is_out_of_room(&self) -> bool {
-        let space = self.space();
-        space.awaits_members()
-            && (self.checkpoints.renewer.wants_whole || (self.checkpoints.is_idle() && space.slack() == 0))
+    /// Why a change of the graph has no room.
+    pub(super) fn refusal_of_change(&self) -> Refusal {
+        let (space, arrears) = (self.space(), &self.retention.arrears);
+        let is_for_sink = space.for_change() < space.without_sinks().for_change() || arrears.has_any();
+        arrears.furthest.clone().filter(|_| is_for_sink).map_or(Refusal::OutOfDisk, Refusal::SinkBehind)
+    }
+
+    /// Fewer members each hold a larger share. That must not cost a named sink its history.
+    pub(super) fn check_drain(&self, name: &str) -> Result<(), Refusal> {
+        let (Some(sink), roster) = (self.sink_behind_floor(), &self.membership.roster) else { return Ok(()) };
+        let is_meant = |member: &Member| member.profile.name == name && member.is_staying();
+        let Some(leaver) = roster.members.iter().position(is_meant) else { return Ok(()) };
+        let mut after = Roster::clone(roster);
+        after.members.remove(leaver);
+        after.members.retain(Member::is_staying);
+        let (k, k_after) = (roster.state_k(|_, _| true) as u64, after.state_k(|_, _| true) as u64);
+        let is_whole = |id| self.peers.get(id).is_some_and(|peer| peer.is_up() && peer.footing == Footing::Whole);
+        let disks = || after.members.iter().filter(|it| is_whole(it.id)).filter_map(|it| self.retention.disk(it.id));
+        // Keepers hold more than their share, so the emptiest tells what that is.
+        let owed = disks().map(|disk| disk.usable() - disk.spare()).min().unwrap_or(0).saturating_mul(k) / k_after;
+        let lacking = disks().filter(|disk| owed > disk.usable() - disk.usable() / LAST_PARTS[0] as u64).count();
+        match k_after < k && lacking > minority(after.members.len()) {
+            true => Err(Refusal::SinkBehind(sink.clone())),
+            false => Ok(()),
+        }
     }
 
     /// Until then a later leader may find blocks that this one has not, and most disks have yet to report.
@@ -167,7 +265,9 @@ impl Leader {
     pub(super) fn review_space(&mut self, cx: &Context) {
         // On the smallest disks a whole checkpoint leaves no slack either, and the next at once would free nothing.
         let is_due = |space: Space| {
-            space.keeps_room() && space.slack() == 0 && self.checkpoints.renewer.owed_bytes > space.state / FREED_PART
+            let is_worthwhile = self.checkpoints.renewer.owed_bytes > (space.state + space.top) / FREED_PART;
+            // Refills take room too, and no more is owed while writes are refused.
+            space.keeps_room() && space.slack() == 0 && (is_worthwhile || (self.ledger.is_full && space.has_garbage()))
         };
         if self.checkpoints.is_idle() && is_due(self.space()) && !self.awaits_disks(cx) {
             self.checkpoints.seal(self.sequencer.last + 1);
@@ -184,10 +284,19 @@ mod tests {
         let state = 1 << 20;
         for usable in (state / 2 * 5..16 * state).step_by(state / 7) {
             for free in (state / 16 * 19..=usable - state).step_by(state / 11) {
-                let space = Space { state, usual: state, usable, free };
-                assert!(free - space.slack() >= state && free - space.for_change() >= state);
+                let space = Space { state, usual: state, usable, free, ..Space::AMPLE };
+                if space.keeps_room() {
+                    assert!(free - space.slack() >= state && free - space.for_change() >= state);
+                    assert!(Space { free: free - space.for_log(0, false), ..space }.fits_whole());
+                }
             }
-            assert!(Space { state, usual: state, usable, free: usable - state }.slack() >= state / 4);
+            for spare in (0..usable - state).step_by(state / 11) {
+                let space = Space { state, usual: state, usable, free: usable - state, ..Space::AMPLE };
+                let space = Space { spare: Some(spare), ..space };
+                let most = space.for_checkpoint().max(space.for_change()).max(space.for_log(0, false));
+                assert!(most <= spare.saturating_sub(usable / 32) && (most >= state || !space.fits_whole()));
+            }
+            assert!(Space { state, usual: state, usable, free: usable - state, ..Space::AMPLE }.slack() >= state / 4);
         }
     }
 }

@@ -44,7 +44,10 @@ impl Leader {
             (Saving::Needs(bytes), Some(_)) => match self.checkpoints.on_needs(runner, bytes) {
                 true => self.order_write(cx, cell),
                 false if self.changes.is_holding() => self.on_hold_too_large(cx),
-                false => self.checkpoints.make_room(cx),
+                false => {
+                    self.checkpoints.renewer.on_too_large(self.checkpoints.allowance.drawn + bytes);
+                    self.checkpoints.make_room(cx)
+                }
             },
             (Saving::Advanced, Some(collection)) => collection.on_advanced(cx, from),
             (Saving::State { state, blobs }, _) => {

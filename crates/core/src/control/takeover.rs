@@ -185,6 +185,7 @@ impl Leader {
             heartbeats: Heartbeats::new(cx),
             retention: Default::default(),
             room: Default::default(),
+            ledger: Default::default(),
         };
         leader.publish(cx);
         blocks.into_iter().for_each(|block| leader.append(cx, block.clone(), vec![block.batches]));

@@ -1,6 +1,7 @@
 //! Makes waves out of what the nodes ask, and answers once they are saved.
 
 use super::assembly::{Assemble, Assembled};
+use super::checkpoints::RECORD_BYTES;
 use super::desk::Asked;
 use super::saver::audience;
 use super::scene::scene;
@@ -45,7 +46,8 @@ impl Leader {
     /// When the next wave is to be closed.
     pub(super) fn wave_due_us(&self, cx: &Context) -> Micros {
         let Some(closed_us) = self.pace.closed_us() else { return 0 };
-        let wants_checkpoint = self.membership.wants_checkpoint && self.checkpoints.is_idle() && !self.awaits_room();
+        let wants_checkpoint =
+            self.membership.wants_checkpoint && self.checkpoints.is_idle() && self.may_begin_checkpoint(cx);
         let is_asked = self.desk.has_questions(self.has_newest_rules())
             || !self.offers.is_empty()
             || self.desk.awaits_wave_after(self.sequencer.last);
@@ -67,6 +69,10 @@ impl Leader {
         }
     }
 
+    fn may_begin_checkpoint(&self, cx: &Context) -> bool {
+        !self.awaits_disks(cx) && !self.awaits_room()
+    }
+
     pub(super) fn close_wave(&mut self, cx: &mut Context) {
         let time = self.clock.next(cx);
         let receipt = Receipt { wave: self.sequencer.last + 1, time_ms: time.time_ms, index: 0 };
@@ -83,7 +89,7 @@ impl Leader {
         while draft.bytes < bytes_max
             && let Some(Asked { from, ticket, question, has_room, .. }) = self.desk.pop(self.has_newest_rules())
         {
-            draft.has_room = has_room && self.pace.has_room;
+            draft.has_room = has_room && self.pace.has_room && self.ledger.admits(draft.bytes);
             let answers = self.answer(cx, &mut draft, question);
             self.desk.answer_after(receipt.wave, from, ticket, answers);
         }
@@ -107,6 +113,7 @@ impl Leader {
 
         let Receipt { wave, time_ms, .. } = receipt;
         self.checkpoints.count(bytes, self.pace.work_us + std::mem::take(&mut self.dedup_table.work_us));
+        self.ledger.count(bytes + RECORD_BYTES);
         let is_mending = self.checkpoints.latest.wave < quarantine::last_disagreement(&self.dedup_table.quarantines);
         if self.is_change_due(cx) {
             self.hold_waves(cx);
@@ -116,9 +123,8 @@ impl Leader {
             || is_mending
             || self.changes.wants_checkpoint(&self.checkpoints)
             || self.checkpoints.is_due(cx, wave);
-        let begins_checkpoint = is_wanted
-            && self.checkpoints.is_idle()
-            && (self.changes.is_holding() || !(self.awaits_disks(cx) || self.awaits_room()));
+        let begins_checkpoint =
+            is_wanted && self.checkpoints.is_idle() && (self.changes.is_holding() || self.may_begin_checkpoint(cx));
         let copies = if self.checkpoints.has_chunks() { audience!(self).copies(cx) } else { 1 };
         let states = self.checkpoints.next_names(self.pace.gap_us);
         let block = Block {
@@ -137,12 +143,14 @@ impl Leader {
             let wanted =
                 if crate::types::planted!(cx, OldBlobsNotRenewed) { 0 } else { self.membership.wanted_floor() };
             self.checkpoints.renewer.wanted = wanted.max(self.retention.wanted_floor());
+            let space = self.space();
+            self.ledger.on_checkpoint(space);
             self.checkpoints.start(
                 cx,
                 &block,
                 &self.sequencer.lineage,
                 &self.dedup_table,
-                (self.membership.roster.version, self.space()),
+                (self.membership.roster.version, space),
                 self.changes.is_holding(),
             );
         }

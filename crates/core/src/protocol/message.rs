@@ -420,6 +420,10 @@ pub struct DiskReport {
     /// The latest that the node knows, and how many 255ths of the usable room are then empty or hold only history.
     pub checkpoint: Wave,
     pub free_part: u8,
+    /// Likewise, without the history that named sinks are owed.
+    pub spare_part: u8,
+    /// So many of both hold blobs of unsaved checkpoints, and have yet to be swept.
+    pub unswept_part: u8,
 }
 
 impl DiskReport {
@@ -432,8 +436,20 @@ impl DiskReport {
         Self::usable_of(self.room)
     }
 
+    fn bytes(&self, parts: u8) -> u64 {
+        self.usable() / u64::from(u8::MAX) * u64::from(parts)
+    }
+
     pub fn free(&self) -> u64 {
-        self.usable() / u64::from(u8::MAX) * u64::from(self.free_part)
+        self.bytes(self.free_part)
+    }
+
+    pub fn spare(&self) -> u64 {
+        self.bytes(self.spare_part)
+    }
+
+    pub fn unswept(&self) -> u64 {
+        self.bytes(self.unswept_part)
     }
 }
 

@@ -73,7 +73,7 @@ pub struct Warnings {
     pub short_of_memory: BTreeMap<NodeId, Memory>,
     /// For lack of memory.
     pub refuses_writes: bool,
-    /// Writes are refused, to keep room for the return of absent members.
+    /// Writes are refused, to keep room for the next checkpoint.
     pub lacks_room: bool,
     /// Writes are refused, to keep this named sink's history.
     pub blocking_sink: Option<String>,
@@ -207,6 +207,16 @@ pub struct Marks {
     /// How many quarantines are saved.
     pub quarantines: usize,
     pub given_up: GivenUp,
+    /// It alone may fall.
+    pub owed: Option<Owed>,
+}
+
+/// What named sinks need of the log.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Owed {
+    pub after: Wave,
+    /// Most disks have little room beside it, so a node cannot leave it to the others.
+    pub is_scarce: bool,
 }
 
 /// No leader will ever save a checkpoint of a wave between these two.
@@ -232,6 +242,7 @@ impl Marks {
         self.saved = self.saved.max(other.saved);
         self.quarantines = self.quarantines.max(other.quarantines);
         self.given_up = self.given_up.max(other.given_up);
+        self.owed = other.owed.or(self.owed);
     }
 }
 

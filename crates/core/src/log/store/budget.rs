@@ -1,12 +1,13 @@
 //! Keeps a node's history within the space that its disk really has.
 //!
 //! As the disk fills, the node first asks the leader to let go of what no named sink needs, then to refuse writes, and
-//! then to let go of whatever is oldest. Only after that does it delete unasked. See `journal/small-disks.md`.
+//! then to let go of whatever is oldest. Only after that does it delete unasked. What named sinks are owed may take all
+//! usable room, and goes only once that has been short for long. See `journal/small-disks.md`.
 
 use super::Store;
 use crate::context::{Context, DiskError, DiskFault, DiskOp, Measure, Output};
 use crate::protocol::message::DiskReport;
-use crate::protocol::view::Marks;
+use crate::protocol::view::{Marks, Owed};
 use crate::types::timeout::{BEHIND, LASTING_US, REVIEW_US};
 use crate::types::{Micros, Wave};
 
@@ -14,6 +15,10 @@ use crate::types::{Micros, Wave};
 const SEGMENTS_MIN: u64 = 32;
 /// Renewal itself takes room, so it is asked for once this part of the disk cannot be deleted.
 const PINNED_PART: u64 = 4;
+/// What sinks are owed is *pressed* once less than this part of the room is left beside it.
+const PRESSED_PART: u64 = 128;
+/// If the room falls by this part at once, the leader cannot know in time whether it has done so on most disks.
+const SHRUNK_PART: u64 = 32;
 const ROOM_BITS: u32 = 6;
 const SEGMENT_BYTES_MIN: u64 = 4 << 10;
 /// The size of a wave on disk is a mean over about this many, and is guessed until the first is written.
@@ -41,6 +46,11 @@ pub(super) struct Budget {
     tight_through: Wave,
     full_through: Wave,
     doomed_through: Wave,
+    /// As the leader last told, and since when that has been pressed.
+    owed: Option<Owed>,
+    pressed_us: Option<Micros>,
+    /// When other programs last took much of the room.
+    shrunk_us: Option<Micros>,
     /// The last wave that was deleted, and the room at that time.
     dropped: (Wave, u64),
     /// While appends fail: when history is next given up.
@@ -65,6 +75,22 @@ impl Budget {
         self.room
             .map_or(u64::MAX, |room| (room / 8 * 7).saturating_sub(self.refused_bytes.max(self.headroom.min(room / 4))))
             .min(cx.settings.history_disk_bytes.map_or(u64::MAX, |bytes| bytes.saturating_add(self.state_bytes)))
+    }
+
+    /// The waves that may go for lack of room. Such a lack may pass, and may strike all nodes at once.
+    fn expendable_through(&self, cx: &Context) -> Wave {
+        let is_recent = |since_us: Micros| cx.since(since_us) < LASTING_US;
+        // A node that cannot write its promise may never hear what is owed.
+        let Owed { after, is_scarce } = self.owed.unwrap_or(Owed { after: 0, is_scarce: !self.is_full });
+        let is_spared = cx.settings.history_disk_bytes.is_none()
+            && (is_scarce || self.shrunk_us.is_some_and(is_recent))
+            && self.dropped.0 <= after
+            && self.pressed_us.is_none_or(is_recent);
+        if is_spared { after } else { Wave::MAX }
+    }
+
+    fn owed_after(&self) -> Wave {
+        self.owed.map_or(0, |owed| owed.after)
     }
 
     pub fn segment_bytes(&self, cx: &Context) -> u64 {
@@ -101,6 +127,9 @@ impl Store {
         self.budget.measure_due_us = cx.mono_us() + REVIEW_US;
         match measure {
             Ok(Measure { room, segments }) => {
+                if room.zip(self.budget.room).is_some_and(|(room, before)| room < before - before / SHRUNK_PART) {
+                    self.budget.shrunk_us = Some(cx.mono_us());
+                }
                 self.budget.room = room.or(self.budget.room);
                 self.budget.measured_segment.into_iter().for_each(|newest| self.on_listed(cx, newest, &segments));
             }
@@ -112,7 +141,7 @@ impl Store {
     }
 
     /// Deletes what the history on offer does not need, and what there is no room for.
-    pub fn trim(&mut self, cx: &mut Context, Marks { history, kept, given_up, .. }: Marks) {
+    pub fn trim(&mut self, cx: &mut Context, Marks { history, kept, given_up, owed, .. }: Marks) {
         if cx.mono_us() >= self.budget.measure_due_us {
             (self.budget.measure_due_us, self.budget.measured_segment) =
                 (Micros::MAX, self.state.index.newest_segment());
@@ -132,7 +161,11 @@ impl Store {
         self.drop_replaced(cx, kept);
         while self.drop_segment(cx, kept, limit).is_some() {}
         let swept = self.sweep(cx, given_up);
-        while self.state.index.bytes() > limit && self.drop_segment(cx, Wave::MAX, limit).is_some() {}
+        // No history is to go for segments that are about to be replaced.
+        let passing = self.given_up_bytes() + swept;
+        self.review_owed(cx, owed.map(|owed| Owed { after: owed.after.max(kept), ..owed }));
+        let expendable = self.budget.expendable_through(cx);
+        while self.state.index.bytes() > limit && self.drop_segment(cx, expendable, limit).is_some() {}
         if self.budget.dropped.0 > kept && !std::mem::replace(&mut self.budget.has_warned, true) {
             cx.warn(
                 "disk_small",
@@ -140,14 +173,12 @@ impl Store {
             );
         }
         cx.disk_waves = usual.saturating_mul(RECENT_WAVES) / self.budget.recent_bytes().max(1);
-        // No history is to go for segments that are about to be replaced.
-        let passing = self.given_up_bytes() + swept;
         let (index, spares_sinks) = (&self.state.index, cx.settings.history_disk_bytes.is_none());
         let excess_through = |bytes: u64| index.excess_through(bytes.saturating_add(passing).min(limit));
         self.budget.crowded_through = index.excess_through(usual / 4 * 3 + passing);
         // Waves without writes go on for a long time in the room between the last two steps.
         let (full, doomed) = if spares_sinks { (limit / 16 * 13, limit / 16 * 15) } else { (limit, limit / 8 * 7) };
-        self.budget.doomed_through = excess_through(doomed).min(self.synced.floor);
+        self.budget.doomed_through = excess_through(doomed).min(self.synced.floor).min(expendable);
         if spares_sinks {
             let is_near = index.bytes() + pinned > full;
             let state =
@@ -155,6 +186,14 @@ impl Store {
             (self.budget.tight_through, self.budget.full_through) =
                 (excess_through(full.saturating_sub(state)), excess_through(full));
         }
+    }
+
+    fn review_owed(&mut self, cx: &Context, owed: Option<Owed>) {
+        self.budget.owed = owed;
+        let bytes = self.state.index.bytes_after(self.budget.owed_after());
+        let is_near = |room: u64| bytes + room / PRESSED_PART > DiskReport::usable_of(room);
+        let is_pressed = self.budget.refused_bytes > 0 || self.budget.room.is_some_and(is_near);
+        self.budget.pressed_us = is_pressed.then(|| self.budget.pressed_us.unwrap_or(cx.mono_us()));
     }
 
     /// Drops the queued fragments if they would take the disk's last room. That is kept for the record of a later
@@ -169,8 +208,9 @@ impl Store {
         let fits = |kept: u64| kept + bytes <= DiskReport::usable_of(room);
         while !fits(self.state.index.bytes())
             && fits(self.state.index.bytes_after(self.synced.floor))
-            && self.drop_segment(cx, Wave::MAX, self.budget.limit_for_sinks(cx)).is_some()
-        {}
+            && self.drop_segment(cx, self.budget.expendable_through(cx), self.budget.limit_for_sinks(cx)).is_some()
+        {
+        }
         self.budget.refused_bytes = if self.has_room_for(bytes) { 0 } else { bytes };
         if self.budget.refused_bytes > 0 {
             (self.budget.headroom, self.budget.is_full) = (self.budget.headroom + bytes, true);
@@ -262,12 +302,16 @@ impl Store {
         let room = rounded(self.budget.room.unwrap_or(u64::MAX));
         let part = (DiskReport::usable_of(room) / u64::from(u8::MAX)).max(1);
         // The leader reads this between two checkpoints, when what is not saved is given up.
-        let pinned_parts =
-            self.state.index.bytes_after(self.state.floor).saturating_sub(self.unsaved_bytes()).div_ceil(part);
+        let parts_beside = |wave: Wave| {
+            let parts = self.state.index.bytes_after(wave).saturating_sub(self.unsaved_bytes()).div_ceil(part);
+            u8::MAX - u8::try_from(parts).unwrap_or(u8::MAX)
+        };
         DiskReport {
             room,
             checkpoint: self.checkpoint(),
-            free_part: u8::MAX - u8::try_from(pinned_parts).unwrap_or(u8::MAX),
+            free_part: parts_beside(self.state.floor),
+            spare_part: parts_beside(self.state.floor.min(self.budget.owed_after())),
+            unswept_part: u8::try_from(self.unsaved_bytes() / part).unwrap_or(u8::MAX),
             is_full: self.budget.is_full,
             crowded_through: self.budget.crowded_through,
             tight_through: self.budget.tight_through,

@@ -6,7 +6,7 @@ use crate::protocol::blob::{BlobMessage, Key};
 use crate::protocol::block::samples::block;
 use crate::protocol::fragment::Code;
 use crate::protocol::message::Message;
-use crate::protocol::view::{GivenUp, Marks};
+use crate::protocol::view::{GivenUp, Marks, Owed};
 use crate::types::rules::continues;
 use proptest::prelude::*;
 
@@ -324,6 +324,26 @@ fn a_node_that_starts_on_a_full_disk_makes_room() {
     store.promise(Term::default().next(1));
     machine.pass(&mut cx, &mut store, SECOND);
     assert!(store.synced.promised == store.promised());
+}
+
+#[test]
+fn owed_history_goes_only_if_others_have_it_or_the_lack_of_room_lasts() {
+    for (is_scarce, has_shrunk, is_kept) in [(true, false, true), (false, true, true), (false, false, false)] {
+        let mut machine = Machine::with_history();
+        let (all, marks) = (machine.bytes(), Marks { owed: Some(Owed { after: 0, is_scarce }), ..Marks::default() });
+        machine.room = Some(if has_shrunk { 2 * all } else { all });
+        let (mut cx, mut store) = machine.start(2);
+        for tick in 0..14 * SECOND {
+            cx.now.mono_us += TICK_US;
+            store.trim(&mut cx, marks);
+            machine.serve(&mut cx, &mut store);
+            machine.room = Some(all);
+            if tick == 9 * SECOND {
+                assert_eq!(machine.bytes() == all && store.disk_report(&cx).dropped_through == 0, is_kept);
+            }
+        }
+        assert!(machine.bytes() < all);
+    }
 }
 
 #[test]

@@ -1,0 +1,94 @@
+//! Admits writes only while the disks keep their room, counting what the nodes have yet to report.
+//!
+//! A node cannot tell the blobs of a checkpoint that is under way from other bytes. So until that is reported as saved,
+//! the leader goes by the room at its start, less the log since.
+
+use super::Leader;
+use super::space::Space;
+use crate::context::Context;
+use crate::types::roster::minority;
+use crate::types::timeout::BEHIND;
+
+/// Room is scarce with less than this part of a disk left after the next checkpoint.
+const SCARCE_PART: u64 = 4;
+
+/// All is in bytes of one disk.
+#[derive(Default)]
+pub struct Ledger {
+    /// What this leader has put into the log, and up to where it takes writes.
+    logged: usize,
+    logged_max: Option<usize>,
+    start: Option<Start>,
+    /// Writes are refused for the disks, or for this sink.
+    pub is_full: bool,
+    pub blocking_sink: Option<String>,
+    /// Whether most disks have little room beside what named sinks are owed.
+    pub is_scarce: bool,
+}
+
+/// How things were as the last checkpoint began.
+struct Start {
+    logged: usize,
+    free: usize,
+    spare: Option<usize>,
+}
+
+impl Ledger {
+    pub fn count(&mut self, bytes: usize) {
+        self.logged += bytes;
+    }
+
+    /// Whether a wave that has so many bytes may take more.
+    pub fn admits(&self, bytes: usize) -> bool {
+        self.logged_max.is_none_or(|max| self.logged + bytes < max)
+    }
+
+    pub fn on_checkpoint(&mut self, Space { k, free, spare, .. }: Space) {
+        self.start = Some(Start { logged: self.logged, free: free / k, spare: spare.map(|spare| spare / k) });
+    }
+
+    /// Without what the checkpoint has written. Both the reports and the count may only fall short of that.
+    fn correct(&self, mut space: Space) -> Space {
+        if let Some(start) = &self.start {
+            let k = space.k;
+            let left = |bytes: usize| bytes.saturating_sub(self.logged - start.logged).saturating_mul(k);
+            space.free = space.free.max(left(start.free));
+            space.spare = space.spare.map(|spare| spare.max(left(start.spare.unwrap_or(start.free))));
+        }
+        space
+    }
+}
+
+impl Leader {
+    pub(super) fn review_ledger(&mut self, cx: &mut Context) {
+        let is_reported = || {
+            cx.is_past(self.checkpoints.saved_us, BEHIND)
+                || self.disks().all(|disk| disk.checkpoint >= self.checkpoints.saved())
+        };
+        if self.checkpoints.is_idle() && !self.changes.is_holding() && is_reported() {
+            self.ledger.start = None;
+        }
+        let space = self.ledger.correct(self.space());
+        let drawn = if self.ledger.start.is_some() { self.checkpoints.allowance.drawn } else { 0 };
+        // Members have gone, so that each of the rest gets more of it.
+        if self.checkpoints.is_collecting() && !self.changes.is_holding() && drawn > space.for_checkpoint() {
+            self.checkpoints.give_up(cx);
+            self.heartbeats.hasten();
+        }
+        let renewer = &self.checkpoints.renewer;
+        let for_log = |space: Space| match renewer.wants_whole && renewer.is_stuck(space) {
+            true => 0,
+            false => space.for_log(drawn, renewer.is_whole),
+        };
+        let (left, is_full) = (for_log(space) / space.k, for_log(space.without_sinks()) == 0);
+        let unreported = self.saver.bytes() + self.sequencer.assembly.bytes;
+        self.ledger.logged_max = Some(self.ledger.logged.saturating_add(left).saturating_sub(unreported));
+        self.ledger.blocking_sink = self.retention.arrears.furthest.clone().filter(|_| left == 0 && !is_full);
+        self.ledger.is_full = is_full;
+        let coming = (space.state.max(drawn) / space.k) as u64;
+        let crowded = self.disks().filter(|disk| disk.spare() < disk.usable() / SCARCE_PART + coming).count();
+        // A new leader has yet to hear of most.
+        let unheard = self.peers.up().filter(|&(id, _)| self.retention.disk(id).is_none()).count();
+        self.ledger.is_scarce = crowded + unheard > minority(self.membership.roster.members.len());
+    }
+}
