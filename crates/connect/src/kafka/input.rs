@@ -6,14 +6,15 @@
 //! The library reconnects by itself, and would read on in whatever log it finds. So a broken connection or a long
 //! pause ends the session, and the next begins with a look at the records that were counted last.
 
+mod survey;
+
 use super::compaction::Compaction;
 use super::consuming::{Quiet, judge, message, reading};
 use super::log::Log;
 use super::order::Order;
-use super::overtaking::{Block, Overtaking};
+use super::overtaking::Overtaking;
 use super::partition::{BeganTooLate, OtherLog, Partition};
 use super::pauses::Pauses;
-use super::scout::{BATCH_RECORDS, Scout};
 use super::{Partitions, settings};
 use crate::Connector;
 use crate::ingest::Ingest;
@@ -215,12 +216,16 @@ impl<'a> Session<'a> {
         self.line_up(&mut order, ingest).await?;
         while !order.is_empty() {
             self.overtaking.keep_for(ingest.graph(), self.readers.len());
+            if order.take_suspicion() && self.finds_step().await? {
+                order.doubt();
+            }
             if order.needs_readings() {
                 let mut wants_survey = false;
                 for (at, Reader { partition, .. }) in self.readers.iter().enumerate().filter(|it| it.1.is_dated) {
                     self.overtaking.learn(at, partition, |record| ingest.readings(record));
                     wants_survey |= order.doubts_timestamps() && self.overtaking.wants_survey(at, partition);
                 }
+                self.look()?;
                 if wants_survey {
                     self.survey(ingest).await?;
                     self.line_up(&mut order, ingest).await?;
@@ -265,53 +270,6 @@ impl<'a> Session<'a> {
             });
         }
         Ok(())
-    }
-
-    /// Learns which readings lie behind the records that have come.
-    async fn survey(&mut self, ingest: &Ingest<'_>) -> Result<()> {
-        let (mut scout, ends) = (Scout::new(self.scouting.clone())?, self.ends().await?);
-        for (at, place) in self.all.clone().iter().enumerate() {
-            let partition = &self.readers[at].partition;
-            if !self.readers[at].is_dated || !self.overtaking.wants_survey(at, partition) {
-                continue;
-            }
-            let (mut next, end) = (self.overtaking.surveyed_to(at).max(partition.read_to()), partition.end());
-            scout.go_to(place, next, ends[at])?;
-            let mut block = Block::default();
-            loop {
-                let is_over = match timeout(SETTLE_EVERY, scout.next()).await.ok().transpose()? {
-                    Some(Some((offset, record))) => {
-                        block.add(offset, &record, ingest.readings(&record));
-                        next = offset + 1;
-                        next >= end + BATCH_RECORDS
-                    }
-                    Some(None) => true,
-                    None => next >= end,
-                };
-                self.look()?;
-                if is_over || block.is_full() {
-                    let to = if is_over { next.max(end) } else { next };
-                    if !self.overtaking.add(at, std::mem::take(&mut block), to) || is_over {
-                        break;
-                    }
-                }
-            }
-        }
-        scout.dismiss();
-        // What a broker that reports too early an end holds past it belongs to this round.
-        for (at, reported) in self.ends().await?.into_iter().enumerate() {
-            let partition = &mut self.readers[at].partition;
-            let seen = self.overtaking.surveyed_to(at).max(partition.read_to());
-            if seen > reported {
-                partition.set_end(seen);
-            }
-        }
-        Ok(())
-    }
-
-    async fn ends(&mut self) -> Result<Vec<i64>> {
-        let (log, all) = (self.log, self.all.clone());
-        self.looking(log.offsets(&all, Offset::End)).await
     }
 
     /// A slow answer is no standstill.

@@ -11,6 +11,7 @@ mod partition;
 mod pauses;
 mod position;
 mod scout;
+mod steps;
 mod turns;
 
 pub use input::input;

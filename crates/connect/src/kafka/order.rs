@@ -17,6 +17,7 @@ pub struct Order {
     reached_ms: i64,
     /// The records in a row that lay before that.
     behind: u64,
+    is_suspect: bool,
     is_in_doubt: bool,
 }
 
@@ -31,11 +32,20 @@ impl Order {
 
     /// Enters a partition's next record, after it has given so many.
     pub fn enter(&mut self, at: usize, taken: u64, ms: i64, is_time_of_reading: impl FnOnce() -> bool) {
-        self.is_in_doubt = self.is_in_doubt || (taken.is_multiple_of(STRETCH) && is_time_of_reading());
+        self.is_suspect |= !self.is_in_doubt && taken.is_multiple_of(STRETCH) && is_time_of_reading();
         self.turns.push(Reverse((ms, taken, at)));
     }
 
-    /// They have proved not to be the times at which the records came, so any of those ahead may step back.
+    /// Whether a timestamp has lately been its reading's time. Those may step back ahead, and do harm before that is met.
+    pub fn take_suspicion(&mut self) -> bool {
+        std::mem::take(&mut self.is_suspect) && self.turns.len() > 1
+    }
+
+    pub fn doubt(&mut self) {
+        self.is_in_doubt = true;
+    }
+
+    /// They step back, and so are not the times at which the records came.
     pub fn doubts_timestamps(&self) -> bool {
         self.is_in_doubt
     }

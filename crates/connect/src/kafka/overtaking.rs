@@ -4,6 +4,7 @@
 //! block of records. Once that one has come, so has the rest of its block.
 
 use super::partition::Partition;
+use super::steps::Steps;
 use crate::ingest::Reading;
 use crate::message::Message;
 use std::collections::{BTreeMap, VecDeque};
@@ -33,6 +34,7 @@ struct Ahead {
     /// Behind those, by offset.
     samples: VecDeque<(i64, Reading)>,
     surveyed_to: i64,
+    steps: Steps,
 }
 
 /// Records of a partition that follow one another.
@@ -91,6 +93,10 @@ impl Overtaking {
         while let Some((offset, reading)) = samples.pop_front_if(|sample| sample.0 < partition.read_to()) {
             self.readings.remove(&(reading, at, offset));
         }
+    }
+
+    pub fn steps(&mut self, at: usize) -> &mut Steps {
+        &mut self.partitions[at].steps
     }
 
     pub fn surveyed_to(&self, at: usize) -> i64 {

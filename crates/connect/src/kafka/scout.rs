@@ -13,7 +13,8 @@ pub const BATCH_RECORDS: i64 = 1 << 15;
 const BACK_GROWTH: i64 = 32;
 
 pub struct Scout {
-    consumer: StreamConsumer<Quiet>,
+    /// None only when it is dropped.
+    consumer: Option<StreamConsumer<Quiet>>,
     place: (String, i32),
     from: i64,
     /// The offset that reading goes back from, and how far, until a record shows that to be early enough.
@@ -24,7 +25,16 @@ impl Scout {
     pub fn new(mut settings: ClientConfig) -> Result<Self> {
         // The next partition waits for the last fetch of the one before.
         settings.set("auto.offset.reset", "earliest").set("fetch.wait.max.ms", "10");
-        Ok(Self { consumer: settings.create_with_context(Quiet)?, place: Default::default(), from: 0, back: None })
+        Ok(Self {
+            consumer: Some(settings.create_with_context(Quiet)?),
+            place: Default::default(),
+            from: 0,
+            back: None,
+        })
+    }
+
+    fn consumer(&self) -> &StreamConsumer<Quiet> {
+        self.consumer.as_ref().expect("it is not dropped")
     }
 
     pub fn go_to(&mut self, place: &(String, i32), from: i64, reported_end: i64) -> Result<()> {
@@ -36,13 +46,13 @@ impl Scout {
         self.back = (back < from.min(BATCH_RECORDS)).then_some((from, back));
         let mut assignment = TopicPartitionList::new();
         assignment.add_partition_offset(&self.place.0, self.place.1, Offset::Offset((from - back).max(0)))?;
-        Ok(self.consumer.assign(&assignment)?)
+        Ok(self.consumer().assign(&assignment)?)
     }
 
     /// None at the partition's end. Dropping this future loses nothing.
     pub async fn next(&mut self) -> Result<Option<(i64, Message)>> {
         loop {
-            let found = match self.consumer.recv().await {
+            let found = match self.consumer().recv().await {
                 Ok(record) => Some((record.offset(), message(&record))),
                 Err(KafkaError::PartitionEOF(_)) => None,
                 Err(KafkaError::MessageConsumption(Code::GroupAuthorizationFailed)) => continue,
@@ -56,9 +66,12 @@ impl Scout {
             }
         }
     }
+}
 
+impl Drop for Scout {
     /// Closing a consumer blocks.
-    pub fn dismiss(self) {
-        tokio::task::spawn_blocking(|| drop(self));
+    fn drop(&mut self) {
+        let consumer = self.consumer.take();
+        tokio::task::spawn_blocking(|| drop(consumer));
     }
 }
