@@ -10,8 +10,6 @@
 
 **Not taken.** Sparing every packet that was set aside: after a mending, its repeat would undo a later correction. Sparing all packets after a connection that got no answer: behind a proxy, each crash of the broker looks like that.
 
-**Left.** After a new session that went unheard, a replay of any other known packet is dropped (`mqtt_unheard_new_session_drops_a_replay --counted`). A spared packet is a late message to its source, so it can replace a value that another writer gave the same reading meanwhile. That case was not run.
+**Since.** That fix lost new messages, and gave way to [one rule](mqtt-guessed-at-repeats.md). A repeat undoes no correction, but counts again on a `sum` source, as `at_least_once` allows.
 
-**Cost.** One more sync for a batch that is set aside whole, and for the first batch that counts after it or after a start.
-
-**Tests.** `tests/finds/connectors/mqtt_known_repeat_counts_again.py`, also with `--mended` and `--set-aside`. `only_a_dated_packet_that_opens_a_connection_again_is_a_resend`.
+**Tests.** `tests/finds/connectors/mqtt_known_repeat_counts_again.py`, also with `--set-aside`.

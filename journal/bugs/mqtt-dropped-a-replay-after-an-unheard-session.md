@@ -12,6 +12,6 @@
 
 **Cost.** Repeats are written. One that is older than its source remembers is set aside, and an `at_least_once` route of the same topic counts it again. A batch ends where repeats and other dated messages meet.
 
-**Since.** That fix [let known repeats count again](mqtt-counted-a-known-repeat-again.md), and now holds only for packets that were set aside after the last message that counted. The rest is open, and the script shows it with `--counted`.
+**Since.** That fix [let known repeats count again](mqtt-counted-a-known-repeat-again.md), and was narrowed. Both gave way to [one rule](mqtt-guessed-at-repeats.md).
 
-**Tests.** `tests/finds/connectors/mqtt_unheard_new_session_drops_a_replay.py`. `only_a_dated_packet_that_opens_a_connection_again_is_a_resend` asked for a while only that such packets be marked. It asks again that they be dropped.
+**Tests.** `tests/finds/connectors/mqtt_unheard_new_session_drops_a_replay.py`, also with `--counted`.

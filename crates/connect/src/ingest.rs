@@ -25,8 +25,6 @@ pub struct Ingest<'a> {
     /// The sources that hold Kafka's positions, by name.
     positions: BTreeMap<String, SignalId>,
     counter: Option<SignalId>,
-    /// By this run, from messages.
-    pub updates_saved: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,7 +37,7 @@ pub struct Reading {
 struct Draft {
     messages: usize,
     /// That of all its messages with times.
-    repeat_of: Option<u64>,
+    provenance: Option<Provenance>,
     updates: Vec<Update>,
     aside: Vec<Entry>,
 }
@@ -51,8 +49,7 @@ impl<'a> Ingest<'a> {
         let catalog = Catalog::load(&connector.client, &source_patterns(connector), &connector.kinds).await?;
         ensure!(!catalog.is_empty(), "the graph has no source for any [[in]]: {:?}", source_patterns(connector));
         let writer = SoleWriter::take_over(&connector.client, connector.config.identity()).await?;
-        let mut ingest =
-            Self { connector, writer, catalog, positions: BTreeMap::new(), counter: None, updates_saved: 0 };
+        let mut ingest = Self { connector, writer, catalog, positions: BTreeMap::new(), counter: None };
         ingest.load_catalog().await?;
         Ok(ingest)
     }
@@ -81,9 +78,7 @@ impl<'a> Ingest<'a> {
                 }
                 self.connector.config.aside_file().append(&draft.aside)?;
             }
-            let updates = draft.updates.len() as u64;
-            if self.write(draft.updates, draft.repeat_of.unwrap_or(0)).await? {
-                self.updates_saved += updates;
+            if self.write(draft.updates, draft.provenance.unwrap_or_default()).await? {
                 return Ok(draft.messages);
             }
         }
@@ -93,7 +88,7 @@ impl<'a> Ingest<'a> {
     pub async fn save_positions(&mut self, moved: &[(&str, i64)]) -> Result<()> {
         loop {
             let updates = moved.iter().map(|&(name, position)| plain(self.positions[name], position)).collect();
-            if moved.is_empty() || self.write(updates, 0).await? {
+            if moved.is_empty() || self.write(updates, Provenance::default()).await? {
                 return Ok(());
             }
         }
@@ -116,11 +111,11 @@ impl<'a> Ingest<'a> {
     fn draft(&self, messages: &[Message]) -> Result<Draft> {
         let (mut draft, mut bytes, mut positions) = (Draft::default(), 0, BTreeMap::new());
         for message in messages {
-            if draft.repeat_of != Some(message.repeat_of) && self.connector.config.is_dated(&message.topic) {
-                if draft.repeat_of.is_some() {
+            if draft.provenance != Some(message.provenance) && self.connector.config.is_dated(&message.topic) {
+                if draft.provenance.is_some() {
                     break;
                 }
-                draft.repeat_of = Some(message.repeat_of);
+                draft.provenance = Some(message.provenance);
             }
             bytes += self.add(message, &mut draft);
             draft.messages += 1;
@@ -168,11 +163,9 @@ impl<'a> Ingest<'a> {
     }
 
     /// False if the updates must be drafted anew, for another graph.
-    async fn write(&mut self, updates: Vec<Update>, repeat_of: u64) -> Result<bool> {
+    async fn write(&mut self, updates: Vec<Update>, provenance: Provenance) -> Result<bool> {
         let batch = Batch::of_updates(self.catalog.graph, updates.into_iter());
-        let Err(error) =
-            self.writer.write(batch.with_provenance(Provenance { file: repeat_of, ..Provenance::default() })).await
-        else {
+        let Err(error) = self.writer.write(batch.with_provenance(provenance)).await else {
             return Ok(true);
         };
         self.writer.check().await?;

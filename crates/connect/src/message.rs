@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use wavefront_graph::Provenance;
 
 #[derive(Default)]
 pub struct Message {
@@ -13,8 +14,8 @@ pub struct Message {
     pub timestamp_ms: Option<i64>,
     /// What its partition's source holds once it is saved.
     pub position: i64,
-    /// Not 0 if it may be a broker's repeat, which must undo no correction. It is the same for all of one connection.
-    pub repeat_of: u64,
+    /// Not the default if it may be a broker's repeat, which must undo no correction.
+    pub provenance: Provenance,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

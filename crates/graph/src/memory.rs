@@ -154,6 +154,11 @@ impl Memory {
             Some((_, revision)) if revision < reading.revision => {
                 self.corrections.iter_mut().for_each(|corrections| corrections.supersede(reading));
             }
+            None if provenance.yields => {
+                let corrections = self.corrections.get_or_insert_default();
+                corrections.begin(reading, provenance.file);
+                corrections.forget(reading.key, self.readings.first_ms(reading.key));
+            }
             _ => {}
         }
         true

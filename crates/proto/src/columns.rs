@@ -22,6 +22,7 @@ impl Updates {
             uint64::encode(8, &self.file, &mut out);
             prost::encoding::bool::encode(9, &self.insists, &mut out);
             prost::encoding::bool::encode(11, &self.is_replaced, &mut out);
+            prost::encoding::bool::encode(12, &self.yields, &mut out);
         }
         if self.sender != 0 {
             uint64::encode(10, &self.sender, &mut out);
@@ -78,6 +79,7 @@ mod tests {
             revisions: edges().collect(),
             file: u64::MAX,
             insists: true,
+            yields: true,
             sender: 7,
             is_replaced: true,
         };

@@ -105,7 +105,7 @@ impl Updates {
 
     #[inline]
     pub fn provenance(&self) -> graph::Provenance {
-        graph::Provenance { file: self.file, insists: self.insists, is_replaced: self.is_replaced }
+        graph::Provenance { file: self.file, insists: self.insists, is_replaced: self.is_replaced, yields: self.yields }
     }
 
     fn push_other(&mut self, value: &graph::Value) {

@@ -75,8 +75,12 @@ impl Batch {
 
     /// Makes its updates a file's, as `wavefront import` does. It holds until the batch is emptied.
     pub fn with_provenance(mut self, provenance: Provenance) -> Self {
-        Provenance { file: self.updates.file, insists: self.updates.insists, is_replaced: self.updates.is_replaced } =
-            provenance;
+        Provenance {
+            file: self.updates.file,
+            insists: self.updates.insists,
+            is_replaced: self.updates.is_replaced,
+            yields: self.updates.yields,
+        } = provenance;
         self
     }
 

@@ -2,7 +2,8 @@
 
 use super::copies::{Copies, subscription_id};
 use super::events::Events;
-use super::received::{ReceivedFile, Uncounted};
+use super::received::ReceivedFile;
+use super::repeats::Repeats;
 use super::{Connection, OVERHEAD_BYTES, PUBLISHED_IN_FLIGHT_MAX, UNSAVED_MESSAGES_MAX, options};
 use crate::Connector;
 use crate::ingest::Ingest;
@@ -26,7 +27,7 @@ const SESSION_NEVER_EXPIRES: u32 = u32::MAX;
 const FOLLOW_GRAPH_EVERY: Duration = Duration::from_secs(1);
 
 struct Delivery {
-    /// None for a copy of one that has come before.
+    /// None for another subscription's copy of one.
     message: Option<Message>,
     receipt: Receipt,
 }
@@ -40,9 +41,8 @@ struct Receipt {
 
 pub async fn input(connector: &Connector) -> Result<()> {
     let config = &connector.config;
-    let file = ReceivedFile(config.aside_file().0.with_extension("received"));
+    let file = ReceivedFile(config.aside_file().0.with_extension(format!("{}.received", config.name)));
     let (mut ingest, mut received) = (Ingest::take_over(connector).await?, file.load()?);
-    let mut uncounted = Uncounted::beside(&file);
     let connect = async || {
         let mut options = options(config, "in")?;
         options.set_clean_start(false).set_session_expiry_interval(Some(SESSION_NEVER_EXPIRES));
@@ -55,16 +55,14 @@ pub async fn input(connector: &Connector) -> Result<()> {
         if !accepted.session_present {
             tracing::warn!(event = "new_session", "the broker has no session of this name, so it has kept no messages");
             received = file.clear()?;
-            uncounted.clear()?;
         }
         let subscriptions = subscribe(&client, &config.routes, &accepted).await?;
         let (inbox, unsaved) = mpsc::unbounded_channel();
-        let copies =
-            Copies::new(&config.routes, &connector.client.cluster_id(), &mut received, accepted.session_present)
-                .sparing(uncounted.load()?);
+        let repeats = Repeats::new(&config.routes, &connector.client.cluster_id(), &mut received);
+        let copies = Copies::new(&config.routes);
         // Joined, since a batch that is under way must be settled even if the connection breaks.
-        let receiving = async { Ok(receive(&client, events, subscriptions, copies, inbox).await) };
-        tokio::try_join!(receiving, save(&client, &mut ingest, &file, &mut uncounted, unsaved))?.0
+        let receiving = async { Ok(receive(&client, events, subscriptions, copies, repeats, inbox).await) };
+        tokio::try_join!(receiving, save(&client, &mut ingest, &file, unsaved))?.0
     })
     .await
 }
@@ -98,6 +96,7 @@ async fn receive(
     mut events: Events,
     mut unanswered: usize,
     mut copies: Copies<'_>,
+    mut repeats: Repeats<'_>,
     inbox: mpsc::UnboundedSender<Delivery>,
 ) -> Result<()> {
     let room = Arc::new(Semaphore::new(UNSAVED_BYTES_MAX));
@@ -109,7 +108,8 @@ async fn receive(
                 let topic = String::from_utf8_lossy(&publish.topic).into();
                 let mut message = Message { topic, payload: publish.payload, ..Message::default() };
                 let ids = publish.properties.map(|it| it.subscription_identifiers).unwrap_or_default();
-                let (is_new, packet) = copies.judge(&mut message, publish.pkid, &ids);
+                let is_new = copies.is_first(&message, publish.pkid, &ids);
+                let packet = repeats.mark(&mut message, publish.pkid, publish.dup);
                 let receipt = Receipt { is_new, packet, ack, _room: room };
                 let _ = inbox.send(Delivery { message: is_new.then_some(message), receipt });
             }
@@ -132,7 +132,6 @@ async fn save(
     client: &AsyncClient,
     ingest: &mut Ingest<'_>,
     file: &ReceivedFile,
-    uncounted: &mut Uncounted,
     mut unsaved: mpsc::UnboundedReceiver<Delivery>,
 ) -> Result<()> {
     let (mut arrived, mut messages, mut receipts) = (vec![], VecDeque::new(), VecDeque::new());
@@ -148,18 +147,12 @@ async fn save(
                 ingest.follow_graph().await?;
                 followed_at = Some(Instant::now());
             }
-            let updates_before = ingest.updates_saved;
             let mut saved = if messages.is_empty() { 0 } else { ingest.save_some(messages.make_contiguous()).await? };
             messages.drain(..saved);
             let mut done = vec![];
             while let Some(receipt) = receipts.pop_front_if(|receipt| !receipt.is_new || saved > 0) {
                 saved -= usize::from(receipt.is_new);
                 done.push(receipt);
-            }
-            if ingest.updates_saved > updates_before {
-                uncounted.clear()?;
-            } else {
-                uncounted.append(&Vec::from_iter(done.iter().filter(|it| it.is_new).filter_map(|it| it.packet)))?;
             }
             let packets: Vec<_> = done.iter().filter_map(|receipt| receipt.packet).collect();
             if !packets.is_empty() {

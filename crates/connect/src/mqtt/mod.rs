@@ -10,6 +10,7 @@ mod output;
 mod prompt;
 mod received;
 mod recent;
+mod repeats;
 mod retained;
 
 pub use input::input;

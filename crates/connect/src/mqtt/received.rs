@@ -63,38 +63,6 @@ impl ReceivedFile {
     }
 }
 
-/// The packets that were set aside since a message last counted. Saved again, they neither count twice nor undo a later one.
-pub struct Uncounted {
-    file: ReceivedFile,
-    is_known_empty: bool,
-}
-
-impl Uncounted {
-    pub fn beside(received: &ReceivedFile) -> Self {
-        Self { file: ReceivedFile(received.0.with_added_extension("aside")), is_known_empty: false }
-    }
-
-    pub fn load(&self) -> Result<Received> {
-        self.file.load()
-    }
-
-    pub fn append(&mut self, packets: &[u64]) -> Result<()> {
-        if packets.is_empty() {
-            return Ok(());
-        }
-        self.is_known_empty = false;
-        self.file.append(packets)
-    }
-
-    pub fn clear(&mut self) -> Result<()> {
-        if !self.is_known_empty {
-            self.file.clear()?;
-            self.is_known_empty = true;
-        }
-        Ok(())
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

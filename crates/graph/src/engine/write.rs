@@ -176,7 +176,7 @@ impl Engine {
         let is_usual = |it: &mut Remembered| {
             !inlet.is_logged && it.rules.has_identity && it.memory.take_newest(key, at_ms, int, it.rules, clock_ms)
         };
-        if !self.memories.get_mut(slot as usize).is_some_and(is_usual) {
+        if self.provenance.yields || !self.memories.get_mut(slot as usize).is_some_and(is_usual) {
             return self.write_dated(slot, Dated { key, at_ms, value: Value::Int(int), revision: 0 });
         }
         if self.count_reading(slot, key, at_ms, None, int) {

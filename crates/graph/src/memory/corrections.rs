@@ -17,11 +17,13 @@ pub struct Provenance {
     pub insists: bool,
     /// They are no updates, but values that later rows of the file have replaced.
     pub is_replaced: bool,
+    /// They may be repeats, so they change no value but one that the same `file` gave.
+    pub yields: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Corrections {
-    /// By key and time. Only readings that were corrected without a higher revision are here.
+    /// By key and time. Only readings that were corrected without a higher revision are here, and those that began by yielding.
     pasts: Table<(u64, u64), Past>,
     /// The rows of files that would have undone one.
     pub kept_out: SetAside,
@@ -41,7 +43,8 @@ impl Corrections {
         let &Dated { key, at_ms, ref value, .. } = reading;
         let Past { file, mut former } = self.pasts.get((key, at_ms)).unwrap_or(Past { file: 0, former: Some(vec![]) });
         let is_foreign = provenance.file != 0 && provenance.file != file;
-        if is_foreign && !provenance.insists && former.as_ref().is_none_or(|former| former.contains(value)) {
+        let may_be_old = provenance.yields || former.as_ref().is_none_or(|former| former.contains(value));
+        if is_foreign && !provenance.insists && may_be_old {
             self.kept_out.push(Aside { wave, key, at_ms, value: value.clone(), cause: Cause::Corrected }, usize::MAX);
             return false;
         }
@@ -62,6 +65,11 @@ impl Corrections {
             past.former.take_if(|former| former.len() > FORMER_MAX);
             self.pasts.insert((key, at_ms), past);
         }
+    }
+
+    /// Takes a reading's first value, which this file may then correct though it yields.
+    pub(super) fn begin(&mut self, reading: &Dated, file: u64) {
+        self.pasts.insert((reading.key, reading.at_ms), Past { file, former: Some(vec![]) });
     }
 
     /// A higher revision keeps the earlier values out by itself.

@@ -234,6 +234,30 @@ fn a_file_takes_back_no_correction_but_its_own_even_of_a_reading_that_waits() {
 }
 
 #[test]
+fn what_yields_fills_gaps_and_corrects_only_itself_and_the_rest_is_listed() {
+    let [plain, a, b] =
+        [0, 1, 2].map(|file| wavefront_graph::Provenance { file, yields: file > 0, ..Default::default() });
+    let cases: [(&[_], i64, usize); 6] = [
+        (&[(a, 900, 0), (a, 9, 0)], 9, 0),
+        (&[(a, 900, 0), (a, 9, 0), (b, 900, 0), (b, 9, 0)], 9, 1),
+        (&[(a, 900, 0), (plain, 9, 0), (a, 8, 0)], 9, 1),
+        (&[(plain, 9, 0), (a, 900, 0)], 9, 1),
+        (&[(plain, 9, 0), (a, 9, 0), (a, 900, 0)], 9, 1),
+        (&[(plain, 9, 0), (a, 900, 1)], 900, 0),
+    ];
+    for (&(steps, total, listed), at_ms) in cases.iter().flat_map(|case| [(case, NOON), (case, NOON + HOUR)]) {
+        let mut rig = Rig::new(&[json!({"name": "m", "ahead_ms": DAY}), over("sum", &["m"])]);
+        rig.reading("m", 0, 0, Some(NOON - 1)).wave(NOON);
+        for &(provenance, value, revision) in steps {
+            rig.provenance = provenance;
+            rig.reading("m", 0, value, Some(at_ms)).revision(revision).wave(NOON);
+        }
+        assert_eq!(rig.wave(NOON + HOUR).get("sum"), total, "{steps:?}");
+        assert_eq!(rig.engine.kept_out(rig.id("m")).map_or(0, |it| it.readings.len()), listed, "{steps:?}");
+    }
+}
+
+#[test]
 fn a_readings_age_is_judged_by_the_clocks() {
     let mut rig = Rig::new(&[source("m", "last")]);
     rig.reading("m", 0, 1, Some(NOON + HOUR)).wave(WaveTime::default().then(NOON + HOUR, NOON));

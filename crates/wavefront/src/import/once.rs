@@ -224,7 +224,7 @@ impl Import<'_> {
         Provenance {
             file: xxh3_64(self.writer(&place).as_bytes()).max(1),
             insists: self.is_all_new,
-            is_replaced: false,
+            ..Provenance::default()
         }
     }
 

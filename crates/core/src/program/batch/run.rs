@@ -2,7 +2,7 @@
 //! half the size of varints and takes no branch to read.
 //!
 //! ```text
-//! run     = [10 word(file) varint(insists)] updates
+//! run     = [10 word(file) varint(flags)] updates
 //! updates = 0 update* | 9 (update varint(revision))* | width column*4 word*
 //! update  = value(label: place in the route << 1 | has at_ms) varint(key) [varint(at_ms)]
 //! column  = bits varint(base)        of the place, the key, the value, and at_ms + 1 or else 0
@@ -55,8 +55,9 @@ pub fn put<'a>(out: &mut Vec<u8>, updates: impl ExactSizeIterator<Item = (u32, &
 }
 
 /// Gives a provenance to what [`put`] wrote.
-pub fn of_file(Provenance { file, insists, is_replaced }: Provenance, updates: &[u8]) -> Vec<u8> {
-    [&[OF_FILE], &file.to_le_bytes()[..], &[u8::from(insists) | u8::from(is_replaced) << 1], updates].concat()
+pub fn of_file(Provenance { file, insists, is_replaced, yields }: Provenance, updates: &[u8]) -> Vec<u8> {
+    let flags = u8::from(insists) | u8::from(is_replaced) << 1 | u8::from(yields) << 2;
+    [&[OF_FILE], &file.to_le_bytes()[..], &[flags], updates].concat()
 }
 
 #[inline]
@@ -117,7 +118,7 @@ pub fn updates(bytes: &[u8]) -> Updates<'_> {
             Some(rest) => {
                 reader.0 = rest;
                 let (file, flags) = (reader.word()?, reader.varint()?);
-                Provenance { file, insists: flags & 1 != 0, is_replaced: flags & 2 != 0 }
+                Provenance { file, insists: flags & 1 != 0, is_replaced: flags & 2 != 0, yields: flags & 4 != 0 }
             }
             None => Provenance::default(),
         };
