@@ -16,7 +16,7 @@
 | After the loss of most disks, the audit ended at the first batch without a receipt | It takes that batch's place from the leader's log | Nothing in those seeds |
 | `Books.backup` in `tests/finds/storage` tried three times | It tries once | |
 | `checks/` dropped every wait during `restart-beside-dead`, `flurry` and `hang-reactor` | It drops those from the restart until service is back, none in a flurry, and allows sinks the 4 s of a hang | Nothing in six runs on a busy machine. The worst wait of a sink was 1.87 s, in a flurry |
-| CI ran `checks/` with `--safety-only` | It runs a release build alone, with the limits on time | Nothing |
+| CI ran `checks/` with `--safety-only` | It also runs a release build alone, with the limits on time | Nothing |
 
 Refusing a vouch for a lost or new disk is what the manual promises, so that much is no excuse.
 
