@@ -9,8 +9,8 @@ use super::tokens::{Fault, Token};
 use std::cell::Cell;
 
 const DEPTH_MAX: usize = 6;
-/// Types that hold each other in many ways have more parts than can be tried.
-const LOOKS_MAX: usize = 2000;
+/// What may be offered to a type in one pass. One that holds itself in many ways has more parts than can be tried.
+const TOKENS_MAX: usize = 2_000_000;
 /// An untagged enum that holds itself is followed this often.
 const UNTAGGED_MAX: usize = 2;
 const ELEMENTS_MAX: usize = 16;
@@ -19,10 +19,11 @@ const GAP_MAX: usize = 4;
 /// No type that JSON can hold takes it.
 const UNFIT: &[Token] = &[Token::Bytes(&[0xff])];
 
-pub(super) struct Parts<'a> {
+struct Parts<'a> {
     /// A flattened field has no number, so these are tried as names.
     names: &'a [String],
-    looks: Cell<usize>,
+    depth_max: usize,
+    tokens: Cell<usize>,
     /// Of the complaints about a value that is wrong at this level: the place of the one that counts, and their number.
     followed: Cell<(usize, usize)>,
     /// How many untagged enums it is within.
@@ -31,23 +32,41 @@ pub(super) struct Parts<'a> {
 
 type Run<'a> = Vec<Token<'a>>;
 
+/// All parts down to the deepest level that can be tried whole, so that no large part hides those after it.
+pub(super) fn text(offer: Offer, names: &[String]) -> String {
+    let pass = |depth_max| {
+        let parts = Parts { names, depth_max, tokens: 0.into(), followed: (0, 1).into(), within: 0.into() };
+        let counting = |value: &[Token]| {
+            parts.tokens.update(|tokens| tokens + value.len());
+            if parts.is_spent() { Err(Fault::TooDeep) } else { offer(value) }
+        };
+        let mut text = String::new();
+        parts.look(&counting, 0, &mut text);
+        (text, parts.is_spent())
+    };
+    let (first, _) = pass(1);
+    (2..=DEPTH_MAX).map(pass).take_while(|(_, is_spent)| !is_spent).last().map_or(first, |(text, _)| text)
+}
+
 impl<'a> Parts<'a> {
-    pub fn new(names: &'a [String]) -> Self {
-        Self { names, looks: Cell::new(0), followed: Cell::new((0, 1)), within: Cell::new(0) }
+    fn is_spent(&self) -> bool {
+        self.tokens.get() > TOKENS_MAX
     }
 
     /// Gives a value that the type takes.
-    pub fn look(&self, offer: Offer, depth: usize, text: &mut String) -> Option<Run<'a>> {
+    fn look(&self, offer: Offer, depth: usize, text: &mut String) -> Option<Run<'a>> {
+        if self.is_spent() {
+            return None;
+        }
         let taken: Vec<_> = SAMPLES.into_iter().filter(|(_, sample)| offer(sample).is_ok()).collect();
         text.push('<');
         text.extend(taken.iter().map(|(letter, _)| letter));
         let mut value: Option<Tokens> = taken.first().map(|(_, sample)| sample.to_vec());
-        let goes_on =
-            taken.len() < SAMPLES.len() && depth < DEPTH_MAX && self.looks.replace(self.looks.get() + 1) < LOOKS_MAX;
+        let goes_on = taken.len() < SAMPLES.len() && depth < self.depth_max;
         let mut built = None;
         let (place, count) = self.followed.get();
         let heard = complaints(|| offer(UNFIT)).len();
-        if heard > count && depth < DEPTH_MAX && self.looks.replace(self.looks.get() + 1) < LOOKS_MAX {
+        if heard > count && depth < self.depth_max {
             built = self.untagged(offer, place..place + heard - count, heard, |it| self.look(it, depth, text));
         } else if let Some(names) = variants(offer).filter(|_| goes_on) {
             for name in names {
@@ -111,6 +130,9 @@ impl<'a> Parts<'a> {
 
     /// `known` is a map that is not closed yet. It gets the fields that are missed, and then all others are tried.
     fn fields(&self, offer: Offer, known: Run<'a>, depth: usize, text: &mut String) -> Option<Run<'a>> {
+        if self.is_spent() {
+            return None;
+        }
         let close = |run: &[Token]| offer(&[&known, run, &[Token::End]].concat());
         if let Err(Fault::MissingField(name)) = close(&[])
             && !known.contains(&Token::Name(name))
@@ -123,7 +145,7 @@ impl<'a> Parts<'a> {
             let value = self.look(&offer_field, depth + 1, text);
             let is_tag = tags.iter().all(|tag| offer_field(&[Token::Str(tag)]).is_ok())
                 && ((known.len() == 1 && !tags.is_empty()) || answers.iter().any(|answer| *answer != answers[0]));
-            if is_tag && self.looks.get() < LOOKS_MAX {
+            if is_tag {
                 return tags.iter().fold(None, |whole, tag| {
                     text.extend(["|", tag]);
                     whole.or(self.fields(offer, with(&[Token::Str(tag)]), depth, text))
@@ -144,11 +166,15 @@ impl<'a> Parts<'a> {
             let value = self.look(&|value| twice(&close, key, value).map(drop), depth + 1, text);
             text.extend(value.and_then(|value| twice(&close, key, &value).ok()?));
         };
-        if is_read(Token::Str("?")) {
-            field(Token::Str("?"), text);
+        // A struct has no field of such a name or number, and a map takes any key of its sort.
+        let keys = variants(&|key| close(&[key, &[Token::None]].concat())).unwrap_or_default();
+        let mut keys =
+            [Token::Str("?"), Token::Uint(u8::MAX.into())].into_iter().chain(keys.iter().map(|key| Token::Str(key)));
+        if let Some(key) = keys.find(|&key| is_read(key)) {
+            field(key, text);
         } else {
             let (mut number, mut end, mut is_numbered) = (0, known.len() + GAP_MAX, false);
-            while number < end && self.looks.get() < LOOKS_MAX {
+            while number < end && !self.is_spent() {
                 if is_read(Token::Uint(number as u64)) {
                     field(Token::Uint(number as u64), text);
                     is_numbered = true;

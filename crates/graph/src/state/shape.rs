@@ -11,8 +11,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Types that hold each other in many ways have more paths than can be followed.
 const PROBES_MAX: usize = 100_000;
-/// Ends the search for the parts of one buffered type, whatever it answers.
-const OFFERS_MAX: usize = 200_000;
 /// How far to look into buffered types, which may hold themselves.
 const SKETCH_DEPTH_MAX: usize = 4;
 
@@ -49,12 +47,7 @@ impl Shape {
         }
         let (names, subject) = (Vec::from_iter(names), Subject::of::<T>(true));
         for path in Self::of::<T>(true).buffered {
-            let offers = std::cell::Cell::new(0);
-            let offer = |value: &[Token]| match offers.replace(offers.get() + 1) {
-                OFFERS_MAX.. => Err(Fault::TooDeep),
-                _ => subject.offer(&path, value),
-            };
-            super::parts::Parts::new(&names).look(&offer, 0, &mut text);
+            text += &super::parts::text(&|value| subject.offer(&path, value), &names);
         }
         (!text.is_empty()).then(|| xxh3_64(text.as_bytes()))
     }

@@ -307,3 +307,45 @@ fn a_flattened_optional_field_that_the_default_lacks_is_noticed() {
         {struct T { all: Vec<U> } struct U { x: i64, #[serde(flatten)] v: V } struct V { watts: Option<i64> }}
     ), "the change goes unnoticed");
 }
+
+#[test]
+#[rustfmt::skip]
+fn a_type_that_holds_itself_in_many_ways_is_checked_with_bounded_work() {
+    assert!(is_noticed!(
+        {#[serde(tag = "t")] enum T { #[default] A, Add { a: Box<T>, b: Box<T> }, Mul { a: Box<T>, b: Box<T> }, Z { kw: Option<i64> } }}
+        {#[serde(tag = "t")] enum T { #[default] A, Add { a: Box<T>, b: Box<T> }, Mul { a: Box<T>, b: Box<T> }, Z { watts: Option<i64> } }}
+    ));
+}
+
+#[test]
+#[rustfmt::skip]
+fn maps_by_numbers_and_variants_hide_no_change() {
+    use std::collections::BTreeMap;
+    #[derive(Serialize, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
+    enum Day { Weekday, Weekend }
+    assert!(is_noticed!(
+        {#[serde(tag = "t", content = "c")] enum T { #[default] A, B { all: BTreeMap<u32, i64> }, C { kw: Option<i64> } }}
+        {#[serde(tag = "t", content = "c")] enum T { #[default] A, B { all: BTreeMap<u32, i64> }, C { watts: Option<i64> } }}
+    ));
+    assert!(is_noticed!(
+        {#[serde(tag = "t")] enum T { #[default] A, B { all: BTreeMap<Day, U> } } struct U { kw: i64 }}
+        {#[serde(tag = "t")] enum T { #[default] A, B { all: BTreeMap<Day, U> } } struct U { watts: i64 }}
+    ));
+}
+
+#[test]
+#[rustfmt::skip]
+#[should_panic(expected = "the change goes unnoticed")]
+fn a_catch_all_variant_a_key_with_a_format_and_a_narrower_float_hide_no_change() {
+    use std::{collections::BTreeMap, net::Ipv4Addr};
+    assert!(is_noticed!(
+        {#[serde(tag = "t")] enum T { A { kw: i64 }, #[default] #[serde(other)] B }}
+        {#[serde(tag = "t")] enum T { A { watts: i64 }, #[default] #[serde(other)] B }}
+    ) || is_noticed!(
+        {#[serde(tag = "t")] enum T { #[default] A, B { all: BTreeMap<Ipv4Addr, U> } } struct U { kw: i64 }}
+        {#[serde(tag = "t")] enum T { #[default] A, B { all: BTreeMap<Ipv4Addr, U> } } struct U { watts: i64 }}
+    ) || is_noticed!(
+        {#[serde(tag = "t")] enum T { #[default] A, B { kw: f64 } }}
+        {#[serde(tag = "t")] enum T { #[default] A, B { kw: f32 } }}
+    ), "the change goes unnoticed");
+}
