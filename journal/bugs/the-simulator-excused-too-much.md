@@ -10,11 +10,11 @@
 | Any node that was not a member just then might refuse a vouch | Only one whose disk was lost, or that has never been a member | Nothing in seeds 0 to 1,000 |
 | A sink that replayed by its own choice was owed nothing | It is owed each frame within 2 s of the last | [A wait for an expired blob](a-sink-waited-for-an-expired-blob.md) |
 | Only the first writer's 5 s were timed | Every writer's are. One that is refused as overload is owed only that its node acknowledges some write | Nothing in seeds 0 to 1,000. In `slow-links-overloaded`, one writer of 100 got 429 for 5 s while others were served |
-| A sink was owed nothing during the first time-out of a reactor that it rests on | That second counts towards the 2 s | Nothing in those seeds |
+| A sink was owed nothing during the first time-out of a reactor that it rests on | That second counts towards the 2 s | Nothing in those seeds. Two new ones are [open](writes-and-outputs-were-late-after-faults.md) |
 | Wave time could lag for the rest of a run, once a quarter of the clocks were wrong while a node was unheard | Only if a leader is elected just then, and only until the clocks are right | Nothing in those seeds |
 | Once most disks had been two fifths full, history was owed only from the leader's floor on, for the rest of the run | The floor may rise only within 5 s of that, and past a named sink only at 55% | Nothing in those seeds |
 | After the loss of most disks, the audit ended at the first batch without a receipt | It takes that batch's place from the leader's log | Nothing in those seeds |
-| `Books.backup` in `tests/finds/storage` tried three times | It tries once | |
+| `Books.backup` in `tests/finds/storage` tried three times | It tries once | Nothing in 20 runs |
 | `checks/` dropped every wait during `restart-beside-dead`, `flurry` and `hang-reactor` | It drops those from the restart until service is back, none in a flurry, and allows sinks the 4 s of a hang | Nothing in six runs on a busy machine. The worst wait of a sink was 1.87 s, in a flurry |
 | CI ran `checks/` with `--safety-only` | It also runs a release build alone, with the limits on time | Nothing |
 
@@ -48,6 +48,6 @@ So the doubling stays, unless a scenario says `fixed_disks`. **Test:** `scenario
 |---|---|---|
 | simulator | A sink is owed nothing while a reactor that it rests on is given longer than the default time-out | After the loss of both runners, a slow replay must not be taken for a hang. Without the excuse, 5 of seeds 0 to 1,000 fail. Test: `excuses::no_sink_waits_for_a_reactor_that_is_given_longer` |
 | simulator | With ingest shards, a run that loses most disks is audited only up to its first batch without a receipt | The leader's log does not list the shards' batches. Test: `excuses::so_it_is_with_ingest_shards` |
-| simulator | With dated readings, no drawn change adds a source with a short memory to a bill's price | The oracle does not know when a bill is unknown |
+| simulator | With dated readings, no drawn change adds a source with a short memory to a bill's price | The oracle does not know when a bill is unknown, so it would fail right answers. One trial without this, on 166 such seeds, found a wrong bill in seed 2261 |
 
 **Test.** `.ci/determinism`. Without the leaders' log, seeds 379, 429, 437 and 577 failed the new rule.

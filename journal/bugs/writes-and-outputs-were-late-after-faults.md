@@ -13,6 +13,12 @@
 - **D. A join takes over 5 s (open).** Each step writes all state again, in four or five checkpoints. The simulator takes a newcomer for a member after 5 s, and its next fault then leaves no majority of the
   true members. The status does not count on that newcomer. A newcomer that misses the others' checkpoint still joins after them.
 - **E. Several leaders are lost in a row (open).** Each costs an election, and the times add up.
+- **F. [A bid that could not win](a-hopeless-bid-held-up-an-election.md) took all its time.** That was 11714273.
+- **G. A reactor runs out of time, and a second fault follows (open).** The checks once excused that second. Scenarios: `hang-and-lost-leader`, `newcomers-replay-slowly`.
+- **H. History is lost while members keep restarting (open).** The leader gives it up only once all have answered one search, and a sink waits until then.
+  Scenario: `history-lost-while-nodes-flap`.
+
+In the failing seeds that were read, D is also the cause in 11908935. The true roster then has no majority, or needs an operator, so only the simulator's own limit of 5 s for a join is missed.
 
 ## Failures in seeds 0 to 400 of each scenario
 
@@ -36,6 +42,6 @@
 The four whose cause is not known fail on 7880328 in their own seeds, and passed before any of these fixes. So they test none of them, and are kept only as hard cases.
 Each of A to C was taken out again in turn, and its regressions or its test's scenario then failed.
 
-Not counted, for lack of time: 11714273, 11908935, 11720920 and 11934684, whose own seeds passed before these fixes, and the two of 150 nodes, 11967413 and 11912622.
+Not counted, for lack of time: 11908935, 11720920 and 11934684, whose own seeds passed before these fixes, and the two of 150 nodes, 11967413 and 11912622.
 
 **A wrong guess.** In 11929702 a candidate seemed to ignore a promise from a node that had missed its probe. The packets showed that it had them all, and that one was a newcomer's.

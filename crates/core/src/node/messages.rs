@@ -119,6 +119,7 @@ impl Node {
                 if self.leader.as_ref().is_some_and(|leader| leader.term < term) {
                     self.heed(from, term);
                 }
+                self.election.on_outranked(from, term);
             }
 
             Message::FromLeader(term, message) => self.on_leader_message(from, term, message),

@@ -21,6 +21,8 @@ use std::sync::Arc;
 const ASK_AGAIN: Timeout = Timeout::round_trip(120_000);
 /// A bid that could do without some nodes only by trusting restarted disks waits this long for them.
 const STRAGGLERS: Timeout = Timeout::round_trip(200_000);
+/// A bid ends once it has had no chance for this long.
+const HOPELESS: Timeout = Timeout::round_trip(600_000);
 
 pub struct Campaign {
     phase: Phase,
@@ -35,6 +37,10 @@ pub struct Campaign {
     pub probed: Survey,
     pub is_renewed: bool,
     highest: Term,
+    /// Those who have promised a later term than its own, or have forgotten their promise.
+    refusers: BTreeSet<NodeId>,
+    /// When it last had a chance.
+    hopeful_us: Micros,
     /// When the others were last asked, or a promise last came.
     moved_us: Micros,
     pub deadline_us: Micros,
@@ -132,6 +138,8 @@ impl Campaign {
             probed: Survey::default(),
             is_renewed: false,
             highest: Term::default(),
+            refusers: BTreeSet::new(),
+            hopeful_us: cx.mono_us(),
             moved_us: 0,
             deadline_us: cx.mono_us() + BEHIND.base_us,
             have: Holdings::default(),
@@ -193,6 +201,12 @@ impl Campaign {
     }
 
     pub fn tick(&mut self, cx: &mut Context, store: &Store) {
+        // A bid may have many seconds, for slow disks and long logs. No rival gets an answer meanwhile.
+        if !self.has_asked_for_promises() || store.roster().is_none_or(|roster| self.may_win(cx, roster)) {
+            self.hopeful_us = cx.mono_us();
+        } else if cx.is_past(self.hopeful_us, HOPELESS) {
+            self.deadline_us = self.deadline_us.min(cx.mono_us());
+        }
         // Promises may be large, so none is asked for again while others still come.
         if cx.since(self.moved_us) >= cx.allow(ASK_AGAIN) {
             self.ask(cx, store);
@@ -201,6 +215,26 @@ impl Campaign {
 
     pub fn on_peer_lost(&mut self, node: NodeId) {
         self.tally.lost.insert(node);
+    }
+
+    /// The node has promised a later term.
+    pub fn on_outranked(&mut self, from: NodeId) {
+        self.refusers.insert(from);
+    }
+
+    /// Whether it would win, if all did their part who have neither refused nor gone silent.
+    fn may_win(&self, cx: &Context, roster: &Roster) -> bool {
+        let is_willing =
+            |id| !self.refusers.contains(&id) && !self.tally.lost.contains(&id) && !cx.bus.net.is_stalled(id);
+        let old_images = cx.settings.old_images_max;
+        if let Phase::Fencing(Fence { roster, counted, synced }) = &self.phase {
+            let said = |id| counted.get(&id).copied().filter(|_| synced.contains(&id) || is_willing(id));
+            return roster.mandate(old_images, said) != Mandate::None;
+        }
+        let awaited = |id| self.probed.get(id).filter(|_| !self.tally.promised.contains_key(&id) && is_willing(id));
+        roster.mandate(old_images, |id| self.tally.promised.get(&id).copied().or_else(|| awaited(id)))
+            == Mandate::Voters
+            || roster.mandate(old_images, |id| self.steady(id).or_else(|| awaited(id))) != Mandate::None
     }
 
     pub fn on_probed(&mut self, cx: &mut Context, store: &mut Store, from: NodeId, probed: Probed) -> Mandate {
@@ -357,10 +391,9 @@ impl Campaign {
     }
 
     pub fn on_fenced(&mut self, cx: &Context, from: NodeId, incarnation: Incarnation) -> Mandate {
-        if let Phase::Fencing(fence) = &mut self.phase
-            && fence.counted.get(&from).is_some_and(|said| continues(said.incarnation, incarnation))
-        {
-            fence.synced.insert(from);
+        if let Phase::Fencing(fence) = &mut self.phase {
+            let is_steady = fence.counted.get(&from).is_some_and(|said| continues(said.incarnation, incarnation));
+            if is_steady { &mut fence.synced } else { &mut self.refusers }.insert(from);
         }
         self.fenced(cx)
     }

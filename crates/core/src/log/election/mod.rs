@@ -7,7 +7,7 @@
 //! | `Following`, `Promised` | that node's silence, loss, resignation or withdrawal | `Waiting` |
 //! | `Waiting` | its turn | `Bidding` |
 //! | `Bidding` | a mandate and the whole log | `Promised` to itself, until its own first heartbeat |
-//! | `Bidding` | the end of its time, or a better rival's probe | `Waiting` |
+//! | `Bidding` | the end of its time or of its chances, or a better rival's probe | `Waiting` |
 
 mod answers;
 pub mod campaign;
@@ -186,6 +186,12 @@ impl Election {
             && term == voter.store.promised()
         {
             self.release(voter);
+        }
+    }
+
+    pub fn on_outranked(&mut self, from: NodeId, term: Term) {
+        if let Some(campaign) = self.state.campaign_mut().filter(|it| it.term().is_some_and(|own| own < term)) {
+            campaign.on_outranked(from);
         }
     }
 
