@@ -19,7 +19,7 @@ no longer counts such a jump either. The same tester saw outputs wait 3.5 s afte
 (`move_of_many_meters_stalls_the_outputs.py`).
 
 **Cost.** A few hundred bytes for each moved meter pass through the leader, and more for one that has sent nothing good for long. Patches and states of format 3 have a new part.
-The simulator cannot follow a move between a plain register of ints and one of floats or with `leave_out_forgotten`, and says so.
+The simulator cannot follow a move between a plain register of ints and one of floats or with `leave_out_forgotten`. At first it drew such changes, and failed 21 seeds of 60 on a graph with both. It now draws none.
 
 **Ruled out.** More of the source's readings would only move the limit, and a source keeps no earlier undated updates. To hand over all samples would send 41 days of each meter through the leader.
 

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use wavefront_core::Apply;
 use wavefront_graph::{Graph, GraphSpec, Merge, ReactorSpec, SignalId, SourceSpec};
-use wavefront_workload::adds_a_forgetful_price;
+use wavefront_workload::{adds_a_forgetful_price, mixes_registers};
 
 /// A source that drawn changes add and remove in turn. The last graph has it.
 const SPARE_NAME: &str = "sim/spare";
@@ -43,7 +43,9 @@ impl Editions {
                 None => {
                     let (old, has_spare) = (&graphs[number].0, (changes.len() - number) % 2 == 1);
                     let mut drawn = std::iter::repeat_with(|| draw(old, number, has_spare, random));
-                    drawn.find(|new| !(has_dates && adds_a_forgetful_price(old, new))).expect("the draws never end")
+                    let is_beyond =
+                        |new: &Graph| (has_dates && adds_a_forgetful_price(old, new)) || mixes_registers(old, new);
+                    drawn.find(|new| !is_beyond(new)).expect("the draws never end")
                 }
             };
             let names = graph.ids().map(|id| graph.name(id).to_string());

@@ -396,3 +396,19 @@ fn a_bill_holds_updates_while_its_price_is_an_error() {
     assert!(bill_after(2, i64::MAX, 5).is_error());
     assert_eq!(bill_after(3, 1 - i64::MAX, 1), Value::Int(20 + 6 * 3));
 }
+
+#[test]
+fn it_tells_which_moves_between_registers_it_cannot_follow() {
+    use serde_json::json;
+    for params in [json!({}), json!({"leave_out_forgotten": true})] {
+        let spec = |input: &str| -> GraphSpec {
+            let a = json!({"name": "a", "kind": "register", "inputs": ["meter"], "params": params});
+            let b = json!({"name": "b", "kind": "register", "inputs": [input]});
+            serde_json::from_value(json!({"sources": [{"name": "meter"}, {"name": "other"}], "reactors": [a, b]}))
+                .unwrap()
+        };
+        let (mut pair, new) = (Pair::new(&spec("other")), Graph::new(&spec("meter"), &Kinds::standard()).unwrap());
+        let is_mixed = wavefront_workload::mixes_registers(&pair.graph, &new);
+        assert_eq!([is_mixed, pair.oracle.change(Arc::new(new)).is_err()], [params != json!({}); 2]);
+    }
+}

@@ -21,6 +21,13 @@ fn times(graph: &Graph, reactor: SignalId, name: &str) -> usize {
     graph.inputs(reactor).iter().filter(|&&input| graph.name(input) == name).count()
 }
 
+/// Whether a change may move a meter between a register that is written here and one that runs as an instance.
+pub fn mixes_registers(old: &Graph, new: &Graph) -> bool {
+    let specs = [old, new].map(|graph| graph.to_spec().reactors);
+    let is_foreign = |side: usize, id| Model::new([old, new][side], &specs[side], id).is_none();
+    new.handovers(old).iter().any(|it| is_foreign(0, it.donor) != is_foreign(1, it.heir))
+}
+
 impl Oracle {
     /// By heir. `earlier` has the reactors of the `old` graph.
     pub(super) fn gifts(

@@ -15,6 +15,7 @@ mod signals;
 mod spans;
 
 pub use change::{Carried, adds_a_forgetful_price};
+pub use handover::mixes_registers;
 
 use kinds::Model;
 use merge::{Merger, News};
