@@ -42,7 +42,8 @@ This costs two copies of its state in a wave with such a correction. A keyed out
 **The oracle** took its tenures from the graph. It now finds them by comparing the graphs of each change. Its tests had made most changes without an edit, so that neither side had any.
 
 **Still open.**
-- A total beside a `PerInput` goes unnoticed if the kind adds to it only for some inputs, and not for the first.
+- A total beside a `PerInput` goes unnoticed if the kind adds to it only for some inputs, and not for the first. Given to all inputs, the correction could cancel out,
+  and a copy for each would cost the square of the list. `so_does_one_that_leaves_out_its_first_input` shows it.
 - Increments of users' kinds have no identity, so they go to the present readers.
 - Nothing is known of moves under earlier releases. A tenure also ends if its `register` is rewired to depend on the former reader.
 

@@ -417,13 +417,13 @@ fn an_authors_kind_that_has_no_place_for_a_former_input_says_so() {
 /// It keeps each input's total, weighted as above. With `true` it shows the total of all that it has had, and else that
 /// of its present inputs.
 #[derive(Default, Serialize, Deserialize)]
-struct Paired<const KEEPS: bool> {
+struct Paired<const KEEPS: bool, const FIRST_WEIGHT: i64 = 1> {
     by_input: PerInput<i64>,
     total: i64,
     last_news_ms: u64,
 }
 
-impl<const KEEPS: bool> Reactor for Paired<KEEPS> {
+impl<const KEEPS: bool, const FIRST_WEIGHT: i64> Reactor for Paired<KEEPS, FIRST_WEIGHT> {
     type Inputs = (Level<i64>, Updates<i64>);
     type Output = i64;
     type Params = ();
@@ -434,7 +434,7 @@ impl<const KEEPS: bool> Reactor for Paired<KEEPS> {
             self.total = totals.iter().sum();
         }
         for input in inputs.changed() {
-            let amount = [1, 2][input.index()] * added(&input);
+            let amount = [FIRST_WEIGHT, 2][input.index()] * added(&input);
             totals[input.index()] += amount;
             (self.total, self.last_news_ms) = (self.total + amount, wave.time_ms());
         }
@@ -465,6 +465,17 @@ fn a_total_beside_state_by_input_says_that_it_missed_a_former_inputs_correction(
         assert!(rig.error("a").contains("correction of its former input \"meter\""));
         assert_eq!(rig.get("b"), 0);
     }
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn so_does_one_that_leaves_out_its_first_input() {
+    let kinds = Kinds::standard().kind::<Paired<true, 0>>("choosy");
+    let a = reactor("a", "choosy", &["other", "other", "meter"], json!(null));
+    let mut rig = Rig::of(graph(&kinds, &[json!({"name": "meter"}), json!({"name": "other"}), a]).unwrap());
+    rig.reading("meter", 0, 1000, Some(100)).wave(1000);
+    edit(&mut rig, json!({"rewire": [{"name": "a", "remove": ["meter"]}]}));
+    assert_ne!(rig.reading("meter", 0, 100, Some(100)).wave(2000).get("a"), 2000, "a known issue");
 }
 
 /// Each input's total, by its place.
