@@ -11,6 +11,6 @@ Those of a node that has only waited hold no wave, so any folder with a higher s
 
 **Fix.** An anchor that names no cluster excuses nothing in a folder that has a roster. A node's first roster is anchored on disk at once, so its own anchor cannot lag like that.
 
-**What is left.** An emptied machine that gets the copy before it has written any anchor has escaped its anchors, and counts against `old_images_max`.
+**What is left.** This fix fell short, and [another](a-folder-of-an-earlier-life-was-believed.md) has replaced it. An emptied machine that gets the copy before it has written any anchor has escaped its anchors, and counts against `old_images_max`.
 
 **Tests.** `operator/emptied_machine_believes_an_old_folder`, and `scenarios/regressions/old-folder-on-an-emptied-machine.toml`. Both fail without the fix.

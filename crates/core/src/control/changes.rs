@@ -13,6 +13,7 @@ use super::placement::Placement;
 use super::quarantine::Inspector;
 use super::seeding::Seeding;
 use super::space::Allowance;
+use super::turn::Turn;
 use crate::context::Context;
 use crate::context::job::JobId;
 use crate::dataflow::outlet::Outlet;
@@ -27,7 +28,7 @@ use crate::protocol::message::{Answer, LeaderMessage, Message, TransferNews, Tra
 use crate::protocol::sharding;
 use crate::protocol::state::{CellState, Found, Reach};
 use crate::store::StateFetch;
-use crate::types::timeout::{BEHIND, MEMORY_US, OPERATION_US, OVERDUE, PROMISE};
+use crate::types::timeout::{BEHIND, MEMORY_US, OPERATION_US, PROMISE};
 use crate::types::{Micros, NodeId, Refusal, Wave};
 use rand::Rng;
 use std::collections::{BTreeMap, VecDeque};
@@ -41,8 +42,6 @@ const HOLD_US: Micros = 700_000;
 const HOLDS_MAX: u32 = 3;
 /// Every cell costs its messages in every wave, so past this many they get larger instead.
 const PARTS_PER_NODE_MAX: usize = 4;
-/// A node hears of the program, asks a shard, and that saves a blob and offers it. Each may wait for a link and a disk.
-const WRITE_STEPS: Micros = 4;
 const EDITS_REMEMBERED: usize = 1_000;
 
 pub struct Changes {
@@ -65,8 +64,8 @@ pub struct Changes {
     size: (usize, Micros),
     /// When a graph of an earlier release may next be put under the newest rules.
     rules_due_us: Micros,
-    /// Shards refuse what was packed before a change, so until then their writers have the program to themselves.
-    writers_turn_us: Option<Micros>,
+    /// The one that began with the last change, if there are shards.
+    writers_turn: Option<Turn>,
     /// The size of each cell's state when it was last found to be of one piece.
     unsplit: BTreeMap<CellId, usize>,
 }
@@ -99,7 +98,7 @@ struct Next {
 impl Changes {
     pub fn new(program: &Program) -> Self {
         let (stage, apply, askers, editors, begun, bridge, unsplit) = Default::default();
-        let (since_us, stage_wave, size, rules_due_us, writers_turn_us) = Default::default();
+        let (since_us, stage_wave, size, rules_due_us, writers_turn) = Default::default();
         let cut_for = program.nodes;
         Self {
             stage,
@@ -113,7 +112,7 @@ impl Changes {
             cut_for,
             size,
             rules_due_us,
-            writers_turn_us,
+            writers_turn,
             unsplit,
         }
     }
@@ -264,7 +263,7 @@ impl Leader {
         // Between two holds, a runner that is missing can be replaced.
         (next.holds == 0 || waited_us > PROMISE.base_us)
             && next.late_job.is_none()
-            && self.changes.writers_turn_us.is_none_or(|until_us| cx.mono_us() >= until_us)
+            && self.changes.writers_turn.is_none_or(|turn| turn.is_over(cx, &self.peers))
             && self.checkpoints.is_idle()
             && !self.checkpoints.is_exports_turn()
             && (!self.checkpoints.renewer.wants_whole || self.awaits_room())
@@ -408,8 +407,7 @@ impl Leader {
         let assignments = self.placement.after_change(&bridge, shards);
         self.checkpoints.switch(checkpoint, bytes, blob_refs);
         self.changes.unsplit.clear();
-        let turn_us = cx.allow(OVERDUE) + WRITE_STEPS * self.peers.round_trip_max_us().max(self.saver.latency_us);
-        self.changes.writers_turn_us = (shards > 0).then(|| cx.mono_us() + turn_us);
+        self.changes.writers_turn = (shards > 0).then(|| Turn::new(cx, &self.peers, self.saver.latency_us));
         self.dedup_table.lift_quarantines(&bridge);
         (self.sequencer.tail, self.sequencer.shares) = (Default::default(), Outlet::new(self.sequencer.last, true));
         self.placement = Placement::new(cx, &program, shards, assignments, take(&mut self.placement.keepers));

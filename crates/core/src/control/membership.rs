@@ -2,6 +2,7 @@
 //! that is still needed rests on how things were before.
 
 use super::peers::{Peer, Peers};
+use super::turn;
 use crate::context::Context;
 use crate::protocol::message::{Hello, Message};
 use crate::types::evicted::{CALLED_MAX, Evicted};
@@ -166,8 +167,8 @@ impl Membership {
 
     /// Whether the roster has changed so often that it must now stand for a while. With shards, each change makes the
     /// batches that are under way start again, so a run of them would let none through.
-    pub fn needs_pause(&self, cx: &Context) -> bool {
-        self.changed_us - self.restless_us > cx.allow(BEHIND) && !cx.is_past(self.changed_us, BEHIND)
+    pub fn needs_pause(&self, cx: &Context, peers: &Peers) -> bool {
+        self.changed_us - self.restless_us > cx.allow(BEHIND) && !turn::has_stood(cx, peers, self.changed_us)
     }
 
     /// Makes every change that is now safe. `is_needed` tells whether a draining node still has cells or history to pass on.
@@ -208,7 +209,7 @@ impl Membership {
         }
         self.wants_checkpoint = draft.is_waiting && !self.is_put_off;
         if let Cow::Owned(members) = draft.members {
-            if self.changed_us == 0 || cx.is_past(self.changed_us, BEHIND) {
+            if self.changed_us == 0 || turn::has_stood(cx, peers, self.changed_us) {
                 self.restless_us = cx.mono_us();
             }
             self.changed_us = cx.mono_us();

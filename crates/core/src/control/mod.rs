@@ -43,6 +43,7 @@ mod states;
 mod tail;
 mod takeover;
 mod tree;
+mod turn;
 mod views;
 mod waves;
 
@@ -306,7 +307,7 @@ impl Leader {
         let needed: Vec<NodeId> =
             roster.members.iter().filter(|member| member.draining).filter(is_needed).map(|member| member.id).collect();
         self.membership.is_put_off = self.checkpoints.renewer.is_put_off;
-        if self.shards() == 0 || !self.membership.needs_pause(cx) {
+        if self.shards() == 0 || !self.membership.needs_pause(cx, &self.peers) {
             self.membership.review(cx, &self.peers, self.sequencer.last + 1, |member| needed.contains(&member.id));
         }
         self.publish_roster(cx);

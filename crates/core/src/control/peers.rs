@@ -44,6 +44,7 @@ pub struct Peer {
     pub view_told_us: Micros,
     pub ticket: u64,
     pub is_watching: bool,
+    is_set_back: bool,
     pub generation: Option<u32>,
     /// It has a view of this term, and cannot act on it yet.
     lacks_program: bool,
@@ -107,6 +108,11 @@ impl Peers {
 
     pub fn up(&self) -> impl Iterator<Item = (NodeId, &Peer)> {
         self.all().filter(|(_, peer)| peer.is_up())
+    }
+
+    /// Whether some node's writers have had no answer since a new roster or program made their batches start again.
+    pub fn has_writers_set_back(&self) -> bool {
+        self.up().any(|(_, peer)| peer.is_set_back)
     }
 
     /// Of those that are up, and not whole.
@@ -185,7 +191,7 @@ impl Peers {
         let is_new = (is_restarted || !peer.is_up()) && peer.health.revive(cx.since(report.echo_us), cx.bus.net.slack);
         (peer.is_watching, peer.runners, peer.gap) = (report.is_watching, report.runners, report.gap);
         (peer.generation, peer.symptoms) = (report.generation, report.symptoms);
-        peer.widest_k = report.widest_k;
+        (peer.widest_k, peer.is_set_back) = (report.widest_k, report.is_set_back);
         (peer.whole_through, peer.is_damaged, peer.footing) = (report.whole_through, report.is_damaged, report.footing);
         peer.lacks_program = report.view > 0 && report.generation.is_none();
         peer.disk_waves = Some(report.disk_waves.into());

@@ -3,6 +3,9 @@
 //! One is kept in the machine's memory and written after every sync, before anyone hears of that. A folder that has all
 //! that it names has lost nothing, so the restarted node is *verified*. One is kept on disk and written now and then. It
 //! outlasts a power cut, but can only show that a folder is old.
+//!
+//! A machine that is emptied or rolled back begins another *life*, which numbers its segments anew. So a higher segment
+//! shows nothing until the folder is known to be of the anchor's life, or of a later one.
 
 use crate::context::{AnchorWrite, Context, DiskRange};
 use crate::store::record::{self, Record};
@@ -25,6 +28,24 @@ struct Anchor {
     tie: Option<Tie>,
     /// The newest segment, and those that an election or the latest checkpoint may need.
     seals: BTreeMap<u64, Seal>,
+}
+
+/// It follows the anchor. Those of format 2 have none.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Life {
+    /// The roster counts this run. So a folder with that roster, or a later one, was written since the run began.
+    is_counted: bool,
+    /// Only a roster that lists this run can end that.
+    is_damaged: bool,
+    /// See [`Anchors::is_wary`].
+    is_wary: bool,
+}
+
+/// What the loaded folder is judged by, besides its seals.
+pub struct Folder<'a> {
+    pub floor: Wave,
+    pub roster: Option<&'a Roster>,
+    pub is_damaged: bool,
 }
 
 /// Stands for a segment's records up to some point.
@@ -62,28 +83,43 @@ impl Seal {
 /// An anchor from an earlier run, with the seals that the folder has yet to match.
 struct Claim {
     anchor: Anchor,
+    life: Option<Life>,
     open: BTreeMap<u64, Seal>,
 }
 
 impl Claim {
     fn read(bytes: &[u8]) -> Option<Self> {
-        let anchor: Anchor = postcard::from_bytes(record::unframe(bytes)?.1).ok()?;
-        Some(Self { open: anchor.seals.clone(), anchor })
+        let (anchor, rest) = postcard::take_from_bytes::<Anchor>(record::unframe(bytes)?.1).ok()?;
+        Some(Self { open: anchor.seals.clone(), anchor, life: postcard::from_bytes(rest).ok() })
     }
 
     fn newest(&self) -> u64 {
         self.anchor.seals.keys().next_back().copied().unwrap_or(0)
     }
 
-    fn convicts(&self, folder: &BTreeMap<u64, Seal>, floor: Wave, has_roster: bool) -> bool {
-        // A first roster goes to the anchor on disk at once, so a folder with one cannot have left this anchor behind.
-        let may_lag = self.anchor.tie.is_some() || !has_roster;
+    fn convicts(&self, folder: &Folder, seals: &BTreeMap<u64, Seal>) -> bool {
+        let Anchor { node, incarnation, tie, .. } = self.anchor;
+        let has_newest = !self.open.contains_key(&self.newest());
+        let has_roster = (tie.zip(folder.roster))
+            .is_some_and(|(tie, roster)| roster.cluster == tie.cluster && roster.version >= tie.version);
+        let is_no_earlier_life = match self.life {
+            Some(Life { is_counted: true, .. }) => has_roster,
+            Some(_) if folder.is_damaged => has_newest,
+            // Another life's files may have been copied in beside its own.
+            Some(Life { is_damaged: true, .. }) => has_newest && counts(folder.roster, node, incarnation),
+            Some(_) => has_newest && has_roster,
+            None => has_newest || has_roster,
+        };
         // It may have been deleted, or have rotted unread.
         let is_outlived = |(&segment, seal): (&u64, &Seal)| {
-            seal.last_wave <= floor && folder.last_key_value().is_some_and(|(&newest, _)| newest > segment)
+            seal.last_wave <= folder.floor && seals.last_key_value().is_some_and(|(&newest, _)| newest > segment)
         };
-        !self.open.iter().all(|seal| may_lag && is_outlived(seal))
+        !(is_no_earlier_life && self.open.iter().all(is_outlived))
     }
+}
+
+fn counts(roster: Option<&Roster>, node: NodeId, run: Incarnation) -> bool {
+    roster.and_then(|roster| roster.member(node)).is_some_and(|member| member.counts(run))
 }
 
 /// What the anchors say of the folder.
@@ -102,13 +138,21 @@ pub struct Anchors {
     /// It outlasts an older roster, or none, until the node has caught up.
     pub tie: Option<Tie>,
     seals: BTreeMap<u64, Seal>,
+    /// A member's folder has come to a machine whose node had run without one, and the node has not voted since. It may
+    /// be the latest or any copy, so it counts as damaged. Only the anchors note that, since an operator who knows better
+    /// removes them.
+    pub is_wary: bool,
     /// What is in the anchor on disk, and when that is next written.
-    durable: (Option<Sides>, Micros),
+    durable: (Option<(Option<Sides>, Life)>, Micros),
+    /// When the anchor on disk must catch up, even if there is nothing to append.
+    overdue_us: Micros,
+    lags: bool,
     appending: Option<Appending>,
 }
 
 struct Appending {
     anchor: Anchor,
+    life: Life,
     durable_us: Option<Micros>,
 }
 
@@ -171,14 +215,7 @@ impl Anchors {
 
     /// Call this once the folder is loaded. It raises `segment` past all that the anchors name, so that no older copy
     /// can look newer than what is written from now on.
-    pub fn judge(
-        &mut self,
-        cx: &Context,
-        config: &Config,
-        floor: Wave,
-        has_roster: bool,
-        segment: &mut u64,
-    ) -> Verdict {
+    pub fn judge(&mut self, cx: &Context, config: &Config, folder: &Folder, segment: &mut u64) -> Verdict {
         let is_own = |claim: &Claim| claim.anchor.cluster_name == config.cluster && claim.anchor.node == cx.me;
         let (in_memory, on_disk) = (self.in_memory.take().filter(is_own), self.on_disk.take().filter(is_own));
         let claims = || in_memory.iter().chain(&on_disk);
@@ -192,12 +229,22 @@ impl Anchors {
         let is_latest = |claim: &&Claim| {
             on_disk.as_ref().is_none_or(|other| continues(other.anchor.incarnation, claim.anchor.incarnation))
         };
+        let convicting = || claims().filter(|claim| claim.convicts(folder, &self.seals));
+        let has_only_waited = |claim: &Claim| claim.anchor.tie.is_none() && folder.roster.is_some();
+        self.is_wary = convicting().any(has_only_waited)
+            || on_disk.as_ref().or(in_memory.as_ref()).and_then(|claim| claim.life).is_some_and(|life| life.is_wary);
         match in_memory.as_ref().filter(is_latest) {
             Some(claim) if crate::types::planted!(cx, AnyFolderVerified) => Verdict::Verified(claim.anchor.incarnation),
-            _ if claims().any(|claim| claim.convicts(&self.seals, floor, has_roster)) => Verdict::Old,
+            _ if !convicting().all(has_only_waited) => Verdict::Old,
+            _ if self.is_wary => Verdict::Unknown,
             Some(claim) if !claim.open.contains_key(&claim.newest()) => Verdict::Verified(claim.anchor.incarnation),
             _ => Verdict::Unknown,
         }
+    }
+
+    /// Whether a record must be appended for the sake of the anchor on disk. That is tried once.
+    pub fn are_overdue(&self, cx: &Context) -> bool {
+        self.lags && cx.mono_us() >= self.overdue_us
     }
 
     /// The anchor that goes with this append.
@@ -214,18 +261,28 @@ impl Anchors {
         let is_later = |tie: &Tie| roster.is_none_or(|own| tie.cluster == own.cluster && tie.version > own.version);
         let tie = self.tie.filter(|tie| record.damaged && is_later(tie)).or(roster.map(Tie::of));
         let anchor = Anchor { cluster_name: cluster_name.into(), node: cx.me, incarnation: cx.incarnation, tie, seals };
-        // A change of the members rests only on nodes that cannot forget it.
-        let is_durable = tie.map(Tie::sides) != self.durable.0 || cx.mono_us() >= self.durable.1;
+        let is_counted = counts(roster, cx.me, cx.incarnation);
+        let life = Life { is_counted, is_damaged: record.damaged, is_wary: self.is_wary };
+        // A change of the members rests only on nodes that cannot forget it. And until the run counts, only the newest
+        // segment shows that a folder is of its life.
+        let is_durable = Some((tie.map(Tie::sides), life)) != self.durable.0
+            || (at.offset == 0 && !is_counted)
+            || cx.mono_us() >= self.durable.1;
+        self.lags = false;
+        if is_durable {
+            self.overdue_us = cx.mono_us() + DURABLE_US.end;
+        }
         let durable_us = is_durable.then(|| cx.mono_us() + cx.rng.random_range(DURABLE_US));
         let is_skipped = crate::types::planted!(cx, AnchorLags) && !is_durable;
-        let bytes = if is_skipped { Default::default() } else { record::frame(&anchor, 0).into() };
-        self.appending = Some(Appending { anchor, durable_us });
+        let bytes = if is_skipped { Default::default() } else { record::frame(&(&anchor, life), 0).into() };
+        self.appending = Some(Appending { anchor, life, durable_us });
         AnchorWrite { bytes, is_durable }
     }
 
     pub fn on_synced(&mut self) {
-        if let Some(Appending { anchor, durable_us }) = self.appending.take() {
-            self.durable = durable_us.map_or(self.durable, |due_us| (anchor.tie.map(Tie::sides), due_us));
+        if let Some(Appending { anchor, life, durable_us }) = self.appending.take() {
+            self.durable = durable_us.map_or(self.durable, |due_us| (Some((anchor.tie.map(Tie::sides), life)), due_us));
+            self.lags = durable_us.is_none();
             (self.tie, self.seals) = (anchor.tie, anchor.seals);
         }
     }

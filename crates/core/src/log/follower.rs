@@ -202,7 +202,14 @@ impl Follower {
         self.report_us.is_some_and(|due_us| due_us <= cx.mono_us()) || (is_watching && !self.reported_watching)
     }
 
-    pub fn report(&mut self, cx: &mut Context, store: &Store, runners: Vec<RunnerReport>, is_watching: bool) {
+    pub fn report(
+        &mut self,
+        cx: &mut Context,
+        store: &Store,
+        runners: Vec<RunnerReport>,
+        is_watching: bool,
+        is_set_back: bool,
+    ) {
         (self.report_us, self.reported_watching) = (None, is_watching);
         let Some((_, term)) = self.leader else { return };
         let gap = store.gap(self.marks.kept);
@@ -219,6 +226,7 @@ impl Follower {
             uptime_us: cx.since(cx.started_us),
             symptoms: self.symptoms,
             is_watching,
+            is_set_back,
             generation: self.current().map(|cluster_state| cluster_state.program.generation()),
             runners: if self.current().is_some() { runners } else { vec![] },
             disk_waves: cx.disk_waves.try_into().unwrap_or(u16::MAX),

@@ -152,7 +152,7 @@ impl Store {
             return self.limit_k();
         }
         if roster.member(cx.me).is_some_and(|me| me.votes(cx.incarnation)) {
-            (self.state.damaged, self.vouched) = (false, false);
+            (self.state.damaged, self.state.anchors.is_wary, self.vouched) = (false, false, false);
             self.first_vote.get_or_insert(roster.version);
         }
         cx.bus.learn_roster(&roster);
@@ -166,7 +166,8 @@ impl Store {
     }
 
     pub fn testimony(&self, cx: &Context) -> Testimony {
-        let (damaged, tie) = (self.state.damaged, self.state.anchors.tie.filter(|_| self.state.damaged));
+        let damaged = self.state.may_have_lost();
+        let tie = self.state.anchors.tie.filter(|_| damaged);
         let vouched = self.vouched || crate::types::planted!(cx, RestartedNodesTrusted);
         Testimony { incarnation: cx.incarnation, damaged, tie, vouched }
     }
@@ -246,7 +247,8 @@ impl Store {
             }
             Turn::Live => {
                 self.keep_reserve(cx);
-                if self.is_current() && self.queued_acks.is_empty() && !self.must_record_checkpoint() {
+                let is_owed = self.must_record_checkpoint() || self.state.anchors.are_overdue(cx);
+                if self.is_current() && self.queued_acks.is_empty() && !is_owed {
                     return;
                 }
                 let must_end = self.owes_summary || self.state.scrub.is_damaged(self.state.segment);
@@ -281,7 +283,7 @@ impl Store {
             since_us: cx.mono_us(),
             record,
             acks,
-            synced: Synced { promised, roster, is_sound: !damaged, checkpoint, floor },
+            synced: Synced { promised, roster, is_sound: !self.state.may_have_lost(), checkpoint, floor },
         });
         cx.output(Output::Disk(DiskOp::Append { segment, offset: self.offset, bytes, anchor }));
     }

@@ -35,7 +35,8 @@ use std::sync::Arc;
 use wavefront_graph::Kinds;
 
 const NOT_INTACT: &str = "this node knows that its data folder is empty, old or damaged: start it on the right one, \
-                          bring the silent nodes back, or risk acknowledged writes with `recover --vouch --accept-loss`";
+                          bring the silent nodes back, or risk acknowledged writes with `recover --vouch --accept-loss`. \
+                          If it has logged `folder_in_doubt`, that line names a way that loses nothing";
 
 /// One member of a cluster.
 ///
@@ -229,7 +230,7 @@ impl Node {
         let is_watching = self.sinks.is_watching() || self.primaries.is_watching(&self.cx);
         if self.follower.is_report_due(&self.cx, is_watching) {
             let runners = self.cells.reports(&self.cx);
-            self.follower.report(&mut self.cx, &self.store, runners, is_watching);
+            self.follower.report(&mut self.cx, &self.store, runners, is_watching, self.gateway.is_set_back());
         }
     }
 

@@ -373,6 +373,8 @@ pub struct Report {
     pub symptoms: Symptoms,
     /// Whether it has sinks, and so must hear at once when a wave is saved.
     pub is_watching: bool,
+    /// Whether its writers are owed a turn.
+    pub is_set_back: bool,
     /// Of the program that the node runs in this term.
     pub generation: Option<u32>,
     pub runners: Vec<RunnerReport>,

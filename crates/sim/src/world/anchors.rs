@@ -57,6 +57,12 @@ impl Anchors {
         self.in_memory = Written::default();
     }
 
+    /// The count of appends goes on, since it dates the copies of all of the machine's lives.
+    pub fn go_back_to(&mut self, image: Option<&Self>) {
+        let on_disk = image.map(|image| image.on_disk.clone()).unwrap_or_default();
+        *self = Self { on_disk, appends: self.appends, ..Self::default() };
+    }
+
     /// Whether a power loss would leave an anchor from after that time.
     pub fn are_past(&self, earlier: &Self) -> bool {
         self.on_disk.appends > earlier.appends

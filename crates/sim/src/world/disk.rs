@@ -215,8 +215,7 @@ impl Disk {
         self.segments = copy.map(|copy| copy.segments.clone()).unwrap_or_default();
         self.unsynced_deletions.clear();
         if with_anchors {
-            self.anchors = copy.map(|copy| copy.anchors.clone()).unwrap_or_default();
-            self.anchors.lose_power();
+            self.anchors.go_back_to(copy.map(|copy| &copy.anchors));
         }
         copy.map_or(0, |copy| copy.members)
     }

@@ -139,7 +139,7 @@ impl World<'_> {
             Action::Wipe => {
                 self.machines[node].disk.wipe();
                 if self.takes_anchors(fault) {
-                    self.machines[node].disk.anchors = Default::default();
+                    self.machines[node].disk.anchors.go_back_to(None);
                 }
             }
             Action::Rollback | Action::OldCopy => self.roll_back(fault, node, random),

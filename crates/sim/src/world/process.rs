@@ -521,7 +521,7 @@ impl World<'_> {
                     if std::mem::take(&mut self.machines[member].is_outgrown) {
                         self.kill(member);
                         self.machines[member].disk.wipe();
-                        self.machines[member].disk.anchors = Default::default();
+                        self.machines[member].disk.anchors.go_back_to(None);
                     }
                 }
                 self.apply_faults();

@@ -108,7 +108,9 @@ fn describe(Stall { silent, unverified, damaged, remedy }: &Stall) -> String {
         }
         Remedy::AcceptLoss => {
             "At risk: every acknowledged write that only the silent and damaged nodes had. Sinks may have seen waves that \
-             will now come with other values."
+             will now come with other values.\n\
+             If the damaged nodes have logged `folder_in_doubt`, and have their latest folders, stop them, remove their \
+             anchors, and start them again. That loses nothing."
         }
         Remedy::None => "Most nodes are silent, so no operator's word can help.",
     };

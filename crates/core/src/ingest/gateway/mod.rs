@@ -135,6 +135,11 @@ impl Gateway {
         }
     }
 
+    /// Whether its writers have had no answer since a new roster or program made their batches start again.
+    pub fn is_set_back(&self) -> bool {
+        self.shards.is_set_back
+    }
+
     pub fn on_working(&mut self, ticket: u64) {
         self.leader.queue.on_working(ticket);
     }

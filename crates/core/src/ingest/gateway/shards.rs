@@ -27,6 +27,9 @@ pub struct Shards {
     /// A batch that a primary refuses has filled its link already, and one that waits long is sent again.
     valves: Vec<Valve>,
     requests: FxHashMap<RequestId, Request>,
+    stamp: Option<Stamp>,
+    /// Batches had to start again for the present stamp, and no primary has answered since.
+    pub is_set_back: bool,
 }
 
 struct Request {
@@ -79,6 +82,7 @@ impl Shards {
     pub fn remove(&mut self, cx: &Context, ticket: u64, copies: Copies, answers: &[Answer]) -> Option<Pending> {
         self.lines.iter_mut().zip(&mut self.valves).find_map(|(line, valve)| {
             let pending = line.queue.remove(ticket, copies)?;
+            self.is_set_back = false;
             match answers.first() {
                 Some(Answer::Refused(Refusal::Overloaded)) => {
                     valve.on_failed(cx, pending.load_bytes, cx.since(pending.since_us))
@@ -128,6 +132,11 @@ impl Shards {
     }
 
     pub fn flush(&mut self, cx: &mut Context, cluster: Option<(&ClusterState, &Roster)>) {
+        if let Some(stamp) = cluster.map(|(cluster_state, roster)| Stamp::of(roster, cluster_state))
+            && self.stamp.replace(stamp) != Some(stamp)
+        {
+            self.is_set_back = !self.requests.is_empty();
+        }
         for (shard, line) in (0..).zip(&mut self.lines) {
             line.close(cx);
             let Some((cluster_state, roster)) = cluster else { continue };

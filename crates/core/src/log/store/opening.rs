@@ -2,11 +2,15 @@
 
 use super::{Store, Stored};
 use crate::context::Context;
-use crate::log::anchor::Verdict;
+use crate::log::anchor::{Folder, Verdict};
 use crate::types::rules::successor;
 use crate::types::tie::Tie;
 use crate::types::{Config, StartError, Term};
 use rand::Rng;
+
+const IN_DOUBT: &str = "this machine's node has run without data before it got this folder, and cannot tell it from an old \
+                        copy, so it catches up before it counts. If the cluster does not go on, and the folder is this \
+                        node's latest, stop the node, remove its anchor, and start it again";
 
 impl Stored {
     /// Whether what is loaded so far may be a member's. A node that has only waited for a founding has written too.
@@ -26,7 +30,9 @@ impl Stored {
         // Nothing rests on what a node wrote before it was last readmitted.
         let was_readmitted = std::mem::take(&mut self.returns).get(&cx.me) == Some(&true);
         let is_unreadable = self.damage_through > self.floor && !was_readmitted;
-        match self.anchors.judge(cx, config, self.floor, self.identity.is_some(), &mut self.segment) {
+        let roster = self.identity.as_ref().map(|(_, roster)| &**roster);
+        let folder = Folder { floor: self.floor, roster, is_damaged: self.damaged };
+        match self.anchors.judge(cx, config, &folder, &mut self.segment) {
             Verdict::Verified(earlier) if !is_unreadable => {
                 cx.incarnation = successor(earlier, cx.rng.random());
                 cx.info("restart_verified", "the data folder has all that this node ever synced".into());
@@ -44,7 +50,14 @@ impl Stored {
             self.identity.take_if(|(_, old)| tie.is_some_and(|tie| tie.has_outgrown(old.cluster, old.chain.era())));
         self.acquaintances = outgrown.map(|(_, old)| old);
         self.damaged |= is_unreadable || self.identity.is_none();
+        if self.anchors.is_wary && !self.damaged {
+            cx.warn("folder_in_doubt", IN_DOUBT.into());
+        }
         Ok(())
+    }
+
+    pub(super) fn may_have_lost(&self) -> bool {
+        self.damaged || self.anchors.is_wary
     }
 }
 

@@ -1,5 +1,7 @@
 //! A store on a disk in memory.
 
+mod lives;
+
 use super::*;
 use crate::context::{Chunk, DiskFault, Measure};
 use crate::protocol::blob::{BlobMessage, Key};

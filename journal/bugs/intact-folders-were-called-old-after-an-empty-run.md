@@ -1,0 +1,18 @@
+# Intact folders needed `--accept-loss` on machines whose nodes had run empty
+
+**Found by** a model tester of the fixes.
+
+**How it showed.** A stopped cluster's folders were moved to new machines, whose nodes had run once without data. Each logged `folder_is_old`, and only `recover --vouch --accept-loss` went on. 7880328 went on by itself, if the folders had more than one segment.
+
+**Cause.** Since [an earlier fix](old-copies-around-a-power-cut-lose-writes.md), an anchor that names no cluster convicts a folder with a roster.
+
+**The two cases cannot be told apart.** Stop a cluster, and copy its folders. In one story it stays stopped. In the other it goes on, and acknowledges a batch.
+In both, its machines are then replaced, the new ones run without data, and they get the copies. Every byte that any node can read is the same in both stories, and so is every message.
+In the first, going on is right. In the second it loses the batch. Only the operator knows which it is.
+
+**Fix.** Such a node logs `folder_in_doubt`, with the cause and the remedy: remove the anchor, and start again. `recover` names that too. Before, the remedy came too late, since the first start had marked the folder as damaged.
+Now only the anchors keep the doubt, until the node votes. The manual and the changelog have the step.
+
+**Cost.** If most nodes are in this case, the cluster still waits for its operator.
+
+**Tests.** `operator/intact_folders_are_called_old_after_an_empty_start`, and `a_folder_that_follows_an_empty_run_is_in_doubt_until_it_votes_or_its_anchor_is_removed`. Both fail without the fix.
