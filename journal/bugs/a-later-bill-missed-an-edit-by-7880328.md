@@ -14,4 +14,4 @@ Before that time, a later bill knows nothing of an old reactor or `sum_by_key` s
 **Cost.** Format 3 has a new part in graphs. Nothing tells which signals an edit changed, or an edit from a new cut of the cells. So a later bill is also unknown for those times if its price never changed.
 A copy of the price under another name holds for all times.
 
-**Tests.** `a_later_bill_is_unknown_only_where_an_edit_by_rule_set_two_may_have_changed_its_price`, and `tests/finds/changes/later_bill_misses_a_retune_by_7880328.py`.
+**Tests.** `a_later_bill_is_unknown_only_where_an_edit_by_rule_set_two_may_have_changed_its_price`, `tests/finds/operator/upgrade_hides_what_7880328_forgot.py` and `tests/finds/changes/later_bill_misses_a_retune_by_7880328.py`.

@@ -16,6 +16,6 @@ A reactor that was never rewired has the same state, and needs that value, so no
 - The graph [was never edited](a-later-bill-missed-an-edit-by-7880328.md). The value is the input's own.
 - Otherwise the period in which the error ends shows an error with both amounts, if they differ. That costs one period's number also where nothing was rewired.
 
-The tests are `a_period_that_rule_set_two_rewired_in_an_error_counts_only_growth` and the two after it.
+The tests are `a_period_that_rule_set_two_rewired_in_an_error_counts_only_growth` and the two after it, and `tests/finds/operator/upgrade_hides_what_7880328_forgot.py`.
 
 **Tests.** `a_period_does_not_take_a_replaced_input_for_the_old_one`, and `tests/finds/changes/replaced_input_loses_a_periods_growth.py`.

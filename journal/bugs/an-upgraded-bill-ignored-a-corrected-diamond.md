@@ -23,4 +23,4 @@ An author's `History` takes such a price by its readings only from the upgrade o
 
 **Not tried.** The amounts could be rebuilt from what the meters' sources remember, but nothing tells which of those readings a bill has counted.
 
-**Tests.** The tests of diamonds in `crates/graph/tests/graph/upgrades.rs`, `tests/finds/operator/upgraded_bill_ignores_a_corrected_diamond.py` and `upgraded_bill_ignores_a_late_diamond.py`.
+**Tests.** The tests of diamonds in `crates/graph/tests/graph/upgrades.rs`, `tests/finds/operator/upgraded_bill_ignores_a_corrected_diamond.py`, `upgrade_hides_what_7880328_forgot.py` and `upgraded_bill_ignores_a_late_diamond.py`.
