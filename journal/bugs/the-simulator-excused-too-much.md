@@ -30,6 +30,10 @@ Second readers found three checks weaker than at 6d821d9.
 | Service was owed only if the worst of four imagined rosters had a majority | The rosters that leaders really made decide. A node that should have joined by now still counts in all | `a_dead_node_excuses_nothing_once_no_roster_in_force_has_it`, `a_node_that_is_being_drained_is_part_of_a_majority` |
 | An explanation could name an unchanged input if any dated change lay behind it | The input must have made a dated change in that wave, or be a formula of a source that had a reading in it | `a_late_reading_changes_the_past_of_a_formula_and_of_nothing_behind_a_threshold` |
 
+A third reading found that a sink committed in the calm on the leader's word alone, and that any user's kind passed for stateless. Both are mended,
+and a bill's corrected price must now be named. Other unchanged inputs with a new past may still be named or left out.
+A refusal for a sink is taken at 40% of a disk, since a node refuses earlier by its share of the state.
+
 ## Taken out, and put back
 
 A disk is doubled once the log since the checkpoint takes half of it. Without that, seeds 0 to 1,000 passed, but two regressions failed:

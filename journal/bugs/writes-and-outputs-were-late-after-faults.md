@@ -17,6 +17,7 @@
 - **G. A reactor runs out of time, and a second fault follows (open).** The checks once excused that second. Scenarios: `hang-and-lost-leader`, `newcomers-replay-slowly`.
 - **H. History is lost while members keep restarting (open).** The leader gives it up only once all have answered one search, and a sink waits until then.
   Scenario: `history-lost-while-nodes-flap`.
+- **I. A leader loses its quorum of voters while restarted nodes are up (open).** It saved nothing for 1.8 s, until an election let those count. Scenario: `quorum-needs-restarted-nodes`.
 
 In the failing seeds that were read, D is also the cause in 11908935. The true roster then has no majority, or needs an operator, so only the simulator's own limit of 5 s for a join is missed.
 

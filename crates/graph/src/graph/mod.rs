@@ -339,6 +339,12 @@ impl Graph {
         !self.is_source(id) && !self.kinds.is_standard(self.kind(id))
     }
 
+    /// Whether the reactor's value follows from its inputs' values alone.
+    #[doc(hidden)]
+    pub fn is_stateless(&self, reactor: SignalId) -> bool {
+        self.setup(reactor).is_stateless(self.rule_set())
+    }
+
     /// The kinds in use that did not come with Wavefront.
     pub fn own_kinds(&self) -> std::collections::BTreeSet<&str> {
         self.setups.iter().map(|setup| setup.kind.name.as_str()).filter(|kind| !self.kinds.is_standard(kind)).collect()

@@ -6,7 +6,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use wavefront_core::Wave;
 use wavefront_core::history::{Account, Archive, Explanation, Written};
-use wavefront_graph::{Change, Graph, Kinds, SignalId, Value};
+use wavefront_graph::limits::FORMULA_SIGNALS_MAX;
+use wavefront_graph::{Change, Graph, Kinds, Merge, SignalId, Value};
 use wavefront_workload::Oracle;
 
 /// The standard kinds that can be worked out for a time in the past.
@@ -79,7 +80,11 @@ impl Explained {
                 let is_named = causes.iter().any(|cause| cause == graph.name(input));
                 let is_taken_back = |it: &Change<Value>| it.origin.is_none() && it.old.is_some() && it.at_ms.is_some();
                 let is_owed = graph.kind(input) == "register" && oracle.seen(input).changes.iter().any(is_taken_back);
-                is_owed || (is_named && !graph.is_source(input) && has_a_new_past(oracle, input))
+                let is_price = graph.kind(id) == "bill" && !graph.has_own_kind(id) && graph.inputs(id)[0] == input;
+                is_owed
+                    || (!graph.is_source(input)
+                        && ((is_price && is_corrected(oracle, input, self.found.time_ms))
+                            || (is_named && has_a_new_past(oracle, input))))
             };
             let inputs = graph.inputs(id).iter().chain(&former);
             let mut owed: Vec<&str> =
@@ -136,19 +141,32 @@ impl Exported {
 /// Whether the reactor itself made a dated change in this wave, or is a formula of a source that had a reading in it.
 fn has_a_new_past(oracle: &Oracle, reactor: SignalId) -> bool {
     let is_dated = |id: SignalId| oracle.seen(id).changes.iter().any(|it| it.at_ms.is_some() && it.origin.is_none());
-    is_dated(reactor) || formula_sources(oracle.graph(), reactor).into_iter().flatten().any(is_dated)
+    let graph = oracle.graph();
+    is_dated(reactor) || formula(graph, reactor).into_iter().flatten().any(|id| graph.is_source(id) && is_dated(id))
 }
 
-/// Nothing if any reactor on the way has state. Such a one's past stays as it was, unless it tells otherwise.
-fn formula_sources(graph: &Graph, reactor: SignalId) -> Option<BTreeSet<SignalId>> {
+/// Whether it is a formula that a bill follows into the past, and one of its readings was corrected in this wave.
+fn is_corrected(oracle: &Oracle, price: SignalId, time_ms: u64) -> bool {
+    let graph = oracle.graph();
+    let signals = formula(graph, price).filter(|signals| signals.len() < FORMULA_SIGNALS_MAX).unwrap_or_default();
+    let sources = || signals.iter().copied().filter(|&id| graph.is_source(id));
+    let corrects = |it: &Change<Value>| it.old.is_some() && it.at_ms.is_some_and(|at_ms| at_ms != time_ms);
+    sources().all(|id| graph.merge(id) != Merge::Sum)
+        && sources().any(|id| oracle.seen(id).changes.iter().any(corrects))
+}
+
+/// All upstream, or nothing if any reactor on the way has state. Such a one's past stays as it was, unless it tells otherwise.
+fn formula(graph: &Graph, reactor: SignalId) -> Option<BTreeSet<SignalId>> {
     let (mut unvisited, mut seen) = (vec![reactor], BTreeSet::new());
     while let Some(id) = unvisited.pop() {
-        if !graph.has_own_kind(id) && !STATELESS.contains(&graph.kind(id)) {
+        let is_stateless =
+            if graph.has_own_kind(id) { graph.is_stateless(id) } else { STATELESS.contains(&graph.kind(id)) };
+        if !is_stateless {
             return None;
         }
         unvisited.extend(graph.inputs(id).iter().filter(|&&input| seen.insert(input) && !graph.is_source(input)));
     }
-    Some(seen.into_iter().filter(|&id| graph.is_source(id)).collect())
+    Some(seen)
 }
 
 #[cfg(test)]

@@ -347,12 +347,14 @@ impl Clients<'_> {
         }
     }
 
-    /// Sinks commit no more once the traffic has ended, but for those of which the status warns.
+    /// Sinks commit no more once the traffic has ended, but for those of which the status rightly warns.
     pub fn commit_sinks_at_risk(&mut self, desk: &mut Desk) {
+        let Some(leader) = desk.health.leader() else { return };
         for index in 0..self.sinks.len() {
             let sink = &self.sinks[index];
             if let Some(wave) = sink.logic.position().filter(|_| sink.habit == Habit::Named)
                 && desk.health.view.sinks_at_risk.contains(&sink.name())
+                && self.check_blame(desk, &sink.name(), leader).is_ok()
             {
                 self.commit(desk, index, wave, sink.node);
             }
