@@ -19,10 +19,14 @@ use crate::types::{NodeId, Receipt, Refusal, Term};
 use line::Line;
 use queue::{Copies, Pending};
 use shards::Shards;
+use wavefront_graph::RuleSet;
 
 /// As much may be on its way to the leader as was lately answered in this time.
 const WINDOW: Timeout = Timeout::urgent(200_000);
 const IN_DOUBT: &str = "this node has missed the leader's answer, so the request may have taken effect";
+const UNANSWERED: &str = "no leader with a majority has answered this node";
+const RULES_UNRAISED: &str = "after an upgrade, writes and edits wait until a leader with a majority logs `rules_raised`. \
+                              If it logs `change_refused`, that says what is in the way";
 
 #[derive(Default)]
 pub struct Gateway {
@@ -31,6 +35,7 @@ pub struct Gateway {
     shards: Shards,
     pub bytes: usize,
     window: Window,
+    has_earlier_rules: bool,
     /// Answers for the node's watches.
     pub for_watches: Vec<(u64, Answer)>,
 }
@@ -119,6 +124,7 @@ impl Gateway {
     }
 
     pub fn on_cluster_state(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
+        self.has_earlier_rules = cluster_state.program.graph().rule_set() < RuleSet::NEWEST;
         let stranded = self.shards.resize(cx, cluster_state.shards());
         self.give_up(cx, stranded, "the graph has changed");
     }
@@ -171,7 +177,7 @@ impl Gateway {
     pub fn tick(&mut self, cx: &mut Context) {
         let mut late = self.leader.queue.tick(cx);
         late.extend(self.shards.tick(cx));
-        self.give_up(cx, late, "no leader with a majority has answered this node");
+        self.give_up(cx, late, if self.has_earlier_rules { RULES_UNRAISED } else { UNANSWERED });
     }
 
     pub fn flush(
@@ -188,5 +194,22 @@ impl Gateway {
             let ask = Message::ToLeader(term, FollowerMessage::Ask { incarnation: cx.incarnation, ticket, question });
             cx.bus.send_by(Route::Root, leader, ask);
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::context::Output;
+
+    #[test]
+    fn a_write_that_waits_for_the_newest_rules_is_told_so() {
+        let (cx, mut gateway) = (&mut Context::for_tests(), Gateway { has_earlier_rules: true, ..Gateway::default() });
+        gateway.write(cx, (7, None), 0, vec![0]);
+        gateway.flush(cx, None, None);
+        cx.now.mono_us += crate::types::timeout::LASTING_US;
+        gateway.tick(cx);
+        let Some(Output::Reply { reply: Reply::Refused(refusal), .. }) = cx.outputs.pop() else { panic!("no refusal") };
+        assert!(refusal.to_string().contains("rules_raised"), "{refusal}");
     }
 }
