@@ -26,4 +26,4 @@ An anchor that 7880328 wrote does not say whether its run counted, so it is met 
 
 **Tests.** `log::store::tests::lives` plays each two further runs of a member, with six faults before and five depths of progress, and tries every folder that the machine ever had, alone and copied over the present one.
 `operator/emptied_machine_that_heard_a_leader_believes_an_old_folder` shows it on real processes. Both fail without the fix.
-The simulator never reached the case: it dated copies by a count that began again when the anchors were lost, and so left them out as unfair. The count now goes on, and `scenarios/regressions/old-folder-after-a-leader-was-heard.toml` plays the story.
+The simulator never reached the case: it dated copies by a count that began again when the anchors were lost, and so left them out as unfair. The count now goes on, and `scenarios/regressions/old-folder-after-a-leader-was-heard.toml` plays the story. Without the fix 26 of its first 32 seeds fail.
