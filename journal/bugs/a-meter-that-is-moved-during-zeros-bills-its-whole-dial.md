@@ -11,7 +11,11 @@ and counts the return as a jump.
 They travel in a transfer and in the new cell's patch, so replays and restores have them too. The heir keeps them as foreign samples, by the rollover that they had.
 That also holds between ints and floats, and for an input that is a reactor's value, where each move had lost one rise.
 
-If no register has the meter at the time, the one that had it last hands it over, and the source's later updates follow. A jump among those counts for nobody.
+If no register has the meter at the time, the one that had it last hands it over. If it has reported since, the heir goes on from the source's last updates instead, but never from a 0.
+
+**What the fix broke.** A model tester of the fixes found both. At first the old past was put before the source's later updates, across the gap. A new tenant then paid for the vacancy after one bad reading
+(`new_tenant_pays_for_the_vacancy.py`), and a meter that had rolled over meanwhile counted nothing (`meter_counts_nothing_after_a_vacancy.py`). And the old register was restored once for each heir
+(`splitting_a_register_stalls_the_outputs.py`).
 
 **The same cause.** A model tester of the operator's tools found that no zero is needed. The new register doubted a rise that the old one had believed, and counted it again: after eight quiet hours
 (`move_after_a_quiet_night_bills_twice.py`), or between a dated history and the last undated update (`move_after_imported_history_bills_twice.py`). The handover mends both. A register that gets a meter which none had

@@ -129,7 +129,7 @@ impl Instance {
     /// What a register tells another, whose list a change of the graph has given so many more places for this input.
     #[doc(hidden)]
     pub fn hand_over(&self, input: &str, places: u32) -> Vec<u8> {
-        self.runner.hand_over(&[(crate::formula::name_hash(input), places)])
+        self.runner.hand_over(&[(crate::formula::name_hash(input), places)]).concat()
     }
 
     /// Before the first step after that change.

@@ -42,7 +42,7 @@ pub(crate) trait Body: Send {
     fn history(&mut self) -> Option<&mut History>;
     fn note_no_amounts(&mut self);
     fn keys(&self) -> Option<&Keys>;
-    fn hand_over(&self, inputs: &[(u64, u32)]) -> Vec<u8>;
+    fn hand_over(&self, inputs: &[(u64, u32)]) -> Vec<Vec<u8>>;
     /// Of its state, without the keys of its output.
     fn copy(&self) -> Result<Box<dyn Body>>;
     fn survey(&self) -> Result<Survey>;
@@ -244,7 +244,7 @@ impl<R: Reactor> Body for Typed<R> {
         self.keys.as_deref()
     }
 
-    fn hand_over(&self, inputs: &[(u64, u32)]) -> Vec<u8> {
+    fn hand_over(&self, inputs: &[(u64, u32)]) -> Vec<Vec<u8>> {
         self.state.hand_over(inputs)
     }
 
@@ -429,7 +429,7 @@ impl Runner {
     }
 
     /// One in quarantine has nothing to tell.
-    pub fn hand_over(&self, inputs: &[(u64, u32)]) -> Vec<u8> {
+    pub fn hand_over(&self, inputs: &[(u64, u32)]) -> Vec<Vec<u8>> {
         self.body.as_ref().map_or(Vec::new(), |body| body.hand_over(inputs))
     }
 

@@ -58,9 +58,8 @@ impl Transfer {
         let donors = Vec::from_iter(self.handovers.iter().map(|handover| handover.donor));
         let donors =
             BTreeMap::from_iter(if donors.is_empty() { vec![] } else { cell_state::open_some(cell, &donors)? });
-        let hand_over = |it: &Handover| graph.hand_over(it, &donors[&it.donor]).map(|handed| (it.heir, handed));
-        let handed = self.handovers.iter().map(hand_over).collect::<Result<_, _>>();
-        Ok(cell_state::handing(&states, &[], handed.map_err(|error| error.to_string())?))
+        let handed = graph.hand_over(&self.handovers, |donor| donors.get(&donor)).map_err(|error| error.to_string())?;
+        Ok(cell_state::handing(&states, &[], Vec::from_iter(handed)))
     }
 }
 

@@ -50,9 +50,9 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
         None
     }
 
-    /// Lets a standard kind tell another reactor of the inputs that a change of the graph gives to that.
+    /// Lets a standard kind tell other reactors of each input that a change of the graph gives to them.
     #[doc(hidden)]
-    fn hand_over(&self, _inputs: &[(u64, u32)]) -> Vec<u8> {
+    fn hand_over(&self, _inputs: &[(u64, u32)]) -> Vec<Vec<u8>> {
         Vec::new()
     }
 

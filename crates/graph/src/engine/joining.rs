@@ -42,10 +42,9 @@ impl Engine {
         old: &Graph,
         saved: impl Fn(SignalId) -> Option<&'a SignalState>,
     ) -> Result<(), GraphError> {
-        for handover in self.graph.handovers(old) {
-            let place = self.reactors.binary_search_by_key(&handover.heir, |owned| owned.id);
-            let (Ok(place), Some(state)) = (place, saved(handover.donor)) else { continue };
-            self.reactors[place].runner.take_over(&old.hand_over(&handover, state)?);
+        for (heir, handed) in old.hand_over(&self.graph.handovers(old), saved)? {
+            let Ok(place) = self.reactors.binary_search_by_key(&heir, |owned| owned.id) else { continue };
+            self.reactors[place].runner.take_over(&handed);
             self.marked.insert(self.reactors[place].wake_edge);
         }
         Ok(())

@@ -53,14 +53,29 @@ impl Graph {
         handovers
     }
 
-    /// What the donor's state tells the heir. Several of these may be joined.
+    /// What the donors' states tell each heir. Several of these may be joined.
     #[doc(hidden)]
-    pub fn hand_over(&self, handover: &Handover, saved: &SignalState) -> Result<Vec<u8>, GraphError> {
-        let (setup, name) = (self.setup(handover.donor), self.name(handover.donor));
-        let mut runner = Runner::new(setup, 0);
-        let restored = runner.restore(setup, &saved.state, &saved.chunks);
-        restored.map_err(|error| GraphError::about("reactor", name, format!("it cannot hand over: {error}")))?;
-        Ok(runner.hand_over(&handover.inputs))
+    pub fn hand_over<'a>(
+        &self,
+        handovers: &[Handover],
+        saved: impl Fn(SignalId) -> Option<&'a SignalState>,
+    ) -> Result<BTreeMap<SignalId, Vec<u8>>, GraphError> {
+        let (mut wanted, mut handed) = (BTreeMap::<_, (Vec<_>, Vec<_>)>::new(), BTreeMap::<_, Vec<_>>::new());
+        for Handover { donor, heir, inputs } in handovers {
+            wanted.entry(*donor).or_default().extend(inputs.iter().map(|&input| (*heir, input)));
+        }
+        for (donor, (heirs, inputs)) in wanted {
+            let Some(saved) = saved(donor) else { continue };
+            let mut runner = Runner::new(self.setup(donor), 0);
+            let refusal =
+                |error| GraphError::about("reactor", self.name(donor), format!("it cannot hand over: {error}"));
+            runner.restore(self.setup(donor), &saved.state, &saved.chunks).map_err(refusal)?;
+            heirs
+                .into_iter()
+                .zip(runner.hand_over(&inputs))
+                .for_each(|(heir, it)| handed.entry(heir).or_default().extend(it));
+        }
+        Ok(handed)
     }
 
     fn is_register(&self, id: SignalId) -> bool {

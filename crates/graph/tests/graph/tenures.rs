@@ -263,14 +263,15 @@ fn both_registers_follow_a_correction_of_the_last_reading_before_many_zeros() {
 
 #[test]
 fn a_meter_that_nobody_had_for_a_while_bills_no_dial() {
-    for (meanwhile, is_added, billed) in [(0, false, 200), (0, true, 200), (900_000, false, 100)] {
+    for (meanwhile, is_added, billed) in [(0, false, 100), (0, true, 100), (900_000, false, 200), (499_000, true, 200)]
+    {
         let of = |name, inputs| reactor(name, "register", inputs, json!(null));
         let sources = ["meter", "other"].map(|name| json!({"name": name}));
         let mut rig = Rig::new(&[&sources[..], &[of("a", &["other", "meter"]), of("b", &["other"])]].concat());
         rig.write("meter", 500_000).wave(1000).write("meter", 500_100).wave(2000);
         edit(&mut rig, json!({"rewire": [{"name": "a", "remove": ["meter"]}]}));
         rig.wave(3000).write("meter", meanwhile).wave(4000);
-        let (heir, dial) = (if is_added { "c" } else { "b" }, meanwhile.max(500_200));
+        let (heir, dial) = (if is_added { "c" } else { "b" }, if meanwhile == 0 { 600_000 } else { meanwhile + 100 });
         edit(&mut rig, json!({"reactors": [of(heir, &["meter"])]}));
         assert_eq!(rig.write("meter", dial).wave(5000).write("meter", dial + 100).wave(6000).get(heir), billed);
     }

@@ -58,6 +58,8 @@ pub struct Series {
     /// The serial number as of then, and whether all its updates have since become final.
     ended: u64,
     is_over: bool,
+    /// The meter has shown more before, so it does not begin with a 0.
+    skips_zeros: bool,
 }
 
 #[derive(Clone, Default)]
@@ -77,8 +79,9 @@ struct Step {
 struct Meter {
     high: i128,
     largest_rise: i128,
-    /// With its time, unless no register had the meter then.
-    doubted: Option<(Option<u64>, i128)>,
+    doubted: Option<(u64, i128)>,
+    /// Since its high, it has jumped while no register had it.
+    has_jumped_unclaimed: bool,
     /// Since a new meter began: the old one's high and largest rise, and the new one's first reading.
     old: Option<(i128, i128, i128)>,
 }
@@ -115,7 +118,14 @@ impl Register {
             {
                 let all = self.meters.entry((name.clone(), key)).or_default();
                 let recent = all.iter().position(|it| it.listing == listing).map(|place| all.remove(place));
-                all.push(past.followed_by(recent.as_ref(), listing));
+                let last = recent.as_ref().and_then(Series::last);
+                if last == past.last() || (past.left.is_none() && last < past.last()) {
+                    all.push(past.copy(listing));
+                } else if let Some(mut recent) = recent {
+                    recent.skips_zeros = past.end().is_none_or(|end| end.high != 0);
+                    recent.redo((0, false, 0));
+                    all.push(recent);
+                }
                 self.serial = past.steps.keys().fold(self.serial, |serial, place| serial.max(place.2));
             }
         }
@@ -289,20 +299,14 @@ impl Series {
         self.steps.values().next_back()?.after
     }
 
-    /// A copy for another register, with the later updates of `recent`.
-    fn followed_by(&self, recent: Option<&Self>, listing: u64) -> Self {
-        let mut copy = Self { listing, steps: self.steps.clone(), forgotten: self.forgotten, ..Self::default() };
+    /// For another register.
+    fn copy(&self, listing: u64) -> Self {
+        let mut copy = Self { listing, steps: self.steps.clone(), skips_zeros: self.skips_zeros, ..Self::default() };
         let is_believed = |step: &Step| self.end().is_some_and(|end| end.high == step.value.into());
         let unshared = self.steps.iter().rev().skip_while(|(_, step)| !is_believed(step)).nth(SHARED + 1);
         copy.forgotten = unshared.map_or(self.forgotten, |(&place, _)| place.max(self.forgotten));
-        let later = recent.iter().flat_map(|it| &it.steps).filter(|(place, _)| Some((place.0, place.1)) > self.last());
-        let later = BTreeMap::from_iter(later.map(|(&place, step)| (place, step.clone())));
-        copy.steps.extend(later.clone());
         copy.steps.values_mut().for_each(|step| step.increments.clear());
         copy.joined = copy.last();
-        if let Some(&from) = later.keys().next() {
-            copy.redo(from);
-        }
         copy
     }
 
@@ -322,7 +326,9 @@ impl Series {
             let (at_ms, dial) = (step.date_ms, step.dial);
             step.increments.drain(..).for_each(|(at_ms, amount)| by_time.entry(at_ms).or_default()[0].push(amount));
             let value = step.value.into();
-            if dial.is_none_or(|dial| (0..dial).contains(&value)) {
+            if dial.is_none_or(|dial| (0..dial).contains(&value))
+                && !(self.skips_zeros && meter.is_none() && value == 0)
+            {
                 step.increments = meter.get_or_insert(Meter { high: value, ..Meter::default() }).read(
                     at_ms,
                     value,
@@ -382,22 +388,27 @@ impl Meter {
             *self = Self { high: old, largest_rise, ..Self::default() };
             return [vec![(at_ms, first - high)], self.read(at_ms, value, dial, is_unclaimed)].concat();
         }
-        let goes_on = |&(_, doubted): &(Option<u64>, i128)| {
+        let goes_on = |&(_, doubted): &(u64, i128)| {
             value > doubted && if doubted > high { value - doubted <= 100 * (doubted - high) } else { value < high }
         };
         let Some((doubted_ms, doubted)) = doubted.filter(goes_on) else {
-            self.doubted = Some(((!is_unclaimed).then_some(at_ms), value));
+            self.doubted = Some((at_ms, value));
+            self.has_jumped_unclaimed |= is_unclaimed && value > high;
             return vec![];
         };
         let mut jump = round(doubted - high);
         if doubted < high && !is_ordinary(jump) {
             (jump, self.old) = (0, Some((high, self.largest_rise, doubted)));
         }
-        doubted_ms.map(|ms| (ms, jump)).into_iter().chain([self.advance(at_ms, value, value - doubted)]).collect()
+        vec![
+            (doubted_ms, if self.has_jumped_unclaimed { 0 } else { jump }),
+            self.advance(at_ms, value, value - doubted),
+        ]
     }
 
     fn advance(&mut self, at_ms: u64, value: i128, rise: i128) -> Increment {
         (self.high, self.largest_rise) = (value, self.largest_rise.max(rise));
+        self.has_jumped_unclaimed = false;
         self.old = self.old.filter(|&(old, ..)| value < old);
         (at_ms, rise)
     }

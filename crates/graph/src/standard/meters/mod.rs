@@ -41,6 +41,11 @@ pub(super) trait Rule<N>: Clone + Default + PartialEq + Serialize + DeserializeO
         true
     }
 
+    /// A start for a meter that is known to have advanced, so that it does not begin with a 0.
+    fn past_zero() -> Self {
+        Self::default()
+    }
+
     /// By rule set two, new params hold for the readings so far too.
     fn retune(&mut self, _tuning: Self::Tuning) {}
 

@@ -18,6 +18,8 @@ pub(in crate::standard) struct Past<N, R, T> {
     meter: (u64, u64),
     /// How many places at the end of the heir's list it is for.
     places: u32,
+    has_left: bool,
+    stands_at_zero: bool,
     base: R,
     base_stamp: u64,
     has_had_dates: bool,
@@ -30,9 +32,20 @@ pub(in crate::standard) type PastOf<N, R> = Past<N, R, <R as Rule<N>>::Tuning>;
 
 impl<N, R, T> Past<N, R, T> {
     pub fn map<M, Q>(self, value: impl Fn(N) -> M, state: impl FnOnce(R) -> Q) -> Past<M, Q, T> {
-        let Self { meter, places, base, base_stamp, has_had_dates, via, lag, samples } = self;
+        let Self { meter, places, has_left, stands_at_zero, base, base_stamp, has_had_dates, via, lag, samples } = self;
         let samples = samples.into_iter().map(|(stamp, origin, tuning, it)| (stamp, origin, tuning, value(it)));
-        Past { meter, places, base: state(base), base_stamp, has_had_dates, via, lag, samples: samples.collect() }
+        Past {
+            meter,
+            places,
+            has_left,
+            stands_at_zero,
+            base: state(base),
+            base_stamp,
+            has_had_dates,
+            via,
+            lag,
+            samples: samples.collect(),
+        }
     }
 
     fn last_stamp(&self) -> u64 {
@@ -41,21 +54,21 @@ impl<N, R, T> Past<N, R, T> {
 }
 
 impl<N: Number, R: Rule<N>> Meters<N, R> {
-    /// Of each meter of these inputs, from its last stay.
-    pub fn pasts(&self, inputs: &[(u64, u32)]) -> Vec<PastOf<N, R>> {
-        let (present, mut pasts) = (self.inputs.first_states(), BTreeMap::new());
-        for &(name, places) in inputs {
-            let former = self.former.get(&name).into_iter().flatten().rev();
+    /// For each of these inputs, that of each meter from its last stay.
+    pub fn pasts(&self, inputs: &[(u64, u32)]) -> impl Iterator<Item = Vec<PastOf<N, R>>> {
+        let present = self.inputs.first_states();
+        inputs.iter().map(move |&(name, places)| {
+            let (former, mut pasts) = (self.former.get(&name).into_iter().flatten().rev(), BTreeMap::new());
             for Metered { meters, marks } in present.get(&name).map_or_else(|| former.collect(), |&stay| vec![stay]) {
                 for (&id, meter) in meters {
-                    pasts.entry((name, id)).or_insert_with(|| meter.past((name, id), places, marks, &self.tunings));
+                    pasts.entry(id).or_insert_with(|| meter.past((name, id), places, marks, &self.tunings));
                 }
             }
-        }
-        pasts.into_values().collect()
+            pasts.into_values().collect()
+        })
     }
 
-    /// Puts these before the last updates of their sources, from which the new stays would else go on.
+    /// The new stays go on from these in place of their sources' last updates, unless a meter has reported to nobody.
     pub(super) fn take_over(&mut self, inputs: &View<Updates<N>>, mut pasts: Vec<PastOf<N, R>>) {
         let mut places = BTreeMap::<u64, Vec<usize>>::new();
         inputs.iter().for_each(|input| places.entry(name_hash(input.name())).or_default().push(input.index()));
@@ -65,8 +78,12 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
             let (name, id) = past.meter;
             for &place in places.get(&name).into_iter().flatten().rev().take(past.places as usize) {
                 let Metered { meters, marks } = &mut self.inputs.states_mut()[place];
-                let recent = meters.entry(id).or_default();
-                *recent = Meter::after(past, recent, marks, &mut self.tunings);
+                let last_stamp = meters.get(&id).map(|recent| recent.joined_stamp.saturating_sub(1));
+                if last_stamp == Some(past.last_stamp()) || (!past.has_left && last_stamp < Some(past.last_stamp())) {
+                    meters.insert(id, Meter::after(past, marks, &mut self.tunings));
+                } else if let Some(recent) = meters.get_mut(&id).filter(|_| !past.stands_at_zero) {
+                    recent.begin_anew(R::past_zero(), &self.tunings);
+                }
             }
         }
         self.count = 0;
@@ -92,27 +109,28 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
             base.step(by.step(stamp, sample), &mut |_| {});
             base_stamp = stamp;
         }
+        let (has_left, stands_at_zero) = (self.left_stamp.is_some(), self.head.stands_at(N::default()));
         let told = |((stamp, _), it): (_, Sample<N>)| (stamp, it.origin, by.step(stamp, it).tuning, it.value);
         let (&Self { has_had_dates, via, lag, .. }, samples) = (self, samples.into_iter().map(told).collect());
-        Past { meter, places, base, base_stamp, has_had_dates, via, lag, samples }
+        Past { meter, places, has_left, stands_at_zero, base, base_stamp, has_had_dates, via, lag, samples }
     }
 
-    /// One that goes on from a past, and from those samples of `recent` that came while nobody had the meter.
-    fn after(past: &PastOf<N, R>, recent: &Self, marks: &mut Marks<R>, by: &mut Tunings<R::Tuning>) -> Self {
-        let &Past { base_stamp, via, lag, .. } = past;
-        let has_had_dates = past.has_had_dates || recent.has_had_dates;
+    /// For one that has only its source's last updates.
+    fn begin_anew(&mut self, base: R, by: &Tunings<R::Tuning>) {
+        (self.head, self.base) = (base.clone(), base);
+        self.samples.iter().for_each(|((stamp, _), sample)| self.head.step(by.step(stamp, sample), &mut |_| {}));
+    }
+
+    fn after(past: &PastOf<N, R>, marks: &mut Marks<R>, by: &mut Tunings<R::Tuning>) -> Self {
+        let &Past { base_stamp, has_had_dates, via, lag, .. } = past;
         let mut meter = Self { base_stamp, has_had_dates, via, lag, ..Self::at(past.base.clone()) };
-        let mut samples = Vec::new();
+        let mut visit = Visit::default();
         for &(stamp, origin, tuning, value) in &past.samples {
             let foreign = Origin::new(by.era_with(tuning), origin.behind_ms(), origin.has_identity(), false);
-            samples.push((stamp, Sample { origin: foreign.after(origin), value }));
-        }
-        samples.extend(recent.samples.range((past.last_stamp() + 1, 0)..).map(|((stamp, _), it)| (stamp, it)));
-        meter.joined_stamp = samples.last().map_or(base_stamp, |&(stamp, _)| stamp) + 1;
-        let mut visit = Visit::default();
-        for (stamp, sample) in samples {
+            let sample = Sample { origin: foreign.after(origin), value };
             meter.edit(&mut visit, meter.samples.next_place(stamp), None, Some(sample));
         }
+        meter.joined_stamp = past.last_stamp() + 1;
         meter.follow(&mut visit, past.meter.1, marks, by);
         meter
     }

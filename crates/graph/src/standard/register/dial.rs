@@ -24,7 +24,7 @@ pub(super) struct Dial<N: Number> {
     largest_rise: Size,
     /// A reading that waits for the next to go on from it, with its time.
     doubt: Option<(u64, N)>,
-    /// That reading came while no reactor had the meter.
+    /// Since `high`, it has doubted a rise from a time in which no reactor had the meter.
     is_unclaimed: bool,
     /// After a change of meter: the old one's `high` and `largest_rise`, and the new one's first reading.
     former: Option<(N, Size, N)>,
@@ -123,7 +123,6 @@ impl<N: Number> Rule<N> for Dial<N> {
         }
         let high = *self.high.get_or_insert(shows);
         let (doubt, reach) = (self.doubt.take(), shown.reach(high, self.largest_rise));
-        let is_unclaimed = std::mem::take(&mut self.is_unclaimed);
         let rise_to = |to| shown.turn(high, to, shown.on_dial(reach, 2));
         let rise = rise_to(shows).filter(|_| shows >= high || shows != zero);
         if let Some(rise) = rise.filter(|_| !self.is_rather_a_return(shown, high)) {
@@ -152,11 +151,12 @@ impl<N: Number> Rule<N> for Dial<N> {
             goes_on.then_some((doubted_ms, doubted, (doubted > high).then_some(jump), rise))
         });
         let Some((doubted_ms, doubted, jump, rise)) = confirmed else {
-            (self.doubt, self.is_unclaimed) = (Some((at_ms, shows)), shown.is_unclaimed);
+            self.doubt = Some((at_ms, shows));
+            self.is_unclaimed |= shown.is_unclaimed && shows > high;
             return add(Increment::new(at_ms, zero));
         };
         match jump.or_else(|| rise_to(doubted)) {
-            Some(_) if is_unclaimed => {}
+            Some(_) if self.is_unclaimed => {}
             Some(jump) => jump.count(doubted_ms, add),
             None => self.former = Some((high, self.largest_rise, doubted)),
         }
@@ -164,11 +164,15 @@ impl<N: Number> Rule<N> for Dial<N> {
     }
 
     fn open_ms(&self) -> Option<u64> {
-        self.doubt.map(|(at_ms, _)| at_ms)
+        self.high.and(self.doubt).map(|(at_ms, _)| at_ms)
     }
 
     fn stands_at(&self, value: N) -> bool {
         self.high == Some(value)
+    }
+
+    fn past_zero() -> Self {
+        Self { doubt: Some(Default::default()), ..Self::default() }
     }
 
     fn begin_stretch(&mut self) {
@@ -228,7 +232,7 @@ impl<N: Number> Dial<N> {
     }
 
     fn advance(&mut self, shown: Shown<N>, rise: Rise<N>, add: &mut dyn FnMut(Increment<N>)) {
-        self.high = Some(shown.value);
+        (self.high, self.is_unclaimed) = (Some(shown.value), false);
         for largest in [&mut self.largest_rise, &mut self.stretch.largest_rise] {
             *largest = largest.max(shown.size(rise));
         }

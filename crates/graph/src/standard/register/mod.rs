@@ -65,8 +65,8 @@ impl<N: Number, P: Metering<Option<i64>>> Reactor for Register<N, P> {
         self.0.react(&inputs, if handed.is_empty() { Vec::new() } else { handover::read(&handed) }, wave)
     }
 
-    fn hand_over(&self, inputs: &[(u64, u32)]) -> Vec<u8> {
-        handover::write(self.0.pasts(inputs))
+    fn hand_over(&self, inputs: &[(u64, u32)]) -> Vec<Vec<u8>> {
+        self.0.pasts(inputs).map(handover::write).collect()
     }
 
     fn check(params: &P, _: usize) -> Result<()> {
