@@ -2,7 +2,7 @@
 """A named sink that commits nothing must keep its history when that fills the disks. Writes stop, and say why.
 
 Needs Linux, Python 3.9, and root or user namespaces. Three nodes have default settings and disks of 24 MB, and over
-twice that would be needed. All restart while writes are refused. The control commits after each batch.
+twice that would be needed. All restart while writes are refused. The control commits after each batch, and its state fits.
 STATE=fifth: a fifth of each disk is state, and the sink catches up and keeps up where it is otherwise dropped.
 STATE=1: likewise, but the state grows to half. Writes may then be refused for that, and must go on once there is room.
 QUIET=1: the sink is connected, and none of its signals changes. It has nothing to commit, so writes must go on.
@@ -21,6 +21,8 @@ from lib import *
 
 own_mounts()
 STATE, QUIET = os.environ.get("STATE"), "QUIET" in os.environ
+if STATE and "--control" in sys.argv:
+    STATE = "fifth"
 BATCHES = 100
 
 
