@@ -10,9 +10,4 @@ In one traced run the log had reached 95% of the setting, with none of the old c
 
 **Tried.** On the guess that the old code and the new lay side by side, segments that were about to be replaced did not count against the setting. All of 6 runs still failed, and that was undone.
 
-**Not tried.** By reading: each node deletes its old fragments once it has the new ones itself (`log/store/replaced.rs`), and not once enough others have. That happens only
-where the disk has no room for both. The survivors of a minority then hold either code, and one of the two suffices if the two `k` add up to at most one more than their number.
-That holds whenever the new `k` is at most 2 and no survivor lacks both. It can fail in a large cluster that has shrunk by about half: with a `k` of 6 and then 3, two of seven survivors may have only the new code, and five only the old.
-No script shows that. The leader would have to tell how far all who stay have the new code, and both codes would lie side by side for longer.
-
 **Test.** `storage/drain_still_costs_a_sink_its_history`.

@@ -13,7 +13,7 @@ use crate::context::blob_cache::{BlobFetch, Lost};
 use crate::context::job::JobId;
 use crate::log::block_fetch::{BlockFetch, FetchState};
 use crate::protocol::fragment::{Code, Fragment};
-use crate::protocol::view::View;
+use crate::protocol::view::{Recut, View};
 use crate::types::roster::{Member, Role, Roster, minority};
 use crate::types::rules::holders_needed;
 use crate::types::timeout::{BEHIND, RETRY, TICK_US};
@@ -43,6 +43,7 @@ pub struct Backfill {
     nodes_up: usize,
     /// A wave that a reader could not get. It is looked for like a gap, since no node may know that it has one.
     unreadable: Option<Wave>,
+    pub recut: Recut,
 }
 
 #[derive(Default)]
@@ -94,6 +95,17 @@ impl Backfill {
         // What sweep after sweep cannot find with the leaver's help is not worth waiting for.
         let can_help = leaver.role != Role::Learner && peers.is_up(leaver.id) && self.failures < 2;
         can_help && (staying - lacking < holders_needed(staying, k) || 4 * filling >= staying)
+    }
+
+    /// Nodes keep an old code until enough of them have the new one. Else the survivors of a minority may have too few of each.
+    pub fn review(&mut self, roster: &Roster, peers: &Peers) {
+        let k_max = history_k(roster, peers).unwrap_or(roster.k_max());
+        let staying = || roster.members.iter().filter(|member| member.is_staying());
+        let holders = || staying().filter_map(|it| peers.get(it.id)).filter(|peer| peer.widest_k <= k_max);
+        let needed = holders_needed(staying().count(), holders().map(|peer| peer.widest_k).fold(1, usize::max));
+        let mut waves: Vec<Wave> = holders().map(|peer| peer.whole_through).collect();
+        waves.sort_unstable();
+        self.recut = Recut { k_max, through: waves.into_iter().nth_back(needed - 1).unwrap_or(0) };
     }
 
     /// Only a sweep that is under way needs a finer clock than the ticks.

@@ -118,6 +118,7 @@ impl Leader {
                 .quarantines
                 .partition_point(|quarantine| quarantine.logged <= self.saver.saved),
             given_up: self.given_up(),
+            recut: self.backfill.recut,
             owed: self.retention.arrears.owed_after.map(|after| Owed { after, is_scarce }),
         };
         let marks = match crate::types::planted!(cx, FloorIgnored) {

@@ -246,6 +246,7 @@ impl Leader {
         self.review_ledger(cx);
         self.sequencer.lineage.forget_before(self.checkpoints.kept());
         self.review_membership(cx);
+        self.backfill.review(&self.membership.roster, &self.peers);
         self.peers.has_changed |= self.placement.is_due(cx);
         self.publish(cx);
         self.saver.retry(cx, audience!(self));

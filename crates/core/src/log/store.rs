@@ -28,7 +28,7 @@ use crate::types::{Config, Invariant, Micros, NodeId, StartError, Term, Wave, ho
 use budget::Budget;
 use bytes::Bytes;
 use reads::Reading;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::sync::Arc;
 use turns::{Bulk, Refills, Turn};
@@ -74,6 +74,8 @@ pub struct Store {
     owes_summary: bool,
     /// The largest useful `k`, the floor and the segment when it last looked for outdated segments.
     reviewed: (usize, Wave, u64),
+    /// Those that it has given up for their code.
+    outdated: BTreeSet<u64>,
     queue: Vec<Fragment>,
     queue_bytes: usize,
     queued_acks: Vec<(Term, u64)>,
@@ -105,6 +107,7 @@ impl Store {
             offset: 0,
             owes_summary: false,
             reviewed: Default::default(),
+            outdated: BTreeSet::new(),
             queue: vec![],
             queue_bytes: 0,
             queued_acks: vec![],

@@ -207,8 +207,16 @@ pub struct Marks {
     /// How many quarantines are saved.
     pub quarantines: usize,
     pub given_up: GivenUp,
-    /// It alone may fall.
+    /// These two may fall.
     pub owed: Option<Owed>,
+    pub recut: Recut,
+}
+
+/// Up to this wave, the history outlasts any minority of those that stay, in codes of at most this `k`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Recut {
+    pub k_max: usize,
+    pub through: Wave,
 }
 
 /// What named sinks need of the log.
@@ -242,7 +250,7 @@ impl Marks {
         self.saved = self.saved.max(other.saved);
         self.quarantines = self.quarantines.max(other.quarantines);
         self.given_up = self.given_up.max(other.given_up);
-        self.owed = other.owed.or(self.owed);
+        (self.owed, self.recut) = (other.owed.or(self.owed), other.recut);
     }
 }
 

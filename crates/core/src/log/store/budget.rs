@@ -141,7 +141,7 @@ impl Store {
     }
 
     /// Deletes what the history on offer does not need, and what there is no room for.
-    pub fn trim(&mut self, cx: &mut Context, Marks { history, kept, given_up, owed, .. }: Marks) {
+    pub fn trim(&mut self, cx: &mut Context, Marks { history, kept, given_up, owed, recut, .. }: Marks) {
         if cx.mono_us() >= self.budget.measure_due_us {
             (self.budget.measure_due_us, self.budget.measured_segment) =
                 (Micros::MAX, self.state.index.newest_segment());
@@ -158,7 +158,7 @@ impl Store {
         self.state.expired_through = self.state.expired_through.max(history);
         self.state.inventory.forget_through(kept);
         self.give_up_outdated(cx, usual / 2);
-        self.drop_replaced(cx, kept);
+        self.drop_replaced(cx, kept, recut);
         while self.drop_segment(cx, kept, limit).is_some() {}
         let swept = self.sweep(cx, given_up);
         // No history is to go for segments that are about to be replaced.
@@ -292,6 +292,7 @@ impl Store {
         self.state.index.forget(segment);
         self.state.blob_index.forget(segment);
         self.state.scrub.forget(segment);
+        self.outdated.remove(&segment);
         cx.debug("segment_deleted", String::new());
     }
 

@@ -1,10 +1,12 @@
 //! Deletes segments that a refill has replaced, so that history does not take its room twice.
 //!
 //! A segment is *given up* if it is damaged, or if it is in a code that no longer suits the members and the disk has no
-//! room for both. All that rests on it then counts as a gap. It is still read until that is filled.
+//! room for both. All that rests on it then counts as a gap. It is still read until that is filled, and one in an old
+//! code until enough others have the new one too.
 
 use super::{Store, Stored};
 use crate::context::Context;
+use crate::protocol::view::Recut;
 use crate::types::Wave;
 
 impl Store {
@@ -26,6 +28,7 @@ impl Store {
         for it in outdated {
             cx.debug("segment_outdated", String::new());
             scrub.damaged.insert(it.id);
+            self.outdated.insert(it.id);
             let first = index.latest_before(it.id).unwrap_or(it.id);
             let last = scrub.past(it.id, it.last_wave).map_or(u64::MAX, |(past, _)| past);
             // Older blocks there came in a refill, each with its own blobs.
@@ -39,7 +42,7 @@ impl Store {
         self.state.scrub.given_up().filter_map(|(id, _)| self.state.index.segment(id)).map(|it| it.bytes).sum()
     }
 
-    pub(super) fn drop_replaced(&mut self, cx: &mut Context, kept: Wave) {
+    pub(super) fn drop_replaced(&mut self, cx: &mut Context, kept: Wave, recut: Recut) {
         self.state.replaced.retain(|_, last_wave| *last_wave > kept);
         let Stored { scrub, index, checkpoint, .. } = &self.state;
         // A node without room for some of the history is not refilled with that.
@@ -47,7 +50,9 @@ impl Store {
             return;
         }
         let whole_through = self.gap(kept).map_or(*checkpoint, |(first, _)| first - 1);
+        let recut_through = if Some(recut.k_max) <= index.k_max() { recut.through } else { 0 };
         let is_replaced = |&(id, last_wave): &(u64, Wave)| {
+            let whole_through = whole_through.min(if self.outdated.contains(&id) { recut_through } else { Wave::MAX });
             let named_through = scrub.past(id, last_wave).map_or(*checkpoint, |(_, wave)| wave);
             last_wave <= self.synced.floor && named_through <= whole_through && index.newest_segment() > Some(id)
         };
