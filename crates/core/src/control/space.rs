@@ -7,7 +7,7 @@
 use super::Leader;
 use crate::context::Context;
 use crate::protocol::message::DiskReport;
-use crate::protocol::view::{Footing, GivenUp};
+use crate::protocol::view::GivenUp;
 use crate::types::roster::{Member, Role, Roster, minority};
 use crate::types::timeout::{BEHIND, PROMISE, RETRY};
 use crate::types::{Refusal, Wave};
@@ -174,27 +174,33 @@ impl Leader {
         arrears.furthest.as_ref().filter(|_| arrears.owed_after < Some(self.checkpoints.floor()))
     }
 
-    /// That of the fullest disk among those that it takes to save a blob.
+    /// That of the fullest disk among those that it takes to save a blob. If a minority has no room, the rest do without it.
     pub(super) fn space(&self) -> Space {
         let (Some(view), roster) = (&self.told.view, &self.membership.roster) else { return Space::AMPLE };
-        let k = roster.state_k(|_, member| view.takes_states(member.id));
+        let (k, usual_k) = (roster.state_k(|_, member| view.takes_states(member.id)), roster.state_k(|_, _| true));
         let mut disks: Vec<_> = self.disks().map(|disk| (disk.free(), disk.usable())).collect();
-        disks.sort_unstable();
-        let unneeded = disks.len().saturating_sub(k + minority(roster.members.len()));
-        let of_state = |bytes: u64| usize::try_from(bytes).unwrap_or(usize::MAX).saturating_mul(k);
-        let (latest, renewer) = (&self.checkpoints.latest, &self.checkpoints.renewer);
-        let (state, top) = (latest.blob_bytes().max(renewer.least_whole), of_state(latest.log_bytes() as u64));
-        let usual = state.saturating_mul(k) / roster.state_k(|_, _| true);
-        let Some((free, usable)) = disks.get(unneeded).map(|&(free, usable)| (of_state(free), of_state(usable))) else {
+        if disks.is_empty() {
             return Space::AMPLE;
-        };
+        }
+        disks.sort_unstable();
+        let (latest, renewer) = (&self.checkpoints.latest, &self.checkpoints.renewer);
+        let (state, top) = (latest.blob_bytes().max(renewer.least_whole), latest.log_bytes() as u64);
+        let (is_put_off, minority) = (renewer.is_put_off && state > 0, minority(roster.members.len()));
         // History outlasts any minority of the disks, so the smallest few decide nothing.
         let spare = self.sink_behind_floor().and_then(|_| {
             let mut spares: Vec<_> = self.disks().map(|disk| disk.spare()).collect();
             spares.sort_unstable();
-            spares.get(minority(roster.members.len())).or(spares.last()).copied().map(of_state)
+            spares.get(minority).or(spares.last()).copied()
         });
-        Space { k, state, usual, top, usable, free, spare, is_put_off: renewer.is_put_off && state > 0 }
+        let with = |k: usize| {
+            let of_state = |bytes: u64| usize::try_from(bytes).unwrap_or(usize::MAX).saturating_mul(k);
+            let (free, usable) = disks[disks.len().saturating_sub(k + minority)];
+            let (free, usable, top, spare) = (of_state(free), of_state(usable), of_state(top), spare.map(of_state));
+            Space { k, state, usual: state.saturating_mul(k) / usual_k, top, usable, free, spare, is_put_off }
+        };
+        let is_enough = |space: &Space| space.keeps_room() && space.without_sinks().for_log(0, false) > 0;
+        // The fullest then fail, which lowers `k`.
+        (1..=k).rev().map(with).find(is_enough).unwrap_or_else(|| with(k))
     }
 
     /// Whether the next checkpoint waits to hear what the last has taken and freed, or for that to be swept.
@@ -229,21 +235,32 @@ impl Leader {
 
     /// Fewer members each hold a larger share. That must not cost a named sink its history.
     pub(super) fn check_drain(&self, name: &str) -> Result<(), Refusal> {
-        let (Some(sink), roster) = (self.sink_behind_floor(), &self.membership.roster) else { return Ok(()) };
+        let roster = &self.membership.roster;
         let is_meant = |member: &Member| member.profile.name == name && member.is_staying();
         let Some(leaver) = roster.members.iter().position(is_meant) else { return Ok(()) };
         let mut after = Roster::clone(roster);
-        after.members.remove(leaver);
+        let is_leaver_up = self.peers.is_up(after.members.remove(leaver).id);
         after.members.retain(Member::is_staying);
-        let (k, k_after) = (roster.state_k(|_, _| true) as u64, after.state_k(|_, _| true) as u64);
-        let is_whole = |id| self.peers.get(id).is_some_and(|peer| peer.is_up() && peer.footing == Footing::Whole);
-        let disks = || after.members.iter().filter(|it| is_whole(it.id)).filter_map(|it| self.retention.disk(it.id));
-        // Keepers hold more than their share, so the emptiest tells what that is.
-        let owed = disks().map(|disk| disk.usable() - disk.spare()).min().unwrap_or(0).saturating_mul(k) / k_after;
-        let lacking = disks().filter(|disk| owed > disk.usable() - disk.usable() / LAST_PARTS[0] as u64).count();
-        match k_after < k && lacking > minority(after.members.len()) {
-            true => Err(Refusal::SinkBehind(sink.clone())),
-            false => Ok(()),
+        let up = || after.members.iter().map(|member| member.id).filter(|&id| self.peers.is_up(id));
+        let (k, minority) = (roster.state_k(|_, _| true), minority(after.members.len()));
+        // Before a node leaves, the history is cut for those that are up.
+        let k_up = if is_leaver_up { up().count().saturating_sub(minority).max(1) } else { k };
+        let k_after = after.state_k(|_, _| true).min(k_up);
+        if k_after >= k || self.dedup_table.sinks.is_empty() {
+            return Ok(());
+        }
+        let disks = || up().filter_map(|id| self.retention.disk(id));
+        if self.retention.arrears.owed_after.is_none() || 2 * disks().count() < up().count() {
+            return Err(Refusal::Unavailable("the leader has yet to hear how full the disks are".into()));
+        }
+        // The new code may lie beside all of the old.
+        let lacks_room = |disk: &DiskReport| {
+            disk.coded().saturating_mul(k as u64) / k_after as u64
+                > disk.spare().saturating_sub(disk.usable() / LAST_PARTS[0] as u64)
+        };
+        match self.sink_behind_floor().filter(|_| disks().filter(lacks_room).count() > minority) {
+            Some(sink) => Err(Refusal::SinkBehind(sink.clone())),
+            None => Ok(()),
         }
     }
 

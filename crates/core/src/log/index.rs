@@ -206,6 +206,17 @@ impl Index {
         wide.range(..newest).filter_map(outdated).collect()
     }
 
+    /// What is no whole copy in the segments that hold a later wave. It takes the states as [`Self::outdated`] does.
+    pub fn coded_bytes_after(&self, wave: Wave, states: impl Iterator<Item = (DiskRange, usize)>) -> u64 {
+        let mut coded = BTreeMap::<u64, u64>::new();
+        states.filter(|&(_, k)| k > 1).for_each(|(at, _)| *coded.entry(at.segment).or_default() += at.len);
+        let of = |(id, segment): (&u64, &Segment)| {
+            let blocks: u64 = segment.extents.iter().filter(|it| it.k > 1).map(|it| it.end - it.offset).sum();
+            segment.bytes.min(blocks + coded.get(id).unwrap_or(&0))
+        };
+        self.segments.iter().filter(|(_, segment)| segment.last_wave > wave).map(of).sum()
+    }
+
     pub fn recount(&mut self) {
         (self.held, self.widest_k) = Default::default();
         for extent in self.segments.values().flat_map(|segment| &segment.extents) {

@@ -426,6 +426,8 @@ pub struct DiskReport {
     pub spare_part: u8,
     /// So many of both hold blobs of unsaved checkpoints, and have yet to be swept.
     pub unswept_part: u8,
+    /// So many hold what named sinks are owed in fragments that are no whole copies.
+    pub coded_part: u8,
 }
 
 impl DiskReport {
@@ -448,6 +450,10 @@ impl DiskReport {
 
     pub fn spare(&self) -> u64 {
         self.bytes(self.spare_part)
+    }
+
+    pub fn coded(&self) -> u64 {
+        self.bytes(self.coded_part)
     }
 
     pub fn unswept(&self) -> u64 {

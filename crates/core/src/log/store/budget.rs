@@ -4,7 +4,7 @@
 //! then to let go of whatever is oldest. Only after that does it delete unasked. What named sinks are owed may take all
 //! usable room, and goes only once that has been short for long. See `journal/small-disks.md`.
 
-use super::Store;
+use super::{Store, Stored};
 use crate::context::{Context, DiskError, DiskFault, DiskOp, Measure, Output};
 use crate::protocol::message::DiskReport;
 use crate::protocol::view::{Marks, Owed};
@@ -49,6 +49,8 @@ pub(super) struct Budget {
     /// As the leader last told, and since when that has been pressed.
     owed: Option<Owed>,
     pressed_us: Option<Micros>,
+    /// How much of that was no whole copy at the last measure.
+    coded_bytes: u64,
     /// When other programs last took much of the room.
     shrunk_us: Option<Micros>,
     /// The last wave that was deleted, and the room at that time.
@@ -146,6 +148,10 @@ impl Store {
             (self.budget.measure_due_us, self.budget.measured_segment) =
                 (Micros::MAX, self.state.index.newest_segment());
             cx.output(Output::Disk(DiskOp::Measure));
+            let Stored { index, blob_index, floor, .. } = &self.state;
+            let after = owed.map_or(0, |owed| owed.after);
+            self.budget.coded_bytes =
+                if after < *floor { index.coded_bytes_after(after, blob_index.coded_states()) } else { 0 };
         }
         let pinned = self.state.index.bytes_after(self.state.floor);
         self.budget.state_bytes = pinned - self.state.index.bytes_after(self.checkpoint());
@@ -312,6 +318,7 @@ impl Store {
             checkpoint: self.checkpoint(),
             free_part: parts_beside(self.state.floor),
             spare_part: parts_beside(self.state.floor.min(self.budget.owed_after())),
+            coded_part: u8::try_from(self.budget.coded_bytes / part).unwrap_or(u8::MAX),
             unswept_part: u8::try_from(self.unsaved_bytes() / part).unwrap_or(u8::MAX),
             is_full: self.budget.is_full,
             crowded_through: self.budget.crowded_through,
