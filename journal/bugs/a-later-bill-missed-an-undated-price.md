@@ -6,10 +6,13 @@
 
 **Cause.** A source kept an undated update only while that stood.
 
-**Fix.** It keeps each key's last undated update that a later reading has replaced or was ahead of. A new reader gets that with the readings. There may have been others before it, so earlier times count as forgotten,
-as they did while it stood.
+**Fix.** It keeps each key's last undated update that a later reading has replaced or was ahead of. A new reader gets that with the readings. There may have been others before it.
+A `last` source notes the time of its first, and the times between the two count as forgotten. For any other, all earlier times do.
 
-**Cost.** In format 3, a source that has both sorts of updates keeps one more value for each such key. A later bill is unknown for a reading from before that update, also where the old number was right.
+**A first fix** forgot all earlier times for every source. A model tester set a price once without a date and then imported its history. A later bill was unknown for all of that, and sending the prices again did not help:
+`tests/finds/changes/estimate_stays_though_its_price_came.py`.
+
+**Cost.** In format 3, a source that has both sorts of updates keeps one more value for each such key. A `last` source with an undated update keeps one more time. A later bill is unknown for a reading from a forgotten time, also where the old number was right.
 
 **Still open.** 7880328 left no trace of such an update: `a_later_bill_knows_of_an_undated_price_that_rule_set_two_replaced`. Its source has the state of one that only ever had readings.
 So the only error that covers it is one for every later bill and every time before the upgrade, in every cluster.

@@ -250,16 +250,6 @@ impl Leaf {
         xxh3_64(&[self.name_hash.to_le_bytes(), [self.merge as u8, sort, 0, 0, 0, 0, 0, 0]].concat())
     }
 
-    /// No real error is without a cause.
-    pub fn forget_initial(&mut self) {
-        self.unwritten = Value::Error("".into());
-    }
-
-    /// `None` if it is forgotten.
-    pub fn first_value(&self) -> Option<&Value> {
-        Some(&self.unwritten).filter(|value| !matches!(value, Value::Error(cause) if cause.is_empty()))
-    }
-
     pub fn new(name: &str, setup: &SourceSetup) -> Self {
         let (merge, initial) = (setup.merge, setup.initial.clone());
         Self { name_hash: name_hash(name), merge, initial, unwritten: setup.unwritten(name) }

@@ -3,6 +3,17 @@
 use crate::{Result, TimeSeries, Value};
 use serde::{Deserialize, Serialize};
 
+impl Value {
+    /// Stands in a history for a value that is not known. No real error is without a cause.
+    pub(crate) fn forgotten() -> Self {
+        Self::Error("".into())
+    }
+
+    pub(crate) fn is_forgotten(&self) -> bool {
+        matches!(self, Self::Error(cause) if cause.is_empty())
+    }
+}
+
 /// A value with its revision. The usual one is kept small.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Revised {
@@ -66,6 +77,20 @@ impl Series {
             self.0.insert(time, revised.convert(convert)?);
         }
         Ok(())
+    }
+
+    /// Notes that what held from one undated update's [`stamp`] until another's is forgotten. It marks both ends, since
+    /// the first may have to make room.
+    pub fn forget_between(&mut self, first: u64, last: u64) {
+        let ends = [first, last.saturating_sub(1)].into_iter().filter(|&end| first < last && end >= self.first());
+        Vec::from_iter(ends).into_iter().for_each(|end| self.set(end, &Value::forgotten(), 0, usize::MAX));
+    }
+
+    /// Whether a reading with this stamp lies in such a stretch, where nothing tells how long it held.
+    #[inline]
+    pub fn has_forgotten_around(&self, stamp: u64) -> bool {
+        let is_end = |(next, value): (u64, Revised)| next.is_multiple_of(2) && value.into_parts().0.is_forgotten();
+        self.newest() > Some(stamp) && self.0.after(stamp.saturating_sub(1)).is_some_and(is_end)
     }
 
     /// Adds or replaces an entry, and then forgets all but the newest `count`.

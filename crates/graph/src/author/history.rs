@@ -314,7 +314,9 @@ impl Past {
         let key = if leaf.merge == Merge::Last && change.at_ms.is_none() { 0 } else { change.key };
         let (stamp, series) =
             (stamp(change.at_ms, wave_time_ms), self.readings.entry((leaf.name_hash, key)).or_default());
-        if let Some(value) = change.new.as_ref().filter(|_| stamp >= series.first()) {
+        if let Some(value) =
+            change.new.as_ref().filter(|_| stamp >= series.first() && !series.has_forgotten_around(stamp))
+        {
             series.set(stamp, value, 0, room);
         }
         series
@@ -344,11 +346,12 @@ impl Past {
         for series in self.keys_of(leaf) {
             match series.as_of(stamp(None, at_ms)) {
                 None if series.first() > 0 => return None,
+                Some((_, value)) if value.is_forgotten() => return None,
                 entry => newest.extend(entry),
             }
         }
         Some(match (leaf.merge, &leaf.initial) {
-            _ if newest.is_empty() => leaf.first_value()?.clone(),
+            _ if newest.is_empty() => Some(leaf.unwritten.clone()).filter(|value| !value.is_forgotten())?,
             (Merge::Last, _) => newest.into_iter().max_by_key(|(stamp, _)| *stamp)?.1,
             (_, Value::Int(_)) => sum_of::<i64>(leaf, &newest),
             _ => sum_of::<f64>(leaf, &newest),

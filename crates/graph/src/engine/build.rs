@@ -340,14 +340,12 @@ pub(super) fn recall<'a>(
     let leaf = Leaf::new(graph.name(id), graph.source_setup(id));
     Ok(match known.entry(leaf.name_hash) {
         Entry::Occupied(entry) => entry.into_mut(),
-        Entry::Vacant(entry) => {
-            entry.insert(Recalled::new(&leaf, remembered(graph, id, saved(id))?.into_iter(), graph.dated_room()))
-        }
+        Entry::Vacant(entry) => entry.insert(remembered(graph, id, &leaf, saved(id))?),
     })
 }
 
-fn remembered(graph: &Graph, id: SignalId, saved: Option<SignalState>) -> Result<Vec<Change<Value>>, GraphError> {
-    let Some(SignalState { value, state, chunks, .. }) = saved else { return Ok(Vec::new()) };
+fn remembered(graph: &Graph, id: SignalId, leaf: &Leaf, saved: Option<SignalState>) -> Result<Recalled, GraphError> {
+    let Some(SignalState { value, state, chunks, .. }) = saved else { return Ok(Recalled::default()) };
     let Restored { source, dates, memory, .. } =
         scoped(&chunks, || Source::restore(graph.source_setup(id), true, &value, &state))
             .0
@@ -355,11 +353,14 @@ fn remembered(graph: &Graph, id: SignalId, saved: Option<SignalState>) -> Result
     let mut undated = source.recall(dates.unwrap_or_default());
     let standing = BTreeSet::from_iter(undated.iter().map(|change| change.key));
     undated.extend(memory.iter().flat_map(|it| it.recall_outdone()).filter(|change| !standing.contains(&change.key)));
-    // Before a key's last undated update there may have been others, so its older readings do not tell its value.
+    // From the first undated update to a key's last there may have been others, so readings do not tell its value.
+    let first = source.first_undated(dates.unwrap_or_default());
     let gaps = undated.iter().filter(|_| graph.rule_set() > RuleSet::Two).map(|change| (change.key, change.final_ms));
     let gaps = BTreeMap::from_iter(gaps);
-    let is_after_gap = |change: &Change<Value>| change.at_ms >= gaps.get(&change.key).copied();
-    Ok(memory.iter().flat_map(|memory| memory.recall()).filter(is_after_gap).chain(undated).collect())
+    let is_outside =
+        |it: &Change<Value>| it.at_ms >= gaps.get(&it.key).copied() || it.at_ms <= first.map(crate::series::time_of);
+    let changes = memory.iter().flat_map(|memory| memory.recall()).filter(is_outside).chain(undated);
+    Ok(Recalled::new(leaf, changes, first, graph.dated_room()))
 }
 
 fn sorted(mut ids: Vec<SignalId>) -> Vec<SignalId> {

@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 
 /// Where among its dates a `last` source notes the last undated update whose key was not 0.
 const KEYED: usize = 1;
+/// And where it notes its first undated update, unless that was by earlier rules.
+const FIRST_UNDATED: usize = 2;
 
 /// The latest int of a key below this is held in an array, if it fits 32 bits.
 const FLAT_KEYS: usize = 8;
@@ -132,6 +134,24 @@ impl Source {
 
     fn floats(&mut self) -> &mut FloatSum {
         self.rest().floats.get_or_insert_default()
+    }
+
+    #[inline]
+    pub fn is_written(&self) -> bool {
+        self.is_written
+    }
+
+    /// Before an undated update with this stamp, if no reading has outdone one.
+    pub fn note_if_first(&self, stamp: u64, Dates(dates): &mut Dates) {
+        let has_only_readings = dates[0] > 0 && dates[0].is_multiple_of(2) && dates[FIRST_UNDATED] == 0;
+        if self.merge == Some(Merge::Last) && (!self.is_written || has_only_readings) {
+            dates[FIRST_UNDATED] = stamp;
+        }
+    }
+
+    /// The stamp of its first undated update, if it knows that.
+    pub fn first_undated(&self, Dates(dates): Dates) -> Option<u64> {
+        Some(dates[FIRST_UNDATED]).filter(|&stamp| stamp > 0 && self.merge == Some(Merge::Last))
     }
 
     pub fn is_read(&self) -> bool {

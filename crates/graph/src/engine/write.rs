@@ -110,7 +110,7 @@ impl Engine {
             return;
         }
         let source = &mut self.sources[slot as usize];
-        if inlet.is_logged || inlet.has_readings || self.stamp == 0 {
+        if inlet.is_logged || inlet.has_readings || self.stamp == 0 || !source.is_written() {
             self.write_plain(slot, Reading { value: Value::Int(int), key, at_ms: None });
         } else {
             source.merge_int(key, int);
@@ -155,6 +155,10 @@ impl Engine {
     fn write_plain(&mut self, slot: u32, update: Reading<Value>) {
         let source = &mut self.sources[slot as usize];
         let date = if self.stamp == 0 { update.trusted_at_ms(self.time.time_ms) } else { Some(self.stamp) };
+        let has_outdone = self.memories.get(slot as usize).is_some_and(|it| it.memory.outdone.is_some());
+        if self.stamp > 0 && self.board.rule_set > RuleSet::Two && !has_outdone {
+            source.note_if_first(self.stamp, self.dates.of(slot as usize));
+        }
         if date.is_none_or(|date| source.takes(update.key, date, self.dates.of(slot as usize)).is_some()) {
             source.merge(update.key, &update.value);
         } else if let Some(key) = source.date_key(update.key)

@@ -68,7 +68,7 @@ impl Graph {
         for (member, place) in places {
             let Some(time_ms) = self.untraced_until_ms(member) else { continue };
             match &mut terms[place? as usize] {
-                SavedTerm::Source(leaf) if leaf.merge == Merge::Last => leaf.forget_initial(),
+                SavedTerm::Source(leaf) if leaf.merge == Merge::Last => leaf.unwritten = crate::Value::forgotten(),
                 _ => return Some((time_ms, Definition::UNKNOWN)),
             }
             until_ms = Some(time_ms);

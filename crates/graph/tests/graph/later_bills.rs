@@ -109,18 +109,28 @@ fn a_later_bill_is_right_or_unknown_however_dated_and_undated_prices_mix() {
         let (merge, sort) = (["last", "sum_by_key"][seed as usize % 2], ["int", "float"][seed as usize / 2 % 2]);
         let mut signals = vec![json!({"name": "spot", "merge": merge, "type": sort}), source("m", "last")];
         signals.push(plain("first", "bill", &["spot", "m"]));
-        let (mut rig, mut undated_ms) = (Rig::new(&signals), 0);
+        let (mut rig, mut undated) = (Rig::new(&signals), 0..0);
         for now_ms in (NOW..).step_by(10_000).take(12) {
             let at_ms = random.random_ratio(3, 4).then(|| now_ms + random.random_range(0..60_000) - 30_000);
             let value = [0, 7, 20, 1_i64 << 40][random.random_range(0..4)];
             rig.reading("spot", [0, 0, 1, 99][random.random_range(0..4)], value, at_ms).wave(now_ms);
-            undated_ms = if at_ms.is_none() { now_ms } else { undated_ms };
+            if at_ms.is_none() {
+                undated = if undated.end == 0 && merge == "last" { now_ms } else { undated.start }..now_ms;
+            }
         }
         signals.push(plain("later", "bill", &["spot", "m"]));
         rig.edit_to(&signals);
-        for at_ms in (0..30).rev().map(|step| NOW + step * 5000) {
+        // After its first error, a bill shows no more.
+        let mut times = Vec::from_iter((0..40).map(|step| NOW - 50_000 + step * 5000));
+        times.sort_by_key(|at_ms| (undated.contains(at_ms), at_ms.wrapping_mul(seed * 2 + 7919) % 1009));
+        for at_ms in times {
+            let late_ms = NOW - 50_000 + random.random_range(0..40) * 5000;
+            rig.reading("spot", random.random_range(0..2), random.random_range(0..9), Some(late_ms));
             let later = rig.reading("m", 0, 1, Some(at_ms)).wave(NOW + HOUR).get("later");
-            assert!(later == rig.get("first") || (at_ms < undated_ms && later["error"].is_string()), "seed {seed}");
+            assert!(
+                later == rig.get("first") || (undated.contains(&at_ms) && later["error"].is_string()),
+                "seed {seed}"
+            );
         }
     }
 }

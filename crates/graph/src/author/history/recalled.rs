@@ -2,22 +2,28 @@
 
 use super::{History, Past};
 use crate::formula::{Formula, Leaf};
-use crate::series::Series;
+use crate::series::{Series, stamp};
 use crate::{Change, Merge, Value};
 use std::collections::BTreeSet;
 
+#[derive(Default)]
 pub(crate) struct Recalled {
     past: Past,
     dated_keys: BTreeSet<u64>,
 }
 
 impl Recalled {
-    /// Each change has the time before which its key's are forgotten as its `final_ms`.
-    pub fn new(leaf: &Leaf, changes: impl Iterator<Item = Change<Value>>, room: usize) -> Self {
+    /// A reading's `final_ms` is the time before which its key's are forgotten, and an undated update's is its own time.
+    /// `first` is the stamp of the source's first undated update, if that is known.
+    pub fn new(leaf: &Leaf, changes: impl Iterator<Item = Change<Value>>, first: Option<u64>, room: usize) -> Self {
         let (mut past, mut dated_keys) = (Past::default(), BTreeSet::new());
         for change in changes {
             dated_keys.extend(change.at_ms.map(|_| change.key));
-            past.enter(leaf, &change, change.final_ms, room).0.note_forgotten(change.final_ms << 1);
+            let (series, last) = (past.enter(leaf, &change, change.final_ms, room), stamp(None, change.final_ms));
+            match first.filter(|_| change.at_ms.is_none()) {
+                Some(first) => series.forget_between(first, last),
+                None => series.0.note_forgotten(change.final_ms << 1),
+            }
         }
         Self { past, dated_keys }
     }
