@@ -13,6 +13,10 @@ In the first, going on is right. In the second it loses the batch. Only the oper
 **Fix.** Such a node logs `folder_in_doubt`, with the cause and the remedy: remove the anchor, and start again. `recover` names that too. Before, the remedy came too late, since the first start had marked the folder as damaged.
 Now only the anchors keep the doubt, until the node votes. The manual and the changelog have the step.
 
+**The first fix fell short.** Another tester started nodes before their volumes were mounted, on machines that kept their anchors. The empty run's anchor then names the cluster, and the folder was marked as damaged.
+Now the anchor of any damaged run that did not count gives only doubt. `operator/late_volume_marks_intact_folders_as_damaged` fails without that.
+This case could be told apart, if an empty run kept the anchor that it found. That was not tried, and 7880328 goes on by itself there.
+
 **Cost.** If most nodes are in this case, the cluster still waits for its operator.
 
 **Tests.** `operator/intact_folders_are_called_old_after_an_empty_start`, and `a_folder_that_follows_an_empty_run_is_in_doubt_until_it_votes_or_its_anchor_is_removed`. Both fail without the fix.

@@ -97,6 +97,11 @@ impl Claim {
         self.anchor.seals.keys().next_back().copied().unwrap_or(0)
     }
 
+    /// Whether its run had no sound folder, and did not count. It knows nothing of the one that the node should have had.
+    fn has_only_waited(&self) -> bool {
+        self.anchor.tie.is_none() || self.life.is_some_and(|life| life.is_damaged && !life.is_counted)
+    }
+
     fn convicts(&self, folder: &Folder, seals: &BTreeMap<u64, Seal>) -> bool {
         let Anchor { node, incarnation, tie, .. } = self.anchor;
         let has_newest = !self.open.contains_key(&self.newest());
@@ -104,7 +109,7 @@ impl Claim {
             .is_some_and(|(tie, roster)| roster.cluster == tie.cluster && roster.version >= tie.version);
         let is_no_earlier_life = match self.life {
             Some(Life { is_counted: true, .. }) => has_roster,
-            Some(_) if folder.is_damaged => has_newest,
+            Some(life) if folder.is_damaged || life.is_wary => has_newest,
             // Another life's files may have been copied in beside its own.
             Some(Life { is_damaged: true, .. }) => has_newest && counts(folder.roster, node, incarnation),
             Some(_) => has_newest && has_roster,
@@ -230,7 +235,7 @@ impl Anchors {
             on_disk.as_ref().is_none_or(|other| continues(other.anchor.incarnation, claim.anchor.incarnation))
         };
         let convicting = || claims().filter(|claim| claim.convicts(folder, &self.seals));
-        let has_only_waited = |claim: &Claim| claim.anchor.tie.is_none() && folder.roster.is_some();
+        let has_only_waited = |claim: &Claim| claim.has_only_waited() && folder.roster.is_some();
         self.is_wary = convicting().any(has_only_waited)
             || on_disk.as_ref().or(in_memory.as_ref()).and_then(|claim| claim.life).is_some_and(|life| life.is_wary);
         match in_memory.as_ref().filter(is_latest) {
@@ -259,7 +264,7 @@ impl Anchors {
         let seal = seals.entry(at.segment).or_default();
         *seal = seal.extended(at, record, bytes);
         let is_later = |tie: &Tie| roster.is_none_or(|own| tie.cluster == own.cluster && tie.version > own.version);
-        let tie = self.tie.filter(|tie| record.damaged && is_later(tie)).or(roster.map(Tie::of));
+        let tie = self.tie.filter(|tie| (record.damaged || self.is_wary) && is_later(tie)).or(roster.map(Tie::of));
         let anchor = Anchor { cluster_name: cluster_name.into(), node: cx.me, incarnation: cx.incarnation, tie, seals };
         let is_counted = counts(roster, cx.me, cx.incarnation);
         let life = Life { is_counted, is_damaged: record.damaged, is_wary: self.is_wary };

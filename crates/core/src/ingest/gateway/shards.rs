@@ -82,7 +82,8 @@ impl Shards {
     pub fn remove(&mut self, cx: &Context, ticket: u64, copies: Copies, answers: &[Answer]) -> Option<Pending> {
         self.lines.iter_mut().zip(&mut self.valves).find_map(|(line, valve)| {
             let pending = line.queue.remove(ticket, copies)?;
-            self.is_set_back = false;
+            // A batch that was packed for the last program is refused, and its writer has yet to get through.
+            self.is_set_back &= matches!(answers.first(), Some(Answer::Refused(Refusal::Unavailable(_))));
             match answers.first() {
                 Some(Answer::Refused(Refusal::Overloaded)) => {
                     valve.on_failed(cx, pending.load_bytes, cx.since(pending.since_us))

@@ -8,8 +8,8 @@ use crate::types::tie::Tie;
 use crate::types::{Config, StartError, Term};
 use rand::Rng;
 
-const IN_DOUBT: &str = "this machine's node has run without data before it got this folder, and cannot tell it from an old \
-                        copy, so it catches up before it counts. If the cluster does not go on, and the folder is this \
+const IN_DOUBT: &str = "this machine's node ran on an empty or damaged folder before it got this one, and cannot tell it from \
+                        an old copy, so it catches up before it counts. If the cluster does not go on, and the folder is this \
                         node's latest, stop the node, remove its anchor, and start it again";
 
 impl Stored {

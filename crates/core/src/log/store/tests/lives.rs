@@ -174,9 +174,11 @@ fn a_folder_that_has_been_on_another_machine_is_believed_on_its_return() {
 
 #[test]
 fn a_folder_that_follows_an_empty_run_is_in_doubt_until_it_votes_or_its_anchor_is_removed() {
-    let moved = Story::begun().then(Fate::Replaced, Reach::Waits).then(Fate::OldCopy(2), Reach::Waits);
-    let restarted = moved.then(Fate::Killed, Reach::Waits).then(Fate::Rebooted, Reach::Hears);
-    assert!(!is_believed(&restarted.machine));
-    assert!(is_believed(&Machine { on_disk: vec![], ..rebooted(&restarted.machine) }));
-    assert!(is_believed(&restarted.then(Fate::Killed, Reach::Votes).machine));
+    for fate in [Fate::Replaced, Fate::Wiped] {
+        let moved = Story::begun().then(fate, Reach::Waits).then(Fate::OldCopy(2), Reach::Waits);
+        let restarted = moved.then(Fate::Killed, Reach::Waits).then(Fate::Rebooted, Reach::Hears);
+        assert!(!is_believed(&restarted.machine));
+        assert!(is_believed(&Machine { on_disk: vec![], ..rebooted(&restarted.machine) }));
+        assert!(is_believed(&restarted.then(Fate::Killed, Reach::Votes).machine));
+    }
 }
