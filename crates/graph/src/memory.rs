@@ -165,14 +165,16 @@ impl Memory {
     }
 
     /// Notes a correction that was made within a file.
-    pub fn note_replaced(&mut self, reading: &Dated, file: u64) {
-        if self
-            .standing(reading)
-            .is_some_and(|(value, revision)| revision == reading.revision && value != reading.value)
-        {
+    pub fn note_replaced(&mut self, reading: &Dated, Provenance { file, insists, .. }: Provenance) {
+        let Some((value, _)) = self.standing(reading).filter(|(_, revision)| *revision == reading.revision) else {
+            return;
+        };
+        if value != reading.value {
             let corrections = self.corrections.get_or_insert_default();
             corrections.forget(reading.key, self.readings.first_ms(reading.key));
             corrections.note_replaced(reading, file);
+        } else if insists {
+            self.corrections.iter_mut().for_each(|corrections| corrections.adopt(reading, file));
         }
     }
 

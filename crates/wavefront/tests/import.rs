@@ -465,6 +465,20 @@ fn a_correction_within_a_file_stands_until_that_file_takes_it_back() {
 }
 
 #[test]
+fn a_newer_export_may_return_to_a_value_but_undoes_no_later_correction() {
+    let site = Site::start(1);
+    let import = |name: &str, values: &[u32]| {
+        let rows = String::from_iter(values.iter().map(|value| format!("tx/17,{value},2021-01-05 10:00Z\n")));
+        site.save(name, format!("source,value,time\n{rows}")).ok(&format!("import {name}"));
+        site.values()["energy"].as_u64().unwrap()
+    };
+    assert_eq!([import("a", &[5, 7]), import("b", &[5, 7, 5]), import("c", &[5, 7])], [7, 5, 5]);
+    assert_eq!([import("d", &[5, 7, 5, 7, 5, 7]), import("e", &[5, 7, 5, 7, 5])], [7, 7]);
+    site.shell.ok("write tx/17 9 --at 2021-01-05T10:00:00Z");
+    assert_eq!(import("f", &[5, 7, 5, 7, 5, 7, 5]), 9);
+}
+
+#[test]
 fn an_unchanged_file_says_so_if_a_part_of_a_copy_elsewhere_may_have_changed_its_readings() {
     let site = Site::start(1);
     std::fs::create_dir(site.shell.0.join("copy")).unwrap();

@@ -1,5 +1,9 @@
-"""Two holders import one file of rows without times, and each row counts twice. The control uses two tokens of one holder."""
+"""Two holders import one file of rows without times, and each row counts twice. The control uses two tokens of one holder.
 
+With --grown the file gains a row in between. It passes if only that counts, or the second import is refused.
+"""
+
+# Also: --grown
 from lib import *
 
 with Cluster({"sources": [{"name": "sold", "merge": "sum"}]}, nodes=1, tls=True) as c:
@@ -12,6 +16,9 @@ with Cluster({"sources": [{"name": "sold", "merge": "sum"}]}, nodes=1, tls=True)
         done = subprocess.run([PROGRAM, *words], env={**os.environ, "WAVEFRONT_TOKEN": token})
         if done.returncode and token == tokens[0]:
             cannot_run("the first import failed")
+        if "--grown" in sys.argv:
+            (c.top / "sales.csv").write_text("source,value\nsold,5\nsold,2\n")
     sold = c.call("/v1/read?signals=sold")[1]["values"]["sold"]
-    print(f"expected 5, got {sold}")
-    sys.exit(int(sold != 5))
+    expected = 7 if "--grown" in sys.argv and done.returncode == 0 else 5
+    print(f"expected {expected}, got {sold}")
+    sys.exit(int(sold != expected))

@@ -93,8 +93,8 @@ impl Engine {
     pub fn note_replaced(&mut self, Slot(slot): Slot, key: u64, value: Value, at_ms: Option<u64>, revision: u64) {
         let rules = self.graph.rules(self.ids[slot as usize]);
         if let Some(at_ms) = at_ms.filter(|_| rules.has_identity && rules.rule_set > crate::RuleSet::Two) {
-            let file = self.provenance.file;
-            self.remembered(slot).memory.note_replaced(&Dated { key, at_ms, value, revision }, file);
+            let provenance = self.provenance;
+            self.remembered(slot).memory.note_replaced(&Dated { key, at_ms, value, revision }, provenance);
             self.unsaved.insert(slot);
         }
     }

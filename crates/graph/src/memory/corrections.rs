@@ -16,6 +16,7 @@ pub struct Provenance {
     /// It is meant to take back others' too.
     pub insists: bool,
     /// They are no updates, but values that later rows of the file have replaced.
+    /// If it `insists`, one of them that stands becomes this file's own.
     pub is_replaced: bool,
     /// They may be repeats, so they change no value but one that the same `file` gave.
     pub yields: bool,
@@ -64,6 +65,13 @@ impl Corrections {
             former.push(value.clone());
             past.former.take_if(|former| former.len() > FORMER_MAX);
             self.pasts.insert((key, at_ms), past);
+        }
+    }
+
+    /// Lets this file take back the value that stands, which it holds too.
+    pub(super) fn adopt(&mut self, &Dated { key, at_ms, .. }: &Dated, file: u64) {
+        if let Some(past) = self.pasts.get((key, at_ms)) {
+            self.pasts.insert((key, at_ms), Past { file, ..past });
         }
     }
 

@@ -11,7 +11,7 @@ use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use wavefront_client::logic::BATCHES_IN_FLIGHT_MAX;
 use wavefront_client::{Batch, Client, Error, Receipt};
-use wavefront_core::WRITER_NAME_BYTES_MAX;
+use wavefront_core::{Refusal, WRITER_NAME_BYTES_MAX};
 use wavefront_graph::Update;
 use wavefront_node::SHARED_MARK;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -29,6 +29,16 @@ pub async fn count(client: &Client, writer: &str) -> Result<u64, Error> {
 /// Sees to it that a writer of empty batches, which has at least `count`, has more. Gives the receipt of the next.
 pub async fn count_past(client: &Client, writer: &str, count: u64) -> Result<Receipt, Error> {
     client.named_writer(writer, count + 1).write(Batch::new()).await
+}
+
+/// Writes an empty batch. False if another sender has taken its number.
+pub async fn claim(client: &Client, writer: &str, seq: u64, sender: u64) -> Result<bool, Error> {
+    match client.named_writer(writer, seq).write(Batch::new().with_sender(sender)).await {
+        Ok(_) => Ok(true),
+        Err(Error::AlreadySaved) => Ok(false),
+        Err(Error::Rejected(cause)) if cause == Refusal::SequenceReused.to_string() => Ok(false),
+        Err(error) => Err(error),
+    }
 }
 
 pub async fn is_left(client: &Client, mark: &str) -> Result<bool, Error> {
@@ -91,14 +101,16 @@ impl<'a> Marks<'a> {
 
     /// Or else tells why the file seems to be imported already, and what to do about it. The rows from `start` on are new to it.
     pub async fn leave_unless_alike(&self, start: usize) -> Result<Option<String>> {
+        // Looked up before the turn, for which others wait.
+        let periods = Periods(self.import).missing().await?;
         if self.import.is_all_new {
-            return self.leave().await.map(|()| None);
+            return self.leave(&periods).await.map(|()| None);
         }
         loop {
             let turn = Turn::take(self.import.client).await?;
             let likeness = turn.holding(self.likeness(start)).await?;
             if likeness.is_none() && turn.is_held().await? {
-                turn.holding(self.leave()).await?;
+                turn.holding(self.leave(&periods)).await?;
             }
             if turn.end().await? {
                 return Ok(likeness);
@@ -165,7 +177,7 @@ impl<'a> Marks<'a> {
     }
 
     /// Comes before any row is saved. Each mark has a twin of this import's own, which shows that it is no stranger's.
-    async fn leave(&self) -> Result<()> {
+    async fn leave(&self, periods: &[String]) -> Result<()> {
         for (mark, _) in &self.marks {
             for writer in [self.import.writer(mark), format!("import/{mark}")] {
                 count_past(self.import.client, &writer, 0).await?;
@@ -174,6 +186,6 @@ impl<'a> Marks<'a> {
         if let Some(shared) = self.shared() {
             count_past(self.import.client, &shared, 0).await?;
         }
-        Ok(Overlaps(self.import).leave().await?)
+        Ok(Overlaps(self.import).leave(periods.to_vec()).await?)
     }
 }

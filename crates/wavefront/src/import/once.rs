@@ -12,7 +12,7 @@ use super::batches::{BATCH_ROWS_MAX, BATCHES_PER_WRITER, Batches, Saved};
 use super::editions::Editions;
 use super::marks::{Marks, count_past, is_left, writer_of};
 use super::overlaps::Overlaps;
-use super::replaced::tell_replaced;
+use super::replaced::{tell_replaced, tell_returns};
 use super::resend::{put_back, resend};
 use anyhow::{Result, bail, ensure};
 use std::collections::BTreeSet;
@@ -86,6 +86,7 @@ impl Import<'_> {
         let mut editions = if self.sheet.all_have_identity() { Some(Editions::of(self, first).await?) } else { None };
         let checks = editions.as_ref().map_or_else(|| self.writer("checks"), |editions| editions.writer("checks"));
         let check = Check::begin(self.client, self.sheet, checks).await?;
+        tell_returns(self).await?;
         let Some(editions) = &mut editions else {
             let mut tally = self.send_unchanged(&mut progress).await?;
             Overlaps(self).confirm(check.first_unanswered_row(&tally.batches)).await?;

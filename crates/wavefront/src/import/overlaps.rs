@@ -45,14 +45,14 @@ impl Overlaps<'_> {
     }
 
     /// As with other marks, a twin shows that the row is this import's own.
-    pub async fn leave(&self) -> Result<(), Error> {
+    pub async fn leave(&self, periods: Vec<String>) -> Result<(), Error> {
         for row in self.edges() {
             count_past(self.0.client, &self.0.writer(&self.mark(row, None)), 0).await?;
             for bits in SPAN_BITS {
                 count_past(self.0.client, &format!("import/{}", self.mark(row, bits)), 0).await?;
             }
         }
-        Periods(self.0).leave().await
+        leave_all(self.0.client, periods).await
     }
 
     /// Comes once all rows are saved, by whichever run or release. From `start` on, a run that was killed may have had its end.
@@ -60,7 +60,7 @@ impl Overlaps<'_> {
         let edges = self.marked(start, true).await?.into_iter().chain(self.edges());
         let missing = missing(self.0.client, edges.map(|row| self.saved_mark(row)).collect()).await?;
         if !missing.is_empty() {
-            self.leave().await?;
+            self.leave(Periods(self.0).missing().await?).await?;
         }
         leave_all(self.0.client, missing).await
     }

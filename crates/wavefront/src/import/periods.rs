@@ -1,10 +1,11 @@
 //! Notices that a file's dated rows without identity lie within those of another file, and so have neither of its ends.
 //!
 //! An import marks what each period between its first and its last holds. One period that is alike may be chance, as with
-//! two tills, so a file lies within another only if all of its inner periods are marked.
+//! two tills, so a file lies within another only if all of its inner periods are marked. If each of the other's has
+//! one row, no end of a stretch can cut a period, so the first and the last must be marked too.
 
 use super::Import;
-use super::marks::{is_left, leave_all, missing, row_hash};
+use super::marks::{is_left, missing, row_hash};
 use std::collections::BTreeMap;
 use wavefront_client::Error;
 
@@ -22,14 +23,21 @@ pub struct Periods<'a>(pub &'a Import<'a>);
 type Contents = BTreeMap<u64, (u64, usize)>;
 
 impl Periods<'_> {
-    pub async fn leave(&self) -> Result<(), Error> {
-        let marks = self.of_each_length().next().map(|periods| inner(&periods)).unwrap_or_default();
-        leave_all(self.0.client, missing(self.0.client, marks).await?).await
+    /// The marks that this file has yet to leave.
+    pub async fn missing(&self) -> Result<Vec<String>, Error> {
+        let marks = self.of_each_length().next().map(|periods| single(&periods).unwrap_or_else(|| inner(&periods)));
+        missing(self.0.client, marks.unwrap_or_default()).await
     }
 
     pub async fn lie_within_another(&self) -> Result<bool, Error> {
         let client = self.0.client;
         for periods in self.of_each_length() {
+            if let Some(marks) = single(&periods)
+                && is_left(client, &marks[1]).await?
+                && missing(client, marks).await?.is_empty()
+            {
+                return Ok(true);
+            }
             if !is_left(client, &periods[1].0).await? || !missing(client, inner(&periods)).await?.is_empty() {
                 continue;
             }
@@ -64,6 +72,11 @@ fn joined(parts: impl Iterator<Item = (u64, (u64, usize))>) -> Contents {
         *period = (period.0.wrapping_add(hash), period.1 + rows);
     }
     periods
+}
+
+/// Marks of another kind for all periods, if each has one row.
+fn single(periods: &[(String, usize)]) -> Option<Vec<String>> {
+    periods.iter().map(|(mark, rows)| (*rows == 1).then(|| format!("{mark}-single"))).collect()
 }
 
 /// The first and the last may have more rows in another file.

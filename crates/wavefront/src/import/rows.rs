@@ -2,11 +2,14 @@
 //!
 //! That is by time, within each *stretch*: what the file gained between two imports. So a late row moves none that was sent.
 
-use super::sheet::{Entry, Identity, Sheet, has_identity, signal};
-use std::collections::{BTreeSet, HashMap};
+use super::sheet::{Entry, Identity, Return, Sheet, has_identity, signal};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::Write;
 use wavefront_graph::Update;
 use xxhash_rust::xxh3::xxh3_64;
+
+/// A reading's later returns are not followed, so that one which flaps leaves few marks.
+const VALUES_MAX: usize = 17;
 
 /// Those with values, in the file's order.
 pub struct Rows<'a> {
@@ -44,7 +47,7 @@ impl<'a> Rows<'a> {
     /// `stretch` is higher for a row that came later. It never falls from one row of a reading to the next.
     pub fn arrange(self, stretch: impl Fn(usize) -> usize) -> Sheet<'a> {
         let (mut order, mut standing) = self.sift(&stretch);
-        let replaced = self.replaced(&standing);
+        let (replaced, histories) = (self.replaced(&standing), self.histories(&standing));
         standing.retain(|_, it| it.earlier.is_some());
         order.sort_by_key(|&place| stretch(place));
         let Self { entries, mut sheet } = self;
@@ -59,6 +62,13 @@ impl<'a> Rows<'a> {
             Update { source, key, value, at_ms: entry.at_ms(), revision: entry.revision }
         };
         sheet.replaced = replaced.into_iter().map(|place| update(&entries[place])).collect();
+        for places in histories {
+            let values = Vec::from_iter(places.iter().take(VALUES_MAX).map(|&place| update(&entries[place])));
+            let returns = (2..values.len()).filter(|&at| values[..at].iter().any(|it| it.value == values[at].value));
+            sheet
+                .returns
+                .extend(returns.map(|at| Return { values: values[..=at].to_vec(), is_last: at + 1 == places.len() }));
+        }
         sheet.superseded = entries.len() - order.len();
         for (row, entry) in order.into_iter().map(|place| &entries[place]).enumerate() {
             let best = standing.get(&(entry.meter(), entry.at_ms())).map_or(entry, |it| &entries[it.best]);
@@ -98,6 +108,22 @@ impl<'a> Rows<'a> {
                 .then_some((best, place))
         });
         BTreeSet::from_iter(corrected).into_iter().map(|(_, place)| place).collect()
+    }
+
+    /// For each reading that the file corrects, the rows of its best revision and quality that change its value.
+    fn histories(&self, standing: &HashMap<Identity, Standing>) -> Vec<Vec<usize>> {
+        let mut histories = BTreeMap::<usize, Vec<usize>>::new();
+        for (place, entry) in self.entries.iter().enumerate() {
+            let Some(&Standing { best, .. }) = standing.get(&(entry.meter(), entry.at_ms())) else { continue };
+            let is_peer = (entry.revision, entry.quality) == (self.entries[best].revision, self.entries[best].quality);
+            if is_peer && (place != best || histories.contains_key(&best)) {
+                let places = histories.entry(best).or_default();
+                if places.last().is_none_or(|&last| !self.entries[last].says_the_same(entry)) {
+                    places.push(place);
+                }
+            }
+        }
+        histories.into_values().collect()
     }
 
     fn has_identity(&self, entry: &Entry) -> bool {

@@ -53,6 +53,14 @@ pub struct Draft {
     rows_refused: usize,
 }
 
+/// A row that corrects a reading back to a value of an earlier row.
+pub(super) struct Return {
+    /// The reading's values in the file, up to this row's.
+    pub values: Vec<Update>,
+    /// No later row corrects it.
+    pub is_last: bool,
+}
+
 /// The updates of a file, in the order in which they are sent.
 pub struct Sheet<'a> {
     pub updates: Vec<Update>,
@@ -62,6 +70,7 @@ pub struct Sheet<'a> {
     pub(super) revised: HashMap<usize, Update>,
     /// The rows that another of the same revision has corrected, in the order of those.
     pub(super) replaced: Vec<Update>,
+    pub(super) returns: Vec<Return>,
     pub gaps: usize,
     pub unwanted: usize,
     pub ignored_meters: BTreeSet<String>,
@@ -107,6 +116,7 @@ impl Draft {
             lines,
             revised,
             replaced: Vec::new(),
+            returns: Vec::new(),
             gaps,
             unwanted,
             ignored_meters,

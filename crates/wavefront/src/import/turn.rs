@@ -2,13 +2,12 @@
 //!
 //! Its writer has an odd number of batches while an import has the turn. One that was killed shows no more signs of life.
 
-use super::marks::{count, stamp};
+use super::marks::{claim, count, stamp};
 use std::hash::{BuildHasher, RandomState};
 use std::pin::pin;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
-use wavefront_client::{Batch, Client, Error};
-use wavefront_core::Refusal;
+use wavefront_client::{Client, Error};
 
 const TURN: &str = "import/turn";
 const SIGNS_OF_LIFE: &str = "import/turn/alive";
@@ -64,11 +63,6 @@ impl<'a> Turn<'a> {
     }
 
     async fn claim_next(&self) -> Result<bool, Error> {
-        match self.client.named_writer(TURN, self.batches + 1).write(Batch::new().with_sender(self.sender)).await {
-            Ok(_) => Ok(true),
-            Err(Error::AlreadySaved) => Ok(false),
-            Err(Error::Rejected(cause)) if cause == Refusal::SequenceReused.to_string() => Ok(false),
-            Err(error) => Err(error),
-        }
+        claim(self.client, TURN, self.batches + 1, self.sender).await
     }
 }

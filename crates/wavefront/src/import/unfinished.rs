@@ -19,7 +19,7 @@ pub struct LastLine {
     is_ended: bool,
     /// Marks of the file's first line, and of its first two. A file whose last line is ended leaves the longest that it has.
     beginnings: Vec<String>,
-    /// That of the last line in its place, which such a file leaves too.
+    /// That of the last line and of how many read like it, which such a file leaves too. Other lines may be edited.
     whole: String,
 }
 
@@ -27,10 +27,10 @@ impl LastLine {
     pub fn of(name: &str, text: &str) -> Self {
         let lines = || text.split(['\n', '\r']).map(trimmed).filter(|line| !line.is_empty());
         let beginning = |count| writer_of(name, &format!("ends-lines-{}", hash(&Vec::from_iter(lines().take(count)))));
-        let last = (lines().count(), Vec::from_iter(lines().rev().take(2)));
+        let last = lines().next_back().map(|last| (last, lines().filter(|line| *line == last).count()));
         Self {
             is_ended: trimmed(&text[ended(text)..]).is_empty(),
-            beginnings: (1..=last.1.len()).map(beginning).collect(),
+            beginnings: (1..=lines().take(2).count()).map(beginning).collect(),
             whole: writer_of(name, &format!("whole-line-{}", hash(&last))),
         }
     }

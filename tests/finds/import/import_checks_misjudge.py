@@ -1,0 +1,50 @@
+#!/usr/bin/env python3
+"""Two files are imported, one after the other.
+
+By default the second export has one more row, which corrects a reading back to its first value. Control: to a third value.
+--tills: two shops' five days on a `sum` source, both closed on three. Control: one of those days differs.
+--pairs: as --tills, with two rows a day.
+--brief: the second is 50 s out of the first's 2 minutes of events. Control: the same rows, a minute apart each.
+--edit: the last row but one is edited, and the file is saved without its last line break. Control: the second is edited.
+"""
+
+# Also: --tills
+# Also: --pairs
+# Also: --brief
+# Also: --edit
+from lib import *
+
+DAY = 86_400_000
+
+
+def load(name, rows, end="\n"):
+    text = "source,value,time\n" + "\n".join(f"m,{value},{1767225600000 + ms}" for value, ms in rows) + end
+    return command("import", file(name, text))
+
+
+def days(*values):
+    return [(value, n * DAY) for n, value in enumerate(values)]
+
+
+if {"--tills", "--pairs"} & {*sys.argv}:
+    GRAPH["sources"][0]["merge"] = "sum"
+    runs = ("a.csv", days(120, 0, 0, 0, 95)), ("b.csv", days(310, 0, int(CONTROL), 0, 44))
+    if "--pairs" in sys.argv:
+        runs = [(name, [(value, ms + n) for value, ms in rows for n in range(2)]) for name, rows in runs]
+    expected = (569 + CONTROL) * len(runs[0][1]) // 5, 0
+elif "--brief" in sys.argv:
+    GRAPH["sources"][0]["merge"] = "sum"
+    rows = [(1, n * (60_000 if CONTROL else 100)) for n in range(1200)]
+    runs, expected = (("a.csv", rows), ("b.csv", rows[300:800])), (1200, 1)
+elif "--edit" in sys.argv:
+    edited = days(1, 2, 1, 1, 1) if CONTROL else days(1, 1, 1, 2, 1)
+    runs, expected = (("a.csv", days(1, 1, 1, 1, 1)), ("a.csv", edited, "")), (6, 0)
+else:
+    rows, last = [(5, 0), (7, 0)], 6 if CONTROL else 5
+    runs, expected = (("a.csv", rows), ("b.csv", [*rows, (last, 0)])), (last, 0)
+with node():
+    first, done = (load(*run) for run in runs)
+    first.check_returncode()
+    got = call("/v1/read?signals=total")["values"]["total"], done.returncode
+print(f"expected total and exit {expected}, got {got}")
+sys.exit(got != expected)
