@@ -5,6 +5,7 @@ Needs Linux, Python 3.9, and root or user namespaces. Three nodes have default s
 twice that would be needed. All restart while writes are refused. The control commits after each batch, and its state fits.
 STATE=fifth: a fifth of each disk is state, and the sink catches up and keeps up where it is otherwise dropped.
 STATE=1: likewise, but the state grows to half. Writes may then be refused for that, and must go on once there is room.
+STATE=once: as STATE=1, but the sink commits once, and writes must then go on with no more room. Its control has that state too.
 QUIET=1: the sink is connected, and none of its signals changes. It has nothing to commit, so writes must go on.
 Its position goes with the history, as the status says, and it still gets the next change.
 LIMIT=1: `history_disk_bytes` is 2 MB, so writes go first. The sink's history goes, as the status says.
@@ -13,6 +14,7 @@ OTHERS=1: while writes are refused, another program takes the rest of each disk 
 
 # Also: STATE=fifth
 # Also: STATE=1
+# Also: STATE=once
 # Also: QUIET=1
 # Also: OTHERS=1
 # Also: OTHERS=15
@@ -21,13 +23,13 @@ from lib import *
 
 own_mounts()
 STATE, QUIET = os.environ.get("STATE"), "QUIET" in os.environ
-if STATE and "--control" in sys.argv:
+if STATE == "1" and "--control" in sys.argv:
     STATE = "fifth"
 BATCHES = 100
 
 
 def batch(seq: int) -> "list[dict]":
-    first = seq % {None: 1, "fifth": 6, "1": 16}[STATE] * 20000
+    first = seq % {None: 1, "fifth": 6, "1": 16, "once": 16}[STATE] * 20000
     return [{"source": "k/0", "key": first + key, "value": random.getrandbits(56)} for key in range(20000)]
 
 
@@ -120,7 +122,9 @@ def test(control: bool) -> "str | None":
         return f"expected: wave {first}, which the sink holds. Got: {code} {answer}"
     if not (cause and cause.startswith("429") and "billing" in cause and "drop_sink" in cause):
         return f"expected: 429, with the sink and the remedy. Got: {cause}"
-    if STATE:
+    if STATE == "once":
+        commit(c.status(0)["saved_wave"])
+    elif STATE:
         # The checkpoint that follows leaves its first commit behind, which then stops writes again.
         def keep_up() -> None:
             while True:
