@@ -46,3 +46,14 @@ Each of A to C was taken out again in turn, and its regressions or its test's sc
 Not counted, for lack of time: 11908935, 11720920 and 11934684, whose own seeds passed before these fixes, and the two of 150 nodes, 11967413 and 11912622.
 
 **A wrong guess.** In 11929702 a candidate seemed to ignore a promise from a node that had missed its probe. The packets showed that it had them all, and that one was a newcomer's.
+
+## The same on 7880328 itself
+
+With its own checks, in seeds 0 to 400:
+
+| Failures | Scenarios |
+|---|---|
+| 136, 83, 63, 58 | 11986529, 11714273, 11908935, 11902919 |
+| 48, 37, 24, 6, 2 | 11929702, 11770283, 11927672, 11952980, 11949299 |
+| 1 each | 11705959, 11932263, 11934684, `leader-crawls-and-goes-deaf`, `lossy-successors` |
+| none | 11907761, 11952983 |
