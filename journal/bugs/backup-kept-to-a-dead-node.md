@@ -11,3 +11,4 @@
 **What is left.** A node that is paused during a download is left only after 300 s. `replay` reads as it downloads, and does not begin again.
 
 **Tests.** `a_backup_that_breaks_off_begins_again_on_another_node`, and `tests/finds/operator/backup_ignores_other_nodes.py`.
+The script finds the draft among the command's open files. It first looked in the folder, and so could not run once drafts had no name.

@@ -4,6 +4,7 @@ Usage: backup_ignores_other_nodes.py PROGRAM [--control]. Uses operator/lib.py. 
 its first bytes. It is the first of the addresses. In the control it is the last.
 """
 
+import contextlib
 import glob
 
 from lib import *
@@ -12,6 +13,15 @@ GRAPH = {
     "sources": [{"name": "meter", "merge": "sum"}],
     "reactors": [{"name": "each", "kind": "total_by_key", "inputs": ["meter"]}],
 }
+
+
+def has_written(process, within):
+    """A draft may have no name, so it is looked for among the open files."""
+    for handle in glob.glob(f"/proc/{process.pid}/fd/*"):
+        with contextlib.suppress(FileNotFoundError):
+            if os.readlink(handle).startswith(within + "/") and os.path.getsize(handle):
+                return True
+    return False
 
 
 def test(program, control):
@@ -34,7 +44,7 @@ def test(program, control):
         stderr=subprocess.STDOUT,
         text=True,
     )
-    if not until(lambda: any(map(os.path.getsize, glob.glob(out + "/.tmp*"))), 20, 0.001):
+    if not until(lambda: has_written(backup, out), 20, 0.001):
         raise CannotRun("no draft was seen")
     victim.stop()
     said = backup.communicate(timeout=50)[0]

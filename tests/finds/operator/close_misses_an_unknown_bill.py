@@ -27,7 +27,8 @@ def test(program, control):
                 "params": {"zone": "UTC", "period": "quarter_hour"},
             },
         ]
-        + [{"name": f"other/{n}", "kind": "sum", "inputs": ["idle"]} for n in range(5995)],
+        # They share the room for prices, so that `b` forgets.
+        + [{"name": f"other/{n}", "kind": "bill", "inputs": ["idle", "idle"]} for n in range(5995)],
     }
     cluster = Cluster(program, 1).found(graph)
     first = cluster.write("gw", 1, {"source": "meter", "value": 5})
