@@ -5,7 +5,7 @@ Needs the program of reactors.rs, and root or user namespaces. Usage: SCRIPT PRO
 Default settings, disks of 24 MB, a state of under 3 MB. A sink commits once. Nothing is written after the drain is asked for.
 EVENT=leader: four nodes, 58% in use. The leader is restarted, and the drain is asked for meanwhile. The control waits 5 s.
 EVENT=dead: six nodes, 58% in use. Two are dead, and a third is drained. The control drains none.
-EVENT=plain: four nodes, 38% in use, and no fault. The control has 8%. With PERCENT=30 it never ends, and writes stop.
+EVENT=plain: four nodes, 38% in use, and no fault. The control has 8%. PERCENT=30 has 30%.
 """
 # Also: EVENT=dead
 # Also: EVENT=leader

@@ -161,6 +161,21 @@ impl Allowance {
     }
 }
 
+/// Whether a drain ends before what named sinks are owed stops writes and large checkpoints. Nothing that it adds can be
+/// deleted meanwhile, and the old code may stay beside the new.
+fn fits_drain(disk: &DiskReport, state: u64, k: u64, k_after: u64) -> bool {
+    let owed = disk.usable() - disk.spare();
+    // The state is written as the drain begins, and again as the node leaves. Writes then need room for one more.
+    let is_small = state / k_after <= disk.usable() / (4 * SMALL_PART as u64);
+    let states = if is_small { 0 } else { state / k + 2 * state / k_after };
+    // The first of those is cut again too, and so are the whole copies that share segments with fragments.
+    let mixed = owed.saturating_sub(disk.coded()).min(disk.coded());
+    let recut = if k_after < k { (disk.coded().saturating_mul(k) + state) / k_after + mixed } else { 0 };
+    let added = states + recut;
+    added <= disk.usable() / LAST_PARTS[2] as u64
+        || owed.saturating_add(added) <= DiskReport::full_of(DiskReport::budget_of(disk.room))
+}
+
 impl Leader {
     pub(super) fn disks(&self) -> impl Iterator<Item = DiskReport> {
         let members = self.membership.roster.members.iter();
@@ -233,7 +248,7 @@ impl Leader {
         arrears.furthest.clone().filter(|_| is_for_sink).map_or(Refusal::OutOfDisk, Refusal::SinkBehind)
     }
 
-    /// Fewer members each hold a larger share. That must not cost a named sink its history.
+    /// A drain writes all state again, and fewer members each hold a larger share. That must fit beside a named sink's history.
     pub(super) fn check_drain(&self, name: &str) -> Result<(), Refusal> {
         let roster = &self.membership.roster;
         let is_meant = |member: &Member| member.profile.name == name && member.is_staying();
@@ -246,18 +261,15 @@ impl Leader {
         // Before a node leaves, the history is cut for those that are up.
         let k_up = if is_leaver_up { up().count().saturating_sub(minority).max(1) } else { k };
         let k_after = after.state_k(|_, _| true).min(k_up);
-        if k_after >= k || self.dedup_table.sinks.is_empty() {
+        if self.sink_behind_floor().is_none() && (k_after >= k || self.dedup_table.sinks.is_empty()) {
             return Ok(());
         }
         let disks = || up().filter_map(|id| self.retention.disk(id));
         if self.retention.arrears.owed_after.is_none() || 2 * disks().count() < up().count() {
             return Err(Refusal::Unavailable("the leader has yet to hear how full the disks are".into()));
         }
-        // The new code may lie beside all of the old.
-        let lacks_room = |disk: &DiskReport| {
-            disk.coded().saturating_mul(k as u64) / k_after as u64
-                > disk.spare().saturating_sub(disk.usable() / LAST_PARTS[0] as u64)
-        };
+        let state = self.space().state as u64;
+        let lacks_room = |disk: &DiskReport| !fits_drain(disk, state, k as u64, k_after.min(k) as u64);
         match self.sink_behind_floor().filter(|_| disks().filter(lacks_room).count() > minority) {
             Some(sink) => Err(Refusal::SinkBehind(sink.clone())),
             None => Ok(()),
@@ -295,6 +307,19 @@ impl Leader {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_drain_is_judged_by_all_that_it_writes() {
+        let disk = |spare_part, coded_part| DiskReport { room: 24 << 20, spare_part, coded_part, ..Default::default() };
+        // As measured with four nodes: the first two stalled, and the third ended with writes refused.
+        for (spare, coded) in [(152, 68), (173, 49), (201, 33)] {
+            assert!(!fits_drain(&disk(spare, coded), 2_900_000, 2, 1));
+        }
+        assert!(fits_drain(&disk(233, 12), 2_000_000, 2, 1));
+        // Whole copies are not cut again, but a large state is written again whatever the code.
+        assert!(fits_drain(&disk(115, 0), 1000, 2, 1) && fits_drain(&disk(50, 0), 1000, 1, 1));
+        assert!(!fits_drain(&disk(115, 0), 2_900_000, 1, 1));
+    }
 
     #[test]
     fn whatever_is_allowed_leaves_room_for_a_whole_checkpoint() {

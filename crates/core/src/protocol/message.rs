@@ -436,6 +436,16 @@ impl DiskReport {
         room / 16 * 15
     }
 
+    /// What history may take of it.
+    pub fn budget_of(room: u64) -> u64 {
+        room / 8 * 7
+    }
+
+    /// Where writes stop, if named sinks are owed so much of a budget.
+    pub fn full_of(budget: u64) -> u64 {
+        budget / 16 * 13
+    }
+
     pub fn usable(&self) -> u64 {
         Self::usable_of(self.room)
     }

@@ -75,7 +75,9 @@ impl Budget {
 
     fn limit_for_sinks(&self, cx: &Context) -> u64 {
         self.room
-            .map_or(u64::MAX, |room| (room / 8 * 7).saturating_sub(self.refused_bytes.max(self.headroom.min(room / 4))))
+            .map_or(u64::MAX, |room| {
+                DiskReport::budget_of(room).saturating_sub(self.refused_bytes.max(self.headroom.min(room / 4)))
+            })
             .min(cx.settings.history_disk_bytes.map_or(u64::MAX, |bytes| bytes.saturating_add(self.state_bytes)))
     }
 
@@ -183,7 +185,8 @@ impl Store {
         let excess_through = |bytes: u64| index.excess_through(bytes.saturating_add(passing).min(limit));
         self.budget.crowded_through = index.excess_through(usual / 4 * 3 + passing);
         // Waves without writes go on for a long time in the room between the last two steps.
-        let (full, doomed) = if spares_sinks { (limit / 16 * 13, limit / 16 * 15) } else { (limit, limit / 8 * 7) };
+        let (full, doomed) =
+            if spares_sinks { (DiskReport::full_of(limit), limit / 16 * 15) } else { (limit, limit / 8 * 7) };
         self.budget.doomed_through = excess_through(doomed).min(self.synced.floor).min(expendable);
         if spares_sinks {
             let is_near = index.bytes() + pinned > full;
