@@ -11,4 +11,7 @@ A node whose roster is from before its drain is sent away like any leaver, and e
 
 **Test.** `operator/drained_dead_node_joins_again`.
 
-**Cost.** The roster of format 3 has one more list, of the last 512 drained nodes. Drains by earlier releases are not in it.
+**Cost.** The roster of format 3 has one more list, of the last 512 drained nodes.
+
+**Left.** Earlier releases kept no list of drained nodes. Such a node looks like an evicted one that was dismissed, which must be let in again. So a node that they drained while it was down still joins.
+No fix was tried. Another model tester of the operator's tools showed it: `operator/node_drained_before_upgrade_joins_again`.

@@ -1,0 +1,27 @@
+"""A dead node that 7880328 drained, as the upgrade's step 3 says, joins the upgraded cluster again when it is started.
+
+Usage: node_drained_before_upgrade_joins_again.py PROGRAM [--control]. Uses operator/lib.py and WAVEFRONT_7880328. In the control it is drained after the upgrade.
+"""
+
+from lib import *
+
+
+def test(program: str, control: bool) -> str | None:
+    cluster = Cluster(second_release(), 5).found({"sources": [{"name": "x"}], "reactors": []})
+    dead = next(node for node in cluster.nodes if node is not cluster.leader()).stop()
+    cluster.nodes.remove(dead)
+    if control:
+        upgrade(cluster, program)
+    if (answer := cluster.command("drain", dead.name))[0]:
+        raise CannotRun(answer[1])
+    time.sleep(3)
+    if not control:
+        upgrade(cluster, program)
+    dead.program = program
+    dead.start()
+    if until(lambda: not dead.runs(), 6):
+        return None
+    return "the drained node goes on:\n" + cluster.command("status")[1]
+
+
+main(test)
