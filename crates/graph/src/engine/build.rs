@@ -359,7 +359,12 @@ fn remembered(graph: &Graph, id: SignalId, leaf: &Leaf, saved: Option<SignalStat
     let gaps = BTreeMap::from_iter(gaps);
     let is_outside =
         |it: &Change<Value>| it.at_ms >= gaps.get(&it.key).copied() || it.at_ms <= first.map(crate::series::time_of);
-    let changes = memory.iter().flat_map(|memory| memory.recall()).filter(is_outside).chain(undated);
+    // They still tell what their key has forgotten.
+    let told = |it: Change<Value>| match is_outside(&it) {
+        true => Some(it),
+        false => (it.final_ms > 0).then_some(Change { new: None, ..it }),
+    };
+    let changes = memory.iter().flat_map(|memory| memory.recall()).filter_map(told).chain(undated);
     Ok(Recalled::new(leaf, changes, first, graph.dated_room()))
 }
 

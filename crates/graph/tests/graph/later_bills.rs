@@ -136,6 +136,27 @@ fn a_later_bill_is_right_or_unknown_however_dated_and_undated_prices_mix() {
 }
 
 #[test]
+fn a_later_bill_is_right_or_unknown_where_its_source_has_forgotten_prices() {
+    for seed in 0..1000 {
+        let mut random = rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(seed);
+        let (merge, remember) = (["last", "sum_by_key"][seed as usize % 2], random.random_range(1..4));
+        let mut signals = vec![json!({"name": "spot", "merge": merge, "remember": remember}), source("m", "last")];
+        signals.push(plain("first", "bill", &["spot", "m"]));
+        let mut rig = Rig::new(&signals);
+        for (price, now_ms) in (1..=10).zip((NOW..).step_by(10_000)) {
+            let at_ms = random.random_ratio(2, 3).then(|| now_ms - random.random_range(0..30_000));
+            rig.reading("spot", [0, 0, 0, 99][random.random_range(0..4)], price, at_ms).wave(now_ms);
+        }
+        signals.push(plain("later", "bill", &["spot", "m"]));
+        rig.edit_to(&signals);
+        let [late_ms, at_ms] = [(); 2].map(|()| NOW - 30_000 + random.random_range(0..130_000));
+        rig.reading("spot", 0, 50, Some(late_ms)).wave(NOW + HOUR);
+        let later = rig.reading("m", 0, 1, Some(at_ms)).wave(NOW + HOUR).get("later");
+        assert!(later == rig.get("first") || later["error"].is_string(), "seed {seed}: {later}");
+    }
+}
+
+#[test]
 fn an_estimate_gives_way_to_a_late_price_and_is_taken_back_at_what_it_cost() {
     let signals = |bill: Option<Json>| {
         let sources = [json!({"name": "spot", "remember": 2}), source("m", "last")];
