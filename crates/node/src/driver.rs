@@ -104,8 +104,8 @@ impl Driver {
             let watch_at = self.workers.deadline().min(self.background_workers.deadline());
             self.wait(&mut events, watch_at.min(node_deadline).min(self.peers.deadline()))?;
 
-            let now = self.clock.now();
             self.mailbox.take(&mut messages);
+            let now = self.clock.now();
             // First, so that a connection that comes back is read before it is lent again.
             for message in messages.drain(..) {
                 self.on_message(message, now, &mut inputs);
@@ -120,6 +120,8 @@ impl Driver {
             self.background_workers.watch(now.mono_us, &mut inputs)?;
 
             if !inputs.is_empty() || node_deadline <= now.mono_us {
+                // The process may have been stopped since. An input must not seem to have come before it did.
+                let now = self.clock.now();
                 inputs.iter().for_each(|input| self.tap.on_input(input, now.mono_us));
                 inputs.drain(..).for_each(|input| self.node.handle(now, input));
                 node_deadline = self.node.flush(self.clock.now(), &mut outputs);
