@@ -1,6 +1,6 @@
 # After an aborted transaction, a Kafka topic that was made again went unnoticed
 
-**Found by** a model tester of this round's fixes.
+**Found by** a model tester of the fixes.
 
 **How it showed.** The connector read on in the middle of the new topic: 17,100 of 120,100 counted.
 

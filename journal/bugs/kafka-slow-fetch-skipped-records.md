@@ -1,6 +1,6 @@
 # The Kafka input skipped the records of a fetch that took over 5 s
 
-**Found by** a model tester of this round's fixes. No release had it.
+**Found by** a model tester of the fixes. No release had it.
 
 **How it showed.** After a burst on a link of 1 Mbit/s, 62 of 962 records counted. The position was saved past the rest, and nothing was logged.
 

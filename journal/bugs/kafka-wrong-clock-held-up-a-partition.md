@@ -1,6 +1,6 @@
 # A producer's wrong clock got other producers' Kafka backlog set aside
 
-**Found by** a model tester of this round's fixes.
+**Found by** a model tester of the fixes.
 
 **How it showed.** After 20 records that were dated a day ahead, 16,400 of another producer's 21,600 readings counted.
 

@@ -5,7 +5,7 @@ Needs Linux, Python 3.9, and root or user namespaces. Three nodes have default s
 twice that would be needed. All restart while writes are refused. The control commits after each batch, and its state fits.
 STATE=fifth: a fifth of each disk is state, and the sink catches up and keeps up where it is otherwise dropped.
 STATE=1: likewise, but the state grows to half. Writes may then be refused for that, and must go on once there is room.
-STATE=once: as STATE=1, but the sink commits once, and writes must then go on with no more room. Its control has that state too.
+STATE=once: as STATE=1, but the sink commits once, and writes must then go on with no more room.
 QUIET=1: the sink is connected, and none of its signals changes. It has nothing to commit, so writes must go on.
 Its position goes with the history, as the status says, and it still gets the next change.
 LIMIT=1: `history_disk_bytes` is 2 MB, so writes go first. The sink's history goes, as the status says.
@@ -23,7 +23,7 @@ from lib import *
 
 own_mounts()
 STATE, QUIET = os.environ.get("STATE"), "QUIET" in os.environ
-if STATE == "1" and "--control" in sys.argv:
+if STATE in ("1", "once") and "--control" in sys.argv:
     STATE = "fifth"
 BATCHES = 100
 
