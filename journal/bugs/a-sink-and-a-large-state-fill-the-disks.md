@@ -28,5 +28,5 @@ With `STATE=1`, the script also takes 429 for the outgrown disks, if writes go o
 **Cost.** Writes get 429 a 16th of a disk sooner. In a whole checkpoint each cell asks before it writes. If another program fills a disk while a sink is behind, that node saves nothing
 for 10 s. Heartbeats and reports have a few more bytes.
 
-**Left.** After those 10 s the history goes, as a cluster without room could not even save `drop_sink`. `OTHERS=15` shows that. It goes at once on a node that starts on such a disk.
+**Left.** After those 10 s the history goes, as a cluster without room could not even save `drop_sink`. `OTHERS=15` shows that.
 The leader does not know how much a write adds to the state. In `log-fills-the-disks.toml` that grows to a third of the disks or more, and 15 of 100 seeds failed, against 24 before.

@@ -9,8 +9,11 @@ and copies whole blocks that share segments with fragments. And large checkpoint
 
 **Fix.** `fits_drain` counts all of that, with the old code left in place, and asks that writes still go on afterwards. It also judges a drain that keeps `k`, which writes the state twice as well.
 
-**Tests.** `storage/admitted_drain_takes_a_sinks_room`, also with `PERCENT=30`, and `a_drain_is_judged_by_all_that_it_writes`.
+A model tester of the fixes showed that the check went by the `k` of states. From six nodes to five that stays, though history with a `k` of 3 is cut again, and keepers get its fragments on top.
+It now goes by the widest `k` that the nodes hold.
+
+**Tests.** `storage/admitted_drain_takes_a_sinks_room`, also with `PERCENT=30`, `storage/unchecked_drain_costs_a_sink_its_history`, and `a_drain_is_judged_by_all_that_it_writes`.
 
 **Cost.** More drains are refused until a sink has caught up. With the script's state of an eighth of a disk, one is admitted at 10% in use and ends at up to 71%. At 19% it is refused, where it ended at up to 79%.
 
-**Left.** Writes that fill the disks for a sink after the drain has begun make it wait for that sink.
+**Left.** Writes that fill the disks for a sink after the drain has begun make it wait for that sink. The estimate also misses that a keeper gets whole copies in place of its fragments.

@@ -5,9 +5,11 @@ Needs the program of reactors.rs, and root or user namespaces. Usage: SCRIPT PRO
 Default settings, disks of 24 MB, a state of under 3 MB. A sink commits once. Nothing is written after the drain is asked for.
 EVENT=leader: four nodes, 58% in use. The leader is restarted, and the drain is asked for meanwhile. The control waits 5 s.
 EVENT=dead: six nodes, 58% in use. Two are dead, and a third is drained. The control drains none.
+EVENT=evict: four nodes, 33% in use. One dies and is evicted after 3 s, which nothing can refuse. The control kills none.
 EVENT=plain: four nodes, 38% in use, and no fault. The control has 8%. PERCENT=30 has 30%.
 """
 # Also: EVENT=dead
+# Also: EVENT=evict
 # Also: EVENT=leader
 # Also: PERCENT=30
 
@@ -15,14 +17,14 @@ from lib import *
 
 own_mounts()
 EVENT, DISK = os.environ.get("EVENT", "plain"), 24 << 20
-NODES, PERCENT = {"leader": (4, 58), "dead": (6, 58), "plain": (4, 38)}[EVENT]
+NODES, PERCENT = {"leader": (4, 58), "dead": (6, 58), "plain": (4, 38), "evict": (4, 33)}[EVENT]
 PERCENT, WATCH = int(os.environ.get("PERCENT", PERCENT)), int(os.environ.get("WATCH", 45))
 
 
 def test(control: bool) -> "str | None":
     books = Books.graph("book")
     books["sources"].append({"name": "x", "merge": "sum"})
-    c = Cluster(NODES, [], books, prepare=small_disk(DISK))
+    c = Cluster(NODES, ["evict_after_s=3"] if EVENT == "evict" else [], books, prepare=small_disk(DISK))
     percents = lambda: [c.used(i) * 100 // DISK for i in c.members]
     held = c.write("w", 1, [{"source": "x", "value": 1}])["wave"]
     if c.request(0, "POST", "/v1/sinks/billing/commit", {"wave": held})[0] != 200:
@@ -45,6 +47,13 @@ def test(control: bool) -> "str | None":
         c.kill(leader), c.start(leader), sleep(5 if control else 0)
     elif EVENT == "dead":
         c.kill(*others[:2]), sleep(2)
+    elif EVENT == "evict":
+        if not control:
+            c.kill(leaver), c.members.remove(leaver)
+        sleep(int(os.environ.get("WATCH", 7)))
+        log(percents(), c.status(asked).get("problems"))
+        code, answer = c.request(asked, "GET", f"/v1/read?signals=x&wave={held}", timeout=10)
+        return None if code == 200 else f"expected: the sink's wave {held}. Got: {code} {answer}"
     answers = []
 
     def drain() -> None:

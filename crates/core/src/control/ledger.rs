@@ -22,7 +22,7 @@ pub struct Ledger {
     /// Writes are refused for the disks, or for this sink.
     pub is_full: bool,
     pub blocking_sink: Option<String>,
-    /// Whether most disks have little room beside what named sinks are owed.
+    /// Whether most disks have little room beside what named sinks are owed, or soon may.
     pub is_scarce: bool,
 }
 
@@ -89,6 +89,11 @@ impl Leader {
         let crowded = self.disks().filter(|disk| disk.spare() < disk.usable() / SCARCE_PART + coming).count();
         // A new leader has yet to hear of most.
         let unheard = self.peers.up().filter(|&(id, _)| self.retention.disk(id).is_none()).count();
-        self.ledger.is_scarce = crowded + unheard > minority(self.membership.roster.members.len());
+        // A refill can fill the disks between two reports.
+        let refilled = self.peers.up().filter(|(_, peer)| peer.gap.is_some()).count();
+        let is_scarce = (crowded + unheard).max(refilled) > minority(self.membership.roster.members.len());
+        if !std::mem::replace(&mut self.ledger.is_scarce, is_scarce) && is_scarce {
+            self.heartbeats.hasten();
+        }
     }
 }

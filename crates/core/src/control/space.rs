@@ -162,16 +162,20 @@ impl Allowance {
 }
 
 /// Whether a drain ends before what named sinks are owed stops writes and large checkpoints. Nothing that it adds can be
-/// deleted meanwhile, and the old code may stay beside the new.
-fn fits_drain(disk: &DiskReport, state: u64, k: u64, k_after: u64) -> bool {
+/// deleted meanwhile, and the old code may stay beside the new. It takes the `k` of states before and after, and that of
+/// the history if it is cut again.
+fn fits_drain(disk: &DiskReport, state: u64, [k, k_after]: [u64; 2], recut: Option<[u64; 2]>) -> bool {
     let owed = disk.usable() - disk.spare();
     // The state is written as the drain begins, and again as the node leaves. Writes then need room for one more.
     let is_small = state / k_after <= disk.usable() / (4 * SMALL_PART as u64);
     let states = if is_small { 0 } else { state / k + 2 * state / k_after };
-    // The first of those is cut again too, and so are the whole copies that share segments with fragments.
-    let mixed = owed.saturating_sub(disk.coded()).min(disk.coded());
-    let recut = if k_after < k { (disk.coded().saturating_mul(k) + state) / k_after + mixed } else { 0 };
-    let added = states + recut;
+    // The first of those is cut again too. All nodes get the new fragments, but whole copies come again only beside old ones.
+    let whole = owed.saturating_sub(disk.coded());
+    let again = |[old, new]: [u64; 2]| {
+        let whole = if new > 1 { whole } else { whole.min(disk.coded()) };
+        disk.coded().saturating_mul(old).saturating_add(whole + state) / new
+    };
+    let added = recut.map_or(0, again).saturating_add(states);
     added <= disk.usable() / LAST_PARTS[2] as u64
         || owed.saturating_add(added) <= DiskReport::full_of(DiskReport::budget_of(disk.room))
 }
@@ -259,9 +263,8 @@ impl Leader {
         let up = || after.members.iter().map(|member| member.id).filter(|&id| self.peers.is_up(id));
         let (k, minority) = (roster.state_k(|_, _| true), minority(after.members.len()));
         // Before a node leaves, the history is cut for those that are up.
-        let k_up = if is_leaver_up { up().count().saturating_sub(minority).max(1) } else { k };
-        let k_after = after.state_k(|_, _| true).min(k_up);
-        if self.sink_behind_floor().is_none() && (k_after >= k || self.dedup_table.sinks.is_empty()) {
+        let k_up = if is_leaver_up { up().count().saturating_sub(minority).max(1) } else { usize::MAX };
+        if self.dedup_table.sinks.is_empty() {
             return Ok(());
         }
         let disks = || up().filter_map(|id| self.retention.disk(id));
@@ -269,7 +272,11 @@ impl Leader {
             return Err(Refusal::Unavailable("the leader has yet to hear how full the disks are".into()));
         }
         let state = self.space().state as u64;
-        let lacks_room = |disk: &DiskReport| !fits_drain(disk, state, k as u64, k_after.min(k) as u64);
+        let state_ks = [k, after.state_k(|_, _| true).min(k_up)].map(|k| k as u64);
+        let widest = up().filter_map(|id| self.peers.get(id)).map(|peer| peer.widest_k).fold(1, usize::max);
+        let k_max = after.k_max().min(k_up);
+        let recut = (widest > k_max).then(|| [widest, roster.code_k(|_, _| true).min(k_max)].map(|k| k as u64));
+        let lacks_room = |disk: &DiskReport| !fits_drain(disk, state, state_ks, recut);
         match self.sink_behind_floor().filter(|_| disks().filter(lacks_room).count() > minority) {
             Some(sink) => Err(Refusal::SinkBehind(sink.clone())),
             None => Ok(()),
@@ -313,12 +320,14 @@ mod tests {
         let disk = |spare_part, coded_part| DiskReport { room: 24 << 20, spare_part, coded_part, ..Default::default() };
         // As measured with four nodes: the first two stalled, and the third ended with writes refused.
         for (spare, coded) in [(152, 68), (173, 49), (201, 33)] {
-            assert!(!fits_drain(&disk(spare, coded), 2_900_000, 2, 1));
+            assert!(!fits_drain(&disk(spare, coded), 2_900_000, [2, 1], Some([2, 1])));
         }
-        assert!(fits_drain(&disk(233, 12), 2_000_000, 2, 1));
+        assert!(fits_drain(&disk(233, 12), 2_000_000, [2, 1], Some([2, 1])));
+        // A keeper of whole copies gets its fragments of a new code on top.
+        assert!(!fits_drain(&disk(70, 0), 1000, [2, 2], Some([3, 2])) && fits_drain(&disk(70, 0), 1000, [3, 2], None));
         // Whole copies are not cut again, but a large state is written again whatever the code.
-        assert!(fits_drain(&disk(115, 0), 1000, 2, 1) && fits_drain(&disk(50, 0), 1000, 1, 1));
-        assert!(!fits_drain(&disk(115, 0), 2_900_000, 1, 1));
+        assert!(fits_drain(&disk(115, 0), 1000, [2, 1], Some([2, 1])) && fits_drain(&disk(50, 0), 1000, [1, 1], None));
+        assert!(!fits_drain(&disk(115, 0), 2_900_000, [1, 1], None));
     }
 
     #[test]

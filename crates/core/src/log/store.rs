@@ -70,7 +70,7 @@ pub struct Store {
     first_vote: Option<RosterVersion>,
     history_k: Option<usize>,
     offset: u64,
-    /// Segments were replaced since the last one began.
+    /// Since the last segment began, some were replaced, or named sinks have come to need more.
     owes_summary: bool,
     /// The largest useful `k`, the floor and the segment when it last looked for outdated segments.
     reviewed: (usize, Wave, u64),

@@ -82,10 +82,11 @@ impl Budget {
     }
 
     /// The waves that may go for lack of room. Such a lack may pass, and may strike all nodes at once.
-    fn expendable_through(&self, cx: &Context) -> Wave {
+    fn expendable_through(&self, cx: &Context, remembered: Option<Wave>) -> Wave {
         let is_recent = |since_us: Micros| cx.since(since_us) < LASTING_US;
-        // A node that cannot write its promise may never hear what is owed.
-        let Owed { after, is_scarce } = self.owed.unwrap_or(Owed { after: 0, is_scarce: !self.is_full });
+        // A node that cannot write its promise may never hear what is owed, so it goes by what its disk says.
+        let after = if self.is_full { remembered.unwrap_or(Wave::MAX) } else { 0 };
+        let Owed { after, is_scarce } = self.owed.unwrap_or(Owed { after, is_scarce: true });
         let is_spared = cx.settings.history_disk_bytes.is_none()
             && (is_scarce || self.shrunk_us.is_some_and(is_recent))
             && self.dropped.0 <= after
@@ -172,7 +173,7 @@ impl Store {
         // No history is to go for segments that are about to be replaced.
         let passing = self.given_up_bytes() + swept;
         self.review_owed(cx, owed.map(|owed| Owed { after: owed.after.max(kept), ..owed }));
-        let expendable = self.budget.expendable_through(cx);
+        let expendable = self.expendable_through(cx);
         while self.state.index.bytes() > limit && self.drop_segment(cx, expendable, limit).is_some() {}
         if self.budget.dropped.0 > kept && !std::mem::replace(&mut self.budget.has_warned, true) {
             cx.warn(
@@ -197,8 +198,16 @@ impl Store {
         }
     }
 
+    fn expendable_through(&self, cx: &Context) -> Wave {
+        self.budget.expendable_through(cx, self.state.owed_after)
+    }
+
     fn review_owed(&mut self, cx: &Context, owed: Option<Owed>) {
         self.budget.owed = owed;
+        if let Some(Owed { after, .. }) = owed {
+            // A summary that names too early a wave only keeps more.
+            self.owes_summary |= after < self.state.owed_after.replace(after).unwrap_or(Wave::MAX);
+        }
         let bytes = self.state.index.bytes_after(self.budget.owed_after());
         let is_near = |room: u64| bytes + room / PRESSED_PART > DiskReport::usable_of(room);
         let is_pressed = self.budget.refused_bytes > 0 || self.budget.room.is_some_and(is_near);
@@ -217,7 +226,7 @@ impl Store {
         let fits = |kept: u64| kept + bytes <= DiskReport::usable_of(room);
         while !fits(self.state.index.bytes())
             && fits(self.state.index.bytes_after(self.synced.floor))
-            && self.drop_segment(cx, self.budget.expendable_through(cx), self.budget.limit_for_sinks(cx)).is_some()
+            && self.drop_segment(cx, self.expendable_through(cx), self.budget.limit_for_sinks(cx)).is_some()
         {
         }
         self.budget.refused_bytes = if self.has_room_for(bytes) { 0 } else { bytes };
@@ -268,6 +277,13 @@ impl Store {
             self.budget.wanted_checkpoint = self.synced.checkpoint + 1;
         }
         has_room
+    }
+
+    /// Whether so much more old history fits the budget beside what must stay for named sinks.
+    pub(super) fn fits_beside_owed(&self, cx: &Context, bytes: usize) -> bool {
+        let expendable = self.expendable_through(cx);
+        expendable >= self.state.floor
+            || self.state.index.bytes_after(expendable) + bytes as u64 <= self.budget.limit_for_sinks(cx)
     }
 
     /// A lack of room may pass, and may strike all nodes at once. So history is the last thing to go.

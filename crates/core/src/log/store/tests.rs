@@ -329,6 +329,26 @@ fn a_node_that_starts_on_a_full_disk_makes_room() {
 }
 
 #[test]
+fn a_node_that_starts_on_a_full_disk_keeps_what_is_owed_until_that_lasts() {
+    for (after, is_kept) in [(0, true), (2500, false)] {
+        let mut machine = Machine::with_history();
+        let (mut cx, mut store) = machine.start(2);
+        for (wave, after) in [(5001, Wave::MAX), (5002, after)] {
+            store.trim(&mut cx, Marks { owed: Some(Owed { after, is_scarce: false }), ..Marks::default() });
+            machine.write(&mut cx, &mut store, wave);
+        }
+        machine.room = Some(machine.bytes());
+        let (mut cx, mut store) = machine.start(3);
+        store.promise(Term::default().next(1));
+        machine.pass(&mut cx, &mut store, 9 * SECOND);
+        assert!(store.disk_report(&cx).dropped_through <= after);
+        assert_eq!(store.synced.promised != store.promised(), is_kept);
+        machine.pass(&mut cx, &mut store, 3 * SECOND);
+        assert!(store.synced.promised == store.promised());
+    }
+}
+
+#[test]
 fn owed_history_goes_only_if_others_have_it_or_the_lack_of_room_lasts() {
     for (is_scarce, has_shrunk, is_kept) in [(true, false, true), (false, true, true), (false, false, false)] {
         let mut machine = Machine::with_history();
@@ -358,6 +378,25 @@ fn fetches_of_blobs_do_not_keep_a_scrub_from_ending() {
         machine.pass(&mut cx, &mut store, 1);
     }
     assert!(store.is_scrubbed());
+}
+
+#[test]
+fn a_refill_does_not_take_the_room_of_what_is_owed() {
+    let mut machine = Machine::with_history();
+    let (all, owed) = (machine.bytes(), Some(Owed { after: 0, is_scarce: true }));
+    machine.room = Some(all / 4 * 5);
+    let (mut cx, mut store) = machine.start(2);
+    machine.write(&mut cx, &mut store, 5001);
+    for tick in 0..30 * SECOND {
+        cx.now.mono_us += TICK_US;
+        store.trim(&mut cx, Marks { owed, ..Marks::default() });
+        machine.serve(&mut cx, &mut store);
+        let old = (1..=50).map(|wave| fragment(50 * (tick % 90) + wave)).collect();
+        store.accept_refill(&cx, old, vec![], (Term::default(), tick));
+        machine.serve(&mut cx, &mut store);
+    }
+    assert!(machine.bytes() > all && store.has_room(&cx));
+    assert_eq!(store.disk_report(&cx).dropped_through, 0);
 }
 
 #[test]

@@ -62,7 +62,10 @@ impl Store {
         let Some((first, last)) = fragments.first().zip(fragments.last()).map(|(a, b)| (a.wave, b.wave)) else {
             return;
         };
-        if self.queue_bytes + self.refills.bytes > QUEUE_BYTES_MAX || !self.admits_refill(cx) {
+        let payloads = fragments.iter().map(|it| &it.bytes).chain(blob_fragments.iter().map(|it| &it.bytes));
+        let (bytes, queued) = (payloads.map(Bytes::len).sum::<usize>(), self.queue_bytes + self.refills.bytes);
+        let unsynced = queued + self.appending.as_ref().map_or(0, |append| append.at.len as usize);
+        if queued > QUEUE_BYTES_MAX || !self.fits_beside_owed(cx, unsynced + bytes) || !self.admits_refill(cx) {
             return;
         }
         self.queued_acks.push(ack);
@@ -71,8 +74,7 @@ impl Store {
         let awaits_more = !is_repeated && self.gap(last).is_some_and(|(next, _)| next == last + 1);
         self.refills.due_us = if awaits_more { cx.mono_us() + BEHIND.base_us } else { 0 };
         if !is_repeated {
-            let payloads = fragments.iter().map(|it| &it.bytes).chain(blob_fragments.iter().map(|it| &it.bytes));
-            self.refills.bytes += payloads.map(Bytes::len).sum::<usize>();
+            self.refills.bytes += bytes;
             self.refills.fragments.extend(fragments);
             self.refills.blob_fragments.extend(blob_fragments);
         }
