@@ -227,8 +227,7 @@ impl Store {
         while !fits(self.state.index.bytes())
             && fits(self.state.index.bytes_after(self.synced.floor))
             && self.drop_segment(cx, self.expendable_through(cx), self.budget.limit_for_sinks(cx)).is_some()
-        {
-        }
+        {}
         self.budget.refused_bytes = if self.has_room_for(bytes) { 0 } else { bytes };
         if self.budget.refused_bytes > 0 {
             (self.budget.headroom, self.budget.is_full) = (self.budget.headroom + bytes, true);
