@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 use wavefront::local::{Launch, LocalCluster};
@@ -446,6 +447,57 @@ fn an_export_within_another_is_refused_but_not_one_that_only_has_rows_alike() {
     site.save("till", String::from_iter(fewer)).ok("import till");
 }
 
+/// Events of `tx/17`, each with its value and its milliseconds into 2021.
+fn events(rows: impl IntoIterator<Item = (u64, u64)>) -> String {
+    let row = |(value, ms): (u64, u64)| format!("tx/17,{value},{}\n", 1_609_459_200_000 + ms);
+    rows.into_iter().map(row).fold("source,value,time\n".into(), |file, row| file + &row)
+}
+
+#[test]
+fn a_stretch_is_refused_however_brief_and_wherever_it_is_cut() {
+    let site = Site::of(json!({"sources": [{"name": "tx/17", "merge": "sum"}]}), 1, &[]);
+    for (case, (apart_ms, together)) in (0..).zip([(1, 1), (100, 1), (100, 3), (900_000, 1), (900_000, 3)]) {
+        let mut rows = Vec::from_iter((0..1200).map(|row| (row, (case << 31) + row / together * apart_ms)));
+        site.save(&format!("all{case}"), events(rows.clone())).ok(&format!("import all{case}"));
+        // Another export may list the rows of one moment in another order.
+        rows.chunks_mut(together as usize).for_each(<[_]>::reverse);
+        for part in [301..800, 1000..1040, 4..1195] {
+            site.save("part", events(rows[part].to_vec())).fails("import part", "lie within those of a file");
+        }
+    }
+}
+
+/// Look-ups, batches, and the messages that carried those.
+fn requests_of(site: &Site, arguments: &str) -> [u64; 3] {
+    let counts = || {
+        let metrics = String::from_utf8(site.cluster.node(0).download("/metrics")).unwrap();
+        ["refusals_total", "batches_acknowledged_total", "write_duration_seconds_count"].map(|name| {
+            let lines = metrics.lines().filter(|line| line.starts_with(&format!("wavefront_{name}")));
+            lines.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum::<u64>()
+        })
+    };
+    let before = counts();
+    site.shell.ok(arguments);
+    let after = counts();
+    [0, 1, 2].map(|at| after[at] - before[at])
+}
+
+#[test]
+fn a_played_time_takes_one_round_trip() {
+    let site = Site::start(1);
+    site.save("a.csv", events((0..300).map(|row| (row, row * 60_000))));
+    let [_, _, messages] = requests_of(&site, "import a.csv --play");
+    assert!((300..400).contains(&messages), "{messages}");
+}
+
+#[test]
+fn a_file_of_events_leaves_its_marks_once_and_together() {
+    let site = Site::of(json!({"sources": [{"name": "tx/17", "merge": "sum"}]}), 1, &[]);
+    site.save("a.csv", events((0..200).map(|row| (1, row * 400_000))));
+    let counts @ [look_ups, batches, messages] = requests_of(&site, "import a.csv");
+    assert!(look_ups < 150 && (200..240).contains(&batches) && messages < 25, "{counts:?}");
+}
+
 #[test]
 fn a_correction_within_a_file_stands_until_that_file_takes_it_back() {
     let site = Site::start(1);
@@ -633,24 +685,49 @@ fn race(mut site: Site) {
     site.assert_counted(rows);
 }
 
+/// The file `token` may write `tx/*`. Without it, a command is an admin's.
+fn with_a_token(dir: &Path) -> (LocalCluster, Shell) {
+    let graph = Some(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/readings.json").into());
+    let cluster = LocalCluster::start(Launch { graph, tls: true, ..Launch::new(WAVEFRONT, dir, 1) }).unwrap();
+    let shell = Shell(dir.into());
+    let mut keys = Command::new(WAVEFRONT);
+    let token = keys.current_dir(dir).args(["keys", "token", "keys", "gateway", "--write", "tx/*"]).output().unwrap();
+    std::fs::write(dir.join("token"), token.stdout).unwrap();
+    std::fs::write(dir.join("empty.csv"), numbered(0..0)).unwrap();
+    let import = || shell.command("import empty.csv --token-file token").output().unwrap().status.success();
+    eventually("the node to take up the token", || import().then_some(()));
+    (cluster, shell)
+}
+
 #[test]
 fn a_token_that_writes_only_some_sources_can_import_them() {
     let dir = tempfile::tempdir().unwrap();
-    let graph = Some(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/readings.json").into());
-    let _cluster = LocalCluster::start(Launch { graph, tls: true, ..Launch::new(WAVEFRONT, dir.path(), 1) }).unwrap();
-    let shell = Shell(dir.path().into());
-    let mut keys = Command::new(WAVEFRONT);
-    let token = keys.current_dir(&dir).args(["keys", "token", "keys", "gateway", "--write", "tx/*"]).output().unwrap();
-    for (name, content) in [("token", token.stdout), ("a.csv", numbered(1..=3).into()), ("b.csv", SAMPLE.into())] {
+    let (_cluster, shell) = with_a_token(dir.path());
+    for (name, content) in [("a.csv", numbered(1..=3)), ("b.csv", SAMPLE.into())] {
         std::fs::write(dir.path().join(name), content).unwrap();
     }
-    let import = || shell.command("import a.csv --token-file token").output().unwrap().status.success();
-    eventually("the node to take up the token", || import().then_some(()));
+    shell.ok("import a.csv --token-file token");
     assert!(shell.ok("import a.csv --token-file token").contains("3 were imported before"));
     // An admin is another holder.
     shell.fails("import a.csv", "another holder's token");
     shell.fails("import b.csv --token-file token", "line 5: the graph has no source \"frequency\"");
     assert!(shell.ok("read energy").ends_with("\tenergy\t6\n"));
+}
+
+#[test]
+fn another_holders_older_copy_of_a_reading_that_returned_undoes_no_correction() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_cluster, shell) = with_a_token(dir.path());
+    let import = |values: &[u64], flags: &str| {
+        std::fs::write(dir.path().join("a.csv"), events(values.iter().map(|&value| (value, 0)))).unwrap();
+        shell.ok(&format!("import a.csv{flags}"));
+        shell.ok("read energy").trim().rsplit('\t').next().unwrap().parse::<u64>().unwrap()
+    };
+    assert_eq!(import(&[5, 7, 5, 7], ""), 7);
+    std::fs::write(dir.path().join("b.csv"), events([(5, 0), (7, 0), (5, 0)])).unwrap();
+    shell.ok("import b.csv --token-file token");
+    assert!(shell.ok("read energy").ends_with("\t7\n"));
+    assert_eq!(import(&[5, 7, 5, 7, 5], " --token-file token"), 5);
 }
 
 #[test]

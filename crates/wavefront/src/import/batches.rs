@@ -4,14 +4,17 @@
 //! once ended, a later run therefore finds the shorter batch by halving its own, or else within that time.
 //!
 //! A writer that is long unused keeps only its last receipt. So each batch leaves a mark of its rows before the next is sent.
+//! If they are played, it goes just ahead of the next, so that each time takes one round trip.
 
 use super::Import;
 use super::marks::{count, count_past, hash, is_left, row_hash};
 use anyhow::{Result, bail};
+use futures_util::future::{join, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use std::cell::RefCell;
 use std::ops::{Range, RangeInclusive};
 use std::pin::pin;
-use wavefront_client::Error;
+use wavefront_client::{Batch, Error, Pending};
 use wavefront_client::logic::BATCHES_IN_FLIGHT_MAX;
 use wavefront_core::Refusal;
 
@@ -30,11 +33,17 @@ pub struct Saved {
 pub struct Batches<'a> {
     import: &'a Import<'a>,
     writer: String,
+    /// The marks that are on their way.
+    marks: RefCell<Vec<Pending>>,
 }
 
 impl<'a> Batches<'a> {
     pub fn of(import: &'a Import<'a>, series: &str, number: u64) -> Self {
-        Self { import, writer: import.writer(&format!("{series}{number}")) }
+        Self { import, writer: import.writer(&format!("{series}{number}")), marks: RefCell::default() }
+    }
+
+    pub async fn await_marks(&self) -> Result<(), Error> {
+        try_join_all(self.marks.take()).await.map(drop)
     }
 
     pub async fn count(&self) -> Result<u64, Error> {
@@ -66,6 +75,9 @@ impl<'a> Batches<'a> {
     /// Returns the batch of this number, which begins at `start`, unless it holds other rows.
     pub async fn save(&self, seq: u64, is_taken: bool, start: usize) -> Result<Option<Saved>> {
         let (client, sizes) = (self.import.client, self.sizes(start, self.import.is_played));
+        if !self.import.is_played {
+            self.await_marks().await?;
+        }
         let of_one_time = self.of_one_time(start).unwrap_or(0);
         let is_last_time = start + of_one_time == self.import.sheet.updates.len();
         if !is_taken && self.import.is_played && is_last_time && of_one_time >= SIZE_STEP {
@@ -120,11 +132,12 @@ impl<'a> Batches<'a> {
             _ => Ok(None),
         };
         let batch = self.import.batch(rows.clone());
-        match client.named_writer(&self.writer, seq).write(batch).await {
+        let (marked, outcome) = join(self.await_marks(), client.named_writer(&self.writer, seq).write(batch)).await;
+        match marked.and(outcome) {
             Ok(receipt) => {
-                count_past(client, &mark(), 0).await?;
-                if seq == 1 {
-                    count_past(client, &self.mark(1, "marked"), 0).await?;
+                for mark in [mark()].into_iter().chain((seq == 1).then(|| self.mark(1, "marked"))) {
+                    let pending = client.named_writer(&mark, 1).send(Batch::new()).await?;
+                    self.marks.borrow_mut().push(pending);
                 }
                 Ok(Some(Saved { rows, waves: receipt.wave..=receipt.wave }))
             }

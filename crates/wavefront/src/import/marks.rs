@@ -16,6 +16,14 @@ use wavefront_graph::Update;
 use wavefront_node::SHARED_MARK;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
+/// All that a file leaves while others wait for their turn.
+const MARKS_IN_FLIGHT_MAX: usize = 512;
+
+/// The name of a mark that is shared by all who may write this source, unless it would be too long.
+pub fn shared(mark: &str, source: &str) -> Option<String> {
+    Some(format!("{SHARED_MARK}{mark}/{source}")).filter(|name| name.len() <= WRITER_NAME_BYTES_MAX)
+}
+
 /// The name of a writer that only the import of this name uses.
 pub fn writer_of(name: &str, part: &str) -> String {
     format!("import/{:032x}/{part}", xxh3_128(name.to_lowercase().as_bytes()))
@@ -56,9 +64,10 @@ pub async fn missing(client: &Client, marks: Vec<String>) -> Result<Vec<String>,
         .await
 }
 
+/// In any order. One that is left already stays as it is.
 pub async fn leave_all(client: &Client, marks: Vec<String>) -> Result<(), Error> {
     let leave = async |mark: String| count_past(client, &mark, 0).await.map(drop);
-    stream::iter(marks).map(leave).buffered(BATCHES_IN_FLIGHT_MAX).try_collect().await
+    stream::iter(marks).map(leave).buffered(MARKS_IN_FLIGHT_MAX).try_collect().await
 }
 
 /// Has a writer of empty batches remember this moment.
@@ -101,14 +110,14 @@ impl<'a> Marks<'a> {
 
     /// Or else tells why the file seems to be imported already, and what to do about it. The rows from `start` on are new to it.
     pub async fn leave_unless_alike(&self, start: usize) -> Result<Option<String>> {
-        // Looked up before the turn, for which others wait.
-        let periods = Periods(self.import).missing().await?;
+        // Worked out before the turn, for which others wait.
+        let periods = Periods::of(self.import.sheet);
         if self.import.is_all_new {
             return self.leave(&periods).await.map(|()| None);
         }
         loop {
             let turn = Turn::take(self.import.client).await?;
-            let likeness = turn.holding(self.likeness(start)).await?;
+            let likeness = turn.holding(self.likeness(start, &periods)).await?;
             if likeness.is_none() && turn.is_held().await? {
                 turn.holding(self.leave(&periods)).await?;
             }
@@ -118,7 +127,7 @@ impl<'a> Marks<'a> {
         }
     }
 
-    async fn likeness(&self, start: usize) -> Result<Option<String>> {
+    async fn likeness(&self, start: usize, periods: &Periods) -> Result<Option<String>> {
         let Import { client, sheet, .. } = *self.import;
         // Files without times often begin alike, so that alone does not outweigh the user's word.
         let is_first_row_telling = !self.import.is_name_given || self.import.sheet.updates[0].at_ms.is_some();
@@ -146,7 +155,7 @@ impl<'a> Marks<'a> {
         if overlap.is_none()
             && start == 0
             && !is_left(client, &self.import.writer(&self.marks[1].0)).await?
-            && Periods(self.import).lie_within_another().await?
+            && periods.lie_within_another(client).await?
         {
             return Ok(Some(
                 "its rows lie within those of a file of another name, so nothing was imported now.\n\
@@ -173,19 +182,13 @@ impl<'a> Marks<'a> {
     fn shared(&self) -> Option<String> {
         let sheet = self.import.sheet;
         let source = sheet.updates.iter().map(|update| sheet.source_of(update)).min()?;
-        Some(format!("{SHARED_MARK}{}/{source}", self.marks[0].0)).filter(|name| name.len() <= WRITER_NAME_BYTES_MAX)
+        shared(&self.marks[0].0, source)
     }
 
     /// Comes before any row is saved. Each mark has a twin of this import's own, which shows that it is no stranger's.
-    async fn leave(&self, periods: &[String]) -> Result<()> {
-        for (mark, _) in &self.marks {
-            for writer in [self.import.writer(mark), format!("import/{mark}")] {
-                count_past(self.import.client, &writer, 0).await?;
-            }
-        }
-        if let Some(shared) = self.shared() {
-            count_past(self.import.client, &shared, 0).await?;
-        }
-        Ok(Overlaps(self.import).leave(periods.to_vec()).await?)
+    async fn leave(&self, periods: &Periods) -> Result<()> {
+        let twins = self.marks.iter().map(|(mark, _)| self.import.writer(mark));
+        let marks = self.marks.iter().map(|(mark, _)| format!("import/{mark}")).chain(self.shared());
+        Ok(Overlaps(self.import).leave(twins.collect(), marks.chain(periods.marks()).collect()).await?)
     }
 }

@@ -89,7 +89,7 @@ impl Import<'_> {
         tell_returns(self).await?;
         let Some(editions) = &mut editions else {
             let mut tally = self.send_unchanged(&mut progress).await?;
-            Overlaps(self).confirm(check.first_unanswered_row(&tally.batches)).await?;
+            Overlaps(self).confirm(check.first_unanswered_row(&tally.batches), tally.new > 0).await?;
             let mut findings = check.findings(&tally.batches).await?;
             // No run sends them again, so they would fail each.
             findings.drop_told();
@@ -175,10 +175,12 @@ impl Import<'_> {
             let known = batches.recognise(taken, tally.batches.last()).await;
             let first_unknown = known.len() as u64 + 1;
             known.into_iter().for_each(|batch| tally.add(batch, false));
+            batches.await_marks().await?;
             for seq in first_unknown..=BATCHES_PER_WRITER {
                 let start = tally.rows();
                 progress(start);
                 if start == all {
+                    batches.await_marks().await?;
                     ensure!(
                         seq > taken || are_readings,
                         "more rows were imported as {:?} than the file has, and removing a row does not take it back.\n\
@@ -211,6 +213,7 @@ impl Import<'_> {
                     None => return Ok(Outcome::Changed(start..all.min(start + BATCH_ROWS_MAX))),
                 }
             }
+            batches.await_marks().await?;
         }
         unreachable!("the rows end before the numbers do")
     }

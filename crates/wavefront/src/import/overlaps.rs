@@ -3,7 +3,7 @@
 //! Such a row leaves a mark. So do the ever shorter spans of time around it, which lead a search there.
 
 use super::Import;
-use super::marks::{count_past, hash, is_left, leave_all, missing, row_hash};
+use super::marks::{hash, is_left, leave_all, missing, row_hash};
 use super::periods::Periods;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use std::collections::BTreeMap;
@@ -44,23 +44,23 @@ impl Overlaps<'_> {
         Ok(rows)
     }
 
-    /// As with other marks, a twin shows that the row is this import's own.
-    pub async fn leave(&self, periods: Vec<String>) -> Result<(), Error> {
+    /// Leaves its marks together with these. As with those, a twin comes first and shows that the row is this import's own.
+    pub async fn leave(&self, mut twins: Vec<String>, mut marks: Vec<String>) -> Result<(), Error> {
         for row in self.edges() {
-            count_past(self.0.client, &self.0.writer(&self.mark(row, None)), 0).await?;
-            for bits in SPAN_BITS {
-                count_past(self.0.client, &format!("import/{}", self.mark(row, bits)), 0).await?;
-            }
+            twins.push(self.0.writer(&self.mark(row, None)));
+            marks.extend(SPAN_BITS.map(|bits| format!("import/{}", self.mark(row, bits))));
         }
-        leave_all(self.0.client, periods).await
+        leave_all(self.0.client, twins).await?;
+        leave_all(self.0.client, marks).await
     }
 
     /// Comes once all rows are saved, by whichever run or release. From `start` on, a run that was killed may have had its end.
-    pub async fn confirm(&self, start: usize) -> Result<(), Error> {
+    /// A run that has new rows has left the other marks before them.
+    pub async fn confirm(&self, start: usize, has_new_rows: bool) -> Result<(), Error> {
         let edges = self.marked(start, true).await?.into_iter().chain(self.edges());
         let missing = missing(self.0.client, edges.map(|row| self.saved_mark(row)).collect()).await?;
-        if !missing.is_empty() {
-            self.leave(Periods(self.0).missing().await?).await?;
+        if !missing.is_empty() && !has_new_rows {
+            self.leave(Vec::new(), Periods::of(self.0.sheet).marks()).await?;
         }
         leave_all(self.0.client, missing).await
     }

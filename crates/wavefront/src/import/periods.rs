@@ -1,85 +1,103 @@
 //! Notices that a file's dated rows without identity lie within those of another file, and so have neither of its ends.
 //!
 //! An import marks what each period between its first and its last holds. One period that is alike may be chance, as with
-//! two tills, so a file lies within another only if all of its inner periods are marked. If each of the other's has
-//! one row, no end of a stretch can cut a period, so the first and the last must be marked too.
+//! two tills, so a file lies within another only if all of its inner periods are marked. A stretch also has the rows just
+//! before and after each of those, so a mark holds them too, unless rows of one moment leave in doubt which they are.
 
-use super::Import;
-use super::marks::{is_left, missing, row_hash};
-use std::collections::BTreeMap;
-use wavefront_client::Error;
+use super::Sheet;
+use super::marks::{hash, missing, row_hash};
+use wavefront_client::{Client, Error};
 
 /// An import takes the shortest length that gives it no more. So marks are few, and a file that is much shorter goes unnoticed.
 const PERIODS_MAX: usize = 256;
-/// Each length doubles the one before, so one is an hour. Changing these would lose the marks.
-const SHORTEST_MS: u64 = 3_600_000 >> 7;
-const LENGTHS: u32 = 24;
+/// The shortest length is an hour that is halved so often, which is under a millisecond. Each is twice the one before.
+/// Changing these would lose the marks.
+const HALVINGS: u32 = 22;
+const HOUR_MS: u128 = 3_600_000;
+const LENGTHS: usize = 39;
 /// Fewer rows that are alike may be chance too.
 const ALIKE_MIN: usize = 3;
 
-pub struct Periods<'a>(pub &'a Import<'a>);
+/// The periods that have rows, for each length that groups those differently and gives some inner ones. The shortest is first.
+pub struct Periods(Vec<Vec<Period>>);
 
-/// By the number of each period that has rows: the sum of their hashes, and how many they are.
-type Contents = BTreeMap<u64, (u64, usize)>;
+#[derive(Clone, Copy)]
+struct Period {
+    number: u64,
+    rows: usize,
+    /// Of its rows' hashes.
+    sum: u64,
+    /// The hashes of its first and its last row, unless another is of the same moment.
+    first: Option<u64>,
+    last: Option<u64>,
+}
 
-impl Periods<'_> {
-    /// The marks that this file has yet to leave.
-    pub async fn missing(&self) -> Result<Vec<String>, Error> {
-        let marks = self.of_each_length().next().map(|periods| single(&periods).unwrap_or_else(|| inner(&periods)));
-        missing(self.0.client, marks.unwrap_or_default()).await
+impl Periods {
+    pub fn of(sheet: &Sheet) -> Self {
+        let mut periods = Vec::from_iter(sheet.events(0).map(|row| &sheet.updates[row]).map(|update| {
+            let number = ((u128::from(update.at_ms.unwrap_or(0)) << HALVINGS) / HOUR_MS) as u64;
+            let sum = row_hash(sheet, update);
+            Period { number, rows: 1, sum, first: Some(sum), last: Some(sum) }
+        }));
+        periods.sort_unstable_by_key(|period| period.number);
+        let mut lengths = Vec::new();
+        for length in 0..LENGTHS {
+            periods.dedup_by(|next, period| {
+                let is_same = next.number >> length == period.number >> length;
+                if is_same {
+                    (period.rows, period.sum) = (period.rows + next.rows, period.sum.wrapping_add(next.sum));
+                    (period.first, period.last) = if length == 0 { (None, None) } else { (period.first, next.last) };
+                }
+                is_same
+            });
+            if (3..=PERIODS_MAX).contains(&periods.len()) && lengths.last().map(Vec::len) != Some(periods.len()) {
+                lengths.push(periods.clone());
+            }
+        }
+        Self(lengths)
     }
 
-    pub async fn lie_within_another(&self) -> Result<bool, Error> {
-        let client = self.0.client;
-        for periods in self.of_each_length() {
-            if let Some(marks) = single(&periods)
-                && is_left(client, &marks[1]).await?
-                && missing(client, marks).await?.is_empty()
-            {
-                return Ok(true);
-            }
-            if !is_left(client, &periods[1].0).await? || !missing(client, inner(&periods)).await?.is_empty() {
+    /// Those that this file leaves.
+    pub fn marks(&self) -> Vec<String> {
+        self.0.first().map(|it| with_neighbours(it).unwrap_or_else(|| alone(inner(it)))).unwrap_or_default()
+    }
+
+    pub async fn lie_within_another(&self, client: &Client) -> Result<bool, Error> {
+        let ways = self.0.iter().flat_map(|it| [with_neighbours(it).map(|marks| (marks, None)), Some((alone(inner(it)), Some(it)))]);
+        let ways = Vec::from_iter(ways.flatten());
+        let unmarked = missing(client, ways.iter().map(|(marks, _)| marks[0].clone()).collect()).await?;
+        for (marks, periods) in ways {
+            if unmarked.contains(&marks[0]) || !missing(client, marks).await?.is_empty() {
                 continue;
             }
-            let outer = [0, periods.len() - 1].map(|at| periods[at].0.clone());
-            let others = missing(client, outer.into()).await?;
-            if periods.iter().filter(|(mark, _)| !others.contains(mark)).map(|(_, rows)| rows).sum::<usize>()
-                >= ALIKE_MIN
-            {
+            let Some(periods) = periods else { return Ok(true) };
+            let others = missing(client, alone(&[periods[0], periods[periods.len() - 1]])).await?;
+            let alike = periods.iter().filter(|period| !others.contains(&period.mark()));
+            if alike.map(|period| period.rows).sum::<usize>() >= ALIKE_MIN {
                 return Ok(true);
             }
         }
         Ok(false)
     }
+}
 
-    /// The periods' marks with their counts of rows, from the shortest length that will do, while some are inner ones.
-    fn of_each_length(&self) -> impl Iterator<Item = Vec<(String, usize)>> {
-        let sheet = self.0.sheet;
-        let events = sheet.events(0).map(|row| &sheet.updates[row]);
-        let shortest = joined(events.map(|it| (it.at_ms.unwrap_or(0) / SHORTEST_MS, (row_hash(sheet, it), 1))));
-        let doubled = |shorter: &Contents| Some(joined(shorter.iter().map(|(number, content)| (number / 2, *content))));
-        let lengths = (0..LENGTHS).zip(std::iter::successors(Some(shortest), doubled));
-        lengths.filter(|(_, periods)| (3..=PERIODS_MAX).contains(&periods.len())).map(|(length, periods)| {
-            periods.values().map(|&(sum, rows)| (format!("import/period-{length}-{sum:016x}"), rows)).collect()
-        })
+impl Period {
+    fn mark(&self) -> String {
+        format!("import/period-{:016x}", self.sum)
     }
 }
 
-fn joined(parts: impl Iterator<Item = (u64, (u64, usize))>) -> Contents {
-    let mut periods = Contents::new();
-    for (number, (hash, rows)) in parts {
-        let period = periods.entry(number).or_default();
-        *period = (period.0.wrapping_add(hash), period.1 + rows);
-    }
-    periods
+fn alone(periods: &[Period]) -> Vec<String> {
+    periods.iter().map(Period::mark).collect()
 }
 
-/// Marks of another kind for all periods, if each has one row.
-fn single(periods: &[(String, usize)]) -> Option<Vec<String>> {
-    periods.iter().map(|(mark, rows)| (*rows == 1).then(|| format!("{mark}-single"))).collect()
+/// Marks of the inner periods. If a file has them, so has each of its stretches.
+fn with_neighbours(periods: &[Period]) -> Option<Vec<String>> {
+    let mark = |it: &[Period]| Some(format!("import/period-{}", hash(&(it[0].last?, it[1].sum, it[2].first?))));
+    periods.windows(3).map(mark).collect()
 }
 
 /// The first and the last may have more rows in another file.
-fn inner(periods: &[(String, usize)]) -> Vec<String> {
-    periods[1..periods.len() - 1].iter().map(|(mark, _)| mark.clone()).collect()
+fn inner(periods: &[Period]) -> &[Period] {
+    &periods[1..periods.len() - 1]
 }

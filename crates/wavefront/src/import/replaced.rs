@@ -1,7 +1,7 @@
 //! Tells the sources which values a file has corrected in itself. Those rows are not sent, and an older copy would bring them back.
 
 use super::Import;
-use super::marks::{claim, count, count_past, hash, is_left, leave_all, missing, row_hash};
+use super::marks::{claim, count, count_past, hash, is_left, leave_all, missing, row_hash, shared};
 use std::collections::HashSet;
 use wavefront_client::{Batch, Error};
 use wavefront_graph::{Provenance, Update, Value};
@@ -23,10 +23,13 @@ pub async fn tell_replaced(import: &Import<'_>, is_final: bool) -> Result<(), Er
 }
 
 /// Comes before any row. A file with 5, 7, 5 may take back another's 7, unless it is an older copy of one with 5, 7, 5, 7.
-/// So each return leaves a mark, and only the first file that has it may.
+/// So each return leaves a mark, and only the first file that has it may, whoever imports it.
 pub async fn tell_returns(import: &Import<'_>) -> Result<(), Error> {
     let Import { client, sheet, .. } = *import;
-    let marks = Vec::from_iter(sheet.returns.iter().map(|it| format!("import/return-{}", meaning(import, &it.values))));
+    let marks = Vec::from_iter(sheet.returns.iter().map(|it| {
+        let mark = format!("return-{}", meaning(import, &it.values));
+        shared(&mark, sheet.source_of(&it.values[0])).unwrap_or_else(|| format!("import/{mark}"))
+    }));
     let new: HashSet<_> = missing(client, marks.clone()).await?.into_iter().collect();
     let last = sheet.returns.iter().zip(&marks).filter(|(it, mark)| it.is_last && new.contains(*mark));
     let taken_back = Vec::from_iter(last.flat_map(|(it, _)| {
