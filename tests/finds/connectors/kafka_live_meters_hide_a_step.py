@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """As kafka_long_runs_set_backlog_aside --unseen, but other meters send live meanwhile:
-one record in 25 has a present time. No 32 records in a row lie behind, so no step is found, and the backlog is not surveyed.
+one record in 25 has a present time. So no 32 records in a row lie behind.
 With --lists there are no live meters, the backlog is whole, and each record is a list of 500 readings.
 
 Needs confluent-kafka and Tansu. With --control there are no live meters, or with --lists the connector reads live.
