@@ -69,6 +69,15 @@ impl<'a> Ingest<'a> {
     /// Saves or sets aside as many of the first messages as fit one batch, and for Kafka their positions with them.
     /// Tells how many that was.
     pub async fn save_some(&mut self, messages: &[Message]) -> Result<usize> {
+        self.save_announced(messages, |_, _| Ok(())).await
+    }
+
+    /// As [`save_some`](Self::save_some), but first tells the batch's `seq` and how many messages it has.
+    pub async fn save_announced(
+        &mut self,
+        messages: &[Message],
+        announce: impl Fn(u64, usize) -> Result<()>,
+    ) -> Result<usize> {
         loop {
             let draft = self.draft(messages)?;
             if !draft.aside.is_empty() {
@@ -78,6 +87,7 @@ impl<'a> Ingest<'a> {
                 }
                 self.connector.config.aside_file().append(&draft.aside)?;
             }
+            announce(self.writer.seq(), draft.messages)?;
             if self.write(draft.updates, draft.provenance.unwrap_or_default()).await? {
                 return Ok(draft.messages);
             }
@@ -92,6 +102,11 @@ impl<'a> Ingest<'a> {
                 return Ok(());
             }
         }
+    }
+
+    /// Whether the batch that an earlier process announced under this `seq` is saved.
+    pub fn was_saved(&self, seq: u64) -> bool {
+        self.writer.was_saved(seq)
     }
 
     pub fn graph(&self) -> u64 {

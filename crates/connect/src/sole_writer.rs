@@ -18,13 +18,15 @@ pub struct SoleWriter<'a> {
     name: String,
     seq: u64,
     sender: u64,
+    /// All batches before this one are other processes'.
+    first_seq: u64,
 }
 
 impl<'a> SoleWriter<'a> {
     /// A busy holder uses the next `seq` before a claim to it arrives. So ever more are claimed at once, until one is won.
     pub async fn take_over(client: &'a Client, name: String) -> Result<Self, Error> {
         let sender = RandomState::new().hash_one(()).max(1);
-        let (mut writer, mut count) = (Self { client, name, seq: 0, sender }, 1);
+        let (mut writer, mut count) = (Self { client, name, seq: 0, sender, first_seq: u64::MAX }, 1);
         writer.seq = writer.next_seq().await?;
         loop {
             let seqs = writer.seq..writer.seq + count;
@@ -32,6 +34,8 @@ impl<'a> SoleWriter<'a> {
                 .clone()
                 .map(async |seq| client.named_writer(&writer.name, seq).write(Batch::new().with_sender(sender)).await);
             let mut outcomes = awaiting("it to save a batch", join_all(claims)).await;
+            let won = seqs.clone().zip(&outcomes).find(|(_, outcome)| outcome.is_ok());
+            writer.first_seq = won.map_or(writer.first_seq, |(seq, _)| seq.min(writer.first_seq));
             if outcomes.last().is_some_and(Result::is_ok) {
                 return Ok(Self { seq: seqs.end, ..writer });
             }
@@ -41,6 +45,16 @@ impl<'a> SoleWriter<'a> {
                 outcomes.swap_remove(0)?;
             }
         }
+    }
+
+    /// Whether an earlier process got its batch of this number saved.
+    pub fn was_saved(&self, seq: u64) -> bool {
+        seq < self.first_seq
+    }
+
+    /// That of the next batch.
+    pub fn seq(&self) -> u64 {
+        self.seq
     }
 
     pub async fn write(&mut self, batch: Batch) -> Result<(), Error> {

@@ -42,7 +42,8 @@ struct Receipt {
 pub async fn input(connector: &Connector) -> Result<()> {
     let config = &connector.config;
     let file = ReceivedFile(config.aside_file().0.with_extension(format!("{}.received", config.name)));
-    let (mut ingest, mut received) = (Ingest::take_over(connector).await?, file.load()?);
+    let mut ingest = Ingest::take_over(connector).await?;
+    let mut received = file.load(|seq| ingest.was_saved(seq))?;
     let connect = async || {
         let mut options = options(config, "in")?;
         options.set_clean_start(false).set_session_expiry_interval(Some(SESSION_NEVER_EXPIRES));
@@ -110,6 +111,9 @@ async fn receive(
                 let ids = publish.properties.map(|it| it.subscription_identifiers).unwrap_or_default();
                 let is_new = copies.is_first(&message, publish.pkid, &ids);
                 let packet = repeats.mark(&mut message, publish.pkid, publish.dup);
+                if publish.retain {
+                    repeats.mark_retained(&mut message);
+                }
                 let receipt = Receipt { is_new, packet, ack, _room: room };
                 let _ = inbox.send(Delivery { message: is_new.then_some(message), receipt });
             }
@@ -147,13 +151,17 @@ async fn save(
                 ingest.follow_graph().await?;
                 followed_at = Some(Instant::now());
             }
-            let mut saved = if messages.is_empty() { 0 } else { ingest.save_some(messages.make_contiguous()).await? };
+            let announce = |seq, count| {
+                let packets = Vec::from_iter(of_first(&receipts, count).filter_map(|receipt| receipt.packet));
+                if packets.is_empty() { Ok(()) } else { file.announce(seq, &packets) }
+            };
+            let saved = if messages.is_empty() {
+                0
+            } else {
+                ingest.save_announced(messages.make_contiguous(), announce).await?
+            };
             messages.drain(..saved);
-            let mut done = vec![];
-            while let Some(receipt) = receipts.pop_front_if(|receipt| !receipt.is_new || saved > 0) {
-                saved -= usize::from(receipt.is_new);
-                done.push(receipt);
-            }
+            let done = Vec::from_iter(receipts.drain(..of_first(&receipts, saved).count()));
             let packets: Vec<_> = done.iter().filter_map(|receipt| receipt.packet).collect();
             if !packets.is_empty() {
                 file.append(&packets)?;
@@ -163,6 +171,15 @@ async fn save(
         }
     }
     Ok(())
+}
+
+/// The receipts of so many messages, and of the copies among and behind them.
+fn of_first(receipts: &VecDeque<Receipt>, messages: usize) -> impl Iterator<Item = &Receipt> {
+    let mut new = 0;
+    receipts.iter().take_while(move |receipt| {
+        new += usize::from(receipt.is_new);
+        new <= messages
+    })
 }
 
 /// The library subscribes in a resumed session only if it has stored its own half. For a client that only receives

@@ -31,7 +31,7 @@ impl<'a> Repeats<'a> {
 
     /// Tells by what hash the packet is known from then on. `number` is 0 with QoS 0, which is never sent again.
     pub fn mark(&mut self, message: &mut Message, number: u16, is_dup: bool) -> Option<u64> {
-        if number == 0 || !self.routes.iter().any(|it| it.is_corrected_by_order() && it.takes(&message.topic)) {
+        if number == 0 || !self.is_at_risk(message) {
             return None;
         }
         let topic = xxh3_64_with_seed(message.topic.as_bytes(), self.cluster);
@@ -49,6 +49,17 @@ impl<'a> Repeats<'a> {
             }
         }
         Some(packet)
+    }
+
+    /// A new subscription brings the broker's stored copy, under a new number. It may be read anew after a mending.
+    pub fn mark_retained(&self, message: &mut Message) {
+        if self.is_at_risk(message) {
+            message.provenance.file = self.connection;
+        }
+    }
+
+    fn is_at_risk(&self, message: &Message) -> bool {
+        self.routes.iter().any(|it| it.is_corrected_by_order() && it.takes(&message.topic))
     }
 }
 
