@@ -5,17 +5,16 @@
 1. **A newer export could not correct a reading back.** After a file with 5, 7, one with 5, 7, 5 left 7, as its 5 was a former value.
    To the source that looks like a file with 5, 7 after one with 5, 7, 5. So each row that returns to a value now leaves a mark of its reading's values so far.
    A file whose last return has no mark yet first tells the values that it replaced, with `insists`. If one of them stands, it counts as that file's own, which it may take back.
-   Sending the row itself with `insists` would have undone a write. Marks are kept by holder, and for a reading's first 17 values in a file.
+   Sending the row itself with `insists` would have undone a write. Marks are kept for a reading's first 17 values in a file.
 2. **Nodes of 7880328 took replaced values for updates,** so a file with a reading and its correction ended at the reading. The import now tells only nodes that tell two senders' batches apart, which came with the same release.
 3. **An unchanged last line was called half written,** if the line before it was edited and the line break dropped. Its mark now holds only that line, and how many lines read like it.
 4. **Two tills that were closed on the same days lay "within" each other,** as ends that differ were ignored. If each period of a file has one row, no stretch can cut one, so the ends must now match too.
 5. **Imports that run together wait for each other's marks.** 32 files of 200 events, 16 at a time, took 7.0 s against 0.4 s on 7880328. The look-up of a file's own periods now comes before its turn.
-   Their writing stays within it, since a file that lies within another would otherwise count twice. So the cost stays: moving the look-up gained nothing measurable (3.6 s before and 3.7 s after, one run each).
+   Their writing stays within it, since a file that lies within another would otherwise count twice. See [what was taken out later](import-made-needless-round-trips.md).
 
-**Open.** No fix was tried for these.
-- `--pairs`: 4 remains if periods have several rows. An end that differs then looks like one that was cut. Telling them apart would take a second mark for each period.
-- `--brief`: a stretch must touch three periods, and the shortest has 28 s. So 50 s out of a file of two minutes count twice.
-- Another holder sees only the mark of all of a file's rows. Once the file has grown, its earlier rows count twice (`tests/finds/input/two_holders_import_a_file_twice.py --grown`).
+1 had [gaps](returns-to-a-value-were-misjudged.md), and so had [4](stretches-of-events-were-misjudged.md).
+
+**Open.** Another holder sees only the mark of all of a file's rows. Once the file has grown, its earlier rows count twice (`tests/finds/input/two_holders_import_a_file_twice.py --grown`).
 
 **Tests.** `a_newer_export_may_return_to_a_value_but_undoes_no_later_correction`, and in `tests/finds/import`: `import_checks_misjudge.py` and `import_into_7880328_undoes_own_correction.py`.
 `imports_together_are_slow.py` judges only speed, and is run by hand.

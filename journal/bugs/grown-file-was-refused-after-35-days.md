@@ -13,6 +13,6 @@ Batches of earlier releases get their marks at the first run that recognises the
 
 **What is left.** If an earlier release's receipts are gone before a run of this one, nothing is left to compare with. The refusal says so, and gives the way on.
 
-**Cost.** One more request and one more writer's name for each wave. With `--play` that doubles the round trips.
+**Cost.** One more request and one more writer's name for each wave. With `--play` it [travels with the next batch](import-made-needless-round-trips.md).
 
 **Tests.** `tests/finds/import/same_name_fails_after_35_days.py`, and `old_import_misses_an_edit.py` beside it. They need a clock that can be set.

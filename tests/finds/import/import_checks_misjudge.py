@@ -4,12 +4,14 @@
 By default the second export has one more row, which corrects a reading back to its first value. Control: to a third value.
 --tills: two shops' five days on a `sum` source, both closed on three. Control: one of those days differs.
 --pairs: as --tills, with two rows a day.
+--ties: as --pairs, and the two rows have the same time.
 --brief: the second is 50 s out of the first's 2 minutes of events. Control: the same rows, a minute apart each.
 --edit: the last row but one is edited, and the file is saved without its last line break. Control: the second is edited.
 """
 
 # Also: --tills
 # Also: --pairs
+# Also: --ties
 # Also: --brief
 # Also: --edit
 from lib import *
@@ -26,11 +28,12 @@ def days(*values):
     return [(value, n * DAY) for n, value in enumerate(values)]
 
 
-if {"--tills", "--pairs"} & {*sys.argv}:
+if {"--tills", "--pairs", "--ties"} & {*sys.argv}:
     GRAPH["sources"][0]["merge"] = "sum"
     runs = ("a.csv", days(120, 0, 0, 0, 95)), ("b.csv", days(310, 0, int(CONTROL), 0, 44))
-    if "--pairs" in sys.argv:
-        runs = [(name, [(value, ms + n) for value, ms in rows for n in range(2)]) for name, rows in runs]
+    if "--tills" not in sys.argv:
+        apart = (0, int("--pairs" in sys.argv))
+        runs = [(name, [(value, ms + n) for value, ms in rows for n in apart]) for name, rows in runs]
     expected = (569 + CONTROL) * len(runs[0][1]) // 5, 0
 elif "--brief" in sys.argv:
     GRAPH["sources"][0]["merge"] = "sum"

@@ -14,8 +14,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use std::cell::RefCell;
 use std::ops::{Range, RangeInclusive};
 use std::pin::pin;
-use wavefront_client::{Batch, Error, Pending};
 use wavefront_client::logic::BATCHES_IN_FLIGHT_MAX;
+use wavefront_client::{Batch, Error, Pending};
 use wavefront_core::Refusal;
 
 /// Lowering this would make unfinished imports look edited.

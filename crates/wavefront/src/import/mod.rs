@@ -19,6 +19,7 @@ mod overlaps;
 mod periods;
 mod replaced;
 mod resend;
+mod returns;
 mod rows;
 mod sheet;
 mod table;

@@ -12,8 +12,9 @@ use super::batches::{BATCH_ROWS_MAX, BATCHES_PER_WRITER, Batches, Saved};
 use super::editions::Editions;
 use super::marks::{Marks, count_past, is_left, writer_of};
 use super::overlaps::Overlaps;
-use super::replaced::{tell_replaced, tell_returns};
+use super::replaced::tell_replaced;
 use super::resend::{put_back, resend};
+use super::returns::Returns;
 use anyhow::{Result, bail, ensure};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -86,9 +87,10 @@ impl Import<'_> {
         let mut editions = if self.sheet.all_have_identity() { Some(Editions::of(self, first).await?) } else { None };
         let checks = editions.as_ref().map_or_else(|| self.writer("checks"), |editions| editions.writer("checks"));
         let check = Check::begin(self.client, self.sheet, checks).await?;
-        tell_returns(self).await?;
+        let returns = Returns::begin(self).await?;
         let Some(editions) = &mut editions else {
             let mut tally = self.send_unchanged(&mut progress).await?;
+            returns.end().await?;
             Overlaps(self).confirm(check.first_unanswered_row(&tally.batches), tally.new > 0).await?;
             let mut findings = check.findings(&tally.batches).await?;
             // No run sends them again, so they would fail each.
@@ -105,6 +107,7 @@ impl Import<'_> {
             );
         };
         let mut tally = self.send_as_edition(editions, &mut progress).await?;
+        returns.end().await?;
         let mut findings = check.findings(&tally.batches).await?;
         if findings.is_whole() {
             let resent = resend(self, &editions.series().await?, &check, &mut findings).await?;

@@ -63,7 +63,10 @@ impl Periods {
     }
 
     pub async fn lie_within_another(&self, client: &Client) -> Result<bool, Error> {
-        let ways = self.0.iter().flat_map(|it| [with_neighbours(it).map(|marks| (marks, None)), Some((alone(inner(it)), Some(it)))]);
+        let ways = self
+            .0
+            .iter()
+            .flat_map(|it| [with_neighbours(it).map(|marks| (marks, None)), Some((alone(inner(it)), Some(it)))]);
         let ways = Vec::from_iter(ways.flatten());
         let unmarked = missing(client, ways.iter().map(|(marks, _)| marks[0].clone()).collect()).await?;
         for (marks, periods) in ways {

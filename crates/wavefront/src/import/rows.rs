@@ -23,6 +23,8 @@ struct Standing {
     best: usize,
     /// The best of earlier stretches than that of `best`.
     earlier: Option<usize>,
+    /// A row of the stretch of `best` has said something else than that one.
+    has_changed: bool,
 }
 
 impl<'a> Rows<'a> {
@@ -79,24 +81,29 @@ impl<'a> Rows<'a> {
         sheet
     }
 
-    /// Of each reading, a stretch keeps the row that stands at its end, if that says something new: the highest
+    /// Of each reading, a stretch keeps the row that stands at its end, if the stretch says something new: the highest
     /// revision, then the best quality, then the last in the file.
     fn sift(&self, stretch: impl Fn(usize) -> usize) -> (Vec<usize>, HashMap<Identity, Standing>) {
         let entries = &self.entries;
         let rank = |place: usize| (entries[place].revision, entries[place].quality, place);
         let (mut standing, mut is_kept) = (HashMap::new(), vec![true; entries.len()]);
         for (place, entry) in entries.iter().enumerate().filter(|(_, entry)| self.has_identity(entry)) {
-            let it = standing.entry((entry.meter(), entry.at_ms())).or_insert(Standing { best: place, earlier: None });
+            let it = standing.entry((entry.meter(), entry.at_ms())).or_insert(Standing {
+                best: place,
+                earlier: None,
+                has_changed: false,
+            });
             if rank(place) < rank(it.best) {
                 is_kept[place] = false;
                 continue;
             }
             match stretch(it.best) == stretch(place) {
                 true => is_kept[it.best] = false,
-                false => it.earlier = Some(it.best),
+                false => (it.earlier, it.has_changed) = (Some(it.best), false),
             }
             it.best = place;
-            is_kept[place] = it.earlier.is_none_or(|earlier| !entries[earlier].says_the_same(entry));
+            it.has_changed |= it.earlier.is_none_or(|earlier| !entries[earlier].says_the_same(entry));
+            is_kept[place] = it.has_changed;
         }
         ((0..entries.len()).filter(|&place| is_kept[place]).collect(), standing)
     }
@@ -110,12 +117,12 @@ impl<'a> Rows<'a> {
         BTreeSet::from_iter(corrected).into_iter().map(|(_, place)| place).collect()
     }
 
-    /// For each reading that the file corrects, the rows of its best revision and quality that change its value.
+    /// For each reading that the file corrects, the rows of its best revision that change its value, up to the best.
     fn histories(&self, standing: &HashMap<Identity, Standing>) -> Vec<Vec<usize>> {
         let mut histories = BTreeMap::<usize, Vec<usize>>::new();
         for (place, entry) in self.entries.iter().enumerate() {
             let Some(&Standing { best, .. }) = standing.get(&(entry.meter(), entry.at_ms())) else { continue };
-            let is_peer = (entry.revision, entry.quality) == (self.entries[best].revision, self.entries[best].quality);
+            let is_peer = entry.revision == self.entries[best].revision && place <= best;
             if is_peer && (place != best || histories.contains_key(&best)) {
                 let places = histories.entry(best).or_default();
                 if places.last().is_none_or(|&last| !self.entries[last].says_the_same(entry)) {
