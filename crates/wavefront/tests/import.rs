@@ -11,11 +11,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 use wavefront::local::{Launch, LocalCluster};
 
+const GRAPH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/readings.json");
 const SAMPLE: &str = include_str!("data/readings.csv");
 /// The sample as a spreadsheet in Oslo saves it.
 const NORWEGIAN: &str = "\u{feff}Readings;;;;\r\n;;;;\r\nSource;Key;Value;Time;\r\n\
@@ -686,8 +687,8 @@ fn race(mut site: Site) {
 }
 
 /// The file `token` may write `tx/*`. Without it, a command is an admin's.
-fn with_a_token(dir: &Path) -> (LocalCluster, Shell) {
-    let graph = Some(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/readings.json").into());
+fn with_a_token(dir: &Path, graph: impl Into<PathBuf>) -> (LocalCluster, Shell) {
+    let graph = Some(graph.into());
     let cluster = LocalCluster::start(Launch { graph, tls: true, ..Launch::new(WAVEFRONT, dir, 1) }).unwrap();
     let shell = Shell(dir.into());
     let mut keys = Command::new(WAVEFRONT);
@@ -702,7 +703,7 @@ fn with_a_token(dir: &Path) -> (LocalCluster, Shell) {
 #[test]
 fn a_token_that_writes_only_some_sources_can_import_them() {
     let dir = tempfile::tempdir().unwrap();
-    let (_cluster, shell) = with_a_token(dir.path());
+    let (_cluster, shell) = with_a_token(dir.path(), GRAPH);
     for (name, content) in [("a.csv", numbered(1..=3)), ("b.csv", SAMPLE.into())] {
         std::fs::write(dir.path().join(name), content).unwrap();
     }
@@ -715,9 +716,31 @@ fn a_token_that_writes_only_some_sources_can_import_them() {
 }
 
 #[test]
+fn another_holder_cannot_count_the_first_events_of_a_grown_file_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let graph = common::write_graph(dir.path(), &json!({"sources": [{"name": "tx/17", "merge": "sum"}]}));
+    let (_cluster, shell) = with_a_token(dir.path(), graph);
+    let save = |rows: u64, odd_one: u64| {
+        let rows = (0..rows).map(|row| (1 + u64::from(row == odd_one), row * 1000));
+        std::fs::write(dir.path().join("a.csv"), events(rows)).unwrap();
+    };
+    for rows in [40, 300, 301, 5000] {
+        save(rows, u64::MAX);
+        if rows > 40 {
+            shell.fails("import a.csv --token-file token", "its first rows were imported with another holder's token");
+        }
+        shell.ok("import a.csv");
+    }
+    // Another till's file only begins alike.
+    save(400, 39);
+    shell.ok("import a.csv --token-file token");
+    assert!(shell.ok("read tx/17").ends_with("\t5401\n"));
+}
+
+#[test]
 fn another_holders_older_copy_of_a_reading_that_returned_undoes_no_correction() {
     let dir = tempfile::tempdir().unwrap();
-    let (_cluster, shell) = with_a_token(dir.path());
+    let (_cluster, shell) = with_a_token(dir.path(), GRAPH);
     let import = |values: &[u64], flags: &str| {
         std::fs::write(dir.path().join("a.csv"), events(values.iter().map(|&value| (value, 0)))).unwrap();
         shell.ok(&format!("import a.csv{flags}"));

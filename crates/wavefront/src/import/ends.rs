@@ -74,20 +74,8 @@ struct Search {
 
 impl Ends<'_> {
     async fn search(&self, order: &[usize]) -> Result<Search, Error> {
-        let (all, mut beginnings) = (order.len(), vec![0]);
-        for (rows, &place) in order.iter().enumerate() {
-            beginnings.push(xxh3_64_with_seed(&self.meanings[place].to_le_bytes(), beginnings[rows]));
-        }
-        let mut earlier = vec![0];
-        for step in steps(all) {
-            let near = earlier.iter().flat_map(|&round| (round..=all).step_by(step).take(BASE));
-            let look = async |end: usize| {
-                let is_end = end == 0 || is_left(self.client, &self.of_end(step, beginnings[end])).await?;
-                Ok::<_, Error>(is_end.then_some(end))
-            };
-            let found = stream::iter(near).map(look).buffered(BATCHES_IN_FLIGHT_MAX);
-            earlier = found.try_filter_map(async |end| Ok(end)).try_collect().await?;
-        }
+        let (all, beginnings) = (order.len(), beginnings(order.iter().map(|&place| self.meanings[place])));
+        let mut earlier = marked_ends(self.client, &beginnings, |step, rows| self.of_end(step, rows)).await?;
         let is_marked = earlier.pop_if(|end| *end == all).is_some();
         Ok(Search { beginnings, earlier, is_marked })
     }
@@ -125,6 +113,34 @@ impl Ends<'_> {
     }
 }
 
-fn steps(rows: usize) -> impl Iterator<Item = usize> {
+/// For each number of these rows, a hash of that many.
+pub fn beginnings(rows: impl Iterator<Item = u64>) -> Vec<u64> {
+    let mut beginnings = vec![0];
+    for (before, row) in rows.enumerate() {
+        beginnings.push(xxh3_64_with_seed(&row.to_le_bytes(), beginnings[before]));
+    }
+    beginnings
+}
+
+/// The numbers of rows to which marks lead, rising from 0. `mark` names that of a step and a beginning.
+pub async fn marked_ends(
+    client: &Client,
+    beginnings: &[u64],
+    mark: impl Fn(usize, u64) -> String,
+) -> Result<Vec<usize>, Error> {
+    let (all, mut ends) = (beginnings.len() - 1, vec![0]);
+    for step in steps(all) {
+        let near = ends.iter().flat_map(|&round| (round..=all).step_by(step).take(BASE));
+        let look = async |end: usize| {
+            let is_end = end == 0 || is_left(client, &mark(step, beginnings[end])).await?;
+            Ok::<_, Error>(is_end.then_some(end))
+        };
+        let found = stream::iter(near).map(look).buffered(BATCHES_IN_FLIGHT_MAX);
+        ends = found.try_filter_map(async |end| Ok(end)).try_collect().await?;
+    }
+    Ok(ends)
+}
+
+pub fn steps(rows: usize) -> impl Iterator<Item = usize> {
     successors(Some(BASE.pow(rows.ilog(BASE))), |step| (*step > 1).then_some(step / BASE))
 }

@@ -3,6 +3,7 @@
 //! A *mark* is a writer with one empty batch, named after what it stands for: the file as a whole, or its first row.
 //! Their names must never change.
 
+use super::beginnings::Beginnings;
 use super::overlaps::Overlaps;
 use super::periods::Periods;
 use super::turn::Turn;
@@ -19,9 +20,11 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 /// All that a file leaves while others wait for their turn.
 const MARKS_IN_FLIGHT_MAX: usize = 512;
 
-/// The name of a mark that is shared by all who may write this source, unless it would be too long.
-pub fn shared(mark: &str, source: &str) -> Option<String> {
-    Some(format!("{SHARED_MARK}{mark}/{source}")).filter(|name| name.len() <= WRITER_NAME_BYTES_MAX)
+/// The name of a mark that is shared by all who may write this source. If that is too long, one of this holder's own.
+pub fn shared(mark: &str, source: &str) -> String {
+    Some(format!("{SHARED_MARK}{mark}/{source}"))
+        .filter(|name| name.len() <= WRITER_NAME_BYTES_MAX)
+        .unwrap_or_else(|| format!("import/shared-{mark}"))
 }
 
 /// The name of a writer that only the import of this name uses.
@@ -92,6 +95,7 @@ pub fn row_hash(sheet: &Sheet, update @ Update { key, value, at_ms, .. }: &Updat
 
 pub struct Marks<'a> {
     import: &'a Import<'a>,
+    beginnings: Option<Beginnings<'a>>,
     /// Each with the likeness that it shows.
     marks: [(String, &'static str); 2],
 }
@@ -105,7 +109,7 @@ impl<'a> Marks<'a> {
             (format!("all-{:016x}", sheet.updates.iter().map(hash).fold(0, u64::wrapping_add)), "with the same rows"),
             (format!("first-{:016x}", first.map_or(0, |(update, _)| hash(update))), "that begins with the same row"),
         ];
-        Self { import, marks }
+        Self { import, beginnings: Beginnings::of(import), marks }
     }
 
     /// Or else tells why the file seems to be imported already, and what to do about it. The rows from `start` on are new to it.
@@ -150,6 +154,16 @@ impl<'a> Marks<'a> {
                     .into(),
             ));
         }
+        if let Some(beginnings) = self.beginnings.as_ref().filter(|_| start == 0)
+            && beginnings.have_an_end(client).await?
+            && !is_left(client, &self.import.writer(&self.marks[1].0)).await?
+        {
+            return Ok(Some(
+                "its first rows were imported with another holder's token, so nothing was imported now.\n\
+                 To go on with that import, use a token of that holder. If all rows are new, add --all-new."
+                    .into(),
+            ));
+        }
         let overlap = Overlaps(self.import).find(start).await?;
         // Once it has begun, the marks may be its own.
         if overlap.is_none()
@@ -182,13 +196,14 @@ impl<'a> Marks<'a> {
     fn shared(&self) -> Option<String> {
         let sheet = self.import.sheet;
         let source = sheet.updates.iter().map(|update| sheet.source_of(update)).min()?;
-        shared(&self.marks[0].0, source)
+        Some(shared(&self.marks[0].0, source))
     }
 
     /// Comes before any row is saved. Each mark has a twin of this import's own, which shows that it is no stranger's.
     async fn leave(&self, periods: &Periods) -> Result<()> {
         let twins = self.marks.iter().map(|(mark, _)| self.import.writer(mark));
         let marks = self.marks.iter().map(|(mark, _)| format!("import/{mark}")).chain(self.shared());
+        let marks = marks.chain(self.beginnings.iter().flat_map(Beginnings::marks));
         Ok(Overlaps(self.import).leave(twins.collect(), marks.chain(periods.marks()).collect()).await?)
     }
 }

@@ -4,6 +4,7 @@
 
 mod aside;
 mod batches;
+mod beginnings;
 mod copies;
 mod editions;
 mod ends;

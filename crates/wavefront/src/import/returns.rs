@@ -47,8 +47,7 @@ fn last(it: &Return) -> &Update {
 fn marks(import: &Import<'_>, it: &Return) -> impl Iterator<Item = String> {
     let has = |values: &[Update], update: &Update| values.iter().any(|it| it.value == update.value);
     let tails = (0..it.values.len()).map(|start| &it.values[start..]);
-    tails.filter(move |tail| has(&tail[1..], &tail[0]) && has(&tail[..tail.len() - 1], last(it))).map(|tail| {
-        let mark = format!("return-{}", meaning(import, tail));
-        shared(&mark, import.sheet.source_of(&tail[0])).unwrap_or_else(|| format!("import/{mark}"))
-    })
+    tails
+        .filter(move |tail| has(&tail[1..], &tail[0]) && has(&tail[..tail.len() - 1], last(it)))
+        .map(|tail| shared(&format!("return-{}", meaning(import, tail)), import.sheet.source_of(&tail[0])))
 }
