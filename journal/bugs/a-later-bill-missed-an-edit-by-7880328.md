@@ -12,6 +12,10 @@ Before that time, a later bill knows nothing of an old reactor or `sum_by_key` s
 **Ruled out.** An older bill of the same price has its earlier definitions, but nothing tells that it read that price all the time. An error for all times before the upgrade would stop bills in clusters that were never edited.
 
 **Cost.** Format 3 has a new part in graphs. Nothing tells which signals an edit changed, or an edit from a new cut of the cells. So a later bill is also unknown for those times if its price never changed.
-A copy of the price under another name holds for all times.
+A copy of the price under another name holds for all times at which its sources are known.
+
+**Still open.** A model tester of operations billed by a copy of a price whose `fee` had only its `initial`. That is unknown, where 7880328 gives the right number:
+`tests/finds/operator/copy_of_a_price_is_unknown_after_upgrade.py`. To believe the `initial` was ruled out: an edit may have changed it or replaced the source, and the bill would then be wrong without an error.
+A dated reading of the value helps, and so does a copy of the source. Both were run after an upgrade.
 
 **Tests.** `a_later_bill_is_unknown_only_where_an_edit_by_rule_set_two_may_have_changed_its_price`, `tests/finds/operator/upgrade_hides_what_7880328_forgot.py` and `tests/finds/changes/later_bill_misses_a_retune_by_7880328.py`.
