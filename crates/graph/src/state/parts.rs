@@ -13,7 +13,9 @@ const DEPTH_MAX: usize = 6;
 const TOKENS_MAX: usize = 2_000_000;
 /// An untagged enum that holds itself is followed this often.
 const UNTAGGED_MAX: usize = 2;
-const ELEMENTS_MAX: usize = 16;
+/// Serde's longest tuple and array.
+const TUPLE_MAX: usize = 16;
+const ARRAY_MAX: usize = 32;
 /// So many numbers in a row that give no field end a struct.
 const GAP_MAX: usize = 4;
 /// No type that JSON can hold takes it.
@@ -42,10 +44,14 @@ pub(super) fn text(offer: Offer, names: &[String]) -> String {
         };
         let mut text = String::new();
         parts.look(&counting, 0, &mut text);
-        (text, parts.is_spent())
+        (text, parts.tokens.get())
     };
-    let (first, _) = pass(1);
-    (2..=DEPTH_MAX).map(pass).take_while(|(_, is_spent)| !is_spent).last().map_or(first, |(text, _)| text)
+    // After a pass that took half of the limit, a deeper one is mostly in vain.
+    let deeper = |&(depth, (_, tokens)): &(usize, (String, usize))| {
+        let next = (depth < DEPTH_MAX && tokens <= TOKENS_MAX / 2).then(|| (depth + 1, pass(depth + 1)));
+        next.filter(|&(_, (_, tokens))| tokens <= TOKENS_MAX)
+    };
+    std::iter::successors(Some((1, pass(1))), deeper).last().map(|(_, (text, _))| text).unwrap_or_default()
 }
 
 impl<'a> Parts<'a> {
@@ -109,7 +115,7 @@ impl<'a> Parts<'a> {
 
     fn elements(&self, offer: Offer, depth: usize, text: &mut String) -> Option<Run<'a>> {
         let mut known = vec![Token::Seq];
-        for count in 0..ELEMENTS_MAX {
+        for count in 0..=TUPLE_MAX {
             let close = |run: &[Token]| offer(&[&known, run, &[Token::End]].concat());
             match close(&[]) {
                 Ok(()) if count == 0 => return self.within(offer, &known, depth, text),
@@ -123,6 +129,12 @@ impl<'a> Parts<'a> {
                 answer => answer,
             };
             let next = self.look(&offer_next, depth + 1, text)?;
+            if count == 0
+                && let Some((len, array)) = repeated(offer, &next).filter(|&(len, _)| len > TUPLE_MAX)
+            {
+                text.push_str(&format!("*{len}"));
+                return Some(array);
+            }
             known.extend(next);
         }
         None
@@ -160,25 +172,33 @@ impl<'a> Parts<'a> {
             let dropped = complaints(|| close(&[])).len().saturating_sub(close(&[]).is_err().into());
             self.untagged(offer, 0..dropped, dropped + 1, |it| self.fields(it, known.clone(), depth + 1, text));
         }
-        let answer = |key, sample: &[Token]| words(twice(&close, key, sample).map(drop));
-        let is_read = |key| SAMPLES.iter().any(|(_, sample)| answer(key, sample) != answer(key, SAMPLES[0].1));
+        let is_read = |key| match twice(&close, key, SAMPLES[0].1) {
+            Ok(Some(_)) => true,
+            // It was given before.
+            Err(Fault::DuplicateField(_)) => false,
+            first => {
+                let first = words(first.map(drop));
+                SAMPLES[1..].iter().any(|(_, sample)| words(twice(&close, key, sample).map(drop)) != first)
+            }
+        };
         let field = |key, text: &mut String| {
             let value = self.look(&|value| twice(&close, key, value).map(drop), depth + 1, text);
             text.extend(value.and_then(|value| twice(&close, key, &value).ok()?));
         };
         // A struct has no field of such a name or number, and a map takes any key of its sort.
         let keys = variants(&|key| close(&[key, &[Token::None]].concat())).unwrap_or_default();
+        text.extend(keys.iter().flat_map(|key| ["|", key]));
         let mut keys =
             [Token::Str("?"), Token::Uint(u8::MAX.into())].into_iter().chain(keys.iter().map(|key| Token::Str(key)));
         if let Some(key) = keys.find(|&key| is_read(key)) {
             field(key, text);
         } else {
-            let (mut number, mut end, mut is_numbered) = (0, known.len() + GAP_MAX, false);
+            let (mut number, mut end, mut is_numbered) = (0, entries(&known) + GAP_MAX, false);
             while number < end && !self.is_spent() {
                 if is_read(Token::Uint(number as u64)) {
                     field(Token::Uint(number as u64), text);
                     is_numbered = true;
-                    end = end.max(number + 1 + GAP_MAX);
+                    end = (end + 1).max(number + 1 + GAP_MAX);
                 }
                 number += 1;
             }
@@ -187,6 +207,23 @@ impl<'a> Parts<'a> {
         }
         close(&[]).ok().map(|()| [&known[..], &[Token::End]].concat())
     }
+}
+
+/// How many fields a map has that is not closed yet.
+fn entries(known: &[Token]) -> usize {
+    let mut depth = 0;
+    let is_own_name = |token: &&Token| {
+        depth += i32::from(matches!(token, Token::Map | Token::Seq)) - i32::from(**token == Token::End);
+        depth == 1 && matches!(token, Token::Name(_))
+    };
+    known.iter().filter(is_own_name).count()
+}
+
+/// The list of nothing but this element that the type takes, with its length.
+fn repeated<'a>(offer: Offer, element: &[Token<'a>]) -> Option<(usize, Run<'a>)> {
+    let lists = (1..=ARRAY_MAX).map(|len| (len, [&[Token::Seq], &element.repeat(len)[..], &[Token::End]].concat()));
+    let mut answers = lists.map(|(len, list)| offer(&list).map(|()| (len, list)));
+    answers.find(|answer| !matches!(answer, Err(Fault::InvalidLength(_))))?.ok()
 }
 
 /// Only to compare two answers.
@@ -199,7 +236,8 @@ fn twice(close: Offer, key: Token, value: &[Token]) -> Result<Option<&'static st
     match close(&[&[key], value].concat()) {
         // This one is within the value, or the field was given before.
         Err(fault @ Fault::DuplicateField(_)) => Err(fault),
-        once => match close(&[&[key], value, &[key], value].concat()) {
+        // The second value is not read, and repeating the first would double the offer at each level.
+        once => match close(&[&[key], value, &[key, Token::None]].concat()) {
             Err(Fault::DuplicateField(name)) => Ok(Some(name)),
             _ => once.map(|()| None),
         },

@@ -349,3 +349,83 @@ fn a_catch_all_variant_a_key_with_a_format_and_a_narrower_float_hide_no_change()
         {#[serde(tag = "t")] enum T { #[default] A, B { kw: f32 } }}
     ), "the change goes unnoticed");
 }
+
+#[test]
+#[rustfmt::skip]
+fn the_days_of_a_week_hide_no_change() {
+    assert!(is_noticed!(
+        {#[serde(tag = "t")] enum T { #[default] A, B { terms: W } } struct W { a: D, b: D, c: D, d: D, e: D, f: D, g: D }
+            struct D { peak: H, off_peak: H } struct H { cents: i64, kw: Option<i64> }}
+        {#[serde(tag = "t")] enum T { #[default] A, B { terms: W } } struct W { a: D, b: D, c: D, d: D, e: D, f: D, g: D }
+            struct D { peak: H, off_peak: H } struct H { cents: i64, watts: Option<i64> }}
+    ));
+}
+
+#[test]
+#[rustfmt::skip]
+fn the_elements_of_a_long_array_are_checked() {
+    assert!(is_noticed!(
+        {#[serde(tag = "t")] enum T { #[default] A, B { hours: [H; 24] } } struct H { cents: i64, kw: Option<i64> }}
+        {#[serde(tag = "t")] enum T { #[default] A, B { hours: [H; 24] } } struct H { cents: i64, watts: Option<i64> }}
+    ));
+}
+
+#[test]
+#[rustfmt::skip]
+fn so_is_its_length() {
+    assert!(is_noticed!(
+        {#[serde(tag = "t")] enum T { #[default] A, B { hours: [i64; 24] } }}
+        {#[serde(tag = "t")] enum T { #[default] A, B { hours: [i64; 20] } }}
+    ));
+    assert!(is_noticed!(
+        {#[serde(tag = "t")] enum T { #[default] A, B { hours: [i64; 16] } }}
+        {#[serde(tag = "t")] enum T { #[default] A, B { hours: [i64; 17] } }}
+    ));
+}
+
+#[test]
+#[rustfmt::skip]
+fn a_renamed_variant_of_a_maps_key_is_noticed() {
+    use std::collections::BTreeMap;
+    assert!(is_noticed!(
+        {#[serde(tag = "t")] enum T { #[default] A, B { all: BTreeMap<K, i64> } } #[derive(PartialEq, Eq, PartialOrd, Ord)] enum K { #[default] Power, Gas }}
+        {#[serde(tag = "t")] enum T { #[default] A, B { all: BTreeMap<K, i64> } } #[derive(PartialEq, Eq, PartialOrd, Ord)] enum K { #[default] Power, Heat }}
+    ));
+}
+
+#[test]
+#[rustfmt::skip]
+fn a_renamed_field_that_takes_any_value_is_noticed() {
+    assert!(is_noticed!(
+        {#[serde(tag = "t")] enum T { #[default] A, B { note: Option<serde_json::Value> } }}
+        {#[serde(tag = "t")] enum T { #[default] A, B { remark: Option<serde_json::Value> } }}
+    ));
+}
+
+#[test]
+#[rustfmt::skip]
+fn an_optional_field_after_many_others_is_checked() {
+    type O = Option<u8>;
+    assert!(is_noticed!(
+        {#[serde(tag = "t")] enum T { #[default] A, B { a: O, b: O, c: O, d: O, e: O, f: O, g: O, h: O, i: O, j: O, k: O, l: O, m: O, n: O, o: u8, p: u8, q: u8, r: u8, s: u8, kw: O } }}
+        {#[serde(tag = "t")] enum T { #[default] A, B { a: O, b: O, c: O, d: O, e: O, f: O, g: O, h: O, i: O, j: O, k: O, l: O, m: O, n: O, o: u8, p: u8, q: u8, r: u8, s: u8, watts: O } }}
+    ));
+}
+
+#[test]
+#[rustfmt::skip]
+#[should_panic(expected = "the change goes unnoticed")]
+fn tuples_and_wide_types_hide_no_change() {
+    #[derive(Default, Serialize, Deserialize)]
+    struct Week<D> { mon: D, tue: D, wed: D, thu: D, fri: D, sat: D, sun: D }
+    assert!(is_noticed!(
+        {#[serde(tag = "t")] enum T { #[default] A, B { all: Vec<(char, U)> } } struct U { kw: i64 }}
+        {#[serde(tag = "t")] enum T { #[default] A, B { all: Vec<(char, U)> } } struct U { watts: i64 }}
+    ) || is_noticed!(
+        {#[serde(tag = "t")] enum T { #[default] A, B { all: [[i64; 24]; 7] } }}
+        {#[serde(tag = "t")] enum T { #[default] A, B { all: [[i64; 20]; 7] } }}
+    ) || is_noticed!(
+        {#[serde(tag = "t")] enum T { #[default] A, B { all: Week<Week<U>> } } struct U { x: u8, kw: Option<i64> }}
+        {#[serde(tag = "t")] enum T { #[default] A, B { all: Week<Week<U>> } } struct U { x: u8, watts: Option<i64> }}
+    ), "the change goes unnoticed");
+}
