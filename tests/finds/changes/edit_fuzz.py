@@ -60,9 +60,9 @@ class Metering:
     def __init__(self, spec: dict) -> None:
         # A stay is a dial's place in the list. It has the dates that it knows by key, and the dates that bound it.
         self.stays = [{"dial": dial, "dates": {}, "joined": {}, "left": None} for dial in spec["inputs"]]
-        self.counted, self.hours = collections.Counter(), []
+        self.counted, self.hours = {}, []
 
-    def follow(self, spec: dict, time_ms: int, readings: dict, lost: set[str]) -> None:
+    def follow(self, spec: dict, time_ms: int, readings: dict, lost: set[str], losers: dict) -> None:
         self.kind = spec["kind"]
         # A new one goes on from the last readings of the dials that another has lost.
         self.stays = [stay for stay in self.stays if self.hours or stay["dial"] not in lost]
@@ -71,17 +71,33 @@ class Metering:
             present, times = self.present(dial), spec["inputs"].count(dial)
             for stay in present[times:]:
                 stay["left"] = {key: max(dates) for key, dates in stay["dates"].items()}
+                stay["left_ms"] = time_ms
             for _ in range(len(present), times):
                 last = {key: at_ms for key, at_ms in sorted(readings[dial])}
-                self.stays.append(
-                    {"dial": dial, "dates": {k: {it} for k, it in last.items()}, "joined": last, "left": None}
-                )
+                stay = {"dial": dial, "dates": {k: {it} for k, it in last.items()}, "joined": last, "left": None}
+                # An energy counts earlier dates by the params of one that has lost the dial.
+                likest = lambda it: (it["has_left"], it["hours"] != self.hours[-1][1], it["name"])
+                self.stays.append(stay | {"since_ms": time_ms, "donor": min(losers[dial], key=likest, default=None)})
+
+    def as_donor(self, name: str, dial: str) -> dict:
+        stays = self.present(dial)[:1] or [stay for stay in self.stays if stay["dial"] == dial]
+        # Of two stays that ended together, the first counts as the later.
+        stays = sorted(reversed(stays), key=lambda stay: stay.get("left_ms", 0))
+        by_key = {key: stay for stay in stays for key in stay["dates"]}
+        has_left = not self.present(dial)
+        return {"name": name, "has_left": has_left, "hours": self.hours[-1][1], "of": self, "stays": by_key}
+
+    def hours_of(self, stay: dict, key: int, at_ms: int) -> int:
+        donor = stay.get("donor")
+        if donor and key in donor["stays"] and at_ms < stay["since_ms"]:
+            return donor["of"].hours_of(donor["stays"][key], key, at_ms)
+        return next((it for ms, it in reversed(self.hours) if ms <= at_ms), self.hours[0][1])
 
     def present(self, dial: str) -> list[dict]:
         return [stay for stay in self.stays if stay["dial"] == dial and stay["left"] is None]
 
     def take_new(self, dial: str, key: int, at_ms: int) -> None:
-        self.counted[dial, key, at_ms] = len(self.present(dial))
+        self.counted[dial, key, at_ms] = self.present(dial)
         for stay in self.stays:
             is_open = stay["left"] is None or at_ms <= stay["left"].get(key, 0)
             if stay["dial"] == dial and is_open and at_ms > stay["joined"].get(key, 0):
@@ -91,8 +107,8 @@ class Metering:
         if self.kind == "register":
             spans = [(readings[it["dial"]], *dated) for it in self.stays for dated in it["dates"].items()]
             return sum(shown[key, max(dates)] - shown[key, min(dates)] for shown, key, dates in spans)
-        hours = lambda at_ms: next((it for ms, it in reversed(self.hours) if ms <= at_ms), self.hours[0][1])
-        return sum(times * readings[dial][key, ms] * hours(ms) for (dial, key, ms), times in self.counted.items())
+        counted = ((dial, key, ms, stay) for (dial, key, ms), stays in self.counted.items() for stay in stays)
+        return sum(readings[dial][key, ms] * self.hours_of(stay, key, ms) for dial, key, ms, stay in counted)
 
 
 class Model:
@@ -109,8 +125,13 @@ class Model:
     def follow_meters(self, time_ms: int, names: Iterable[str]) -> None:
         meters = [(self.state[name], spec["inputs"]) for name, spec in self.graph.items() if name[0] == "m"]
         lost = {stay["dial"] for state, inputs in meters for stay in state.stays if stay["dial"] not in inputs}
+        losers = {dial: [] for dial in DIALS}
+        for name, spec in self.graph.items():
+            if name[0] == "m" and spec["kind"] == "energy":
+                for dial in {stay["dial"] for stay in self.state[name].stays} - set(spec["inputs"]):
+                    losers[dial].append(self.state[name].as_donor(name, dial))
         for name in filter(lambda name: name[0] == "m", names):
-            self.state[name].follow(self.graph[name], time_ms, self.readings(), lost)
+            self.state[name].follow(self.graph[name], time_ms, self.readings(), lost, losers)
 
     def shape(self, graph, name):
         return graph[name].get("kind") or graph[name]["merge"]

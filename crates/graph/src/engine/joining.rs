@@ -4,7 +4,8 @@ use super::source::Restored;
 use super::{Engine, SignalState, Source};
 use crate::chunk::scoped;
 use crate::graph::SourceSetup;
-use crate::series::stamp;
+use crate::memory::Memory;
+use crate::series::{stamp, time_of};
 use crate::{Change, Graph, GraphError, Merge, SignalId, Value};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -56,16 +57,29 @@ impl Engine {
     }
 }
 
+/// A key whose readings may be older than an undated update of it has only that update's time, with no value.
 fn recent(setup: &SourceSetup, saved: &SignalState) -> Option<Vec<Change<Value>>> {
     let restore = || Source::restore(setup, true, &saved.value, &saved.state).ok();
     let Restored { source, dates, memory, .. } =
         (setup.merge != Merge::Sum).then(|| scoped(&saved.chunks, restore).0)??;
     let (dates, mut keys) = (dates.unwrap_or_default(), BTreeMap::<u64, VecDeque<Change<Value>>>::new());
-    let undated = if source.has_lost_keys(dates) { Vec::new() } else { source.recall(dates) };
+    let mut undated = source.recall(dates);
+    if undated.is_empty() && setup.merge == Merge::Last {
+        // The reading that has outdone it may be of another key.
+        undated.extend(memory.iter().flat_map(Memory::recall_outdone));
+    }
+    let keyed_ms = source.lost_key_stamp(dates).map(time_of);
+    let any_ms = keyed_ms.and_then(|keyed_ms| undated.drain(..).map(|it| it.final_ms).chain([keyed_ms]).max());
     for change in memory.iter().flat_map(|memory| memory.recall_last(RECENT_MAX)).chain(undated) {
         let (kept, order) = (keys.entry(change.key).or_default(), |it: &Change<Value>| stamp(it.at_ms, it.final_ms));
         kept.insert(kept.partition_point(|other| order(other) < order(&change)), change);
         kept.drain(..kept.len().saturating_sub(RECENT_MAX));
+    }
+    for (&key, kept) in &mut keys {
+        let undated_ms = if key == 0 { any_ms } else { keyed_ms };
+        if let Some(final_ms) = undated_ms.filter(|&ms| kept.back().and_then(|newest| newest.at_ms) <= Some(ms)) {
+            *kept = [Change { key, at_ms: None, old: None, new: None, final_ms, origin: None, via: 0 }].into();
+        }
     }
     Some(keys.into_values().flatten().collect())
 }

@@ -267,9 +267,9 @@ impl Source {
         if self.is_int { Value::Int(bits) } else { Value::Float(float_of(bits)) }
     }
 
-    /// Whether it cannot tell which key an undated update had.
-    pub fn has_lost_keys(&self, dates: Dates) -> bool {
-        self.merge == Some(Merge::Last) && dates.0[KEYED] > 0
+    /// The stamp of the last undated update whose key was not 0, if it keeps no such keys.
+    pub fn lost_key_stamp(&self, Dates(dates): Dates) -> Option<u64> {
+        Some(dates[KEYED]).filter(|&stamp| stamp > 0 && self.merge == Some(Merge::Last))
     }
 
     pub fn forget_high_dates(&mut self) {

@@ -1,6 +1,7 @@
-//! Which `register` tells which other what it believes of a meter, when a change of the graph gives that one the meter.
+//! Which `register` or `energy` tells which other what it has of a meter, when a change of the graph gives that one the meter.
 //!
-//! A source cannot tell that: it keeps one undated update, and does not know which readings were bad.
+//! A source cannot tell that: it keeps one undated update, and knows neither which readings were bad nor by which
+//! params they counted.
 
 use crate::formula::name_hash;
 use crate::runner::Runner;
@@ -21,7 +22,7 @@ pub struct Handover {
 /// How many times a reactor lists each input.
 type Times<'a> = BTreeMap<&'a str, u32>;
 
-/// The old graph's registers, each with its list before and, if it goes on, after the change.
+/// Those of the old graph, each with its list before and, if it goes on, after the change.
 struct Donors<'a> {
     graphs: [&'a Graph; 2],
     lists: BTreeMap<SignalId, (Times<'a>, Option<Times<'a>>)>,
@@ -32,7 +33,7 @@ impl Graph {
     pub fn handovers(&self, old: &Graph) -> Vec<Handover> {
         let (mut donors, mut handovers) = (Donors { graphs: [old, self], lists: BTreeMap::new() }, Vec::new());
         let mut by_input = BTreeMap::new();
-        for heir in self.ids().skip(self.source_count()).filter(|&id| self.is_register(id)) {
+        for heir in self.ids().skip(self.source_count()).filter(|&id| self.keeps_samples(id)) {
             let was = self.predecessor(heir, old);
             let before = was.map(|was| old.times_by_name(was)).unwrap_or_default();
             let taken_over = BTreeSet::from_iter(was.map_or_else(|| self.taken_over_sources(heir), |_| Vec::new()));
@@ -42,7 +43,10 @@ impl Graph {
                 let Some(input) = (places > 0).then(|| self.find(name)).flatten() else { continue };
                 let has_increments = !self.is_source(input) && self.setup(input).kind.has_increments;
                 let Some(earlier) = self.predecessor(input, old).filter(|_| !has_increments) else { continue };
-                let (donors, is_lost) = by_input.entry(earlier).or_insert_with(|| donors.of(earlier));
+                let kind = self.kind(heir);
+                let params = (kind == "energy").then(|| self.params(heir));
+                let (donors, is_lost) =
+                    by_input.entry((earlier, params)).or_insert_with(|| donors.of(earlier, kind, params));
                 // An added one begins with its first reading, unless it takes another's place.
                 if was.is_some() || *is_lost || taken_over.contains(&input) {
                     donors.iter().for_each(|&it| by_donor.entry(it).or_default().push((name_hash(name), places)));
@@ -78,8 +82,8 @@ impl Graph {
         Ok(handed)
     }
 
-    fn is_register(&self, id: SignalId) -> bool {
-        self.is_mended(self.kind(id), &["register"])
+    fn is_of_kind(&self, id: SignalId, kind: &str) -> bool {
+        self.is_mended(self.kind(id), &[kind])
     }
 
     fn times_by_name(&self, id: SignalId) -> Times<'_> {
@@ -92,18 +96,27 @@ impl Graph {
 impl Donors<'_> {
     /// One that has the input, and rather one that loses it. If none has it, all that once had.
     /// Also tells whether one that goes on loses it.
-    fn of(&mut self, input: SignalId) -> (Vec<SignalId>, bool) {
+    ///
+    /// An heir that goes by its donor's params for the past gives its own. It takes only from one that goes on without
+    /// the input, and rather from one with the same params, since several may measure one meter in different ways.
+    fn of(&mut self, input: SignalId, kind: &str, params: Option<&str>) -> (Vec<SignalId>, bool) {
         let ([old, new], mut former, mut present) = (self.graphs, Vec::new(), Vec::new());
-        for reader in BTreeSet::from_iter(old.readers(input).iter().copied().filter(|&it| old.is_register(it))) {
+        for reader in BTreeSet::from_iter(old.readers(input).iter().copied().filter(|&it| old.is_of_kind(it, kind))) {
             let (before, after) = self.lists.entry(reader).or_insert_with(|| {
                 let heir = new.find(old.name(reader)).filter(|&id| new.inherits(id, old, reader));
-                (old.times_by_name(reader), heir.filter(|&id| new.is_register(id)).map(|id| new.times_by_name(id)))
+                (old.times_by_name(reader), heir.filter(|&id| new.is_of_kind(id, kind)).map(|id| new.times_by_name(id)))
             });
             let keeps = after.as_ref().map(|after| after.contains_key(old.name(input)));
             match before.contains_key(old.name(input)) {
+                _ if params.is_some() && keeps != Some(false) => {}
                 true => present.push((keeps == Some(true), keeps.is_none(), reader)),
                 false => former.push(reader),
             }
+        }
+        if let Some(params) = params {
+            let likest = |&it: &SignalId| (old.params(it) != params, old.name(it));
+            let loser = present.iter().map(|&(.., it)| it).min_by_key(likest);
+            return (Vec::from_iter(loser.or(former.into_iter().min_by_key(likest))), loser.is_some());
         }
         present.into_iter().min().map_or((former, false), |(keeps, ends, donor)| (vec![donor], !keeps && !ends))
     }

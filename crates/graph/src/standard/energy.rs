@@ -1,6 +1,6 @@
 //! Energy from samples of power.
 
-use super::meters::{Increment, Metering, Meters, Rule, Step};
+use super::meters::{Increment, Metering, Meters, Rule, Step, read_pasts, write_pasts};
 use crate::{Error, Reactor, Result, SetAside, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
@@ -70,6 +70,7 @@ fn energy(power: f64, ms: u64) -> f64 {
 impl Rule<f64> for Power {
     type Tuning = EnergyParams;
     type Increment = f64;
+    const HANDS_OVER_TUNINGS: bool = true;
 
     fn step(&mut self, step: Step<f64, EnergyParams>, add: &mut dyn FnMut(Increment<f64>)) {
         let Step { value: power, at_ms, tuning, .. } = step;
@@ -107,7 +108,11 @@ impl<P: Metering<EnergyParams>> Reactor for Energy<P> {
     const HAS_INCREMENTS: bool = true;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<P>) -> Result<f64> {
-        self.0.react(&inputs, Vec::new(), wave)
+        self.0.react(&inputs, read_pasts(&inputs.handed()).collect(), wave)
+    }
+
+    fn hand_over(&self, inputs: &[(u64, u32)]) -> Vec<Vec<u8>> {
+        self.0.pasts(inputs).map(write_pasts).collect()
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {

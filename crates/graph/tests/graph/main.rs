@@ -15,6 +15,7 @@ mod keyed;
 mod later_bills;
 mod meters;
 mod migrations;
+mod moved_meters;
 mod own_prices;
 mod parts;
 mod prices;

@@ -1,4 +1,4 @@
-//! A `register` that gets a meter goes on as one that had it would have.
+//! A `register` or an `energy` that gets a meter goes on as one that had it would have.
 
 use super::kinds::Model;
 use super::register::Pasts;
@@ -13,8 +13,8 @@ pub enum Gift {
     Foreign(Vec<u8>),
 }
 
-fn registers(graph: &Graph) -> Vec<SignalId> {
-    graph.ids().filter(|&id| standard_kind(graph, id) == "register").collect()
+fn metering(graph: &Graph) -> Vec<SignalId> {
+    graph.ids().filter(|&id| ["register", "energy"].contains(&standard_kind(graph, id))).collect()
 }
 
 fn times(graph: &Graph, reactor: SignalId, name: &str) -> usize {
@@ -37,7 +37,7 @@ impl Oracle {
         tenured: &[(SignalId, SignalId)],
     ) -> BTreeMap<SignalId, Vec<Gift>> {
         let (graph, mut gifts) = (&*self.graph, BTreeMap::<_, Vec<_>>::new());
-        let (before, after) = (registers(old), registers(graph));
+        let (before, after) = (metering(old), metering(graph));
         let heirs = BTreeMap::from_iter(after.iter().filter_map(|&id| Some((graph.predecessor(id, old)?, id))));
         for (heir, &input) in after.iter().flat_map(|&heir| {
             std::collections::BTreeSet::from_iter(graph.inputs(heir)).into_iter().map(move |it| (heir, it))
@@ -46,15 +46,23 @@ impl Oracle {
             let places = times(graph, heir, name).saturating_sub(was.map_or(0, |was| times(old, was, name)));
             let goes_on = graph.predecessor(input, old).filter(|_| places > 0 && !has_increments(graph, input));
             let Some(former_input) = goes_on else { continue };
-            let having = Vec::from_iter(before.iter().copied().filter(|&it| times(old, it, name) > 0));
-            let loser = having.iter().find(|it| heirs.get(it).is_some_and(|&now| times(graph, now, name) == 0));
+            let is_energy = graph.kind(heir) == "energy";
+            let lacks_it = |it: &SignalId| heirs.get(it).is_some_and(|&now| times(graph, now, name) == 0);
+            let likest = |it: &SignalId| is_energy.then(|| (old.params(*it) != graph.params(heir), old.name(*it)));
+            let is_fit = |it: &SignalId| old.kind(*it) == graph.kind(heir) && (!is_energy || lacks_it(it));
+            let fit = Vec::from_iter(before.iter().copied().filter(is_fit));
+            let having = Vec::from_iter(fit.iter().copied().filter(|&it| times(old, it, name) > 0));
+            let loser = having.iter().filter(|it| lacks_it(it)).min_by_key(|it| likest(it));
             if was.is_none() && loser.is_none() && self.taken_over(heir).iter().all(|&(_, it)| it != input) {
                 continue;
             }
-            let donors = match loser.or(having.iter().find(|it| !heirs.contains_key(it))).or(having.first()) {
+            let mut donors = match loser.or(having.iter().find(|it| !heirs.contains_key(it))).or(having.first()) {
                 Some(&donor) => vec![donor],
-                None => before.iter().copied().filter(|&it| tenured.contains(&(former_input, it))).collect(),
+                None => fit.iter().copied().filter(|&it| tenured.contains(&(former_input, it))).collect(),
             };
+            if is_energy {
+                donors = Vec::from_iter(donors.into_iter().min_by_key(likest));
+            }
             for donor in donors {
                 gifts.entry(heir).or_default().extend(match &earlier[donor.index() - old.source_count()] {
                     Reactor::Modelled(Model::Register { register, .. }) => {

@@ -35,10 +35,10 @@ struct Rare {
     known: Known,
     /// Of the reading that gives a `last` source its value.
     last_key: u64,
-    /// It is a `last` source, and has had an undated update whose key is not 0.
-    mixes_keys: bool,
+    /// For a `last` source, the rank of the last undated update whose key is not 0.
+    keyed_rank: Option<u64>,
     /// The rank and the value of each key's last undated update, from its first reading on.
-    undated: BTreeMap<u64, (u64, i64)>,
+    undated: BTreeMap<u64, (u64, Value)>,
 }
 
 enum Total {
@@ -91,11 +91,11 @@ impl Merger {
         *news.count += 1;
         *news.sum += i128::from(number(&update.value));
         if self.merge == Merge::Last && update.key != 0 {
-            self.rare.get_or_insert_default().mixes_keys = true;
+            self.rare.get_or_insert_default().keyed_rank = Some(2 * time.time_ms + 1);
         }
         if let Some(rare) = &mut self.rare {
             let key = if self.merge == Merge::Last { 0 } else { update.key };
-            rare.undated.insert(key, (2 * time.time_ms + 1, number(&update.value)));
+            rare.undated.insert(key, (2 * time.time_ms + 1, update.value.clone()));
         }
         // An undated update ranks just above a reading of its wave's time.
         self.apply(update.key, &update.value, 2 * time.time_ms + 1);
@@ -122,7 +122,7 @@ impl Merger {
         let last = if let Total::Last(last) = &self.total { Some((self.rank, last_key, number(last))) } else { None };
         let readings = self.known().into_iter().flat_map(Known::readings);
         let all = readings.map(|(key, at_ms, value)| (2 * at_ms, key, number(value))).chain(keys).chain(last);
-        let undated = self.rare.iter().flat_map(|rare| &rare.undated).map(|(&key, &(rank, value))| (rank, key, value));
+        let undated = self.rare.iter().flat_map(|rare| &rare.undated).map(|(&key, it)| (it.0, key, number(&it.1)));
         all.chain(undated)
             .filter(|&(rank, ..)| rank > 0)
             .map(|(rank, key, value)| (((rank / 2, rank % 2), key), value))
@@ -130,19 +130,19 @@ impl Merger {
     }
 
     /// What a new reader of meters goes on from: the last eight updates of each key that are known, by key and time.
+    /// If an undated update that is not known may be a key's newest, that has only its time.
     pub fn recent(&self) -> Vec<Change<Value>> {
-        let value = |bits| match self.total {
-            Total::Float(_) => Value::Float(f64::from_bits(bits)),
-            _ => Value::Int(bits as i64),
-        };
+        let value = |bits| self.of_bits(bits);
         let large_keys = self.rare.iter().flat_map(|rare| rare.large_keys.iter().map(|(&key, latest)| (key, latest)));
         let keys = (0..).zip(&self.small_keys).chain(large_keys).map(|(key, it)| ((key, it.rank), value(it.bits)));
         let last = match &self.total {
-            Total::Last(last) if self.rare.as_ref().is_none_or(|it| !it.mixes_keys) => {
-                Some(((0, self.rank), last.clone()))
-            }
+            Total::Last(last) if self.rank % 2 == 1 => Some((self.rank, last.clone())),
+            Total::Last(_) => self.rare.as_ref().and_then(|rare| rare.undated.get(&0).cloned()),
             _ => None,
         };
+        let keyed_rank = self.rare.as_ref().and_then(|rare| rare.keyed_rank);
+        let any_rank = keyed_rank.and(last.as_ref().map(|(rank, _)| *rank));
+        let last = last.filter(|_| keyed_rank.is_none()).map(|(rank, value)| ((0, rank), value));
         let readings = self.known().into_iter().flat_map(Known::readings).filter(|_| self.merge != Merge::Sum);
         let readings = readings.map(|(key, at_ms, value)| ((key, 2 * at_ms), value.clone()));
         let all: BTreeMap<_, _> = keys.chain(last).filter(|((_, rank), _)| rank % 2 == 1).chain(readings).collect();
@@ -151,7 +151,21 @@ impl Merger {
             let reading = Reading { value: value.clone(), key, at_ms: (rank % 2 == 0).then_some(rank / 2) };
             Change { final_ms: rank / 2, ..reading.into() }
         };
-        recent.map(change).collect()
+        let told = |of_key: &[Change<Value>]| {
+            let newest = &of_key[of_key.len() - 1];
+            match (if newest.key == 0 { any_rank } else { keyed_rank }).filter(|&rank| rank > 2 * newest.final_ms) {
+                Some(rank) => vec![Change { at_ms: None, new: None, final_ms: rank / 2, ..newest.clone() }],
+                None => of_key.to_vec(),
+            }
+        };
+        Vec::from_iter(recent.map(change)).chunk_by(|one, next| one.key == next.key).flat_map(told).collect()
+    }
+
+    fn of_bits(&self, bits: u64) -> Value {
+        match self.total {
+            Total::Float(_) => Value::Float(f64::from_bits(bits)),
+            _ => Value::Int(bits as i64),
+        }
     }
 
     fn take(&mut self, change: Change<Value>, news: &mut News) {
@@ -161,8 +175,10 @@ impl Merger {
         *news.count += u64::from(old.is_none());
         *news.sum += i128::from(number(new)) - i128::from(old.as_ref().map_or(0, number));
         let standing = match &self.total {
-            Total::Last(last) => Some((0, (self.rank, number(last)))),
-            _ if self.merge == Merge::SumByKey => Some(*self.latest(*key)).map(|it| (*key, (it.rank, it.bits as i64))),
+            Total::Last(last) => Some((0, (self.rank, last.clone()))),
+            _ if self.merge == Merge::SumByKey => {
+                Some(*self.latest(*key)).map(|it| (*key, (it.rank, self.of_bits(it.bits))))
+            }
             _ => None,
         };
         self.rare.get_or_insert_default().undated.extend(standing.filter(|(_, (rank, _))| rank % 2 == 1));

@@ -60,6 +60,8 @@ pub struct Series {
     is_over: bool,
     /// The meter has shown more before, so it does not begin with a 0.
     skips_zeros: bool,
+    /// How another register left it, if it has since reported to none.
+    before_vacancy: Option<Meter>,
 }
 
 #[derive(Clone, Default)]
@@ -82,6 +84,8 @@ struct Meter {
     doubted: Option<(u64, i128)>,
     /// Since its high, it has jumped while no register had it.
     has_jumped_unclaimed: bool,
+    /// Another register's high, until a rise bears out the updates that it goes on from.
+    earlier_high: Option<i128>,
     /// Since a new meter began: the old one's high and largest rise, and the new one's first reading.
     old: Option<(i128, i128, i128)>,
 }
@@ -122,8 +126,13 @@ impl Register {
                 if last == past.last() || (past.left.is_none() && last < past.last()) {
                     all.push(past.copy(listing));
                 } else if let Some(mut recent) = recent {
-                    recent.skips_zeros = past.end().is_none_or(|end| end.high != 0);
-                    recent.redo((0, false, 0));
+                    if let Some((at_ms, is_undated)) = past.last().filter(|_| last > past.last()) {
+                        recent.forgotten = (at_ms, is_undated, u64::MAX);
+                        recent.steps = recent.steps.split_off(&recent.forgotten);
+                        recent.skips_zeros = past.end().is_none_or(|end| end.high != 0);
+                        recent.before_vacancy = past.end();
+                        recent.redo((0, false, 0));
+                    }
                     all.push(recent);
                 }
                 self.serial = past.steps.keys().fold(self.serial, |serial, place| serial.max(place.2));
@@ -181,7 +190,7 @@ impl Register {
                 self.serial += 1;
                 places.push(self.serial);
                 let keys = joining.get(&name).into_iter().flat_map(|it| it.chunk_by(|one, next| one.key == next.key));
-                keys.for_each(|recent| self.take_over(&name, self.serial, recent));
+                keys.filter(|it| it[0].new.is_some()).for_each(|recent| self.take_over(&name, self.serial, recent));
             }
             self.places.insert(name, places);
         }
@@ -301,7 +310,8 @@ impl Series {
 
     /// For another register.
     fn copy(&self, listing: u64) -> Self {
-        let mut copy = Self { listing, steps: self.steps.clone(), skips_zeros: self.skips_zeros, ..Self::default() };
+        let (steps, &Self { skips_zeros, before_vacancy, .. }) = (self.steps.clone(), self);
+        let mut copy = Self { listing, steps, skips_zeros, before_vacancy, ..Self::default() };
         let is_believed = |step: &Step| self.end().is_some_and(|end| end.high == step.value.into());
         let unshared = self.steps.iter().rev().skip_while(|(_, step)| !is_believed(step)).nth(SHARED + 1);
         copy.forgotten = unshared.map_or(self.forgotten, |(&place, _)| place.max(self.forgotten));
@@ -329,12 +339,11 @@ impl Series {
             if dial.is_none_or(|dial| (0..dial).contains(&value))
                 && !(self.skips_zeros && meter.is_none() && value == 0)
             {
-                step.increments = meter.get_or_insert(Meter { high: value, ..Meter::default() }).read(
-                    at_ms,
-                    value,
-                    dial,
-                    step.is_unclaimed,
-                );
+                let (earlier_high, largest_rise) =
+                    self.before_vacancy.map_or((None, 0), |it| (Some(it.high), it.largest_rise));
+                step.increments = meter
+                    .get_or_insert(Meter { high: value, earlier_high, largest_rise, ..Meter::default() })
+                    .read(at_ms, value, dial, step.is_unclaimed);
             }
             step.increments.retain(|&(_, amount)| amount != 0 && Some((place.0, place.1)) > self.joined);
             step.increments.iter().for_each(|&(at_ms, amount)| by_time.entry(at_ms).or_default()[1].push(amount));
@@ -372,13 +381,14 @@ impl Meter {
             is_young && off <= self::reach(old, old_rise) && value - high > off.max(10 * old_rise)
         });
         if is_ordinary(rise) && (value >= high || value != 0) && !is_old_meter {
-            return vec![self.advance(at_ms, value, rise)];
+            let rise = self.earlier_high.filter(|it| (high + 1..=value).contains(it)).map_or(rise, |it| value - it);
+            return vec![self.advance(at_ms, value, rise, is_unclaimed)];
         }
         let is_dip = match circle {
             Some(dial) if value > high => fall <= reach.min(dial / 10),
             _ => value < high && 2 * fall < high.abs() && fall <= reach.max(high.abs() / 10),
         };
-        if is_dip && !(is_old_meter && is_ordinary(rise)) {
+        if is_dip && self.earlier_high.is_none() && !(is_old_meter && is_ordinary(rise)) {
             return vec![];
         }
         if let Some((old, largest_rise, first)) = self.old
@@ -401,12 +411,13 @@ impl Meter {
             (jump, self.old) = (0, Some((high, self.largest_rise, doubted)));
         }
         vec![
-            (doubted_ms, if self.has_jumped_unclaimed { 0 } else { jump }),
-            self.advance(at_ms, value, value - doubted),
+            (doubted_ms, if self.has_jumped_unclaimed || self.earlier_high.is_some() { 0 } else { jump }),
+            self.advance(at_ms, value, value - doubted, is_unclaimed),
         ]
     }
 
-    fn advance(&mut self, at_ms: u64, value: i128, rise: i128) -> Increment {
+    fn advance(&mut self, at_ms: u64, value: i128, rise: i128, is_unclaimed: bool) -> Increment {
+        self.earlier_high = self.earlier_high.filter(|_| is_unclaimed || rise == 0);
         (self.high, self.largest_rise) = (value, self.largest_rise.max(rise));
         self.has_jumped_unclaimed = false;
         self.old = self.old.filter(|&(old, ..)| value < old);

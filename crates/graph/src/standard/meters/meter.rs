@@ -46,6 +46,8 @@ pub(in crate::standard) struct Meter<N: Number, R: Rule<N>> {
     pub(super) via: u64,
     /// Of the samples that it keeps and whose dates are before their stamps: the last stamp, and the largest difference.
     pub(super) lag: Option<(u64, u64)>,
+    /// The eras of its earlier readers, each with the date at which it ended, if their params were others.
+    pub(super) earlier: Vec<(u64, u32)>,
 }
 
 /// What one wave does to one meter.
@@ -99,6 +101,10 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         if is_alone && self.via == 0 { self.left_stamp.is_none() } else { stamp >= self.joined_stamp }
     }
 
+    pub(super) fn era_at(&self, at_ms: u64, by: &Tunings<R::Tuning>) -> u32 {
+        self.earlier.iter().find(|&&(until_ms, _)| at_ms < until_ms).map_or_else(|| by.era_at(at_ms), |&(_, era)| era)
+    }
+
     /// Whether it has had the reading of a source that this change corrects.
     pub(super) fn has_reading(&self, stamp: u64, old: N) -> bool {
         self.find(stamp, old).is_some()
@@ -122,12 +128,17 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
     ) {
         let stamp = stamp(change.at_ms, wave.time_ms());
         let revised = change.old.and_then(|old| self.find(stamp, old));
-        let era = revised.map_or_else(|| tunings.era_at(change.at_ms.unwrap_or(u64::MAX)), |(_, it)| it.origin.era());
-        let is_alone = || R::alone(tunings.as_of(change.at_ms.unwrap_or(u64::MAX)), N::default()).is_some();
+        let era =
+            revised.map_or_else(|| self.era_at(change.at_ms.unwrap_or(u64::MAX), tunings), |(_, it)| it.origin.era());
+        let is_alone = || R::alone(tunings.of(era), N::default()).is_some();
         let is_own = revised.map_or_else(|| self.owns(stamp, is_alone()), |(_, it)| it.origin.is_own());
         let behind_ms = change.at_ms.map_or(wave.behind_ms(), |_| 0);
         let origin = Origin::new(era, behind_ms, change.at_ms.is_some() && change.final_ms != u64::MAX, is_own);
-        let origin = revised.map_or(origin, |(_, it)| origin.after(it.origin));
+        let origin = match revised {
+            Some((_, it)) => origin.after(it.origin),
+            None if is_own != (stamp >= self.joined_stamp) => origin.shared(is_own),
+            None => origin,
+        };
         if origin.has_identity() {
             visit.final_ms = change.final_ms;
         }
@@ -143,11 +154,13 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
     /// Gives the samples that are dated from this time on the params of their dates.
     pub(super) fn retune(&mut self, visit: &mut Visit<N, R>, from_ms: u64, by: &Tunings<R::Tuning>) {
         let is_dated = |when: u64| when == stamp(Some(time_of(when)), 0);
-        let is_due =
-            |&((when, _), it): &(Place, _)| is_dated(when) && by.step(when, it).tuning != by.as_of(time_of(when));
+        let is_due = |&((when, _), it): &(Place, Sample<N>)| {
+            is_dated(when) && by.of(it.origin.era()) != by.of(self.era_at(time_of(when), by))
+        };
         let due: Vec<_> = self.samples.range((stamp(Some(from_ms), 0), 0)..).filter(is_due).collect();
         for (place, old) in due {
-            let origin = Origin::new(by.era_at(time_of(place.0)), 0, old.origin.has_identity(), old.origin.is_own());
+            let era = self.era_at(time_of(place.0), by);
+            let origin = Origin::new(era, 0, old.origin.has_identity(), old.origin.is_own());
             self.edit(visit, place, Some(old), Some(Sample { origin: origin.after(old.origin), ..old }));
             visit.has_dates = true;
         }

@@ -12,7 +12,7 @@ use crate::{Change, Error, ExactSum, Number, PerInput, Result, RuleSet, SetAside
 pub(super) use increment::Increment;
 pub(super) use meter::Meter;
 use meter::{Marks, Visit};
-pub(super) use past::{Past, PastOf};
+pub(super) use past::{Past, PastOf, read_pasts, write_pasts};
 pub(super) use sample::Step;
 use sample::Tunings;
 use serde::de::DeserializeOwned;
@@ -24,6 +24,8 @@ pub(super) trait Rule<N>: Clone + Default + PartialEq + Serialize + DeserializeO
     /// The params that decide the increments.
     type Tuning: Copy + Default + PartialEq + Serialize + DeserializeOwned;
     type Increment: Number;
+    /// Whether the params decide who counts a late reading, so that a meter takes those of its past to its next reader.
+    const HANDS_OVER_TUNINGS: bool = false;
 
     /// Gives each increment, and 0 for a reading that adds nothing.
     fn step(&mut self, step: Step<N, Self::Tuning>, add: &mut dyn FnMut(Increment<Self::Increment>));
@@ -41,9 +43,9 @@ pub(super) trait Rule<N>: Clone + Default + PartialEq + Serialize + DeserializeO
         true
     }
 
-    /// A start for a meter that is known to have advanced, so that it does not begin with a 0.
-    fn past_zero() -> Self {
-        Self::default()
+    /// A start for the readings that follow a time in which no reactor had the meter, if those before help to judge them.
+    fn after_vacancy(&self) -> Option<Self> {
+        None
     }
 
     /// By rule set two, new params hold for the readings so far too.
@@ -166,6 +168,8 @@ impl<N: Number, R: Rule<N>, P> Round<'_, '_, N, R, P> {
             visit.has_dates |= change.at_ms.is_some();
             visit.heard = visit.heard.max((change.old.is_none(), change.at_ms.unwrap_or(self.wave.clock_ms())));
             meter.via = change.via;
+            // Clocks that were ahead at a handover may have been mended.
+            meter.earlier.iter_mut().for_each(|(until_ms, _)| *until_ms = self.wave.clock_ms().min(*until_ms));
             match change.at_ms.filter(|_| is_forgotten) {
                 Some(at_ms) => self.take_forgotten(meter, visit, at_ms, &change),
                 None => meter.take(visit, change, self.tunings, self.wave),
@@ -189,7 +193,8 @@ impl<N: Number, R: Rule<N>, P> Round<'_, '_, N, R, P> {
 
     /// A change that is dated before the samples that its meter keeps.
     fn take_forgotten(&mut self, meter: &Meter<N, R>, visit: &mut Visit<N, R>, at_ms: u64, change: &Change<N>) {
-        let (tuning, value) = (self.tunings.as_of(at_ms), change.new.or(change.old).unwrap_or_default());
+        let (tuning, value) =
+            (self.tunings.of(meter.era_at(at_ms, self.tunings)), change.new.or(change.old).unwrap_or_default());
         let is_alone = R::alone(tuning, value).is_some();
         if !meter.owns(stamp(change.at_ms, 0), is_alone && change.old.is_none()) {
             return;

@@ -5,6 +5,7 @@ use super::sample::{Origin, Sample, Tunings};
 use super::{Metered, Meters, Rule};
 use crate::formula::name_hash;
 use crate::{Number, Updates, View};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -19,32 +20,36 @@ pub(in crate::standard) struct Past<N, R, T> {
     /// How many places at the end of the heir's list it is for.
     places: u32,
     has_left: bool,
-    stands_at_zero: bool,
+    after_vacancy: Option<R>,
     base: R,
     base_stamp: u64,
     has_had_dates: bool,
     via: u64,
     lag: Option<(u64, u64)>,
     samples: Vec<(u64, Origin, T, N)>,
+    /// The params of all dates, each with the date at which they ended.
+    spans: Vec<(u64, T)>,
 }
 
 pub(in crate::standard) type PastOf<N, R> = Past<N, R, <R as Rule<N>>::Tuning>;
 
 impl<N, R, T> Past<N, R, T> {
-    pub fn map<M, Q>(self, value: impl Fn(N) -> M, state: impl FnOnce(R) -> Q) -> Past<M, Q, T> {
-        let Self { meter, places, has_left, stands_at_zero, base, base_stamp, has_had_dates, via, lag, samples } = self;
+    pub fn map<M, Q>(self, value: impl Fn(N) -> M, state: impl Fn(R) -> Q) -> Past<M, Q, T> {
+        let Self { meter, places, has_left, after_vacancy, base, base_stamp, has_had_dates, via, lag, samples, spans } =
+            self;
         let samples = samples.into_iter().map(|(stamp, origin, tuning, it)| (stamp, origin, tuning, value(it)));
         Past {
             meter,
             places,
             has_left,
-            stands_at_zero,
+            after_vacancy: after_vacancy.map(&state),
             base: state(base),
             base_stamp,
             has_had_dates,
             via,
             lag,
             samples: samples.collect(),
+            spans,
         }
     }
 
@@ -53,15 +58,30 @@ impl<N, R, T> Past<N, R, T> {
     }
 }
 
+pub(in crate::standard) fn read_pasts<P: DeserializeOwned>(mut bytes: &[u8]) -> impl Iterator<Item = P> {
+    std::iter::from_fn(move || {
+        let past;
+        (past, bytes) = postcard::take_from_bytes(bytes).ok()?;
+        Some(past)
+    })
+}
+
+pub(in crate::standard) fn write_pasts(pasts: impl IntoIterator<Item = impl Serialize>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    pasts.into_iter().for_each(|past| crate::append(&mut bytes, &past).expect("numbers encode"));
+    bytes
+}
+
 impl<N: Number, R: Rule<N>> Meters<N, R> {
     /// For each of these inputs, that of each meter from its last stay.
     pub fn pasts(&self, inputs: &[(u64, u32)]) -> impl Iterator<Item = Vec<PastOf<N, R>>> {
         let present = self.inputs.first_states();
+        let spans = Vec::from_iter(self.tunings.spans().take_while(|_| R::HANDS_OVER_TUNINGS));
         inputs.iter().map(move |&(name, places)| {
             let (former, mut pasts) = (self.former.get(&name).into_iter().flatten().rev(), BTreeMap::new());
             for Metered { meters, marks } in present.get(&name).map_or_else(|| former.collect(), |&stay| vec![stay]) {
                 for (&id, meter) in meters {
-                    pasts.entry(id).or_insert_with(|| meter.past((name, id), places, marks, &self.tunings));
+                    pasts.entry(id).or_insert_with(|| meter.past((name, id), places, marks, &self.tunings, &spans));
                 }
             }
             pasts.into_values().collect()
@@ -69,7 +89,7 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
     }
 
     /// The new stays go on from these in place of their sources' last updates, unless a meter has reported to nobody.
-    pub(super) fn take_over(&mut self, inputs: &View<Updates<N>>, mut pasts: Vec<PastOf<N, R>>) {
+    pub(super) fn take_over(&mut self, inputs: &View<Updates<N>>, mut pasts: Vec<PastOf<N, R>>, clock_ms: u64) {
         let mut places = BTreeMap::<u64, Vec<usize>>::new();
         inputs.iter().for_each(|input| places.entry(name_hash(input.name())).or_default().push(input.index()));
         pasts.sort_by_key(|past| (past.meter, std::cmp::Reverse(past.last_stamp())));
@@ -81,9 +101,15 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
                 let last_stamp = meters.get(&id).map(|recent| recent.joined_stamp.saturating_sub(1));
                 if last_stamp == Some(past.last_stamp()) || (!past.has_left && last_stamp < Some(past.last_stamp())) {
                     meters.insert(id, Meter::after(past, marks, &mut self.tunings));
-                } else if let Some(recent) = meters.get_mut(&id).filter(|_| !past.stands_at_zero) {
-                    recent.begin_anew(R::past_zero(), &self.tunings);
+                } else if let Some(recent) = meters.get_mut(&id).filter(|_| last_stamp > Some(past.last_stamp())) {
+                    past.after_vacancy
+                        .iter()
+                        .for_each(|base| recent.begin_after(past.last_stamp(), base, &self.tunings));
                 }
+                meters
+                    .get_mut(&id)
+                    .into_iter()
+                    .for_each(|meter| meter.inherit(&past.spans, &mut self.tunings, clock_ms));
             }
         }
         self.count = 0;
@@ -91,7 +117,14 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
 }
 
 impl<N: Number, R: Rule<N>> Meter<N, R> {
-    fn past(&self, meter: (u64, u64), places: u32, marks: &Marks<R>, by: &Tunings<R::Tuning>) -> PastOf<N, R> {
+    fn past(
+        &self,
+        meter: (u64, u64),
+        places: u32,
+        marks: &Marks<R>,
+        by: &Tunings<R::Tuning>,
+        own_spans: &[(u64, R::Tuning)],
+    ) -> PastOf<N, R> {
         let (mut from, mut base) = self.mark_before(u64::MAX, meter.1, marks);
         let mut samples = Vec::from_iter(self.samples.range((from, 0)..));
         let first = loop {
@@ -109,21 +142,44 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
             base.step(by.step(stamp, sample), &mut |_| {});
             base_stamp = stamp;
         }
-        let (has_left, stands_at_zero) = (self.left_stamp.is_some(), self.head.stands_at(N::default()));
+        let (has_left, after_vacancy) = (self.left_stamp.is_some(), self.head.after_vacancy());
         let told = |((stamp, _), it): (_, Sample<N>)| (stamp, it.origin, by.step(stamp, it).tuning, it.value);
         let (&Self { has_had_dates, via, lag, .. }, samples) = (self, samples.into_iter().map(told).collect());
-        Past { meter, places, has_left, stands_at_zero, base, base_stamp, has_had_dates, via, lag, samples }
+        let mut spans = Vec::<(u64, R::Tuning)>::new();
+        for span in self.earlier.iter().map(|&(until_ms, era)| (until_ms, by.of(era))).chain(own_spans.iter().copied())
+        {
+            if spans.last().is_none_or(|last| last.0 < span.0) {
+                spans.pop_if(|last| last.1 == span.1);
+                spans.push(span);
+            }
+        }
+        Past { meter, places, has_left, after_vacancy, base, base_stamp, has_had_dates, via, lag, samples, spans }
     }
 
-    /// For one that has only its source's last updates.
-    fn begin_anew(&mut self, base: R, by: &Tunings<R::Tuning>) {
-        (self.head, self.base) = (base.clone(), base);
+    fn inherit(&mut self, spans: &[(u64, R::Tuning)], by: &mut Tunings<R::Tuning>, clock_ms: u64) {
+        if !by.has_only(spans) {
+            self.earlier = spans.iter().map(|&(until_ms, it)| (until_ms.min(clock_ms), by.era_with(it))).collect();
+        }
+    }
+
+    /// For one that has only its source's last updates. Another reactor has judged those up to this stamp.
+    fn begin_after(&mut self, stamp: u64, base: &R, by: &Tunings<R::Tuning>) {
+        (self.head, self.base, self.base_stamp) = (base.clone(), base.clone(), stamp);
+        while self.samples.first_key().is_some_and(|(first, _)| first <= stamp)
+            && let Some((_, sample)) = self.samples.pop_first()
+        {
+            self.loose -= usize::from(!sample.origin.has_identity());
+        }
         self.samples.iter().for_each(|((stamp, _), sample)| self.head.step(by.step(stamp, sample), &mut |_| {}));
     }
 
     fn after(past: &PastOf<N, R>, marks: &mut Marks<R>, by: &mut Tunings<R::Tuning>) -> Self {
         let &Past { base_stamp, has_had_dates, via, lag, .. } = past;
         let mut meter = Self { base_stamp, has_had_dates, via, lag, ..Self::at(past.base.clone()) };
+        if R::HANDS_OVER_TUNINGS && !past.samples.is_empty() {
+            // It may have to count an older reading, and then keeps that for its corrections.
+            (meter.base, meter.head, meter.base_stamp) = Default::default();
+        }
         let mut visit = Visit::default();
         for &(stamp, origin, tuning, value) in &past.samples {
             let foreign = Origin::new(by.era_with(tuning), origin.behind_ms(), origin.has_identity(), false);

@@ -36,12 +36,22 @@ pub(super) enum Origin {
         era: u32,
         has_identity: bool,
     },
+    /// A late one that needs no other. Its own increment is the present reader's, and that of a sample which has waited
+    /// for it is the reader's of its time.
+    Shared {
+        era: u32,
+        behind_ms: i64,
+        has_identity: bool,
+        is_present: bool,
+    },
 }
 
 impl Origin {
     pub fn has_identity(self) -> bool {
         match self {
-            Self::Foreign { has_identity, .. } | Self::Unclaimed { has_identity, .. } => has_identity,
+            Self::Foreign { has_identity, .. }
+            | Self::Unclaimed { has_identity, .. }
+            | Self::Shared { has_identity, .. } => has_identity,
             _ => matches!(self, Self::ReadingByRuleSetTwo | Self::Reading { .. }),
         }
     }
@@ -56,7 +66,8 @@ impl Origin {
             Self::Reading { era }
             | Self::Loose { era, .. }
             | Self::Foreign { era, .. }
-            | Self::Unclaimed { era, .. } => era,
+            | Self::Unclaimed { era, .. }
+            | Self::Shared { era, .. } => era,
         }
     }
 
@@ -64,12 +75,21 @@ impl Origin {
     pub fn after(self, earlier: Self) -> Self {
         match earlier {
             Self::Unclaimed { .. } => Self::Unclaimed { era: self.era(), has_identity: self.has_identity() },
+            Self::Shared { is_present, .. } if self.is_own() => self.shared(is_present),
             _ => self,
         }
     }
 
+    pub fn shared(self, is_present: bool) -> Self {
+        Self::Shared { era: self.era(), behind_ms: self.behind_ms(), has_identity: self.has_identity(), is_present }
+    }
+
     pub fn behind_ms(self) -> i64 {
-        if let Self::Loose { behind_ms, .. } | Self::Foreign { behind_ms, .. } = self { behind_ms } else { 0 }
+        if let Self::Loose { behind_ms, .. } | Self::Foreign { behind_ms, .. } | Self::Shared { behind_ms, .. } = self {
+            behind_ms
+        } else {
+            0
+        }
     }
 
     pub fn new(era: u32, behind_ms: i64, has_identity: bool, is_own: bool) -> Self {
@@ -151,18 +171,26 @@ impl<T: Copy + PartialEq> Tunings<T> {
         BORROWED + self.1.iter().position(|&it| it == tuning).expect("it was added") as u32
     }
 
-    pub fn as_of(&self, at_ms: u64) -> T {
-        self.0[self.era_at(at_ms) as usize].tuning
+    pub fn of(&self, era: u32) -> T {
+        era.checked_sub(BORROWED).map_or_else(|| self.0[era as usize].tuning, |nth| self.1[nth as usize])
+    }
+
+    /// Its own params, each with the date from which later ones hold.
+    pub fn spans(&self) -> impl Iterator<Item = (u64, T)> {
+        let until_ms = |era: usize| self.0[era + 1..].iter().map(|later| later.from_ms).min().unwrap_or(u64::MAX);
+        self.0.iter().enumerate().map(move |(era, it)| (until_ms(era), it.tuning))
+    }
+
+    /// Whether all of these are the only params that it has had.
+    pub fn has_only(&self, spans: &[(u64, T)]) -> bool {
+        spans.iter().all(|(_, tuning)| self.0.iter().all(|era| era.tuning == *tuning))
     }
 
     pub fn step<N>(&self, stamp: u64, Sample { origin, value }: Sample<N>) -> Step<N, T> {
         let is_old = matches!(origin, Origin::LooseByRuleSetTwo | Origin::ReadingByRuleSetTwo);
         let rule_set = if is_old { RuleSet::Two } else { RuleSet::Three };
         let at_ms = time_of(stamp).saturating_sub_signed(origin.behind_ms());
-        let tuning = match origin.era().checked_sub(BORROWED) {
-            Some(nth) => self.1[nth as usize],
-            None => self.0[origin.era() as usize].tuning,
-        };
+        let tuning = self.of(origin.era());
         Step { value, at_ms, tuning, rule_set, is_unclaimed: matches!(origin, Origin::Unclaimed { .. }) }
     }
 
@@ -173,8 +201,13 @@ impl<T: Copy + PartialEq> Tunings<T> {
         (stamp, sample): (u64, Sample<N>),
         mut add: impl FnMut(Increment<R::Increment>),
     ) {
-        let is_own = sample.origin.is_own();
-        state.step(self.step(stamp, sample), &mut |increment| {
+        let (origin, step) = (sample.origin, self.step(stamp, sample));
+        let at_ms = step.at_ms;
+        state.step(step, &mut |increment| {
+            let is_own = match origin {
+                Origin::Shared { is_present, .. } => is_present == (increment.at_ms == at_ms),
+                origin => origin.is_own(),
+            };
             is_own.then_some(increment).into_iter().for_each(&mut add)
         });
     }

@@ -28,7 +28,7 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
             self.former.retain(|name, _| amends.contains_key(name));
         }
         if !handed.is_empty() {
-            self.take_over(inputs, handed);
+            self.take_over(inputs, handed, wave.clock_ms());
         }
         let Self { total, inputs: present, former, aside, tunings, count, unknown_ms } = self;
         if wave.inputs_are_new() || *count == 0 {
@@ -72,7 +72,7 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
                 return stay;
             }
             let recent = input.recent();
-            let keys = recent.chunk_by(|one, next| one.key == next.key);
+            let keys = recent.chunk_by(|one, next| one.key == next.key).filter(|it| it[0].new.is_some());
             let meters = keys.map(|recent| (recent[0].key, Meter::joining(recent, &self.tunings))).collect();
             Metered { meters, ..Metered::default() }
         };

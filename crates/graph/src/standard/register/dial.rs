@@ -26,6 +26,8 @@ pub(super) struct Dial<N: Number> {
     doubt: Option<(u64, N)>,
     /// Since `high`, it has doubted a rise from a time in which no reactor had the meter.
     is_unclaimed: bool,
+    /// The `high` from before such a time, until a rise after it has borne out the readings of that time.
+    before_vacancy: Option<N>,
     /// After a change of meter: the old one's `high` and `largest_rise`, and the new one's first reading.
     former: Option<(N, Size, N)>,
     /// In waves of format 1, the newest date of any reading.
@@ -45,7 +47,8 @@ struct Stretch {
 pub(super) type SavedDial<N> = (Option<N>, f64, Option<(u64, N)>, Option<(N, f64, N)>, Option<u64>);
 
 /// What it believes, for another register.
-pub(super) type ToldDial = (Option<Value>, Size, Option<(u64, Value)>, bool, Option<(Value, Size, Value)>);
+pub(super) type ToldDial =
+    (Option<Value>, Size, Option<(u64, Value)>, bool, Option<Value>, Option<(Value, Size, Value)>);
 
 /// The difference of two readings, which need not fit a value.
 #[derive(Clone, Copy)]
@@ -126,14 +129,16 @@ impl<N: Number> Rule<N> for Dial<N> {
         let rise_to = |to| shown.turn(high, to, shown.on_dial(reach, 2));
         let rise = rise_to(shows).filter(|_| shows >= high || shows != zero);
         if let Some(rise) = rise.filter(|_| !self.is_rather_a_return(shown, high)) {
-            return self.advance(shown, rise, add);
+            // The rise may end a dip, up to a high that the earlier reader has counted.
+            let counted = self.before_vacancy.filter(|&from| high < from && from <= shows);
+            return self.advance(shown, counted.map_or(rise, |from| Rise { from, to: shows }), add);
         }
         self.stretch.is_uneven = true;
         let dip_max = match (shows < high, shown.magnitude(high)) {
             (true, size) => reach.max(size.part(DIP_PARTS)).min(size.under_half()),
             (false, _) => shown.on_dial(reach, DIP_PARTS),
         };
-        if rise.is_none() && shown.turn(shows, high, dip_max).is_some() {
+        if rise.is_none() && self.before_vacancy.is_none() && shown.turn(shows, high, dip_max).is_some() {
             return add(Increment::new(at_ms, zero));
         }
         if let Some((old_high, largest_rise, start)) = self.former.filter(|_| self.is_near_former(shown, high)) {
@@ -156,7 +161,7 @@ impl<N: Number> Rule<N> for Dial<N> {
             return add(Increment::new(at_ms, zero));
         };
         match jump.or_else(|| rise_to(doubted)) {
-            Some(_) if self.is_unclaimed => {}
+            Some(_) if self.is_unclaimed || self.before_vacancy.is_some() => {}
             Some(jump) => jump.count(doubted_ms, add),
             None => self.former = Some((high, self.largest_rise, doubted)),
         }
@@ -171,8 +176,10 @@ impl<N: Number> Rule<N> for Dial<N> {
         self.high == Some(value)
     }
 
-    fn past_zero() -> Self {
-        Self { doubt: Some(Default::default()), ..Self::default() }
+    fn after_vacancy(&self) -> Option<Self> {
+        // A meter that has advanced does not begin with a 0.
+        let doubt = (!self.stands_at(N::default())).then(Default::default);
+        Some(Self { doubt, largest_rise: self.largest_rise, before_vacancy: self.high, ..Self::default() })
     }
 
     fn begin_stretch(&mut self) {
@@ -205,14 +212,19 @@ impl<N: Number> Dial<N> {
             self.largest_rise,
             self.doubt.map(|(at_ms, it)| (at_ms, value(it))),
             self.is_unclaimed,
+            self.before_vacancy.map(&value),
             former,
         )
     }
 
-    pub fn as_told((high, largest_rise, doubt, is_unclaimed, former): ToldDial, number: impl Fn(Value) -> N) -> Self {
+    pub fn as_told(
+        (high, largest_rise, doubt, is_unclaimed, before, former): ToldDial,
+        number: impl Fn(Value) -> N,
+    ) -> Self {
         let former = former.map(|(high, rise, start)| (number(high), rise, number(start)));
         let doubt = doubt.map(|(at_ms, it)| (at_ms, number(it)));
-        Self { high: high.map(number), largest_rise, doubt, is_unclaimed, former, ..Self::default() }
+        let [high, before_vacancy] = [high, before].map(|it| it.map(&number));
+        Self { high, largest_rise, doubt, is_unclaimed, before_vacancy, former, ..Self::default() }
     }
 
     fn is_near_former(&self, shown: Shown<N>, high: N) -> bool {
@@ -236,6 +248,7 @@ impl<N: Number> Dial<N> {
         for largest in [&mut self.largest_rise, &mut self.stretch.largest_rise] {
             *largest = largest.max(shown.size(rise));
         }
+        self.before_vacancy.take_if(|_| !shown.is_unclaimed && rise.to != rise.from);
         self.former.take_if(|&mut (old_high, ..)| shown.value >= old_high);
         rise.count(shown.at_ms, add);
     }
