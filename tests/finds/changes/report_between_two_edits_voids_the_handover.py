@@ -24,7 +24,10 @@ def test() -> int:
         send("zero", [0]), send("turned", [42_000]), send("code", [500_090], True)
 
     send("zero", [400_000, 401_000, 402_000], True), send("zero", range(410_000, 500_001, 10_000))
-    send("turned", [60_000, 61_000, 62_000], True), send("turned", [(62_000 + 7900 * n) % 100_000 for n in range(1, 11)])
+    (
+        send("turned", [60_000, 61_000, 62_000], True),
+        send("turned", [(62_000 + 7900 * n) % 100_000 for n in range(1, 11)]),
+    )
     send("code", [500_000, 500_010, 999_999, *range(500_030, 500_081, 10)], True)
     if CONTROL:
         report()
