@@ -82,8 +82,8 @@ class Metering:
     def as_donor(self, name: str, dial: str) -> dict:
         stays = self.present(dial)[:1] or [stay for stay in self.stays if stay["dial"] == dial]
         # Of two stays that ended together, the first counts as the later.
-        stays = sorted(stays[::-1], key=lambda stay: stay.get("left_ms", 0))
-        by_key = {key: stay for stay in stays for key in stay["dates"]}
+        stays = sorted(stays, key=lambda stay: stay.get("left_ms", 0), reverse=True)
+        by_key = {key: stay for stay in reversed(stays) for key in stay["dates"]}
         has_left = not self.present(dial)
         return {"name": name, "has_left": has_left, "hours": self.hours[-1][1], "of": self, "stays": by_key}
 

@@ -130,7 +130,7 @@ impl Register {
                         recent.forgotten = (at_ms, is_undated, u64::MAX);
                         recent.steps = recent.steps.split_off(&recent.forgotten);
                         recent.skips_zeros = past.end().is_none_or(|end| end.high != 0);
-                        recent.before_vacancy = past.end();
+                        recent.before_vacancy = past.end().or(past.before_vacancy);
                         recent.redo((0, false, 0));
                     }
                     all.push(recent);

@@ -160,6 +160,10 @@ impl<N: Number, R: Rule<N>, P> Round<'_, '_, N, R, P> {
                 // The reading came before the reactor had the meter.
                 continue;
             }
+            if change.at_ms.is_none() && known.is_some_and(|it| when < it.base_stamp.min(it.joined_stamp)) {
+                // An earlier reader has readings that are dated ahead of it.
+                continue;
+            }
             let meter = meters.entry(change.meter()).or_insert_with(|| {
                 *self.count += 1;
                 Meter::default()

@@ -179,7 +179,12 @@ impl<N: Number> Rule<N> for Dial<N> {
     fn after_vacancy(&self) -> Option<Self> {
         // A meter that has advanced does not begin with a 0.
         let doubt = (!self.stands_at(N::default())).then(Default::default);
-        Some(Self { doubt, largest_rise: self.largest_rise, before_vacancy: self.high, ..Self::default() })
+        Some(Self {
+            doubt,
+            largest_rise: self.largest_rise,
+            before_vacancy: self.high.or(self.before_vacancy),
+            ..Self::default()
+        })
     }
 
     fn begin_stretch(&mut self) {
