@@ -44,6 +44,8 @@ This costs two copies of its state in a wave with such a correction. A keyed out
 **Still open.**
 - A total beside a `PerInput` goes unnoticed if the kind adds to it only for some inputs, and not for the first. Given to all inputs, the correction could cancel out,
   and a copy for each would cost the square of the list. `so_does_one_that_leaves_out_its_first_input` shows it.
+  Its list has only that first input left, so no present place would tell either. The correction would have to come from a place that the list no longer has, where sound code may panic,
+  and a kind that chooses by name would still escape. An error for every kind with a `PerInput` would stop those that are right. Neither was built.
 - Increments of users' kinds have no identity, so they go to the present readers.
 - Nothing is known of moves under earlier releases. A tenure also ends if its `register` is rewired to depend on the former reader.
 

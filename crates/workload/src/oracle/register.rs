@@ -126,9 +126,9 @@ impl Register {
                 if last == past.last() || (past.left.is_none() && last < past.last()) {
                     all.push(past.copy(listing));
                 } else if let Some(mut recent) = recent {
-                    if let Some((at_ms, is_undated)) = past.last().filter(|_| last > past.last()) {
-                        recent.forgotten = (at_ms, is_undated, u64::MAX);
-                        recent.steps = recent.steps.split_off(&recent.forgotten);
+                    if let Some(&judged) = past.steps.keys().next_back().filter(|_| last > past.last()) {
+                        recent.forgotten = judged;
+                        recent.steps.retain(|&place, _| place > judged);
                         recent.skips_zeros = past.end().is_none_or(|end| end.high != 0);
                         recent.before_vacancy = past.end().or(past.before_vacancy);
                         recent.redo((0, false, 0));
