@@ -98,6 +98,36 @@ fn a_registers_increments_stay_with_the_bill_that_counted_them() {
 }
 
 #[test]
+fn a_later_stay_of_a_meter_calls_nothing_final_that_an_earlier_can_still_change() {
+    for is_twice in [true, false] {
+        let mut rig = Rig::new(&[
+            json!({"name": "dial"}),
+            json!({"name": "other"}),
+            reactor("meter", "register", &["other", "dial"], json!(null)),
+        ]);
+        for minute in 100..200 {
+            rig.reading("dial", 0, minute * 10, Some(minute as u64 * 60_000)).wave(minute as u64 * 60_000);
+        }
+        let rewire = |rig: &mut Rig, how: &str| edit(rig, json!({"rewire": [{"name": "meter", how: ["dial"]}]}));
+        if is_twice {
+            let twice = reactor("meter", "register", &["other", "dial", "dial"], json!(null));
+            edit(&mut rig, json!({"reactors": [twice]}));
+        } else {
+            rewire(&mut rig, "remove");
+            rig.wave(12_000_000);
+            rewire(&mut rig, "add");
+        }
+        edit(&mut rig, json!({"reactors": [reactor("used", "total", &["meter"], json!(null))]}));
+        let before = rig.wave(12_001_000).get("meter").as_f64().unwrap();
+        for (step, (value, at_ms)) in (0..).zip([(990, 5_940_000), (2000, 12_002_000), (980, 5_940_000)]) {
+            rig.reading("dial", 0, value, Some(at_ms)).wave(12_003_000 + step);
+            let [meter, used] = ["meter", "used"].map(|name| rig.get(name).as_f64().unwrap());
+            assert_eq!(used, meter - before, "{is_twice}, step {step}");
+        }
+    }
+}
+
+#[test]
 fn a_late_increment_goes_to_the_readers_of_its_time_or_else_to_the_present_ones() {
     let total = |name, inputs| reactor(name, "total", inputs, json!(null));
     let mut rig = Rig::new(&[

@@ -336,6 +336,15 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
             self.loose -= usize::from(!sample.origin.has_identity());
         }
         self.lag.take_if(|&mut (last, _)| last < self.base_stamp);
+        self.final_ms()
+    }
+
+    /// As [`forget`](Self::forget) last gave it. A stay that has ended without readings would hold that back for good.
+    pub(super) fn open_from_ms(&self) -> Option<u64> {
+        (self.left_stamp.is_none() || self.samples.len() > self.loose).then(|| self.final_ms())
+    }
+
+    fn final_ms(&self) -> u64 {
         let base_ms = time_of(self.base_stamp);
         let lagging_ms = self.lag.map_or(u64::MAX, |(_, ms)| base_ms.saturating_sub(ms));
         self.base.open_ms().unwrap_or(base_ms).min(lagging_ms)

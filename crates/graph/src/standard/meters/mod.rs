@@ -136,9 +136,11 @@ struct Round<'a, 'w, N: Number, R: Rule<N>, P> {
 
 impl<N: Number, R: Rule<N>, P> Round<'_, '_, N, R, P> {
     /// Takes the changes of one stay of the input whose name has this hash. `has_readings` is for those of a source.
+    /// Readers cannot tell it from the input's `others`, so an increment is final only if it is so in all.
     fn take(
         &mut self,
         stay: &mut Metered<N, R>,
+        others: &[&Metered<N, R>],
         name: u64,
         has_readings: bool,
         changes: impl Iterator<Item = Change<N>>,
@@ -187,6 +189,7 @@ impl<N: Number, R: Rule<N>, P> Round<'_, '_, N, R, P> {
             let report = is_reported.then(|| meter.report(&visit, id, marks, tunings));
             let loose_max = meter.loose_min().max(wave.room() / (*self.count).max(1));
             let final_ms = meter.forget(visit.final_ms, wave.time_ms(), loose_max, tunings);
+            let final_ms = others.iter().filter_map(|it| it.meters.get(&id)?.open_from_ms()).fold(final_ms, u64::min);
             let (final_ms, via) = (final_ms.min(wave.clock_ms()), id ^ key ^ name);
             // Clocks that were set back make times fall.
             [&mut visit.old, &mut visit.new].into_iter().for_each(|list| list.sort_by_key(|it| it.at_ms));

@@ -40,7 +40,15 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
         for input in inputs.changed().take_while(|_| !amends.is_empty()) {
             *places.entry(name_hash(input.name())).or_default() += 1;
         }
-        for input in inputs.iter().take_while(|_| is_retuned).chain(inputs.changed().take_while(|_| !is_retuned)) {
+        let visited = || inputs.iter().take_while(|_| is_retuned).chain(inputs.changed().take_while(|_| !is_retuned));
+        let mut listed = Vec::from_iter(visited().map(|input| (name_hash(input.name()), input.index())));
+        listed.sort_unstable();
+        let indexes = |name: u64| {
+            let from_first = listed[listed.partition_point(|it| it.0 < name)..].iter();
+            from_first.take_while(move |it| it.0 == name).map(|it| it.1)
+        };
+        let present = present.states_mut();
+        for input in visited() {
             let (name, is_source) = (name_hash(input.name()), input.signal().role.is_source());
             let mut undone = BTreeSet::new();
             if let Some(amends) = amends.get(&name).filter(|_| !is_source) {
@@ -50,7 +58,11 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
                 undone.extend(own.map(|(_, change)| (change.meter(), change.at_ms)));
             }
             let changes = input.listed_changes().filter(|change| !undone.contains(&(change.meter(), change.at_ms)));
-            round.take(&mut present.states_mut()[input.index()], name, is_source, changes);
+            let mut stay = std::mem::take(&mut present[input.index()]);
+            let twins = indexes(name).filter(|&index| index != input.index()).map(|index| &present[index]);
+            let others = Vec::from_iter(twins.chain(former.get(&name).into_iter().flatten()));
+            round.take(&mut stay, &others, name, is_source, changes);
+            present[input.index()] = stay;
             if is_source && former.contains_key(&name) && relayed.insert(name) {
                 amends.entry(name).or_default().extend(input.listed_changes().map(|it| (Amending::Relays, it)));
             }
@@ -58,7 +70,7 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
         former.keys().take_while(|_| is_retuned).for_each(|&name| _ = amends.entry(name).or_default());
         for (name, amends) in amends {
             if let Some(stays) = former.get_mut(&name) {
-                round.take_former(stays, name, &amends);
+                round.take_former(stays, &Vec::from_iter(indexes(name).map(|index| &present[index])), name, &amends);
             }
         }
     }
@@ -86,14 +98,23 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
 }
 
 impl<N: Number, R: Rule<N>, P> Round<'_, '_, N, R, P> {
-    fn take_former(&mut self, stays: &mut Vec<Metered<N, R>>, name: u64, amends: &Amends<N>) {
+    fn take_former(
+        &mut self,
+        stays: &mut Vec<Metered<N, R>>,
+        present: &[&Metered<N, R>],
+        name: u64,
+        amends: &Amends<N>,
+    ) {
         let of_sort = |wanted| amends.iter().filter(move |(sort, _)| *sort == wanted).map(|(_, change)| change);
         let (is_source, now_ms) = (of_sort(Amending::Relays).next().is_some(), self.wave.time_ms());
-        for (stay, nth) in stays.iter_mut().rev().zip(0..) {
+        for (place, nth) in (0..stays.len()).rev().zip(0..) {
+            let (earlier, rest) = stays.split_at_mut(place);
+            let (stay, later) = rest.split_first_mut().expect("the place is in the list");
+            let others = Vec::from_iter(earlier.iter().chain(&*later).chain(present.iter().copied()));
             let left_stamp = |stay: &Metered<N, R>, change: &Change<N>| stay.meters.get(&change.meter())?.left_stamp;
             let within = of_sort(Amending::Relays).filter(|it| Some(stamp(it.at_ms, now_ms)) < left_stamp(stay, it));
             let changes = Vec::from_iter(within.chain(of_sort(Amending::Adds(nth))).cloned());
-            self.take(stay, name, is_source, changes.into_iter());
+            self.take(stay, &others, name, is_source, changes.into_iter());
             for change in of_sort(Amending::Relays).filter(|change| change.final_ms != u64::MAX) {
                 // An undated update can still come before a final reading that is dated ahead.
                 if left_stamp(stay, change).is_some_and(|left| left <= stamp(Some(change.final_ms.min(now_ms)), 0)) {
