@@ -123,6 +123,11 @@ impl Scenario {
             hardware::small_machines(&mut draw, &mut scenario);
         }
         scenario.faults.retain(|fault| fault.at <= seconds);
+        // Each start reads the ever longer log, so the cost of a run grows by the square of a fault's repeats.
+        // A run that was made longer gets no more of them.
+        for fault in scenario.faults.iter_mut().filter(|fault| fault.every.is_some()) {
+            fault.at += (scenario.seconds - seconds).max(0.0);
+        }
         scenario.faults.sort_by(|a, b| a.at.total_cmp(&b.at));
         scenario
     }

@@ -368,6 +368,14 @@ mod tests {
     }
 
     #[test]
+    fn a_longer_run_repeats_no_fault_more_often() {
+        let Scenario { seconds, faults, .. } = Scenario::draw(25_340_389, None, None);
+        let repeats: Vec<f64> = faults.iter().filter_map(|fault| Some((seconds - fault.at) / fault.every?)).collect();
+        assert_eq!((seconds, repeats.len()), (90.0, 1));
+        assert!((300.0..400.0).contains(&repeats[0]), "{repeats:?}");
+    }
+
+    #[test]
     fn mistakes_are_refused_by_name() {
         for (text, cause) in [
             ("nodes = 0", "nodes"),
