@@ -31,8 +31,16 @@ Second readers found three checks weaker than at 6d821d9.
 | An explanation could name an unchanged input if any dated change lay behind it | The input must have made a dated change in that wave, or be a formula of a source that had a reading in it | `a_late_reading_changes_the_past_of_a_formula_and_of_nothing_behind_a_threshold` |
 
 A third reading found that a sink committed in the calm on the leader's word alone, and that any user's kind passed for stateless. Both are mended,
-and a bill's corrected price must now be named. Other unchanged inputs with a new past may still be named or left out.
-A refusal for a sink is taken at 40% of a disk, since a node refuses earlier by its share of the state.
+and a bill's corrected price must now be named.
+
+A fourth found two checks still weaker than at 7880328.
+
+| What had happened | Now | Test |
+|---|---|---|
+| An explanation could name or leave out an unchanged input with a new past | It must name it if the reader reads the dated change, and must not otherwise. The oracle tells which changes there were. Which sorts a reader reads is taken from the graph, as the engine does | `a_late_reading_is_a_cause_all_the_way_to_a_bill`, `a_late_reading_is_no_cause_for_who_reads_only_the_present_or_is_behind_a_threshold` |
+| A refusal for a sink passed on any disks that were 40% full | The log and the last checkpoint must also pass 13/16 of the budget, which is 71% of a disk. A disk that has failed for lack of room may keep a quarter more free, so 51% do there | `a_sink_is_blamed_only_at_the_documented_steps` |
+
+The first also showed that `Engine::backdated` compared a date with a stamp, which never matched. It now says what it did: any dated change counts.
 
 ## Taken out, and put back
 

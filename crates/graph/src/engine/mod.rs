@@ -248,9 +248,9 @@ impl Engine {
         &self.passed_on
     }
 
-    /// Those of the last wave that are of other times than its own: each owned reactor that made some, with each that read them.
+    /// Those of the last wave that have a date: each owned reactor that made some, with each that read them.
     pub fn backdated(&self) -> BTreeSet<(SignalId, SignalId)> {
-        let dated = self.passed_on.iter().filter(|(_, change)| change.at_ms.is_some_and(|at_ms| at_ms != self.stamp));
+        let dated = self.passed_on.iter().filter(|(_, change)| change.at_ms.is_some());
         let sorts = BTreeSet::from_iter(dated.map(|(id, change)| (*id, Wants::sort_of(change))));
         let readers_of = |(id, sort): (SignalId, Wants)| {
             let edges = self.slot(id).into_iter().flat_map(|Slot(slot)| self.readers.get(slot as usize));

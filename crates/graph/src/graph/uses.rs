@@ -89,6 +89,22 @@ impl Graph {
             .with(Wants::REPORTS, self.hears_reports(self.kind(reactor)))
     }
 
+    /// Whether the reactor reads this change that another has passed on.
+    #[doc(hidden)]
+    pub fn reads_passed(&self, reactor: SignalId, input: SignalId, change: &Change<Value>) -> bool {
+        self.wants_of(reactor, input, Wants::sort_of(change))
+    }
+
+    /// Whether it reads the changes of the sources behind another.
+    #[doc(hidden)]
+    pub fn reads_as_formula(&self, reactor: SignalId, input: SignalId) -> bool {
+        self.passing(input).sources && self.wants_of(reactor, input, Wants::SOURCES)
+    }
+
+    fn wants_of(&self, reactor: SignalId, input: SignalId, news: Wants) -> bool {
+        self.ported(reactor).any(|(id, port)| id == input && self.wants(reactor, input, port).has(news))
+    }
+
     /// A signal's inputs, [tenures](crate::Tenure) and former prices, each with what its engine does with it.
     #[doc(hidden)]
     pub fn uses(&self, id: SignalId) -> impl Iterator<Item = (SignalId, Use)> {

@@ -6,12 +6,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use wavefront_core::Wave;
 use wavefront_core::history::{Account, Archive, Explanation, Written};
-use wavefront_graph::limits::FORMULA_SIGNALS_MAX;
-use wavefront_graph::{Change, Graph, Kinds, Merge, SignalId, Value};
+use wavefront_graph::{Graph, Kinds, SignalId, Value};
 use wavefront_workload::Oracle;
-
-/// The standard kinds that can be worked out for a time in the past.
-const STATELESS: [&str; 7] = ["sum", "min", "max", "linear", "sum_known", "count_known", "tariff"];
 
 pub(crate) struct Explained {
     pub at: Micros,
@@ -77,14 +73,7 @@ impl Explained {
             let has_a_reading = |&source: &SignalId| oracle.seen(source).changes.iter().any(|it| it.at_ms.is_some());
             let former = Vec::from_iter(former.into_iter().chain(graph.former_prices(id).filter(has_a_reading)));
             let is_backdated = |&&input: &&SignalId| {
-                let is_named = causes.iter().any(|cause| cause == graph.name(input));
-                let is_taken_back = |it: &Change<Value>| it.origin.is_none() && it.old.is_some() && it.at_ms.is_some();
-                let is_owed = graph.kind(input) == "register" && oracle.seen(input).changes.iter().any(is_taken_back);
-                let is_price = graph.kind(id) == "bill" && !graph.has_own_kind(id) && graph.inputs(id)[0] == input;
-                is_owed
-                    || (!graph.is_source(input)
-                        && ((is_price && is_corrected(oracle, input, self.found.time_ms))
-                            || (is_named && has_a_new_past(oracle, input))))
+                !graph.is_source(input) && (former.contains(&input) || tells_of_its_past(oracle, input, id))
             };
             let inputs = graph.inputs(id).iter().chain(&former);
             let mut owed: Vec<&str> =
@@ -138,54 +127,85 @@ impl Exported {
     }
 }
 
-/// Whether the reactor itself made a dated change in this wave, or is a formula of a source that had a reading in it.
-fn has_a_new_past(oracle: &Oracle, reactor: SignalId) -> bool {
-    let is_dated = |id: SignalId| oracle.seen(id).changes.iter().any(|it| it.at_ms.is_some() && it.origin.is_none());
+/// Whether the input passed on a dated change in this wave that the reader reads: one of its own, or a reading of a
+/// source behind it.
+fn tells_of_its_past(oracle: &Oracle, input: SignalId, reader: SignalId) -> bool {
     let graph = oracle.graph();
-    is_dated(reactor) || formula(graph, reactor).into_iter().flatten().any(|id| graph.is_source(id) && is_dated(id))
+    let dated = |id: SignalId| oracle.seen(id).changes.iter().filter(|it| it.at_ms.is_some());
+    dated(input).any(|change| graph.reads_passed(reader, input, change))
+        || (graph.reads_as_formula(reader, input)
+            && sources_behind(graph, input).any(|source| dated(source).next().is_some()))
 }
 
-/// Whether it is a formula that a bill follows into the past, and one of its readings was corrected in this wave.
-fn is_corrected(oracle: &Oracle, price: SignalId, time_ms: u64) -> bool {
-    let graph = oracle.graph();
-    let signals = formula(graph, price).filter(|signals| signals.len() < FORMULA_SIGNALS_MAX).unwrap_or_default();
-    let sources = || signals.iter().copied().filter(|&id| graph.is_source(id));
-    let corrects = |it: &Change<Value>| it.old.is_some() && it.at_ms.is_some_and(|at_ms| at_ms != time_ms);
-    sources().all(|id| graph.merge(id) != Merge::Sum)
-        && sources().any(|id| oracle.seen(id).changes.iter().any(corrects))
-}
-
-/// All upstream, or nothing if any reactor on the way has state. Such a one's past stays as it was, unless it tells otherwise.
-fn formula(graph: &Graph, reactor: SignalId) -> Option<BTreeSet<SignalId>> {
+fn sources_behind(graph: &Graph, reactor: SignalId) -> impl Iterator<Item = SignalId> {
     let (mut unvisited, mut seen) = (vec![reactor], BTreeSet::new());
     while let Some(id) = unvisited.pop() {
-        let is_stateless =
-            if graph.has_own_kind(id) { graph.is_stateless(id) } else { STATELESS.contains(&graph.kind(id)) };
-        if !is_stateless {
-            return None;
-        }
         unvisited.extend(graph.inputs(id).iter().filter(|&&input| seen.insert(input) && !graph.is_source(input)));
     }
-    Some(seen)
+    seen.into_iter().filter(|&id| graph.is_source(id))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use wavefront_graph::{GraphSpec, Update};
+    use wavefront_graph::{GraphSpec, Update, WaveTime};
+
+    /// `a` is above `b`, so that a late reading of `b` changes no value.
+    const SPEC: &str = r#"{"sources": [{"name": "a", "initial": 50}, {"name": "b"}, {"name": "used", "merge": "sum"}],
+        "reactors": [
+        {"name": "inner", "kind": "max", "inputs": ["a", "b"]},
+        {"name": "price", "kind": "sum", "inputs": ["inner"]},
+        {"name": "bill", "kind": "bill", "inputs": ["price", "used"]},
+        {"name": "shown", "kind": "sum", "inputs": ["price"]},
+        {"name": "alarm", "kind": "threshold", "inputs": ["inner"], "params": {"on_above": 99, "off_below": 55}},
+        {"name": "count", "kind": "count", "inputs": ["alarm"]},
+        {"name": "behind", "kind": "sum", "inputs": ["count"]},
+        {"name": "other", "kind": "bill", "inputs": ["behind", "used"]}]}"#;
+
+    /// Whether an explanation passes in which each of these signals has the next as its cause.
+    fn passes(chain: &[&str]) -> bool {
+        let graph = Arc::new(Graph::new(&GraphSpec::from_json(SPEC).unwrap(), &Kinds::standard()).unwrap());
+        let (mut oracle, source) = (Oracle::new(graph.clone()), graph.find("b").unwrap());
+        let time = WaveTime::from(9000);
+        let update = Update { source, key: 0, value: Value::Int(1), at_ms: Some(1000), revision: 0 };
+        let changed = oracle.step(1, time, [&update]).to_vec();
+        let account = |(place, &name): (usize, &&str)| {
+            let id = graph.find(name).unwrap();
+            Account {
+                name: name.into(),
+                kind: graph.kind(id).into(),
+                before: oracle.value(id).clone(),
+                value: oracle.value(id).clone(),
+                causes: chain.get(place + 1).map(|&cause| cause.into()).into_iter().collect(),
+                steady: vec![],
+                updates: vec![],
+                left_out: 0,
+            }
+        };
+        let found = Arc::new(Explanation {
+            signal: chain[0].into(),
+            wave: 1,
+            time_ms: time.time_ms,
+            changed: false,
+            last_change: None,
+            alarm: None,
+            signals: chain.iter().enumerate().map(account).collect(),
+        });
+        Explained { at: 0, node: 0, found, steady_through: 0 }.check_after(1, &oracle, &changed, Vec::new).is_ok()
+    }
 
     #[test]
-    fn a_late_reading_changes_the_past_of_a_formula_and_of_nothing_behind_a_threshold() {
-        let spec = r#"{"sources": [{"name": "a"}, {"name": "b"}], "reactors": [
-            {"name": "formula", "kind": "sum", "inputs": ["a", "b"]},
-            {"name": "other", "kind": "sum", "inputs": ["b"]},
-            {"name": "alarm", "kind": "threshold", "inputs": ["formula"], "params": {"on_above": 9, "off_below": 5}},
-            {"name": "count", "kind": "count", "inputs": ["alarm"]},
-            {"name": "behind", "kind": "sum", "inputs": ["count"]}]}"#;
-        let graph = Arc::new(Graph::new(&GraphSpec::from_json(spec).unwrap(), &Kinds::standard()).unwrap());
-        let (mut oracle, source) = (Oracle::new(graph.clone()), graph.find("a").unwrap());
-        oracle.step(1, 9000, [&Update { source, key: 0, value: Value::Int(1), at_ms: Some(1000), revision: 0 }]);
-        let names = ["formula", "other", "alarm", "behind"];
-        assert_eq!(names.map(|name| has_a_new_past(&oracle, graph.find(name).unwrap())), [true, false, false, false]);
+    fn a_late_reading_is_a_cause_all_the_way_to_a_bill() {
+        assert!(passes(&["bill", "price", "inner", "b"]));
+        assert!(!passes(&["bill", "price"]));
+        assert!(!passes(&["bill"]));
+    }
+
+    #[test]
+    fn a_late_reading_is_no_cause_for_who_reads_only_the_present_or_is_behind_a_threshold() {
+        assert!(passes(&["shown"]) && passes(&["alarm"]) && passes(&["other"]));
+        assert!(!passes(&["shown", "price", "inner", "b"]));
+        assert!(!passes(&["alarm", "inner", "b"]));
+        assert!(!passes(&["other", "behind"]));
     }
 }

@@ -6,6 +6,7 @@ use crate::check::LAG_MAX;
 use crate::hostile;
 use crate::report::Promise;
 use crate::time::{Micros, SECOND, seconds};
+use crate::world::history::Blame;
 use crate::world::{Desk, Due};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -301,7 +302,7 @@ impl Clients<'_> {
     /// commit for as long as a frame may take is dropped, and goes on without a name.
     pub(super) fn on_sink_blamed(&mut self, desk: &mut Desk, name: &str, node: usize) {
         let now = desk.stage.now;
-        let index = match self.check_blame(desk, name, node) {
+        let index = match self.check_blame(desk, Blame::Refusal, name, node) {
             Ok(index) => index,
             Err(flaw) => {
                 let message = format!("n{node} refused a write for the sink {name:?}, though {flaw}");
@@ -332,7 +333,7 @@ impl Clients<'_> {
 
     /// Gives the sink, if it was behind a checkpoint and the disks were short of room. A node that owes service knows
     /// how things stood 2 s ago. What any other says may be of any age.
-    fn check_blame(&self, desk: &Desk, name: &str, node: usize) -> Result<usize, &'static str> {
+    fn check_blame(&self, desk: &Desk, blame: Blame, name: &str, node: usize) -> Result<usize, &'static str> {
         let lately = desk.stage.now.saturating_sub(LAG_MAX);
         let since = if desk.health.duty.owed_by(node).is_some_and(|since| since <= lately) { lately } else { 0 };
         let index = self.sinks.iter().position(|sink| sink.name() == name && sink.offered.is_some());
@@ -340,7 +341,7 @@ impl Clients<'_> {
         let committed = self.sinks[index].commits.iter().rfind(|&&(at, _)| at < since);
         if committed.is_some_and(|&(_, wave)| wave >= desk.health.view.checkpoint_wave) {
             Err("that is past the last checkpoint")
-        } else if !desk.health.were_disks_short(since) {
+        } else if !desk.health.were_disks_short(blame, since) {
             Err("most disks have room")
         } else {
             Ok(index)
@@ -354,7 +355,7 @@ impl Clients<'_> {
             let sink = &self.sinks[index];
             if let Some(wave) = sink.logic.position().filter(|_| sink.habit == Habit::Named)
                 && desk.health.view.sinks_at_risk.contains(&sink.name())
-                && self.check_blame(desk, &sink.name(), leader).is_ok()
+                && self.check_blame(desk, Blame::Warning, &sink.name(), leader).is_ok()
             {
                 self.commit(desk, index, wave, sink.node);
             }

@@ -73,9 +73,8 @@ impl Disk {
         self.room.is_some_and(|room| bytes.sum::<usize>() as u64 > room)
     }
 
-    pub fn percent_full_with(&self, more: usize) -> u64 {
-        let bytes = || self.segments.values().map(|content| content.len() as u64).sum::<u64>();
-        self.room.map_or(0, |room| (100 * (bytes() + more as u64)).div_ceil(room.max(1)))
+    pub fn bytes(&self) -> u64 {
+        self.segments.values().map(|content| content.len() as u64).sum()
     }
 
     /// The promises assume room for the log since the last checkpoint, which no node may delete. So where faults hold

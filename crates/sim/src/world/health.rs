@@ -3,7 +3,7 @@
 //! Faults take a disk only once the last one's node has said that it counts again. What is owed is in [`super::duty`].
 
 use super::duty::{Duty, Facts};
-use super::history::History;
+use super::history::{Blame, History};
 use crate::scenario::{Scenario, node_name, node_named};
 use crate::time::{MILLISECOND, Micros, SECOND};
 use std::cmp::Ordering;
@@ -254,9 +254,9 @@ impl Health {
         self.clocks_trusted && self.history.is_owed_after(after, is_pinned)
     }
 
-    /// Whether at least half of the members' disks have been short of room since then.
-    pub fn were_disks_short(&self, since: Micros) -> bool {
-        let short = self.history.crowded(since).count();
+    /// Whether at least half of the members' disks have been full enough for that since then.
+    pub fn were_disks_short(&self, blame: Blame, since: Micros) -> bool {
+        let short = self.history.count_justifying(blame, since);
         short > 0 && 2 * short >= self.members()
     }
 

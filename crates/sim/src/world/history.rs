@@ -10,8 +10,18 @@ use wavefront_core::Wave;
 /// How full a disk is at least when history goes, and when that of a named sink does. A node's budget is five eighths
 /// of its disk or more, and it reaches those steps at 3/4 and 15/16 of that, less a checkpoint that is under way.
 const FULL_PERCENT: [u64; 2] = [40, 55];
+/// A node's budget in eighths of its disk, and the least that is left of it once the disk has failed for lack of room.
+const BUDGET_EIGHTHS: [u64; 2] = [7, 5];
 /// For this long after a disk was so full, history may still go for it.
 const NEWS_MAX: Micros = 5 * SECOND;
+
+/// What a leader may do about a named sink, with the sixteenths of the budget that the log must fill for it.
+/// Both come earlier if the log would fill 13 of them with the state written once more.
+#[derive(Clone, Copy)]
+pub(crate) enum Blame {
+    Warning = 12,
+    Refusal = 13,
+}
 
 #[derive(Default)]
 pub(super) struct History {
@@ -23,14 +33,20 @@ pub(super) struct History {
     pub is_forfeit: bool,
     /// One for each of [`FULL_PERCENT`].
     shortages: [Shortage; 2],
+    /// The disks that have justified each [`Blame`].
+    warnings: Spells,
+    refusals: Spells,
+    /// Those that have failed for lack of room.
+    pub overrun: BTreeSet<usize>,
+    /// The size of the last checkpoint.
+    pub state_bytes: u64,
     /// Those that have been short of room, and have said that they leave history to the others.
     pub shed: BTreeSet<usize>,
 }
 
 #[derive(Default)]
 struct Shortage {
-    /// The disks that have been so full, each with the time up to which it was.
-    until: BTreeMap<usize, Micros>,
+    spells: Spells,
     /// Whether too many are, and whether they were when the leader was last asked or since.
     is_on: bool,
     was_on: bool,
@@ -38,9 +54,21 @@ struct Shortage {
     given_up: Wave,
 }
 
-impl Shortage {
+/// The disks that have been so full, each with the time up to which it was.
+#[derive(Default)]
+struct Spells(BTreeMap<usize, Micros>);
+
+impl Spells {
+    fn note(&mut self, now: Micros, node: usize, is_full: bool) {
+        if is_full {
+            self.0.insert(node, Micros::MAX);
+        } else if let Some(until) = self.0.get_mut(&node) {
+            *until = now.min(*until);
+        }
+    }
+
     fn disks(&self, since: Micros) -> impl Iterator<Item = usize> {
-        self.until.iter().filter(move |&(_, &until)| until >= since).map(|(&node, _)| node)
+        self.0.iter().filter(move |&(_, &until)| until >= since).map(|(&node, _)| node)
     }
 }
 
@@ -56,19 +84,28 @@ impl History {
         };
     }
 
-    pub fn on_append(&mut self, now: Micros, node: usize, percent_full: u64) {
-        for (shortage, limit) in self.shortages.iter_mut().zip(FULL_PERCENT) {
-            if percent_full > limit {
-                shortage.until.insert(node, Micros::MAX);
-            } else if let Some(until) = shortage.until.get_mut(&node) {
-                *until = now.min(*until);
-            }
+    pub fn on_append(&mut self, now: Micros, node: usize, bytes: u64, room: u64) {
+        let is_over = |percent: u64| 100 * bytes > percent * room;
+        for (shortage, percent) in self.shortages.iter_mut().zip(FULL_PERCENT) {
+            shortage.spells.note(now, node, is_over(percent));
+        }
+        let sixteenth = room * BUDGET_EIGHTHS[usize::from(self.overrun.contains(&node))] / 8 / 16;
+        let is_tight = is_over(FULL_PERCENT[0]) && bytes + self.state_bytes > sixteenth * Blame::Refusal as u64;
+        self.refusals.note(now, node, is_tight);
+        self.warnings.note(now, node, is_tight || bytes > sixteenth * Blame::Warning as u64);
+    }
+
+    /// How many disks have been full enough for that since then.
+    pub fn count_justifying(&self, blame: Blame, since: Micros) -> usize {
+        match blame {
+            Blame::Warning => self.warnings.disks(since).count(),
+            Blame::Refusal => self.refusals.disks(since).count(),
         }
     }
 
     /// The nodes whose disks have been short of room since then.
     pub fn crowded(&self, since: Micros) -> impl Iterator<Item = usize> {
-        self.shortages[0].disks(since)
+        self.shortages[0].spells.disks(since)
     }
 
     pub fn on_lost(&mut self, node: usize) {
@@ -100,8 +137,8 @@ impl History {
         let count = staying.clone().count();
         self.staying_min = self.staying_min.min(count);
         for shortage in &mut self.shortages {
-            let mut lacking = BTreeSet::from_iter(shortage.disks(now.saturating_sub(NEWS_MAX)));
-            lacking.extend(self.lost.iter().filter(|_| !shortage.until.is_empty()));
+            let mut lacking = BTreeSet::from_iter(shortage.spells.disks(now.saturating_sub(NEWS_MAX)));
+            lacking.extend(self.lost.iter().filter(|_| !shortage.spells.0.is_empty()));
             shortage.is_on = is_beyond_minority(lacking.len(), self.staying_min);
             shortage.was_on |= shortage.is_on;
         }
@@ -109,5 +146,24 @@ impl History {
         if staying.into_iter().all(|node| self.whole.contains(&node)) {
             (self.lost, self.staying_min) = (BTreeSet::new(), count);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sink_is_blamed_only_at_the_documented_steps() {
+        let justified = |bytes: u64, state_bytes: u64, is_overrun: bool| {
+            let mut history = History { state_bytes, ..History::default() };
+            history.overrun.extend(is_overrun.then_some(0));
+            history.on_append(0, 0, bytes << 10, 100 << 10);
+            [Blame::Warning, Blame::Refusal].map(|blame| history.count_justifying(blame, 0))
+        };
+        assert_eq!([41, 65, 66, 71, 72].map(|kb| justified(kb, 0, false)), [[0, 0], [0, 0], [1, 0], [1, 0], [1, 1]]);
+        assert_eq!([61, 62].map(|kb| justified(kb, 10 << 10, false)), [[0, 0], [1, 1]]);
+        assert_eq!([46, 47, 51].map(|kb| justified(kb, 0, true)), [[0, 0], [1, 0], [1, 1]]);
+        assert_eq!(justified(40, 40 << 10, true), [0, 0]);
     }
 }

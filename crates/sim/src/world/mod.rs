@@ -7,7 +7,7 @@ mod disk;
 mod duty;
 mod faults;
 mod health;
-mod history;
+pub(crate) mod history;
 mod hub;
 mod machine;
 mod network;

@@ -334,7 +334,14 @@ impl World<'_> {
                 self.stage.record(actor, Kind::Disk, [segment << 40 ^ offset, xxh3_64(&bytes)], || {
                     format!("append: {} bytes to segment {segment} at {offset}", bytes.len())
                 });
-                self.health.history.on_append(self.stage.now, node, machine.disk.percent_full_with(bytes.len()));
+                if let Some(room) = machine.disk.room {
+                    self.health.history.on_append(
+                        self.stage.now,
+                        node,
+                        machine.disk.bytes() + bytes.len() as u64,
+                        room,
+                    );
+                }
                 if !self.scenario.machines.fixed_disks && machine.disk.grow_for(bytes.len()) {
                     self.stage.note("disk_enlarged", || node_name(node));
                 }
@@ -490,7 +497,12 @@ impl World<'_> {
         if name == "waves_withheld" {
             self.ledger.withheld_ends.extend(detail.rsplit(' ').next().and_then(|last| last.parse::<u64>().ok()));
         }
+        if name == "disk_failed" && detail.ends_with("it has no room") {
+            self.health.history.overrun.insert(node);
+        }
         if name == "checkpoint_saved" {
+            let size = detail.split(" bytes").next().and_then(|text| text.rsplit(' ').next()?.parse().ok());
+            self.health.history.state_bytes = size.expect("the event tells the checkpoint's size");
             self.machines.iter_mut().for_each(|machine| machine.disk.on_checkpoint_saved());
         }
         if name == "checkpoint_started" {
