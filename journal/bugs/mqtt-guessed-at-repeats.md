@@ -27,7 +27,7 @@ The last column is the new flag `yields` of a batch's provenance. The second fil
 
 **Two demands that exclude each other.** `mqtt_known_repeat_counts_again` asked that a known packet with DUP not count on a `sum` source. `mqtt_crash_drops_new_equal_events --resent` asks that it count.
 In both the connector has acknowledged a packet, loses its connection, is told that its session is present, and gets that packet with DUP. Only the broker's past differs, so a rule on packets fails one of them.
-The second stays, since it loses nothing. The first demand was taken out of its script: 7880328 does not meet it, and `at_least_once` allows counting twice. Its two cases of corrections stay.
+The second stays, since it loses nothing. The first is [a known issue](mqtt-counted-a-known-repeat-again.md), which its script shows with `--sum`. 7880328 does not meet it either, and `at_least_once` allows counting twice.
 
 **Not taken.** Setting such events aside would list every ordinary repeat, and count too few where `at_least_once` promises enough.
 Counting the connections that got no answer tells those two scripts apart on mosquitto, but not behind a proxy, nor on a broker that reuses a number at once.

@@ -2,21 +2,23 @@
 """mosquitto crashes and sends a dated message again. The operator has mended the connector's `value` between the message and
 its correction, so the repeat brings a value that the reading never had, and undoes the correction.
 With --set-aside the message was set aside before that mending.
+With --sum nothing is mended or corrected. The message is an event for a `sum` source with `at_least_once`, and counts twice.
 
 Needs paho-mqtt and mosquitto. With --control the broker is stopped cleanly.
 """
 
 # Also: --set-aside
+# Also: --sum
 from lib import *
 
 
 def test(lab):
-    is_aside = "--set-aside" in sys.argv
+    is_aside, is_sum = "--set-aside" in sys.argv, "--sum" in sys.argv
     total = {"name": "total", "kind": "total", "inputs": ["wh"]}
-    graph = {"sources": [{"name": "wh", "merge": "last"}], "reactors": [total]}
+    graph = {"sources": [{"name": "wh", "merge": "sum" if is_sum else "last"}], "reactors": [total]}
     broker, cluster = Mosquitto(lab, "autosave_interval 600"), Cluster(lab, graph, nodes=1)
     set_up = f'name = "grid"\nserver = "{broker.address}"\n[[in]]\ntopic = "meter"\nsource = "wh"\ntime = "at"\n'
-    first = f'value = "{"mwh" if is_aside else "kwh"}"\n'
+    first = 'value = "wh"\nat_least_once = true\n' if is_sum else f'value = "{"mwh" if is_aside else "kwh"}"\n'
     device, connector = Device(lab, broker), cluster.connect("mqtt", set_up + first).says("subscribed")
     # The autosave falls between the message and its acknowledgement.
     connector.child.send_signal(signal.SIGSTOP)
@@ -26,14 +28,16 @@ def test(lab):
     connector.child.send_signal(signal.SIGCONT)
     need(lambda: cluster.set_aside("mqtt") if is_aside else cluster.value("total"), "the message")
     time.sleep(0.5)
-    connector.stop()
-    cluster.connect("mqtt", set_up + 'value = "wh"\n').says("subscribed")
-    device.publish("meter", {"wh": 90, "kwh": 0, "at": AN_HOUR_AGO_MS})
-    need(lambda: cluster.value("total") == 90, "the correction")
-    time.sleep(0.5)
+    expected = 9000 if is_sum else 90
+    if not is_sum:
+        connector.stop()
+        cluster.connect("mqtt", set_up + 'value = "wh"\n').says("subscribed")
+        device.publish("meter", {"wh": 90, "kwh": 0, "at": AN_HOUR_AGO_MS})
+        need(lambda: cluster.value("total") == 90, "the correction")
+        time.sleep(0.5)
     broker.restart(signal.SIGTERM if lab.control else signal.SIGKILL)
-    wait(lambda: cluster.value("total") != 90, 8)
-    return verdict(cluster.value("total") == 90, 90, cluster.value("total"))
+    wait(lambda: cluster.value("total") != expected, 8)
+    return verdict(cluster.value("total") == expected, expected, cluster.value("total"))
 
 
 main(test)
