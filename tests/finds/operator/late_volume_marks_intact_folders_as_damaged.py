@@ -2,9 +2,10 @@
 
 Usage: late_volume_marks_intact_folders_as_damaged.py PROGRAM [--control]. Uses operator/lib.py. Default settings. The volume is the data folder,
 so the anchor beside it stays on the machine, as the manual asks. The cluster may wait, but the manual's remedy (remove the anchors) must work.
-In the control the volumes are mounted in time. The program of 7880328 goes on by itself.
+In the control the volumes are mounted in time. With --strict the cluster must go on by itself, as that of 7880328 does.
 """
 
+# Also: --strict
 from lib import *
 
 
@@ -28,6 +29,8 @@ def test(program: str, control: bool) -> str | None:
         os.rename(node.dir + ".volume", node.dir)
     for node in late:
         node.start()
+    if "--strict" in sys.argv and not cluster.wait():
+        return "all folders are the latest, and the cluster does not go on:\n" + cluster.nodes[-1].log()
     if not cluster.wait(10):
         for node in late:
             os.remove(node.stop().dir + ".anchor")
