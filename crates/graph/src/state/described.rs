@@ -46,11 +46,17 @@ pub struct Reader<'de> {
     rest: &'de [u8],
     names: Vec<&'de str>,
     peeked: Option<Token<'de>>,
+    implies_some: bool,
 }
 
 impl<'de> Reader<'de> {
     pub fn new(bytes: &'de [u8]) -> Self {
-        Self { rest: bytes, names: Vec::new(), peeked: None }
+        Self { rest: bytes, names: Vec::new(), peeked: None, implies_some: false }
+    }
+
+    /// Whether an option takes a bare value, as in JSON and in serde's buffer.
+    pub fn implying_some(self, implies_some: bool) -> Self {
+        Self { implies_some, ..self }
     }
 
     /// Gives every name as a `Str`.
@@ -110,6 +116,14 @@ impl<'de> de::Deserializer<'de> for &mut Reader<'de> {
         }
     }
 
+    fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Fault> {
+        if self.implies_some && !matches!(self.peek()?, Token::None | Token::Some) {
+            visitor.visit_some(self)
+        } else {
+            self.deserialize_any(visitor)
+        }
+    }
+
     fn deserialize_newtype_struct<V: Visitor<'de>>(self, _: &'static str, visitor: V) -> Result<V::Value, Fault> {
         visitor.visit_newtype_struct(self)
     }
@@ -123,7 +137,7 @@ impl<'de> de::Deserializer<'de> for &mut Reader<'de> {
     }
 
     serde::forward_to_deserialize_any! {
-        bool i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str string bytes byte_buf option unit unit_struct
+        bool i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str string bytes byte_buf unit unit_struct
         seq tuple tuple_struct map struct identifier ignored_any
     }
 }

@@ -3,11 +3,18 @@
 use super::tokens::Fault;
 use std::cell::RefCell;
 
+/// What came of one value.
+#[derive(Clone, Default)]
+struct Heard {
+    complaints: Vec<Fault>,
+    is_refused: bool,
+}
+
 thread_local! {
     /// Those of the value that is being read.
     static HEARD: RefCell<Option<Vec<Fault>>> = const { RefCell::new(None) };
     /// Each listener waits for the next value.
-    static LISTENERS: RefCell<Vec<Option<Vec<Fault>>>> = const { RefCell::new(Vec::new()) };
+    static LISTENERS: RefCell<Vec<Option<Heard>>> = const { RefCell::new(Vec::new()) };
 }
 
 impl Fault {
@@ -18,17 +25,23 @@ impl Fault {
 }
 
 /// All that a type complains of in the first value that it is offered, in order.
-pub(super) fn complaints<T>(offer: impl FnOnce() -> T) -> Vec<Fault> {
+pub(super) fn complaints(offer: impl FnOnce() -> Result<(), Fault>) -> Vec<Fault> {
     LISTENERS.with_borrow_mut(|listeners| listeners.push(None));
-    offer();
+    let is_taken = offer().is_ok();
     HEARD.take();
-    LISTENERS.with_borrow_mut(Vec::pop).flatten().unwrap_or_default()
+    let mut heard = LISTENERS.with_borrow_mut(Vec::pop).flatten().unwrap_or_default();
+    if is_taken && heard.is_refused {
+        // That one is about what lies around the part, such as the next field of its struct.
+        heard.complaints.pop();
+    }
+    heard.complaints
 }
 
 /// Lets a type read a value that it is offered.
-pub(super) fn reading<T>(read: impl FnOnce() -> T) -> T {
+pub(super) fn reading(read: impl FnOnce() -> Result<(), Fault>) -> Result<(), Fault> {
     HEARD.set(LISTENERS.with_borrow(|listeners| listeners.iter().any(Option::is_none)).then(Vec::new));
-    let (answer, heard) = (read(), HEARD.take());
+    let answer = read();
+    let heard = HEARD.take().map(|complaints| Heard { complaints, is_refused: answer.is_err() });
     LISTENERS.with_borrow_mut(|all| all.iter_mut().filter(|it| it.is_none()).for_each(|it| it.clone_from(&heard)));
     answer
 }

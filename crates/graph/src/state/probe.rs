@@ -41,6 +41,7 @@ struct Probe<'a, 'de> {
     offer: Option<&'de [u8]>,
     findings: &'a Findings,
     is_human_readable: bool,
+    implies_some: bool,
     sample_depth: usize,
 }
 
@@ -50,7 +51,7 @@ macro_rules! enter {
         let $input = $probe;
         match ($input.path, $input.offer, $input.findings) {
             (Some([]), Some(offer), findings) => {
-                let $input = &mut Reader::new(offer);
+                let $input = &mut Reader::new(offer).implying_some($input.implies_some);
                 findings.answer.set(Some(super::hearing::reading(|| $read.map(drop))));
                 Err(ended())
             }
@@ -68,11 +69,17 @@ fn ended() -> Fault {
 pub struct Subject {
     read: fn(Probe),
     is_human_readable: bool,
+    implies_some: bool,
 }
 
 impl Subject {
     pub fn of<T: de::DeserializeOwned>(is_human_readable: bool) -> Self {
-        Self { read: |probe| _ = enter!(probe, |input| T::deserialize(input)), is_human_readable }
+        Self { read: |probe| _ = enter!(probe, |input| T::deserialize(input)), is_human_readable, implies_some: false }
+    }
+
+    /// Its options take a bare value also where serde does not buffer them, as after a tag that came first.
+    pub fn implying_some(self) -> Self {
+        Self { implies_some: true, ..self }
     }
 
     /// `None` if the path cannot be followed.
@@ -88,8 +95,9 @@ impl Subject {
     }
 
     fn probe(self, path: &[usize], offer: Option<&[u8]>) -> Findings {
-        let (findings, Self { read, is_human_readable }) = (Findings::default(), self);
-        let probe = Probe { path: Some(path), offer, findings: &findings, is_human_readable, sample_depth: 0 };
+        let (findings, Self { read, is_human_readable, implies_some }) = (Findings::default(), self);
+        let probe =
+            Probe { path: Some(path), offer, findings: &findings, is_human_readable, implies_some, sample_depth: 0 };
         // A type may panic on a sample.
         let _ = guarded(|| {
             read(probe);

@@ -45,7 +45,7 @@ impl Shape {
                 values.push(value);
             }
         }
-        let (names, subject) = (Vec::from_iter(names), Subject::of::<T>(true));
+        let (names, subject) = (Vec::from_iter(names), Subject::of::<T>(true).implying_some());
         for path in Self::of::<T>(true).buffered {
             text += &super::parts::text(&|value| subject.offer(&path, value), &names);
         }

@@ -226,7 +226,7 @@ macro_rules! is_noticed {
         is_noticed!($($new)*).check_stored(&needed).is_err()
     }};
     ($($item:item)*) => {{
-        $(#[derive(Default, Serialize, Deserialize)] $item)*
+        $(#[derive(Default, Serialize, Deserialize)] #[allow(clippy::large_enum_variant)] $item)*
         impl Custom for T {
             const NAME: &str = "t";
         }
@@ -428,4 +428,33 @@ fn tuples_and_wide_types_hide_no_change() {
         {#[serde(tag = "t")] enum T { #[default] A, B { all: Week<Week<U>> } } struct U { x: u8, kw: Option<i64> }}
         {#[serde(tag = "t")] enum T { #[default] A, B { all: Week<Week<U>> } } struct U { x: u8, watts: Option<i64> }}
     ), "the change goes unnoticed");
+}
+
+#[test]
+#[rustfmt::skip]
+fn an_optional_field_after_many_untagged_ones_is_checked() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum R { Flat { cents: i64 }, Indexed { index: String } }
+    assert!(is_noticed!(
+        {#[serde(tag = "t")] enum T { #[default] A, B { a: R, b: R, c: R, d: R, e: R, kw: Option<i64> } }}
+        {#[serde(tag = "t")] enum T { #[default] A, B { a: R, b: R, c: R, d: R, e: R, watts: Option<i64> } }}
+    ));
+    assert!(is_noticed!(
+        {#[serde(tag = "t", deny_unknown_fields)] enum T { #[default] A, B { a: R, b: R, c: R, d: R, e: R, f: R, g: R, h: R, i: R, j: R, k: R, l: R, kw: Option<i64> } }}
+        {#[serde(tag = "t", deny_unknown_fields)] enum T { #[default] A, B { a: R, b: R, c: R, d: R, e: R, f: R, g: R, h: R, i: R, j: R, k: R, l: R, watts: Option<i64> } }}
+    ));
+}
+
+#[test]
+#[rustfmt::skip]
+fn what_is_optional_beside_a_tag_is_checked() {
+    assert!(is_noticed!(
+        {#[serde(tag = "t", content = "c")] enum T { #[default] A, B { limit: Option<L> } } struct L { kw: Option<i64> }}
+        {#[serde(tag = "t", content = "c")] enum T { #[default] A, B { limit: Option<L> } } struct L { watts: Option<i64> }}
+    ));
+    assert!(is_noticed!(
+        {#[serde(tag = "t", content = "c")] enum T { #[default] A, B(Option<i64>) }}
+        {#[serde(tag = "t", content = "c")] enum T { #[default] A, B(Option<bool>) }}
+    ));
 }
