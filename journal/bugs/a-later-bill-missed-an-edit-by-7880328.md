@@ -16,6 +16,9 @@ A copy of the price under another name holds for all times at which its sources 
 
 **Still open.** A model tester of operations billed by a copy of a price whose `fee` had only its `initial`. That is unknown, where 7880328 gives the right number:
 `tests/finds/operator/copy_of_a_price_is_unknown_after_upgrade.py`. To believe the `initial` was ruled out: an edit may have changed it or replaced the source, and the bill would then be wrong without an error.
-A dated reading of the value helps, and so does a copy of the source. Both were run after an upgrade.
+A copy of the source helps, and the script's control shows that.
+
+The manual first advised a dated reading of the value instead. A model tester of the fixes showed that this makes a running bill on the old price unknown if it has forgotten amounts of that time,
+as any late price does, though no price changes. 7880328 does the same. The advice was replaced, and the bill was left as it is.
 
 **Tests.** `a_later_bill_is_unknown_only_where_an_edit_by_rule_set_two_may_have_changed_its_price`, `tests/finds/operator/upgrade_hides_what_7880328_forgot.py` and `tests/finds/changes/later_bill_misses_a_retune_by_7880328.py`.

@@ -1,7 +1,7 @@
 """After the upgrade, even a copy of the price under another name leaves a later bill unknown if one of the price's sources still had its `initial`.
 
 Usage: copy_of_a_price_is_unknown_after_upgrade.py PROGRAM [--control]. Uses operator/lib.py and WAVEFRONT_7880328, which makes one unrelated edit.
-The price is 2 × spot + fee, and nobody writes the fee. The control follows the changelog, and writes its value as a reading after the upgrade.
+The price is 2 × spot + fee, and nobody writes the fee. The control follows the changelog, and gives the copy a new source for the fee.
 """
 
 from lib import *
@@ -16,7 +16,8 @@ def test(program: str, control: bool) -> str | None:
     edit(cluster, reactor("unrelated", "sum", ["meter"]))
     upgrade(cluster, program)
     if control:
-        cluster.write("v", 1, {"source": "fee", "value": 1, "at_ms": at_ms})
+        cluster.ask("POST", "/v1/graph", {"edit": {"sources": [{"name": "new_fee", "initial": 1}]}})
+        price["inputs"] = ["spot", "new_fee"]
     edit(cluster, {**price, "name": "copy"}, reactor("bill", "bill", ["copy", "meter"]))
     cluster.write("w", 2, {"source": "meter", "value": 10, "at_ms": at_ms + 1000})
     return differences({"bill": 110}, upgraded=cluster.read("bill"))
