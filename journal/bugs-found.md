@@ -141,13 +141,24 @@ Wrong guesses:
 - Nodes that died as a large cluster restarted were excused along with those that were unpacking the program (11562216). Only a node that has reported is excused now.
 
 ## Still open
+The README's [known issues](../README.md#known-issues) list what is open now. This section has what was seen up to `a83d7f6`, and what became of it.
+
+| Seeds or scenario | Now |
+|---|---|
+| 11978858, a lone node without its history | [fixed](bugs/replaced-states-filled-the-disk.md) |
+| 11779875, history lost after a drain and two wipes | [fixed](bugs/drain-beside-dead-nodes-lost-history.md) |
+| 11728793, history lost on a small disk | [the simulator was wrong](bugs/simulator-owed-history-that-had-rightly-gone.md) |
+| 11714273, a stuck election | [fixed](bugs/a-hopeless-bid-held-up-an-election.md) |
+| 11907845, a wave's time 3 s behind | [open](bugs/wave-time-was-behind-after-a-power-cut.md) |
+| 11986529, 11770283 and probably 11949299, late; 11700252, rosters that starve the shards | [causes A and B](bugs/writes-and-outputs-were-late-after-faults.md), fixed. 11700252 itself was not played again |
+| 11705959, 11907761, 11952980, 11952983, `leader-crawls-and-goes-deaf`, `lossy-successors` | regressions that pass. No fix was aimed at them |
+| 11720920, 11902919, 11908935, 11912622, 11927672, 11929702, 11932263, 11934684, 11967413, `four-leaders` | [open](bugs/writes-and-outputs-were-late-after-faults.md), in `scenarios/open` |
+
+The rest has not been looked at since.
+
 In an hour on 150 small machines (`bfd241f`), the loss of a leader in a far site took three elections, and one more came with no fault. Some write waited 4.2 s; which of the two caused that is not known.
 Leaders that took over, outside the client's site, used all of their core in storms. Four machines vanished, and we could not tell whether their hosts took them back or their memory ran out.
 No node that stayed held over 400 MB.
-
-The last sweep, on `a83d7f6`, had no wrong value. After a restart of four of six nodes, one with a slow clock, a wave's time was 3 s behind (11907845). A lone node never got its history back (11978858).
-Not diagnosed, with no write for 5 s: 11952980, 11907761, 11927672, 11908935, 11929702, 11967413. Late: 11986529, 11912622, 11952983, 11934684, 11949299, 11902919, 11932263.
-From the sweep before, history was lost after a drain and two wipes (11779875) and on a small disk with shards (11728793), two elections were stuck (11705959, 11714273), and a replay paused until its sink gave up (11770283).
 
 A leader that crawls and then goes deaf excuses the silence as its own delay, while its heartbeats keep the others from electing another (`leader-crawls-and-goes-deaf`, 1 seed of 300).
 
@@ -162,8 +173,7 @@ The next leader is then lossy too, and [does not know it](routes-and-bad-links.m
 After a power cut, a new leader that is at once slowed or lost costs a second election. 8098686 and 8020903 pass since [elections were shortened](shorter-elections.md), but a third fault can still use up the 2 s.
 An outage and a hanging reactor add up (7019051), and so do two elections around a drain (8061265).
 Both seeds pass now, but nothing rules those sums out. In 11561165 a node that the new leader's detour went through was lost as the election ended.
-10090947, 10036126 and 11705959 are not diagnosed. In the last, the nodes want an operator where the checker does not.
-After many failed rounds a candidate gets up to 10 s for its promises, and its voters seem to stand by it that long though the promises cannot suffice (11714273). Releasing only those that an operator vouches for did not help.
+10090947 and 10036126 are not diagnosed.
 
 With a bare majority of 57 nodes on links of 100 Mbit/s, whole copies of a change's block could take longer than a leader waits (`copies-for-stalled-disks`, 1 seed in 100). None of 200 seeds fails now, though nothing was aimed at it.
 
@@ -172,7 +182,6 @@ A sink that needed a replay was once just over 2 s late, with a bare majority of
 A restart of all nodes, a change of the graph and the loss of the new leader within a second, on links of 1 to 50 ms, come within 30 ms of the 2 s in 300 seeds (`resumed-before-a-change`).
 
 Within 1.1 s, 13 of 28 nodes lose power with the leader, a quarantine starts the runners again, and a partition leaves one link. That misses the 2 s in 8 of 24 seeds (11720920's scenario).
-With ingest shards, a blob must be saved under the present roster, so rosters that follow each other faster than a round trip let no write through (11700252). Those for nodes that are still returning are now spaced out, but not those for voters that restart over and over.
 
 With 14 of 27 small machines slowed, a change of the graph and two elections within a second came to 2.04 s (7048157 of 7048149's scenario, 1 seed of 12).
 

@@ -17,3 +17,5 @@ The graph now counts how often each source has left, and only that many of the l
 **Limit.** 7880328 left no trace of such a source, so this holds for edits from this release on.
 
 **Tests.** `a_source_that_has_left_a_price_still_prices_its_own_times`, `a_later_bill_charges_what_one_does_that_was_there_all_the_time`, and `tests/finds/changes/former_price_is_never_corrected.py`.
+
+**Expected to fail.** `changes/correction_misses_an_edit_by_7880328 --price` shows that limit: 20,000 for 2,000. No fix was tried.

@@ -32,3 +32,5 @@ A meter that no register has had begins with what its source shows, as with any 
 
 **Tests.** `tests/finds/changes/move_during_zeros_bills_the_whole_dial.py`, `moves_among_zeros_dips_and_roll_overs_keep_the_sum` and the three tests after it.
 `edit_fuzz.py` now moves meters that send zeros and dips and roll over.
+
+**Expected to fail.** `changes/old_correction_misses_a_moved_meters_reach` shows what is left: the new register believes a bad reading, and the two count 55,536 for 43. No fix was tried.

@@ -12,3 +12,5 @@
 
 **Tests.** `a_backup_that_breaks_off_begins_again_on_another_node`, and `tests/finds/operator/backup_ignores_other_nodes.py`.
 The script finds the draft among the command's open files. It first looked in the folder, and so could not run once drafts had no name.
+
+**Expected to fail.** `operator/replay_ignores_other_nodes` shows that `replay` fails with its node. No fix was tried.

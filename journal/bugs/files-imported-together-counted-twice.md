@@ -16,3 +16,5 @@ The holder checks its turn before it marks, and looks again if it has lost it.
 **Not covered.** Writers' names are kept apart by holder, so two holders do not take turns. Nor is a copy noticed if its import is paused for 3 s between that check and its marks.
 
 **Test.** `tests/finds/import/files_imported_together_count_twice.py`, also with `--copy`.
+
+**Expected to fail.** `input/two_holders_import_together`: 4,000 for 2,000. The pause of 3 s has no test. No fix was tried.

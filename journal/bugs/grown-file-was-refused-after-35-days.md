@@ -16,3 +16,5 @@ Batches of earlier releases get their marks at the first run that recognises the
 **Cost.** One more request and one more writer's name for each wave. With `--play` it [travels with the next batch](import-made-needless-round-trips.md).
 
 **Tests.** `tests/finds/import/same_name_fails_after_35_days.py`, and `old_import_misses_an_edit.py` beside it. They need a clock that can be set.
+
+**Expected to fail.** `import/file_imported_by_7880328_cannot_grow_after_35_days` shows what is left. No fix was tried.

@@ -20,3 +20,5 @@ command that waits through an election may get 503, and one that lay unread in a
 **Tests.** `crates/wavefront/tests/late_copies.rs` records our clients' connections, and plays them to the node again later. Also the test in
 `control/fences.rs`, `test_late_copies_of_commits_and_drops_do_nothing` of the Python client, and `late_drop_erases_a_sinks_commit.py` and
 `late_commit_brings_a_dropped_sink_back.py` in `tests/finds/clients`.
+
+**Expected to fail.** `changes/late_request_without_a_guard_takes_effect --drop`, for a request without `as_of` that lay unread on an open connection.

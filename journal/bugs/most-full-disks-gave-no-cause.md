@@ -10,4 +10,4 @@
 
 **Test.** `storage/most_full_disks_give_no_cause`.
 
-**Left.** After a restart on disks too full to elect a leader, there is no view. The tester once saw 503 from every node then.
+**Left.** After a restart on disks too full to elect a leader, there is no view. The tester once saw 503 from every node then. A trial on three full disks gave 503 "this node has not yet joined its cluster" for all of its 12 s. The manual now says so.

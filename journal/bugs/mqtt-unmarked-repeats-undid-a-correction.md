@@ -13,3 +13,5 @@ The next process keeps them if that `seq` was taken before it took over.
 **Cost.** One more small file, which is written for each batch and not synced. So a power cut in that moment leaves 2 as it was.
 
 **Tests.** `the_batch_under_way_has_come_only_if_it_was_saved`, and in `tests/finds/connectors`: `mqtt_retained_reading_undoes_a_correction.py` and `mqtt_killed_connectors_repeat_undoes_a_correction.py`.
+
+**Expected to fail.** The second script with `--power-cut`, which empties that file: 9,001 for 91. A sync of the file would mend it, and was not tried.

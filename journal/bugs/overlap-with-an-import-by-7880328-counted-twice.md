@@ -9,3 +9,5 @@
 **Fix.** Any run that finds all its rows saved leaves the marks that are missing. A file that is not imported again after the upgrade has none, as the changelog says.
 
 **Test.** `tests/finds/import/overlap_with_an_import_by_7880328_counts_twice.py`.
+
+**Expected to fail.** That script with `--not-again`: 20 for 15. No fix was tried.

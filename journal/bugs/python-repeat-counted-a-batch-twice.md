@@ -27,3 +27,5 @@ The client cannot do so itself, since later batches that are on their way would 
 **Tests.** The tests of repeats in `clients/python/tests/test_exactly_once.py`, `tests/finds/clients/python_replay_counts_a_batch_twice.py` and
 `python_long_replay_counts_a_batch_twice.py`. One test had a mock call a saved batch invalid, and expected the client to take a number in use for its own.
 That guess was the cause here. `test_a_batch_that_is_saved_before_its_source_is_removed_gets_its_receipt` replaces it, with a real removal.
+
+**Expected to fail.** `clients/python_repeat_of_a_run_by_7880328_counts_twice` shows the first of what is left: 101 for 100. No fix was tried.

@@ -21,3 +21,5 @@ Nothing tells those rows from a new return (`return_imported_by_7880328_undoes_a
 **Cost.** A reading that goes to and fro 17 times leaves up to 120 marks. Each run looks up each reading that ends with a return.
 
 **Tests.** `another_holders_older_copy_of_a_reading_that_returned_undoes_no_correction`, and in `tests/finds/import`: `known_return_undoes_a_correction.py` and `correction_back_is_left_out.py`, each with its flags.
+
+**Expected to fail.** `import/killed_return_undoes_a_correction` shows what is left of 6: 5 for 7. The mark did not come with its row, so a kill later in the run does it too. No fix was tried.

@@ -3,8 +3,10 @@
 When the connector is back, the broker repeats the message with the DUP flag, and that undoes the correction.
 
 Needs paho-mqtt and mosquitto. With --control the connector is killed after the batch's receipt.
+With --power-cut the one file that the connector does not sync is emptied, as a power cut may leave it.
 """
 
+# Also: --power-cut
 from lib import *
 
 
@@ -26,6 +28,9 @@ def test(lab):
     need(lambda: cluster.value("total") == 9001, "the reading", 5)
     connector.child.kill()
     connector.child.wait()
+    if "--power-cut" in sys.argv:
+        (unsynced,) = lab.folder.glob("*.under-way")
+        unsynced.write_bytes(b"")
     cluster.write("operator", 1, [{"source": "wh", "value": 90, "at_ms": AN_HOUR_AGO_MS}])
     need(lambda: cluster.value("total") == 91, "the correction")
     connector.start().says("subscribed")

@@ -2,8 +2,10 @@
 """7880328 imported dated events. After the upgrade that import is run again, and then an export that overlaps its end. The shared rows count twice.
 
 Needs WAVEFRONT_7880328. In the control the new program makes the first import too.
+With --not-again the first import is not run again.
 """
 
+# Also: --not-again
 import lib
 from lib import *
 
@@ -22,7 +24,8 @@ with node():
     events("a.csv", 0, 10).returncode and sys.exit(2)
 lib.PROGRAM = PROGRAM
 with node():
-    events("a.csv", 0, 10).returncode and sys.exit(2)
+    if "--not-again" not in sys.argv:
+        events("a.csv", 0, 10).returncode and sys.exit(2)
     events("b.csv", 5, 15)
     total = call("/v1/read?signals=e")["values"]["e"]
 print(f"expected 10 and a refusal, or 15; got {total}")

@@ -4,8 +4,10 @@
 Needs Linux and Python 3.9. Three nodes with default settings. One batch has integers from 0 to 255, twelve of which spell a record's
 header with a right checksum. A limit on the size of files ends each node in the middle of writing it, as a power cut would.
 The nodes then start without that limit. With --control one of the twelve values is another.
+With --from-7880328 that release (WAVEFRONT_7880328) tears the write, and the header names its format.
 """
 
+# Also: --from-7880328
 import resource
 
 from lib import *
@@ -28,9 +30,12 @@ def end_of(path):
 
 
 def test(control):
+    program, is_old = os.path.abspath(sys.argv[1]), "--from-7880328" in sys.argv
+    sys.argv[1] = os.environ["WAVEFRONT_7880328"] if is_old else program
     c = Cluster(3)
+    c.program = program
     c.write("w", 1, [{"source": "acc", "value": 1000}])
-    header = b"\xf7WF\x09" + bytes(4)
+    header = b"\xf7WF" + bytes([2 if is_old else 9]) + bytes(4)
     values = list(header + (crc32c(header) ^ control).to_bytes(4, "little")) + [n % 256 for n in range(90000)]
     for i in c.members:
         resource.prlimit(c.procs[i].pid, resource.RLIMIT_CORE, (0, 0))
@@ -41,6 +46,11 @@ def test(control):
     c.kill(*c.members)
     for i in c.members:
         c.start(i)
+    for _ in range(10 * is_old):
+        if c.ready(c.members, 1) is not None:
+            break
+        if (stall := c.request(0, "GET", "/v1/status")[1].get("stall", {})).get("remedy") == "accept_loss":
+            return f"expected: all start. Got: {stall}"
     if c.ready(c.members, 15) is None:
         return f"expected: all start. Got: exit statuses {[c.procs[i].poll() for i in c.members]}, and {c.tail(0).splitlines()[-1]!r}"
     c.write("w", 2, batch)

@@ -1,0 +1,31 @@
+"""A named writer of 7880328's Python client writes 101 batches, of which an early one is invalid. The present client repeats them all.
+
+Needs the Python client, and this repository's history. With --control the present client makes the first run too.
+"""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+from lib import CONTROL, Cluster, call, run
+
+JOB = """
+import contextlib, sys, wavefront
+writer = wavefront.Client(sys.argv[1]).writer("gateway", next_seq=1)
+for row in [{"m": 1}] * 3 + [{"no-such-meter": 1}] + [{"m": 1}] * 97:
+    with contextlib.suppress(wavefront.Invalid, wavefront.AlreadySaved):
+        writer.write(row)
+"""
+
+
+def main():
+    with Cluster({"sources": [{"name": "m", "merge": "sum"}]}, nodes=1) as cluster:
+        old, root = cluster.top / "old.zip", Path(__file__).resolve().parents[3]
+        subprocess.run(["git", "archive", "-o", old, "7880328:clients/python/src"], cwd=root, check=True)
+        for more in {} if CONTROL else {"PYTHONPATH": str(old)}, {}:
+            subprocess.run([sys.executable, "-c", JOB, cluster.http[0]], env=os.environ | more, check=True)
+        return 100, call(cluster.http[0], "/v1/read?signals=m")[1]["values"]["m"]
+
+
+run(main)
