@@ -24,3 +24,5 @@ restored cluster. A topic's id does not change in a restore. That markers move t
 `kafka_recreated_topic_skips_records`, `kafka_restored_broker_skips_records`, `kafka_printed_remedy_counts_twice`,
 `kafka_quiet_partition_hides_deleted_records`, `kafka_refuses_to_start_after_transaction_expires` and `kafka_set_aside_list_hides_messages`. Three
 scripts and two tests compared the source with an offset. They now compare its last 14 digits, and are otherwise the same.
+
+**Expected to fail.** `connectors/kafka_new_log_with_an_equal_fingerprint_skips_records` has such a pair of records, which a search found. No fix was tried.
