@@ -532,6 +532,48 @@ fn a_newer_export_may_return_to_a_value_but_undoes_no_later_correction() {
 }
 
 #[test]
+fn estimates_neither_make_a_return_nor_hide_one() {
+    // Files and writes in turn, and the value that each leaves. An estimate is negative, and a write has a `w`.
+    let cases = [
+        "5 7 5 = 5, w7 = 7, -7 5 7 5 = 7, -5 -7 5 7 5 = 7, -5 5 7 5 = 7, -7 5 7 5 7 = 7, -7 5 7 5 7 5 = 5",
+        "-7 5 7 5 = 5, w7 = 7, 5 7 5 = 7, -5 -7 5 7 5 = 7",
+        "-5 5 7 5 = 5, w7 = 7, -7 5 7 5 = 7",
+        "-5 -7 5 = 5, -5 -7 5 7 = 7, -5 -7 5 7 5 = 5, -5 -7 5 7 = 5",
+        "-5 -7 = 7, -5 -7 -5 = 5, w7 = 7, -5 -7 -5 5 = 7, 5 7 5 = 7",
+        "5 7 5 7 = 7, -7 5 7 5 = 7",
+        "5 = 5, w7 = 7, 5 -7 5 = 7, 5 -7 5 7 5 = 5",
+        "5 7 = 7, 5 -9 7 -9 5 -7 = 5, w7 = 7, 5 7 5 = 7",
+        "9 -7 = 9, 9 -7 7 = 7, 9 -7 = 7",
+        "9 -7 8 = 8, 9 -7 8 7 = 7, 9 -7 8 = 7",
+        "-7 9 = 9, -7 = 9, -7 9 7 = 7",
+    ];
+    let site = Site::start(1);
+    for (hour, case) in (10..).zip(cases) {
+        let (at, before) = (format!("2021-01-05T{hour}:00:00Z"), site.values()["energy"].as_i64().unwrap_or(0));
+        for (step, (values, expected)) in case.split(", ").map(|it| it.split_once(" = ").unwrap()).enumerate() {
+            let row = |value: &str| match value.strip_prefix('-') {
+                Some(value) => format!("tx/17,{value},{at},estimated\n"),
+                None => format!("tx/17,{value},{at},actual\n"),
+            };
+            let file = format!("source,value,time,quality\n{}", String::from_iter(values.split(' ').map(row)));
+            match values.strip_prefix('w') {
+                Some(value) => site.shell.ok(&format!("write tx/17 {value} --at {at}")),
+                None => site.save(&format!("{hour}-{step}"), file).ok(&format!("import {hour}-{step}")),
+            };
+            assert_eq!(site.values()["energy"], before + expected.parse::<i64>().unwrap(), "step {step} of {case}");
+        }
+    }
+}
+
+#[test]
+fn an_unchanged_file_does_not_mark_its_returns_again() {
+    let site = Site::start(1);
+    site.save("a.csv", events((0..20 * 17).map(|row| (5 + row % 2, row / 17 * 60_000)))).ok("import a.csv");
+    let [_, batches, _] = requests_of(&site, "import a.csv");
+    assert!(batches < 20, "{batches}");
+}
+
+#[test]
 fn an_unchanged_file_says_so_if_a_part_of_a_copy_elsewhere_may_have_changed_its_readings() {
     let site = Site::start(1);
     std::fs::create_dir(site.shell.0.join("copy")).unwrap();

@@ -16,10 +16,19 @@ pub struct Beginnings<'a> {
 }
 
 impl<'a> Beginnings<'a> {
-    pub fn of(import: &Import<'a>) -> Option<Self> {
+    /// By time, for a file that gains later rows anywhere, and as written, for one that gains any rows at its end.
+    pub fn of(import: &Import<'a>) -> Vec<Self> {
         let sheet = import.sheet;
-        let first = sheet.updates.first().filter(|first| first.at_ms.is_some())?;
-        let hashes = beginnings(sheet.updates.iter().map(|update| row_hash(sheet, update)));
+        let mut orders = vec![Vec::from_iter(0..sheet.updates.len()), Vec::from_iter(sheet.events(0))];
+        orders[1].sort_by_key(|&row| sheet.lines[row]);
+        orders.dedup();
+        orders.iter().filter_map(|rows| Self::in_order(import, rows)).collect()
+    }
+
+    fn in_order(import: &Import<'a>, rows: &[usize]) -> Option<Self> {
+        let sheet = import.sheet;
+        let first = Some(&sheet.updates[*rows.first()?]).filter(|first| first.at_ms.is_some())?;
+        let hashes = beginnings(rows.iter().map(|&row| row_hash(sheet, &sheet.updates[row])));
         Some(Self { name: import.name.to_lowercase(), source: sheet.source_of(first), hashes })
     }
 

@@ -95,7 +95,7 @@ pub fn row_hash(sheet: &Sheet, update @ Update { key, value, at_ms, .. }: &Updat
 
 pub struct Marks<'a> {
     import: &'a Import<'a>,
-    beginnings: Option<Beginnings<'a>>,
+    beginnings: Vec<Beginnings<'a>>,
     /// Each with the likeness that it shows.
     marks: [(String, &'static str); 2],
 }
@@ -154,15 +154,14 @@ impl<'a> Marks<'a> {
                     .into(),
             ));
         }
-        if let Some(beginnings) = self.beginnings.as_ref().filter(|_| start == 0)
-            && beginnings.have_an_end(client).await?
-            && !is_left(client, &self.import.writer(&self.marks[1].0)).await?
-        {
-            return Ok(Some(
-                "its first rows were imported with another holder's token, so nothing was imported now.\n\
+        for beginnings in self.beginnings.iter().filter(|_| start == 0) {
+            if beginnings.have_an_end(client).await? && !is_left(client, &self.import.writer(&self.marks[1].0)).await? {
+                return Ok(Some(
+                    "its first rows were imported with another holder's token, so nothing was imported now.\n\
                  To go on with that import, use a token of that holder. If all rows are new, add --all-new."
-                    .into(),
-            ));
+                        .into(),
+                ));
+            }
         }
         let overlap = Overlaps(self.import).find(start).await?;
         // Once it has begun, the marks may be its own.

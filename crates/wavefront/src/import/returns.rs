@@ -3,12 +3,15 @@
 //! So each return to a value leaves marks, and only the first file that has it may, whoever imports it.
 
 use super::Import;
-use super::marks::{leave_all, missing, shared};
+use super::marks::{count_past, hash, is_left, leave_all, missing, shared};
 use super::replaced::{meaning, tell};
 use super::sheet::Return;
 use std::collections::HashSet;
 use wavefront_client::Error;
 use wavefront_graph::Update;
+
+/// So many returns share a mark which says that theirs are left.
+const RETURNS_TOGETHER: usize = 1024;
 
 /// Those with which a file's readings end, and that no import has saved.
 pub struct Returns<'a> {
@@ -20,13 +23,19 @@ impl<'a> Returns<'a> {
     /// Comes before any row, and lets the file take back the values that it returns from.
     pub async fn begin(import: &'a Import<'a>) -> Result<Self, Error> {
         let (mut new, earlier): (Vec<_>, Vec<_>) = import.sheet.returns.iter().partition(|it| it.is_last);
-        let longest = |it: &Return| marks(import, it).next().expect("a value comes again");
-        let unknown = missing(import.client, new.iter().map(|it| longest(it)).collect()).await?;
+        let unknown = missing(import.client, new.iter().flat_map(|it| signs(import, it)).collect()).await?;
         let unknown = HashSet::<_>::from_iter(unknown);
-        new.retain(|it| unknown.contains(&longest(it)));
+        new.retain(|it| signs(import, it).all(|sign| unknown.contains(&sign)));
         let taken_back = new.iter().flat_map(|it| it.values.iter().filter(|earlier| earlier.value != last(it).value));
         tell(import, &Vec::from_iter(taken_back.cloned()), true).await?;
-        leave_all(import.client, earlier.iter().flat_map(|it| marks(import, it)).collect()).await?;
+        for earlier in earlier.chunks(RETURNS_TOGETHER) {
+            let meanings = Vec::from_iter(earlier.iter().map(|it| (meaning(import, &it.values), it.estimates)));
+            let all = import.writer(&format!("returns-{}", hash(&meanings)));
+            if !is_left(import.client, &all).await? {
+                leave_all(import.client, earlier.iter().flat_map(|it| marks(import, it)).collect()).await?;
+                count_past(import.client, &all, 0).await?;
+            }
+        }
         Ok(Self { import, new })
     }
 
@@ -43,11 +52,25 @@ fn last(it: &Return) -> &Update {
     &it.values[it.values.len() - 1]
 }
 
-/// An export may lack older rows. So there is a mark of the values from each on that comes again, the longest first.
+/// Any of these marks shows that an import has saved the return.
+fn signs(import: &Import<'_>, it: &Return) -> impl Iterator<Item = String> {
+    tails(import, "return", &it.values).take(1).chain(of_actuals(import, it))
+}
+
 fn marks(import: &Import<'_>, it: &Return) -> impl Iterator<Item = String> {
+    tails(import, "return", &it.values).chain(of_actuals(import, it))
+}
+
+/// One export may have the estimates that another leaves out. The name keeps these from the same values as estimates.
+fn of_actuals(import: &Import<'_>, it: &Return) -> Option<String> {
+    tails(import, "actual-return", &it.values[it.estimates..]).next()
+}
+
+/// An export may lack older rows. So there is a mark of the values from each on that comes again, the longest first.
+fn tails(import: &Import<'_>, name: &str, values: &[Update]) -> impl Iterator<Item = String> {
     let has = |values: &[Update], update: &Update| values.iter().any(|it| it.value == update.value);
-    let tails = (0..it.values.len()).map(|start| &it.values[start..]);
-    tails
-        .filter(move |tail| has(&tail[1..], &tail[0]) && has(&tail[..tail.len() - 1], last(it)))
-        .map(|tail| shared(&format!("return-{}", meaning(import, tail)), import.sheet.source_of(&tail[0])))
+    (0..values.len())
+        .map(|start| &values[start..])
+        .filter(move |tail| has(&tail[1..], &tail[0]) && has(&tail[..tail.len() - 1], &tail[tail.len() - 1]))
+        .map(move |tail| shared(&format!("{name}-{}", meaning(import, tail)), import.sheet.source_of(&tail[0])))
 }

@@ -3,6 +3,7 @@
 //! That is by time, within each *stretch*: what the file gained between two imports. So a late row moves none that was sent.
 
 use super::sheet::{Entry, Identity, Return, Sheet, has_identity, signal};
+use super::values::Quality;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::Write;
 use wavefront_graph::Update;
@@ -48,8 +49,8 @@ impl<'a> Rows<'a> {
 
     /// `stretch` is higher for a row that came later. It never falls from one row of a reading to the next.
     pub fn arrange(self, stretch: impl Fn(usize) -> usize) -> Sheet<'a> {
-        let (mut order, mut standing) = self.sift(&stretch);
-        let (replaced, histories) = (self.replaced(&standing), self.histories(&standing));
+        let (mut order, mut standing, stood) = self.sift(&stretch);
+        let (replaced, histories) = (self.replaced(&stood, &standing), self.histories(&stood, &standing));
         standing.retain(|_, it| it.earlier.is_some());
         order.sort_by_key(|&place| stretch(place));
         let Self { entries, mut sheet } = self;
@@ -67,9 +68,12 @@ impl<'a> Rows<'a> {
         for places in histories {
             let values = Vec::from_iter(places.iter().take(VALUES_MAX).map(|&place| update(&entries[place])));
             let returns = (2..values.len()).filter(|&at| values[..at].iter().any(|it| it.value == values[at].value));
-            sheet
-                .returns
-                .extend(returns.map(|at| Return { values: values[..=at].to_vec(), is_last: at + 1 == places.len() }));
+            let estimates = places.iter().take_while(|&&place| entries[place].quality == Quality::Estimate).count();
+            sheet.returns.extend(returns.map(|at| Return {
+                values: values[..=at].to_vec(),
+                estimates: estimates.min(at + 1),
+                is_last: at + 1 == places.len(),
+            }));
         }
         sheet.superseded = entries.len() - order.len();
         for (row, entry) in order.into_iter().map(|place| &entries[place]).enumerate() {
@@ -82,11 +86,12 @@ impl<'a> Rows<'a> {
     }
 
     /// Of each reading, a stretch keeps the row that stands at its end, if the stretch says something new: the highest
-    /// revision, then the best quality, then the last in the file.
-    fn sift(&self, stretch: impl Fn(usize) -> usize) -> (Vec<usize>, HashMap<Identity, Standing>) {
+    /// revision, then the best quality, then the last in the file. Also gives the rows that stood for a while, since none
+    /// above outranks them. No other ever gave its reading a value.
+    fn sift(&self, stretch: impl Fn(usize) -> usize) -> (Vec<usize>, HashMap<Identity, Standing>, Vec<usize>) {
         let entries = &self.entries;
         let rank = |place: usize| (entries[place].revision, entries[place].quality, place);
-        let (mut standing, mut is_kept) = (HashMap::new(), vec![true; entries.len()]);
+        let (mut standing, mut is_kept, mut stood) = (HashMap::new(), vec![true; entries.len()], Vec::new());
         for (place, entry) in entries.iter().enumerate().filter(|(_, entry)| self.has_identity(entry)) {
             let it = standing.entry((entry.meter(), entry.at_ms())).or_insert(Standing {
                 best: place,
@@ -102,14 +107,16 @@ impl<'a> Rows<'a> {
                 false => (it.earlier, it.has_changed) = (Some(it.best), false),
             }
             it.best = place;
+            stood.push(place);
             it.has_changed |= it.earlier.is_none_or(|earlier| !entries[earlier].says_the_same(entry));
             is_kept[place] = it.has_changed;
         }
-        ((0..entries.len()).filter(|&place| is_kept[place]).collect(), standing)
+        ((0..entries.len()).filter(|&place| is_kept[place]).collect(), standing, stood)
     }
 
-    fn replaced(&self, standing: &HashMap<Identity, Standing>) -> Vec<usize> {
-        let corrected = self.entries.iter().enumerate().filter_map(|(place, entry)| {
+    fn replaced(&self, stood: &[usize], standing: &HashMap<Identity, Standing>) -> Vec<usize> {
+        let corrected = stood.iter().filter_map(|&place| {
+            let entry = &self.entries[place];
             let best = standing.get(&(entry.meter(), entry.at_ms()))?.best;
             (entry.revision == self.entries[best].revision && !entry.says_the_same(&self.entries[best]))
                 .then_some((best, place))
@@ -117,17 +124,17 @@ impl<'a> Rows<'a> {
         BTreeSet::from_iter(corrected).into_iter().map(|(_, place)| place).collect()
     }
 
-    /// For each reading that the file corrects, the rows of its best revision that change its value, up to the best.
-    fn histories(&self, standing: &HashMap<Identity, Standing>) -> Vec<Vec<usize>> {
+    /// For each reading that the file corrects, the rows of its best revision that change its value. Of a run of equal ones, the last.
+    fn histories(&self, stood: &[usize], standing: &HashMap<Identity, Standing>) -> Vec<Vec<usize>> {
         let mut histories = BTreeMap::<usize, Vec<usize>>::new();
-        for (place, entry) in self.entries.iter().enumerate() {
+        for &place in stood {
+            let entry = &self.entries[place];
             let Some(&Standing { best, .. }) = standing.get(&(entry.meter(), entry.at_ms())) else { continue };
-            let is_peer = entry.revision == self.entries[best].revision && place <= best;
+            let is_peer = entry.revision == self.entries[best].revision;
             if is_peer && (place != best || histories.contains_key(&best)) {
                 let places = histories.entry(best).or_default();
-                if places.last().is_none_or(|&last| !self.entries[last].says_the_same(entry)) {
-                    places.push(place);
-                }
+                places.pop_if(|last| self.entries[*last].says_the_same(entry));
+                places.push(place);
             }
         }
         histories.into_values().collect()

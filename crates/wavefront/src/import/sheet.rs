@@ -57,6 +57,8 @@ pub struct Draft {
 pub(super) struct Return {
     /// The reading's values in the file, up to this row's.
     pub values: Vec<Update>,
+    /// How many of those, at their start, were only estimated.
+    pub estimates: usize,
     /// No later row corrects it.
     pub is_last: bool,
 }

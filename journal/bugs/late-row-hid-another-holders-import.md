@@ -1,0 +1,11 @@
+# A late row hid another holder's import
+
+**Found by** a model tester of the connectors. One holder of a token imported 40 dated sales. The file gained two rows, one a second late, and another holder imported it: 82 for 42. 7880328 does so too.
+
+**Cause.** [The marks of where a file ended](checks-of-import-misjudged.md) held its rows sorted by time, and the late row fell among the earlier ones.
+
+**Fix.** They are also left and looked up for the dated rows without identity in the order of their lines. The order by time stays, for a file that grows at its top or meter by meter.
+
+**Cost.** A file that is not in order of time leaves about four more marks for each run with new rows.
+
+**Test.** `tests/finds/input/other_holder_counts_a_file_with_a_late_row_twice.py`.
