@@ -18,6 +18,7 @@ use crate::types::roster::{Member, Role, Roster, minority};
 use crate::types::rules::holders_needed;
 use crate::types::timeout::{BEHIND, RETRY, TICK_US};
 use crate::types::{Micros, NodeId, Wave};
+use std::collections::BTreeMap;
 
 /// A stretch has as many waves as are likely to come to this, with their blobs.
 const STRETCH_BYTES: usize = 2 << 20;
@@ -33,6 +34,9 @@ pub struct Backfill {
     refill: Refill,
     /// This sweep has dealt with all waves before this one.
     cursor: Wave,
+    /// What each node lacks ahead of the cursor. A node reports only its oldest gap, and one that comes in during
+    /// a sweep has that behind the cursor as soon as it has got a stretch.
+    gaps: BTreeMap<NodeId, (Wave, Wave)>,
     stretch_waves: Wave,
     /// When the last stretch began, and when the next may.
     began_us: Micros,
@@ -148,7 +152,7 @@ impl Backfill {
             Step::Fetching(blocks, blob_fetch) => match blob_fetch.poll_coded(&mut cx.blob_cache, cx.now.mono_us) {
                 Ok(None) => {}
                 Ok(Some(blobs)) => {
-                    let recode = Recode::Cut(std::mem::take(blocks), blobs, plan(cx, audience));
+                    let recode = Recode::Cut(std::mem::take(blocks), blobs, plan(cx, audience, &self.gaps));
                     self.recode(cx, recode);
                 }
                 Err(lost) => {
@@ -164,8 +168,13 @@ impl Backfill {
 
     fn begin(&mut self, cx: &mut Context, peers: &Peers, view: &View, kept: Wave) {
         let cursor = self.cursor.max(kept + 1);
-        let gaps = peers.all().filter_map(|(_, peer)| peer.gap.filter(|_| can_take(cx, peer)));
-        let gaps = gaps.chain(self.unreadable.map(|wave| (wave, wave)));
+        let ahead = |(id, peer): (NodeId, &Peer)| {
+            let reported = peer.gap.filter(|_| can_take(cx, peer))?;
+            let mut known = [reported].into_iter().chain(self.gaps.get(&id).copied());
+            known.find(|&(_, last)| last >= cursor).map(|gap| (id, gap))
+        };
+        self.gaps = peers.all().filter_map(ahead).collect();
+        let gaps = self.gaps.values().copied().chain(self.unreadable.map(|wave| (wave, wave)));
         match gaps.map(|(first, last)| (first.max(cursor), last)).filter(|(first, last)| first <= last).min() {
             Some((first, last)) => {
                 let last = last.min(first + self.stretch_waves.max(STRETCH_WAVES_MIN) - 1);
@@ -225,11 +234,11 @@ impl Backfill {
     }
 }
 
-fn plan(cx: &Context, audience: Audience) -> Plan {
+fn plan(cx: &Context, audience: Audience, gaps: &BTreeMap<NodeId, (Wave, Wave)>) -> Plan {
     let Audience { roster, peers, keepers, .. } = audience;
     let takers = (0..).zip(&roster.members).filter_map(|(position, &Member { id, .. })| {
         let peer = peers.get(id).filter(|peer| can_take(cx, peer))?;
-        Some(Taker { id, position, is_keeper: keepers.contains(&id), gap: peer.gap })
+        Some(Taker { id, position, is_keeper: keepers.contains(&id), gap: peer.gap.and(gaps.get(&id).copied()) })
     });
     let (code, k_max) = (audience.code(cx, usize::MAX), history_k(roster, peers).unwrap_or(roster.k_max()));
     let code = Code { k: code.k.min(k_max as u16), ..code };
