@@ -42,6 +42,9 @@ A fourth found two checks still weaker than at 7880328.
 
 The first also showed that `Engine::backdated` compared a date with a stamp, which never matched. It now says what it did: any dated change counts.
 
+The second was too strict in one case, which a sweep found in seed 43008409. It took a drain's refusal for a write's, though a drain is judged by what it would add.
+A drain now has a bound of its own. Tests: the regression `drain-refused-for-a-sink`, and `a_drain_is_refused_for_a_sink_only_if_it_could_fill_the_disks`.
+
 ## Taken out, and put back
 
 A disk is doubled once the log since the checkpoint takes half of it. Without that, seeds 0 to 1,000 passed, but two regressions failed:

@@ -155,7 +155,8 @@ impl<'a> Clients<'a> {
             self.calls.remove(&id);
         }
         if let Response::Reply(Reply::Refused(Refusal::SinkBehind(name))) = &response {
-            self.on_sink_blamed(desk, name, node);
+            let is_drain = matches!(purpose, Purpose::Visit(visits::Visit::Drain(_)));
+            self.on_sink_blamed(desk, name, node, is_drain);
         }
         match purpose {
             Purpose::Write { writer, ticket } => self.on_write_answered(desk, writer, ticket, node, response),

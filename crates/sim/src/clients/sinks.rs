@@ -298,14 +298,15 @@ impl Clients<'_> {
         self.call(desk, client, node, call, Purpose::Visit(Visit::Commit { sink: index, wave }));
     }
 
-    /// Writes are refused for this sink. If that is right, the sink commits what it has got. One that has nothing to
-    /// commit for as long as a frame may take is dropped, and goes on without a name.
-    pub(super) fn on_sink_blamed(&mut self, desk: &mut Desk, name: &str, node: usize) {
+    /// Writes or a drain are refused for this sink. If that is right, the sink commits what it has got. One that has
+    /// nothing to commit for as long as a frame may take is dropped, and goes on without a name.
+    pub(super) fn on_sink_blamed(&mut self, desk: &mut Desk, name: &str, node: usize, is_drain: bool) {
         let now = desk.stage.now;
-        let index = match self.check_blame(desk, Blame::Refusal, name, node) {
+        let (blame, request) = if is_drain { (Blame::DrainRefusal, "drain") } else { (Blame::Refusal, "write") };
+        let index = match self.check_blame(desk, blame, name, node) {
             Ok(index) => index,
             Err(flaw) => {
-                let message = format!("n{node} refused a write for the sink {name:?}, though {flaw}");
+                let message = format!("n{node} refused a {request} for the sink {name:?}, though {flaw}");
                 return desk.stage.violate(Promise::Timely, message);
             }
         };

@@ -257,7 +257,12 @@ impl Health {
     /// Whether at least half of the members' disks have been full enough for that since then.
     pub fn were_disks_short(&self, blame: Blame, since: Micros) -> bool {
         let short = self.history.count_justifying(blame, since);
-        short > 0 && 2 * short >= self.members()
+        // Those that stay count for a drain.
+        let members = match blame {
+            Blame::DrainRefusal => self.count(|node| node.member && !node.draining),
+            _ => self.members(),
+        };
+        short > 0 && 2 * short >= members
     }
 
     /// Whether sinks and nodes may have to wait for history that only an absent member can still have.

@@ -15,12 +15,18 @@ const BUDGET_EIGHTHS: [u64; 2] = [7, 5];
 /// For this long after a disk was so full, history may still go for it.
 const NEWS_MAX: Micros = 5 * SECOND;
 
-/// What a leader may do about a named sink, with the sixteenths of the budget that the log must fill for it.
-/// Both come earlier if the log would fill 13 of them with the state written once more.
+/// The sixteenths of the budget that the log must fill for a warning, and for a refusal of writes.
+const STEPS: [u64; 2] = [12, 13];
+/// A drain writes the state twice, cuts the first of those again, and leaves room for one more.
+const STATES_OF_A_DRAIN: u64 = 4;
+
+/// What a leader may do about a named sink. The first two come early if the log would reach the second step with the
+/// state written once more. A drain is judged by what it would leave on the disks.
 #[derive(Clone, Copy)]
 pub(crate) enum Blame {
-    Warning = 12,
-    Refusal = 13,
+    Warning,
+    Refusal,
+    DrainRefusal,
 }
 
 #[derive(Default)]
@@ -36,6 +42,9 @@ pub(super) struct History {
     /// The disks that have justified each [`Blame`].
     warnings: Spells,
     refusals: Spells,
+    drain_refusals: Spells,
+    /// The most members that were ever staying, which bounds the code of any history.
+    staying_max: usize,
     /// Those that have failed for lack of room.
     pub overrun: BTreeSet<usize>,
     /// The size of the last checkpoint.
@@ -90,9 +99,13 @@ impl History {
             shortage.spells.note(now, node, is_over(percent));
         }
         let sixteenth = room * BUDGET_EIGHTHS[usize::from(self.overrun.contains(&node))] / 8 / 16;
-        let is_tight = is_over(FULL_PERCENT[0]) && bytes + self.state_bytes > sixteenth * Blame::Refusal as u64;
+        let is_tight = is_over(FULL_PERCENT[0]) && bytes + self.state_bytes > sixteenth * STEPS[1];
         self.refusals.note(now, node, is_tight);
-        self.warnings.note(now, node, is_tight || bytes > sixteenth * Blame::Warning as u64);
+        self.warnings.note(now, node, is_tight || bytes > sixteenth * STEPS[0]);
+        // At worst a whole copy comes beside each fragment. The leader knows of rooms and logs only to about a percent.
+        let widest_k = (self.staying_max as u64 / 2).max(1);
+        let drained = bytes * (1 + widest_k) + STATES_OF_A_DRAIN * self.state_bytes;
+        self.drain_refusals.note(now, node, drained > sixteenth * STEPS[0]);
     }
 
     /// How many disks have been full enough for that since then.
@@ -100,6 +113,7 @@ impl History {
         match blame {
             Blame::Warning => self.warnings.disks(since).count(),
             Blame::Refusal => self.refusals.disks(since).count(),
+            Blame::DrainRefusal => self.drain_refusals.disks(since).count(),
         }
     }
 
@@ -135,7 +149,7 @@ impl History {
 
     pub fn reassess(&mut self, now: Micros, staying: impl Iterator<Item = usize> + Clone) {
         let count = staying.clone().count();
-        self.staying_min = self.staying_min.min(count);
+        (self.staying_min, self.staying_max) = (self.staying_min.min(count), self.staying_max.max(count));
         for shortage in &mut self.shortages {
             let mut lacking = BTreeSet::from_iter(shortage.spells.disks(now.saturating_sub(NEWS_MAX)));
             lacking.extend(self.lost.iter().filter(|_| !shortage.spells.0.is_empty()));
@@ -165,5 +179,15 @@ mod tests {
         assert_eq!([61, 62].map(|kb| justified(kb, 10 << 10, false)), [[0, 0], [1, 1]]);
         assert_eq!([46, 47, 51].map(|kb| justified(kb, 0, true)), [[0, 0], [1, 0], [1, 1]]);
         assert_eq!(justified(40, 40 << 10, true), [0, 0]);
+    }
+
+    #[test]
+    fn a_drain_is_refused_for_a_sink_only_if_it_could_fill_the_disks() {
+        let justified = |kb: u64| {
+            let mut history = History { staying_max: 4, ..History::default() };
+            history.on_append(0, 0, kb << 10, 100 << 10);
+            history.count_justifying(Blame::DrainRefusal, 0)
+        };
+        assert_eq!([21, 22].map(justified), [0, 1]);
     }
 }
