@@ -6,7 +6,7 @@
 
 **Cause.** A node that cannot write its promise elects no leader, and so never hears what is owed. It then took nothing to be.
 
-**Fix.** Each segment's summary ends with the wave after which named sinks need the log. If that moves back, as with a sink's first commit, the next record begins a segment.
+**Fix.** Each segment's summary ends with the wave after which named sinks need the log. If they come to need more than it says, as with a sink's first commit, the next record begins a segment.
 A node that starts on a full disk deletes up to that wave at once, and the rest after 10 s.
 
 **Tests.** `storage/start_on_full_disk_costs_a_named_sink`, and `a_node_that_starts_on_a_full_disk_keeps_what_is_owed_until_that_lasts`.

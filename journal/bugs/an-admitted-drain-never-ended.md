@@ -12,8 +12,11 @@ and copies whole blocks that share segments with fragments. And large checkpoint
 A model tester of the fixes showed that the check went by the `k` of states. From six nodes to five that stays, though history with a `k` of 3 is cut again, and keepers get its fragments on top.
 It now goes by the widest `k` that the nodes hold.
 
-**Tests.** `storage/admitted_drain_takes_a_sinks_room`, also with `PERCENT=30`, `storage/unchecked_drain_costs_a_sink_its_history`, and `a_drain_is_judged_by_all_that_it_writes`.
+A model tester of the operator's tools showed two more holes. From six nodes to five all become keepers, and get whole copies in place of their fragments: disks went from 22% to 78%.
+And a drain that adds little passed however full the disks were, though at 87% they turned down its refill, and it never ended. Both are now counted.
+
+**Tests.** `storage/admitted_drain_fills_new_keepers`, also with `EVENT=hang`, `storage/admitted_drain_takes_a_sinks_room`, also with `PERCENT=30`, `storage/unchecked_drain_costs_a_sink_its_history`, and `a_drain_is_judged_by_all_that_it_writes`.
 
 **Cost.** More drains are refused until a sink has caught up. With the script's state of an eighth of a disk, one is admitted at 10% in use and ends at up to 71%. At 19% it is refused, where it ended at up to 79%.
 
-**Left.** Writes that fill the disks for a sink after the drain has begun make it wait for that sink. The estimate also misses that a keeper gets whole copies in place of its fragments.
+**Left.** Writes that fill the disks for a sink after the drain has begun make it wait for that sink. If over five nodes stay, the one that follows a drained keeper is still judged by its fragments.

@@ -429,6 +429,10 @@ impl Checkpoints {
         self.bookmarks[0].wave
     }
 
+    pub fn history_ms(&self) -> u64 {
+        self.bookmarks[0].time_ms
+    }
+
     /// That one's floor. The disks keep and repair the log after it.
     pub fn kept(&self) -> Wave {
         self.bookmarks[0].floor

@@ -239,7 +239,7 @@ impl Leader {
         self.order_writes(cx);
         self.review_change(cx);
         self.send_seeds(cx);
-        self.retention.count(&self.membership.roster);
+        self.retention.count(&self.membership.roster, self.checkpoints.history_ms());
         self.review_room(cx);
         self.review_space(cx);
         self.retention.review(cx, &mut self.checkpoints, &self.dedup_table.sinks, &self.sequencer, self.saver.saved);

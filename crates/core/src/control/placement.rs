@@ -15,7 +15,7 @@ use crate::types::timeout::{LAG, REVIEW_US};
 use crate::types::{Micros, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
-const KEEPERS_MAX: usize = 5;
+pub const KEEPERS_MAX: usize = 5;
 /// A new runner takes over from an old one once it is this close to the present, or as close as the old one.
 const CAUGHT_UP_US: Micros = 100_000;
 /// A cell's cost is taken from measurement once it stands out from the noise of handing a job to a thread.

@@ -19,12 +19,14 @@ const WAVE_BYTES_CHARGED: u64 = 512;
 #[derive(Default)]
 pub struct Retention {
     disks: BTreeMap<NodeId, DiskReport>,
-    /// The roster for which `most` was worked out, unless a disk has changed since.
-    counted: Option<RosterVersion>,
+    /// The roster and the evictions for which `most` was worked out, unless a disk has changed since.
+    counted: Option<(RosterVersion, usize)>,
     /// What more than a minority say: the waves that they would like to be rid of, and those that they have no room for.
     most: (Wave, Wave),
     /// The same for the waves that are in the way of a renewal, and of any writes.
     blocked: (Wave, Wave),
+    /// The waves that go for lack of room even if a named sink needs them.
+    forfeit_through: Wave,
     pub arrears: Arrears,
     /// The last wave that no member had enough of, and the last that an earlier leader let go of.
     lost_through: Wave,
@@ -65,16 +67,23 @@ impl Retention {
     }
 
     /// History outlasts any minority of the disks, so the smallest few decide nothing.
-    pub fn count(&mut self, roster: &Roster) {
-        if self.counted.replace(roster.version) == Some(roster.version) {
+    pub fn count(&mut self, roster: &Roster, history_ms: u64) {
+        let evicted = roster.evicted.iter().filter(|evicted| evicted.time_ms >= history_ms).count();
+        if self.counted.replace((roster.version, evicted)) == Some((roster.version, evicted)) {
             return;
         }
         self.disks.retain(|&id, _| roster.member(id).is_some());
-        let most = |wave: fn(&DiskReport) -> Wave| {
+        let beyond = |few: usize, wave: fn(&DiskReport) -> Wave| {
             let mut waves: Vec<Wave> = self.disks.values().map(wave).collect();
             waves.sort_unstable();
-            waves.into_iter().nth_back(minority(roster.members.len())).unwrap_or(0)
+            waves.into_iter().nth_back(few).unwrap_or(0)
         };
+        let members = roster.members.len();
+        let most = |wave| beyond(minority(members), wave);
+        // An eviction must not turn a few full disks into most, since the others still have that history. But a disk
+        // that needs a renewal cannot wait for a sink.
+        self.forfeit_through = beyond(minority(members + evicted).min(members - 1), |disk| disk.dropped_through)
+            .max(most(|disk| if disk.wants_renewal { disk.dropped_through } else { 0 }));
         self.most = (most(|disk| disk.crowded_through), most(|disk| disk.dropped_through));
         self.blocked = (most(|disk| disk.tight_through), most(|disk| disk.full_through));
         self.wants_renewal = self.disks.values().any(|disk| disk.wants_renewal);
@@ -96,7 +105,8 @@ impl Retention {
         let is_pin_saved = checkpoints.pin(held, last, saved);
         let oldest_ms = time_ms.saturating_sub(cx.settings.history_s * 1000);
         let too_many = last.saturating_sub(cx.settings.history_bytes() / WAVE_BYTES_CHARGED);
-        checkpoints.expire(oldest_ms, crowded.max(too_many), dropped.max(self.lost_through), self.expired_through);
+        let (unwanted, gone) = (crowded.max(too_many).max(dropped), self.forfeit_through.max(self.lost_through));
+        checkpoints.expire(oldest_ms, unwanted, gone, self.expired_through);
         if is_pin_saved {
             checkpoints.thin(cx.settings.bookmarks_max);
         }

@@ -5,12 +5,13 @@
 //! the log. And nothing at all may take the room of a named sink's history, or the last of a disk.
 
 use super::Leader;
+use super::placement::KEEPERS_MAX;
 use crate::context::Context;
 use crate::protocol::message::DiskReport;
 use crate::protocol::view::GivenUp;
 use crate::types::roster::{Member, Role, Roster, minority};
 use crate::types::timeout::{BEHIND, PROMISE, RETRY};
-use crate::types::{Refusal, Wave};
+use crate::types::{NodeId, Refusal, Wave};
 
 /// A state of less than this part of a disk cannot take much room between two reports.
 const SMALL_PART: usize = 16;
@@ -163,8 +164,8 @@ impl Allowance {
 
 /// Whether a drain ends before what named sinks are owed stops writes and large checkpoints. Nothing that it adds can be
 /// deleted meanwhile, and the old code may stay beside the new. It takes the `k` of states before and after, and that of
-/// the history if it is cut again.
-fn fits_drain(disk: &DiskReport, state: u64, [k, k_after]: [u64; 2], recut: Option<[u64; 2]>) -> bool {
+/// the history if it is cut again. A keeper then gets whole copies in place of its fragments.
+fn fits_drain(disk: &DiskReport, state: u64, [k, k_after]: [u64; 2], recut: Option<[u64; 2]>, is_keeper: bool) -> bool {
     let owed = disk.usable() - disk.spare();
     // The state is written as the drain begins, and again as the node leaves. Writes then need room for one more.
     let is_small = state / k_after <= disk.usable() / (4 * SMALL_PART as u64);
@@ -173,11 +174,13 @@ fn fits_drain(disk: &DiskReport, state: u64, [k, k_after]: [u64; 2], recut: Opti
     let whole = owed.saturating_sub(disk.coded());
     let again = |[old, new]: [u64; 2]| {
         let whole = if new > 1 { whole } else { whole.min(disk.coded()) };
-        disk.coded().saturating_mul(old).saturating_add(whole + state) / new
+        (disk.coded().saturating_mul(old) / if is_keeper { 1 } else { new }).saturating_add((whole + state) / new)
     };
     let added = recut.map_or(0, again).saturating_add(states);
-    added <= disk.usable() / LAST_PARTS[2] as u64
-        || owed.saturating_add(added) <= DiskReport::full_of(DiskReport::budget_of(disk.room))
+    let (total, budget) = (owed.saturating_add(added), DiskReport::budget_of(disk.room));
+    // A node turns down even a small refill that its budget has no room for.
+    let is_negligible = added <= disk.usable() / LAST_PARTS[2] as u64 && (recut.is_none() || total <= budget / 16 * 15);
+    is_negligible || total <= DiskReport::full_of(budget)
 }
 
 impl Leader {
@@ -267,7 +270,7 @@ impl Leader {
         if self.dedup_table.sinks.is_empty() {
             return Ok(());
         }
-        let disks = || up().filter_map(|id| self.retention.disk(id));
+        let disks = || up().filter_map(|id| Some((id, self.retention.disk(id)?)));
         if self.retention.arrears.owed_after.is_none() || 2 * disks().count() < up().count() {
             return Err(Refusal::Unavailable("the leader has yet to hear how full the disks are".into()));
         }
@@ -276,7 +279,13 @@ impl Leader {
         let widest = up().filter_map(|id| self.peers.get(id)).map(|peer| peer.widest_k).fold(1, usize::max);
         let k_max = after.k_max().min(k_up);
         let recut = (widest > k_max).then(|| [widest, roster.code_k(|_, _| true).min(k_max)].map(|k| k as u64));
-        let lacks_room = |disk: &DiskReport| !fits_drain(disk, state, state_ks, recut);
+        // Those that have left the sink's history to the others may be no minority afterwards.
+        let has_dropped = |disk: &DiskReport| self.retention.arrears.owed_after < Some(disk.dropped_through);
+        let are_all_keepers = up().count() <= KEEPERS_MAX;
+        let lacks_room = |(id, disk): &(NodeId, DiskReport)| {
+            let is_keeper = are_all_keepers || self.placement.keepers.contains(id);
+            has_dropped(disk) || !fits_drain(disk, state, state_ks, recut, is_keeper)
+        };
         match self.sink_behind_floor().filter(|_| disks().filter(lacks_room).count() > minority) {
             Some(sink) => Err(Refusal::SinkBehind(sink.clone())),
             None => Ok(()),
@@ -318,6 +327,11 @@ mod tests {
     #[test]
     fn a_drain_is_judged_by_all_that_it_writes() {
         let disk = |spare_part, coded_part| DiskReport { room: 24 << 20, spare_part, coded_part, ..Default::default() };
+        // From six nodes to five, those with a fifth of a disk in fragments become keepers.
+        assert!(!fits_drain(&disk(195, 60), 1000, [2, 2], Some([3, 2]), true));
+        let fits_drain = |disk: &DiskReport, state, ks, recut| fits_drain(disk, state, ks, recut, false);
+        assert!(fits_drain(&disk(195, 60), 1000, [2, 2], Some([3, 2])));
+        assert!(!fits_drain(&disk(18, 0), 1000, [2, 1], Some([2, 1])) && fits_drain(&disk(18, 0), 1000, [2, 2], None));
         // As measured with four nodes: the first two stalled, and the third ended with writes refused.
         for (spare, coded) in [(152, 68), (173, 49), (201, 33)] {
             assert!(!fits_drain(&disk(spare, coded), 2_900_000, [2, 1], Some([2, 1])));

@@ -257,6 +257,12 @@ impl Index {
         (start <= end).then_some((start, end))
     }
 
+    /// The first wave after this one of which anything is on the disk, useful or not.
+    pub fn first_stored_after(&self, wave: Wave) -> Option<Wave> {
+        let extents = self.segments.values().flat_map(|segment| &segment.extents);
+        extents.filter(|it| it.last > wave).map(|it| it.first.max(wave + 1)).min()
+    }
+
     pub fn bytes(&self) -> u64 {
         self.segments.values().map(|segment| segment.bytes).sum()
     }

@@ -264,8 +264,7 @@ impl Store {
         };
         let Stored { promised, checkpoint, damaged, segment, expired_through, floor, .. } = self.state;
         let identity = self.state.identity.clone().filter(|_| self.offset == 0 || self.synced.roster != roster);
-        self.owes_summary &= self.offset > 0;
-        let summary = if self.offset == 0 { self.state.summary() } else { Bytes::new() };
+        let summary = if self.offset == 0 { self.next_summary() } else { Bytes::new() };
         let record = Record {
             promised,
             checkpoint,

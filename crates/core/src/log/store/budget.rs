@@ -10,6 +10,7 @@ use crate::protocol::message::DiskReport;
 use crate::protocol::view::{Marks, Owed};
 use crate::types::timeout::{BEHIND, LASTING_US, REVIEW_US};
 use crate::types::{Micros, Wave};
+use bytes::Bytes;
 
 /// History goes a segment at a time, so a small disk needs small ones.
 const SEGMENTS_MIN: u64 = 32;
@@ -173,6 +174,7 @@ impl Store {
         // No history is to go for segments that are about to be replaced.
         let passing = self.given_up_bytes() + swept;
         self.review_owed(cx, owed.map(|owed| Owed { after: owed.after.max(kept), ..owed }));
+        self.recall_dropped(limit);
         let expendable = self.expendable_through(cx);
         while self.state.index.bytes() > limit && self.drop_segment(cx, expendable, limit).is_some() {}
         if self.budget.dropped.0 > kept && !std::mem::replace(&mut self.budget.has_warned, true) {
@@ -202,16 +204,36 @@ impl Store {
         self.budget.expendable_through(cx, self.state.owed_after)
     }
 
+    /// A start forgets what was dropped. A full log that lacks the beginning of what is owed has left that to the others.
+    fn recall_dropped(&mut self, limit: u64) {
+        let Some(Owed { after, .. }) = self.budget.owed else { return };
+        if self.budget.dropped.0 <= after && self.state.index.bytes() > limit / 16 * 15 {
+            let through = self.state.index.first_stored_after(after).map_or(0, |first| first - 1);
+            if after < through && through <= self.synced.floor {
+                self.budget.dropped = (through, limit);
+            }
+        }
+    }
+
     fn review_owed(&mut self, cx: &Context, owed: Option<Owed>) {
         self.budget.owed = owed;
-        if let Some(Owed { after, .. }) = owed {
-            // A summary that names too early a wave only keeps more.
-            self.owes_summary |= after < self.state.owed_after.replace(after).unwrap_or(Wave::MAX);
+        if let Some(Owed { after, .. }) = owed.filter(|owed| owed.after < self.state.owed_after.unwrap_or(Wave::MAX)) {
+            (self.state.owed_after, self.owes_summary) = (Some(after), true);
         }
         let bytes = self.state.index.bytes_after(self.budget.owed_after());
         let is_near = |room: u64| bytes + room / PRESSED_PART > DiskReport::usable_of(room);
         let is_pressed = self.budget.refused_bytes > 0 || self.budget.room.is_some_and(is_near);
         self.budget.pressed_us = is_pressed.then(|| self.budget.pressed_us.unwrap_or(cx.mono_us()));
+    }
+
+    /// For the first record of a segment. A summary that names too early a wave only keeps more, so that wave rises
+    /// only as a segment begins anyway. Else a sink that comes and goes would begin one each time.
+    pub(super) fn next_summary(&mut self) -> Bytes {
+        if let Some(owed) = self.budget.owed.filter(|_| !self.owes_summary) {
+            self.state.owed_after = Some(owed.after);
+        }
+        self.owes_summary = false;
+        self.state.summary()
     }
 
     /// Drops the queued fragments if they would take the disk's last room. That is kept for the record of a later

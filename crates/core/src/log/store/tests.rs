@@ -400,6 +400,38 @@ fn a_refill_does_not_take_the_room_of_what_is_owed() {
 }
 
 #[test]
+fn a_small_disk_knows_after_a_start_what_it_has_left_to_the_others() {
+    let mut machine = Machine::with_history();
+    machine.room = Some(machine.bytes() / 2);
+    let dropped = [(2, false), (3, true)].map(|(incarnation, is_scarce)| {
+        let (mut cx, mut store) = machine.start(incarnation);
+        machine.write(&mut cx, &mut store, 5000 + incarnation - 1);
+        for _ in 0..3 * SECOND {
+            cx.now.mono_us += TICK_US;
+            store.trim(&mut cx, Marks { owed: Some(Owed { after: 0, is_scarce }), ..Marks::default() });
+            machine.serve(&mut cx, &mut store);
+        }
+        assert_eq!(store.gap(0), None);
+        store.disk_report(&cx).dropped_through
+    });
+    assert!(0 < dropped[0] && dropped[0] <= dropped[1]);
+}
+
+#[test]
+fn a_sink_that_comes_and_goes_begins_one_segment() {
+    let mut machine = Machine { tail_waves: Some(10), ..Machine::default() };
+    let (mut cx, mut store) = machine.start(1);
+    cx.settings.segment_bytes = 1 << 20;
+    for wave in 1..=100 {
+        let after = if wave % 2 == 0 { wave / 2 } else { Wave::MAX };
+        store.trim(&mut cx, Marks { owed: Some(Owed { after, is_scarce: false }), ..Marks::default() });
+        machine.write(&mut cx, &mut store, wave);
+    }
+    assert!(machine.segments.len() <= 2);
+    assert_eq!(machine.start(2).1.state.owed_after, Some(1));
+}
+
+#[test]
 fn refilled_history_can_be_deleted_oldest_first() {
     let mut machine = Machine { tail_waves: Some(10), ..Machine::default() };
     let (mut cx, mut store) = machine.start(1);
