@@ -5,6 +5,7 @@ use crate::aside::Entry;
 use crate::body::Body;
 use crate::catalog::Catalog;
 use crate::message::{Message, Place};
+use crate::retry::patiently;
 use crate::sole_writer::SoleWriter;
 use anyhow::{Context, Result, ensure};
 use std::collections::BTreeMap;
@@ -44,11 +45,15 @@ struct Draft {
 
 impl<'a> Ingest<'a> {
     /// Once this returns, no batch that an earlier process left under way can be saved, and a read shows all that were.
-    pub async fn take_over(connector: &'a Connector) -> Result<Self> {
+    /// Just before its claim and just after, it tells `settle` the `seq` that earlier processes have reached.
+    pub async fn take_over(connector: &'a Connector, mut settle: impl FnMut(u64) -> Result<()>) -> Result<Self> {
         connector.config.aside_file().append(&[])?;
         let catalog = Catalog::load(&connector.client, &source_patterns(connector), &connector.kinds).await?;
         ensure!(!catalog.is_empty(), "the graph has no source for any [[in]]: {:?}", source_patterns(connector));
-        let writer = SoleWriter::take_over(&connector.client, connector.config.identity()).await?;
+        let name = connector.config.identity();
+        settle(patiently(async || connector.client.next_seq(&name).await).await?)?;
+        let writer = SoleWriter::take_over(&connector.client, name).await?;
+        settle(writer.first_seq())?;
         let mut ingest = Self { connector, writer, catalog, positions: BTreeMap::new(), counter: None };
         ingest.load_catalog().await?;
         Ok(ingest)
@@ -104,11 +109,6 @@ impl<'a> Ingest<'a> {
         }
     }
 
-    /// Whether the batch that an earlier process announced under this `seq` is saved.
-    pub fn was_saved(&self, seq: u64) -> bool {
-        self.writer.was_saved(seq)
-    }
-
     pub fn graph(&self) -> u64 {
         self.catalog.graph
     }
@@ -117,6 +117,11 @@ impl<'a> Ingest<'a> {
         let mut draft = Draft::default();
         self.add(message, &mut draft);
         draft.updates.iter().filter_map(|it| Some(Reading { meter: (it.source, it.key), at_ms: it.at_ms? })).collect()
+    }
+
+    /// Whether its timestamp is the time of one of its readings.
+    pub fn has_time_of_reading(&self, record: &Message) -> bool {
+        self.readings(record).iter().any(|it| record.timestamp_ms == Some(it.at_ms as i64))
     }
 
     pub fn position_name(connector: &Connector, topic: &str, partition: i32) -> String {

@@ -47,9 +47,8 @@ impl<'a> SoleWriter<'a> {
         }
     }
 
-    /// Whether an earlier process got its batch of this number saved.
-    pub fn was_saved(&self, seq: u64) -> bool {
-        seq < self.first_seq
+    pub fn first_seq(&self) -> u64 {
+        self.first_seq
     }
 
     /// That of the next batch.

@@ -23,6 +23,7 @@ impl Updates {
             prost::encoding::bool::encode(9, &self.insists, &mut out);
             prost::encoding::bool::encode(11, &self.is_replaced, &mut out);
             prost::encoding::bool::encode(12, &self.yields, &mut out);
+            prost::encoding::bool::encode(13, &self.is_latest, &mut out);
         }
         if self.sender != 0 {
             uint64::encode(10, &self.sender, &mut out);
@@ -80,6 +81,7 @@ mod tests {
             file: u64::MAX,
             insists: true,
             yields: true,
+            is_latest: true,
             sender: 7,
             is_replaced: true,
         };

@@ -80,6 +80,7 @@ impl Batch {
             insists: self.updates.insists,
             is_replaced: self.updates.is_replaced,
             yields: self.updates.yields,
+            is_latest: self.updates.is_latest,
         } = provenance;
         self
     }

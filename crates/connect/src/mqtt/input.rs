@@ -4,6 +4,7 @@ use super::copies::{Copies, subscription_id};
 use super::events::Events;
 use super::received::ReceivedFile;
 use super::repeats::Repeats;
+use super::under_way::UnderWay;
 use super::{Connection, OVERHEAD_BYTES, PUBLISHED_IN_FLIGHT_MAX, UNSAVED_MESSAGES_MAX, options};
 use crate::Connector;
 use crate::ingest::Ingest;
@@ -42,8 +43,9 @@ struct Receipt {
 pub async fn input(connector: &Connector) -> Result<()> {
     let config = &connector.config;
     let file = ReceivedFile(config.aside_file().0.with_extension(format!("{}.received", config.name)));
-    let mut ingest = Ingest::take_over(connector).await?;
-    let mut received = file.load(|seq| ingest.was_saved(seq))?;
+    let mut under_way = UnderWay::new(file.0.with_added_extension("under-way"));
+    let mut ingest = Ingest::take_over(connector, |seq| under_way.settle(seq, |packets| file.append(packets))).await?;
+    let mut received = file.load()?;
     let connect = async || {
         let mut options = options(config, "in")?;
         options.set_clean_start(false).set_session_expiry_interval(Some(SESSION_NEVER_EXPIRES));
@@ -55,6 +57,7 @@ pub async fn input(connector: &Connector) -> Result<()> {
     reconnecting(&config.server, connect, async |Connection { client, events, accepted }| {
         if !accepted.session_present {
             tracing::warn!(event = "new_session", "the broker has no session of this name, so it has kept no messages");
+            under_way.clear()?;
             received = file.clear()?;
         }
         let subscriptions = subscribe(&client, &config.routes, &accepted).await?;
@@ -63,7 +66,7 @@ pub async fn input(connector: &Connector) -> Result<()> {
         let copies = Copies::new(&config.routes);
         // Joined, since a batch that is under way must be settled even if the connection breaks.
         let receiving = async { Ok(receive(&client, events, subscriptions, copies, repeats, inbox).await) };
-        tokio::try_join!(receiving, save(&client, &mut ingest, &file, unsaved))?.0
+        tokio::try_join!(receiving, save(&client, &mut ingest, &file, &under_way, unsaved))?.0
     })
     .await
 }
@@ -136,6 +139,7 @@ async fn save(
     client: &AsyncClient,
     ingest: &mut Ingest<'_>,
     file: &ReceivedFile,
+    under_way: &UnderWay,
     mut unsaved: mpsc::UnboundedReceiver<Delivery>,
 ) -> Result<()> {
     let (mut arrived, mut messages, mut receipts) = (vec![], VecDeque::new(), VecDeque::new());
@@ -153,7 +157,7 @@ async fn save(
             }
             let announce = |seq, count| {
                 let packets = Vec::from_iter(of_first(&receipts, count).filter_map(|receipt| receipt.packet));
-                if packets.is_empty() { Ok(()) } else { file.announce(seq, &packets) }
+                if packets.is_empty() { Ok(()) } else { under_way.announce(seq, &packets) }
             };
             let saved = if messages.is_empty() {
                 0

@@ -12,6 +12,7 @@ mod received;
 mod recent;
 mod repeats;
 mod retained;
+mod under_way;
 
 pub use input::input;
 pub use output::output;

@@ -1,7 +1,6 @@
 //! The packets that have come lately, so that one is known when a broker that has crashed sends it again.
 //!
 //! Those that are saved also go to a file, as hashes of 8 bytes. A full file takes the place of the one before.
-//! Another has the `seq` and the hashes of the batch under way, which may be saved though the process is killed.
 
 use super::recent::Recent;
 use anyhow::{Context, Result};
@@ -19,14 +18,7 @@ pub type Received = Recent<(), RECEIVED_MAX>;
 pub struct ReceivedFile(pub PathBuf);
 
 impl ReceivedFile {
-    pub fn load(&self, was_saved: impl Fn(u64) -> bool) -> Result<Received> {
-        if let [seq, packets @ ..] = &numbers(&self.under_way())?[..] {
-            if was_saved(*seq) {
-                self.append(packets)?;
-            }
-            // To a later process, the batch by which this one took over would look like it.
-            empty(&self.under_way())?;
-        }
+    pub fn load(&self) -> Result<Received> {
         let mut received = Received::default();
         for file in [&self.older(), &self.0] {
             numbers(file)?.into_iter().for_each(|packet| _ = received.entry(packet));
@@ -36,17 +28,10 @@ impl ReceivedFile {
 
     /// A new session numbers its packets afresh, and repeats none of an earlier one.
     pub fn clear(&self) -> Result<Received> {
-        for file in [&self.under_way(), &self.older(), &self.0].into_iter().filter(|file| file.exists()) {
+        for file in [&self.older(), &self.0].into_iter().filter(|file| file.exists()) {
             empty(file)?;
         }
         Ok(Received::default())
-    }
-
-    /// Comes before their batch is sent. It outlasts the process, and does not wait for the disk.
-    pub fn announce(&self, seq: u64, packets: &[u64]) -> Result<()> {
-        let (file, bytes) =
-            (self.under_way(), [seq].iter().chain(packets).flat_map(|it| it.to_le_bytes()).collect::<Vec<_>>());
-        fs::write(&file, bytes).with_context(|| format!("cannot write {file:?}: choose another `set_aside_file`"))
     }
 
     /// Returns once they are on the disk.
@@ -71,10 +56,6 @@ impl ReceivedFile {
     fn older(&self) -> PathBuf {
         self.0.with_added_extension("older")
     }
-
-    fn under_way(&self) -> PathBuf {
-        self.0.with_added_extension("under-way")
-    }
 }
 
 fn numbers(file: &Path) -> Result<Vec<u64>> {
@@ -94,26 +75,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_batch_under_way_has_come_only_if_it_was_saved() {
-        let dir = tempfile::tempdir().unwrap();
-        let file = ReceivedFile(dir.path().join("received"));
-        for (packet, first_seq) in [(100, 7), (200, 8)] {
-            file.announce(7, &[packet]).unwrap();
-            assert_eq!(file.load(|seq| seq < first_seq).unwrap().contains(packet), first_seq == 8);
-            assert_eq!(file.load(|_| true).unwrap().contains(packet), first_seq == 8);
-        }
-    }
-
-    #[test]
     fn the_newest_outlast_a_torn_write_and_the_files_stay_small() {
         let dir = tempfile::tempdir().unwrap();
         let file = ReceivedFile(dir.path().join("received"));
         fs::write(&file.0, [1, 2, 3]).unwrap();
         let all: Vec<u64> = (1..=3 * RECEIVED_MAX as u64).map(|number| number << 32).collect();
         file.append(&all[..1]).unwrap();
-        assert!(file.load(|_| true).unwrap().contains(all[0]));
+        assert!(file.load().unwrap().contains(all[0]));
         all.chunks(RECEIVED_MAX / 4).for_each(|packets| file.append(packets).unwrap());
-        let received = file.load(|_| true).unwrap();
+        let received = file.load().unwrap();
         assert!(all[2 * RECEIVED_MAX..].iter().all(|&packet| received.contains(packet)) && !received.contains(all[0]));
     }
 }

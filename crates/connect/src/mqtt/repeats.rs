@@ -54,7 +54,7 @@ impl<'a> Repeats<'a> {
     /// A new subscription brings the broker's stored copy, under a new number. It may be read anew after a mending.
     pub fn mark_retained(&self, message: &mut Message) {
         if self.is_at_risk(message) {
-            message.provenance.file = self.connection;
+            message.provenance = Provenance { file: self.connection, is_latest: true, ..message.provenance };
         }
     }
 

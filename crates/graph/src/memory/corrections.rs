@@ -5,7 +5,7 @@ use crate::counted::forget_final;
 use crate::{Aside, Cause, Result, SetAside, Table, Value};
 use serde::{Deserialize, Serialize};
 
-/// A reading that has had more values than this counts as having had any.
+/// To a file, a reading that has had more values than this counts as having had any.
 const FORMER_MAX: usize = 16;
 
 /// Where a batch of updates comes from. The default is that of a plain write.
@@ -20,6 +20,8 @@ pub struct Provenance {
     pub is_replaced: bool,
     /// They may be repeats, so they change no value but one that the same `file` gave.
     pub yields: bool,
+    /// They are a device's last word, so one that has come before is among the values that were replaced last.
+    pub is_latest: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -30,40 +32,47 @@ pub(crate) struct Corrections {
     pub kept_out: SetAside,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Past {
     /// The file of the value that stands.
     file: u64,
-    /// `None` if they were too many.
-    former: Option<Vec<Value>>,
+    /// The latest last.
+    former: Vec<Value>,
+    had_more: bool,
+}
+
+impl Past {
+    fn push(&mut self, value: Value) {
+        if self.former.len() == FORMER_MAX {
+            self.former.remove(0);
+            self.had_more = true;
+        }
+        self.former.push(value);
+    }
 }
 
 impl Corrections {
     /// Takes another value for a reading, of the same revision as the one that stands. False if it is kept out.
     pub(super) fn admit(&mut self, reading: &Dated, standing: Value, provenance: Provenance, wave: u64) -> bool {
         let &Dated { key, at_ms, ref value, .. } = reading;
-        let Past { file, mut former } = self.pasts.get((key, at_ms)).unwrap_or(Past { file: 0, former: Some(vec![]) });
-        let is_foreign = provenance.file != 0 && provenance.file != file;
-        let may_be_old = provenance.yields || former.as_ref().is_none_or(|former| former.contains(value));
+        let mut past = self.pasts.get((key, at_ms)).unwrap_or_default();
+        let is_foreign = provenance.file != 0 && provenance.file != past.file;
+        let may_be_old = provenance.yields || past.former.contains(value) || (past.had_more && !provenance.is_latest);
         if is_foreign && !provenance.insists && may_be_old {
             self.kept_out.push(Aside { wave, key, at_ms, value: value.clone(), cause: Cause::Corrected }, usize::MAX);
             return false;
         }
-        if let Some(former) = &mut former {
-            former.retain(|it| it != value);
-            former.push(standing);
-        }
-        self.pasts
-            .insert((key, at_ms), Past { file: provenance.file, former: former.filter(|it| it.len() <= FORMER_MAX) });
+        past.former.retain(|it| it != value);
+        past.push(standing);
+        self.pasts.insert((key, at_ms), Past { file: provenance.file, ..past });
         true
     }
 
     /// Takes a value that the reading had in this file, before the one that stands.
     pub(super) fn note_replaced(&mut self, &Dated { key, at_ms, ref value, .. }: &Dated, file: u64) {
-        let mut past = self.pasts.get((key, at_ms)).unwrap_or(Past { file, former: Some(vec![]) });
-        if let Some(former) = past.former.as_mut().filter(|former| !former.contains(value)) {
-            former.push(value.clone());
-            past.former.take_if(|former| former.len() > FORMER_MAX);
+        let mut past = self.pasts.get((key, at_ms)).unwrap_or(Past { file, ..Past::default() });
+        if !past.had_more && !past.former.contains(value) {
+            past.push(value.clone());
             self.pasts.insert((key, at_ms), past);
         }
     }
@@ -77,7 +86,7 @@ impl Corrections {
 
     /// Takes a reading's first value, which this file may then correct though it yields.
     pub(super) fn begin(&mut self, reading: &Dated, file: u64) {
-        self.pasts.insert((reading.key, reading.at_ms), Past { file, former: Some(vec![]) });
+        self.pasts.insert((reading.key, reading.at_ms), Past { file, ..Past::default() });
     }
 
     /// A higher revision keeps the earlier values out by itself.
@@ -92,7 +101,7 @@ impl Corrections {
     /// A value that has no form in the new type cannot come again, and is dropped.
     pub(super) fn convert(&mut self, convert: &impl Fn(&Value) -> Result<Value>) {
         let converted = |former: Vec<Value>| former.iter().flat_map(convert).collect();
-        let past = |Past { file, former }| Past { file, former: former.map(converted) };
+        let past = |past: Past| Past { former: converted(past.former), ..past };
         self.pasts = self.pasts.iter().map(|(place, it)| (place, past(it))).collect();
     }
 }

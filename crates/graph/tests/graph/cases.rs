@@ -258,6 +258,18 @@ fn what_yields_fills_gaps_and_corrects_only_itself_and_the_rest_is_listed() {
 }
 
 #[test]
+fn after_many_corrections_a_devices_last_word_counts_unless_it_was_lately_replaced() {
+    for (is_latest, value, total) in
+        [(true, 500, 500), (true, 39, 40), (true, 24, 40), (false, 500, 40), (false, 1, 40)]
+    {
+        let mut rig = Rig::new(&[source("m", "last"), over("sum", &["m"])]);
+        (1..=40).for_each(|value| _ = rig.reading("m", 0, value, Some(NOON)).wave(NOON));
+        rig.provenance = wavefront_graph::Provenance { file: 1, is_latest, ..Default::default() };
+        assert_eq!(rig.reading("m", 0, value, Some(NOON)).wave(NOON).get("sum"), total, "{value}");
+    }
+}
+
+#[test]
 fn a_readings_age_is_judged_by_the_clocks() {
     let mut rig = Rig::new(&[source("m", "last")]);
     rig.reading("m", 0, 1, Some(NOON + HOUR)).wave(WaveTime::default().then(NOON + HOUR, NOON));

@@ -55,8 +55,8 @@ pub fn put<'a>(out: &mut Vec<u8>, updates: impl ExactSizeIterator<Item = (u32, &
 }
 
 /// Gives a provenance to what [`put`] wrote.
-pub fn of_file(Provenance { file, insists, is_replaced, yields }: Provenance, updates: &[u8]) -> Vec<u8> {
-    let flags = u8::from(insists) | u8::from(is_replaced) << 1 | u8::from(yields) << 2;
+pub fn of_file(Provenance { file, insists, is_replaced, yields, is_latest }: Provenance, updates: &[u8]) -> Vec<u8> {
+    let flags = u8::from(insists) | u8::from(is_replaced) << 1 | u8::from(yields) << 2 | u8::from(is_latest) << 3;
     [&[OF_FILE], &file.to_le_bytes()[..], &[flags], updates].concat()
 }
 
@@ -118,7 +118,8 @@ pub fn updates(bytes: &[u8]) -> Updates<'_> {
             Some(rest) => {
                 reader.0 = rest;
                 let (file, flags) = (reader.word()?, reader.varint()?);
-                Provenance { file, insists: flags & 1 != 0, is_replaced: flags & 2 != 0, yields: flags & 4 != 0 }
+                let [insists, is_replaced, yields, is_latest] = [1, 2, 4, 8].map(|bit| flags & bit != 0);
+                Provenance { file, insists, is_replaced, yields, is_latest }
             }
             None => Provenance::default(),
         };
