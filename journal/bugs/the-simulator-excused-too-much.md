@@ -44,6 +44,7 @@ The first also showed that `Engine::backdated` compared a date with a stamp, whi
 
 The second was too strict in one case, which a sweep found in seed 43008409. It took a drain's refusal for a write's, though a drain is judged by what it would add.
 A drain now has a bound of its own. Tests: the regression `drain-refused-for-a-sink`, and `a_drain_is_refused_for_a_sink_only_if_it_could_fill_the_disks`.
+In seed 52001225 a write is indeed refused on disks that are 51% full. Whether the system or the check is wrong there is not known. It is the open scenario `write-refused-early-for-a-sink`.
 
 ## Taken out, and put back
 
