@@ -13,3 +13,5 @@ An `energy` and a `fresh_sum` went on from the 1,000 too.
 To keep each key's last undated update would make every `last` source as large as a `sum_by_key` one.
 
 **Tests.** `moved_meters::nothing_goes_on_from_a_reading_that_an_undated_update_has_followed` and `an_added_register_bills_no_vacancy_from_a_reading_before_it`.
+
+**Later.** That cost was larger than stated, and the source [now tells the keys apart](an-undated-neighbour-blanked-moved-meters.md).

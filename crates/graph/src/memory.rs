@@ -42,7 +42,7 @@ pub(crate) struct Memory {
     /// Of the reading that gives a `last` source its value.
     pub newest_key: u64,
     rare: Option<Box<Rare>>,
-    /// If some reader has a [tenure](crate::Tenure) of it. These three are saved after all that format 2 saved.
+    /// If some reader has a [tenure](crate::Tenure) of it. These four are saved after all that format 2 saved.
     #[serde(skip)]
     pub latecomers: Option<Box<crate::counted::Latecomers>>,
     #[serde(skip)]
@@ -51,6 +51,10 @@ pub(crate) struct Memory {
     /// Only a copy that has the source's value keeps them.
     #[serde(skip)]
     pub outdone: Option<Box<Table<u64, (u64, Revised)>>>,
+    /// For the keys of a `last` source that have readings, the stamp of the last undated update that was or may have
+    /// been theirs. The same copies keep them.
+    #[serde(skip)]
+    pub followed: Option<Box<Table<u64, u64>>>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -244,6 +248,15 @@ impl Memory {
     #[cold]
     pub fn note_outdone(&mut self, key: u64, stamp: u64, value: &Value) {
         self.outdone.get_or_insert_default().insert(key, (stamp, Revised::new(value, 0)));
+    }
+
+    pub fn has_key(&self, key: u64) -> bool {
+        self.readings.has_key(key)
+    }
+
+    #[cold]
+    pub fn note_followed(&mut self, key: u64, stamp: u64) {
+        self.followed.get_or_insert_default().insert(key, stamp);
     }
 
     /// Each with its time as its `final_ms`, as what came before it is not known.

@@ -89,8 +89,9 @@ class Metering:
 
     def hours_of(self, stay: dict, key: int, at_ms: int) -> int:
         donor = stay.get("donor")
-        if donor and key in donor["stays"] and at_ms < stay["since_ms"]:
-            return donor["of"].hours_of(donor["stays"][key], key, at_ms)
+        earlier = donor and donor["stays"].get(key)
+        if earlier and at_ms < min(stay["since_ms"], earlier.get("left_ms", stay["since_ms"])):
+            return donor["of"].hours_of(earlier, key, at_ms)
         return next((it for ms, it in reversed(self.hours) if ms <= at_ms), self.hours[0][1])
 
     def present(self, dial: str) -> list[dict]:

@@ -11,6 +11,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 /// Of each key.
 const RECENT_MAX: usize = 8;
+/// Stands for the keys of undated updates that a source has not kept.
+pub(crate) const ANY_KEY: u64 = u64::MAX;
 
 impl Engine {
     /// By slot, the states of the sources that such kinds read.
@@ -75,11 +77,14 @@ fn recent(setup: &SourceSetup, saved: &SignalState) -> Option<Vec<Change<Value>>
         kept.insert(kept.partition_point(|other| order(other) < order(&change)), change);
         kept.drain(..kept.len().saturating_sub(RECENT_MAX));
     }
-    for (&key, kept) in &mut keys {
-        let undated_ms = if key == 0 { any_ms } else { keyed_ms };
-        if let Some(final_ms) = undated_ms.filter(|&ms| kept.back().and_then(|newest| newest.at_ms) <= Some(ms)) {
-            *kept = [Change { key, at_ms: None, old: None, new: None, final_ms, origin: None, via: 0 }].into();
+    if let Some(any_ms) = any_ms {
+        let lost = |key, final_ms| Change { key, at_ms: None, old: None, new: None, final_ms, origin: None, via: 0 };
+        for (key, stamp) in memory.iter().flat_map(|memory| &memory.followed).flat_map(|followed| followed.iter()) {
+            let is_older =
+                |kept: &&mut VecDeque<Change<Value>>| kept.back().and_then(|it| it.at_ms) <= Some(time_of(stamp));
+            keys.get_mut(&key).filter(is_older).into_iter().for_each(|kept| *kept = [lost(key, time_of(stamp))].into());
         }
+        keys.entry(ANY_KEY).or_insert_with(|| [lost(ANY_KEY, any_ms)].into());
     }
     Some(keys.into_values().flatten().collect())
 }

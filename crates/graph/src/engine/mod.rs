@@ -30,6 +30,7 @@ use crate::{Change, Graph, SetAside, SignalId, Table, Value, WaveTime};
 use amends::Amends;
 use dates::DateTable;
 use indexmap::IndexSet;
+pub(crate) use joining::ANY_KEY;
 use marks::Marks;
 use outputs::Alarm;
 pub use outputs::{Crossing, Outputs, Rise};

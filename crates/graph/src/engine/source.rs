@@ -79,7 +79,7 @@ impl Tail {
     fn read(bytes: &[u8]) -> Result<Self> {
         let (mut tail, rest) = postcard::take_from_bytes::<Self>(bytes)?;
         if let Some(memory) = tail.memory.as_mut().filter(|_| !rest.is_empty()) {
-            (memory.latecomers, memory.corrections, memory.outdone) = postcard::from_bytes(rest)?;
+            (memory.latecomers, memory.corrections, memory.outdone, memory.followed) = postcard::from_bytes(rest)?;
         }
         Ok(tail)
     }
@@ -87,8 +87,10 @@ impl Tail {
 
 /// What follows the [`Tail`], if anything does.
 fn appendix(memory: Option<&Memory>) -> Option<impl Serialize> {
-    let has_any = |it: &&Memory| it.latecomers.is_some() || it.corrections.is_some() || it.outdone.is_some();
-    memory.filter(has_any).map(|it| (&it.latecomers, &it.corrections, &it.outdone))
+    let has_any = |it: &&Memory| {
+        it.latecomers.is_some() || it.corrections.is_some() || it.outdone.is_some() || it.followed.is_some()
+    };
+    memory.filter(has_any).map(|it| (&it.latecomers, &it.corrections, &it.outdone, &it.followed))
 }
 
 pub(super) struct Restored {
@@ -152,6 +154,11 @@ impl Source {
     /// The stamp of its first undated update, if it knows that.
     pub fn first_undated(&self, Dates(dates): Dates) -> Option<u64> {
         Some(dates[FIRST_UNDATED]).filter(|&stamp| stamp > 0 && self.merge == Some(Merge::Last))
+    }
+
+    /// Whether it has one value for all keys.
+    pub fn is_last(&self) -> bool {
+        self.merge == Some(Merge::Last)
     }
 
     pub fn is_read(&self) -> bool {

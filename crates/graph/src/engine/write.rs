@@ -159,6 +159,13 @@ impl Engine {
         if self.stamp > 0 && self.board.rule_set > RuleSet::Two && !has_outdone {
             source.note_if_first(self.stamp, self.dates.of(slot as usize));
         }
+        if self.stamp > 0 && self.board.rule_set > RuleSet::Two && source.is_last() {
+            let memory = self.memories.get_mut(slot as usize).map(|it| &mut it.memory);
+            memory
+                .filter(|it| it.has_key(update.key))
+                .into_iter()
+                .for_each(|it| it.note_followed(update.key, self.stamp));
+        }
         if date.is_none_or(|date| source.takes(update.key, date, self.dates.of(slot as usize)).is_some()) {
             source.merge(update.key, &update.value);
         } else if let Some(key) = source.date_key(update.key)
@@ -233,6 +240,7 @@ impl Engine {
             self.memories[slot as usize].rules = self.graph.rules(self.ids[slot as usize]);
         }
         let Remembered { memory, rules } = &mut self.memories[slot as usize];
+        let is_first = !memory.has_key(key);
         let change = match memory.take(reading, self.provenance, *rules, self.wave, self.time.clock_ms()) {
             Taken::Changed(change) => change,
             Taken::Held => return self.held.extend([(at_ms, slot)]),
@@ -243,10 +251,22 @@ impl Engine {
         {
             self.sources[slot as usize].merge(key, new);
         }
+        if is_first && self.board.rule_set > RuleSet::Two && self.sources[slot as usize].is_last() {
+            self.note_if_followed(slot, key, at_ms);
+        }
         self.amend_reading(slot, &change);
         if self.inlets[slot as usize].is_logged {
             self.board.log(slot, change);
         }
+    }
+
+    /// After a key's first reading. The source has not noted which undated updates were that key's.
+    fn note_if_followed(&mut self, slot: u32, key: u64, at_ms: u64) {
+        let (dates, memory) = (*self.dates.of(slot as usize), &mut self.memories[slot as usize].memory);
+        let outdone = memory.outdone.as_ref().and_then(|outdone| Some(outdone.get(0)?.0));
+        let any = Some(dates.0[0]).filter(|date| date % 2 == 1).or(outdone);
+        let last = if key == 0 { any } else { self.sources[slot as usize].lost_key_stamp(dates) };
+        last.filter(|&last| last > stamp(Some(at_ms), 0)).into_iter().for_each(|last| memory.note_followed(key, last));
     }
 
     /// The table costs nothing until a reading has a date.

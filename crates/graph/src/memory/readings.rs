@@ -39,6 +39,13 @@ impl Readings {
         self.low.iter().filter_map(Series::newest).chain(high).max()
     }
 
+    pub fn has_key(&self, key: u64) -> bool {
+        match &self.high {
+            Some(high) if key >= LOW_KEYS => high.spans.get(key).is_some(),
+            _ => self.low(key).is_some_and(|series| series.newest().is_some()),
+        }
+    }
+
     /// The key's readings before this time are forgotten.
     #[inline]
     pub fn first_ms(&self, key: u64) -> u64 {

@@ -71,6 +71,7 @@ impl Rule<f64> for Power {
     type Tuning = EnergyParams;
     type Increment = f64;
     const HANDS_OVER_TUNINGS: bool = true;
+    const FOLLOWS_LAST_SAMPLE: bool = true;
 
     fn step(&mut self, step: Step<f64, EnergyParams>, add: &mut dyn FnMut(Increment<f64>)) {
         let Step { value: power, at_ms, tuning, .. } = step;

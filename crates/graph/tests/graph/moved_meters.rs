@@ -130,3 +130,92 @@ fn a_bad_reading_between_two_edits_bills_nothing_twice_and_holds_nothing_up() {
         assert!([30.0, 40.0].contains(&sum(&rig, &["b"])), "{} after {meanwhile:?}", rig.get("b"));
     }
 }
+
+/// What `b` counts of a meter that `a` has left at 500,090, and that sends the first list while neither has it.
+fn after_vacancy(params: &Json, is_dated: bool, meanwhile: &[i64], after: &[i64]) -> f64 {
+    let having = |a, b| signals("register", &[("a", params, a), ("b", params, b)]);
+    let (mut rig, before) = (Rig::new(&having(true, false)), Vec::from_iter((500_000..=500_090).step_by(10)));
+    for (a, b, dials) in [(true, false, &before[..]), (false, false, meanwhile), (false, true, after)] {
+        rig.edit_to(&having(a, b));
+        for &dial in dials {
+            let now_ms = rig.time_ms + HOUR;
+            rig.reading("meter", 0, dial, is_dated.then_some(now_ms)).wave(now_ms);
+        }
+    }
+    sum(&rig, &["b"])
+}
+
+#[test]
+fn the_old_registers_beliefs_judge_the_readings_around_a_vacancy() {
+    let good = |first: i64| [first, first + 10, first + 20, first + 30];
+    let unseen = |first: i64| Vec::from_iter((first..).step_by(10).take(9));
+    // The last two are what it counts of a dated meter, and of an undated one, whose source knows only one update.
+    type Case<'a> = (&'a [i64], &'a [i64], i64, f64, f64);
+    let cases: [Case; 20] = [
+        (&[999_999], &[500_100, 500_110, 999_999], 500_120, 60.0, 50.0),
+        (&[999_999; 9], &[500_100, 500_110, 999_999], 500_120, 50.0, 50.0),
+        (&[1], &[2], 500_100, 40.0, 40.0),
+        (&[0], &[0, 0], 500_100, 40.0, 30.0),
+        (&[1, 5000], &[], 500_100, 30.0, 30.0),
+        (&[499_000], &[499_010], 500_100, 40.0, 40.0),
+        (&[499_900], &[499_910], 500_100, 40.0, 40.0),
+        (&[500_040], &[500_050], 500_100, 40.0, 30.0),
+        (&[500_090], &[500_010, 500_020], 500_100, 40.0, 40.0),
+        (&unseen(500_100), &[], 500_190, 40.0, 40.0),
+        (&[unseen(500_100), vec![0; 8]].concat(), &[], 500_190, 30.0, 30.0),
+        (&unseen(600_000), &[], 600_090, 40.0, 40.0),
+        (&[unseen(600_000), vec![540_000; 8]].concat(), &[], 600_090, 30.0, 30.0),
+        (&unseen(600_000), &[0], 600_090, 40.0, 40.0),
+        (&unseen(600_000), &[600_079], 600_090, 40.0, 40.0),
+        // It was replaced.
+        (&unseen(100), &[], 190, 40.0, 40.0),
+        (&unseen(480_000), &[], 480_090, 40.0, 40.0),
+        (&[unseen(20_000), vec![0; 8]].concat(), &[], 20_090, 30.0, 30.0),
+        (&[unseen(20_000), vec![-1; 8]].concat(), &[], 20_090, 30.0, 30.0),
+        (&[], &[], 500_100, 40.0, 40.0),
+    ];
+    for (meanwhile, bad, first, dated, undated) in cases {
+        let counted = [true, false].map(|it| after_vacancy(&Json::Null, it, meanwhile, &[bad, &good(first)].concat()));
+        assert_eq!(counted, [dated, undated], "{meanwhile:?}, then {bad:?}");
+    }
+    for is_dated in [true, false] {
+        let counted = after_vacancy(&json!({"rollover": 1_000_000}), is_dated, &unseen(499_950), &good(500_040));
+        assert_eq!(counted, 40.0, "a dial that has gone round");
+    }
+}
+
+#[test]
+fn a_late_reading_from_before_two_edits_counts_once_whatever_the_keys_have_sent() {
+    for (kind, params) in [("register", json!({})), ("energy", json!({"gap_ms": 24 * HOUR}))] {
+        for (key, is_in_vacancy) in [(9, false), (9, true), (1, false), (1, true)] {
+            let having = |a, b| signals(kind, &[("a", &params, a), ("b", &params, b)]);
+            let mut rig = Rig::new(&having(true, false));
+            let value = |hour: u64| if kind == "energy" { 10 } else { 5000 + 100 * hour as i64 };
+            for hour in (1..20).filter(|&hour| hour != 3) {
+                rig.reading("meter", 1, value(hour), Some(hour * HOUR)).wave(hour * HOUR);
+            }
+            rig.edit_to(&having(!is_in_vacancy, false)).reading("meter", key, value(20), None).wave(20 * HOUR);
+            rig.edit_to(&having(false, false)).wave(20 * HOUR + 1).edit_to(&having(false, true));
+            for hour in [21, 22, 3] {
+                rig.reading("meter", 1, value(hour), Some(hour * HOUR)).wave(22 * HOUR + (hour + 10) % 21);
+            }
+            // Nobody counts the two hours around an update that the source has lost.
+            let hours = if key == 1 && is_in_vacancy { 19.0 } else { 21.0 };
+            let expected = hours * if kind == "energy" { 10.0 } else { 100.0 };
+            assert_eq!(sum(&rig, &["a", "b"]), expected, "{kind}, key {key}, {is_in_vacancy}");
+        }
+    }
+}
+
+#[test]
+fn an_undated_update_holds_back_only_the_meters_that_may_have_sent_it() {
+    let params = json!({"ms": 10 * HOUR});
+    for key in [0, 1, 20] {
+        let mut rig = Rig::new(&signals("fresh_sum", &[("b", &params, false)]));
+        rig.reading("meter", key, 1, Some(HOUR)).reading("meter", 2, 20, Some(HOUR)).wave(HOUR);
+        rig.reading("meter", 2, 0, None).reading("meter", 3, 0, None).wave(2 * HOUR);
+        // Key 3's first reading is older than its undated update.
+        rig.reading("meter", 3, 300, Some(HOUR)).reading("meter", 4, 4000, Some(3 * HOUR)).wave(3 * HOUR);
+        assert_eq!(rig.edit_to(&signals("fresh_sum", &[("b", &params, true)])).wave(4 * HOUR).get("b"), 4001);
+    }
+}

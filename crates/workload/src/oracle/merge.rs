@@ -37,6 +37,8 @@ struct Rare {
     last_key: u64,
     /// For a `last` source, the rank of the last undated update whose key is not 0.
     keyed_rank: Option<u64>,
+    /// For such a source, by each key that has had a reading: the rank of the last undated update that may be its own.
+    followed: BTreeMap<u64, u64>,
     /// The rank and the value of each key's last undated update, from its first reading on.
     undated: BTreeMap<u64, (u64, Value)>,
 }
@@ -96,6 +98,7 @@ impl Merger {
         if let Some(rare) = &mut self.rare {
             let key = if self.merge == Merge::Last { 0 } else { update.key };
             rare.undated.insert(key, (2 * time.time_ms + 1, update.value.clone()));
+            rare.followed.entry(update.key).and_modify(|rank| *rank = 2 * time.time_ms + 1);
         }
         // An undated update ranks just above a reading of its wave's time.
         self.apply(update.key, &update.value, 2 * time.time_ms + 1);
@@ -130,7 +133,7 @@ impl Merger {
     }
 
     /// What a new reader of meters goes on from: the last eight updates of each key that are known, by key and time.
-    /// If an undated update that is not known may be a key's newest, that has only its time.
+    /// If an undated update that is not known may be a key's newest, that has only its time. The highest key stands for all others.
     pub fn recent(&self) -> Vec<Change<Value>> {
         let value = |bits| self.of_bits(bits);
         let large_keys = self.rare.iter().flat_map(|rare| rare.large_keys.iter().map(|(&key, latest)| (key, latest)));
@@ -153,12 +156,18 @@ impl Merger {
         };
         let told = |of_key: &[Change<Value>]| {
             let newest = &of_key[of_key.len() - 1];
-            match (if newest.key == 0 { any_rank } else { keyed_rank }).filter(|&rank| rank > 2 * newest.final_ms) {
+            let followed = keyed_rank.and(self.rare.as_ref()).and_then(|rare| rare.followed.get(&newest.key).copied());
+            match followed.filter(|&rank| rank > 2 * newest.final_ms) {
                 Some(rank) => vec![Change { at_ms: None, new: None, final_ms: rank / 2, ..newest.clone() }],
                 None => of_key.to_vec(),
             }
         };
-        Vec::from_iter(recent.map(change)).chunk_by(|one, next| one.key == next.key).flat_map(told).collect()
+        let recent = Vec::from_iter(recent.map(change));
+        let mut recent = Vec::from_iter(recent.chunk_by(|one, next| one.key == next.key).flat_map(told));
+        if let Some(rank) = any_rank.filter(|_| recent.last().is_none_or(|it| it.key < u64::MAX)) {
+            recent.push(Change { new: None, ..change((&(u64::MAX, rank), &Value::Int(0))) });
+        }
+        recent
     }
 
     fn of_bits(&self, bits: u64) -> Value {
@@ -181,7 +190,12 @@ impl Merger {
             }
             _ => None,
         };
-        self.rare.get_or_insert_default().undated.extend(standing.filter(|(_, (rank, _))| rank % 2 == 1));
+        let rare = self.rare.get_or_insert_default();
+        rare.undated.extend(standing.filter(|(_, (rank, _))| rank % 2 == 1));
+        if self.merge == Merge::Last {
+            let earlier = if *key == 0 { rare.undated.get(&0).map(|it| it.0) } else { rare.keyed_rank };
+            rare.followed.entry(*key).or_insert(earlier.unwrap_or(0));
+        }
         self.apply(*key, new, 2 * at_ms);
         news.changes.push(change);
     }

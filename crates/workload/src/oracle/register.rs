@@ -32,6 +32,8 @@ pub struct Register {
     pub left_out_ms: Option<u64>,
     /// By name, the sources that are new in the next wave, with their last updates.
     joining: BTreeMap<String, Vec<Change<Value>>>,
+    /// By the name of such a source and by key, the time of an undated update that it has lost.
+    lost: BTreeMap<String, BTreeMap<u64, u64>>,
     /// By name, how many new places they have, and how other registers had them.
     offered: BTreeMap<String, (usize, Pasts)>,
 }
@@ -58,10 +60,6 @@ pub struct Series {
     /// The serial number as of then, and whether all its updates have since become final.
     ended: u64,
     is_over: bool,
-    /// The meter has shown more before, so it does not begin with a 0.
-    skips_zeros: bool,
-    /// How another register left it, if it has since reported to none.
-    before_vacancy: Option<Meter>,
 }
 
 #[derive(Clone, Default)]
@@ -84,14 +82,20 @@ struct Meter {
     doubted: Option<(u64, i128)>,
     /// Since its high, it has jumped while no register had it.
     has_jumped_unclaimed: bool,
-    /// Another register's high, until a rise bears out the updates that it goes on from.
-    earlier_high: Option<i128>,
+    /// Since its high, it may have sent updates that no register knows.
+    is_behind: bool,
+    /// Since then, the last update that it has doubted and that came while no register had it.
+    vacant: Option<i128>,
+    /// Since a new meter began, that has advanced while no register had it.
+    has_advanced_unclaimed: bool,
     /// Since a new meter began: the old one's high and largest rise, and the new one's first reading.
     old: Option<(i128, i128, i128)>,
 }
 
 impl Register {
     pub fn join(&mut self, source: &str, recent: Vec<Change<Value>>) {
+        let lost = recent.iter().filter(|it| it.new.is_none()).map(|it| (it.key, it.final_ms));
+        self.lost.insert(source.to_owned(), lost.collect());
         self.joining.insert(source.to_owned(), recent);
     }
 
@@ -123,17 +127,14 @@ impl Register {
                 let all = self.meters.entry((name.clone(), key)).or_default();
                 let recent = all.iter().position(|it| it.listing == listing).map(|place| all.remove(place));
                 let last = recent.as_ref().and_then(Series::last);
-                if last == past.last() || (past.left.is_none() && last < past.last()) {
+                let lost = self.lost.get(&name).and_then(|lost| lost.get(&key).or(lost.get(&u64::MAX)));
+                let has_lost_none = last.is_none() && lost.is_some_and(|&ms| Some((ms, true)) <= past.last());
+                if last == past.last() || (past.left.is_none() && last < past.last()) || has_lost_none {
                     all.push(past.copy(listing));
-                } else if let Some(mut recent) = recent {
-                    if let Some(&judged) = past.steps.keys().next_back().filter(|_| last > past.last()) {
-                        recent.forgotten = judged;
-                        recent.steps.retain(|&place, _| place > judged);
-                        recent.skips_zeros = past.end().is_none_or(|end| end.high != 0);
-                        recent.before_vacancy = past.end().or(past.before_vacancy);
-                        recent.redo((0, false, 0));
-                    }
-                    all.push(recent);
+                } else if last.is_none() || last > past.last() {
+                    all.push(past.after_vacancy(listing, recent.unwrap_or_default()));
+                } else {
+                    all.extend(recent);
                 }
                 self.serial = past.steps.keys().fold(self.serial, |serial, place| serial.max(place.2));
             }
@@ -310,14 +311,31 @@ impl Series {
 
     /// For another register.
     fn copy(&self, listing: u64) -> Self {
-        let (steps, &Self { skips_zeros, before_vacancy, .. }) = (self.steps.clone(), self);
-        let mut copy = Self { listing, steps, skips_zeros, before_vacancy, ..Self::default() };
+        let mut copy = Self { listing, steps: self.steps.clone(), ..Self::default() };
         let is_believed = |step: &Step| self.end().is_some_and(|end| end.high == step.value.into());
         let unshared = self.steps.iter().rev().skip_while(|(_, step)| !is_believed(step)).nth(SHARED + 1);
         copy.forgotten = unshared.map_or(self.forgotten, |(&place, _)| place.max(self.forgotten));
         copy.steps.values_mut().for_each(|step| step.increments.clear());
         copy.joined = copy.last();
         copy
+    }
+
+    /// For another register, with the source's last updates. There may be others unless those are readings that reach back here.
+    fn after_vacancy(&self, listing: u64, recent: Self) -> Self {
+        let (mut series, count) = (self.copy(listing), recent.steps.len());
+        let newer =
+            Vec::from_iter(recent.steps.into_iter().filter(|(place, _)| Some((place.0, place.1)) > self.last()));
+        if newer.len() == count || newer.iter().any(|(_, step)| !step.has_identity) {
+            let (&place, last) = series.steps.iter_mut().next_back().expect("a past has an update");
+            last.after.iter_mut().for_each(|it| (it.is_behind, it.doubted, it.vacant) = (true, None, None));
+            series.forgotten = place;
+        }
+        if let Some(&(first, _)) = newer.first() {
+            series.steps.extend(newer);
+            series.joined = series.last();
+            series.redo(first);
+        }
+        series
     }
 
     /// The readings that are dated from this time on get the rollovers of their dates. Gives the first that had another.
@@ -336,14 +354,9 @@ impl Series {
             let (at_ms, dial) = (step.date_ms, step.dial);
             step.increments.drain(..).for_each(|(at_ms, amount)| by_time.entry(at_ms).or_default()[0].push(amount));
             let value = step.value.into();
-            if dial.is_none_or(|dial| (0..dial).contains(&value))
-                && !(self.skips_zeros && meter.is_none() && value == 0)
-            {
-                let (earlier_high, largest_rise) =
-                    self.before_vacancy.map_or((None, 0), |it| (Some(it.high), it.largest_rise));
-                step.increments = meter
-                    .get_or_insert(Meter { high: value, earlier_high, largest_rise, ..Meter::default() })
-                    .read(at_ms, value, dial, step.is_unclaimed);
+            if dial.is_none_or(|dial| (0..dial).contains(&value)) {
+                let meter = meter.get_or_insert(Meter { high: value, ..Meter::default() });
+                step.increments = meter.read(at_ms, value, dial, step.is_unclaimed);
             }
             step.increments.retain(|&(_, amount)| amount != 0 && Some((place.0, place.1)) > self.joined);
             step.increments.iter().for_each(|&(at_ms, amount)| by_time.entry(at_ms).or_default()[1].push(amount));
@@ -381,45 +394,53 @@ impl Meter {
             is_young && off <= self::reach(old, old_rise) && value - high > off.max(10 * old_rise)
         });
         if is_ordinary(rise) && (value >= high || value != 0) && !is_old_meter {
-            let rise = self.earlier_high.filter(|it| (high + 1..=value).contains(it)).map_or(rise, |it| value - it);
-            return vec![self.advance(at_ms, value, rise, is_unclaimed)];
+            return vec![self.advance(at_ms, value, if self.is_behind { 0 } else { rise }, is_unclaimed)];
         }
         let is_dip = match circle {
             Some(dial) if value > high => fall <= reach.min(dial / 10),
             _ => value < high && 2 * fall < high.abs() && fall <= reach.max(high.abs() / 10),
         };
-        if is_dip && self.earlier_high.is_none() && !(is_old_meter && is_ordinary(rise)) {
+        let usual = 10 * self.largest_rise;
+        let vacant = self.vacant.filter(|vacant| (1..=usual).contains(&(value - vacant)));
+        let doubted = vacant.map(|vacant| (at_ms, vacant)).or(doubted);
+        let is_next = doubted.is_some_and(|(_, doubted)| (1..=usual).contains(&(value - doubted)));
+        let may_be_new = self.is_behind && (dial.is_some() || is_next || fall > usual);
+        if is_dip && !may_be_new && !(is_old_meter && is_ordinary(rise)) {
             return vec![];
         }
         if let Some((old, largest_rise, first)) = self.old
             && value > high
             && (value - old).abs() <= self::reach(old, largest_rise)
         {
-            *self = Self { high: old, largest_rise, ..Self::default() };
-            return [vec![(at_ms, first - high)], self.read(at_ms, value, dial, is_unclaimed)].concat();
+            let is_behind = self.has_advanced_unclaimed;
+            *self = Self { high: old, largest_rise, is_behind, ..Self::default() };
+            let taken_back = if is_behind { 0 } else { first - high };
+            return [vec![(at_ms, taken_back)], self.read(at_ms, value, dial, is_unclaimed)].concat();
         }
         let goes_on = |&(_, doubted): &(u64, i128)| {
             value > doubted && if doubted > high { value - doubted <= 100 * (doubted - high) } else { value < high }
         };
         let Some((doubted_ms, doubted)) = doubted.filter(goes_on) else {
             self.doubted = Some((at_ms, value));
+            self.vacant = if self.is_behind && is_unclaimed { Some(value) } else { self.vacant };
             self.has_jumped_unclaimed |= is_unclaimed && value > high;
             return vec![];
         };
         let mut jump = round(doubted - high);
+        let start = if self.is_behind && value - doubted > usual { value } else { doubted };
         if doubted < high && !is_ordinary(jump) {
-            (jump, self.old) = (0, Some((high, self.largest_rise, doubted)));
+            (jump, self.old, self.has_advanced_unclaimed) = (0, Some((high, self.largest_rise, start)), false);
         }
         vec![
-            (doubted_ms, if self.has_jumped_unclaimed || self.earlier_high.is_some() { 0 } else { jump }),
-            self.advance(at_ms, value, value - doubted, is_unclaimed),
+            (doubted_ms, if self.has_jumped_unclaimed || self.is_behind { 0 } else { jump }),
+            self.advance(at_ms, value, value - start, is_unclaimed),
         ]
     }
 
     fn advance(&mut self, at_ms: u64, value: i128, rise: i128, is_unclaimed: bool) -> Increment {
-        self.earlier_high = self.earlier_high.filter(|_| is_unclaimed || rise == 0);
         (self.high, self.largest_rise) = (value, self.largest_rise.max(rise));
-        self.has_jumped_unclaimed = false;
+        (self.has_jumped_unclaimed, self.is_behind, self.vacant) = (false, false, None);
+        self.has_advanced_unclaimed |= is_unclaimed;
         self.old = self.old.filter(|&(old, ..)| value < old);
         (at_ms, rise)
     }

@@ -21,7 +21,7 @@ const LOOSE_MIN: [usize; 2] = [8, 4000];
 /// By meter and stamp: the state after all samples with a lower stamp.
 pub(super) type Marks<R> = Table<(u64, u64), R>;
 /// A stamp, and then the order of arrival.
-type Place = (u64, u32);
+pub(super) type Place = (u64, u32);
 pub(super) type Increments<N, R> = Vec<Increment<<R as Rule<N>>::Increment>>;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -42,6 +42,8 @@ pub(in crate::standard) struct Meter<N: Number, R: Rule<N>> {
     /// The stamps of its stay. It goes on from the last samples before that, and counts none of them.
     pub(super) joined_stamp: u64,
     pub(super) left_stamp: Option<u64>,
+    /// What the clocks showed when it last left.
+    pub(super) left_ms: u64,
     /// That of its changes, which with its number gives its key.
     pub(super) via: u64,
     /// Of the samples that it keeps and whose dates are before their stamps: the last stamp, and the largest difference.
@@ -92,7 +94,8 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
     }
 
     /// Its stay ends with its last sample, from which the next reader goes on.
-    pub(super) fn leave(&mut self) {
+    pub(super) fn leave(&mut self, clock_ms: u64) {
+        self.left_ms = clock_ms;
         self.left_stamp = Some(self.samples.last_key().map_or(self.base_stamp, |(last, _)| last) + 1);
     }
 
@@ -339,9 +342,16 @@ impl<N: Number, R: Rule<N>> Meter<N, R> {
         self.final_ms()
     }
 
-    /// As [`forget`](Self::forget) last gave it. A stay that has ended without readings would hold that back for good.
+    /// As [`forget`](Self::forget) last gave it, unless its stay has ended and can change no more. A source's can while it
+    /// has any samples, since a late reading may come among them.
     pub(super) fn open_from_ms(&self) -> Option<u64> {
-        (self.left_stamp.is_none() || self.samples.len() > self.loose).then(|| self.final_ms())
+        let settled = if self.via == 0 { 0 } else { self.loose };
+        (self.left_stamp.is_none() || self.samples.len() > settled).then(|| self.final_ms())
+    }
+
+    /// Whether it has forgotten samples of its own, and all the time of this stay that has ended.
+    pub(super) fn has_outlived(&self, ended: &Self) -> bool {
+        self.base_stamp > self.joined_stamp && ended.left_stamp.is_some_and(|left| left <= self.base_stamp)
     }
 
     fn final_ms(&self) -> u64 {

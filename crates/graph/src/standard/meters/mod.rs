@@ -26,6 +26,8 @@ pub(super) trait Rule<N>: Clone + Default + PartialEq + Serialize + DeserializeO
     type Increment: Number;
     /// Whether the params decide who counts a late reading, so that a meter takes those of its past to its next reader.
     const HANDS_OVER_TUNINGS: bool = false;
+    /// Whether its state depends on the last sample alone, so that a meter takes only that to its next reader.
+    const FOLLOWS_LAST_SAMPLE: bool = false;
 
     /// Gives each increment, and 0 for a reading that adds nothing.
     fn step(&mut self, step: Step<N, Self::Tuning>, add: &mut dyn FnMut(Increment<Self::Increment>));
@@ -43,7 +45,7 @@ pub(super) trait Rule<N>: Clone + Default + PartialEq + Serialize + DeserializeO
         true
     }
 
-    /// A start for the readings that follow a time in which no reactor had the meter, if those before help to judge them.
+    /// A start for the readings that follow some which no reactor has seen, if those before help to judge them.
     fn after_vacancy(&self) -> Option<Self> {
         None
     }
@@ -93,11 +95,13 @@ pub(super) struct Meters<N: Number, R: Rule<N>> {
 pub(super) struct Metered<N: Number, R: Rule<N>> {
     pub meters: BTreeMap<u64, Meter<N, R>>,
     marks: Marks<R>,
+    /// Until its first change: by key, the stamps of the last undated updates that its source had lost when it joined.
+    lost: BTreeMap<u64, u64>,
 }
 
 impl<N: Number, R: Rule<N>> Meters<N, R> {
     pub fn of(total: <R::Increment as Number>::Sum, meters: PerInput<BTreeMap<u64, Meter<N, R>>>) -> Self {
-        let inputs = meters.map(|meters| Metered { meters, marks: Marks::default() });
+        let inputs = meters.map(|meters| Metered { meters, ..Metered::default() });
         Self { total, inputs, ..Self::default() }
     }
 
@@ -145,7 +149,7 @@ impl<N: Number, R: Rule<N>, P> Round<'_, '_, N, R, P> {
         has_readings: bool,
         changes: impl Iterator<Item = Change<N>>,
     ) {
-        let (Metered { meters, marks }, mut visits) = (stay, BTreeMap::new());
+        let (Metered { meters, marks, lost }, mut visits) = (stay, BTreeMap::new());
         if let Some(from_ms) = self.retuned_ms {
             for (&id, meter) in meters.iter_mut() {
                 let mut visit = Visit::default();
@@ -154,6 +158,7 @@ impl<N: Number, R: Rule<N>, P> Round<'_, '_, N, R, P> {
             }
         }
         for change in changes {
+            lost.clear();
             let (when, corrected) = (stamp(change.at_ms, self.wave.time_ms()), change.old.filter(|_| has_readings));
             let known = meters.get(&change.meter());
             let is_forgotten = change.at_ms.is_some()

@@ -44,7 +44,7 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
     /// Makes these the params of all samples, and marks the meters' states by them.
     pub fn retune_by_rule_set_two(&mut self, tuning: R::Tuning) {
         self.tunings = Tunings::only(tuning);
-        for Metered { meters, marks } in self.inputs.states_mut() {
+        for Metered { meters, marks, .. } in self.inputs.states_mut() {
             *marks = Marks::default();
             for (&id, meter) in meters {
                 [&mut meter.base, &mut meter.head].into_iter().for_each(|state| state.retune(tuning));
@@ -63,7 +63,7 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
         }
         let (all, by, now_ms) = (self.inputs.of(inputs, wave), &self.tunings, wave.time_ms());
         for input in inputs.changed() {
-            let (Metered { meters, marks }, mut visits) = (&mut all[input.index()], BTreeMap::new());
+            let (Metered { meters, marks, .. }, mut visits) = (&mut all[input.index()], BTreeMap::new());
             for change in input.changes() {
                 let meter = meters.entry(change.meter()).or_default();
                 match (change.at_ms, change.new.or(change.old)) {

@@ -24,7 +24,7 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
             amends.entry(name_hash(&amend.input)).or_default().push((amend.sort, change));
         }
         if wave.inputs_are_new() {
-            self.relist(inputs);
+            self.relist(inputs, wave.clock_ms());
             self.former.retain(|name, _| amends.contains_key(name));
         }
         if !handed.is_empty() {
@@ -75,7 +75,7 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
         }
     }
 
-    fn relist(&mut self, inputs: &View<Updates<N>>) {
+    fn relist(&mut self, inputs: &View<Updates<N>>, clock_ms: u64) {
         let join = |input: InputView<N, _>| {
             if !input.signal().role.is_source() {
                 // A reactor remembers no increments to go on from, so its last stay goes on.
@@ -86,11 +86,12 @@ impl<N: Number, R: Rule<N>> Meters<N, R> {
             let recent = input.recent();
             let keys = recent.chunk_by(|one, next| one.key == next.key).filter(|it| it[0].new.is_some());
             let meters = keys.map(|recent| (recent[0].key, Meter::joining(recent, &self.tunings))).collect();
-            Metered { meters, ..Metered::default() }
+            let lost = recent.iter().filter(|it| it.new.is_none()).map(|it| (it.key, stamp(None, it.final_ms)));
+            Metered { meters, lost: lost.collect(), ..Metered::default() }
         };
         for (name, stays) in self.inputs.relist(inputs, join) {
             for mut stay in stays.into_iter().rev() {
-                stay.meters.values_mut().for_each(Meter::leave);
+                stay.meters.values_mut().for_each(|meter| meter.leave(clock_ms));
                 self.former.entry(name).or_default().push(stay);
             }
         }
@@ -115,6 +116,14 @@ impl<N: Number, R: Rule<N>, P> Round<'_, '_, N, R, P> {
             let within = of_sort(Amending::Relays).filter(|it| Some(stamp(it.at_ms, now_ms)) < left_stamp(stay, it));
             let changes = Vec::from_iter(within.chain(of_sort(Amending::Adds(nth))).cloned());
             self.take(stay, &others, name, is_source, changes.into_iter());
+            for id in of_sort(Amending::Relays).map(Change::meter) {
+                // Undated updates make no source forget. They crowd out these samples as for a meter that never left.
+                if let Some(ended) = stay.meters.get_mut(&id).filter(|it| it.open_from_ms().is_some())
+                    && present.iter().any(|it| it.meters.get(&id).is_some_and(|it| it.has_outlived(ended)))
+                {
+                    ended.forget(u64::MAX, now_ms, 0, self.tunings);
+                }
+            }
             for change in of_sort(Amending::Relays).filter(|change| change.final_ms != u64::MAX) {
                 // An undated update can still come before a final reading that is dated ahead.
                 if left_stamp(stay, change).is_some_and(|left| left <= stamp(Some(change.final_ms.min(now_ms)), 0)) {

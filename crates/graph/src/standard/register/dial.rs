@@ -26,8 +26,12 @@ pub(super) struct Dial<N: Number> {
     doubt: Option<(u64, N)>,
     /// Since `high`, it has doubted a rise from a time in which no reactor had the meter.
     is_unclaimed: bool,
-    /// The `high` from before such a time, until a rise after it has borne out the readings of that time.
-    before_vacancy: Option<N>,
+    /// Since `high`, there may have been readings that no reactor has seen.
+    is_behind: bool,
+    /// While so, the last reading that it has doubted from a time in which no reactor had the meter.
+    vacant: Option<N>,
+    /// Since `former`, the new meter has advanced for nobody.
+    has_advanced_unclaimed: bool,
     /// After a change of meter: the old one's `high` and `largest_rise`, and the new one's first reading.
     former: Option<(N, Size, N)>,
     /// In waves of format 1, the newest date of any reading.
@@ -48,7 +52,7 @@ pub(super) type SavedDial<N> = (Option<N>, f64, Option<(u64, N)>, Option<(N, f64
 
 /// What it believes, for another register.
 pub(super) type ToldDial =
-    (Option<Value>, Size, Option<(u64, Value)>, bool, Option<Value>, Option<(Value, Size, Value)>);
+    (Option<Value>, Size, Option<(u64, Value)>, [bool; 3], Option<Value>, Option<(Value, Size, Value)>);
 
 /// The difference of two readings, which need not fit a value.
 #[derive(Clone, Copy)]
@@ -126,25 +130,33 @@ impl<N: Number> Rule<N> for Dial<N> {
         }
         let high = *self.high.get_or_insert(shows);
         let (doubt, reach) = (self.doubt.take(), shown.reach(high, self.largest_rise));
+        let (none, usual) = (Rise { from: shows, to: shows }, self.largest_rise.times(RETURN_FACTOR));
         let rise_to = |to| shown.turn(high, to, shown.on_dial(reach, 2));
         let rise = rise_to(shows).filter(|_| shows >= high || shows != zero);
         if let Some(rise) = rise.filter(|_| !self.is_rather_a_return(shown, high)) {
-            // The rise may end a dip, up to a high that the earlier reader has counted.
-            let counted = self.before_vacancy.filter(|&from| high < from && from <= shows);
-            return self.advance(shown, counted.map_or(rise, |from| Rise { from, to: shows }), add);
+            return self.advance(shown, if self.is_behind { none } else { rise }, add);
         }
         self.stretch.is_uneven = true;
         let dip_max = match (shows < high, shown.magnitude(high)) {
             (true, size) => reach.max(size.part(DIP_PARTS)).min(size.under_half()),
             (false, _) => shown.on_dial(reach, DIP_PARTS),
         };
-        if rise.is_none() && self.before_vacancy.is_none() && shown.turn(shows, high, dip_max).is_some() {
+        let leads_here = |from: N| from < shows && shown.size(Rise { from, to: shows }) <= usual;
+        let doubt = self.vacant.filter(|&from| leads_here(from)).map(|from| (at_ms, from)).or(doubt);
+        // Unseen, the dial may have gone round or been replaced. So that goes for a new meter, until the old one is back.
+        let is_next = doubt.is_some_and(|(_, from)| leads_here(from));
+        let may_be_new = |fall| self.is_behind && (shown.tuning.is_some() || is_next || shown.size(fall) > usual);
+        if rise.is_none() && shown.turn(shows, high, dip_max).is_some_and(|fall| !may_be_new(fall)) {
             return add(Increment::new(at_ms, zero));
         }
         if let Some((old_high, largest_rise, start)) = self.former.filter(|_| self.is_near_former(shown, high)) {
             // The old meter is back, so it was a long dip, and what that added is taken back.
-            *self = Self { high: Some(old_high), largest_rise, stretch: self.stretch.clone(), ..Self::default() };
-            Rise { from: high, to: start }.count(at_ms, add);
+            // If nobody has counted some of that, it only goes on from here.
+            let (is_behind, stretch) = (self.has_advanced_unclaimed, self.stretch.clone());
+            *self = Self { high: Some(old_high), largest_rise, is_behind, stretch, ..Self::default() };
+            if !is_behind {
+                Rise { from: high, to: start }.count(at_ms, add);
+            }
             return self.step(shown, add);
         }
         let confirmed = doubt.filter(|&(_, doubted)| doubted < shows).and_then(|(doubted_ms, doubted)| {
@@ -157,13 +169,16 @@ impl<N: Number> Rule<N> for Dial<N> {
         });
         let Some((doubted_ms, doubted, jump, rise)) = confirmed else {
             self.doubt = Some((at_ms, shows));
+            self.vacant = (self.is_behind && shown.is_unclaimed).then_some(shows).or(self.vacant);
             self.is_unclaimed |= shown.is_unclaimed && shows > high;
             return add(Increment::new(at_ms, zero));
         };
+        // After unseen readings, only a usual rise shows that the doubted one was good.
+        let rise = if self.is_behind && shown.size(rise) > usual { none } else { rise };
         match jump.or_else(|| rise_to(doubted)) {
-            Some(_) if self.is_unclaimed || self.before_vacancy.is_some() => {}
+            Some(_) if self.is_unclaimed || self.is_behind => {}
             Some(jump) => jump.count(doubted_ms, add),
-            None => self.former = Some((high, self.largest_rise, doubted)),
+            None => (self.former, self.has_advanced_unclaimed) = (Some((high, self.largest_rise, rise.from)), false),
         }
         self.advance(shown, rise, add);
     }
@@ -177,14 +192,7 @@ impl<N: Number> Rule<N> for Dial<N> {
     }
 
     fn after_vacancy(&self) -> Option<Self> {
-        // A meter that has advanced does not begin with a 0.
-        let doubt = (!self.stands_at(N::default())).then(Default::default);
-        Some(Self {
-            doubt,
-            largest_rise: self.largest_rise,
-            before_vacancy: self.high.or(self.before_vacancy),
-            ..Self::default()
-        })
+        Some(Self { is_behind: true, doubt: None, vacant: None, stretch: Stretch::default(), ..self.clone() })
     }
 
     fn begin_stretch(&mut self) {
@@ -216,20 +224,30 @@ impl<N: Number> Dial<N> {
             self.high.map(&value),
             self.largest_rise,
             self.doubt.map(|(at_ms, it)| (at_ms, value(it))),
-            self.is_unclaimed,
-            self.before_vacancy.map(&value),
+            [self.is_unclaimed, self.is_behind, self.has_advanced_unclaimed],
+            self.vacant.map(&value),
             former,
         )
     }
 
     pub fn as_told(
-        (high, largest_rise, doubt, is_unclaimed, before, former): ToldDial,
+        (high, largest_rise, doubt, [is_unclaimed, is_behind, has_advanced_unclaimed], vacant, former): ToldDial,
         number: impl Fn(Value) -> N,
     ) -> Self {
         let former = former.map(|(high, rise, start)| (number(high), rise, number(start)));
         let doubt = doubt.map(|(at_ms, it)| (at_ms, number(it)));
-        let [high, before_vacancy] = [high, before].map(|it| it.map(&number));
-        Self { high, largest_rise, doubt, is_unclaimed, before_vacancy, former, ..Self::default() }
+        let [high, vacant] = [high, vacant].map(|it| it.map(&number));
+        Self {
+            high,
+            largest_rise,
+            doubt,
+            is_unclaimed,
+            is_behind,
+            vacant,
+            has_advanced_unclaimed,
+            former,
+            ..Self::default()
+        }
     }
 
     fn is_near_former(&self, shown: Shown<N>, high: N) -> bool {
@@ -249,12 +267,12 @@ impl<N: Number> Dial<N> {
     }
 
     fn advance(&mut self, shown: Shown<N>, rise: Rise<N>, add: &mut dyn FnMut(Increment<N>)) {
-        (self.high, self.is_unclaimed) = (Some(shown.value), false);
+        (self.high, self.is_unclaimed, self.is_behind, self.vacant) = (Some(shown.value), false, false, None);
         for largest in [&mut self.largest_rise, &mut self.stretch.largest_rise] {
             *largest = largest.max(shown.size(rise));
         }
-        self.before_vacancy.take_if(|_| !shown.is_unclaimed && rise.to != rise.from);
         self.former.take_if(|&mut (old_high, ..)| shown.value >= old_high);
+        self.has_advanced_unclaimed = self.former.is_some() && (self.has_advanced_unclaimed || shown.is_unclaimed);
         rise.count(shown.at_ms, add);
     }
 }
