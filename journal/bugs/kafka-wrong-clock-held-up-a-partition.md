@@ -18,3 +18,5 @@ are still believed where they outnumber the right ones in the window. A connecto
 
 **Tests.** `crates/connect/src/kafka/turns.rs`, the cases "runs" of `test_a_backlog_counts_whole_though_the_source_remembers_little`, and
 `tests/finds/connectors/kafka_wrong_clock_sets_backlog_aside.py`.
+
+**Expected to fail.** `connectors/kafka_long_run_of_a_wrong_clock_sets_backlog_aside` has 5,000 wrong times that are not in the future: 16,400 of 21,600 readings count. No fix was tried.
