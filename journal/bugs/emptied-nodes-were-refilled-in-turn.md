@@ -12,4 +12,5 @@
 
 **Test.** `disks::a_node_that_is_emptied_during_anothers_refill_shares_the_rest_of_it` counts stretches. One node takes 18. Two took 33, and now take 24.
 
-**Cost.** None is known.
+**Cost.** The two nodes share the sweep, so the first is slower. The case above now took 57.2 and 56.8 s (one run, by a model tester of the fixes).
+So two nodes at once should still miss the limit from about 1.5 GB. That was not run, and stands with [the long refill](large-states-and-histories-miss-the-limits.md) as open.

@@ -4,8 +4,10 @@
 
 **Cause.** [The marks of where a file ended](checks-of-import-misjudged.md) held its rows sorted by time, and the late row fell among the earlier ones.
 
-**Fix.** They are also left and looked up for the dated rows without identity in the order of their lines. The order by time stays, for a file that grows at its top or meter by meter.
+**Fix.** They are also left and looked up for the rows in the order of their lines. The order by time stays, for a file that grows at its top or meter by meter.
+
+**Failed attempt.** That order first held only the dated rows without identity. A model tester of the fixes then showed that two sites' files of different readings and one equal fee looked alike, and the second was refused.
 
 **Cost.** A file that is not in order of time leaves about four more marks for each run with new rows.
 
-**Test.** `tests/finds/input/other_holder_counts_a_file_with_a_late_row_twice.py`.
+**Tests.** In `tests/finds/input`: `other_holder_counts_a_file_with_a_late_row_twice.py` and `two_sites_with_one_equal_event_are_refused.py`.

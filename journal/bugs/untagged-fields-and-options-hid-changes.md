@@ -16,3 +16,5 @@ Stored states and the shapes' hashes are read as before.
 **Tests.** `migrations::an_optional_field_after_many_untagged_ones_is_checked` and `what_is_optional_beside_a_tag_is_checked`. Both failed before.
 
 **Cost.** The hashes of `parts of type …` change for such types. No release has stored one.
+Offers are longer, so a type with many untagged fields reaches the limit on work sooner. Of 529 changes that a model tester of the fixes tried, 28 are newly noticed, and 3 newly missed, all with seven or more such fields.
+7880328 checks none of these parts. `tuples_and_wide_types_hide_no_change` has one of the three.

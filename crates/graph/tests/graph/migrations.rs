@@ -418,6 +418,11 @@ fn an_optional_field_after_many_others_is_checked() {
 fn tuples_and_wide_types_hide_no_change() {
     #[derive(Default, Serialize, Deserialize)]
     struct Week<D> { mon: D, tue: D, wed: D, thu: D, fri: D, sat: D, sun: D }
+    #[derive(Default, Serialize, Deserialize)]
+    struct During<D> { from: u8, to: u8, then: D }
+    #[derive(Serialize, Deserialize)]
+    #[serde(untagged)]
+    enum R { Flat { cents: i64 }, Indexed { index: String } }
     assert!(is_noticed!(
         {#[serde(tag = "t")] enum T { #[default] A, B { all: Vec<(char, U)> } } struct U { kw: i64 }}
         {#[serde(tag = "t")] enum T { #[default] A, B { all: Vec<(char, U)> } } struct U { watts: i64 }}
@@ -427,6 +432,9 @@ fn tuples_and_wide_types_hide_no_change() {
     ) || is_noticed!(
         {#[serde(tag = "t")] enum T { #[default] A, B { all: Week<Week<U>> } } struct U { x: u8, kw: Option<i64> }}
         {#[serde(tag = "t")] enum T { #[default] A, B { all: Week<Week<U>> } } struct U { x: u8, watts: Option<i64> }}
+    ) || is_noticed!(
+        {#[serde(tag = "t", content = "c")] enum T { #[default] A, B { rates: Week<R>, cap: During<During<U>> } } struct U { kw: Option<i64> }}
+        {#[serde(tag = "t", content = "c")] enum T { #[default] A, B { rates: Week<R>, cap: During<During<U>> } } struct U { watts: Option<i64> }}
     ), "the change goes unnoticed");
 }
 

@@ -19,7 +19,7 @@ impl<'a> Beginnings<'a> {
     /// By time, for a file that gains later rows anywhere, and as written, for one that gains any rows at its end.
     pub fn of(import: &Import<'a>) -> Vec<Self> {
         let sheet = import.sheet;
-        let mut orders = vec![Vec::from_iter(0..sheet.updates.len()), Vec::from_iter(sheet.events(0))];
+        let mut orders = vec![Vec::from_iter(0..sheet.updates.len()); 2];
         orders[1].sort_by_key(|&row| sheet.lines[row]);
         orders.dedup();
         orders.iter().filter_map(|rows| Self::in_order(import, rows)).collect()
