@@ -1,26 +1,34 @@
 # What the fixes since 7880328 cost
 
-7880328 and d0f6cc6 ran in turn, three times each, on 32 AMD EPYC cores that ran nothing else:
-`benchmarks/run.py storm,seconds=6 storm-dated,seconds=6 rate-20m,seconds=8 storm-150,seconds=5`. Each cell has the three runs in order.
+7880328 and 92c59a4 ran in turn, three times each, on 32 AMD EPYC cores that ran nothing else:
+`benchmarks/run.py storm,seconds=6 storm-dated,seconds=6 storm-150,seconds=5`. Each cell has the three runs in order.
 
-| Load | | 7880328 | d0f6cc6 |
+| Load | | 7880328 | 92c59a4 |
 |---|---|---|---|
-| the storm on 5 nodes | p99, ms | 28.7, 38.9, 17.1 | 43.7, 38.2, 33.6 |
-| | cores | 6.3, 5.8, 5.9 | 7.4, 7.3, 6.4 |
-| | MB | 108, 102, 107 | 121, 126, 122 |
-| the same with dated readings | p99, ms | 117, 114, 118 | 139, 114, 124 |
-| | cores | 9.7, 9.6, 9.8 | 11.3, 10.9, 9.9 |
-| | MB | 259, 264, 248 | 270, 301, 292 |
-| 20 million updates a second | p99, ms | 162, 301, 74 | 161, 108, 163 |
+| the storm on 5 nodes | p99, ms | 16.5, 9.8, 15.9 | 14.5, 11.2, 11.7 |
+| | cores | 4.8, 4.5, 4.8 | 5.3, 5.1, 5.2 |
+| | MB | 111, 111, 110 | 145, 135, 142 |
+| | disk, MB/s | 10, 10, 10 | 14, 14, 13 |
+| the same with dated readings | p99, ms | 75.4, 74.9, 71.5 | 73.3, 79.1, 82.9 |
+| | cores | 7.4, 7.2, 7.3 | 8.4, 8.6, 9.0 |
+| | MB | 237, 241, 241 | 268, 276, 271 |
+| | disk, MB/s | 58, 58, 58 | 73, 88, 85 |
+| the storm on 150 nodes | p99, ms | 23.9, 27.2, 29.3 | 24.0, 54.1, 25.3 |
+| | cores | 9.9, 9.2, 8.5 | 10.2, 11.5, 10.8 |
+| | MB | 67, 67, 66 | 88, 88, 87 |
+| | disk, MB/s | 12, 13, 13 | 13, 13, 12 |
+
+By the medians, the storm takes 8% more processor time on 5 nodes, 18% more with dated readings, and 17% more on 150 nodes. Memory rose by 21 to 31 MB, and on 5 nodes the disks fill 40 to 47% faster.
+The ranges of p99 overlap in every load. In the second round of 92c59a4, which has the 54.1 ms, the cores waited 17 s for their host, against 1 s or less in the others.
+The cost was not split among the fixes. Their files in [`bugs`](bugs) give the costs in availability.
+
+Two loads were compared only on earlier commits, and on other hosts:
+
+| Load | | 7880328 | Later |
+|---|---|---|---|
+| 20 million updates a second, on d0f6cc6 | p99, ms | 162, 301, 74 | 161, 108, 163 |
 | | cores | 13.5, 13.2, 13.3 | 13.5, 13.8, 13.3 |
 | | MB | 586, 572, 510 | 590, 623, 597 |
-| the storm on 150 nodes | p99, ms | 41.5, 44.0, 36.7 | 42.7, 37.5, 55.4 |
-| | cores | 12.9, 11.6, 11.2 | 14.9, 11.2, 12.8 |
-| | MB | 68, 68, 68 | 89, 89, 86 |
+| two storms on 200 nodes with four shards, on 95970fc | cores | 17.8, 16.9, 18.2 | 21.7, 21.4, 22.0 |
 
-By the medians, the storm takes about a quarter more processor time on 5 nodes, and an eighth more with dated readings. Memory rose by 15 to 35 MB.
-The ranges of p99 overlap in every load. The cost was not split among the fixes. Their files in [`bugs`](bugs) give the costs in availability.
-
-On 200 nodes with four shards, two storms at once took 21.7, 21.4 and 22.0 cores on 95970fc, against 17.8, 16.9 and 18.2 on 7880328.
-
-The host was slower than in an earlier comparison, in which the storm on 5 nodes had a p99 of 9.3 to 14.1 ms on 7880328 and took 4.3 to 4.5 cores. 937551b then had 10.7 to 15.4 ms, and 5.0 to 5.2 cores.
+On that slower host, d0f6cc6 took a quarter more processor time than 7880328 in the storm on 5 nodes: 7.4, 7.3 and 6.4 cores against 6.3, 5.8 and 5.9.
