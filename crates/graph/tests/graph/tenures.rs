@@ -509,6 +509,39 @@ fn so_does_one_that_leaves_out_its_first_input() {
     assert_ne!(rig.reading("meter", 0, 100, Some(100)).wave(2000).get("a"), 2000, "a known issue");
 }
 
+/// A total that passes on its input's changes as its increments.
+#[derive(Default, Serialize, Deserialize)]
+struct Relay(i64);
+
+impl Reactor for Relay {
+    type Inputs = Updates<i64>;
+    type Output = i64;
+    type Params = ();
+    const HAS_INCREMENTS: bool = true;
+
+    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
+        self.0 += inputs.changed().map(|input| added(&input)).sum::<i64>();
+        inputs.changes().for_each(|change| wave.pass_on(change));
+        Ok(self.0)
+    }
+}
+
+#[test]
+#[should_panic(expected = "a known issue")]
+fn a_corrected_increment_of_a_users_kind_goes_to_whoever_counted_it() {
+    let signals = [
+        json!({"name": "dial"}),
+        json!({"name": "other"}),
+        reactor("meter", "relay", &["dial"], json!(null)),
+        reactor("a", "total", &["other", "meter"], json!(null)),
+        reactor("b", "total", &["other"], json!(null)),
+    ];
+    let mut rig = Rig::of(graph(&Kinds::standard().kind::<Relay>("relay"), &signals).unwrap());
+    assert_eq!(bills(rig.reading("dial", 0, 1000, Some(100)).wave(1000)), [1000.0, 0.0]);
+    move_meter(&mut rig, "a", "b");
+    assert_eq!(bills(rig.reading("dial", 0, 100, Some(100)).wave(2000)), [100.0, 0.0], "a known issue");
+}
+
 /// Each input's total, by its place.
 #[derive(Default, Serialize, Deserialize)]
 struct Placed([i64; 2]);
