@@ -14,18 +14,19 @@ If each record is a list of 500 readings, 27,500 of 45,000 do. The rest are set 
 - A step within a partition's first 256 KB had nothing to lie behind: 20,500 of 30,000.
 - One late record among long lists gave its time to the 15 before it, which then ran ahead: 97,001 of 100,001.
 
-**Second fix.** One record is a step, if its timestamp is its reading's time and lies over a second behind an earlier one's. Whether timestamps are readings' times is also asked of the earliest of the next 1,024 records, and not only of the first.
+**Open.** Three attempts failed.
 
-**Tried and dropped.** Surveying every backlog in which a timestamp is its reading's time. It was first dropped for being over four times as slow on one that is in order. Built again, it also gave wrong values.
-A live meter's timestamps can be both its readings' times and the times of production. Late readings in another partition then held up its own, though the timestamps were right.
-A correction came before its reading and was undone (9009 for 10), and an undated level ended on an old value. So a step is still needed, and the cheaper scan stays.
+1. **Surveying every backlog** in which a timestamp is its reading's time. It was over four times as slow on one that is in order, and also gave wrong values.
+   A live meter's timestamps can be both its readings' times and the times of production. Late readings in another partition then held up its own, though the timestamps were right.
+   A correction came before its reading and was undone (9009 for 10), and an undated level ended on an old value.
+2. **One record as a step,** if its timestamp is its reading's time and lies over a second behind (f9a7ba50). That closed all three gaps. But a model tester of the fixes showed that one late record
+   then let a correction pass a reading that lay deep in another partition: 18,999 for 10,000. An undated level ended on 99 for 3,100.
+3. **Letting a record wait** for one of the same reading with an earlier timestamp (f9a7ba50), since a correction can also pass its reading where timestamps do step back. But a correction that is stamped
+   with its reading's time has the earliest. So the reading waited for its own correction, and undid it: 9,399 for 400, from 101 records.
 
-**The same mistake where timestamps do step back.** There the correction was undone before this change too. Now a record waits for one of the same reading with an earlier timestamp, if that is in another partition's window.
+The last two were undone. They gave wrong values unseen in plain use, where the gaps list what they set aside. To compare the highest timestamp up to each record in its partition was not tried.
 
-**Open.** An undated value has no reading to wait for, so it can still pass an earlier one there (`--stamped-level`). Letting it wait would hold up the readings behind it, and set them aside. That was not tried.
+**Cost.** If timestamps are the readings' times, long records that are a little out of order start a survey.
 
-**Cost.** If timestamps are the readings' times, one record that is a second late starts a survey, and so do long records that are a little out of order.
-[An earlier measurement](kafka-backlog-with-restarting-timestamps.md) of a survey gave 24.7 s and 209 MB, against 7.1 s and 95 MB. It was not repeated.
-
-**Tests.** In `tests/finds/connectors`: `kafka_live_meters_hide_a_step`, `kafka_mostly_live_records_hide_a_step`, `kafka_short_run_of_lists_is_set_aside` and `kafka_correction_overtakes_its_reading`.
-Also `a_step_is_found_among_mostly_live_records` and `one_late_reading_is_a_step_wherever_it_lies_and_jitter_is_none`.
+**Tests.** In `tests/finds/connectors`, `kafka_live_meters_hide_a_step` has the fix. `kafka_one_late_record_lets_a_correction_pass` and `kafka_reading_waits_for_its_correction` fail on f9a7ba50.
+Expected to fail are `kafka_mostly_live_records_hide_a_step`, `kafka_short_run_of_lists_is_set_aside`, the two stamped cases of `kafka_correction_overtakes_its_reading`, and `a_step_is_found_among_mostly_live_records`.

@@ -16,4 +16,7 @@ a batch that is saved just then, or that an older process sends later, is not kn
 
 **Cost.** One more request and one more sync at each start.
 
+**A bug in the fix,** found by a model tester of the fixes. Every input made that file, so one with only undated levels no longer started in a folder that it may not write.
+Now only an input that keeps packets makes it. `mqtt_input_needs_a_writable_folder.py` shows that.
+
 **Tests.** `tests/finds/connectors/mqtt_failed_start_drops_a_correction.py`, and the two in `mqtt/under_way.rs`.

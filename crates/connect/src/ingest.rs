@@ -119,11 +119,6 @@ impl<'a> Ingest<'a> {
         draft.updates.iter().filter_map(|it| Some(Reading { meter: (it.source, it.key), at_ms: it.at_ms? })).collect()
     }
 
-    /// Whether its timestamp is the time of one of its readings.
-    pub fn has_time_of_reading(&self, record: &Message) -> bool {
-        self.readings(record).iter().any(|it| record.timestamp_ms == Some(it.at_ms as i64))
-    }
-
     pub fn position_name(connector: &Connector, topic: &str, partition: i32) -> String {
         format!("{}/{topic}/{partition}", connector.config.identity())
     }

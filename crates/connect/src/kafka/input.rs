@@ -11,7 +11,7 @@ mod survey;
 use super::compaction::Compaction;
 use super::consuming::{Quiet, judge, message, reading};
 use super::log::Log;
-use super::order::{Order, STRETCH};
+use super::order::Order;
 use super::overtaking::Overtaking;
 use super::partition::{BeganTooLate, OtherLog, Partition};
 use super::pauses::Pauses;
@@ -216,7 +216,7 @@ impl<'a> Session<'a> {
         self.line_up(&mut order, ingest).await?;
         while !order.is_empty() {
             self.overtaking.keep_for(ingest.graph(), self.readers.len());
-            if order.take_suspicion() && self.finds_step(ingest).await? {
+            if order.take_suspicion() && self.finds_step().await? {
                 order.doubt();
             }
             if order.needs_readings() {
@@ -262,12 +262,11 @@ impl<'a> Session<'a> {
     }
 
     async fn enter(&mut self, at: usize, taken: u64, order: &mut Order, ingest: &Ingest<'_>) -> Result<()> {
-        if let Some(ms) = self.turn_ms(at).await? {
+        if let Some(ms) = self.turn_ms(at).await?
+            && let Some((_, record)) = self.readers[at].partition.waiting_after(0).next()
+        {
             order.enter(at, taken, ms, || {
-                let records = || self.readers[at].partition.waiting_after(0).map(|(_, record)| record);
-                // Among live records, the earliest is an upload's.
-                let earliest = records().take(STRETCH as usize).min_by_key(|record| record.timestamp_ms);
-                records().take(1).chain(earliest).any(|record| ingest.has_time_of_reading(record))
+                ingest.readings(record).iter().any(|it| record.timestamp_ms == Some(it.at_ms as i64))
             });
         }
         Ok(())

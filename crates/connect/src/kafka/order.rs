@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 /// How often a partition's timestamp is compared with its readings, and how many in a row may lie behind.
-pub const STRETCH: u64 = 1024;
+const STRETCH: u64 = 1024;
 
 /// A record's time, how many its partition has given, and that partition. So among equal times, the partitions take turns.
 type Turn = Reverse<(i64, u64, usize)>;

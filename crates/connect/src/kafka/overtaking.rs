@@ -20,8 +20,8 @@ const SAMPLES_MAX: usize = 1 << 19;
 
 #[derive(Default)]
 pub struct Overtaking {
-    /// Each with its partition and offset, how many it stands for, and its record's timestamp once that has come.
-    readings: BTreeMap<(Reading, usize, i64), (usize, Option<i64>)>,
+    /// Each with its partition and offset, and how many it stands for.
+    readings: BTreeMap<(Reading, usize, i64), usize>,
     partitions: Vec<Ahead>,
     /// The graph that numbers the sources.
     graph: u64,
@@ -86,7 +86,7 @@ impl Overtaking {
                 self.readings.remove(&(reading, at, offset));
             }
             let readings = read(record);
-            self.readings.extend(readings.iter().map(|&reading| ((reading, at, *offset), (1, record.timestamp_ms))));
+            self.readings.extend(readings.iter().map(|&reading| ((reading, at, *offset), 1)));
             records.push_back((*offset, readings));
         }
         // They have come, or never will.
@@ -114,7 +114,7 @@ impl Overtaking {
         let mut samples: Vec<_> = block.meters.into_iter().map(sample).collect();
         samples.sort_unstable();
         for (offset, reading, count) in samples {
-            self.readings.insert((reading, at, offset), (count, None));
+            self.readings.insert((reading, at, offset), count);
             self.partitions[at].samples.push_back((offset, reading));
         }
         self.partitions[at].surveyed_to = end;
@@ -126,24 +126,19 @@ impl Overtaking {
     }
 
     /// How many earlier readings of one of its meters this partition's next record would pass in other partitions.
-    /// A correction that would pass what it corrects counts as passing all.
     pub fn overtaken_by(&self, at: usize) -> usize {
-        let Some((offset, readings)) = self.partitions[at].records.front() else { return 0 };
         let passed = |&reading| {
-            let own_ms = self.readings.get(&(reading, at, *offset)).and_then(|&(_, ms)| ms);
-            let versions = self.readings.range((reading, 0, 0)..(reading, usize::MAX, 0)).take(LOOKED_AT_MAX);
-            if versions.filter(|((_, other, _), _)| *other != at).any(|(_, &(_, ms))| ms.is_some() && ms < own_ms) {
-                return usize::MAX;
-            }
             let earlier = self.readings.range((Reading { at_ms: 0, ..reading }, 0, 0)..(reading, 0, 0));
-            earlier
-                .rev()
-                .take(LOOKED_AT_MAX)
-                .filter(|((_, other, _), _)| *other != at)
-                .map(|(_, (count, _))| count)
-                .sum()
+            earlier.rev().take(LOOKED_AT_MAX).filter(|((_, other, _), _)| *other != at).map(|(_, count)| count).sum()
         };
-        readings.iter().map(passed).max().unwrap_or(0)
+        self.partitions[at]
+            .records
+            .front()
+            .into_iter()
+            .flat_map(|(_, readings)| readings)
+            .map(passed)
+            .max()
+            .unwrap_or(0)
     }
 
     /// This partition's next record was taken.

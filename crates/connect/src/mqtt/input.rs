@@ -44,7 +44,10 @@ pub async fn input(connector: &Connector) -> Result<()> {
     let config = &connector.config;
     let file = ReceivedFile(config.aside_file().0.with_extension(format!("{}.received", config.name)));
     let mut under_way = UnderWay::new(file.0.with_added_extension("under-way"));
-    let mut ingest = Ingest::take_over(connector, |seq| under_way.settle(seq, |packets| file.append(packets))).await?;
+    // Other inputs keep no packets, and need no folder that they may write.
+    let keeps_packets = config.routes.iter().any(Route::is_corrected_by_order);
+    let settle = |seq| if keeps_packets { under_way.settle(seq, |packets| file.append(packets)) } else { Ok(()) };
+    let mut ingest = Ingest::take_over(connector, settle).await?;
     let mut received = file.load()?;
     let connect = async || {
         let mut options = options(config, "in")?;

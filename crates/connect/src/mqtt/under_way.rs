@@ -41,7 +41,7 @@ impl UnderWay {
     }
 
     pub fn clear(&self) -> Result<()> {
-        self.own().set_len(0).and_then(|()| self.own().sync_all()).with_context(|| self.fault())
+        self.own.iter().try_for_each(|own| own.set_len(0).and_then(|()| own.sync_all())).with_context(|| self.fault())
     }
 
     fn read_earlier(&mut self) -> io::Result<Vec<u64>> {

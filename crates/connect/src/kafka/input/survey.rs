@@ -15,13 +15,13 @@ const SCANNED_BYTES_MAX: usize = 128 << 20;
 
 impl Session<'_> {
     /// Whether the timestamps step back somewhere ahead.
-    pub(super) async fn finds_step(&mut self, ingest: &Ingest<'_>) -> Result<bool> {
-        let (mut scouting, has_time_of_reading) = (None, |record: &Message| ingest.has_time_of_reading(record));
+    pub(super) async fn finds_step(&mut self) -> Result<bool> {
+        let mut scouting = None;
         for (at, place) in self.all.clone().iter().enumerate() {
             let (reader, steps) = (&self.readers[at], self.overtaking.steps(at));
             let partition = &reader.partition;
             let Some(&(first, _)) = partition.waiting_after(0).next().filter(|_| reader.is_dated) else { continue };
-            partition.waiting_after(0).for_each(|(offset, record)| steps.add(*offset, record, has_time_of_reading));
+            partition.waiting_after(0).for_each(|(offset, record)| steps.add(*offset, record));
             let (from, end) = (steps.scanned_to, partition.end());
             let is_due = !partition.has_room() && from < end && partition.read_to() >= steps.renew_at;
             if is_due && !steps.has_one_from(first) {
@@ -38,7 +38,7 @@ impl Session<'_> {
                         steps.scanned_to = next.max(end);
                         break;
                     };
-                    steps.add(offset, &record, has_time_of_reading);
+                    steps.add(offset, &record);
                     (next, bytes) = (offset + 1, bytes + record.payload.len());
                     steps.renew_at = from.midpoint(next);
                     if steps.has_one_from(first) {
