@@ -19,7 +19,7 @@ The script took its state for a fifth of the disk, and it was nearly half.
 **Failed attempts.** At first every node kept owed history in that way. Two small disks of five then refused blocks that a quorum needed, in 5 of 59 seeds of
 `checkpoint-overflows-a-small-disk`. And at first a refusal of writes called for no checkpoint if a refill had taken the room, which stopped writes for over 5 s in 2 of 200 seeds.
 
-**Tests.** `storage/full_history_costs_a_named_sink` with `STATE=1`, `STATE=fifth` and `OTHERS=1`. `log-leaves-room-for-a-checkpoint.toml` failed in 3 of 100 seeds before, and in none of 300 after.
+**Tests.** `storage/full_history_costs_a_named_sink` with `STATE=1`, `STATE=fifth` and `OTHERS=1`. `log-leaves-room-for-a-checkpoint.toml` failed in 3 of 100 seeds before, and in none of 300 just after.
 `owed_history_goes_only_if_others_have_it_or_the_lack_of_room_lasts`.
 
 The script's sink committed once, and it then expected writes to go on. But the next checkpoint leaves that commit behind, and a refusal for it is right. The sink now keeps up.
@@ -30,3 +30,10 @@ for 10 s. Heartbeats and reports have a few more bytes.
 
 **Left.** After those 10 s the history goes, as a cluster without room could not even save `drop_sink`. `OTHERS=15` shows that.
 The leader does not know how much a write adds to the state. In `log-fills-the-disks.toml` that grows to a third of the disks or more, and 15 of 100 seeds failed, against 24 before.
+
+`log-leaves-room-for-a-checkpoint.toml` still meets this too: in 2 of 200 seeds on a4b8d928, and in 3 of 600 on 92c59a4b, where a change of the states' bytes had moved it onto the fourth seed of its regression test.
+That seed, 7007153, is now played from `scenarios/open`. In it the state grows from 57 to 79 KB on disks of 280 KB while a checkpoint is cut short. A new leader then takes a backlog of 33 KB at once,
+and the whole checkpoint misses its room by 333 bytes. Ingest shards are told only whether there is room, and not how much, which is the likely cause. In seed 7007228 two checkpoints are cut short.
+
+**Failed attempt.** Keeping up to a quarter of the state's size from the log, for growth. 3 of 600 seeds still failed so, 7007153 among them, and 29 of 200 of `log-fills-the-disks.toml` against 37. It was not kept.
+Telling the shards how much room there is was not tried.

@@ -44,7 +44,8 @@ The first also showed that `Engine::backdated` compared a date with a stamp, whi
 
 The second was too strict in one case, which a sweep found in seed 43008409. It took a drain's refusal for a write's, though a drain is judged by what it would add.
 A drain now has a bound of its own. Tests: the regression `drain-refused-for-a-sink`, and `a_drain_is_refused_for_a_sink_only_if_it_could_fill_the_disks`.
-In seed 52001225 a write is indeed refused on disks that are 51% full. Whether the system or the check is wrong there is not known. It is the open scenario `write-refused-early-for-a-sink`.
+A second reader found the bound for drains much weaker than the one for writes: it excuses a refusal from 33% of a disk on 3 nodes, and from 11% on 10.
+In seed 52001225 a write is indeed refused too early, and [the check is right](replaced-state-stops-writes-early.md).
 
 ## Taken out, and put back
 

@@ -1,0 +1,11 @@
+# Undated keys lose a rise in two edits
+
+**Found by** a model tester of recent fixes. It is open, and 7880328 has it too.
+
+**How it shows.** Three undated meters of a `last` source moved in two edits with no update between them. The two registers showed 1,300 for 1,500.
+
+**Cause.** The source knows only when its last undated update came. The heir takes that for an unseen update of each meter that reported earlier, though the old reader saw it.
+
+**No fix was tried.**
+
+**Test.** `tests/finds/changes/undated_keys_lose_a_rise_in_two_edits.py`.
