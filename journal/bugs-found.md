@@ -239,6 +239,9 @@ That seed passes now, but only because its timing has changed.
 | `730a8cf`, with tables, blobs, edits and the hub | 11500000 | 38: a wrong explanation, and mostly small disks and too many split cells |
 | `e1dadfa` | 11700000 | 105: 6 wrong values, from a `register`'s keys and an explanation; about 80 under a new pattern of disks lost in turn |
 | `a83d7f6` | 11900000 | 15, and 6 runs of 25 seeds did not end in 100 s. See [Still open](#still-open) |
+| `f21cd07`, with [fewer excuses](bugs/the-simulator-excused-too-much.md); 34,900 seeds | 41000000 | 15: 13 late, and 2 with wave time behind after a power cut |
+| `a4b8d92`; 10,650 seeds | 43000000 | 5: 4 late, and 1 from a check that was wrong about a drain |
+| `92c59a4`; 5,150 seeds | 44000000 | none |
 
 - **A search gave up as its holder came back** (5072618). Everyone whom it had asked had answered, and nobody was absent any more, so the history counted as lost. It now needs an answer from every member.
 - **Both relays of a group crawled** (5016355), and stayed relays because they were up. A bare majority needs every group. Our first two guesses were to have late answers, and then later parcels, go
