@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 # Needs the standard program. Usage: SCRIPT PROGRAM [--control]
 # 200,000 meters have 20 quarter hours each. One edit moves them to another `energy`. Outputs must follow writes within 2 s.
-# In the control the edit removes the old `energy`, which then hands nothing over.
+# In the control the edit removes the old `energy`, which then hands nothing over. KEYS is the number of meters in each of 1,000 sources.
+# Also: KEYS=400
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from lib import *
 
-SOURCES, KEYS, READINGS, STEP_MS = [f"m/{n}" for n in range(1000)], 200, 20, 900_000
+SOURCES, KEYS, READINGS, STEP_MS = [f"m/{n}" for n in range(1000)], int(os.environ.get("KEYS", 200)), 20, 900_000
 
 
 def test() -> int:
