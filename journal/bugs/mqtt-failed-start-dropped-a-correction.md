@@ -18,5 +18,6 @@ a batch that is saved just then, or that an older process sends later, is not kn
 
 **A bug in the fix,** found by a model tester of the fixes. Every input made that file, so one with only undated levels no longer started in a folder that it may not write.
 Now only an input that keeps packets makes it. `mqtt_input_needs_a_writable_folder.py` shows that.
+By a second reader's reading, a file that is left behind while such routes are taken out and put back can still pass an unsaved batch for saved. That was not run.
 
 **Tests.** `tests/finds/connectors/mqtt_failed_start_drops_a_correction.py`, and the two in `mqtt/under_way.rs`.
