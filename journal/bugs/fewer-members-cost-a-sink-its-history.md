@@ -18,4 +18,4 @@ In the count that gives up a sink's history, members that were evicted since the
 **Left.** For the reason above, the history still goes once a quarter of each of those disks cannot be deleted without a checkpoint. That takes a large state, or a long time of waves without writes.
 Nothing warns while only a minority has dropped it.
 A model tester of the fixes showed this with 200,000 keys on 11 disks of 16 MB, from `healthy`. The state need not be large, since the keepers hold the log since it in whole copies.
-`storage/eviction_beside_large_state_costs_a_sink` is expected to fail.
+`storage/eviction_beside_large_state_costs_a_sink` showed it in 7 of 8 runs.
