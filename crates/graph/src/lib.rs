@@ -56,6 +56,7 @@ mod state;
 mod table;
 mod tape;
 mod time;
+mod traits;
 mod value;
 mod zones;
 
@@ -111,4 +112,6 @@ pub use memory::Provenance;
 pub use spec::{GraphSpec, Merge, Origin, ReactorSpec, SourceOptions, SourceSpec};
 pub use table::{Key, Row, Table, TimeSeries};
 pub use time::{Clocks, WaveTime};
+#[doc(hidden)]
+pub use traits::{OfCombined, Sort, Tracking, Traits};
 pub use value::{SignalId, Update, Value};

@@ -1,0 +1,77 @@
+//! What a kind declares of itself. The graph and the engine go by this, and never by a kind's name.
+
+use serde::{Deserialize, Serialize};
+
+/// The properties of a standard kind. Those of a user's kind follow from its ports and its state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Traits {
+    pub sort: Sort,
+    /// The param that has a factor for each input.
+    pub weights: Option<&'static str>,
+    /// The other params by which an amount counts. Each amount goes by those of its own date.
+    pub dated_params: &'static [&'static str],
+    /// Whether each place in its list has a meaning of its own.
+    pub has_places: bool,
+    pub of_combined: OfCombined,
+    /// Whether it must not come on for lack of a reading.
+    pub is_alarm: bool,
+}
+
+/// What a kind does with amounts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sort {
+    /// It goes by its present inputs.
+    Level,
+    /// A level that takes whole updates, each by the wiring of its date. No edit of it can be back-dated.
+    Counting,
+    /// A running total of its inputs' updates, or of what their tracks make of those.
+    Adding,
+    /// A running total if all its inputs are. It then passes their amounts on.
+    Relaying,
+    /// It divides its input's growth into periods.
+    Following,
+}
+
+/// Whether a kind may add up a [relaying](Sort::Relaying) reactor, whose values are no amounts and no samples.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OfCombined {
+    Allowed,
+    /// Unless that has increments.
+    RefusedInEdits,
+    Refused,
+}
+
+/// What a track makes of a meter's samples. Stored, so variants may only be appended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Tracking {
+    /// The rises of a cumulative meter.
+    Dial { rollover: Option<i64>, is_net: bool, is_float: bool },
+    /// The energy of samples that each hold until the next.
+    Held { gap_ms: u64 },
+    /// The energy of samples that each are the mean of an interval.
+    Mean { interval_ms: u64 },
+    /// Only when each key was last heard of.
+    Newest,
+}
+
+impl Traits {
+    pub const NONE: Self = Self::of(Sort::Level);
+
+    pub const fn of(sort: Sort) -> Self {
+        Self {
+            sort,
+            weights: None,
+            dated_params: &[],
+            has_places: false,
+            of_combined: OfCombined::Allowed,
+            is_alarm: false,
+        }
+    }
+}
+
+impl Tracking {
+    /// Whether its series must keep undated updates and events too.
+    pub fn needs_undated(self) -> bool {
+        self != Self::Newest
+    }
+}
