@@ -8,6 +8,8 @@ pub struct Traits {
     pub sort: Sort,
     /// The param that has a factor for each input.
     pub weights: Option<&'static str>,
+    /// The param by which it divides their sum. It is among the dated ones.
+    pub divisor: Option<&'static str>,
     /// The other params by which an amount counts. Each amount goes by those of its own date.
     pub dated_params: &'static [&'static str],
     /// Whether each place in its list has a meaning of its own.
@@ -61,6 +63,7 @@ impl Traits {
         Self {
             sort,
             weights: None,
+            divisor: None,
             dated_params: &[],
             has_places: false,
             of_combined: OfCombined::Allowed,
