@@ -164,7 +164,8 @@ impl<'a> Ingest<'a> {
                 });
             }),
         }
-        let size = |update: &Update| UPDATE_BYTES + if let Value::Json(text) = &update.value { text.len() } else { 0 };
+        let size =
+            |update: &Update| UPDATE_BYTES + if let Some(Value::Json(text)) = &update.value { text.len() } else { 0 };
         let mut bytes = draft.updates[start..].iter().map(size).sum();
         if bytes > MESSAGE_BYTES_MAX {
             causes = vec![format!("its {} readings are too much for one batch: split it", draft.updates.len() - start)];
@@ -230,5 +231,5 @@ fn source_patterns(connector: &Connector) -> Vec<String> {
 }
 
 fn plain(source: SignalId, value: i64) -> Update {
-    Update { source, key: 0, value: Value::Int(value), at_ms: None, revision: 0 }
+    Update::new(source, 0, Value::Int(value))
 }

@@ -152,7 +152,9 @@ impl Route {
         let valued = if matches!(source.value_type.as_str(), "int" | "bool") { exact } else { scope };
         Ok(Update {
             source: source.id,
-            value: self.value.as_ref().map_or_else(|| admit(valued.item), |field| valued.parse(field, admit))?,
+            value: Some(self.value.as_ref().map_or_else(|| admit(valued.item), |field| valued.parse(field, admit))?),
+            until_ms: None,
+            is_replaced: false,
             key: self.key.as_ref().map_or(Ok(0), |field| scope.parse(field, |json| self.key(json)))?,
             at_ms: self.time.as_ref().map(|field| scope.parse(field, |json| self.time_ms(json))).transpose()?,
             revision: self.revision.as_ref().map_or(Ok(0), |field| scope.parse(field, natural))?,

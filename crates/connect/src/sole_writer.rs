@@ -32,7 +32,7 @@ impl<'a> SoleWriter<'a> {
             let seqs = writer.seq..writer.seq + count;
             let claims = seqs
                 .clone()
-                .map(async |seq| client.named_writer(&writer.name, seq).write(Batch::new().with_sender(sender)).await);
+                .map(async |seq| client.named_writer(&writer.name, seq).write(Batch::new().with_process(sender)).await);
             let mut outcomes = awaiting("it to save a batch", join_all(claims)).await;
             let won = seqs.clone().zip(&outcomes).find(|(_, outcome)| outcome.is_ok());
             writer.first_seq = won.map_or(writer.first_seq, |(seq, _)| seq.min(writer.first_seq));
@@ -59,7 +59,7 @@ impl<'a> SoleWriter<'a> {
     pub async fn write(&mut self, batch: Batch) -> Result<(), Error> {
         awaiting(
             "it to save a batch",
-            self.client.named_writer(&self.name, self.seq).write(batch.with_sender(self.sender)),
+            self.client.named_writer(&self.name, self.seq).write(batch.with_process(self.sender)),
         )
         .await?;
         self.seq += 1;

@@ -32,6 +32,10 @@ pub enum Cause {
     Forgotten,
     /// It is a file's row, and a correction has replaced its value. Nothing is lost, so it is listed and not counted.
     Corrected,
+    /// It may be a repeat as well as news, and nothing tells which.
+    Conflict,
+    /// Another interval of its key covers some of its time, and counts in its place.
+    Overlap,
 }
 
 impl SetAside {

@@ -8,11 +8,18 @@ use std::ops::RangeInclusive;
 const AT_MS: RangeInclusive<u64> = AT_MS_MIN..=AT_MS_MAX;
 
 impl Update {
-    /// Refuses a time that no reading can have, and a revision that has no time and so would count as a new update.
+    /// Refuses a time that no reading can have, and whatever only a reading can have on an update without a time.
     #[inline]
     pub fn check_dating(&self) -> Result<(), String> {
         match self.at_ms {
-            Some(at_ms) => check_at_ms(at_ms),
+            Some(at_ms) => {
+                check_at_ms(at_ms).and_then(|()| self.until_ms.map_or(Ok(()), |it| check_until_ms(at_ms, it)))
+            }
+            None if self.value.is_none() => {
+                Err("a value of null needs the at_ms of the reading that it withdraws".into())
+            }
+            None if self.until_ms.is_some() => Err("until_ms needs at_ms, the start of the interval".into()),
+            None if self.is_replaced => Err("a replaced value needs the at_ms of its reading".into()),
             None if self.revision > 0 => Err("a revision needs the at_ms of the reading that it revises".into()),
             None => Ok(()),
         }
@@ -22,11 +29,19 @@ impl Update {
 /// Refuses an `at_ms` that cannot be the time of a reading, and names the unit that it is likely to be in.
 #[inline]
 pub fn check_at_ms(at_ms: u64) -> Result<(), String> {
-    if AT_MS.contains(&at_ms) { Ok(()) } else { Err(misdated(at_ms)) }
+    if AT_MS.contains(&at_ms) { Ok(()) } else { Err(misdated("at_ms", at_ms)) }
+}
+
+fn check_until_ms(at_ms: u64, until_ms: u64) -> Result<(), String> {
+    match AT_MS.contains(&until_ms) {
+        false => Err(misdated("until_ms", until_ms)),
+        true if until_ms <= at_ms => Err(format!("until_ms {until_ms} must be after at_ms {at_ms}")),
+        true => Ok(()),
+    }
 }
 
 #[cold]
-fn misdated(at_ms: u64) -> String {
+fn misdated(field: &str, at_ms: u64) -> String {
     let side = if at_ms < AT_MS_MIN { "before 2000" } else { "after 2200" };
     let guesses = [
         (at_ms.saturating_mul(1000), "it looks like seconds, so multiply it by 1000"),
@@ -35,7 +50,7 @@ fn misdated(at_ms: u64) -> String {
     ];
     let guess = guesses.into_iter().find(|(ms, _)| AT_MS.contains(ms));
     let remedy = guess.map_or("give the Unix time in milliseconds, or leave it out", |(_, remedy)| remedy);
-    format!("at_ms {at_ms} is {side} as Unix milliseconds: {remedy}")
+    format!("{field} {at_ms} is {side} as Unix milliseconds: {remedy}")
 }
 
 #[cfg(test)]

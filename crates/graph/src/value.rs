@@ -1,5 +1,6 @@
 //! Signals' numbers and values, as the runtime passes them around.
 
+use crate::Fact;
 use serde::ser::{Error as _, SerializeMap};
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::RawValue;
@@ -35,11 +36,36 @@ pub enum Value {
 pub struct Update {
     pub source: SignalId,
     pub key: u64,
-    pub value: Value,
+    /// `None` withdraws the reading of this key and time.
+    pub value: Option<Value>,
     /// When the reading was taken, in Unix time.
     pub at_ms: Option<u64>,
+    /// The end of the reading's interval.
+    pub until_ms: Option<u64>,
     /// Of two values for one reading, that with the higher revision stands.
     pub revision: u64,
+    /// See [`Fact::is_replaced`].
+    pub is_replaced: bool,
+}
+
+impl Update {
+    /// One without a date.
+    #[inline]
+    pub fn new(source: SignalId, key: u64, value: impl Into<Option<Value>>) -> Self {
+        Self { source, key, value: value.into(), at_ms: None, until_ms: None, revision: 0, is_replaced: false }
+    }
+
+    /// Its value as clients write it, which is `null` for a withdrawal.
+    pub fn written_value(&self) -> Value {
+        self.value.clone().unwrap_or_else(|| Value::Json("null".into()))
+    }
+
+    /// `None` if it has no date.
+    #[inline]
+    pub fn into_fact(self) -> Option<Fact> {
+        let Self { key, value, at_ms, until_ms, revision, is_replaced, .. } = self;
+        Some(Fact { key, at_ms: at_ms?, until_ms, value, revision, is_replaced })
+    }
 }
 
 impl PartialEq for Value {

@@ -25,6 +25,17 @@ impl Updates {
             prost::encoding::bool::encode(12, &self.yields, &mut out);
             prost::encoding::bool::encode(13, &self.is_latest, &mut out);
         }
+        put_column(&mut out, 14, self.until_ms.iter().copied());
+        put_column(&mut out, 15, self.withdrawn.iter().map(|&flag| flag.into()));
+        put_column(&mut out, 20, self.replaced.iter().map(|&flag| flag.into()));
+        if !self.note.is_empty() {
+            prost::encoding::bytes::encode(16, &self.note, &mut out);
+        }
+        if self.origin != 0 {
+            uint64::encode(17, &self.origin, &mut out);
+            uint64::encode(18, &self.doubted_before_ms, &mut out);
+            prost::encoding::int32::encode(19, &self.on_conflict, &mut out);
+        }
         if self.sender != 0 {
             uint64::encode(10, &self.sender, &mut out);
         }
@@ -84,6 +95,13 @@ mod tests {
             is_latest: true,
             sender: 7,
             is_replaced: true,
+            until_ms: edges().collect(),
+            withdrawn: vec![false, true],
+            replaced: vec![true, false],
+            note: b"note".to_vec(),
+            origin: 8,
+            doubted_before_ms: 9,
+            on_conflict: 2,
         };
         for updates in [full, Updates::default()] {
             assert_eq!(Updates::decode(&updates.encode_quickly()[..]).unwrap(), updates);

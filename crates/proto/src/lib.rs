@@ -13,6 +13,7 @@ pub const REQUEST_BYTES_MAX: usize = 4 << 20;
 pub const REQUEST_PARTS_MAX: usize = 1 << 18;
 pub const WRITERS_PER_STREAM_MAX: u32 = 1 << 18;
 pub const BATCH_UPDATES_MAX: usize = 100_000;
+pub const NOTE_BYTES_MAX: usize = 64 << 10;
 /// The metadata, or HTTP header, with the id of the cluster that a request is meant for.
 pub const CLUSTER_KEY: &str = "wavefront-cluster";
 /// In the metadata of `Write`, it asks for responses without answers while a message is arriving.
@@ -73,6 +74,8 @@ impl From<graph::Cause> for Cause {
             graph::Cause::Forgotten => Self::Forgotten,
             graph::Cause::TooFarAhead => Self::TooFarAhead,
             graph::Cause::Corrected => Self::Corrected,
+            graph::Cause::Conflict => Self::Conflict,
+            graph::Cause::Overlap => Self::Overlap,
         }
     }
 }
@@ -83,6 +86,8 @@ impl From<&SetAsideReading> for graph::Aside {
             Cause::Forgotten => graph::Cause::Forgotten,
             Cause::TooFarAhead => graph::Cause::TooFarAhead,
             Cause::Corrected => graph::Cause::Corrected,
+            Cause::Conflict => graph::Cause::Conflict,
+            Cause::Overlap => graph::Cause::Overlap,
         };
         Self { wave, key, at_ms, value: (&reading.value.clone().unwrap_or_default()).into(), cause }
     }
@@ -96,11 +101,35 @@ impl Updates {
         push_sparse(&mut self.keys, earlier, update.key);
         push_sparse(&mut self.at_ms_plus_one, earlier, update.at_ms.map_or(0, |at_ms| at_ms.saturating_add(1)));
         push_sparse(&mut self.revisions, earlier, update.revision);
+        push_sparse(&mut self.until_ms, earlier, update.until_ms.map_or(0, |until_ms| until_ms.max(1)));
+        push_sparse(&mut self.withdrawn, earlier, update.value.is_none());
+        push_sparse(&mut self.replaced, earlier, update.is_replaced);
         self.sources.push(update.source.0);
-        match update.value {
-            graph::Value::Int(int) if self.values.is_empty() => self.ints.push(int),
-            ref value => self.push_other(value),
+        match update.value.as_ref().unwrap_or(&graph::Value::Int(0)) {
+            &graph::Value::Int(int) if self.values.is_empty() => self.ints.push(int),
+            value => self.push_other(value),
         }
+    }
+
+    #[inline]
+    pub fn sent_by(&self) -> graph::Sender {
+        let on_conflict = match self.on_conflict() {
+            OnConflict::SetAside => graph::OnConflict::SetAside,
+            OnConflict::AllNew => graph::OnConflict::AllNew,
+            OnConflict::SameEvents => graph::OnConflict::SameEvents,
+            OnConflict::Continues => graph::OnConflict::Continues,
+        };
+        graph::Sender { origin: self.origin, doubted_before_ms: self.doubted_before_ms, on_conflict }
+    }
+
+    pub fn set_sent_by(&mut self, sender: graph::Sender) {
+        (self.origin, self.doubted_before_ms) = (sender.origin, sender.doubted_before_ms);
+        self.set_on_conflict(match sender.on_conflict {
+            graph::OnConflict::SetAside => OnConflict::SetAside,
+            graph::OnConflict::AllNew => OnConflict::AllNew,
+            graph::OnConflict::SameEvents => OnConflict::SameEvents,
+            graph::OnConflict::Continues => OnConflict::Continues,
+        });
     }
 
     #[inline]
@@ -119,12 +148,32 @@ impl Updates {
         self.values.push(value.into());
     }
 
-    /// [`Update::check_dating`] for all, at no cost where none has a time or a revision.
+    /// [`Update::check_dating`] for all, at no cost where all are plain.
     pub fn check_dating(&self) -> Result<(), String> {
-        if self.at_ms_plus_one.is_empty() && self.revisions.is_empty() {
+        if self.dating_lengths() == [0; 5] {
             return Ok(());
         }
         self.rows(|_| graph::Value::Int(0))?.try_for_each(|update| update.check_dating())
+    }
+
+    pub fn check_note(&self) -> Result<(), String> {
+        let bytes = self.note.len();
+        if bytes > NOTE_BYTES_MAX {
+            Err(format!("a note may take {NOTE_BYTES_MAX} bytes, not {bytes}"))
+        } else {
+            Ok(())
+        }
+    }
+
+    #[inline]
+    fn dating_lengths(&self) -> [usize; 5] {
+        [
+            self.at_ms_plus_one.len(),
+            self.revisions.len(),
+            self.until_ms.len(),
+            self.withdrawn.len(),
+            self.replaced.len(),
+        ]
     }
 
     /// Fails if the columns differ in length.
@@ -140,18 +189,20 @@ impl Updates {
     #[inline]
     fn rows(&self, value: impl Fn(usize) -> graph::Value) -> Result<impl ExactSizeIterator<Item = Update>, String> {
         let count = self.sources.len();
-        let columns =
-            [self.keys.len(), self.ints.len(), self.values.len(), self.at_ms_plus_one.len(), self.revisions.len()];
-        if columns.iter().any(|&len| len != 0 && len != count) || self.ints.len() + self.values.len() != count {
+        let mut columns =
+            [self.keys.len(), self.ints.len(), self.values.len()].into_iter().chain(self.dating_lengths());
+        if columns.any(|len| len != 0 && len != count) || self.ints.len() + self.values.len() != count {
             return Err(format!(
                 "a batch with {count} sources needs {count} entries in either `ints` or `values`, \
-                 and {count} or none in `keys`, `at_ms_plus_one` and `revisions`"
+                 and {count} or none in each other column"
             ));
         }
         Ok(self.sources.iter().enumerate().map(move |(at, &source)| Update {
             source: SignalId(source),
             key: self.keys.get(at).copied().unwrap_or(0),
-            value: value(at),
+            value: (self.withdrawn.get(at) != Some(&true)).then(|| value(at)),
+            until_ms: self.until_ms.get(at).copied().filter(|&until_ms| until_ms > 0),
+            is_replaced: self.replaced.get(at) == Some(&true),
             at_ms: self.at_ms_plus_one.get(at).and_then(|time| time.checked_sub(1)),
             revision: self.revisions.get(at).copied().unwrap_or(0),
         }))
@@ -159,11 +210,11 @@ impl Updates {
 }
 
 #[inline]
-fn push_sparse(column: &mut Vec<u64>, earlier: usize, entry: u64) {
+fn push_sparse<T: Copy + Default + PartialEq>(column: &mut Vec<T>, earlier: usize, entry: T) {
     if !column.is_empty() {
         column.push(entry);
-    } else if entry != 0 {
-        column.resize(earlier, 0);
+    } else if entry != T::default() {
+        column.resize(earlier, T::default());
         column.push(entry);
     }
 }
@@ -207,7 +258,9 @@ mod tests {
     fn every_mix_of_columns_comes_back_as_it_was() {
         let update = |choice: usize| Update {
             source: SignalId(choice as u32),
-            value: values()[choice % 5].clone(),
+            value: (choice % 7 != 3).then(|| values()[choice % 5].clone()),
+            until_ms: (choice % 4 == 1).then_some(11),
+            is_replaced: choice % 11 == 5,
             key: [0, u64::MAX][choice / 5 % 2],
             at_ms: [None, Some(0), Some(9)][choice / 10 % 3],
             revision: [0, 0, u64::MAX][choice % 3],

@@ -148,7 +148,8 @@ impl<'a> Setup<'a> {
                     dater.date(&self.graph, &mut update, plan.dated, unix_ms(from_seconds(at_s.min(1e9))), &mut random);
                 }
                 let own = reader.and_then(|read| read(self.graph.name(source), draw.value));
-                update.value = self.graph.admit(source, own.unwrap_or(update.value)).unwrap_or_else(|e| panic!("{e}"));
+                update.value =
+                    own.or(update.value).map(|it| self.graph.admit(source, it).unwrap_or_else(|e| panic!("{e}")));
                 update
             };
             let updates = (0..plan.batch).map(update).collect();
@@ -171,7 +172,9 @@ fn add_keyed(count: usize, spec: &mut GraphSpec, random: &mut Random) {
 
 fn make_odd(update: &mut Update, at: Micros, random: &mut Random) {
     match (random.random_range(0..10), &mut update.value) {
-        (0, Value::Int(value)) => *value = *[i64::MIN, i64::MAX, 1 << 53].choose(random).expect("there are three"),
+        (0, Some(Value::Int(value))) => {
+            *value = *[i64::MIN, i64::MAX, 1 << 53].choose(random).expect("there are three")
+        }
         (1..4, _) => update.key = u64::MAX - update.key,
         _ => update.at_ms = Some(unix_ms(at) + random.random_range(0..4_000) - 3_000),
     }

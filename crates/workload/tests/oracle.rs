@@ -37,7 +37,7 @@ impl Pair {
         self.engine.begin(wave, time);
         for update in updates {
             let slot = self.engine.slot(update.source).unwrap();
-            self.engine.write(slot, update.key, update.value.clone(), update.at_ms, update.revision);
+            self.engine.write_update(slot, update.clone());
         }
         let mut changed = Vec::new();
         self.engine.run(&mut |id, _| changed.push(id));
@@ -382,13 +382,7 @@ fn a_bill_holds_updates_while_its_price_is_an_error() {
                    "reactors": [{"name": "bill", "kind": "bill", "inputs": ["price", "meter"]}]}"#;
     let mut oracle = Pair::new(&GraphSpec::from_json(spec).unwrap()).oracle;
     let mut bill_after = |wave, price, meter| {
-        let update = |source, value| Update {
-            source: SignalId(source),
-            key: 0,
-            value: Value::Int(value),
-            at_ms: None,
-            revision: 0,
-        };
+        let update = |source, value| Update::new(SignalId(source), 0, Value::Int(value));
         oracle.step(wave, wave, &[update(0, price), update(1, meter)]);
         oracle.value(SignalId(2)).clone()
     };

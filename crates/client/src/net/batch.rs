@@ -6,7 +6,7 @@ use prost::Message;
 use prost::bytes::Bytes;
 use std::marker::PhantomData;
 use std::sync::Arc;
-use wavefront_graph::{Data, Provenance, Reading, SignalId, Update};
+use wavefront_graph::{Data, Provenance, Reading, Sender, SignalId, Update};
 use wavefront_proto::{BATCH_UPDATES_MAX, REQUEST_BYTES_MAX, Signal, Updates};
 
 /// Leaves room in the message for the writer's name and numbers.
@@ -85,10 +85,21 @@ impl Batch {
         self
     }
 
-    /// Keeps it from passing for a resend of an equal batch with another `sender`. It holds until the batch is emptied.
-    pub fn with_sender(mut self, sender: u64) -> Self {
-        self.updates.sender = sender;
+    /// Keeps it from passing for a resend of an equal batch of another process. It holds until the batch is emptied.
+    pub fn with_process(mut self, process: u64) -> Self {
+        self.updates.sender = process;
         self
+    }
+
+    /// Says that its updates may be repeats, as an import's are. It holds until the batch is emptied.
+    pub fn with_sender(mut self, sender: Sender) -> Self {
+        self.updates.set_sent_by(sender);
+        self
+    }
+
+    /// Adds up to 64 KiB that are saved if and only if the batch is, for [`Client::last_note`](super::Client::last_note).
+    pub fn set_note(&mut self, note: impl Into<Vec<u8>>) {
+        self.updates.note = note.into();
     }
 
     /// Empties the batch and keeps its memory.
@@ -115,17 +126,37 @@ impl Batch {
     /// Adds a dated reading that stands against any with the same source, key and time and a lower `revision`,
     /// whichever arrives first.
     pub fn push_revision<T: Data>(&mut self, source: &Source<T>, reading: Reading<T>, revision: u64) {
+        self.push_any(source, reading, None, revision);
+    }
+
+    /// Adds a dated reading of the interval that ends at `until_ms`.
+    pub fn push_interval<T: Data>(&mut self, source: &Source<T>, reading: Reading<T>, until_ms: u64, revision: u64) {
+        self.push_any(source, reading, Some(until_ms), revision);
+    }
+
+    /// Withdraws the reading of this key and time, unless that has a higher revision.
+    pub fn withdraw<T>(&mut self, source: &Source<T>, key: u64, at_ms: u64, revision: u64) {
+        self.push_update(source, &Update { at_ms: Some(at_ms), revision, ..Update::new(source.id, key, None) });
+    }
+
+    fn push_any<T: Data>(&mut self, source: &Source<T>, reading: Reading<T>, until_ms: Option<u64>, revision: u64) {
         let Reading { value, key, at_ms } = reading;
+        match value.into_value() {
+            Ok(value) => {
+                self.push_update(source, &Update { at_ms, until_ms, revision, ..Update::new(source.id, key, value) })
+            }
+            Err(error) => _ = self.flaw.get_or_insert_with(|| format!("the value for {:?}: {error}", source.name)),
+        }
+    }
+
+    fn push_update<T>(&mut self, source: &Source<T>, update: &Update) {
         if !self.is_empty() && self.updates.graph != source.graph {
             self.flaw.get_or_insert_with(|| {
                 format!("{:?} was resolved in another graph than the others: resolve all again", source.name)
             });
         }
         self.updates.graph = source.graph;
-        match value.into_value() {
-            Ok(value) => self.updates.push(&Update { source: source.id, key, value, at_ms, revision }),
-            Err(error) => _ = self.flaw.get_or_insert_with(|| format!("the value for {:?}: {error}", source.name)),
-        }
+        self.updates.push(update);
     }
 
     pub fn len(&self) -> usize {
@@ -145,6 +176,7 @@ impl Batch {
             let cause = format!("a batch may hold {BATCH_UPDATES_MAX} updates, not {}: split it", self.len());
             return Err(Error::Invalid(cause));
         }
+        self.updates.check_note().map_err(Error::Invalid)?;
         self.updates.check_dating().map_err(Error::Invalid)?;
         let encoded = self.updates.encode_quickly();
         if encoded.len() > BATCH_BYTES_MAX {

@@ -53,6 +53,11 @@ impl Client {
     /// The `seq` after the last one saved under this writer's name, or 1 for a new name. A batch that an earlier
     /// process left on its way may still take that number.
     pub async fn next_seq(&self, writer: &str) -> Result<u64, Error> {
+        Ok(self.last_note(writer).await?.0)
+    }
+
+    /// The [`next_seq`](Self::next_seq), and the last [note](super::Batch::set_note) before it, which is empty if there was none.
+    pub async fn last_note(&self, writer: &str) -> Result<(u64, Vec<u8>), Error> {
         // An empty batch that is far ahead is never saved, and its refusal tells the number.
         let probe = || proto::Batch { writer_name: writer.into(), seq: u64::MAX, ..proto::Batch::default() };
         let ask = |mut stub: Stub| async move {
@@ -60,8 +65,9 @@ impl Client {
                 .write(futures_util::stream::iter([WriteRequest { batches: vec![probe()], aliases: vec![] }]))
                 .await?;
             let answer = responses.get_mut().message().await?.and_then(|mut response| response.answers.pop());
+            let note = answer.as_ref().and_then(|it| Some(it.refusal.as_ref()?.note.clone())).unwrap_or_default();
             match answer.map(interpret) {
-                Some(Answer::SequenceGap { expected }) => Ok(Response::new(Ok(expected))),
+                Some(Answer::SequenceGap { expected }) => Ok(Response::new(Ok((expected, note)))),
                 Some(Answer::Rejected(cause)) => Ok(Response::new(Err(Error::Invalid(cause)))),
                 _ => Err(Status::unavailable("the node cannot take writes now")),
             }

@@ -40,7 +40,7 @@ fn topics_match_by_level() {
 
 #[test]
 fn a_value_is_taken_only_if_it_is_exact() {
-    let value = |source, payload| one("", source, payload).map(|update| update.value).ok();
+    let value = |source, payload| one("", source, payload).map(|update| update.written_value()).ok();
     for payload in ["12", "12.0", "\"12\"", "1.2e1"] {
         assert_eq!((value("int", payload), value("float", payload)), (Some(Value::Int(12)), Some(Value::Float(12.0))));
     }
@@ -74,7 +74,7 @@ fn a_time_is_taken_only_if_it_is_one_moment() {
 fn a_bad_reading_spoils_no_other_in_its_list() {
     let fields = "each = 'data.all'\nvalue = 'obis.1.8.0'\nkey = 'id'\ntime = 'at'\nrevision = 'rev'";
     let payload = r#"{"at": 1799236800, "rev": 2, "data": {"all": [{"id": 1}, {"id": "007", "obis": {"1.8.0": 5}}]}}"#;
-    let good = Update { source: SignalId(0), key: 7, value: Value::Int(5), at_ms: Some(NOON_MS), revision: 2 };
+    let good = Update { at_ms: Some(NOON_MS), revision: 2, ..Update::new(SignalId(0), 7, Value::Int(5)) };
     assert_eq!(read(fields, "int", payload), [Err("reading 1: it has no \"obis.1.8.0\"".into()), Ok(good)]);
 }
 
@@ -95,7 +95,7 @@ fn a_fraction_is_never_rounded_to_an_int() {
     let fields = "each = 'all'\nvalue = 'v'";
     let value = |source, number: &str| {
         let payload = format!(r#"{{"\"1.0\\": 0.99999999999999999, "all": [{{"v": {number}}}]}}"#);
-        one(fields, source, &payload).map(|update| update.value).ok()
+        one(fields, source, &payload).map(|update| update.written_value()).ok()
     };
     for number in
         ["0.99999999999999999", "4503599627370497.5", "-1e-400", "10000000000000000001e-19", "1.00000000000000001"]
@@ -114,7 +114,10 @@ fn a_fraction_is_never_rounded_to_an_int() {
 #[test]
 fn a_list_that_has_the_value_itself_is_one_reading() {
     let values = |fields, payload| -> Vec<_> {
-        read(fields, "int", payload).into_iter().map(|update| update.map(|update| update.value).ok()).collect()
+        read(fields, "int", payload)
+            .into_iter()
+            .map(|update| update.map(|update| update.written_value()).ok())
+            .collect()
     };
     assert_eq!(values("time = '0'\nvalue = '1'", "[1799236800, 8]"), [Some(Value::Int(8))]);
     assert_eq!(values("time = '0'\nvalue = '1.w'", r#"[1799236800, {"w": 8}]"#), [Some(Value::Int(8))]);

@@ -171,9 +171,10 @@ impl Cell {
 pub fn write_run<'a>(engine: &mut Engine, run: &'a [u8], slot: impl Fn(usize) -> Option<Slot>) {
     let mut updates = batch::updates(run);
     engine.set_provenance(updates.provenance);
+    engine.set_sender(updates.sender);
     if updates.provenance.is_replaced {
-        let held = updates.filter_map(|update| Some((slot(update.place)?, update)));
-        return held.for_each(|(slot, it)| engine.note_replaced(slot, it.key, it.value, it.at_ms, it.revision));
+        let held = updates.filter_map(|update| Some((slot(update.source.index())?, update.value.clone()?, update)));
+        return held.for_each(|(slot, value, it)| engine.note_replaced(slot, it.key, value, it.at_ms, it.revision));
     }
     let ahead = |mut updates: batch::Updates<'a>| std::iter::from_fn(move || updates.next_int());
     engine.warm(ahead(updates.clone()).filter_map(|(place, ..)| slot(place)));
@@ -185,8 +186,8 @@ pub fn write_run<'a>(engine: &mut Engine, run: &'a [u8], slot: impl Fn(usize) ->
         }
     }
     for update in updates {
-        if let Some(slot) = slot(update.place) {
-            engine.write(slot, update.key, update.value, update.at_ms, update.revision);
+        if let Some(slot) = slot(update.source.index()) {
+            engine.write_update(slot, update);
         }
     }
 }

@@ -223,7 +223,7 @@ mod tests {
         let Genesis { program, cells, .. } = Genesis::new(graph, 1).unwrap();
         let progress = Progress::default();
         let mut cell = Cell::restore(&program, 0, cell_state::open(&cells[0]).unwrap()).unwrap();
-        let update = |key| Update { source: SignalId(0), key, value: Value::Int(7), at_ms: None, revision: 0 };
+        let update = |key| Update::new(SignalId(0), key, Value::Int(7));
         let batch = program.batch("w", 1, &Vec::from_iter((0..=PART_KEYS_MAX as u64).map(update)));
         let record = shares::deal_batches(&program, 1.into(), batch::entries(&batch.entry).collect());
         cell.step(1, &Want::Part(0).cut(&record), &[], &progress, &mut 0);

@@ -112,9 +112,8 @@ fn run(genesis: Genesis) -> (BTreeMap<String, Bytes>, Vec<Bytes>) {
 }
 
 fn updates(ms: u64) -> Vec<Update> {
-    let int =
-        |key| Update { source: SignalId(0), key, value: Value::Int((ms * key) as i64), at_ms: Some(ms), revision: 0 };
-    let float = Update { source: SignalId(1), key: 0, value: Value::Float(0.1), at_ms: None, revision: 0 };
+    let int = |key| Update { at_ms: Some(ms), ..Update::new(SignalId(0), key, Value::Int((ms * key) as i64)) };
+    let float = Update::new(SignalId(1), 0, Value::Float(0.1));
     // So few keys leave the state inside the checkpoint. The last is one that a source holds in a table.
     [0, 1, 7, 8].into_iter().map(int).chain(ms.is_multiple_of(2 * WRITE_EVERY_MS).then_some(float)).collect()
 }

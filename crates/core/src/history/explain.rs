@@ -85,21 +85,12 @@ fn explain(name: &str, block: &Block, scene: &mut Scene, bench: &mut Bench) -> R
     }
 
     let mut room = UPDATES_MAX;
-    for (source, (writer, seq, index), batch::PackedUpdate { key, value, at_ms, revision, .. }) in updates(block, scene)
-    {
+    for (source, (writer, seq, index), update) in updates(block, scene) {
         match accounts.get_mut(&source) {
             Some(account) if room == 0 => account.left_out += 1,
             Some(account) => {
                 let writer = String::from_utf8_lossy(writer).into();
-                account.updates.push(Written {
-                    writer,
-                    seq,
-                    index,
-                    key,
-                    value,
-                    at_ms,
-                    revision: Some(revision).filter(|&it| it > 0),
-                });
+                account.updates.push(Written::new(writer, seq, index, &update));
                 room -= 1;
             }
             None => {}
@@ -137,12 +128,13 @@ fn alarm(graph: &Graph, signal: SignalId, rise: Option<Box<Rise>>) -> Option<Box
 fn updates<'a>(
     block: &'a Block,
     scene: &'a Scene,
-) -> impl Iterator<Item = (SignalId, (&'a [u8], u64, u32), batch::PackedUpdate)> {
+) -> impl Iterator<Item = (SignalId, (&'a [u8], u64, u32), wavefront_graph::Update)> {
     scene.indexes.iter().copied().chain(0..).zip(batch::entries(&block.batches)).flat_map(move |(index, entry)| {
         batch::runs(entry.runs).filter(|run| !batch::updates(run.updates).provenance.is_replaced).flat_map(move |run| {
             let sources = scene.program.routes[run.route as usize].sources();
             batch::updates(run.updates)
-                .map(move |update| (sources[update.place], (entry.writer, entry.seq, index), update))
+                .filter(|update| !update.is_replaced)
+                .map(move |update| (sources[update.source.index()], (entry.writer, entry.seq, index), update))
         })
     })
 }

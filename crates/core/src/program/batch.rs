@@ -1,19 +1,20 @@
 //! A batch is packed once, on the node that takes it, and keeps those bytes in the log.
 //!
 //! ```text
-//! entry  = bytes(writer) varint(seq) word(digest) bytes(run*)
+//! entry  = bytes(writer) varint(seq) word(digest) bytes([0 0 bytes(note)] run*)
 //! run    = varint(route) bytes(updates)
 //! ```
 
 mod digest;
 mod run;
 
-pub use run::{PackedUpdate, Updates, updates};
+pub use run::{Updates, updates};
 
 use super::Program;
 use super::codec::{Reader, put_bytes, put_varint};
 use super::layout::Routing;
-use wavefront_graph::{Provenance, Update};
+use wavefront_graph::{Provenance, Sender, Update};
+use xxhash_rust::xxh3::xxh3_64;
 
 pub const WRITER_NAME_BYTES_MAX: usize = 256;
 pub const BATCH_UPDATES_MAX: usize = 100_000;
@@ -21,6 +22,8 @@ pub const BATCH_UPDATES_MAX: usize = 100_000;
 const MISFIT: u64 = 1 << 63;
 /// Stands in a misfit's entry in place of a route, before further digests that the batch may have been saved with.
 const OTHER_DIGESTS: u64 = u64::MAX;
+/// Comes before a note. No run begins so, since none is empty.
+const NOTED: [u8; 2] = [0, 0];
 
 /// One write, ready for the log.
 #[derive(Clone, Debug)]
@@ -61,6 +64,8 @@ pub struct Entry<'a> {
     pub seq: u64,
     /// Tells a resent batch from a reused `seq`. It does not depend on the program.
     pub digest: u64,
+    /// Empty if it has none.
+    pub note: &'a [u8],
     pub runs: &'a [u8],
     pub whole: &'a [u8],
 }
@@ -126,19 +131,47 @@ impl Batch {
         Self { epoch, entry }
     }
 
-    /// Makes it differ from an equal batch of another sender. That of sender 0 stays as it is.
-    pub fn with_sender(self, sender: u64) -> Self {
-        if sender == 0 {
+    /// Makes it differ from an equal batch of another process. That of process 0 stays as it is.
+    pub fn with_process(self, process: u64) -> Self {
+        if process == 0 {
             return self;
         }
         let entry = entries(&self.entry).next().expect("a batch is an entry");
         let mut runs = entry.runs.to_vec();
         if let Some(others) = self::runs(entry.runs).next().filter(|run| run.route == OTHER_DIGESTS) {
             for digest in runs[entry.runs.len() - others.updates.len()..].as_chunks_mut().0 {
-                *digest = (u64::from_le_bytes(*digest) ^ sender).to_le_bytes();
+                *digest = (u64::from_le_bytes(*digest) ^ process).to_le_bytes();
             }
         }
-        Self::new(self.epoch, entry.writer, entry.seq, entry.digest ^ sender, &runs)
+        Self::new(self.epoch, entry.writer, entry.seq, entry.digest ^ process, &runs)
+    }
+
+    /// Its digest stays, so that a batch which an earlier release saved is known again.
+    pub fn with_sender(self, sender: Sender) -> Self {
+        if sender.origin == 0 || self.epoch & MISFIT != 0 {
+            return self;
+        }
+        let (entry, mut marked) = (entries(&self.entry).next().expect("a batch is an entry"), Vec::new());
+        for run in runs(entry.runs) {
+            put_varint(&mut marked, run.route);
+            put_bytes(&mut marked, &run::of_sender(sender, run.updates));
+        }
+        Self::new(self.epoch, entry.writer, entry.seq, entry.digest, &marked)
+    }
+
+    /// Adds what the cluster is to keep for its writer. A resend must have the same. It comes after all else.
+    pub fn with_note(self, note: &[u8]) -> Self {
+        if note.is_empty() { self } else { self.with_process(xxh3_64(note)).with_digested_note(note) }
+    }
+
+    pub(super) fn with_digested_note(self, note: &[u8]) -> Self {
+        if note.is_empty() {
+            return self;
+        }
+        let (entry, mut noted) = (entries(&self.entry).next().expect("a batch is an entry"), NOTED.to_vec());
+        put_bytes(&mut noted, note);
+        noted.extend_from_slice(entry.runs);
+        Self::new(self.epoch, entry.writer, entry.seq, entry.digest, &noted)
     }
 
     /// Its digest stays, so that a batch which an earlier release saved is known again.
@@ -168,7 +201,11 @@ pub fn entries(bytes: &[u8]) -> impl Iterator<Item = Entry<'_>> {
     std::iter::from_fn(move || {
         let start = reader.0;
         let (writer, seq, digest, runs) = (reader.bytes()?, reader.varint()?, reader.word()?, reader.bytes()?);
-        Some(Entry { writer, seq, digest, runs, whole: &start[..start.len() - reader.0.len()] })
+        let (note, runs) = match runs.strip_prefix(&NOTED).map(Reader) {
+            Some(mut rest) => (rest.bytes()?, rest.0),
+            None => (&[][..], runs),
+        };
+        Some(Entry { writer, seq, digest, note, runs, whole: &start[..start.len() - reader.0.len()] })
     })
 }
 

@@ -100,19 +100,20 @@ impl Bridge {
         let (old, new, mut updates) = (&self.old.graph, &self.new.graph, vec![]);
         for run in batch::runs(entry.runs) {
             for update in batch::updates(run.updates) {
-                let before = self.old.routes[run.route as usize].sources()[update.place];
+                let before = self.old.routes[run.route as usize].sources()[update.source.index()];
                 let source = self.heirs[before.index()].map_or_else(|| new.source(old.name(before)), Ok);
                 let source = source.map_err(|error| error.to_string())?;
-                let value = new.carry_value(source, old, before, update.value).map_err(|error| error.to_string())?;
-                updates.push(Update { source, key: update.key, value, at_ms: update.at_ms, revision: update.revision });
+                let value = update.value.map(|value| new.carry_value(source, old, before, value)).transpose();
+                updates.push(Update { source, value: value.map_err(|error| error.to_string())?, ..update });
             }
         }
         new.admit_all(&mut updates).map_err(|error| error.to_string())?;
-        let provenance =
-            batch::runs(entry.runs).next().map(|run| batch::updates(run.updates).provenance).unwrap_or_default();
+        let first = batch::updates(batch::runs(entry.runs).next().map_or(&[], |run| run.updates));
         Ok(self
             .new
             .batch_with_digest(entry.writer, entry.seq, Some(entry.digest), &updates)
-            .with_provenance(provenance))
+            .with_provenance(first.provenance)
+            .with_sender(first.sender)
+            .with_digested_note(entry.note))
     }
 }

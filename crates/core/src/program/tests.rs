@@ -11,7 +11,7 @@ fn generated(shape: Shape, scale: f64) -> Graph {
 }
 
 fn update(source: SignalId) -> Update {
-    Update { source, key: 0, value: Value::Int(source.0.into()), at_ms: None, revision: 0 }
+    Update::new(source, 0, Value::Int(source.0.into()))
 }
 
 #[test]
@@ -26,7 +26,7 @@ fn every_source_is_routed_to_its_home_and_its_readers() {
         for run in batch::runs(entry.runs) {
             let route = &program.routes[run.route as usize];
             for packed in batch::updates(run.updates) {
-                let source = route.sources()[packed.place];
+                let source = route.sources()[packed.source.index()];
                 let mut cells: Vec<_> =
                     graph.readers(source).iter().chain([&source]).map(|&id| program.cell_of(id)).collect();
                 cells.sort_unstable();

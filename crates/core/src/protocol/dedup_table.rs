@@ -59,6 +59,11 @@ impl DedupTable {
             )));
         }
         let seq = known.as_ref().map_or(0, |(_, writer)| writer.seq);
+        if entry.seq == u64::MAX
+            && let Some(note) = self.writers.note(entry.writer)
+        {
+            return Verdict::Refused(Refusal::Noted { expected: seq + 1, note });
+        }
         if entry.seq == 0 || entry.seq > seq + 1 {
             // Behind a batch that was turned away, a gap is no fault of the writer's.
             let is_gap = has_room || entry.seq == 0;
@@ -88,6 +93,9 @@ impl DedupTable {
             }
         }
         self.writers.push(entry.writer, place.flatten(), Kept { receipt, digest: entry.digest });
+        if !entry.note.is_empty() {
+            self.writers.set_note(entry.writer, entry.note);
+        }
         if !self.has_old_rules {
             self.work_us += REST_US * self.writers.thin_out(entry.writer, receipt.time_ms);
         }
@@ -112,17 +120,22 @@ impl DedupTable {
         }
     }
 
-    /// Format 1 ends before the resting writers.
+    /// Format 1 ends before the resting writers, and a table without notes before those.
     pub fn encode(&self) -> Bytes {
-        crate::types::encode(&(&self.writers.busy, &self.sinks, &self.quarantines, &self.writers.resting)).into()
+        let Writers { busy, resting, notes } = &self.writers;
+        let bytes = crate::types::encode(&(busy, &self.sinks, &self.quarantines, resting));
+        if notes.is_empty() { bytes } else { crate::types::encode_onto(notes, bytes) }.into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, String> {
         let unreadable = |error| format!("the writers' saved receipts are unreadable: {error}");
         let ((busy, sinks, quarantines), rest): ((Busy, _, _), _) =
             postcard::take_from_bytes(bytes).map_err(unreadable)?;
-        let resting = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose().map_err(unreadable)?;
-        let writers = Writers { busy, resting: resting.unwrap_or_default() };
+        let (resting, rest) =
+            if rest.is_empty() { Default::default() } else { postcard::take_from_bytes(rest).map_err(unreadable)? };
+        let notes =
+            if rest.is_empty() { Default::default() } else { postcard::from_bytes(rest).map_err(unreadable)? };
+        let writers = Writers { busy, resting, notes };
         Ok(Self { writers, sinks, quarantines, has_old_rules: false, work_us: 0 })
     }
 
@@ -195,7 +208,7 @@ mod tests {
     use super::*;
 
     fn admit(dedup_table: &mut DedupTable, seq: u64, digest: u64) -> Result<Wave, Refusal> {
-        let entry = Entry { writer: b"gateway", seq, digest, runs: &[], whole: &[] };
+        let entry = Entry { writer: b"gateway", seq, digest, note: &[], runs: &[], whole: &[] };
         match dedup_table.admit(&entry, Receipt { wave: 1000 + seq, time_ms: 0, index: 0 }, true) {
             Verdict::New => Ok(0),
             Verdict::Repeat(receipt) => Ok(receipt.wave),
@@ -220,8 +233,33 @@ mod tests {
         assert_eq!(admit(&mut dedup_table, 71, 71), Ok(0));
     }
 
+    #[test]
+    fn the_last_note_outlasts_rest_shards_and_checkpoints_but_not_its_writers_name() {
+        let send = |table: &mut DedupTable, writer: &str, seq, note: &str, time_ms| {
+            let entry =
+                Entry { writer: writer.as_bytes(), seq, digest: seq, note: note.as_bytes(), runs: &[], whole: &[] };
+            table.admit(&entry, Receipt { wave: 1, time_ms, index: 0 }, true)
+        };
+        for busy_writers in [0, 100] {
+            let mut table = DedupTable::new(busy_writers);
+            for (seq, note) in [(1, "first"), (2, "last"), (3, ""), (1, "repeat"), (5, "gap"), (u64::MAX, "question")] {
+                send(&mut table, "import", seq, note, 0);
+            }
+            send(&mut table, "cron@until-5", 1, "brief", 0);
+            let shards = table.share_out(3);
+            table.absorb(&shards).unwrap();
+            let mut table = DedupTable::decode(&table.encode()).unwrap();
+            assert_eq!(table.writers.notes.len(), 2);
+            (0..50).for_each(|number| _ = send(&mut table, &number.to_string(), 1, "", 10));
+            let Verdict::Refused(answer) = send(&mut table, "import", u64::MAX, "", 10) else {
+                panic!("it was let in")
+            };
+            assert_eq!((answer, table.writers.notes.len()), (Refusal::Noted { expected: 4, note: "last".into() }, 1));
+        }
+    }
+
     fn first_batch(dedup_table: &mut DedupTable, writer: &str, time_ms: u64) -> Verdict {
-        let entry = Entry { writer: writer.as_bytes(), seq: 1, digest: 0, runs: &[], whole: &[] };
+        let entry = Entry { writer: writer.as_bytes(), seq: 1, digest: 0, note: &[], runs: &[], whole: &[] };
         dedup_table.admit(&entry, Receipt { wave: time_ms, time_ms, index: 0 }, true)
     }
 
@@ -245,7 +283,7 @@ mod tests {
         for (writers, is_crowd) in [(100, false), (1000, true)] {
             let mut dedup_table = DedupTable::new(100);
             for (seq, name) in (1..=10).flat_map(|seq| (0..writers).map(move |number| (seq, number.to_string()))) {
-                let entry = Entry { writer: name.as_bytes(), seq, digest: seq, runs: &[], whole: &[] };
+                let entry = Entry { writer: name.as_bytes(), seq, digest: seq, note: &[], runs: &[], whole: &[] };
                 dedup_table.admit(&entry, Receipt { wave: seq, time_ms: seq, index: 0 }, true);
             }
             let needs_a_shard = dedup_table.needs_a_shard(dedup_table.encode().len(), 0);

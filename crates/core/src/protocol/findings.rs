@@ -129,7 +129,16 @@ pub struct Written {
     pub value: Value,
     pub at_ms: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub until_ms: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub revision: Option<u64>,
+}
+
+impl Written {
+    pub fn new(writer: String, seq: u64, index: u32, update: &wavefront_graph::Update) -> Self {
+        let (value, revision) = (update.written_value(), Some(update.revision).filter(|&it| it > 0));
+        Self { writer, seq, index, key: update.key, value, at_ms: update.at_ms, until_ms: update.until_ms, revision }
+    }
 }
 
 /// Its serde form is the JSON that clients get.

@@ -32,6 +32,8 @@ type NameHash = (u64, u64);
 pub struct Writers {
     pub(super) busy: Busy,
     pub(super) resting: Resting,
+    /// The last that each writer has sent, if any.
+    pub(super) notes: Table<NameHash, Bytes>,
 }
 
 pub(super) type Busy = IndexMap<Bytes, Arc<Writer>, FxBuildHasher>;
@@ -74,7 +76,7 @@ impl Writer {
 
 impl Writers {
     pub fn new(busy_max: usize) -> Self {
-        Self { busy: Busy::default(), resting: Resting { busy_max, ..Resting::default() } }
+        Self { resting: Resting { busy_max, ..Resting::default() }, ..Self::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -110,11 +112,23 @@ impl Writers {
         writer.receipts.push_back(kept);
     }
 
+    pub fn note(&self, name: &[u8]) -> Option<Bytes> {
+        self.notes.get(hash(name))
+    }
+
+    #[cold]
+    pub fn set_note(&mut self, name: &[u8], note: &[u8]) {
+        use_default_chunks();
+        self.notes.insert(hash(name), Bytes::copy_from_slice(note));
+    }
+
     /// Forgets some busy writers that have ended. A new one calls it.
     pub fn sweep_busy(&mut self, newcomer: &[u8], time_ms: u64) {
         for draw in 0..SWEEP_DRAWS {
             let place = self.draw(newcomer, draw);
-            if self.busy.get_index(place).is_some_and(|(name, _)| has_ended(name, time_ms)) {
+            if let Some((name, _)) = self.busy.get_index(place).filter(|(name, _)| has_ended(name, time_ms)) {
+                use_default_chunks();
+                self.notes.remove(hash(name));
                 self.busy.swap_remove_index(place);
             }
         }
@@ -134,7 +148,7 @@ impl Writers {
             let (name, writer) = self.busy.swap_remove_index(place).expect("it was drawn from them");
             use_default_chunks();
             self.resting.table.insert(hash(&name), (end_ms(&name), Arc::unwrap_or_clone(writer)));
-            self.resting.sweep(time_ms);
+            self.resting.sweep(time_ms, &mut self.notes);
         }
         steps
     }
@@ -143,6 +157,7 @@ impl Writers {
     pub fn absorb(&mut self, other: Self) {
         self.busy.extend(other.busy);
         use_default_chunks();
+        other.notes.iter().for_each(|(key, note)| _ = self.notes.insert(key, note));
         match self.resting.table.is_empty() {
             true => self.resting.table = other.resting.table,
             false => other.resting.table.iter().for_each(|(key, row)| _ = self.resting.table.insert(key, row)),
@@ -163,19 +178,23 @@ impl Writers {
         for (key, row) in all.resting.table.iter() {
             shares[sharding::shard_of_hash(key.0, shards)].resting.table.insert(key, row);
         }
+        for (key, note) in all.notes.iter() {
+            shares[sharding::shard_of_hash(key.0, shards)].notes.insert(key, note);
+        }
         shares
     }
 }
 
 impl Resting {
     /// Frees what the next few no longer need.
-    fn sweep(&mut self, time_ms: u64) {
+    fn sweep(&mut self, time_ms: u64, notes: &mut Table<NameHash, Bytes>) {
         let mut rows: Vec<_> = self.table.range(self.cursor..).take(STEPS + 1).collect();
         self.cursor = rows.get(STEPS).map_or((0, 0), |&(key, _)| key);
         rows.truncate(STEPS);
         for (key, (end_ms, mut writer)) in rows {
             if end_ms.is_some_and(|end_ms| end_ms < time_ms) {
                 self.table.remove(key);
+                notes.remove(key);
             } else if writer.receipts.len() > 1 && writer.last_ms() + UNUSED_DAYS * 86_400_000 < time_ms {
                 writer.receipts.drain(..writer.receipts.len() - 1);
                 self.table.insert(key, (end_ms, writer));

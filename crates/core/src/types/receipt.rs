@@ -39,6 +39,9 @@ pub enum Refusal {
          let that sink commit, give it up with drop_sink (DELETE /v1/sinks/NAME), or give the disks more room"
     )]
     SinkBehind(String),
+    /// In place of a gap, it answers the highest `seq` of a writer that has sent a note.
+    #[error("{}", Self::SequenceGap { expected: *expected })]
+    Noted { expected: u64, note: bytes::Bytes },
 }
 
 impl Refusal {

@@ -73,6 +73,26 @@ impl Engine {
         self.provenance = provenance;
     }
 
+    /// Says who sends the updates that are written from now on.
+    #[inline]
+    pub fn set_sender(&mut self, _: crate::Sender) {}
+
+    /// Adds a dated update to the open wave.
+    pub fn write_fact(&mut self, slot: Slot, fact: crate::Fact) {
+        if let Some(value) = fact.value.filter(|_| !fact.is_replaced) {
+            self.write(slot, fact.key, value, Some(fact.at_ms), fact.revision);
+        }
+    }
+
+    /// Adds any update to the open wave, whatever its `source` says.
+    #[inline]
+    pub fn write_update(&mut self, slot: Slot, update: crate::Update) {
+        match update {
+            crate::Update { key, value: Some(value), at_ms: None, .. } => self.write(slot, key, value, None, 0),
+            dated => dated.into_fact().into_iter().for_each(|fact| self.write_fact(slot, fact)),
+        }
+    }
+
     /// Adds an update to the open wave. The slot is a source's, and the value has passed [`Graph::admit`].
     ///
     /// [`Graph::admit`]: crate::Graph::admit

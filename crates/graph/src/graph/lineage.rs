@@ -13,6 +13,7 @@ pub enum RuleSet {
     Two,
     #[default]
     Three,
+    Four,
 }
 
 impl RuleSet {

@@ -161,10 +161,14 @@ impl Graph {
     pub fn admit_all(&self, updates: &mut [Update]) -> Result<(), GraphError> {
         let mut custom = Vec::new();
         for (place, update) in updates.iter_mut().enumerate() {
-            let (source, value) = (update.source, std::mem::replace(&mut update.value, Value::Int(0)));
+            let source = update.source;
+            let Some(value) = update.value.take() else {
+                self.admit_withdrawal(source)?;
+                continue;
+            };
             match self.is_source(source) && !self.takes_int(source) && self.value_type(source).is_custom() {
                 true => custom.push((place, self.value_type(source), value)),
-                false => update.value = self.admit(source, value)?,
+                false => update.value = Some(self.admit(source, value)?),
             }
         }
         if custom.is_empty() {
@@ -176,8 +180,20 @@ impl Graph {
         let admitted = admitted.map_err(|error| GraphError::new(format!("a value cannot be read: {error}")))?;
         let refusal =
             |(place, problem): (usize, _)| GraphError::about("source", self.name(updates[place].source), problem);
-        admitted.map_err(refusal)?.into_iter().for_each(|(place, value)| updates[place].value = value);
+        admitted.map_err(refusal)?.into_iter().for_each(|(place, value)| updates[place].value = Some(value));
         Ok(())
+    }
+
+    fn admit_withdrawal(&self, source: crate::SignalId) -> Result<(), GraphError> {
+        if !self.is_source(source) {
+            return self.admit(source, Value::Int(0)).map(drop);
+        }
+        let problem = "its updates are events, which cannot be withdrawn: send the opposite amount";
+        if self.merge(source) == Merge::Sum {
+            Err(GraphError::about("source", self.name(source), problem))
+        } else {
+            Ok(())
+        }
     }
 }
 

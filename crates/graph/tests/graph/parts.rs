@@ -45,7 +45,13 @@ fn random_updates(random: &mut Random, graph: &Graph, time_ms: u64) -> Vec<Updat
     let update = |_| Update {
         source: SignalId(random.random_range(0..graph.source_count() as u32)),
         key: *[0, 0, 0, 1, 7, 8, 11].choose(random).unwrap(),
-        value: Value::Int(if random.random_ratio(1, 200) { random.random() } else { random.random_range(-9..10) }),
+        value: Some(Value::Int(if random.random_ratio(1, 200) {
+            random.random()
+        } else {
+            random.random_range(-9..10)
+        })),
+        until_ms: None,
+        is_replaced: false,
         at_ms: random.random_ratio(1, 3).then(|| (time_ms / 40 + random.random_range(0..8) - 6) * 40),
         revision: random.random_range(0..2),
     };
@@ -87,7 +93,7 @@ fn run(engine: &mut Engine, (wave, time_ms): (u64, u64), updates: &[Update], mut
     engine.begin(wave, time_ms);
     for update in updates {
         if let Some(slot) = engine.slot(update.source) {
-            engine.write(slot, update.key, update.value.clone(), update.at_ms, update.revision);
+            engine.write_update(slot, update.clone());
         }
     }
     for (id, value) in &news.values {
@@ -190,7 +196,7 @@ fn a_source_of_which_only_updates_are_read_leaves_no_state() {
     let signals = [json!({"name": "a", "merge": "sum_by_key"}), reactor("total", "total", &["a"], json!({}))];
     let mut part =
         Engine::new(Arc::new(graph(&Kinds::standard(), &signals).unwrap()), &[SignalId(1)], &mut |_| None).unwrap();
-    let update = Update { source: SignalId(0), key: 99, value: Value::Int(4), at_ms: None, revision: 0 };
+    let update = Update::new(SignalId(0), 99, Value::Int(4));
     assert_eq!(run(&mut part, (1, 1), &[update], News::default()).values, [(SignalId(1), Value::Int(4))]);
     assert_eq!((part.value(SignalId(0)), part.save().len()), (None, 1));
 }

@@ -58,7 +58,7 @@ impl Rig {
 
     pub fn reading(&mut self, name: &str, key: u64, value: impl Into<Json>, at_ms: Option<u64>) -> &mut Self {
         let value = self.engine.graph().admit(self.id(name), Value::from_json(&value.into())).unwrap();
-        self.updates.push(Update { source: self.id(name), key, value, at_ms, revision: 0 });
+        self.updates.push(Update { at_ms, ..Update::new(self.id(name), key, value) });
         self
     }
 
@@ -84,8 +84,8 @@ impl Rig {
         (self.wave, self.time_ms) = (self.wave + 1, time.time_ms);
         self.engine.begin(self.wave, time);
         self.engine.set_provenance(self.provenance);
-        for Update { source, key, value, at_ms, revision } in self.updates.drain(..) {
-            self.engine.write(self.engine.slot(source).unwrap(), key, value, at_ms, revision);
+        for update @ Update { source, .. } in self.updates.drain(..) {
+            self.engine.write_update(self.engine.slot(source).unwrap(), update);
         }
         self.engine.run(&mut |id, _| changed.push(graph.name(id).into()));
         self

@@ -196,12 +196,13 @@ fn pack_refusal(refusal: &Refusal) -> proto::Refusal {
         }
         Refusal::AlreadySaved => (RefusalCode::AlreadySaved, 0),
         Refusal::SequenceReused => (RefusalCode::SequenceReused, 0),
-        Refusal::SequenceGap { expected } => (RefusalCode::SequenceGap, expected),
+        Refusal::SequenceGap { expected } | Refusal::Noted { expected, .. } => (RefusalCode::SequenceGap, expected),
         Refusal::HistoryGone { .. } => (RefusalCode::HistoryGone, 0),
         Refusal::Invalid(_) => (RefusalCode::Invalid, 0),
         Refusal::Unavailable(_) | Refusal::Outdated { .. } => (RefusalCode::Unavailable, 0),
     };
-    proto::Refusal { code: code.into(), message: abridged(refusal.to_string()), expected }
+    let note = if let Refusal::Noted { note, .. } = refusal { note.to_vec() } else { Vec::new() };
+    proto::Refusal { code: code.into(), message: abridged(refusal.to_string()), expected, note }
 }
 
 pub fn status(refusal: Refusal) -> Status {

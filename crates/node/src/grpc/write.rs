@@ -158,6 +158,7 @@ impl WriteStream {
         let unnamed = || Refusal::Invalid(format!("writer {writer} has no name on this stream: set `writer_name`"));
         let writer = self.writers.get(&writer).ok_or_else(unnamed)?;
         Handle::check_batch(writer, seq, packed.sources.len())?;
+        packed.check_note().map_err(Refusal::Invalid)?;
         let (graph, is_current) = (program.graph(), packed.graph == program.graph_id());
         if !is_current && !packed.sources.is_empty() || packed.check_dating().is_err() {
             let name = |update: Update| match is_current {
@@ -189,7 +190,7 @@ impl WriteStream {
 
 #[inline]
 fn marked(batch: wavefront_core::Batch, sent: &proto::Updates) -> wavefront_core::Batch {
-    batch.with_provenance(sent.provenance()).with_sender(sent.sender)
+    batch.with_provenance(sent.provenance()).with_sender(sent.sent_by()).with_process(sent.sender).with_note(&sent.note)
 }
 
 fn check_sources(caller: &Caller, program: &Program, sources: &[u32]) -> Result<(), Unfit> {
@@ -219,7 +220,12 @@ fn forbidden(caller: &Caller) -> Unfit {
 
 fn other_graph(program: &Program) -> Unfit {
     let message = "the sources' numbers are of another graph: send their aliases, or resolve the names again".into();
-    Unfit(Box::new(proto::Refusal { code: RefusalCode::OtherGraph.into(), message, expected: program.graph_id() }))
+    Unfit(Box::new(proto::Refusal {
+        code: RefusalCode::OtherGraph.into(),
+        message,
+        expected: program.graph_id(),
+        note: Vec::new(),
+    }))
 }
 
 impl Stream for WriteStream {

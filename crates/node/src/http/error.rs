@@ -69,7 +69,7 @@ pub fn status_and_code(refusal: &Refusal) -> (StatusCode, &'static str) {
         }
         Refusal::AlreadySaved => (StatusCode::CONFLICT, "already_saved"),
         Refusal::SequenceReused => (StatusCode::CONFLICT, "sequence_reused"),
-        Refusal::SequenceGap { .. } => (StatusCode::CONFLICT, "sequence_gap"),
+        Refusal::SequenceGap { .. } | Refusal::Noted { .. } => (StatusCode::CONFLICT, "sequence_gap"),
         Refusal::Outdated { .. } => (StatusCode::CONFLICT, "outdated"),
         Refusal::HistoryGone { .. } => (StatusCode::GONE, "history_gone"),
         Refusal::Invalid(_) => (StatusCode::BAD_REQUEST, "invalid"),
@@ -82,7 +82,7 @@ impl From<Refusal> for ApiError {
         let (status, code) = status_and_code(&refusal);
         let mut error = Self::new(status, code, refusal.to_string());
         match refusal {
-            Refusal::SequenceGap { expected } => error.body.expected = Some(expected),
+            Refusal::SequenceGap { expected } | Refusal::Noted { expected, .. } => error.body.expected = Some(expected),
             Refusal::HistoryGone { oldest } => error.body.oldest = Some(oldest),
             Refusal::Outdated { as_of } => error.body.as_of = Some(as_of),
             _ => {}

@@ -43,6 +43,7 @@ struct UpdateJson<'a> {
     value: &'a RawValue,
     /// Any number, so that one in another unit is refused as such.
     at_ms: Option<Number>,
+    until_ms: Option<u64>,
     #[serde(default)]
     revision: u64,
 }
@@ -72,18 +73,25 @@ fn encode(program: &Program, caller: &Grant, body: &[u8]) -> Result<Packed, ApiE
 
 fn parse(update: &UpdateJson) -> Result<Update, String> {
     let value = match update.value.get().parse() {
-        Ok(int) => Value::Int(int),
+        Ok(int) => Some(Value::Int(int)),
+        // Without a time it is a value, which a custom type may take.
+        Err(_) if update.value.get() == "null" && update.at_ms.is_some() => None,
         // Parsed, it would take forty times its size.
         Err(_) if update.value.get().bytes().filter(|byte| !byte.is_ascii_whitespace()).count() > VALUE_TEXT_MAX => {
             return Err(format!("source {:?}: the value is over the limit of {VALUE_BYTES_MAX} bytes", update.source));
         }
         Err(_) => serde_json::from_str(update.value.get())
-            .map(|json| Value::from_json(&json))
+            .map(|json| Some(Value::from_json(&json)))
             .map_err(|error| format!("the value for {:?} cannot be used: {error}", update.source))?,
     };
     let at_ms = update.at_ms.as_ref().map(parse_at_ms).transpose();
     let at_ms = at_ms.map_err(|cause| format!("the reading for {:?}: {cause}", update.source))?;
-    Ok(Update { source: SignalId(0), key: update.key, value, at_ms, revision: update.revision })
+    Ok(Update {
+        at_ms,
+        until_ms: update.until_ms,
+        revision: update.revision,
+        ..Update::new(SignalId(0), update.key, value)
+    })
 }
 
 fn parse_at_ms(number: &Number) -> Result<u64, String> {

@@ -213,20 +213,9 @@ impl Auditor<'_> {
     fn written(&self, batches: &[Place]) -> Vec<(SignalId, Written)> {
         let mut written = vec![];
         for place @ &Place { index, writer, seq, .. } in batches {
-            for Update { source, key, value, at_ms, revision } in self.updates(place).into_iter().flatten() {
+            for update in self.updates(place).into_iter().flatten() {
                 let writer = format!("c{}", self.ledger.writers[writer].client);
-                written.push((
-                    source,
-                    Written {
-                        writer,
-                        seq: seq as u64,
-                        index,
-                        key,
-                        value,
-                        at_ms,
-                        revision: Some(revision).filter(|&it| it > 0),
-                    },
-                ));
+                written.push((update.source, Written::new(writer, seq as u64, index, &update)));
             }
         }
         written

@@ -167,7 +167,7 @@ mod tests {
         let graph = Arc::new(Graph::new(&GraphSpec::from_json(SPEC).unwrap(), &Kinds::standard()).unwrap());
         let (mut oracle, source) = (Oracle::new(graph.clone()), graph.find("b").unwrap());
         let time = WaveTime::from(9000);
-        let update = Update { source, key: 0, value: Value::Int(1), at_ms: Some(1000), revision: 0 };
+        let update = Update { at_ms: Some(1000), ..Update::new(source, 0, Value::Int(1)) };
         let changed = oracle.step(1, time, [&update]).to_vec();
         let account = |(place, &name): (usize, &&str)| {
             let id = graph.find(name).unwrap();

@@ -90,7 +90,7 @@ impl Clients<'_> {
             if self.is_storm_over(desk) {
                 return;
             }
-            let update = Update { source: SPARE, key: 0, value: Value::Int(seq as i64), at_ms: None, revision: 0 };
+            let update = Update::new(SPARE, 0, Value::Int(seq as i64));
             desk.ledger.on_batch(desk.stage.now, writer, [update].into());
             self.operator.made = seq;
         }

@@ -44,6 +44,8 @@ fn table(SetAsideReport { wave, signals }: &SetAsideReport) -> Result<String> {
                 Cause::TooFarAhead => "further ahead than the source takes",
                 Cause::Forgotten => "older than what is remembered",
                 Cause::Corrected => "a correction has replaced it",
+                Cause::Conflict => "it may be a repeat as well as news",
+                Cause::Overlap => "another interval counts in its place",
             };
             writeln!(out, "  {value} at {time} (key {key}, wave {wave}): {cause}")?;
         }

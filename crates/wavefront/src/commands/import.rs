@@ -115,7 +115,8 @@ fn progress(rows: usize) -> Result<impl FnMut(usize)> {
 fn print_updates(sheet: &Sheet) -> io::Result<()> {
     let mut out = io::BufWriter::new(io::stdout().lock());
     for update in &sheet.updates {
-        let (source, key, value) = (serde_json::to_string(sheet.source_of(update))?, update.key, &update.value);
+        let (source, key, value) =
+            (serde_json::to_string(sheet.source_of(update))?, update.key, update.written_value());
         let at_ms = update.at_ms.map_or(String::new(), |at_ms| format!(r#","at_ms":{at_ms}"#));
         let revision = if update.revision > 0 { format!(r#","revision":{}"#, update.revision) } else { String::new() };
         writeln!(out, r#"{{"source":{source},"key":{key},"value":{value}{at_ms}{revision}}}"#)?;

@@ -18,7 +18,7 @@ const REPEATABLE_FOR: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Sources, each followed by its value as JSON; all land in one wave
+    /// Sources, each followed by its value as JSON; all land in one wave. With --at, null withdraws a reading
     #[arg(required = true, value_names = ["SOURCE", "VALUE"], num_args = 2.., allow_negative_numbers = true)]
     updates: Vec<String>,
     /// The key of the updates, for sources that sum by key
@@ -27,6 +27,9 @@ pub struct Args {
     /// When the reading was taken, such as 2027-01-05T14:30:00+01:00
     #[arg(long, value_name = "TIME")]
     at: Option<Timestamp>,
+    /// The end of the reading's interval
+    #[arg(long, value_name = "TIME", requires = "at")]
+    until: Option<Timestamp>,
     /// Of readings with one source, key and time, the highest revision stands, and among equals the latest
     #[arg(long, default_value_t = 0, requires = "at")]
     revision: u64,
@@ -53,11 +56,13 @@ pub fn shielded(word: OsString) -> OsString {
     word.to_str().filter(is_mistaken).map(|text| format!(" {text}").into()).unwrap_or(word)
 }
 
-pub fn run(Args { updates, key, at, revision, writer, seq, timeout_s, json, target }: Args) -> Result<ExitCode> {
+pub fn run(Args { updates, key, at, until, revision, writer, seq, timeout_s, json, target }: Args) -> Result<ExitCode> {
     let (pairs, rest) = updates.as_chunks::<2>();
     ensure!(rest.is_empty(), "{:?} has no value: follow each source with one", rest[0]);
-    let at_ms = at.map(|at| u64::try_from(at.as_millisecond())).transpose().context("--at is before 2000")?;
-    let batch = Batch::of_names(pairs.iter().map(|pair| named(pair, key, at_ms, revision)).collect::<Result<_>>()?);
+    let ms = |time: Option<Timestamp>| time.map(|time| u64::try_from(time.as_millisecond())).transpose();
+    let (at_ms, until_ms) = (ms(at).context("--at is before 2000")?, ms(until).context("--until is before 2000")?);
+    let blank = Update { at_ms, until_ms, revision, ..Update::new(SignalId(0), key, None) };
+    let batch = Batch::of_names(pairs.iter().map(|pair| named(pair, blank.clone())).collect::<Result<_>>()?);
     let (timeout, started) = (Duration::from_secs(timeout_s.into()), Instant::now());
     target.with_client_of(Options { call_timeout: timeout, ..Options::default() }, async |client: Client| {
         let mut writer = match writer.zip(seq) {
@@ -89,9 +94,10 @@ pub fn run(Args { updates, key, at, revision, writer, seq, timeout_s, json, targ
 }
 
 /// The name is not looked up, since a repeat is owed its receipt even if the source is gone.
-fn named([name, text]: &[String; 2], key: u64, at_ms: Option<u64>, revision: u64) -> Result<(&str, Update)> {
+fn named([name, text]: &[String; 2], blank: Update) -> Result<(&str, Update)> {
     ensure!(!name.contains('*'), "{name:?} is a pattern: name one source");
-    let json = serde_json::from_str(text).ok();
+    let json = serde_json::from_str::<serde_json::Value>(text).ok();
     let json = json.with_context(|| format!("{text:?} is not a value: write one like 812, 0.5, true, or JSON"))?;
-    Ok((name, Update { source: SignalId(0), key, value: Value::from_json(&json), at_ms, revision }))
+    let withdraws = json.is_null() && blank.at_ms.is_some();
+    Ok((name, Update { value: (!withdraws).then(|| Value::from_json(&json)), ..blank }))
 }

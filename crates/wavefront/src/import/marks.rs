@@ -44,7 +44,7 @@ pub async fn count_past(client: &Client, writer: &str, count: u64) -> Result<Rec
 
 /// Writes an empty batch. False if another sender has taken its number.
 pub async fn claim(client: &Client, writer: &str, seq: u64, sender: u64) -> Result<bool, Error> {
-    match client.named_writer(writer, seq).write(Batch::new().with_sender(sender)).await {
+    match client.named_writer(writer, seq).write(Batch::new().with_process(sender)).await {
         Ok(_) => Ok(true),
         Err(Error::AlreadySaved) => Ok(false),
         Err(Error::Rejected(cause)) if cause == Refusal::SequenceReused.to_string() => Ok(false),
@@ -89,7 +89,8 @@ pub fn hash(parts: &impl serde::Serialize) -> String {
 }
 
 /// Of what the row means, however it is spelled.
-pub fn row_hash(sheet: &Sheet, update @ Update { key, value, at_ms, .. }: &Update) -> u64 {
+pub fn row_hash(sheet: &Sheet, update @ Update { key, at_ms, .. }: &Update) -> u64 {
+    let value = update.written_value();
     xxh3_64(format!("{}\0{key}\0{value}\0{at_ms:?}", sheet.source_of(update)).as_bytes())
 }
 

@@ -36,7 +36,7 @@ pub async fn tell(import: &Import<'_>, rows: &[Update], insists: bool) -> Result
     }
     let (mut writer, provenance) = (client.writer(), Provenance { is_replaced: true, insists, ..import.provenance() });
     // A value of a program's own type may be large, and only the cluster knows whether it is valid.
-    let is_own = |update: &Update| matches!(update.value, Value::Json(_));
+    let is_own = |update: &Update| matches!(update.value, Some(Value::Json(_)));
     for rows in rows.chunk_by(|one, next| !is_own(one) && !is_own(next)).flat_map(|rows| rows.chunks(BATCH_ROWS)) {
         match writer.write(Batch::of_updates(graph, rows.iter().cloned()).with_provenance(provenance)).await {
             Err(Error::Rejected(_) | Error::Invalid(_)) if is_own(&rows[0]) => writer = client.writer(),

@@ -62,7 +62,7 @@ impl<'a> Rows<'a> {
         }
         let update = |entry: &Entry| {
             let ((source, key), value) = (entry.meter(), entry.value.clone().expect("gaps are left out"));
-            Update { source, key, value, at_ms: entry.at_ms(), revision: entry.revision }
+            Update { at_ms: entry.at_ms(), revision: entry.revision, ..Update::new(source, key, value) }
         };
         sheet.replaced = replaced.into_iter().map(|place| update(&entries[place])).collect();
         for places in histories {

@@ -31,7 +31,8 @@ fn understood(file: &str, flags: &str) -> Result<Vec<String>> {
     let signals: Vec<_> = (0..).zip(sources).map(describe).collect();
     let Flags { options } = Flags::try_parse_from(["import"].into_iter().chain(flags.split_whitespace()))?;
     let sheet = read(file, false, &options, &signals)?.arrange(|_| 0);
-    let line = |update @ Update { key, value, at_ms, .. }: &Update| {
+    let line = |update @ Update { key, at_ms, .. }: &Update| {
+        let value = update.written_value();
         let time = at_ms.map(|at_ms| Timestamp::from_millisecond(at_ms as i64).unwrap().strftime(" %F %R").to_string());
         format!("{} {key} {value}{}", sheet.source_of(update), time.unwrap_or_default())
     };

@@ -63,7 +63,7 @@ impl Known {
     }
 
     fn take(&mut self, graph: &Graph, source: SignalId, update: &Update) -> Option<Change<Value>> {
-        let (at_ms, value) = (update.at_ms?, update.value.clone());
+        let (at_ms, value) = (update.at_ms?, update.value.clone()?);
         let change = Change::from(Reading { value: value.clone(), key: update.key, at_ms: Some(at_ms) });
         if graph.merge(source) == Merge::Sum {
             return Some(change);

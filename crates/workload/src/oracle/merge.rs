@@ -91,19 +91,19 @@ impl Merger {
             return change.into_iter().for_each(|change| self.take(change, news));
         }
         *news.count += 1;
-        *news.sum += i128::from(number(&update.value));
+        *news.sum += i128::from(number(&update.written_value()));
         if self.merge == Merge::Last && update.key != 0 {
             self.rare.get_or_insert_default().keyed_rank = Some(2 * time.time_ms + 1);
         }
         if let Some(rare) = &mut self.rare {
             let key = if self.merge == Merge::Last { 0 } else { update.key };
-            rare.undated.insert(key, (2 * time.time_ms + 1, update.value.clone()));
+            rare.undated.insert(key, (2 * time.time_ms + 1, update.written_value()));
             rare.followed.entry(update.key).and_modify(|rank| *rank = 2 * time.time_ms + 1);
         }
         // An undated update ranks just above a reading of its wave's time.
-        self.apply(update.key, &update.value, 2 * time.time_ms + 1);
+        self.apply(update.key, &update.written_value(), 2 * time.time_ms + 1);
         if self.is_watched {
-            news.changes.push(Reading { value: update.value.clone(), key: update.key, at_ms: None }.into());
+            news.changes.push(Reading { value: update.written_value(), key: update.key, at_ms: None }.into());
         }
     }
 

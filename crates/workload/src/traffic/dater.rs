@@ -29,7 +29,7 @@ impl Dater {
             }
             update.revision = random.random_range(0..6_u64).saturating_sub(3);
         }
-        if let (Value::Int(value), true) = (&mut update.value, graph.name(update.source).contains("/dial/")) {
+        if let (Some(Value::Int(value)), true) = (&mut update.value, graph.name(update.source).contains("/dial/")) {
             *value = dial(update.at_ms.unwrap_or(now_ms), random);
         }
         self.sent.extend(update.at_ms.map(|_| update.clone()));

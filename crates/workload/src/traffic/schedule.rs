@@ -60,7 +60,7 @@ impl Draw {
 
     #[inline]
     fn typed(self, takes: Takes) -> Update {
-        Update { source: self.source, key: self.key, value: takes.value(self.value), at_ms: None, revision: 0 }
+        Update::new(self.source, self.key, takes.value(self.value))
     }
 }
 

@@ -5,7 +5,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Of updates that their sources have admitted, each with the hash of its source's name.
 pub fn of<'a>(updates: impl ExactSizeIterator<Item = (u64, &'a Update)>) -> u64 {
-    fold(updates.map(|(name_hash, update)| (name_hash, update, word(&update.value))))
+    fold(updates.map(|(name_hash, update)| (name_hash, update, update.value.as_ref().map_or(0, word))))
 }
 
 /// That of a batch which does not fit the graph, as it was sent, and others that it may have had under an earlier graph.
@@ -15,10 +15,12 @@ pub fn of_misfit(graph: &Graph, updates: &[(&str, Update)]) -> (u64, Vec<u64>) {
     let name_hashes: Vec<_> = updates.iter().map(|(name, _)| xxh3_64(name.as_bytes())).collect();
     let digest = |word_at: &dyn Fn(usize) -> Option<u64>| {
         let updates = updates.iter().enumerate();
-        fold(updates.map(|(at, (_, it))| (name_hashes[at], it, word_at(at).unwrap_or_else(|| word(&it.value)))))
+        fold(updates.map(|(at, (_, it))| {
+            (name_hashes[at], it, word_at(at).unwrap_or_else(|| it.value.as_ref().map_or(0, word)))
+        }))
     };
     let typed = |(name, update): &(&str, Update)| {
-        Some((graph.value_type(graph.source(name).ok()?).name(), update.value.clone()))
+        Some((graph.value_type(graph.source(name).ok()?).name(), update.value.clone()?))
     };
     let fitting = graph.kinds().forms_of(updates.iter().map(typed));
     let fitting: Vec<_> = fitting.iter().map(|form| form.as_ref().map(word)).collect();
@@ -26,7 +28,7 @@ pub fn of_misfit(graph: &Graph, updates: &[(&str, Update)]) -> (u64, Vec<u64>) {
         let unfit = updates
             .iter()
             .zip(&fitting)
-            .map(|((_, it), fitting)| fitting.is_none().then(|| (type_name, it.value.clone())));
+            .map(|((_, it), fitting)| Some((type_name, it.value.clone().filter(|_| fitting.is_none())?)));
         graph
             .kinds()
             .forms_of(unfit)
@@ -39,8 +41,9 @@ pub fn of_misfit(graph: &Graph, updates: &[(&str, Update)]) -> (u64, Vec<u64>) {
     let changing = graph.kinds().type_names().filter(|name| !matches!(*name, "int" | "bool"));
     let forms: Vec<_> = changing.map(of_type).collect();
     // JSON cannot have been saved as it was sent, so one that the type in question does not take had another.
-    let of_any_type =
-        |at: usize| forms.iter().filter(|_| matches!(updates[at].1.value, Value::Json(_))).find_map(|form| form[at]);
+    let of_any_type = |at: usize| {
+        forms.iter().filter(|_| matches!(updates[at].1.value, Some(Value::Json(_)))).find_map(|form| form[at])
+    };
     let others = forms.iter().chain([&fitting]).map(|form| digest(&|at| form[at].or_else(|| of_any_type(at))));
     (digest(&|_| None), others.collect())
 }
@@ -67,6 +70,8 @@ fn fold<'a>(updates: impl ExactSizeIterator<Item = (u64, &'a Update, u64)>) -> u
     updates.fold(count, |digest, (name_hash, update, value)| {
         let own = mix(mix(name_hash, update.key), value);
         let own = if update.revision > 0 { mix(own, update.revision) } else { own };
+        let rest = super::run::rest(update);
+        let own = if rest > 0 { mix(!own, rest) } else { own };
         mix(digest, update.at_ms.map_or(own, |at_ms| mix(own, !at_ms)))
     })
 }
@@ -116,22 +121,21 @@ mod tests {
             let kinds = Kinds::standard().value_type::<Price>().value_type::<Place>();
             Genesis::new(Graph::new(&spec, &kinds).unwrap(), 1).unwrap().program
         };
-        let update =
-            |json| Update { source: SignalId(0), key: 0, value: Value::from_json(json), at_ms: None, revision: 0 };
+        let update = |json| Update::new(SignalId(0), 0, Value::from_json(json));
         let named: Vec<_> = sent.iter().map(|(name, json)| (*name, update(json))).collect();
         let saved = program(u32::MAX).batch_by_name("w", 1, &named).unwrap();
         let saved = entries(&saved.entry).next().unwrap().digest;
         let repeats = |batch: Batch| entries(&batch.entry).next().unwrap().repeats(saved);
 
-        let of_sender = program(u32::MAX).batch_by_name("w", 1, &named).unwrap().with_sender(7);
+        let of_sender = program(u32::MAX).batch_by_name("w", 1, &named).unwrap().with_process(7);
         let of_sender = entries(&of_sender.entry).next().unwrap().digest;
         for sender in [0, 7, 8] {
-            let again = program(0).misfit("w", 1, &named).with_sender(sender);
+            let again = program(0).misfit("w", 1, &named).with_process(sender);
             assert_eq!(entries(&again.entry).next().unwrap().repeats(of_sender), sender == 7);
         }
 
         let mut other = named.clone();
-        other[3].1.value = Value::from_json(&json!({"per_wh": 3, "band": 1}));
+        other[3].1.value = Some(Value::from_json(&json!({"per_wh": 3, "band": 1})));
         for (kept, later) in (0..31).map(|kept| (kept, program(kept))) {
             assert!(repeats(later.misfit("w", 1, &named)), "{kept:05b}");
             assert!(!repeats(later.misfit("w", 1, &other)), "{kept:05b}");

@@ -2,15 +2,16 @@
 //! half the size of varints and takes no branch to read.
 //!
 //! ```text
-//! run     = [10 word(file) varint(flags)] updates
-//! updates = 0 update* | 9 (update varint(revision))* | width column*4 word*
+//! run     = [10 word(file) varint(flags) | 12 sender] updates
+//! updates = 0 update* | 9 (update varint(revision))* | 11 (update varint(revision) varint(rest))* | width column*4 word*
 //! update  = value(label: place in the route << 1 | has at_ms) varint(key) [varint(at_ms)]
+//! rest    = (until_ms or else 0) << 2 | is replaced << 1 | is withdrawn
 //! column  = bits varint(base)        of the place, the key, the value, and at_ms + 1 or else 0
 //! word    = `width` bytes with each column's distance from its base, the first in the lowest bits
 //! ```
 
 use crate::program::codec::{Reader, put_value, put_varint, unzigzag, zigzag};
-use wavefront_graph::{Provenance, Update, Value};
+use wavefront_graph::{Provenance, Sender, SignalId, Update, Value};
 
 /// Fewer updates do not pay for the columns' headers.
 const WORDS_MIN: usize = 6;
@@ -18,14 +19,10 @@ const WORDS_MIN: usize = 6;
 const REVISED: u8 = 9;
 /// Before the width, if the updates are a file's.
 const OF_FILE: u8 = 10;
-
-pub struct PackedUpdate {
-    pub place: usize,
-    pub key: u64,
-    pub value: Value,
-    pub at_ms: Option<u64>,
-    pub revision: u64,
-}
+/// In place of a width: as [`REVISED`], and each with all else that an update can have.
+const IN_FULL: u8 = 11;
+/// Before the width, if the updates may be repeats.
+const OF_SENDER: u8 = 12;
 
 #[derive(Clone, Copy, Default)]
 struct Column {
@@ -40,18 +37,42 @@ pub fn put<'a>(out: &mut Vec<u8>, updates: impl ExactSizeIterator<Item = (u32, &
     if let Some(columns) = (updates.len() >= WORDS_MIN).then(|| columns(rows.clone())).flatten() {
         return put_words(out, columns, rows.flatten());
     }
-    let is_revised = updates.clone().any(|(_, update)| update.revision > 0);
-    out.push(if is_revised { REVISED } else { 0 });
+    let form = updates.clone().map(|(_, update)| form_for(update)).max().unwrap_or(0);
+    out.push(form);
     for (place, update) in updates {
-        put_value(out, u64::from(place) << 1 | u64::from(update.at_ms.is_some()), &update.value);
+        let value = update.value.as_ref().unwrap_or(&Value::Int(0));
+        put_value(out, u64::from(place) << 1 | u64::from(update.at_ms.is_some()), value);
         put_varint(out, update.key);
         if let Some(at_ms) = update.at_ms {
             put_varint(out, at_ms);
         }
-        if is_revised {
+        if form >= REVISED {
             put_varint(out, update.revision);
         }
+        if form == IN_FULL {
+            put_varint(out, rest(update));
+        }
     }
+}
+
+#[inline]
+pub fn rest(update: &Update) -> u64 {
+    update.until_ms.unwrap_or(0) << 2 | u64::from(update.is_replaced) << 1 | u64::from(update.value.is_none())
+}
+
+/// The least form that holds it.
+#[inline]
+fn form_for(update: &Update) -> u8 {
+    match update {
+        Update { value: Some(_), until_ms: None, is_replaced: false, revision: 0, .. } => 0,
+        Update { value: Some(_), until_ms: None, is_replaced: false, .. } => REVISED,
+        _ => IN_FULL,
+    }
+}
+
+/// Gives a sender to what [`put`] wrote.
+pub fn of_sender(sender: Sender, updates: &[u8]) -> Vec<u8> {
+    [&[OF_SENDER], &crate::types::encode(&sender)[..], updates].concat()
 }
 
 /// Gives a provenance to what [`put`] wrote.
@@ -62,7 +83,7 @@ pub fn of_file(Provenance { file, insists, is_replaced, yields, is_latest }: Pro
 
 #[inline]
 fn row((place, update): (u32, &Update)) -> Option<[i64; 4]> {
-    let (&Value::Int(value), 0) = (&update.value, update.revision) else { return None };
+    let (&Some(Value::Int(value)), 0) = (&update.value, form_for(update)) else { return None };
     let at = update.at_ms.map_or(Some(0), |at_ms| at_ms.checked_add(1))?;
     Some([place.into(), update.key as i64, value, at as i64])
 }
@@ -102,10 +123,11 @@ fn put_words(out: &mut Vec<u8>, columns: [Column; 4], rows: impl Iterator<Item =
 #[derive(Clone)]
 pub struct Updates<'a> {
     pub provenance: Provenance,
+    pub sender: Sender,
     reader: Reader<'a>,
     /// 0 for updates that are written one by one.
     width: usize,
-    is_revised: bool,
+    form: u8,
     columns: [Column; 4],
 }
 
@@ -123,17 +145,21 @@ pub fn updates(bytes: &[u8]) -> Updates<'_> {
             }
             None => Provenance::default(),
         };
-        let form = reader.varint().filter(|&form| form <= REVISED.into())? as u8;
-        let (width, is_revised) = if form == REVISED { (0, true) } else { (form.into(), false) };
+        let mut sender = Sender::default();
+        if let Some(rest) = reader.0.strip_prefix(&[OF_SENDER]) {
+            (sender, reader.0) = postcard::take_from_bytes(rest).ok()?;
+        }
+        let form = reader.varint().filter(|&form| form <= REVISED.into() || form == u64::from(IN_FULL))? as u8;
+        let width = if form < REVISED { form.into() } else { 0 };
         for column in columns.iter_mut().filter(|_| width > 0) {
             let bits = reader.varint().filter(|&bits| bits < u64::from(u64::BITS - shift))? as u32;
             *column = Column { base: unzigzag(reader.varint()?), shift, bits };
             shift += bits;
         }
-        Some(Updates { provenance, reader, width, is_revised, columns })
+        Some(Updates { provenance, sender, reader, width, form, columns })
     };
-    let (provenance, columns) = Default::default();
-    read_header().unwrap_or(Updates { provenance, reader: Reader(&[]), width: 0, is_revised: false, columns })
+    let (provenance, sender, columns) = Default::default();
+    read_header().unwrap_or(Updates { provenance, sender, reader: Reader(&[]), width: 0, form: 0, columns })
 }
 
 impl Updates<'_> {
@@ -153,20 +179,31 @@ impl Updates<'_> {
     }
 }
 
+/// In place of its source, each has that source's place in the route.
 impl Iterator for Updates<'_> {
-    type Item = PackedUpdate;
+    type Item = Update;
 
     #[inline(always)]
-    fn next(&mut self) -> Option<PackedUpdate> {
+    fn next(&mut self) -> Option<Update> {
         if self.width > 0 {
             let (place, key, value, at_ms) = self.next_int()?;
-            return Some(PackedUpdate { place, key, value: Value::Int(value), at_ms, revision: 0 });
+            return Some(Update { at_ms, ..Update::new(SignalId(place as u32), key, Value::Int(value)) });
         }
         let reader = &mut self.reader;
         let ((label, value), key) = (reader.value()?, reader.varint()?);
         let at_ms = if label & 1 == 1 { Some(reader.varint()?) } else { None };
-        let revision = if self.is_revised { reader.varint()? } else { 0 };
-        Some(PackedUpdate { place: (label >> 1) as usize, key, value, at_ms, revision })
+        let revision = if self.form >= REVISED { reader.varint()? } else { 0 };
+        let rest = if self.form == IN_FULL { reader.varint()? } else { 0 };
+        let (value, until_ms) = ((rest & 1 == 0).then_some(value), Some(rest >> 2).filter(|&ms| ms > 0));
+        Some(Update {
+            source: SignalId((label >> 1) as u32),
+            key,
+            value,
+            at_ms,
+            until_ms,
+            revision,
+            is_replaced: rest & 2 != 0,
+        })
     }
 }
 
@@ -190,37 +227,35 @@ mod tests {
         fn updates_come_back_as_written(
             (keys, values, times) in (0..20usize).prop_flat_map(|len| (column(len), column(len), column(len))),
             dated in 0..3usize,
-            odd in 0..60usize,
+            odd in 0..150usize,
+            origin in 0..2u64,
         ) {
             let update = |row: usize| Update {
-                source: SignalId(0),
+                source: SignalId(row as u32 * 7),
                 key: keys[row],
-                value: if row == odd { Value::Float(0.5) } else { Value::Int(values[row] as i64) },
+                value: (row + 60 != odd).then(|| if row == odd { Value::Float(0.5) } else { Value::Int(values[row] as i64) }),
                 at_ms: (row % 2 < dated).then_some(times[row]),
+                until_ms: (row + 70 == odd).then_some(times[row] >> 2 | 1),
                 revision: if row + 30 == odd { keys[row] } else { 0 },
+                is_replaced: row + 80 == odd,
             };
             let (written, mut bytes): (Vec<Update>, _) = ((0..keys.len()).map(update).collect(), vec![]);
-            put(&mut bytes, written.iter().enumerate().map(|(row, update)| (row as u32 * 7, update)));
-            let read: Vec<_> = updates(&bytes).map(|it| (it.place, it.key, it.value, it.at_ms, it.revision)).collect();
-            let expected: Vec<_> = (0..).zip(written).map(|(row, it)| (row * 7, it.key, it.value, it.at_ms, it.revision)).collect();
-            prop_assert_eq!(read, expected);
+            put(&mut bytes, written.iter().map(|update| (update.source.0, update)));
+            let sender = Sender { origin, doubted_before_ms: origin << 40, ..Sender::default() };
+            let bytes = if origin == 0 { bytes } else { of_sender(sender, &bytes) };
+            prop_assert_eq!(updates(&bytes).sender, sender);
+            prop_assert_eq!(Vec::from_iter(updates(&bytes)), written);
         }
 
         #[test]
-        fn noise_ends_the_run_without_a_panic(width in 0..11u8, noise in prop::collection::vec(0..70u8, 0..40)) {
+        fn noise_ends_the_run_without_a_panic(width in 0..13u8, noise in prop::collection::vec(0..70u8, 0..40)) {
             prop_assert!(updates(&[&[width], &noise[..]].concat()).count() <= noise.len());
         }
     }
 
     #[test]
     fn a_meter_reading_takes_three_bytes() {
-        let update = |row: u64| Update {
-            source: SignalId(0),
-            key: row % 5,
-            value: Value::Int(row as i64 * 40),
-            at_ms: None,
-            revision: 0,
-        };
+        let update = |row: u64| Update::new(SignalId(0), row % 5, Value::Int(row as i64 * 40));
         let (written, mut bytes): (Vec<Update>, _) = ((0..100).map(update).collect(), vec![]);
         put(&mut bytes, written.iter().enumerate().map(|(row, update)| (5000 + row as u32 * 4, update)));
         assert_eq!(bytes.len(), 10 + 3 * 100);

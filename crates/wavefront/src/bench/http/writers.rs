@@ -111,7 +111,7 @@ fn encode(plan: &Plan, writer: &Writer, id: BatchId) -> Result<Bytes> {
     let updates = plan.load.schedule.streams[id.stream as usize].updates(id.number).map(|update| UpdateJson {
         source: plan.graph.name(update.source),
         key: update.key,
-        value: update.value,
+        value: update.written_value(),
         at_ms: update.at_ms,
     });
     let mut body = Vec::with_capacity(64 + 56 * updates.len());

@@ -1,0 +1,1 @@
+//! Sums of amounts by a calendar's periods.

@@ -1,0 +1,1 @@
+//! Prices as of any time.

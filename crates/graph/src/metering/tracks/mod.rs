@@ -1,0 +1,1 @@
+//! Turns a meter's readings into amounts.

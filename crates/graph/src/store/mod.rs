@@ -1,0 +1,1 @@
+//! Keeps each reading once, in columns, in buckets of time.
