@@ -1,3 +1,4 @@
+use crate::metering::piece::{Factor, Scalar, float_term};
 use crate::{Amount, Error, ExactSum, Growth, Result};
 use serde::{Deserialize, Serialize};
 
@@ -120,6 +121,21 @@ impl ExactSum<f64> for FloatSum {
 
     fn divided_by(&self, divisor: f64) -> Result<f64> {
         finite(self.rounded() / divisor)
+    }
+
+    fn add_term(&mut self, value: Scalar, factor: Factor, is_removal: bool) {
+        self.shift(float_term(value, factor), is_removal);
+    }
+
+    fn products(&self, mut each: impl FnMut(Scalar, Factor, bool)) {
+        let infinity = (Scalar::Float(f64::MAX), Factor::Float(f64::MAX));
+        (0..self.overflows.unsigned_abs()).for_each(|_| each(infinity.0, infinity.1, self.overflows < 0));
+        let mut rest = Self { overflows: 0, ..*self };
+        while rest != Self::default() {
+            let value = rest.rounded().clamp(f64::MIN, f64::MAX);
+            each(Scalar::Float(value), Factor::ONE, false);
+            rest.remove(value);
+        }
     }
 
     fn terms(&self, mut each: impl FnMut(Growth<f64>)) {

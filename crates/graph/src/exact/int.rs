@@ -1,3 +1,4 @@
+use crate::metering::piece::{Factor, Scalar, float_term};
 use crate::{Amount, Error, ExactSum, Growth, Result};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,48 @@ impl From<i128> for IntSum {
 }
 
 impl IntSum {
+    pub(crate) const ONE: Self = Self { low: 1, wraps: 0 };
+
+    pub(crate) fn to_float(self) -> f64 {
+        self.low as f64 + self.wraps as f64 * (u128::MAX as f64)
+    }
+
+    /// Its digits of 32 bits, highest first. Only that one has a sign.
+    fn digits(self) -> [i64; 6] {
+        let (high, low) = (self.wraps.wrapping_sub((self.low < 0).into()), |shift: u32| (self.low >> shift) as u32);
+        [high >> 32, (high as u32).into(), low(96).into(), low(64).into(), low(32).into(), low(0).into()]
+    }
+
+    fn shifted_by_a_digit(self) -> Self {
+        let mut shifted = Self::default();
+        shifted.add_scaled(&self, 1 << 32);
+        shifted
+    }
+
+    pub(crate) fn product(self, other: Self) -> Self {
+        other.digits().into_iter().fold(Self::default(), |product, digit| {
+            let mut product = product.shifted_by_a_digit();
+            product.add_scaled(&self, digit);
+            product
+        })
+    }
+
+    /// Rounded toward zero, and exact even if it does not fit a value. No graph has a divisor of 0, which gives 0.
+    pub(crate) fn quotient(self, divisor: i64) -> Self {
+        if divisor == 0 || (self.wraps == 0 && self.low != i128::MIN) {
+            return self.low.checked_div(divisor.into()).unwrap_or(0).into();
+        }
+        let sign = if self.digits()[0] < 0 { -1 } else { 1 };
+        let (mut quotient, mut rest, by) = (Self::default(), 0, i128::from(divisor).abs());
+        for digit in self.product(sign.into()).digits() {
+            rest = (rest << 32) + i128::from(digit);
+            quotient = quotient.shifted_by_a_digit();
+            quotient.add_wide(rest / by);
+            rest %= by;
+        }
+        quotient.product((sign * i128::from(divisor.signum())).into())
+    }
+
     #[inline]
     fn add_wide(&mut self, term: i128) {
         let (low, wrapped) = self.low.overflowing_add(term);
@@ -86,6 +129,26 @@ impl ExactSum<i64> for IntSum {
     }
 
     #[inline]
+    fn add_term(&mut self, value: Scalar, factor: Factor, is_removal: bool) {
+        let mut term = Self::default();
+        match (value, factor) {
+            (Scalar::Int(value), Factor::Int(factor)) => term.add_scaled(&factor, value),
+            // No checked graph gives a float to a kind of ints.
+            _ => term.low = float_term(value, factor) as i128,
+        }
+        if is_removal { self.remove_sum(&term) } else { self.add_sum(&term) }
+    }
+
+    #[inline]
+    fn products(&self, mut each: impl FnMut(Scalar, Factor, bool)) {
+        match self.get() {
+            Ok(0) => {}
+            Ok(value) => each(Scalar::Int(value), Factor::ONE, false),
+            Err(_) => each(Scalar::Int(1), Factor::Int(*self), false),
+        }
+    }
+
+    #[inline]
     fn terms(&self, mut each: impl FnMut(Growth<i64>)) {
         const DIGIT: i128 = 1 << 62;
         if let Ok(value) = self.get() {
@@ -94,6 +157,20 @@ impl ExactSum<i64> for IntSum {
         let digits = [self.low % DIGIT, self.low / DIGIT % DIGIT, self.low / DIGIT / DIGIT, self.wraps.into()];
         for (digit, place) in digits.into_iter().zip([0, 62, 124, 128]).filter(|&(digit, _)| digit != 0) {
             each(Growth::from(Amount::undated(digit as i64)).doubled(place));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quotient_beyond_128_bits_undoes_a_product_and_rounds_toward_zero() {
+        for (wide, divisor) in [(i128::MAX, 1000), (i128::MIN, 7), (-(1 << 100), i64::MIN), (12, -5)] {
+            let mut product = IntSum::from(wide).product(i128::from(divisor).into());
+            product.add(wide.signum() as i64 * divisor.signum());
+            assert_eq!(product.quotient(divisor), wide.into());
         }
     }
 }

@@ -3,6 +3,7 @@
 mod float;
 mod int;
 
+use crate::metering::piece::{Factor, Scalar};
 use crate::{Data, Growth, Result};
 pub use float::FloatSum;
 pub use int::IntSum;
@@ -11,7 +12,9 @@ use serde::de::DeserializeOwned;
 use std::cmp::Ordering;
 
 /// `i64` or `f64`.
-pub trait Number: Data + Copy + PartialOrd + From<i8> + Serialize + DeserializeOwned + Send + Sync {
+pub trait Number:
+    Data + Copy + PartialOrd + From<i8> + Into<Scalar> + Serialize + DeserializeOwned + Send + Sync
+{
     type Sum: ExactSum<Self>;
     const LEAST: Self;
     const GREATEST: Self;
@@ -51,6 +54,12 @@ pub trait ExactSum<N>: Clone + Default + PartialEq + Serialize + DeserializeOwne
     /// A few undated terms that add up to it exactly, however large it is. There is at least one.
     #[doc(hidden)]
     fn terms(&self, each: impl FnMut(Growth<N>));
+    /// Adds or removes one term of a piece.
+    #[doc(hidden)]
+    fn add_term(&mut self, value: Scalar, factor: Factor, is_removal: bool);
+    /// The arguments of the calls of `add_term` that make this sum.
+    #[doc(hidden)]
+    fn products(&self, each: impl FnMut(Scalar, Factor, bool));
 }
 
 impl Number for i64 {
