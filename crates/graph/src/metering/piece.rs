@@ -106,6 +106,17 @@ impl Factor {
     }
 }
 
+/// Which graph a piece goes by, in the first wave of an edit. The pieces of all phases together are the wave's growth.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Phase {
+    #[default]
+    Now,
+    /// By the graph before the edit.
+    Former,
+    /// One of all the amounts from the edit's date on, by the new graph.
+    Restated,
+}
+
 /// A part of an amount, times a factor. It keeps the original, so parts add up exactly however it is cut.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Piece {
@@ -121,6 +132,13 @@ pub struct Piece {
     pub arrival: Option<Arrival>,
     pub factor: Factor,
     pub is_taken_back: bool,
+    pub phase: Phase,
+    /// Tells apart the meters that have the same key on different inputs.
+    pub via: u64,
+    /// A dial's rise, which is one update at its span's end.
+    pub is_rise: bool,
+    /// A further part of an amount that fits no value, and so no update of its own.
+    pub is_rest: bool,
 }
 
 impl Piece {
@@ -132,7 +150,21 @@ impl Piece {
     pub fn span(at_ms: u64, until_ms: u64, value: impl Into<Scalar>) -> Self {
         let (original, until_ms) = (Original::Even(value.into()), until_ms.max(at_ms + 1));
         let (from_ms, to_ms, factor) = (at_ms, until_ms, Factor::ONE);
-        Self { key: 0, original, at_ms, until_ms, from_ms, to_ms, arrival: None, factor, is_taken_back: false }
+        Self {
+            key: 0,
+            original,
+            at_ms,
+            until_ms,
+            from_ms,
+            to_ms,
+            arrival: None,
+            factor,
+            is_taken_back: false,
+            phase: Phase::Now,
+            via: 0,
+            is_rise: false,
+            is_rest: false,
+        }
     }
 
     pub fn dated(at_ms: u64, until_ms: Option<u64>, value: impl Into<Scalar>) -> Self {
@@ -145,16 +177,21 @@ impl Piece {
 
     /// Gives pieces that add up to a sum exactly, however large it is: lumps in the window of `place`. 0 has none.
     pub fn of_sum<N: Number>(place: &Self, sum: &N::Sum, mut each: impl FnMut(Self)) {
-        let &Self { key, arrival, from_ms, to_ms, .. } = place;
+        let &Self { key, arrival, phase, from_ms, to_ms, .. } = place;
         sum.products(|value, factor, is_taken_back| {
             let original = if to_ms - from_ms > 1 { Original::Lump(value) } else { Original::Even(value) };
-            each(Self { key, original, arrival, factor, is_taken_back, ..Self::span(from_ms, to_ms, value) });
+            each(Self { key, original, arrival, factor, is_taken_back, phase, ..Self::span(from_ms, to_ms, value) });
         });
     }
 
     #[must_use]
     pub fn of_key(self, key: u64) -> Self {
         Self { key, ..self }
+    }
+
+    #[must_use]
+    pub fn in_phase(self, phase: Phase) -> Self {
+        Self { phase, ..self }
     }
 
     /// With its sign turned.
