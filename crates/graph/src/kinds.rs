@@ -11,7 +11,7 @@ use crate::guard::{self, Activity, watched};
 use crate::runner::{self, Recipe, StateMigration, Tuned};
 use crate::state::Codec;
 use crate::zones::{Rules, Zones};
-use crate::{Custom, Data, Error, Ports, Reactor, Result, Value, ValueType};
+use crate::{Custom, Data, Error, Ports, Reactor, Result, RuleSet, Traits, Value, ValueType};
 use identity::{kind_entry, type_entry};
 use serde::de::DeserializeOwned;
 use std::any::TypeId;
@@ -22,11 +22,13 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// The reactor kinds and value types that a program knows. Cheap to clone.
 #[derive(Clone)]
-pub struct Kinds(Arc<Registry>);
+pub struct Kinds(Arc<Registry>, RuleSet);
 
 #[derive(Clone, Default)]
 struct Registry {
     kinds: BTreeMap<String, Vec<Arc<Kind>>>,
+    /// The standard kinds that were others under past rules.
+    past: BTreeMap<String, Vec<Arc<Kind>>>,
     types: BTreeMap<&'static str, ValueType>,
     /// Between Rust types: from, to.
     migrations: Vec<(TypeId, TypeId, StateMigration)>,
@@ -51,6 +53,7 @@ pub(crate) struct Kind {
     pub ports: Vec<Port>,
     pub output: ValueType,
     pub has_increments: bool,
+    pub traits: Traits,
     pub codec: Codec,
     pub tune: fn(&serde_json::Value, Codec) -> Result<Arc<dyn Recipe>>,
 }
@@ -58,12 +61,14 @@ pub(crate) struct Kind {
 impl Kinds {
     /// The kinds in [`standard`](crate::standard), and the types `int`, `float` and `bool`.
     pub fn standard() -> Self {
-        let types = Self(Arc::default()).value_type::<i64>().value_type::<f64>().value_type::<bool>();
+        let types = Self(Arc::default(), RuleSet::NEWEST).value_type::<i64>().value_type::<f64>().value_type::<bool>();
+        let past = crate::past::standard::register(types.clone()).0.kinds.clone();
         let mut kinds = crate::standard::register(types);
         let built_in = kinds.names().map(kind_entry).chain(kinds.type_names().map(type_entry)).collect();
         let registry = kinds.edit();
-        registry.built_in = built_in;
-        registry.kinds.values_mut().flatten().for_each(|kind| Arc::make_mut(kind).codec = Codec::STANDARD);
+        (registry.built_in, registry.past) = (built_in, past);
+        let forms = registry.kinds.values_mut().chain(registry.past.values_mut()).flatten();
+        forms.for_each(|kind| Arc::make_mut(kind).codec = Codec::STANDARD);
         kinds
     }
 
@@ -71,6 +76,7 @@ impl Kinds {
     #[must_use]
     pub fn kind<R: Reactor>(mut self, name: &str) -> Self {
         self.edit().kinds.remove(name);
+        self.edit().past.remove(name);
         self.overload::<R>(name)
     }
 
@@ -93,9 +99,10 @@ impl Kinds {
     pub fn overload<R: Reactor>(mut self, name: &str) -> Self {
         let registry = self.edit();
         registry.built_in.remove(&kind_entry(name));
-        let kind = Kind::new::<R>(name);
+        let kind = Arc::new(Kind::new::<R>(name));
+        registry.past.get_mut(name).into_iter().for_each(|forms| forms.push(kind.clone()));
         kind.types().for_each(|value_type| _ = registry.types.entry(value_type.name()).or_insert(value_type));
-        registry.kinds.entry(name.to_owned()).or_default().push(Arc::new(kind));
+        registry.kinds.entry(name.to_owned()).or_default().push(kind);
         self
     }
 
@@ -162,8 +169,18 @@ impl Kinds {
         self.0.kinds.values().flatten()
     }
 
+    /// The same, with each standard name standing for the kind that these rules have.
+    pub(crate) fn under(&self, rule_set: RuleSet) -> Self {
+        Self(self.0.clone(), rule_set)
+    }
+
+    pub(crate) fn are_past(&self) -> bool {
+        self.1.is_past()
+    }
+
     pub(crate) fn forms(&self, name: &str) -> Result<&[Arc<Kind>]> {
-        self.0.kinds.get(name).map(Vec::as_slice).ok_or_else(|| unknown("kind", name, self.names()))
+        let past = self.0.past.get(name).filter(|_| self.1.is_past());
+        past.or_else(|| self.0.kinds.get(name)).map(Vec::as_slice).ok_or_else(|| unknown("kind", name, self.names()))
     }
 
     pub(crate) fn find_type(&self, name: &str) -> Result<ValueType> {
@@ -206,6 +223,7 @@ impl Kind {
             ports,
             output,
             has_increments: R::HAS_INCREMENTS,
+            traits: R::TRAITS,
             codec: Codec::of::<R>(),
             tune,
         }

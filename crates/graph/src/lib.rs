@@ -33,7 +33,6 @@ mod append;
 mod aside;
 mod author;
 mod chunk;
-mod counted;
 mod dating;
 mod edit;
 mod engine;
@@ -45,13 +44,11 @@ mod formula;
 mod graph;
 #[doc(hidden)]
 pub mod guard;
-mod instance;
 mod kinds;
 mod live;
-mod memory;
 mod metering;
+mod past;
 mod runner;
-mod series;
 mod source;
 mod spec;
 pub mod standard;
@@ -81,8 +78,6 @@ pub use author::view::{InputView, InputsView, Reading};
 pub use chunk::{Chunk, SavedState};
 #[doc(hidden)]
 pub use chunk::{scoped, use_default_chunks};
-#[doc(hidden)]
-pub use counted::{Amend, Amending};
 pub use dating::check_at_ms;
 pub use edit::{Edit, Retune, Rewire};
 pub use engine::{Crossing, Engine, Outputs, Rise, SignalState, Slot, Unsaved};
@@ -109,11 +104,13 @@ pub use graph::tenures::Tenure;
 #[doc(hidden)]
 pub use graph::uses::Use;
 pub use graph::{Graph, limits};
-pub use instance::{Instance, Seen};
 pub use kinds::Kinds;
 #[doc(hidden)]
 pub use kinds::{Code, check_code};
-pub use memory::Provenance;
+#[doc(hidden)]
+pub use past::counted::{Amend, Amending};
+pub use past::instance::{Instance, Seen};
+pub use past::memory::Provenance;
 pub use spec::{GraphSpec, Merge, Origin, ReactorSpec, SourceOptions, SourceSpec};
 pub use table::{Key, Row, Table, TimeSeries};
 pub use time::{Clocks, WaveTime};

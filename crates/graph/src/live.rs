@@ -20,7 +20,7 @@ pub struct Board {
     pub(crate) revised: Vec<(u32, u64)>,
     /// The changes of those sources whose readers want each one, and those that reactors pass on, chained by signal.
     pub log: Vec<Logged>,
-    /// For the list of the reactor that runs: see [`counted`](crate::counted).
+    /// For the list of the reactor that runs: see [`counted`](crate::past::counted).
     pub(crate) amends: Vec<crate::Amend>,
     /// For the reactor that runs: the readings of its [former prices](Graph::former_prices).
     pub(crate) former_prices: Vec<Change<Value>>,
@@ -52,7 +52,7 @@ pub struct Board {
     /// By input, the places of its `amends`.
     pub(crate) amend_places: std::cell::RefCell<BTreeMap<std::sync::Arc<str>, Vec<usize>>>,
     pub(crate) shows_former: std::cell::Cell<bool>,
-    pub(crate) trial: std::cell::RefCell<crate::author::trial::Trial>,
+    pub(crate) trial: std::cell::RefCell<crate::past::trial::Trial>,
 }
 
 type Recent = Box<dyn Fn() -> Vec<Change<Value>> + Send + Sync>;
@@ -139,7 +139,7 @@ impl Board {
         tally.count += u64::from(old.is_none());
         let old = old.unwrap_or(0);
         tally.sum += i128::from(new) - i128::from(old);
-        let amount = |value, is_taken_back| Amount { at_ms, value, is_taken_back };
+        let amount = |value, is_taken_back| Amount { until_ms: None, at_ms, value, is_taken_back };
         let last = amounts.last_mut().filter(|last| last.at_ms == at_ms && !last.is_taken_back);
         match (last, new.checked_sub(old)) {
             (Some(last), Some(step)) if last.value.checked_add(step).is_some() => last.value += step,

@@ -6,15 +6,15 @@ use crate::author::history::converting_histories;
 use crate::author::keyed::Keys;
 use crate::author::reactor::{Moment, Passed};
 use crate::chunk::{scoped, staggered};
-use crate::counted::Counted;
 use crate::error::excerpt;
 use crate::formula::{Barred, barring};
 use crate::graph::Setup;
 use crate::guard::{Activity, faulty_price, guarded, watched};
 use crate::kinds::Migration;
 use crate::live::{Board, Wires};
+use crate::past::counted::Counted;
 use crate::state::{Codec, Form, NEW_KIND, Survey};
-use crate::{Chunk, Data, Error, History, Ports, Reactor, Result, SetAside, SignalState, Value, Wave};
+use crate::{Chunk, Data, Error, History, Ports, Reactor, Result, SetAside, SignalState, Tracking, Value, Wave};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -27,6 +27,7 @@ pub(crate) trait Recipe: Send + Sync {
     /// Also tries `cost_ns`, which has no way to fail later.
     fn check(&self, inputs: usize) -> Result<()>;
     fn cost_ns(&self, inputs: usize) -> u64;
+    fn tracking(&self) -> Option<Tracking>;
     /// False if the kind's `Default` saves no bytes.
     fn starts_with_state(&self) -> bool;
     fn create(&self) -> Box<dyn Body>;
@@ -142,6 +143,10 @@ impl<R: Reactor> Recipe for Tuned<R> {
 
     fn cost_ns(&self, inputs: usize) -> u64 {
         guarded(|| Ok(R::cost_ns(self.params.get(), inputs))).unwrap_or(0).min(COST_NS_MAX)
+    }
+
+    fn tracking(&self) -> Option<Tracking> {
+        R::tracking(self.params.get())
     }
 
     fn starts_with_state(&self) -> bool {

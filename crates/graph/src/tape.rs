@@ -2,7 +2,7 @@
 
 use crate::Value;
 use crate::append::append;
-use crate::series::Series;
+use crate::past::series::Series;
 use serde::{Deserialize, Serialize};
 
 /// Begins an entry in postcard. Any other takes three bytes: one for the time, and two for an int.

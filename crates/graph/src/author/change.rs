@@ -11,9 +11,12 @@ pub struct Change<T> {
     pub key: u64,
     /// `None` for an undated update, which belongs to its wave's time.
     pub at_ms: Option<u64>,
+    /// The end of its span, if it has one. Serde leaves it out, so keep it in a field of its own.
+    #[serde(skip)]
+    pub until_ms: Option<u64>,
     /// The value that is taken back.
     pub old: Option<T>,
-    /// A source's changes always have one.
+    /// `None` if the reading is withdrawn.
     pub new: Option<T>,
     /// Nothing of this key that is dated before this time will change again, so it need not be remembered.
     /// It is `u64::MAX` for an update that has no identity.
@@ -39,7 +42,7 @@ pub(crate) const HANDOVER: Option<u64> = Some(2);
 /// An update without identity.
 impl<T> From<Reading<T>> for Change<T> {
     fn from(Reading { value, key, at_ms }: Reading<T>) -> Self {
-        Self { key, at_ms, old: None, new: Some(value), final_ms: u64::MAX, origin: None, via: 0 }
+        Self { until_ms: None, key, at_ms, old: None, new: Some(value), final_ms: u64::MAX, origin: None, via: 0 }
     }
 }
 
@@ -65,6 +68,7 @@ impl<T> Change<T> {
         Ok(Change {
             key: self.key,
             at_ms: self.at_ms,
+            until_ms: self.until_ms,
             old,
             new,
             final_ms: self.final_ms,
@@ -75,7 +79,9 @@ impl<T> Change<T> {
 
     /// What it does to a sum.
     pub fn amounts(self) -> impl Iterator<Item = Amount<T>> {
-        let amount = move |is_taken_back| move |value| Amount { at_ms: self.at_ms, value, is_taken_back };
+        let amount = move |is_taken_back| {
+            move |value| Amount { at_ms: self.at_ms, until_ms: self.until_ms, value, is_taken_back }
+        };
         self.old.map(amount(true)).into_iter().chain(self.new.map(amount(false)))
     }
 }
@@ -84,6 +90,9 @@ impl<T> Change<T> {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Amount<N> {
     pub at_ms: Option<u64>,
+    /// As in a [`Change`].
+    #[serde(skip)]
+    pub until_ms: Option<u64>,
     pub value: N,
     pub is_taken_back: bool,
 }
@@ -98,7 +107,7 @@ impl<N: Data> Amount<N> {
 
 impl<N: Number> Amount<N> {
     pub fn undated(value: N) -> Self {
-        Self { at_ms: None, value, is_taken_back: false }
+        Self { until_ms: None, at_ms: None, value, is_taken_back: false }
     }
 
     #[inline]
@@ -108,8 +117,8 @@ impl<N: Number> Amount<N> {
 }
 
 impl<N> From<Amount<N>> for Change<N> {
-    fn from(Amount { at_ms, value, is_taken_back }: Amount<N>) -> Self {
+    fn from(Amount { at_ms, until_ms, value, is_taken_back }: Amount<N>) -> Self {
         let (old, new) = if is_taken_back { (Some(value), None) } else { (None, Some(value)) };
-        Self { key: 0, at_ms, old, new, final_ms: u64::MAX, origin: None, via: 0 }
+        Self { key: 0, at_ms, until_ms, old, new, final_ms: u64::MAX, origin: None, via: 0 }
     }
 }

@@ -56,19 +56,24 @@ impl<N: Number> Growth<N> {
     /// As it travels to its readers. One that does not fit is the list of its two factors, and of its doublings if any.
     #[doc(hidden)]
     pub fn into_change(self) -> Result<Change<Value>> {
-        let Amount { at_ms, value, is_taken_back } = self.amount;
+        let Amount { at_ms, until_ms, value, is_taken_back } = self.amount;
         let value = match (self.factor, self.doublings) {
             (None, 0) => value.into_value()?,
             (Some(factor), 0) => json(&(value, factor))?,
             (factor, doublings) => json(&(value, factor.unwrap_or(N::from(1)), doublings))?,
         };
-        Ok(Amount { at_ms, value, is_taken_back }.into())
+        Ok(Amount { at_ms, until_ms, value, is_taken_back }.into())
     }
 
     /// The terms that one amount of a change stands for.
-    pub(crate) fn read(Amount { at_ms, value, is_taken_back }: Amount<Value>) -> Result<impl Iterator<Item = Self>> {
-        let term =
-            |value, factor, doublings| Self { amount: Amount { at_ms, value, is_taken_back }, factor, doublings };
+    pub(crate) fn read(
+        Amount { at_ms, until_ms, value, is_taken_back }: Amount<Value>,
+    ) -> Result<impl Iterator<Item = Self>> {
+        let term = |value, factor, doublings| Self {
+            amount: Amount { at_ms, until_ms, value, is_taken_back },
+            factor,
+            doublings,
+        };
         let (one, bundle) = match &value {
             Value::Json(text) if text.starts_with('{') => (None, serde_json::from_str(text)?),
             Value::Json(text) => {
@@ -100,8 +105,11 @@ pub(crate) struct Bundle<N> {
 impl<N: Number> Bundle<N> {
     /// Times must not fall. Gives back a term that is more than a value with a date.
     pub fn push(&mut self, term: Growth<N>) -> Option<Growth<N>> {
-        let Growth { amount: Amount { at_ms: Some(at_ms), value, is_taken_back: false }, factor: None, doublings: 0 } =
-            term
+        let Growth {
+            amount: Amount { at_ms: Some(at_ms), until_ms: None, value, is_taken_back: false },
+            factor: None,
+            doublings: 0,
+        } = term
         else {
             return Some(term);
         };
@@ -115,14 +123,14 @@ impl<N: Number> Bundle<N> {
 
     pub fn into_change(self) -> Option<Change<Value>> {
         let value = json(&self).ok().filter(|_| !self.runs.is_empty())?;
-        Some(Amount { at_ms: None, value, is_taken_back: false }.into())
+        Some(Amount { until_ms: None, at_ms: None, value, is_taken_back: false }.into())
     }
 
     fn into_terms(self) -> impl Iterator<Item = Growth<N>> {
         let steps = self.runs.into_iter().flat_map(|(gap_ms, values)| values.into_iter().map(move |it| (gap_ms, it)));
         steps.scan(0, |at_ms, (gap_ms, value)| {
             *at_ms += gap_ms;
-            Some(Amount { at_ms: Some(*at_ms), value, is_taken_back: false }.into())
+            Some(Amount { until_ms: None, at_ms: Some(*at_ms), value, is_taken_back: false }.into())
         })
     }
 }
@@ -130,5 +138,5 @@ impl<N: Number> Bundle<N> {
 impl Change<Value> {
     /// Says that the value has changed by more than the growth that is passed on with it, since the graph has changed.
     pub(crate) const JUMP: Self =
-        Self { key: 0, at_ms: None, old: None, new: None, final_ms: u64::MAX, origin: None, via: 0 };
+        Self { until_ms: None, key: 0, at_ms: None, old: None, new: None, final_ms: u64::MAX, origin: None, via: 0 };
 }

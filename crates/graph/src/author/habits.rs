@@ -83,7 +83,7 @@ impl Habits {
         let listed = BTreeSet::from_iter(slots.iter().map(|&slot| names.name(slot)));
         let is_missed = |amend: &&Amend| matches!(amend.sort, Amending::Adds(_)) && !listed.contains(&*amend.input);
         let missed = Vec::from_iter(board.amends.iter().filter(is_missed));
-        let needs_them = || super::trial::needs(body, call, &Vec::from_iter(missed.iter().map(|it| &it.change)));
+        let needs_them = || crate::past::trial::needs(body, call, &Vec::from_iter(missed.iter().map(|it| &it.change)));
         self.missed = missed.first().filter(|_| seen & FORGETS == 0 || needs_them()).map(|it| (*it.input).into());
     }
 }

@@ -13,7 +13,7 @@ pub(crate) use recalled::Recalled;
 use super::eras::Eras;
 use super::ports::reads::OverTime;
 use crate::formula::{Definition, Formula, Leaf, Unworked};
-use crate::series::{Series, stamp, time_of};
+use crate::past::series::{Series, stamp, time_of};
 use crate::tape::Tape;
 use crate::{Change, Data, Error, ExactSum, InputView, Merge, Number, Result, RuleSet, Value, Wave};
 use former::End;

@@ -12,5 +12,4 @@ pub mod keyed;
 pub mod per_input;
 pub mod ports;
 pub mod reactor;
-pub(crate) mod trial;
 pub mod view;

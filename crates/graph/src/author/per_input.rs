@@ -2,8 +2,8 @@
 
 use super::habits::{FORGETS, PRESENT};
 use super::ports::reads::EachInput;
-use super::trial::Trial;
 use crate::formula::name_hash;
+use crate::past::trial::Trial;
 use crate::{Data, InputView, InputsView, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

@@ -1,7 +1,7 @@
 //! The trait that every reactor implements.
 
 use crate::time::{AFTER_OUTAGE, BY_CLOCKS};
-use crate::{Aside, Cause, Change, Data, History, Ports, RuleSet, SetAside, Value, View, WaveTime};
+use crate::{Aside, Cause, Change, Data, History, Ports, RuleSet, SetAside, Tracking, Traits, Value, View, WaveTime};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fmt;
@@ -25,6 +25,9 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
     /// Whether its readers get what it [passes on](Wave::pass_on) as its updates, in place of its new values.
     const HAS_INCREMENTS: bool = false;
 
+    #[doc(hidden)]
+    const TRAITS: Traits = Traits::NONE;
+
     /// Runs once at the start, and then in each wave in which an input has an update or a revision, or a wake-up is due.
     /// An error or a panic becomes the signal's value until the next run.
     fn react(&mut self, inputs: View<'_, Self::Inputs>, wave: &mut Wave<'_, Self::Params>) -> Result<Self::Output>;
@@ -41,6 +44,12 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
 
     /// The readings that it has [set aside](Wave::set_aside), for clients to list.
     fn set_aside(&self) -> Option<&SetAside> {
+        None
+    }
+
+    /// The track that a standard kind reads of each input, in place of its updates.
+    #[doc(hidden)]
+    fn tracking(_params: &Self::Params) -> Option<Tracking> {
         None
     }
 

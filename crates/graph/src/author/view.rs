@@ -3,9 +3,9 @@
 use super::change::REPORT;
 use super::habits::{AMENDED, APART, PRESENT};
 use super::ports::reads::{self, Reads};
-use super::trial::Trial;
 use crate::formula::{Formula, Leaf, Tuner};
 use crate::live::{Board, Live, Role, SlotNames, Wires};
+use crate::past::trial::Trial;
 use crate::{Amend, Amount, Change, Data, Error, Growth, Number, Result, RuleSet, Value};
 use std::collections::BTreeSet;
 use std::marker::PhantomData;
@@ -138,7 +138,7 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
         }
     }
 
-    /// Without its [amends](crate::counted).
+    /// Without its [amends](crate::past::counted).
     pub(crate) fn listed_changes(&self) -> impl Iterator<Item = Change<T>> + use<'a, T, R> {
         let has_dates = self.board.has_dates;
         self.all_changes().map(move |change| Change { at_ms: change.at_ms.filter(|_| has_dates), ..change })
@@ -436,7 +436,7 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
         let undated = self.split_as_held(|amount| amounts.push(amount));
         // The correction of what it never counted leaves no trace.
         let amended = BTreeSet::from_iter(board.amends.iter().map(|amend| amend.change.at_ms));
-        crate::standard::join_by_date(amounts, |amount| {
+        crate::past::standard::join_by_date(amounts, |amount| {
             if amount.value != T::default() || !amended.contains(&amount.at_ms) {
                 dated(amount);
             }
@@ -480,8 +480,8 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
         };
         for slot in self.changed_slots().map(|slot| slot as usize) {
             let Some(signal) = board.signals.get(slot) else {
-                for &Amount { at_ms, value, is_taken_back } in &board.amounts[slot - board.signals.len()] {
-                    each(Amount { at_ms, value: T::from_int(value), is_taken_back });
+                for &Amount { at_ms, until_ms, value, is_taken_back } in &board.amounts[slot - board.signals.len()] {
+                    each(Amount { at_ms, until_ms, value: T::from_int(value), is_taken_back });
                 }
                 continue;
             };

@@ -1,7 +1,7 @@
 //! A set of small numbers that hands them back in rising order, at a cost that follows its members.
 
 /// A bit for each number, and above them a bit for each word that may not be zero.
-pub(super) struct Marks {
+pub(crate) struct Marks {
     words: Vec<u64>,
     summary: Vec<u64>,
 }

@@ -1,8 +1,7 @@
 //! What is remembered of a signal's outputs beside its value: enough to compare two copies, and to tell when it last
 //! changed without going through the log.
 
-use super::Engine;
-use crate::Value;
+use crate::{Data, Graph, SignalId, Value, WaveTime};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -41,63 +40,68 @@ pub struct Crossing {
 const PARAMS_BYTES_MAX: usize = 1024;
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Alarm {
+pub(crate) enum Alarm {
     None,
     /// It reads one value.
     OnALevel,
     Other,
 }
 
+impl Alarm {
+    pub fn of(graph: &Graph, reactor: SignalId) -> Self {
+        match (graph.inputs(reactor).len(), graph.ported(reactor).next()) {
+            _ if graph.value_type(reactor) != bool::TYPE => Self::None,
+            (1, Some((_, port))) if port.reads_value => Self::OnALevel,
+            _ => Self::Other,
+        }
+    }
+}
+
+/// How a run has left an alarm.
+pub(crate) struct AlarmRun<'a> {
+    pub graph: &'a Graph,
+    pub id: SignalId,
+    pub wave: u64,
+    pub time: WaveTime,
+    /// What it reads, if it is [on a level](Alarm::OnALevel).
+    pub level: Option<&'a Value>,
+    pub value: &'a Value,
+    /// Before the run, and after it.
+    pub wakes_ms: [Option<u64>; 2],
+}
+
 impl Outputs {
     #[inline]
-    pub(super) fn note(&mut self, wave: u64, value: &Value) {
+    pub(crate) fn note(&mut self, wave: u64, value: &Value) {
         const ODD: u64 = 0x9E37_79B9_7F4A_7C15;
         let mixed = (u64::from(self.hash) ^ wave.rotate_left(32)).wrapping_mul(ODD) ^ value.stable_hash();
         (self.hash, self.last_change) = (((mixed ^ mixed >> 32).wrapping_mul(ODD) >> 32) as u32, wave);
     }
-}
 
-impl Engine {
     /// For an alarm whose value or wake-up has just changed.
     #[inline(never)]
-    pub(super) fn note_rise(&mut self, place: usize, old_wake_ms: Option<u64>) {
-        let (reactor, now) = (&mut self.reactors[place], (self.wave, self.time.time_ms));
-        let level = (reactor.alarm == Alarm::OnALevel)
-            .then(|| &self.board.signals[self.edge_slots[reactor.wake_edge as usize + 1] as usize].value);
+    pub(crate) fn note_rise(&mut self, AlarmRun { graph, id, wave, time, level, value, wakes_ms }: AlarmRun) {
+        let ([old_wake_ms, wake_ms], now) = (wakes_ms, (wave, time.time_ms));
         let input = level.filter(|value| !matches!(value, Value::Json(_) | Value::Error(_)));
-        let (graph, id) = (&self.graph, reactor.id);
         let cross = |value: &Value| Crossing {
             input: graph.name(graph.inputs(id)[0]).into(),
             value: value.clone(),
             params: Some(graph.params(id)).filter(|params| params.len() <= PARAMS_BYTES_MAX).map(String::from),
         };
         let begin = || Box::new(Rise { began: now, crossing: input.map(cross), rose: None });
-        let (old, is_delaying) = (reactor.outputs.rise.take(), level.is_some() && reactor.runner.wake_ms().is_some());
-        reactor.outputs.rise = match self.board.signals[reactor.slot as usize].value {
+        let (old, is_delaying) = (self.rise.take(), level.is_some() && wake_ms.is_some());
+        self.rise = match value {
             Value::Bool(false) => is_delaying.then(begin),
             _ if old.as_ref().is_some_and(|rise| rise.rose.is_some()) => old,
             // One that was on before anything was noted only moves its wake-up.
-            Value::Bool(true) if reactor.outputs.last_change == self.wave => {
-                let was_woken = old_wake_ms.is_some_and(|wake_ms| self.time.is_due(wake_ms));
+            Value::Bool(true) if self.last_change == wave => {
+                let was_woken = old_wake_ms.is_some_and(|wake_ms| time.is_due(wake_ms));
                 let mut rise = old.filter(|_| was_woken).unwrap_or_else(begin);
                 rise.rose = Some(now);
                 Some(rise)
             }
             _ => None,
         };
-    }
-
-    /// Of a signal that is owned.
-    pub fn outputs(&self, id: crate::SignalId) -> Option<Outputs> {
-        let slot = self.ids.get_index_of(&id)?;
-        match self.reactors.binary_search_by_key(&(slot as u32), |owned| owned.slot) {
-            Ok(place) => Some(self.reactors[place].outputs.clone()),
-            Err(_) => Some(self.source_outputs(slot)),
-        }
-    }
-
-    pub(super) fn source_outputs(&self, slot: usize) -> Outputs {
-        Outputs { last_change: self.source_changes.get(slot).copied().unwrap_or(0), ..Outputs::default() }
     }
 }
 
@@ -144,7 +148,7 @@ impl<'de> Visitor<'de> for Parts {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Graph, GraphSpec, Kinds};
+    use crate::{Engine, GraphSpec, Kinds};
     use std::sync::Arc;
 
     #[test]

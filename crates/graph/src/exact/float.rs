@@ -141,7 +141,7 @@ impl ExactSum<f64> for FloatSum {
     fn terms(&self, mut each: impl FnMut(Growth<f64>)) {
         /// From this limb on, a sum may be beyond all floats. Its lowest bit is worth 2^974.
         const HIGH: usize = 32;
-        let signed = |value, is_taken_back| Amount { at_ms: None, value, is_taken_back };
+        let signed = |value, is_taken_back| Amount { until_ms: None, at_ms: None, value, is_taken_back };
         let infinity = Growth::product(signed(f64::MAX, self.overflows < 0), f64::MAX);
         let count = self.overflows.unsigned_abs();
         (0..64).filter(|bit| count >> bit & 1 == 1).for_each(|bit| each(infinity.doubled(bit)));

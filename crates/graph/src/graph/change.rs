@@ -2,8 +2,8 @@
 
 use super::Setup;
 use crate::author::keyed::Keys;
-use crate::engine::convert_readings;
 use crate::guard::{Activity, isolate_for_a_writer, name_subject, on_signal, watched};
+use crate::past::engine::convert_readings;
 use crate::{Error, Graph, GraphError, SignalId, SignalState, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

@@ -1,6 +1,8 @@
 //! What a graph takes over from the one that it replaces, beside its signals.
 
+use super::Setup;
 use crate::Graph;
+use crate::zones::Atlas;
 use serde::{Deserialize, Serialize};
 use std::sync::OnceLock;
 
@@ -18,6 +20,11 @@ pub enum RuleSet {
 
 impl RuleSet {
     pub const NEWEST: Self = Self::Three;
+
+    /// Whether the code in [`past`](crate::past) runs it.
+    pub fn is_past(self) -> bool {
+        self <= Self::Three
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -68,7 +75,19 @@ impl Graph {
         self.lineage.edits
     }
 
-    pub(super) fn with_lineage(self, lineage: Lineage) -> Self {
-        Self { lineage, passing: OnceLock::new(), ..self }
+    pub(super) fn with_lineage(mut self, lineage: Lineage) -> Self {
+        let kinds = self.kinds.under(lineage.rule_set);
+        if kinds.are_past() != self.kinds.are_past() {
+            let mut atlas = Atlas::pinned(kinds.zones(), self.zones.clone());
+            for setup in self.setups.iter_mut().filter(|setup| !setup.kind.codec.is_authors()) {
+                // Only params that past rules do not know can fail, and no stored graph of theirs has such.
+                if let Ok(reopened) =
+                    Setup::reopened(&kinds, &mut atlas, &setup.kind.name, setup.kind_hash, &setup.params)
+                {
+                    *setup = reopened;
+                }
+            }
+        }
+        Self { kinds, lineage, passing: OnceLock::new(), ..self }
     }
 }

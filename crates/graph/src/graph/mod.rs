@@ -34,7 +34,7 @@ pub(crate) use wiring::{Wirings, has_lookalike, shows_other_inputs};
 
 use crate::author::ports::Port;
 use crate::formula::{Formula, Tuner};
-use crate::memory::Rules;
+use crate::past::memory::Rules;
 use crate::zones::{Atlas, Zones};
 use crate::{GraphError, GraphSpec, Kinds, Merge, ReactorSpec, SignalId, SourceOptions, SourceSpec, Value, ValueType};
 use directory::Directory;

@@ -7,9 +7,9 @@ use jiff::{Timestamp, ToSpan};
 use serde::{Deserialize, Serialize};
 use std::str::FromStr;
 
-pub(super) const MINUTE_MS: u64 = 60_000;
+pub(crate) const MINUTE_MS: u64 = 60_000;
 /// Every period of every zone begins on a quarter hour.
-pub(super) const QUARTER_HOUR_MS: u64 = 15 * MINUTE_MS;
+pub(crate) const QUARTER_HOUR_MS: u64 = 15 * MINUTE_MS;
 
 /// A time zone by its IANA name, such as `Europe/Oslo`. Only in params does it have the rules that all nodes agree on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,7 +18,7 @@ pub struct Zone(TimeZone, u32);
 
 impl Zone {
     /// How often the graph has taken newer rules for it.
-    pub(super) fn updates(&self) -> u32 {
+    pub(crate) fn updates(&self) -> u32 {
         self.1
     }
 
@@ -36,7 +36,7 @@ impl Zone {
         Ok(self.around(period, time_ms, RuleSet::NEWEST)?[0])
     }
 
-    pub(super) fn around(&self, period: Period, time_ms: u64, rule_set: RuleSet) -> Result<[u64; 2]> {
+    pub(crate) fn around(&self, period: Period, time_ms: u64, rule_set: RuleSet) -> Result<[u64; 2]> {
         let [start_ms, end_ms] = self.bounds(period, time_ms, rule_set)?;
         Ok([start_ms.min(time_ms), end_ms.max(time_ms + 1)])
     }
@@ -157,7 +157,7 @@ pub struct TimeOfDay {
 }
 
 impl TimeOfDay {
-    pub(super) fn of(local: DateTime) -> Self {
+    pub(crate) fn of(local: DateTime) -> Self {
         Self { hour: local.hour() as u8, minute: local.minute() as u8 }
     }
 }

@@ -1,82 +1,78 @@
-//! The kinds that every program has. They use only what any reactor can use.
+//! The kinds that every program has.
 //!
 //! Most come in two forms. In a graph file the `i64` form is chosen if all inputs are ints or bools and all params
 //! are whole numbers, and otherwise the `f64` form.
 
-mod accumulate;
-mod bill;
-mod by_key;
-mod calendar;
+pub(crate) mod calendar;
 mod combine;
-mod energy;
-mod fresh;
-mod growing;
+mod digest;
 mod known;
-mod meters;
-mod peak;
-mod periods;
-mod register;
-mod spans;
-mod stale;
 mod tariff;
 mod threshold;
-mod window;
 
-use crate::{Kinds, Result};
-pub use accumulate::{Count, Digest, DigestParams, Total};
-pub(crate) use bill::combine as join_by_date;
-pub use bill::{Bill, Fallback, FallbackPrice};
-pub use by_key::TotalByKey;
+use crate::Kinds;
 pub use calendar::{Day, DayOfMonth, Period, TimeOfDay, Zone};
-pub use combine::{Extreme, Linear, LinearParams, Max, Min, Sum};
-pub use energy::{Energy, EnergyParams, LenientEnergy};
-pub use fresh::{Fresh, FreshParams};
+pub use combine::{Extreme, LinearParams, Max, Min};
+pub use digest::{Digest, DigestParams};
 pub use known::{CountKnown, SumKnown};
-pub use meters::Metering;
-pub use peak::{Peak, PeakParams};
-pub use periods::{Close, Closing, PeriodParams, SoFar, Statement};
-pub use register::{LenientRegister, Register, RegisterParams};
-use serde::de::DeserializeOwned;
-pub use stale::{FreshKeys, FreshSum, Stale, StaleKeys};
 pub use tariff::{Rate, Tariff, TariffParams};
 pub use threshold::{Limits, LowerLimit, Threshold, ThresholdParams};
-pub use window::{Extent, SteppedWindow, Window, WindowParams};
+
+pub use crate::past::standard::combine::{Linear, Sum};
+
+pub use crate::past::standard::accumulate::{Count, Total};
+pub use crate::past::standard::by_key::TotalByKey;
+pub use crate::past::standard::energy::{Energy, EnergyParams, LenientEnergy};
+pub use crate::past::standard::fresh::{Fresh, FreshParams};
+pub use crate::past::standard::meters::Metering;
+pub use crate::past::standard::peak::{Peak, PeakParams};
+pub use crate::past::standard::register::{LenientRegister, Register, RegisterParams};
+pub use crate::past::standard::stale::{FreshKeys, FreshSum, Stale, StaleKeys};
+pub use crate::past::standard::window::{Extent, SteppedWindow, Window, WindowParams};
+
+pub use crate::past::standard::bill::{Bill, Fallback, FallbackPrice};
+pub use crate::past::standard::periods::{Close, Closing, PeriodParams, SoFar, Statement};
+
+macro_rules! with_both_forms {
+    ($kinds:expr, $($name:literal => $kind:ident),*) => {
+        $kinds$(.kind::<$kind<i64>>($name).overload::<$kind<f64>>($name))*
+    };
+}
+pub(crate) use with_both_forms;
 
 pub(crate) fn register(kinds: Kinds) -> Kinds {
-    macro_rules! with_both_forms {
-        ($($name:literal => $kind:ident),*) => {
-            kinds$(.kind::<$kind<i64>>($name).overload::<$kind<f64>>($name))*
-        };
-    }
+    with_billing(with_meters(with_levels(kinds)))
+}
+
+fn with_levels(kinds: Kinds) -> Kinds {
     with_both_forms!(
-        "sum" => Sum, "min" => Min, "max" => Max, "linear" => Linear, "threshold" => Threshold,
-        "total" => Total, "count" => Count, "window" => Window, "bill" => Bill, "peak" => Peak,
-        "tariff" => Tariff, "close" => Close, "so_far" => SoFar, "register" => Register, "sum_known" => SumKnown,
-        "fresh_sum" => FreshSum, "total_by_key" => TotalByKey
+        kinds, "sum" => Sum, "min" => Min, "max" => Max, "linear" => Linear, "threshold" => Threshold,
+        "sum_known" => SumKnown
     )
     .kind::<Digest>("digest")
+    .kind::<CountKnown>("count_known")
     .overload::<Threshold<i64, LowerLimit<i64>>>("threshold")
     .overload::<Threshold<f64, LowerLimit<f64>>>("threshold")
-    .overload::<Bill<i64, FallbackPrice<i64>>>("bill")
-    .overload::<Bill<f64, FallbackPrice<f64>>>("bill")
+}
+
+fn with_meters(kinds: Kinds) -> Kinds {
+    with_both_forms!(
+        kinds, "total" => Total, "count" => Count, "window" => Window, "peak" => Peak, "register" => Register,
+        "fresh_sum" => FreshSum, "total_by_key" => TotalByKey
+    )
     .overload::<Window<i64, SteppedWindow>>("window")
     .overload::<Window<f64, SteppedWindow>>("window")
     .kind::<Fresh>("fresh")
     .kind::<FreshKeys>("fresh_keys")
     .kind::<StaleKeys>("stale_keys")
-    .kind::<CountKnown>("count_known")
     .kind::<Energy>("energy")
     .overload::<Energy<LenientEnergy>>("energy")
     .overload::<Register<i64, LenientRegister>>("register")
     .overload::<Register<f64, LenientRegister>>("register")
 }
 
-/// Reads the fields that a kind had in the version `then`, if the state is of that.
-fn saved_as<T: DeserializeOwned, R>(
-    then: u32,
-    version: u32,
-    state: &[u8],
-    new: impl FnOnce(T) -> R,
-) -> Option<Result<R>> {
-    (version == then).then(|| Ok(new(postcard::from_bytes(state)?)))
+fn with_billing(kinds: Kinds) -> Kinds {
+    with_both_forms!(kinds, "bill" => Bill, "tariff" => Tariff, "close" => Close, "so_far" => SoFar)
+        .overload::<Bill<i64, FallbackPrice<i64>>>("bill")
+        .overload::<Bill<f64, FallbackPrice<f64>>>("bill")
 }

@@ -87,6 +87,7 @@ impl<N: Number, P: Limits<N>> Reactor for Threshold<N, P> {
     type Inputs = Level<N>;
     type Output = bool;
     type Params = P;
+    const TRAITS: crate::Traits = crate::Traits { is_alarm: true, ..crate::Traits::NONE };
 
     #[inline]
     fn react(&mut self, input: View<Self::Inputs>, wave: &mut Wave<Self::Params>) -> Result<bool> {

@@ -36,7 +36,7 @@ pub(crate) enum Form {
     Keyed,
     /// The kinds of prices that the reactor no longer runs. Another form follows.
     Barred(Vec<String>),
-    /// What the reactor has [counted](crate::counted) follows, and then another form.
+    /// What the reactor has [counted](crate::past::counted) follows, and then another form.
     Counted,
     /// Likewise its [habits](crate::author::habits).
     Habits,

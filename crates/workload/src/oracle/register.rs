@@ -279,8 +279,16 @@ impl Register {
                     self.total += new.iter().sum::<i128>() - old.iter().sum::<i128>();
                     let wholes = new.len() as i64 - old.len() as i64;
                     let [old, new] = [old, new].map(|list| Vec::from_iter(list.into_iter().flat_map(parts)));
-                    let plain =
-                        Change { key, at_ms: Some(at_ms), old: None, new: None, final_ms: u64::MAX, origin: None, via };
+                    let plain = Change {
+                        until_ms: None,
+                        key,
+                        at_ms: Some(at_ms),
+                        old: None,
+                        new: None,
+                        final_ms: u64::MAX,
+                        origin: None,
+                        via,
+                    };
                     let spare = new.len() as i64 - old.len() as i64 - wholes;
                     if spare != 0 {
                         let change = Change { new: Some(Value::Int(spare)), origin: SPARE_PARTS, ..plain.clone() };

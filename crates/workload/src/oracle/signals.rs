@@ -37,7 +37,8 @@ pub struct Signals {
 }
 
 pub fn amounts(change: Change<Value>) -> impl Iterator<Item = Amount<i64>> {
-    change.amounts().map(|Amount { at_ms, value, is_taken_back }| Amount {
+    change.amounts().map(|Amount { at_ms, value, is_taken_back, .. }| Amount {
+        until_ms: None,
         at_ms,
         value: number(&value),
         is_taken_back,
@@ -72,7 +73,8 @@ impl Growth<'_> {
     pub fn add_product(&mut self, at_ms: Option<u64>, amount: i128, factor: i64) {
         let Some(passed) = self.0.as_mut().filter(|_| factor != 0) else { return };
         for value in parts(amount) {
-            let term = wavefront_graph::Growth::product(Amount { at_ms, value, is_taken_back: false }, factor);
+            let term =
+                wavefront_graph::Growth::product(Amount { until_ms: None, at_ms, value, is_taken_back: false }, factor);
             passed.push(term.into_change().expect("ints are values"));
         }
     }
@@ -206,8 +208,9 @@ impl Signals {
     pub fn growth(&self, graph: &Graph, id: SignalId) -> impl Iterator<Item = (Option<u64>, i128, i64)> {
         let is_total = !graph.is_source(id) || graph.merge(id) == Merge::Sum;
         let own = self.changes[id.index()].iter().filter(move |change| is_total && change.origin.is_none());
-        own.cloned().flat_map(Change::amounts).flat_map(|Amount { at_ms, value, is_taken_back }| {
-            let term = |at_ms, value, factor| (at_ms, signed(Amount { at_ms, value, is_taken_back }), factor);
+        own.cloned().flat_map(Change::amounts).flat_map(|Amount { at_ms, value, is_taken_back, .. }| {
+            let term =
+                |at_ms, value, factor| (at_ms, signed(Amount { until_ms: None, at_ms, value, is_taken_back }), factor);
             let Value::Json(text) = value else { return vec![term(at_ms, number(&value), 1)] };
             match serde_json::from_str(&text).expect("growth is ints") {
                 Told::Product(value, factor) => vec![term(at_ms, value, factor)],

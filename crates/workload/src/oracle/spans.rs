@@ -95,7 +95,7 @@ impl Peak {
         });
         for (id, change) in listed.chain(amends) {
             let (key, time) = (change.meter(), usize::from(change.at_ms.is_some() || has_increments(graph, id)));
-            for Amount { at_ms, value, is_taken_back } in amounts(change) {
+            for Amount { at_ms, value, is_taken_back, .. } in amounts(change) {
                 let update = (value, at_ms.unwrap_or(now_ms[time]), graph.name(id).into(), key);
                 let count = self.updates[time].entry(update).or_default();
                 *count = if is_taken_back { count.saturating_sub(1) } else { *count + 1 };

@@ -2,7 +2,7 @@
 
 use super::{History, Past};
 use crate::formula::{Formula, Leaf};
-use crate::series::{Series, stamp};
+use crate::past::series::{Series, stamp};
 use crate::{Change, Merge, Value};
 use std::collections::BTreeSet;
 

@@ -3,7 +3,7 @@
 use super::{ERA_SIZE, History, Past};
 use crate::author::ports::reads::OverTime;
 use crate::formula::Formula;
-use crate::series::time_of;
+use crate::past::series::time_of;
 use crate::{Data, InputView, Wave};
 
 impl History {

@@ -1,0 +1,9 @@
+//! All that only reads what earlier releases stored, or replays their waves. It is frozen: a past wave keeps its values.
+
+pub(crate) mod counted;
+pub(crate) mod engine;
+pub(crate) mod instance;
+pub(crate) mod memory;
+pub(crate) mod series;
+pub(crate) mod standard;
+pub(crate) mod trial;
