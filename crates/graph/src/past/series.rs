@@ -1,5 +1,6 @@
 //! Signals' values in order of time, as sources remember readings and bills remember prices.
 
+pub(crate) use crate::source::dates::{stamp, time_of};
 use crate::{Result, TimeSeries, Value};
 use serde::{Deserialize, Serialize};
 
@@ -99,15 +100,4 @@ impl Series {
         self.0.insert(time, Revised::new(value, revision));
         self.0.keep_newest(count);
     }
-}
-
-/// Orders updates by time. An undated one stands at its wave's time, after any reading of that millisecond.
-#[inline]
-pub(crate) fn stamp(at_ms: Option<u64>, wave_time_ms: u64) -> u64 {
-    at_ms.map_or(wave_time_ms << 1 | 1, |at_ms| at_ms << 1)
-}
-
-#[inline]
-pub(crate) fn time_of(stamp: u64) -> u64 {
-    stamp >> 1
 }

@@ -1,1 +1,17 @@
-//! Keeps each reading once, in columns, in buckets of time.
+//! The series store, in which a signal's updates are kept once for all who read them again.
+//!
+//! [`Series`] is what readers see. Below it, a [`KeyedStore`] has a head for each key and a few open data, and seals
+//! the rest into buckets of time, which are made of sorted runs of bit-packed pages.
+
+mod bits;
+mod buckets;
+mod datum;
+mod keyed;
+mod page;
+mod run;
+mod series;
+
+pub(crate) use datum::{Datum, Direction, KnownBy, Place};
+pub(crate) use keyed::{KeyHead, KeyedStore};
+pub(crate) use run::Extent;
+pub(crate) use series::{Lost, Sample, Series};

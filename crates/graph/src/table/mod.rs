@@ -11,6 +11,7 @@ use crate::chunk::{chunk_bytes, stagger};
 pub use key::Key;
 use levels::{Found, Levels};
 use page::Rows;
+pub(crate) use page::gcd;
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 pub use series::TimeSeries;

@@ -236,7 +236,7 @@ fn word(bytes: &[u8], width: u8) -> u64 {
     }
 }
 
-fn gcd(mut one: u64, mut other: u64) -> u64 {
+pub(crate) fn gcd(mut one: u64, mut other: u64) -> u64 {
     while other != 0 {
         (one, other) = (other, one % other);
     }

@@ -9,7 +9,6 @@
 
 mod amends;
 mod build;
-mod dates;
 mod former_prices;
 mod formers;
 mod joining;
@@ -25,9 +24,9 @@ use crate::graph::uses::Wants;
 use crate::guard::{Watch, faulty_price, on_signal};
 use crate::live::{Board, Tallied, Wires};
 use crate::runner::{Call, Outcome, Runner};
+use crate::source::dates::{self, DateTable};
 use crate::{Change, Graph, SetAside, SignalId, Value, WaveTime};
 use amends::Amends;
-use dates::DateTable;
 use indexmap::IndexSet;
 pub(crate) use joining::ANY_KEY;
 use rustc_hash::FxBuildHasher;

@@ -3,20 +3,35 @@
 use std::borrow::Cow;
 
 /// Keys from this one up have their dates in their source.
-pub(super) const LOW_KEYS: usize = 8;
+pub(crate) const LOW_KEYS: usize = 8;
 /// Half a megabyte.
 const NOTES_MAX: usize = 1 << 16;
 
-/// The [stamp](crate::past::series::stamp) of each low key, or 0. A `last` source has one.
-/// In format 1 it is the `at_ms` of the newest reading.
+/// Orders updates by time. An undated one stands at its wave's time, after any reading of that millisecond.
+#[inline]
+pub(crate) fn stamp(at_ms: Option<u64>, wave_time_ms: u64) -> u64 {
+    at_ms.map_or(wave_time_ms << 1 | 1, |at_ms| at_ms << 1)
+}
+
+#[inline]
+pub(crate) fn time_of(stamp: u64) -> u64 {
+    stamp >> 1
+}
+
+#[inline]
+pub(super) fn is_undated(stamp: u64) -> bool {
+    stamp & 1 == 1
+}
+
+/// The [`stamp`] of each low key, or 0. A `last` source has one.
 #[repr(align(64))]
 #[derive(Clone, Copy, Default)]
-pub(super) struct Dates(pub [u64; LOW_KEYS]);
+pub(crate) struct Dates(pub [u64; LOW_KEYS]);
 
 /// [`Dates`] by slot. Writing to them would cost an undated update a second cache miss, so those are noted in a
 /// list, and entered many at a time.
 #[derive(Default)]
-pub(super) struct DateTable {
+pub(crate) struct DateTable {
     table: Vec<Dates>,
     /// Each is a slot, and a bit for each of its keys.
     notes: Vec<(u32, u8)>,
@@ -59,6 +74,13 @@ impl DateTable {
         enter(&mut self.table, &self.notes, &self.waves);
         self.notes.clear();
         self.waves.clear();
+    }
+
+    /// Between waves.
+    pub fn get(&self, slot: u32) -> Dates {
+        let is_noted = self.notes.iter().any(|&(noted, _)| noted == slot);
+        let table = if is_noted { self.complete() } else { Cow::from(&self.table) };
+        table.get(slot as usize).copied().unwrap_or_default()
     }
 
     /// Between waves. It may end before the last source.

@@ -1,0 +1,132 @@
+//! The facts that a source has had, by which it judges the next.
+//!
+//! Its judgements depend on the source's own updates and the waves' times alone, so every copy decides alike.
+
+use super::Rules;
+use super::events::Imported;
+use super::held::HeldFacts;
+use crate::limits::DUE_LEAD_MS;
+use crate::store::{Datum, KeyedStore, KnownBy, Series};
+use crate::{Aside, Cause, Change, Fact, Reading, Result, Sender, SetAside, Table, Value, WaveTime};
+use serde::{Deserialize, Serialize};
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Logbook {
+    pub series: Series,
+    /// Of the reading that gives a `last` source its value.
+    pub newest_key: u64,
+    /// By key, the stamp and value of the last undated update that a reading stands in place of, until withdrawn.
+    pub outdone: Option<Box<Table<u64, (u64, Value)>>>,
+    pub unusual: Option<Box<Unusual>>,
+}
+
+/// What most sources never have.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Unusual {
+    pub held: HeldFacts,
+    pub aside: SetAside,
+    /// The values that readings have had at their revisions.
+    pub replaced: Option<Box<KeyedStore>>,
+    pub imported: Option<Box<Imported>>,
+    /// Nobody can tell whether a fact before this time has counted.
+    pub forgotten_before_ms: u64,
+    /// `replaced` and `imported` may lack something that is dated before this time.
+    pub unrecorded_before_ms: u64,
+}
+
+/// What a fact is judged by, and where its effects go.
+pub(super) struct Intake<'a> {
+    pub rules: Rules,
+    pub wave: u64,
+    pub clock_ms: u64,
+    pub changes: &'a mut Vec<Change<Value>>,
+}
+
+impl Intake<'_> {
+    pub fn is_due(&self, datum: &Datum) -> bool {
+        super::held::due_ms(datum) <= self.clock_ms + DUE_LEAD_MS
+    }
+
+    pub fn change(&mut self, datum: &Datum, old: Option<Value>, new: Option<Value>, final_ms: u64) {
+        if old == new {
+            return;
+        }
+        let dated = Change::from(Reading { value: Value::Int(0), key: datum.key, at_ms: Some(datum.time_ms) });
+        self.changes.push(Change { until_ms: datum.until_ms(), old, new, final_ms, ..dated });
+    }
+}
+
+/// As a reading that counts.
+pub(super) fn datum_of(Fact { key, at_ms, until_ms, value, revision, .. }: Fact) -> Datum {
+    let span_ms = until_ms.map_or(0, |until_ms| until_ms.saturating_sub(at_ms));
+    Datum { key, time_ms: at_ms, span_ms, tag: revision, count: 1, value, ..Datum::default() }
+}
+
+impl Logbook {
+    pub fn unusual(&mut self) -> &mut Unusual {
+        self.unusual.get_or_insert_default()
+    }
+
+    pub fn take(&mut self, fact: Fact, is_event: bool, sender: Sender, intake: &mut Intake) {
+        let (is_replaced, datum) = (fact.is_replaced, datum_of(fact));
+        let is_early = datum.time_ms.saturating_sub(intake.clock_ms) > DUE_LEAD_MS.max(intake.rules.ahead_ms);
+        let is_late = self.unusual.as_ref().is_some_and(|it| datum.time_ms < it.forgotten_before_ms);
+        let outcome = match () {
+            () if is_early => Err(Cause::TooFarAhead),
+            () if is_late => Err(Cause::Forgotten),
+            () if is_event => self.take_event(&datum, is_replaced, sender, intake),
+            () => self.take_reading(&datum, is_replaced, sender, intake),
+        };
+        if let Some(cause) = outcome.err().filter(|&cause| !is_replaced || cause == Cause::Conflict) {
+            self.set_aside(&datum, cause, intake);
+        }
+    }
+
+    #[cold]
+    pub fn set_aside(&mut self, datum: &Datum, cause: Cause, intake: &Intake) {
+        let value = datum.value.clone().unwrap_or_else(|| Value::Json("null".into()));
+        let aside = Aside { wave: intake.wave, key: datum.key, at_ms: datum.time_ms, value, cause };
+        self.unusual().aside.push(aside, intake.rules.remember as usize);
+    }
+
+    pub fn first_due_ms(&self) -> Option<u64> {
+        self.unusual.as_ref()?.held.first_due_ms()
+    }
+
+    /// Lets in the held facts whose time has come.
+    pub fn release(&mut self, intake: &mut Intake) {
+        while let Some(datum) = self.unusual().held.pop_due(intake.clock_ms) {
+            if datum.known_by == KnownBy::Content {
+                (0..datum.count).for_each(|_| self.count_event(&datum, intake));
+            } else if let Err(cause) = self.release_reading(&datum, intake) {
+                self.set_aside(&datum, cause, intake);
+            }
+        }
+    }
+
+    /// Ends a wave that wrote to it.
+    pub fn expire(&mut self, remember: u32, time: WaveTime) {
+        self.series.expire(remember, time);
+        if let Some(Unusual { replaced, imported, .. }) = self.unusual.as_deref_mut() {
+            replaced.iter_mut().for_each(|replaced| replaced.expire(remember.into(), u64::MAX));
+            imported.iter_mut().for_each(|imported| imported.end_wave());
+        }
+    }
+
+    /// Values that were set aside stay as they were sent.
+    pub fn convert(&mut self, convert: &dyn Fn(&Value) -> Result<Value>) -> Result<()> {
+        if let Some(Unusual { held, replaced, .. }) = self.unusual.as_deref_mut() {
+            let converted = |it: Datum| Ok(Datum { value: it.value.as_ref().map(convert).transpose()?, ..it });
+            *held = std::iter::from_fn(|| held.pop_due(u64::MAX)).map(converted).collect::<Result<_>>()?;
+            if let Some(replaced) = replaced {
+                // A value that has no form in the new type cannot come again.
+                **replaced = replaced.converted(&|value| Ok(convert(value).ok()))?;
+            }
+        }
+        if let Some(outdone) = self.outdone.as_deref_mut() {
+            let converted = outdone.iter().map(|(key, (stamp, value))| Ok((key, (stamp, convert(&value)?))));
+            *outdone = converted.collect::<Result<_>>()?;
+        }
+        self.series.convert(convert)
+    }
+}

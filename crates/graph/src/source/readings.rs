@@ -1,0 +1,118 @@
+//! Tells a new reading from a resend, a correction and a repeat of a value that has been corrected.
+//!
+//! A key and time have one reading for each span. A fact without a span is a value for all of them, also for later
+//! ones, so its own reading stays beside them, though it no longer counts.
+
+use super::logbook::{Intake, Logbook};
+use crate::store::{Datum, Direction, KeyHead, KnownBy};
+use crate::{Cause, OnConflict, Sender};
+
+/// A reading of which a fact gives a value.
+struct Addressed {
+    reading: Datum,
+    is_stored: bool,
+}
+
+impl Logbook {
+    pub(super) fn take_reading(
+        &mut self,
+        fact: &Datum,
+        is_replaced: bool,
+        sender: Sender,
+        intake: &mut Intake,
+    ) -> Result<(), Cause> {
+        let head = self.series.dated.head(fact.key);
+        let is_held = self.unusual.as_ref().is_some_and(|it| it.held.at(fact.key, fact.time_ms).next().is_some());
+        if fact.time_ms >= head.end_ms().max(head.horizon_ms()) && intake.is_due(fact) && !is_held && !is_replaced {
+            intake.change(fact, None, fact.value.clone(), head.horizon_ms());
+            self.series.dated.insert(Datum { count: fact.value.is_some().into(), ..fact.clone() });
+            return Ok(());
+        }
+        let addressed = self.addressed(fact, head);
+        self.check_remembered(fact, addressed.iter().any(|it| it.reading.span_ms > 0), head)?;
+        let is_rival = |reading: &Datum| reading.tag == fact.tag && reading.value != fact.value;
+        let has_rival = addressed.iter().any(|it| is_rival(&it.reading));
+        if is_replaced {
+            has_rival.then(|| self.note_replaced(fact));
+            return Ok(());
+        }
+        if has_rival && self.may_be_repeat(fact, sender) {
+            return if sender.on_conflict == OnConflict::SameEvents { Ok(()) } else { Err(Cause::Conflict) };
+        }
+        let mut changed = Vec::new();
+        for Addressed { mut reading, is_stored } in addressed {
+            let is_revised = is_rival(&reading) || reading.tag < fact.tag;
+            if is_rival(&reading) {
+                self.note_replaced(&reading);
+            }
+            if is_revised {
+                (reading.value, reading.tag) = (fact.value.clone(), fact.tag);
+            }
+            if is_stored {
+                changed.extend(is_revised.then_some(reading));
+            } else if reading.span_ms == fact.span_ms && intake.is_due(fact) {
+                self.unusual.iter_mut().for_each(|it| _ = it.held.remove(reading.place()));
+                changed.push(reading);
+            } else {
+                self.unusual().held.insert(reading);
+            }
+        }
+        self.recount(changed, head, intake);
+        Ok(())
+    }
+
+    pub(super) fn release_reading(&mut self, reading: &Datum, intake: &mut Intake) -> Result<(), Cause> {
+        let head = self.series.dated.head(reading.key);
+        self.check_remembered(reading, reading.span_ms > 0, head)?;
+        self.recount(vec![reading.clone()], head, intake);
+        Ok(())
+    }
+
+    /// As they stand before the fact. Its own reading is always among them.
+    fn addressed(&self, fact: &Datum, head: KeyHead) -> Vec<Addressed> {
+        let &Datum { key, time_ms, span_ms, .. } = fact;
+        let stored = self.series.dated.range((key, head), time_ms..=time_ms, Direction::Rising);
+        let held = self.unusual.iter().flat_map(|it| it.held.at(key, time_ms)).cloned();
+        let with = |is_stored| move |reading| Addressed { reading, is_stored };
+        let mut all: Vec<_> = stored.map(with(true)).chain(held.map(with(false))).collect();
+        if all.iter().all(|it| it.reading.span_ms != span_ms) {
+            let point = all.iter().map(|it| &it.reading).find(|reading| reading.span_ms == 0);
+            all.push(with(false)(Datum { span_ms, ..point.unwrap_or(fact).clone() }));
+        }
+        all.retain(|it| span_ms == 0 || it.reading.span_ms == span_ms);
+        all
+    }
+
+    /// An interval needs its neighbours' neighbours too, since those decide whether a neighbour counts without it.
+    fn check_remembered(&self, fact: &Datum, has_span: bool, head: KeyHead) -> Result<(), Cause> {
+        let Some(last_ms) = head.horizon_ms().checked_sub(1) else { return Ok(()) };
+        let mut beside_expired = self.series.dated.range((fact.key, head), 0..=last_ms, Direction::Falling);
+        let is_forgotten = fact.time_ms <= last_ms || (has_span && beside_expired.any(|it| it.end_ms() > fact.time_ms));
+        if is_forgotten { Err(Cause::Forgotten) } else { Ok(()) }
+    }
+
+    /// Files and brokers deliver again, so their values replace others only if the reading provably never had them.
+    fn may_be_repeat(&self, fact: &Datum, sender: Sender) -> bool {
+        let may_have_had = || {
+            let unusual = self.unusual.as_ref()?;
+            let is_recorded = unusual.replaced.as_ref().is_some_and(|replaced| {
+                fact.time_ms < replaced.head(fact.key).first_ms || replaced.get(as_replaced(fact).place()).is_some()
+            });
+            Some(is_recorded || fact.time_ms < unusual.unrecorded_before_ms)
+        };
+        let is_repeatable = sender.origin != 0 && sender.on_conflict != OnConflict::AllNew;
+        is_repeatable && (fact.time_ms < sender.doubted_before_ms || may_have_had() == Some(true))
+    }
+
+    pub(super) fn note_replaced(&mut self, reading: &Datum) {
+        let (replaced, datum) = (self.unusual().replaced.get_or_insert_default(), as_replaced(reading));
+        if replaced.get(datum.place()).is_none() {
+            replaced.insert(datum);
+        }
+    }
+}
+
+/// It stands for all spans of its time. A withdrawal has a span only so that its place is no value's.
+fn as_replaced(reading: &Datum) -> Datum {
+    Datum { span_ms: reading.value.is_none().into(), count: 0, known_by: KnownBy::Content, ..reading.clone() }
+}

@@ -1,0 +1,81 @@
+//! A source's state between two waves.
+
+use super::dates::Dates;
+use super::logbook::Logbook;
+use super::merged::{Merged, SavedMerge};
+use super::{Rules, Sources, standing};
+use crate::append::append;
+use crate::chunk::scoped;
+use crate::graph::SourceSetup;
+use crate::{Chunk, Result, Value};
+use std::borrow::Cow;
+
+/// The dates are the greatest, and for each 0 or how far it lies before that, plus 1.
+type SavedSource = (SavedMerge, (u64, Vec<u64>), Option<Box<Logbook>>);
+
+pub(crate) struct SourceSaver<'a> {
+    sources: &'a Sources,
+    dates: Cow<'a, [Dates]>,
+}
+
+impl SourceSaver<'_> {
+    /// Within a [scope](scoped). All copies of a source that have its value save the same.
+    pub fn save(&self, slot: u32, setup: &SourceSetup, out: &mut Vec<u8>) {
+        let Dates(dates) = self.dates.get(slot as usize).copied().unwrap_or_default();
+        let newest = dates.into_iter().max().unwrap_or(0);
+        let used = dates.iter().rposition(|&date| date > 0).map_or(0, |last| last + 1);
+        let ages = dates.map(|date| if date == 0 { 0 } else { newest - date + 1 });
+        let merged = self.sources.merged[slot as usize].save(setup);
+        append(out, &(merged, (newest, &ages[..used]), self.sources.book(slot))).expect("numbers and text encode");
+    }
+}
+
+impl Sources {
+    /// Makes the next [`saver`](Self::saver) cheap.
+    pub fn enter_dates(&mut self) {
+        self.dates.enter_notes(self.stamp);
+    }
+
+    pub fn saver(&self) -> SourceSaver<'_> {
+        SourceSaver { sources: self, dates: self.dates.complete() }
+    }
+
+    /// Adds a saved source as the next slot, within the [scope](scoped) of its chunks. Gives the bytes after its own.
+    pub fn restore<'a>(
+        &mut self,
+        setup: &SourceSetup,
+        rules: Rules,
+        is_read: bool,
+        value: &Value,
+        bytes: &'a [u8],
+    ) -> Result<&'a [u8]> {
+        let ((merged, (newest, ages), mut book), rest) = postcard::take_from_bytes::<SavedSource>(bytes)?;
+        let merged = if is_read { Merged::restore(setup, value, merged)? } else { Merged::default() };
+        let date = |key| ages.get(key).filter(|&&age| is_read && age > 0).map_or(0, |age| newest.wrapping_sub(age - 1));
+        let (slot, dates) = (self.len(), Dates(std::array::from_fn(date)));
+        if !(is_read && rules.keeps_undated) {
+            book.iter_mut().for_each(|book| book.series.drop_undated());
+        } else if book.as_ref().is_none_or(|book| !book.series.has_undated()) {
+            standing::begin_keeping(&merged, dates, &mut book);
+        }
+        self.due.extend(book.as_ref().and_then(|book| book.first_due_ms()).map(|due_ms| (due_ms, slot as u32)));
+        self.push(setup, rules, false);
+        (self.merged[slot], self.details[slot].book) = (merged, book);
+        if newest > 0 {
+            *self.dates.of(slot) = dates;
+        }
+        Ok(rest)
+    }
+}
+
+/// A saved source, with each value in it converted to another `Custom` type. Bytes after its own are dropped.
+pub(crate) fn convert(
+    root: &[u8],
+    chunks: &[Chunk],
+    convert: impl Fn(&Value) -> Result<Value>,
+) -> Result<(Vec<u8>, Vec<Chunk>)> {
+    let mut saved = scoped(chunks, || postcard::from_bytes::<SavedSource>(root)).0?;
+    saved.2.iter_mut().try_for_each(|book| book.convert(&convert))?;
+    let (root, chunks) = scoped(&[], || postcard::to_stdvec(&saved));
+    Ok((root?, chunks))
+}

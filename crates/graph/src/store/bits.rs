@@ -1,0 +1,50 @@
+//! Numbers of any width up to 64 bits, one after the other, each of which can be read by itself.
+
+#[derive(Default)]
+pub(super) struct BitWriter {
+    bytes: Vec<u8>,
+    pending: u128,
+    pending_bits: u32,
+}
+
+impl BitWriter {
+    /// The number must fit the width.
+    #[inline]
+    pub fn put(&mut self, number: u64, width: u32) {
+        self.pending |= u128::from(number) << self.pending_bits;
+        self.pending_bits += width;
+        if self.pending_bits >= 64 {
+            self.bytes.extend((self.pending as u64).to_le_bytes());
+            (self.pending, self.pending_bits) = (self.pending >> 64, self.pending_bits - 64);
+        }
+    }
+
+    /// In bits.
+    pub fn position(&self) -> u64 {
+        8 * self.bytes.len() as u64 + u64::from(self.pending_bits)
+    }
+
+    pub fn finish(mut self) -> Vec<u8> {
+        self.bytes.extend(&self.pending.to_le_bytes()[..self.pending_bits.div_ceil(8) as usize]);
+        self.bytes
+    }
+}
+
+pub(super) fn width_of(greatest: u64) -> u32 {
+    u64::BITS - greatest.leading_zeros()
+}
+
+/// Zeros follow the bytes.
+#[inline]
+pub(super) fn bits_at(bytes: &[u8], position: u64, width: u8) -> u64 {
+    if width == 0 {
+        return 0;
+    }
+    let bytes = bytes.get((position / 8) as usize..).unwrap_or_default();
+    let window = bytes.first_chunk().copied().unwrap_or_else(|| {
+        let mut window = [0; 16];
+        window[..bytes.len()].copy_from_slice(bytes);
+        window
+    });
+    (u128::from_le_bytes(window) >> (position % 8)) as u64 & u64::MAX >> 64_u8.saturating_sub(width)
+}

@@ -1,0 +1,235 @@
+//! The sealed part of a store, in buckets of whole days.
+//!
+//! A bucket is a stack of sorted runs, each smaller than the one below. What is written goes on top, and runs of like
+//! size are merged. When the writing moves on, the bucket is merged into one run, and corrections then form a small
+//! overlay on it. A busy store has a bucket for each day. A quiet one has many days in each, and so has few chunks.
+//!
+//! All of this is done by writes, and never by reads or saves, so twins have the same chunks.
+
+use super::datum::{Datum, Place};
+use super::run::{Extent, MergedRuns, SortedRun};
+use crate::chunk::chunk_bytes;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+const DAY_MS: u64 = 86_400_000;
+
+/// The most data that are sealed at once. Other sizes follow it, so that tests with small chunks meet every case.
+pub(super) fn batch_len_max() -> usize {
+    (chunk_bytes() / 64).max(2)
+}
+
+/// A merge of more data than this is done in steps of so many, one with each batch, so that no wave waits long.
+fn step_len() -> usize {
+    32 * batch_len_max()
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Buckets<const DAYS: u64> {
+    /// Rising. None is empty, and no two share a day.
+    buckets: Vec<Bucket>,
+    /// Of all runs, with what is hidden or expired.
+    len: u64,
+    /// The next bucket to clear of expired data.
+    sweep: usize,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Bucket {
+    runs: Vec<SortedRun>,
+    merge: Option<Box<LongMerge>>,
+}
+
+/// Readers go by the old runs until it is done.
+#[derive(Clone, Serialize, Deserialize)]
+struct LongMerge {
+    runs: Range<usize>,
+    done: SortedRun,
+    next: Place,
+}
+
+/// Gives the time before which a key's data have expired.
+pub(super) type Horizons<'a> = &'a dyn Fn(u64) -> u64;
+
+impl<const DAYS: u64> Buckets<DAYS> {
+    fn day(time_ms: u64) -> u64 {
+        time_ms / (DAYS * DAY_MS)
+    }
+
+    /// Of one key. It may have expired data.
+    pub fn scan(&self, extent: Extent) -> impl Iterator<Item = Datum> {
+        let buckets = &self.buckets[self.buckets.partition_point(|it| it.last_ms() < extent.first.time_ms)..];
+        let mut buckets = buckets[..buckets.partition_point(|it| it.first_ms() <= extent.last.time_ms)].iter();
+        std::iter::from_fn(move || extent.direction.next(&mut buckets))
+            .flat_map(move |bucket| MergedRuns::new(&bucket.runs, extent))
+    }
+
+    /// Takes rising data, which hide those of the same places.
+    pub fn add(&mut self, mut data: Vec<Datum>, horizons: Horizons) {
+        data.sort_by_key(|datum| Self::day(datum.time_ms));
+        let mut rest = &mut data[..];
+        while let Some(first) = rest.first() {
+            let (index, last_day) = self.bucket_for(Self::day(first.time_ms), horizons);
+            let (mine, later) = rest.split_at_mut(rest.partition_point(|it| Self::day(it.time_ms) <= last_day));
+            mine.sort_by_key(|datum| datum.key);
+            self.change(index, horizons, |bucket| {
+                bucket.runs.push(SortedRun::new(mine));
+                bucket.outgrown()
+            });
+            rest = later;
+        }
+        if let Some(index) = self.buckets.iter().position(|bucket| bucket.merge.is_some()) {
+            self.change(index, horizons, |bucket| {
+                bucket.step(horizons);
+                bucket.outgrown()
+            });
+        }
+    }
+
+    /// A bucket with this many data takes no further days.
+    fn full_len(&self) -> u64 {
+        let batch = batch_len_max() as u64;
+        (self.len / 4).clamp(batch.div_ceil(4), 4 * batch)
+    }
+
+    /// Finds or makes it, and gives the last day that it may take with this one.
+    fn bucket_for(&mut self, day: u64, horizons: Horizons) -> (usize, u64) {
+        let first_from = |buckets: &[Bucket]| buckets.partition_point(|it| Self::day(it.last_ms()) < day);
+        let after = first_from(&self.buckets);
+        let has_room = |index: usize| self.buckets.get(index).is_some_and(|it| it.len() < self.full_len());
+        let next_day = self.buckets.get(after).map_or(u64::MAX, |it| Self::day(it.first_ms()));
+        if day < next_day && after > 0 && has_room(after - 1) {
+            return (after - 1, next_day - 1);
+        }
+        if next_day <= day || has_room(after) {
+            return (after, Self::day(self.buckets[after].last_ms()));
+        }
+        if !self.buckets.is_empty() {
+            self.change(after.saturating_sub(1), horizons, |left| (left.runs.len() > 1).then_some(0));
+        }
+        let index = first_from(&self.buckets);
+        self.buckets.reserve_exact(1);
+        self.buckets.insert(index, Bucket::default());
+        (index, next_day - 1)
+    }
+
+    /// Changes a bucket, and then merges its runs from the one that `change` names, if it can.
+    fn change(&mut self, index: usize, horizons: Horizons, change: impl FnOnce(&mut Bucket) -> Option<usize>) {
+        let full_len = self.full_len();
+        let bucket = &mut self.buckets[index];
+        self.len -= bucket.len();
+        let mut parts = Vec::new();
+        if let Some(first) = change(bucket).filter(|&first| first >= bucket.first_free()) {
+            if len_of(&bucket.runs[first..]) <= step_len() as u64 {
+                let data = unexpired(MergedRuns::new(&bucket.runs[first..], Extent::from(Place::MIN)), horizons);
+                bucket.runs.truncate(first);
+                match first {
+                    0 => parts = Self::split(data, full_len),
+                    _ => bucket.runs.extend((!data.is_empty()).then(|| SortedRun::new(&data))),
+                }
+            } else if bucket.merge.is_none() {
+                let (runs, done) = (first..bucket.runs.len(), SortedRun::default());
+                bucket.merge = Some(Box::new(LongMerge { runs, done, next: Place::MIN }));
+            }
+        }
+        self.len += bucket.len() + parts.iter().map(Bucket::len).sum::<u64>();
+        if bucket.runs.is_empty() {
+            self.buckets.splice(index..=index, parts);
+        }
+    }
+
+    /// Into buckets, such that a day which would fill one has its own.
+    fn split(mut data: Vec<Datum>, full_len: u64) -> Vec<Bucket> {
+        let (full_len, day) = (full_len as usize, |datum: &Datum| Self::day(datum.time_ms));
+        let mut lens = Vec::new();
+        if data.len() < 2 * full_len {
+            lens.extend(Some(data.len()).filter(|&len| len > 0));
+        } else {
+            data.sort_by_key(day);
+            for len in data.chunk_by(|one, next| day(one) == day(next)).map(<[_]>::len) {
+                match lens.last_mut() {
+                    Some(last) if len.max(*last) < full_len => *last += len,
+                    _ => lens.push(len),
+                }
+            }
+        }
+        let mut rest = &mut data[..];
+        let bucket = |len| {
+            let data = rest.split_off_mut(..len).expect("the lengths add up");
+            data.sort_by_key(|datum| datum.key);
+            Bucket { runs: vec![SortedRun::new(data)], merge: None }
+        };
+        lens.into_iter().map(bucket).collect()
+    }
+
+    /// Drops the buckets that end before this time, and reads none of them.
+    pub fn drop_before(&mut self, time_ms: u64) {
+        let count = self.buckets.partition_point(|bucket| bucket.last_ms() < time_ms);
+        self.len -= self.buckets.drain(..count).map(|bucket| bucket.len()).sum::<u64>();
+    }
+
+    /// A silent key, or a day with more than is kept, holds on to a bucket. This rewrites one if most data are dead.
+    pub fn sweep(&mut self, live_len: u64, horizons: Horizons) {
+        if self.len > 2 * live_len && self.buckets.iter().all(|bucket| bucket.merge.is_none()) {
+            let index = self.sweep % self.buckets.len();
+            self.sweep = index + 1;
+            self.change(index, horizons, |_| Some(0));
+        }
+    }
+
+    #[cfg(test)]
+    pub fn len(&self) -> u64 {
+        let are_apart = |one: &Bucket, next: &Bucket| Self::day(one.last_ms()) < Self::day(next.first_ms());
+        assert!(self.buckets.is_sorted_by(are_apart));
+        assert_eq!(self.len, self.buckets.iter().map(Bucket::len).sum::<u64>());
+        self.len
+    }
+}
+
+impl Bucket {
+    fn len(&self) -> u64 {
+        len_of(&self.runs)
+    }
+
+    fn first_ms(&self) -> u64 {
+        self.runs.iter().map(|run| run.first_ms).min().unwrap_or(0)
+    }
+
+    fn last_ms(&self) -> u64 {
+        self.runs.iter().map(|run| run.last_ms).max().unwrap_or(0)
+    }
+
+    /// The first run above those of a long merge.
+    fn first_free(&self) -> usize {
+        self.merge.as_ref().map_or(0, |merge| merge.runs.end)
+    }
+
+    /// The lowest run that is no larger than those above it together.
+    fn outgrown(&self) -> Option<usize> {
+        (self.first_free()..self.runs.len()).find(|&index| self.runs[index].len <= len_of(&self.runs[index + 1..]))
+    }
+
+    fn step(&mut self, horizons: Horizons) {
+        let Some(mut merge) = self.merge.take() else { return };
+        let mut data = MergedRuns::new(&self.runs[merge.runs.clone()], Extent::from(merge.next));
+        merge.done.extend(&unexpired(data.by_ref().take(step_len()), horizons));
+        match data.next() {
+            Some(next) => self.merge.insert(merge).next = next.place(),
+            None => _ = self.runs.splice(merge.runs, Some(merge.done).filter(|run| run.len > 0)),
+        }
+    }
+}
+
+fn len_of(runs: &[SortedRun]) -> u64 {
+    runs.iter().map(|run| run.len).sum()
+}
+
+/// Of data in order of key.
+pub(super) fn unexpired(data: impl Iterator<Item = Datum>, horizons: Horizons) -> Vec<Datum> {
+    let mut last = None;
+    let is_kept = |datum: &Datum| {
+        last.take_if(|(key, _)| *key != datum.key);
+        last.get_or_insert_with(|| (datum.key, horizons(datum.key))).1 <= datum.time_ms
+    };
+    data.filter(is_kept).collect()
+}

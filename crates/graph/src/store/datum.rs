@@ -1,0 +1,105 @@
+//! One row of a store, and the order of rows.
+
+use crate::Value;
+use serde::{Deserialize, Serialize};
+
+/// A field that is the same in a whole page takes no room there, so all stores share this one form.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Datum {
+    pub key: u64,
+    pub time_ms: u64,
+    /// 0 for a point in time. An undated update has here how far the clocks were behind.
+    pub span_ms: u64,
+    /// A reading's revision, an undated update's wave, or an imported event's origin.
+    pub tag: u64,
+    /// How many times it counts.
+    pub count: u64,
+    pub number: u32,
+    pub known_by: KnownBy,
+    /// `None` if it is withdrawn.
+    pub value: Option<Value>,
+}
+
+/// What tells apart, and orders, the data of one key and time. Stored, so variants may only be appended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum KnownBy {
+    #[default]
+    Span,
+    /// The value, and then the span, the number and the tag.
+    Content,
+    /// The tag and the number.
+    Arrival,
+}
+
+/// Where a datum lies in its store. Another of the same place replaces it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Place {
+    pub key: u64,
+    pub time_ms: u64,
+    rest: [u64; 4],
+}
+
+impl Place {
+    pub const MIN: Self = Self::first(0, 0);
+    pub const MAX: Self = Self::last(u64::MAX, u64::MAX);
+
+    pub const fn first(key: u64, time_ms: u64) -> Self {
+        Self { key, time_ms, rest: [0; 4] }
+    }
+
+    pub const fn last(key: u64, time_ms: u64) -> Self {
+        Self { key, time_ms, rest: [u64::MAX; 4] }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Direction {
+    Rising,
+    Falling,
+}
+
+impl Direction {
+    /// `Less` if a scan meets the first before the second.
+    #[inline]
+    pub fn compare<T: Ord>(self, one: T, other: T) -> std::cmp::Ordering {
+        if self == Self::Rising { one.cmp(&other) } else { other.cmp(&one) }
+    }
+
+    #[inline]
+    pub fn next<I: DoubleEndedIterator>(self, items: &mut I) -> Option<I::Item> {
+        if self == Self::Rising { items.next() } else { items.next_back() }
+    }
+}
+
+pub(super) const SIGN: u64 = 1 << 63;
+
+impl Datum {
+    #[inline]
+    pub fn place(&self) -> Place {
+        let rest = match self.known_by {
+            KnownBy::Span => [0, self.span_ms, 0, 0],
+            KnownBy::Content => [self.value.as_ref().map_or(0, rank), self.span_ms, self.number.into(), self.tag],
+            KnownBy::Arrival => [self.tag, 0, self.number.into(), 0],
+        };
+        Place { key: self.key, time_ms: self.time_ms, rest }
+    }
+
+    #[inline]
+    pub fn until_ms(&self) -> Option<u64> {
+        (self.span_ms > 0 && self.known_by != KnownBy::Arrival).then(|| self.time_ms.saturating_add(self.span_ms))
+    }
+
+    /// The first time after it.
+    #[inline]
+    pub fn end_ms(&self) -> u64 {
+        self.until_ms().unwrap_or(self.time_ms.saturating_add(1))
+    }
+}
+
+/// Rises with a number's value.
+fn rank(value: &Value) -> u64 {
+    match *value {
+        Value::Float(float) if float.is_sign_negative() => !float.to_bits(),
+        _ => value.stable_hash() ^ SIGN,
+    }
+}

@@ -1,0 +1,252 @@
+//! Data by key and time, of which each key keeps its newest.
+
+use super::buckets::{Buckets, batch_len_max, unexpired};
+use super::datum::{Datum, Direction, Place};
+use super::run::Extent;
+use crate::{Result, Table, Value};
+use itertools::{EitherOrBoth, Itertools};
+use serde::{Deserialize, Serialize};
+use std::ops::{Range, RangeInclusive};
+
+/// Data are sealed once there are this many for each key, but at least twice as many in all.
+const OPEN_LEN_PER_KEY: usize = 8;
+
+/// `DAYS` is the length of a busy store's buckets. `journal/one-series-store.md` compares a day with a week.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct KeyedStore<const DAYS: u64 = 1> {
+    heads: Table<u64, KeyHead>,
+    /// Rising. They hide the sealed data of their places.
+    open: Vec<Datum>,
+    sealed: Buckets<DAYS>,
+    /// Of all keys, without what has expired.
+    len: u64,
+    expired: Option<Box<Expired>>,
+    /// The keys that have grown in this wave, each with its length then.
+    #[serde(skip)]
+    grown: Vec<(u64, u64)>,
+}
+
+/// What is known of a key without reading a page. It is kept short enough for a table to pack.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct KeyHead {
+    /// These two are of the data that it has, if it has any.
+    oldest_ms: u64,
+    newest_ms: u64,
+    /// Its data before this time have expired, and it takes no more of those.
+    pub first_ms: u64,
+    len: u64,
+    pub span_ms_max: u64,
+    /// How far any span reaches beyond `newest_ms` + 1, and any expired one beyond `first_ms`.
+    overhang_ms: u64,
+    expired_overhang_ms: u64,
+}
+
+impl KeyHead {
+    /// All its data, with their spans, lie before this time.
+    pub fn end_ms(&self) -> u64 {
+        if self.len == 0 { 0 } else { self.newest_ms.saturating_add(1 + self.overhang_ms) }
+    }
+
+    /// All that have expired, with their spans, lie before this time.
+    pub fn horizon_ms(&self) -> u64 {
+        self.first_ms + self.expired_overhang_ms
+    }
+
+    fn add(&mut self, datum: &Datum) {
+        let end_ms = self.end_ms().max(datum.end_ms());
+        self.oldest_ms = if self.len == 0 { datum.time_ms } else { self.oldest_ms.min(datum.time_ms) };
+        (self.newest_ms, self.len) = (self.newest_ms.max(datum.time_ms), self.len + 1);
+        self.overhang_ms = (end_ms - self.newest_ms).saturating_sub(1);
+        self.span_ms_max = self.span_ms_max.max(datum.until_ms().map_or(0, |_| datum.span_ms));
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Expired {
+    /// Each key's newest expired datum that counted. It has no value if that is not known.
+    floors: Table<u64, Datum>,
+    /// The hull of all that counted.
+    lost: Option<Range<u64>>,
+    /// How many have expired since it last looked for buckets to drop.
+    unswept: u64,
+}
+
+/// Widens a hull.
+pub(super) fn include(hull: &mut Option<Range<u64>>, range: Range<u64>) {
+    let old = hull.take().unwrap_or(range.clone());
+    *hull = Some(old.start.min(range.start)..old.end.max(range.end));
+}
+
+impl<const DAYS: u64> KeyedStore<DAYS> {
+    pub fn is_blank(&self) -> bool {
+        self.heads.is_empty() && self.expired.is_none()
+    }
+
+    #[inline]
+    pub fn head(&self, key: u64) -> KeyHead {
+        self.heads.get(key).unwrap_or_default()
+    }
+
+    /// In order of key.
+    pub fn heads(&self) -> impl Iterator<Item = (u64, KeyHead)> {
+        self.heads.iter()
+    }
+
+    pub fn floor(&self, key: u64) -> Option<Datum> {
+        self.expired.as_ref()?.floors.get(key)
+    }
+
+    pub fn lost(&self) -> Option<Range<u64>> {
+        self.expired.as_ref()?.lost.clone()
+    }
+
+    pub fn get(&self, place: Place) -> Option<Datum> {
+        self.scan(self.head(place.key), Extent { first: place, last: place, direction: Direction::Rising }).next()
+    }
+
+    /// A key's data of these times, given its head.
+    pub fn range(
+        &self,
+        (key, head): (u64, KeyHead),
+        times: RangeInclusive<u64>,
+        direction: Direction,
+    ) -> impl Iterator<Item = Datum> + use<'_, DAYS> {
+        let (first, last) = (Place::first(key, *times.start()), Place::last(key, *times.end()));
+        self.scan(head, Extent { first, last, direction })
+    }
+
+    /// Within one key, given its head.
+    pub fn scan(&self, head: KeyHead, extent: Extent) -> impl Iterator<Item = Datum> + use<'_, DAYS> {
+        let Extent { first, last, direction } = extent;
+        let first = first.max(Place::first(first.key, head.oldest_ms));
+        let last = last.min(Place::last(first.key, head.newest_ms));
+        let has_any = head.len > 0 && first <= last;
+        let open = if has_any { &self.open[self.open.partition_point(|it| it.place() < first)..] } else { &[] };
+        let mut open = open[..open.partition_point(|it| it.place() <= last)].iter();
+        let mut sealed = has_any.then(|| self.sealed.scan(Extent { first, last, direction }));
+        std::iter::from_fn(move || direction.next(&mut open).cloned())
+            .merge_join_by(std::iter::from_fn(move || sealed.as_mut()?.next()), move |open, sealed| {
+                direction.compare(open.place(), sealed.place())
+            })
+            .map(EitherOrBoth::into_left)
+    }
+
+    /// Adds a datum whose place is free. One from before its key's `first_ms` is lost at once.
+    pub fn insert(&mut self, datum: Datum) {
+        let len = self
+            .heads
+            .update(datum.key, |head| (head.first_ms <= datum.time_ms).then(|| head.add(&datum)).map(|()| head.len));
+        let Some(len) = len else { return self.lose(datum.time_ms..datum.end_ms()) };
+        self.grown.pop_if(|(key, _)| *key == datum.key);
+        self.grown.push((datum.key, len));
+        self.len += 1;
+        self.replace(datum);
+    }
+
+    /// Takes the place of a datum that it has.
+    pub fn replace(&mut self, datum: Datum) {
+        let place = datum.place();
+        match self.open.binary_search_by(|it| it.key.cmp(&place.key).then_with(|| it.place().cmp(&place))) {
+            Ok(index) => self.open[index] = datum,
+            Err(index) => self.open.insert(index, datum),
+        }
+        if self.open.len() >= (OPEN_LEN_PER_KEY * self.heads.len().max(2)).min(batch_len_max()) {
+            self.seal();
+        }
+    }
+
+    #[inline(never)]
+    fn seal(&mut self) {
+        let Self { heads, open, sealed, len, expired, .. } = self;
+        let has_expired = expired.is_some();
+        let first_ms = |key| if has_expired { heads.get(key).map_or(0, |head| head.first_ms) } else { 0 };
+        sealed.add(unexpired(std::mem::take(open).into_iter(), &first_ms), &first_ms);
+        // Going through all heads is paid for by as many data that have expired.
+        if let Some(expired) = expired.as_mut().filter(|it| it.unswept >= heads.len() as u64) {
+            let oldest_ms = heads.iter().filter(|(_, head)| head.len > 0).map(|(_, head)| head.oldest_ms).min();
+            sealed.drop_before(oldest_ms.unwrap_or(u64::MAX));
+            sealed.sweep(*len, &first_ms);
+            expired.unswept = 0;
+        }
+    }
+
+    /// Notes that data of these times have counted, and are not here.
+    pub fn lose(&mut self, times: Range<u64>) {
+        include(&mut self.expired.get_or_insert_default().lost, times);
+    }
+
+    /// Starts a key that has no data as if this one were the last that has expired.
+    pub fn begin_after(&mut self, floor: Datum) {
+        self.heads.update(floor.key, |_| ());
+        self.expired.get_or_insert_default().floors.insert(floor.key, floor);
+    }
+
+    /// Starts a key whose data before this time, which is not 0, are not known.
+    pub fn forget_before(&mut self, key: u64, first_ms: u64) {
+        self.begin_after(Datum { key, time_ms: first_ms - 1, ..Datum::default() });
+        self.heads.update(key, |head| head.first_ms = first_ms);
+        self.lose(0..first_ms);
+    }
+
+    /// Ends a wave. Each key that has grown beyond `len_max` loses its oldest times, as far as they are over.
+    #[inline]
+    pub fn expire(&mut self, len_max: u64, now_ms: u64) {
+        let mut grown = std::mem::take(&mut self.grown);
+        grown.retain(|&(_, len)| len > len_max);
+        grown.sort_unstable();
+        grown.drain(..).map(|(key, _)| key).dedup().for_each(|key| self.expire_key(key, len_max, now_ms));
+        grown.shrink_to(OPEN_LEN_PER_KEY);
+        self.grown = grown;
+    }
+
+    fn expire_key(&mut self, key: u64, len_max: u64, now_ms: u64) {
+        let old = self.head(key);
+        let mut latest = self.range((key, old), now_ms.saturating_sub(old.span_ms_max)..=u64::MAX, Direction::Rising);
+        let spared_ms = latest.find(|datum| datum.end_ms() > now_ms).map_or(u64::MAX, |datum| datum.time_ms);
+        drop(latest);
+        let (mut head, mut floor, mut lost, mut horizon_ms) = (old, None, self.lost(), old.horizon_ms());
+        for datum in self.range((key, old), 0..=u64::MAX, Direction::Rising) {
+            head.oldest_ms = datum.time_ms;
+            if datum.time_ms >= head.first_ms && (head.len <= len_max || datum.time_ms >= spared_ms) {
+                break;
+            }
+            (head.first_ms, head.len, horizon_ms) = (datum.time_ms + 1, head.len - 1, horizon_ms.max(datum.end_ms()));
+            if datum.count > 0 {
+                include(&mut lost, datum.time_ms..datum.end_ms());
+                floor = Some(datum);
+            }
+        }
+        head.expired_overhang_ms = horizon_ms - head.first_ms;
+        self.heads.insert(key, head);
+        self.len -= old.len - head.len;
+        let expired = self.expired.get_or_insert_default();
+        (expired.lost, expired.unswept) = (lost, expired.unswept + old.len - head.len);
+        floor.into_iter().for_each(|floor| _ = expired.floors.insert(key, floor));
+    }
+
+    /// With each value converted, or left out where that gives `None`.
+    pub fn converted(&self, convert: &dyn Fn(&Value) -> Result<Option<Value>>) -> Result<Self> {
+        let converted = |datum: Datum| -> Result<_> {
+            let Some(value) = &datum.value else { return Ok(Some(datum)) };
+            Ok(convert(value)?.map(|value| Datum { value: Some(value), ..datum }))
+        };
+        let mut new = Self::default();
+        new.expired = self.expired.as_ref().map(|_| Box::new(Expired { lost: self.lost(), ..Expired::default() }));
+        for (key, head) in self.heads() {
+            let KeyHead { first_ms, expired_overhang_ms, .. } = head;
+            new.heads.insert(key, KeyHead { first_ms, expired_overhang_ms, ..KeyHead::default() });
+            self.floor(key).map(converted).transpose()?.flatten().into_iter().for_each(|it| new.begin_after(it));
+            for datum in self.range((key, head), 0..=u64::MAX, Direction::Rising) {
+                converted(datum)?.filter(|it| new.get(it.place()).is_none()).into_iter().for_each(|it| new.insert(it));
+            }
+        }
+        new.grown.clear();
+        Ok(new)
+    }
+
+    /// With what is hidden or has expired.
+    #[cfg(test)]
+    pub(super) fn stored_len(&self) -> u64 {
+        self.sealed.len() + self.open.len() as u64
+    }
+}

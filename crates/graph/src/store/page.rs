@@ -1,0 +1,336 @@
+//! Sorted data in one chunk, as bit-packed columns that are searched and read where they lie.
+//!
+//! A page is cut into *segments*, each of one key. In a segment, a column is a straight line and each datum's distance
+//! from it, so regular times and constant fields take no room, and a dial takes only its noise. The *directory* has a
+//! row for each segment, with its key and its lines, and is packed by column too.
+
+use super::bits::{BitWriter, bits_at, width_of};
+use super::datum::{Datum, KnownBy, Place, SIGN};
+use crate::append::append;
+use crate::table::gcd;
+use crate::{Chunk, Value};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// A gap or a jump widens only its own segment.
+const SEGMENT_DATA_MAX: usize = 128;
+const COLUMNS: usize = 7;
+const TIME: usize = 0;
+
+/// The directory's columns. Each of the data's then has three: its base, its slope and its width.
+const KEY: usize = 0;
+const EXTRA_DATA: usize = 1;
+const POSITION: usize = 2;
+const LINES: usize = 3;
+const FIELDS: usize = LINES + 3 * COLUMNS;
+
+/// A chunk with its index, by which a restore and most searches need not touch it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct SealedPage {
+    chunk: Chunk,
+    /// These two are a key and a time.
+    pub first: (u64, u64),
+    pub last: (u64, u64),
+}
+
+/// Stored. It is followed by the least and the stride of each column that is `used`, the least and the width of each
+/// such field of the directory, and then the directory, the distances and the texts.
+#[derive(Serialize, Deserialize)]
+struct Preamble {
+    len: u32,
+    segments: u32,
+    /// A bit for each column, and then each field, that is not all zeros.
+    used: u32,
+    directory_bytes: u32,
+    distance_bytes: u32,
+}
+
+impl SealedPage {
+    /// About the bytes that a datum takes after this one.
+    pub fn weight(datum: &Datum, before: Option<&Datum>) -> usize {
+        let value = match &datum.value {
+            Some(Value::Float(_)) => 8,
+            Some(Value::Json(text) | Value::Error(text)) => 3 + text.len(),
+            _ => 3,
+        };
+        value + if before.is_some_and(|before| before.key == datum.key) { 0 } else { 10 }
+    }
+
+    /// The data rise, and there is at least one.
+    pub fn new(data: &[Datum]) -> Self {
+        let (mut texts, mut scales, mut used) = (Vec::new(), Vec::with_capacity(64), 0);
+        let mut rows: Vec<_> = data.iter().map(|datum| to_columns(datum, &mut texts)).collect();
+        let mut varying = Vec::with_capacity(COLUMNS);
+        for column in 0..COLUMNS {
+            let (least, stride) = scale(&mut rows, column);
+            varying.extend((stride > 0).then_some(column));
+            if (least, stride) != (0, 0) {
+                used |= 1 << column;
+                put(&mut scales, &(least, stride));
+            }
+        }
+        let (mut distances, mut segments, mut start) = (BitWriter::default(), Vec::<[u64; FIELDS]>::new(), 0);
+        for segment in data.chunk_by(|one, next| one.key == next.key).flat_map(|it| it.chunks(SEGMENT_DATA_MAX)) {
+            let mut fields = [0; FIELDS];
+            (fields[KEY], fields[POSITION]) = (segment[0].key, distances.position());
+            fields[EXTRA_DATA] = (start - segments.len()) as u64;
+            for &column in &varying {
+                let line = fit(&rows[start..][..segment.len()], column, &mut distances);
+                fields[LINES + 3 * column..][..3].copy_from_slice(&line);
+            }
+            segments.push(fields);
+            start += segment.len();
+        }
+        let mut directory = BitWriter::default();
+        for field in 0..FIELDS {
+            let (least, greatest) = hull(segments.iter().map(|fields| fields[field]));
+            if greatest > 0 {
+                let width = width_of(greatest - least);
+                used |= 1 << (COLUMNS + field);
+                put(&mut scales, &(least, width as u8));
+                segments.iter().for_each(|fields| directory.put(fields[field] - least, width));
+            }
+        }
+        let (directory, distances, mut preamble) = (directory.finish(), distances.finish(), Vec::with_capacity(24));
+        let [len, segments, directory_bytes, distance_bytes] =
+            [data.len(), segments.len(), directory.len(), distances.len()].map(|it| it as u32);
+        put(&mut preamble, &Preamble { len, segments, used, directory_bytes, distance_bytes });
+        let chunk = Chunk::new([preamble, scales, directory, distances, texts].concat().into());
+        let [first, last] = [&data[0], &data[data.len() - 1]].map(|datum| (datum.key, datum.time_ms));
+        Self { chunk, first, last }
+    }
+
+    pub fn open(&self) -> PageReader<'_> {
+        let [bytes] = self.chunk.pieces() else { panic!("a page is in one piece") };
+        PageReader::new(bytes).expect("a chunk is known by its hash, so it is the page that was written")
+    }
+
+    #[cfg(test)]
+    pub fn chunk(&self) -> &Chunk {
+        &self.chunk
+    }
+}
+
+fn put(out: &mut Vec<u8>, item: &impl Serialize) {
+    append(out, item).expect("numbers and text encode");
+}
+
+fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
+    let (item, rest) = postcard::take_from_bytes(bytes).ok()?;
+    *bytes = rest;
+    Some(item)
+}
+
+fn hull<T: Ord + Copy + Default>(mut numbers: impl Iterator<Item = T>) -> (T, T) {
+    let first = numbers.next().unwrap_or_default();
+    numbers.fold((first, first), |(least, greatest), number| (least.min(number), greatest.max(number)))
+}
+
+fn to_columns(datum: &Datum, texts: &mut Vec<u8>) -> [u64; COLUMNS] {
+    let mut offset_of = |text: &str| {
+        let offset = texts.len() as u64;
+        put(texts, &text);
+        offset
+    };
+    let (sort, bits) = match &datum.value {
+        Some(Value::Int(int)) => (0, *int as u64),
+        Some(Value::Float(float)) => (1, float.to_bits()),
+        Some(Value::Bool(flag)) => (2, u64::from(*flag)),
+        Some(Value::Json(text)) => (3, offset_of(text)),
+        Some(Value::Error(text)) => (4, offset_of(text)),
+        None => (5, 0),
+    };
+    let sort = sort << 2 | datum.known_by as u64;
+    [datum.time_ms, bits, sort, datum.span_ms, datum.tag, datum.count ^ 1, datum.number.into()]
+}
+
+fn from_columns(key: u64, columns: [u64; COLUMNS], texts: &[u8]) -> Datum {
+    let [time_ms, bits, sort, span_ms, tag, count, number] = columns;
+    let text = || take::<&str>(&mut texts.get(bits as usize..)?).map(Into::into);
+    let value = match sort >> 2 {
+        0 => Some(Value::Int(bits as i64)),
+        1 => Some(Value::Float(f64::from_bits(bits))),
+        2 => Some(Value::Bool(bits != 0)),
+        3 => text().map(Value::Json),
+        4 => text().map(Value::Error),
+        _ => None,
+    };
+    let known_by = match sort & 3 {
+        0 => KnownBy::Span,
+        1 => KnownBy::Content,
+        _ => KnownBy::Arrival,
+    };
+    Datum { key, time_ms, span_ms, tag, count: count ^ 1, number: number as u32, known_by, value }
+}
+
+/// Turns a column into counts of a stride from its least, taken as signed, and gives both. A constant has stride 0.
+fn scale(rows: &mut [[u64; COLUMNS]], column: usize) -> (u64, u64) {
+    let (least, greatest) = hull(rows.iter().map(|row| row[column] ^ SIGN));
+    if least == greatest {
+        return (least ^ SIGN, 0);
+    }
+    let (least, mut stride) = (least ^ SIGN, greatest - least);
+    for row in rows.iter() {
+        stride = gcd(row[column].wrapping_sub(least), stride);
+        if stride == 1 {
+            break;
+        }
+    }
+    rows.iter_mut().for_each(|row| row[column] = row[column].wrapping_sub(least) / stride);
+    (least, stride)
+}
+
+/// Writes a segment's distances from a line, and gives that line's base and slope, and their width.
+fn fit(rows: &[[u64; COLUMNS]], column: usize, out: &mut BitWriter) -> [u64; 3] {
+    let distances = |slope: u64| {
+        let distance = move |(step, row): (u64, &[u64; COLUMNS])| row[column].wrapping_sub(slope.wrapping_mul(step));
+        (0..).zip(rows).map(distance)
+    };
+    let line = |slope| {
+        let (least, greatest) = hull(distances(slope).map(|it| it as i64));
+        (width_of(greatest.abs_diff(least)), slope, least)
+    };
+    let slope = rows[rows.len() - 1][column].saturating_sub(rows[0][column]) / (rows.len() as u64 - 1).max(1);
+    let (width, slope, base) = if slope == 0 { line(0) } else { line(0).min(line(slope)) };
+    if width > 0 {
+        distances(slope).for_each(|distance| out.put(distance.wrapping_sub(base as u64), width));
+    }
+    // A base may lie just below 0, and must not widen its whole field then.
+    [(base << 1 ^ base >> 63) as u64, slope, width.into()]
+}
+
+/// Any bytes that it opens can be read without a panic.
+pub(super) struct PageReader<'a> {
+    len: u64,
+    segments: u64,
+    /// The least and the stride.
+    scales: [(u64, u64); COLUMNS],
+    fields: [Field; FIELDS],
+    directory: &'a [u8],
+    distances: &'a [u8],
+    texts: &'a [u8],
+    /// The one that was read last.
+    segment: Segment,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Field {
+    least: u64,
+    position: u32,
+    width: u8,
+}
+
+#[derive(Default)]
+struct Segment {
+    number: u64,
+    key: u64,
+    rows: Range<u64>,
+    lines: [Line; COLUMNS],
+}
+
+#[derive(Clone, Copy, Default)]
+struct Line {
+    base: u64,
+    slope: u64,
+    position: u64,
+    width: u8,
+}
+
+impl<'a> PageReader<'a> {
+    pub fn new(mut bytes: &'a [u8]) -> Option<Self> {
+        let Preamble { len, segments, used, directory_bytes, distance_bytes } = take(&mut bytes)?;
+        let (mut scales, mut fields, mut position) = ([(0, 0); COLUMNS], [Field::default(); FIELDS], 0_u32);
+        for column in (0..COLUMNS).filter(|column| used >> column & 1 == 1) {
+            scales[column] = take(&mut bytes)?;
+        }
+        for field in (0..FIELDS).filter(|field| used >> (COLUMNS + field) & 1 == 1) {
+            let (least, width) = take(&mut bytes)?;
+            fields[field] = Field { least, position, width };
+            position = position.checked_add(segments.checked_mul(width.into())?)?;
+        }
+        let (directory, rest) = bytes.split_at_checked(directory_bytes as usize)?;
+        let (distances, texts) = rest.split_at_checked(distance_bytes as usize)?;
+        let (len, segments, segment) = (len.into(), segments.into(), Segment::default());
+        Some(Self { len, segments, scales, fields, directory, distances, texts, segment })
+    }
+
+    pub fn len(&self) -> u64 {
+        self.len
+    }
+
+    #[inline]
+    fn field(&self, field: usize, segment: u64) -> u64 {
+        let Field { least, position, width } = self.fields[field];
+        least.wrapping_add(bits_at(self.directory, u64::from(position) + segment * u64::from(width), width))
+    }
+
+    #[inline]
+    fn first_row(&self, segment: u64) -> u64 {
+        let stored = (segment < self.segments).then(|| self.field(EXTRA_DATA, segment).saturating_add(segment));
+        stored.map_or(self.len, |row| row.min(self.len))
+    }
+
+    /// Makes it the segment that has this row.
+    fn enter(&mut self, row: u64) {
+        let number = if row == self.segment.rows.end && row > 0 {
+            self.segment.number + 1
+        } else {
+            partition_point(1..self.segments, |segment| self.first_row(segment) <= row) - 1
+        };
+        let rows = self.first_row(number)..self.first_row(number + 1);
+        let mut position = self.field(POSITION, number);
+        for column in (0..COLUMNS).filter(|&column| self.scales[column].1 > 0) {
+            let [base, slope, width] = [0, 1, 2].map(|part| self.field(LINES + 3 * column + part, number));
+            let (base, width) = (base >> 1 ^ (base & 1).wrapping_neg(), width as u8);
+            self.segment.lines[column] = Line { base, slope, position, width };
+            position = position.wrapping_add(rows.end.saturating_sub(rows.start) * u64::from(width));
+        }
+        (self.segment.number, self.segment.key, self.segment.rows) = (number, self.field(KEY, number), rows);
+    }
+
+    #[inline(always)]
+    fn column(&self, column: usize, row: u64) -> u64 {
+        let (least, stride) = self.scales[column];
+        if stride == 0 {
+            return least;
+        }
+        let (line, step) = (&self.segment.lines[column], row.wrapping_sub(self.segment.rows.start));
+        let position = line.position.wrapping_add(step.wrapping_mul(line.width.into()));
+        let on_line = line.base.wrapping_add(line.slope.wrapping_mul(step));
+        least.wrapping_add(on_line.wrapping_add(bits_at(self.distances, position, line.width)).wrapping_mul(stride))
+    }
+
+    #[inline]
+    fn time_ms(&mut self, row: u64) -> u64 {
+        if !self.segment.rows.contains(&row) {
+            self.enter(row);
+        }
+        self.column(TIME, row)
+    }
+
+    #[inline]
+    pub fn get(&mut self, row: u64) -> Datum {
+        let mut columns = [self.time_ms(row); COLUMNS];
+        (TIME + 1..COLUMNS).for_each(|column| columns[column] = self.column(column, row));
+        from_columns(self.segment.key, columns, self.texts)
+    }
+
+    /// How many data lie before this place, or with `is_included` up to it.
+    pub fn count_before(&mut self, place: Place, is_included: bool) -> u64 {
+        let first = partition_point(0..self.segments, |segment| self.field(KEY, segment) < place.key);
+        let end = partition_point(first..self.segments, |segment| self.field(KEY, segment) <= place.key);
+        partition_point(self.first_row(first)..self.first_row(end), |row| {
+            let order = self.time_ms(row).cmp(&place.time_ms).then_with(|| self.get(row).place().cmp(&place));
+            order.is_lt() || (is_included && order.is_eq())
+        })
+    }
+}
+
+#[inline]
+fn partition_point(Range { mut start, mut end }: Range<u64>, mut is_before: impl FnMut(u64) -> bool) -> u64 {
+    while start < end {
+        let middle = start.midpoint(end);
+        if is_before(middle) { start = middle + 1 } else { end = middle }
+    }
+    start
+}

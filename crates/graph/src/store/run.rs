@@ -1,0 +1,130 @@
+//! Sorted runs of pages, and how several are read as one.
+
+use super::datum::{Datum, Direction, Place};
+use super::page::{PageReader, SealedPage};
+use crate::chunk::chunk_bytes;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// Data in order of key and time.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct SortedRun {
+    pages: Vec<SealedPage>,
+    pub len: u64,
+    /// The least and the greatest time.
+    pub first_ms: u64,
+    pub last_ms: u64,
+}
+
+impl SortedRun {
+    pub fn new(data: &[Datum]) -> Self {
+        let mut run = Self { pages: Vec::with_capacity(1), ..Self::default() };
+        run.extend(data);
+        run
+    }
+
+    /// The data rise, and lie after those that it has.
+    pub fn extend(&mut self, data: &[Datum]) {
+        let (mut start, mut weight, weight_max) = (0, 0, chunk_bytes());
+        for (index, datum) in data.iter().enumerate() {
+            self.first_ms = if self.len == 0 { datum.time_ms } else { self.first_ms.min(datum.time_ms) };
+            (self.last_ms, self.len) = (self.last_ms.max(datum.time_ms), self.len + 1);
+            weight += SealedPage::weight(datum, data[..index].last());
+            if weight >= weight_max || index + 1 == data.len() {
+                self.pages.push(SealedPage::new(&data[start..=index]));
+                (start, weight) = (index + 1, 0);
+            }
+        }
+    }
+}
+
+/// What a scan reads: both places, and all between.
+#[derive(Clone, Copy)]
+pub(crate) struct Extent {
+    pub first: Place,
+    pub last: Place,
+    pub direction: Direction,
+}
+
+impl Extent {
+    pub(super) fn from(first: Place) -> Self {
+        Self { first, last: Place::MAX, direction: Direction::Rising }
+    }
+}
+
+struct RunCursor<'a> {
+    run: &'a SortedRun,
+    pages: std::slice::Iter<'a, SealedPage>,
+    page: Option<(Box<PageReader<'a>>, Range<u64>)>,
+    peeked: Option<(Place, Datum)>,
+}
+
+impl<'a> RunCursor<'a> {
+    /// `None` if the index tells that the run has nothing there.
+    fn new(run: &'a SortedRun, Extent { first, last, .. }: &Extent) -> Option<Self> {
+        if first.key == last.key && (run.last_ms < first.time_ms || last.time_ms < run.first_ms) {
+            return None;
+        }
+        let pages = &run.pages[run.pages.partition_point(|page| page.last < (first.key, first.time_ms))..];
+        let pages = &pages[..pages.partition_point(|page| page.first <= (last.key, last.time_ms))];
+        (!pages.is_empty()).then(|| Self { run, pages: pages.iter(), page: None, peeked: None })
+    }
+
+    #[inline]
+    fn peek(&mut self, &Extent { first, last, direction }: &Extent) -> Option<Place> {
+        while self.peeked.is_none() {
+            if let Some((reader, rows)) = &mut self.page
+                && let Some(row) = direction.next(rows)
+            {
+                let datum = reader.get(row);
+                self.peeked = Some((datum.place(), datum)).filter(|(place, _)| (first..=last).contains(place));
+                self.page.take_if(|_| self.peeked.is_none());
+            } else {
+                let mut reader = Box::new(direction.next(&mut self.pages)?.open());
+                let rows = match direction {
+                    Direction::Rising => reader.count_before(first, false)..reader.len(),
+                    Direction::Falling => 0..reader.count_before(last, true),
+                };
+                self.page = Some((reader, rows));
+            }
+        }
+        self.peeked.as_ref().map(|(place, _)| *place)
+    }
+}
+
+/// The data of some runs, of which a later one hides an earlier one's at the same place.
+pub(super) struct MergedRuns<'a> {
+    /// The latest first.
+    cursors: Vec<RunCursor<'a>>,
+    extent: Extent,
+}
+
+impl<'a> MergedRuns<'a> {
+    pub fn new(runs: &'a [SortedRun], extent: Extent) -> Self {
+        Self { cursors: runs.iter().rev().filter_map(|run| RunCursor::new(run, &extent)).collect(), extent }
+    }
+}
+
+impl Iterator for MergedRuns<'_> {
+    type Item = Datum;
+
+    fn next(&mut self) -> Option<Datum> {
+        let (Self { cursors, extent }, mut best) = (self, None::<Place>);
+        let (direction, mut indexes) = (extent.direction, (0..cursors.len()).rev());
+        // Runs mostly follow each other in time, so in this order one key's scan opens only the run that it needs.
+        while let Some(index) = direction.next(&mut indexes) {
+            let cursor = &mut cursors[index];
+            let nearest_ms = if direction == Direction::Rising { cursor.run.first_ms } else { cursor.run.last_ms };
+            let is_beyond = |best: Place| direction.compare(best.time_ms, nearest_ms).is_lt();
+            if !(extent.first.key == extent.last.key && best.is_some_and(is_beyond))
+                && let Some(place) = cursor.peek(extent)
+                && best.is_none_or(|best| direction.compare(place, best).is_lt())
+            {
+                best = Some(place);
+            }
+        }
+        let best = best?;
+        let there = cursors.iter_mut().filter_map(|cursor| cursor.peeked.take_if(|(place, _)| *place == best));
+        there.reduce(|latest, _| latest).map(|(_, datum)| datum)
+    }
+}

@@ -1,0 +1,269 @@
+//! The updates of one signal that count, by key and time.
+
+use super::datum::{Datum, Direction, KnownBy};
+use super::keyed::KeyedStore;
+use crate::metering::piece::Arrival;
+use crate::{Change, Result, Value, WaveTime};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use std::ops::{Range, RangeInclusive};
+use std::sync::LazyLock;
+
+/// A reading, an event or an undated update that counts.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Sample {
+    pub key: u64,
+    /// Its `at_ms`, or its wave's time.
+    pub time_ms: u64,
+    pub until_ms: Option<u64>,
+    pub value: Value,
+    /// Only an undated one has it.
+    pub arrival: Option<Arrival>,
+    /// An undated one's place among the signal's updates of its wave.
+    pub number: u64,
+}
+
+impl Sample {
+    /// Its `at_ms`, or its wave's clock.
+    pub fn at_ms(&self) -> u64 {
+        self.arrival.map_or(self.time_ms, Arrival::clock_ms)
+    }
+
+    pub fn undated(key: u64, value: Value, arrival: Arrival) -> Self {
+        Self { key, time_ms: arrival.time_ms, until_ms: None, value, arrival: Some(arrival), number: 0 }
+    }
+
+    /// In one millisecond, the dated come first.
+    fn order(&self) -> (u64, bool) {
+        (self.time_ms, self.arrival.is_some())
+    }
+
+    fn of(datum: Datum) -> Option<Self> {
+        let Datum { key, time_ms, span_ms, tag: wave, number, known_by, .. } = datum;
+        let arrival = (known_by == KnownBy::Arrival).then_some(Arrival { wave, time_ms, behind_ms: span_ms as i64 });
+        Some(Self { key, time_ms, until_ms: datum.until_ms(), value: datum.value?, arrival, number: number.into() })
+    }
+
+    /// Of an undated one.
+    fn into_datum(self) -> Datum {
+        let (Self { key, time_ms, .. }, Arrival { wave, behind_ms, .. }) = (&self, self.arrival.unwrap_or_default());
+        let datum = Datum { key: *key, time_ms: *time_ms, span_ms: behind_ms as u64, tag: wave, ..Datum::default() };
+        Datum { count: 1, number: self.number as u32, known_by: KnownBy::Arrival, value: Some(self.value), ..datum }
+    }
+}
+
+/// The hulls of the times, with their spans, of the samples that have counted and are no longer kept.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Lost {
+    pub dated: Option<Range<u64>>,
+    /// By wave time.
+    pub undated: Option<Range<u64>>,
+}
+
+/// Dated and undated samples expire apart, so that neither push out the others. A key's *sequence* is the part that has
+/// no gap: its *floor*, which is its newest expired sample of either sort, and all after that.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Series {
+    /// Readings or events, also those that do not count.
+    pub dated: KeyedStore,
+    undated: Option<Box<KeyedStore>>,
+    /// Any key may have had samples before this time that nobody kept.
+    gap_ms: u64,
+    /// In this wave.
+    #[serde(skip)]
+    undated_count: u32,
+}
+
+impl Series {
+    pub fn empty() -> &'static Self {
+        static EMPTY: LazyLock<Series> = LazyLock::new(Series::default);
+        &EMPTY
+    }
+
+    fn undated(&self) -> &KeyedStore {
+        self.undated.as_deref().unwrap_or(&Self::empty().dated)
+    }
+
+    /// Rising. A key may have no sample.
+    pub fn keys(&self) -> impl Iterator<Item = u64> {
+        let key = |(key, _)| key;
+        self.dated.heads().map(key).merge(self.undated().heads().map(key)).dedup()
+    }
+
+    /// The key's sequence from this time on.
+    pub fn since(&self, key: u64, from_ms: u64) -> impl Iterator<Item = Sample> + use<'_> {
+        self.sequence(key, from_ms..=u64::MAX, Direction::Rising)
+    }
+
+    /// The key's sequence before this time, newest first.
+    pub fn before(&self, key: u64, until_ms: u64) -> impl Iterator<Item = Sample> + use<'_> {
+        self.sequence(key, u64::from(until_ms == 0)..=until_ms.saturating_sub(1), Direction::Falling)
+    }
+
+    pub fn newest(&self, key: u64) -> Option<Sample> {
+        self.before(key, u64::MAX).next()
+    }
+
+    /// Whether it has expired or not, and whatever undated ones there are.
+    pub fn newest_dated(&self, key: u64) -> Option<Sample> {
+        let mut kept = samples(self.dated.range((key, self.dated.head(key)), 0..=u64::MAX, Direction::Falling));
+        kept.next().or_else(|| Sample::of(self.dated.floor(key)?))
+    }
+
+    pub fn floor(&self, key: u64) -> Option<Sample> {
+        self.start(key).1
+    }
+
+    /// Every sample from this time on is in the key's sequence.
+    pub fn whole_from_ms(&self, key: u64) -> u64 {
+        self.start(key).0
+    }
+
+    /// No reading of the key before this time will change.
+    pub fn horizon_ms(&self, key: u64) -> u64 {
+        self.dated.head(key).horizon_ms()
+    }
+
+    fn start(&self, key: u64) -> (u64, Option<Sample>) {
+        let floor = self.dated.floor(key).into_iter().chain(self.undated().floor(key)).max_by_key(|it| it.time_ms);
+        match floor.filter(|floor| floor.time_ms + 1 >= self.gap_ms) {
+            Some(floor) => (floor.time_ms + 1, Sample::of(floor)),
+            None => (self.gap_ms, None),
+        }
+    }
+
+    fn sequence(
+        &self,
+        key: u64,
+        times: RangeInclusive<u64>,
+        direction: Direction,
+    ) -> impl Iterator<Item = Sample> + use<'_> {
+        let (whole_from_ms, floor) = self.start(key);
+        // Undated samples that are kept and share the floor's millisecond came after it.
+        let undated_from_ms = whole_from_ms - u64::from(floor.is_some());
+        let from = |from_ms: u64| from_ms.max(*times.start())..=*times.end();
+        let dated = self.dated.range((key, self.dated.head(key)), from(whole_from_ms), direction);
+        let undated = self.undated.as_ref().map(|it| it.range((key, it.head(key)), from(undated_from_ms), direction));
+        let undated = undated.map(Box::new).into_iter().flatten();
+        let is_first = move |one: &Sample, other: &Sample| direction.compare(one.order(), other.order()).is_le();
+        let mut kept = samples(dated).merge_by(samples(undated), is_first);
+        let mut floor = floor.filter(|floor| times.contains(&floor.time_ms));
+        std::iter::from_fn(move || match direction {
+            Direction::Rising => floor.take().or_else(|| kept.next()),
+            Direction::Falling => kept.next().or_else(|| floor.take()),
+        })
+    }
+
+    /// All samples that have not expired and whose time or span touches the range, key by key and the dated first.
+    pub fn kept(&self, range: Range<u64>, each: &mut dyn FnMut(Sample)) {
+        for store in [&self.dated, self.undated()].into_iter().filter(|_| !range.is_empty()) {
+            for (key, head) in store.heads().filter(|(_, head)| head.end_ms() > range.start) {
+                let times = range.start.saturating_sub(head.span_ms_max)..=range.end - 1;
+                let data = store.range((key, head), times, Direction::Rising);
+                samples(data.filter(|datum| datum.end_ms() > range.start)).for_each(&mut *each);
+            }
+        }
+    }
+
+    pub fn lost(&self) -> Lost {
+        Lost { dated: self.dated.lost(), undated: self.undated().lost() }
+    }
+
+    /// [`kept`](Self::kept) has all samples from this time on.
+    pub fn kept_from_ms(&self) -> u64 {
+        let Lost { dated, undated } = self.lost();
+        dated.into_iter().chain(undated).map(|lost| lost.end).max().unwrap_or(0)
+    }
+
+    pub fn has_undated(&self) -> bool {
+        self.undated.is_some()
+    }
+
+    pub fn push_undated(&mut self, key: u64, value: Value, arrival: Arrival) {
+        let sample = Sample { number: self.undated_count.into(), ..Sample::undated(key, value, arrival) };
+        self.undated_count += 1;
+        self.undated.get_or_insert_default().insert(sample.into_datum());
+    }
+
+    /// Adds an event, which counts beside any equal ones.
+    pub fn push_event(&mut self, key: u64, at_ms: u64, until_ms: Option<u64>, value: Value) {
+        let event = event(key, at_ms, until_ms, value);
+        match self.dated.get(event.place()) {
+            Some(equal) => self.dated.replace(Datum { count: equal.count + 1, ..equal }),
+            None => self.dated.insert(event),
+        }
+    }
+
+    /// Takes a change of a reactor's increments. One that is taken back and is not kept is offset by its negative.
+    pub fn record(&mut self, change: &Change<Value>, arrival: Arrival) {
+        let &Change { key, at_ms, until_ms, .. } = change;
+        let mut old = change.old.clone();
+        let place = at_ms.zip(old.clone()).map(|(at_ms, old)| event(key, at_ms, until_ms, old).place());
+        if let Some(kept) = place.and_then(|place| self.dated.get(place)).filter(|kept| kept.count > 0) {
+            self.dated.replace(Datum { count: kept.count - 1, ..kept });
+            old = None;
+        }
+        for value in old.iter().flat_map(negated).chain(change.new.clone()) {
+            match at_ms {
+                Some(at_ms) => self.push_event(key, at_ms, until_ms, value),
+                None => self.push_undated(key, value, arrival),
+            }
+        }
+    }
+
+    /// Starts to keep undated updates, after some that nobody kept. `floors` has the last of each key, where known.
+    pub fn begin_after(&mut self, lost: Range<u64>, floors: impl IntoIterator<Item = Sample>) {
+        let undated = self.undated.insert(Box::default());
+        undated.lose(lost);
+        floors.into_iter().for_each(|floor| undated.begin_after(floor.into_datum()));
+    }
+
+    /// Notes that keys which are not known had samples before this time.
+    pub fn note_gap(&mut self, until_ms: u64) {
+        self.gap_ms = self.gap_ms.max(until_ms);
+    }
+
+    pub fn drop_undated(&mut self) {
+        self.undated = None;
+    }
+
+    /// Ends a wave that wrote to it. What is not over yet stays, since an edit of this time may have to restate it.
+    pub fn expire(&mut self, remember: u32, time: impl Into<WaveTime>) {
+        let time = time.into();
+        self.dated.expire(remember.into(), time.clock_ms());
+        self.undated.iter_mut().for_each(|undated| undated.expire(remember.into(), time.time_ms));
+        self.undated_count = 0;
+    }
+
+    pub fn convert(&mut self, convert: &dyn Fn(&Value) -> Result<Value>) -> Result<()> {
+        for store in [Some(&mut self.dated), self.undated.as_deref_mut()].into_iter().flatten() {
+            *store = store.converted(&|value| convert(value).map(Some))?;
+        }
+        Ok(())
+    }
+}
+
+/// Each as often as it counts.
+fn samples(mut data: impl Iterator<Item = Datum>) -> impl Iterator<Item = Sample> {
+    let mut repeated = None::<Box<Datum>>;
+    std::iter::from_fn(move || {
+        let datum = repeated.take().map(|datum| *datum).or_else(|| data.find(|datum| datum.count > 0))?;
+        repeated = (datum.count > 1).then(|| Box::new(Datum { count: datum.count - 1, ..datum.clone() }));
+        Sample::of(datum)
+    })
+}
+
+fn event(key: u64, time_ms: u64, until_ms: Option<u64>, value: Value) -> Datum {
+    let span_ms = until_ms.map_or(0, |until_ms| until_ms.saturating_sub(time_ms));
+    Datum { key, time_ms, span_ms, count: 1, known_by: KnownBy::Content, value: Some(value), ..Datum::default() }
+}
+
+/// Terms that add up to a number's negative.
+fn negated(value: &Value) -> Vec<Value> {
+    match *value {
+        Value::Int(i64::MIN) => vec![Value::Int(i64::MAX), Value::Int(1)],
+        Value::Int(int) => vec![Value::Int(-int)],
+        Value::Float(float) => vec![Value::Float(-float)],
+        _ => Vec::new(),
+    }
+}
