@@ -125,6 +125,7 @@ def run(name: str, options: argparse.Namespace) -> Verdict:
         session.record.expect("recovers", "the run", str(error))
     finally:
         session.close()
+        session.record.close()
     verdict = judge(f"{name}, seed {options.seed}", folder / "record.jsonl", options.forge)
     if verdict == Verdict.SLOW and options.safety_only:
         verdict = Verdict.HELD

@@ -1,6 +1,7 @@
 """What clients sent and got back: one line of JSON for each event, with its Unix time in `t`."""
 
 import json
+import queue
 import threading
 import time
 from collections import defaultdict
@@ -17,13 +18,32 @@ Record = defaultdict[str, list[Json]]
 
 
 class Recorder:
+    """A thread of its own writes the file, so that no client waits for the disk and is stamped late for it."""
+
     def __init__(self, path: Path) -> None:
-        self._file = path.open("w", buffering=1)
         self._lock = threading.Lock()
+        self._events: queue.SimpleQueue[tuple[float, str] | None] = queue.SimpleQueue()
+        self._writing = threading.Thread(target=self._write, args=[path], daemon=True)
+        self._is_whole = False
+        self._writing.start()
 
     def add(self, event: str, /, **fields: object) -> None:
+        text = json.dumps({"event": event, **fields})
+        # The lock keeps the record in order of time.
         with self._lock:
-            self._file.write(json.dumps({"event": event, "t": time.time(), **fields}) + "\n")
+            self._events.put((time.time(), text))
+
+    def _write(self, path: Path) -> None:
+        with path.open("w", buffering=1 << 20) as file:
+            for stamp, text in iter(self._events.get, None):
+                file.write(f'{{"t": {stamp}, {text[1:]}\n')
+        self._is_whole = True
+
+    def close(self) -> None:
+        self._events.put(None)
+        self._writing.join()
+        if not self._is_whole:
+            raise OSError("the record could not be written")
 
     def expect(self, rule: str, what: str, got: object, *allowed: object) -> None:
         """Records an answer that does not depend on the rest of the record."""
