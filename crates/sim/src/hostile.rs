@@ -21,6 +21,11 @@ const LINGERS: &str = "sim_lingers";
 /// The kinds that a cluster is right to quarantine.
 pub(crate) const STOPPABLE: [&str; 4] = [HANGS, DIFFERS, SPOILS, LINGERS];
 
+/// Whether it has a reactor whose copies are meant to differ.
+pub(crate) fn has_differing(graph: &wavefront_graph::Graph) -> bool {
+    graph.own_kinds().contains(DIFFERS)
+}
+
 /// Counts its runs, and panics after counting if its input is a multiple of 5.
 #[derive(Default, Serialize, Deserialize)]
 struct Panics {

@@ -29,6 +29,7 @@ struct Evidence {
     hash: u128,
     root: Option<Bytes>,
     has_asked: bool,
+    has_differed: bool,
 }
 
 pub struct Inspector {
@@ -66,7 +67,7 @@ impl Inspector {
     /// Takes the hash of a runner's root, and perhaps the root. Returns whether to ask the twins for theirs.
     pub fn on_state(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         program: &Program,
         (cell, wave): (CellId, Wave),
         hash: u128,
@@ -74,9 +75,12 @@ impl Inspector {
     ) -> bool {
         let Some(known) = self.states.get_mut(cell as usize).filter(|known| known.wave <= wave) else { return false };
         if known.wave < wave {
-            *known = Evidence { wave, hash, root: None, has_asked: false };
+            *known = Evidence { wave, hash, ..Evidence::default() };
         }
         let is_same = known.hash == hash;
+        if !is_same && !std::mem::replace(&mut known.has_differed, true) {
+            cx.warn("states_differ", format!("the runners of cell {cell} saved different states after wave {wave}"));
+        }
         let (Some(first), Some(root), false) = (&known.root, &root, is_same) else {
             if known.root.is_none() && root.is_some() {
                 (known.hash, known.root) = (hash, root);

@@ -71,7 +71,10 @@ impl Handover {
         self.stage = Stage::Idle;
     }
 
-    pub fn push(&mut self, cx: &mut Context, cluster_state: &ClusterState, wave: Wave, saved: SavedState) {
+    pub fn push(&mut self, cx: &mut Context, cluster_state: &ClusterState, wave: Wave, mut saved: SavedState) {
+        if crate::types::planted!(cx, StatesDiffer) && !saved.chunks.is_empty() {
+            saved.root = crate::types::encode_onto(&cx.me, saved.root.to_vec()).into();
+        }
         let (view, bytes) = (&cluster_state.view, saved.bytes());
         (self.last, self.saved, self.allowed) = (wave, saved.into(), 0);
         let wait_us = if view.has_relays { (self.cell as usize * bytes / BYTES_PER_US) as Micros } else { 0 };

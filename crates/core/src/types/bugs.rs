@@ -49,6 +49,8 @@ pub enum Bug {
     OldBlobsNotRenewed,
     /// A node deletes the log before the history, and with it blobs that are still in use.
     FloorIgnored,
+    /// Twins save large states that differ in a way that no output shows.
+    StatesDiffer,
 }
 
 #[cfg(feature = "planted-bugs")]

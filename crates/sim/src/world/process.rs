@@ -515,6 +515,9 @@ impl World<'_> {
             self.judge_clocks_of_roster(node);
             self.keep_rot_fair(true);
         }
+        if name == "states_differ" && !hostile::has_differing(&self.setup.graph) {
+            self.stage.violate(Promise::Deterministic, detail.clone());
+        }
         if name == "bad_packet" {
             self.stage.violate(Promise::Running, format!("n{node} could not read a packet: {detail}"));
         }
