@@ -625,7 +625,7 @@ components:
       additionalProperties: false
       properties:
         source: {type: string}
-        value: {$ref: "#/components/schemas/Value"}
+        value: {$ref: "#/components/schemas/Value", description: "With `at_ms`, null withdraws the reading."}
         key: {$ref: "#/components/schemas/Count", description: "For `sum_by_key` sources; 0 if left out."}
         at_ms:
           description: >-
@@ -633,6 +633,11 @@ components:
             gets 400, which names the unit that it is likely to be in.
           type: [integer, "null"]
           minimum: 946684800000
+          maximum: 7258118400000
+        until_ms:
+          description: The end of the reading's interval. It must be after `at_ms`.
+          type: [integer, "null"]
+          minimum: 946684800001
           maximum: 7258118400000
         revision:
           $ref: "#/components/schemas/Count"
@@ -877,7 +882,7 @@ components:
                     key: {$ref: "#/components/schemas/Count"}
                     at_ms: {$ref: "#/components/schemas/Count"}
                     value: {}
-                    cause: {enum: [too_far_ahead, forgotten, corrected]}
+                    cause: {enum: [too_far_ahead, forgotten, conflict, overlap, corrected]}
 
     Explanation:
       type: object
@@ -935,5 +940,6 @@ components:
               key: {$ref: "#/components/schemas/Count"}
               value: {$ref: "#/components/schemas/Value"}
               at_ms: {type: [integer, "null"]}
+              until_ms: {type: integer}
               revision: {type: integer}
         left_out: {$ref: "#/components/schemas/Count", description: Inputs or updates that the limits cut off.}

@@ -41,6 +41,38 @@ fn typed_values_go_in_and_come_out() {
 }
 
 #[test]
+fn a_note_is_saved_with_its_batch_and_outlasts_a_restart() {
+    for settings in [&[][..], &["ingest_shards=2"]] {
+        let mut cluster = Cluster::of(common::WAVEFRONT.into(), 3, Some(&common::diamond()), settings);
+        let noted = |mut batch: Batch, note: &[u8]| {
+            batch.set_note(note);
+            batch
+        };
+        run(async {
+            let client = connect(&cluster).await;
+            let one = Batch::new().with(&client.source::<i64>("in/a").await.unwrap(), 1);
+            assert_eq!(client.last_note("file").await.unwrap(), (1, vec![]));
+            let mut writer = client.named_writer("file", 1);
+            writer.write(noted(Batch::new(), &[7; 64 << 10])).await.unwrap();
+            let receipt = writer.write(noted(one.clone(), b"row 1")).await.unwrap();
+            writer.write(one.clone()).await.unwrap();
+            let too_long = writer.write(noted(one.clone(), &vec![7; (64 << 10) + 1])).await;
+            assert!(matches!(too_long, Err(Error::Invalid(cause)) if cause.contains("a note may take")));
+            assert_eq!(client.named_writer("file", 2).write(noted(one.clone(), b"row 1")).await.unwrap(), receipt);
+            let other = client.named_writer("file", 2).write(noted(one, b"row 2")).await;
+            assert!(matches!(other, Err(Error::Rejected(_))));
+        });
+        (0..3).for_each(|node| cluster.kill(node));
+        (0..3).for_each(|node| cluster.restart(node).unwrap());
+        run(async {
+            let client = connect(&cluster).await;
+            assert_eq!(client.last_note("file").await.unwrap(), (4, b"row 1".to_vec()));
+            assert_eq!(client.read(["total"]).await.unwrap().get::<i64>("total").unwrap().unwrap(), 2);
+        });
+    }
+}
+
+#[test]
 fn pages_hold_what_one_read_does() {
     let cluster = Cluster::start(1);
     run(async {

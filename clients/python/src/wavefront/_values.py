@@ -16,12 +16,15 @@ _TOO_MANY_KEYS = re.compile(r"it has \d+ keys, and a snapshot holds \d+: name so
 class Update:
     source: str
     value: Json
+    """With `at_ms`, `None` withdraws the reading."""
     key: int = 0
     """For `sum_by_key` sources."""
     at_ms: int | None = None
     """When the reading was taken, in Unix milliseconds."""
     revision: int = 0
     """Of readings with one source, key and `at_ms`, the highest revision stands, and among equals the latest."""
+    until_ms: int | None = None
+    """The end of the reading's interval."""
 
 
 @dataclass(frozen=True, slots=True, order=True)

@@ -163,6 +163,8 @@ def _as_json(update: Update) -> dict[str, Json]:
         fields["key"] = update.key
     if update.at_ms is not None:
         fields["at_ms"] = update.at_ms
+    if update.until_ms is not None:
+        fields["until_ms"] = update.until_ms
     if update.revision:
         fields["revision"] = update.revision
     return fields

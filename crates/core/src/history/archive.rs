@@ -21,7 +21,7 @@ use wavefront_graph::Kinds;
 
 const MAGIC: &[u8] = b"wavefront archive\n";
 /// Blocks tell their own form, so those of earlier versions are read in the same way.
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 /// Reads an archive once, from its start. It holds the cells' states, and a few megabytes of the rest at a time.
 pub struct Archive<R> {
@@ -97,7 +97,7 @@ impl<R: Read> Archive<R> {
                 let (first, last, quarantines): (Format1Bookmark, Format1Bookmark, _) = take_section(&mut reader)?;
                 Contents { first: first.into(), last: last.into(), quarantines }
             }
-            Some([2 | VERSION]) => take_section(&mut reader)?,
+            Some([2..=VERSION]) => take_section(&mut reader)?,
             Some(&[other]) => return Err(ArchiveError::UnknownFormat(other)),
             _ => return Err(ArchiveError::NotAnArchive),
         };

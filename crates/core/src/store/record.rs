@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 const MAGIC: [u8; 3] = *b"\xF7WF";
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 pub const HEADER_BYTES: usize = 12;
 
 /// It is drawn for each folder, and never leaves it. So clients' values cannot spell a record.
@@ -135,7 +135,7 @@ pub fn scan(bytes: &[u8], mut secret: Option<Secret>) -> impl Iterator<Item = Re
         let record = match version {
             1 => postcard::from_bytes::<Record<older::Unchained, (), ()>>(body).map(Record::from),
             2 => postcard::from_bytes::<Record<older::Undrained>>(body).map(Record::from),
-            VERSION => postcard::from_bytes::<(Secret, Record)>(body).map(|(_, record)| record),
+            3 | VERSION => postcard::from_bytes::<(Secret, Record)>(body).map(|(_, record)| record),
             _ => return Some(Err(StartError::UnknownFormat(version))),
         };
         let record = record.ok().filter(Record::is_possible);

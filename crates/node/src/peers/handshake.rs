@@ -9,7 +9,7 @@ use std::io;
 use wavefront_core::{ClusterId, NodeId};
 
 const MAGIC: &[u8] = b"wavefront";
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Hello {
