@@ -23,7 +23,8 @@ pub struct Edit {
     pub retune: Vec<Retune>,
 }
 
-/// Takes inputs out of a reactor's list, and adds others at its end.
+/// Takes inputs out of a reactor's list, and adds others at its end. Where a place has a meaning, as a price's does,
+/// each added input takes the place of the removed one that comes in the same turn.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Rewire {

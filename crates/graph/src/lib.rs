@@ -91,16 +91,17 @@ pub use graph::alarms::Doubted;
 pub use graph::change::ChangePlan;
 #[doc(hidden)]
 pub use graph::codec::{Extras, FoldedGraph};
-pub use graph::edited::Edited;
+pub use graph::dates::EditDate;
 #[doc(hidden)]
-pub use graph::handovers::Handover;
+pub use graph::dates::{Dated, Kept, PriceForm, Settlement, Term, Upgrade, Wire};
+pub use graph::edited::Edited;
 #[doc(hidden)]
 pub use graph::lineage::RuleSet;
 pub use graph::pattern::{PatternSet, pattern_matches};
 #[doc(hidden)]
-pub use graph::tables::Lists;
+pub use graph::sorts::Feed;
 #[doc(hidden)]
-pub use graph::tenures::Tenure;
+pub use graph::tables::Lists;
 #[doc(hidden)]
 pub use graph::uses::Use;
 pub use graph::{Graph, limits};
@@ -109,6 +110,10 @@ pub use kinds::Kinds;
 pub use kinds::{Code, check_code};
 #[doc(hidden)]
 pub use past::counted::{Amend, Amending};
+#[doc(hidden)]
+pub use past::graph::handovers::Handover;
+#[doc(hidden)]
+pub use past::graph::tenures::Tenure;
 pub use past::instance::{Instance, Seen};
 pub use past::memory::Provenance;
 pub use spec::{GraphSpec, Merge, Origin, ReactorSpec, SourceOptions, SourceSpec};

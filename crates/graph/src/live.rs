@@ -2,7 +2,7 @@
 
 use crate::author::change::SPLIT;
 use crate::formula::{Formula, Tuner};
-use crate::graph::uses::Wants;
+use crate::past::graph::uses::Wants;
 use crate::{Amount, Change, Graph, Merge, SignalId, Value};
 use std::collections::BTreeMap;
 
@@ -33,7 +33,7 @@ pub struct Board {
     /// While new reactors start, and in a graph's first wave: by the hash of its name, what a source remembers that may be new to a `History`.
     pub(crate) recalled: BTreeMap<u64, crate::author::history::Recalled>,
     /// By slot, for the inputs of `so_far` and `close`.
-    pub(crate) followed: BTreeMap<u32, crate::graph::totals::Followed>,
+    pub(crate) followed: BTreeMap<u32, crate::past::graph::totals::Followed>,
     /// While new reactors start, by slot, for the inputs that they read over time.
     pub(crate) earlier: BTreeMap<u32, crate::author::history::Earlier>,
     /// In a graph's first wave, by slot: see [`InputView::recent`](crate::InputView::recent).

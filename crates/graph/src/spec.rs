@@ -136,7 +136,9 @@ impl Graph {
         };
         let sources = sources.into_iter().map(|entry| text.parse_entry::<SourceSpec>(entry));
         let reactors = reactors.into_iter().map(|entry| text.parse_entry::<ReactorSpec>(entry));
-        assemble::from_entries(sources, reactors, kinds, [].into()).map_err(|error| text.locate(error))
+        assemble::from_entries(sources, reactors, kinds, [].into())
+            .and_then(Self::fit_to_found)
+            .map_err(|error| text.locate(error))
     }
 }
 

@@ -124,9 +124,11 @@ impl Handle {
         self.ask(Request::WriteMany(batches), outcomes)
     }
 
-    /// Gives the wave from which the graph is in force.
-    pub fn apply(&self, apply: Apply) -> Answer<Wave> {
-        self.ask(Request::Apply(apply), |reply| if let Reply::Applied(wave) = reply { Some(wave) } else { None })
+    /// Gives the wave from which the graph is in force, and the dates of the edit that led to it.
+    pub fn apply(&self, apply: Apply) -> Answer<(Wave, Option<wavefront_graph::Settlement>)> {
+        let outcome =
+            |reply| if let Reply::Applied(wave, settlement) = reply { Some((wave, settlement)) } else { None };
+        self.ask(Request::Apply(apply), outcome)
     }
 
     pub fn inquire(&self, inquiry: Inquiry) -> Answer<Finding> {

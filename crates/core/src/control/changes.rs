@@ -34,7 +34,7 @@ use rand::Rng;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
-use wavefront_graph::{RuleSet, SignalId};
+use wavefront_graph::{RuleSet, Settlement, SignalId, WaveTime};
 
 /// Waves go on under the old program if a hold gets no further in this time, besides what its work is known to take.
 /// Later holds get twice as long, in which a writer can find out which members it reaches.
@@ -153,16 +153,16 @@ impl Leader {
     pub(super) fn on_apply(&mut self, cx: &mut Context, from: NodeId, ticket: u64, apply: Apply) {
         self.send(cx, from, LeaderMessage::Working { ticket });
         let is_busy = !matches!(self.changes.stage, Stage::Idle) || !self.has_newest_rules();
-        let (changes, present) = (&mut self.changes, self.program.graph_id());
+        let (changes, is_in_force) = (&mut self.changes, apply.is_in_force(&self.program));
         if changes.apply.as_ref() == Some(&apply) {
             return changes.askers.push((from, ticket));
         }
-        let would_begin = apply.graph_id() != present && apply.base == self.program.edition();
+        let would_begin = !is_in_force && apply.base == self.program.edition();
         if (is_busy || would_begin) && !changes.editors.take_turn(cx, from, is_busy) {
             return;
         }
         changes.askers.push((from, ticket));
-        if apply.graph_id() == present {
+        if is_in_force {
             changes.enter(cx, Stage::Announcing);
         } else if apply.base != self.program.edition() {
             // Only the last edit that was begun on a base can have followed it.
@@ -282,7 +282,7 @@ impl Leader {
                 self.order_transfer(cx, &next.bridge, wave, number, (twin, allowed));
             }
         }
-        let hold = Hold::new(cx, wave, next.bridge.clone(), self.shards_for(cx, new));
+        let hold = Hold::new(cx, (wave, self.clock.last_clock_ms()), next.bridge.clone(), self.shards_for(cx, new));
         self.changes.enter(cx, Stage::Holding(next, hold.into()));
     }
 
@@ -367,32 +367,42 @@ impl Leader {
             Stage::Holding(_, hold) => {
                 let is_ready = self.told.view.as_ref().is_some_and(|it| hold.advance(cx, it, &self.membership.roster));
                 // With the old program's waves all saved, no later leader needs to run that program again.
-                if is_ready && self.saver.saved == self.sequencer.last {
-                    self.switch(cx);
+                // Undated updates go by the wiring of their wave's time, so no old wave may have that of the edit.
+                if is_ready
+                    && self.saver.saved == self.sequencer.last
+                    && let Some(time) = self.clock.later_time(cx)
+                {
+                    self.switch(cx, time);
                 }
             }
             Stage::Announcing if self.saver.saved > self.checkpoints.latest.since => {
                 let is_known = self.peers.up().all(|(_, peer)| peer.generation == Some(self.program.generation()));
                 if is_known || cx.since(self.changes.since_us) > PROMISE.base_us {
-                    self.end_change(Answer::Applied(self.checkpoints.latest.since + 1));
+                    let settlement = self.program.graph().settlement().cloned();
+                    self.end_change(Answer::Applied(self.checkpoints.latest.since + 1, settlement));
                 }
             }
             _ => {}
         }
     }
 
-    fn switch(&mut self, cx: &mut Context) {
+    fn switch(&mut self, cx: &mut Context, time: WaveTime) {
         let Stage::Holding(Next { bridge, .. }, hold) = take(&mut self.changes.stage) else { return };
         let (carried, blob_refs) = hold.finish().expect("it is ready");
-        let Carried { checkpoint, bytes, .. } = *carried;
+        let Carried { mut checkpoint, unused, .. } = *carried;
+        let (program, wave) = (bridge.new.clone(), self.sequencer.last + 1);
+        if program.graph().is_unsettled() {
+            let settlement = Settlement { wave, clock_ms: time.clock_ms(), time_ms: time.time_ms, unused };
+            checkpoint.program = checkpoint.program.settled(&settlement);
+            program.graph().settle(settlement);
+        }
         if checkpoint.carry.as_ref().is_some_and(|carry| carry.inherited.iter().any(|states| states.len() > 1)) {
             cx.debug("transfer_in_blobs", String::new());
         }
         if bridge.origins.windows(2).any(|pair| pair[0] == pair[1]) {
             cx.debug("cell_split", String::new());
         }
-        let (program, held_ms) = (bridge.new.clone(), cx.since(self.changes.since_us) / 1000);
-        let (wave, cells) = (self.sequencer.last + 1, program.cells.len());
+        let (cells, held_ms) = (program.cells.len(), cx.since(self.changes.since_us) / 1000);
         let name = match self.changes.apply {
             Some(_) => "graph_changed",
             None if bridge.raises_rules() => "rules_raised",
@@ -405,6 +415,7 @@ impl Leader {
             self.dedup_table = DedupTable::decode(&checkpoint.dedup_table).expect("it was encoded just now");
         }
         let assignments = self.placement.after_change(&bridge, shards);
+        let bytes = checkpoint.encode();
         self.checkpoints.switch(checkpoint, bytes, blob_refs);
         self.changes.unsplit.clear();
         self.changes.writers_turn = (shards > 0).then(|| Turn::new(cx, &self.peers, self.saver.latency_us));

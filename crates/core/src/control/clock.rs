@@ -149,6 +149,10 @@ impl Clock {
         self.agreed_us = (is_borne_out || self.agreed_us.is_some()).then_some(cx.mono_us());
     }
 
+    pub fn last_clock_ms(&self) -> u64 {
+        self.last.clock_ms()
+    }
+
     fn is_ahead(&self) -> bool {
         self.last.time_ms > self.last.clock_ms()
     }
@@ -162,24 +166,33 @@ impl Clock {
         ClockReading { set_back: self.set_back, ms: self.offset_ms }.shown(cx.now)
     }
 
+    /// The time that a wave would get now, if that is later than the last one's.
+    pub fn later_time(&self, cx: &Context) -> Option<WaveTime> {
+        Some(self.time(cx)).filter(|time| time.time_ms > self.last.time_ms)
+    }
+
+    fn time(&self, cx: &Context) -> WaveTime {
+        let (median_ms, (from_ms, from_us)) = (cx.now.clock_ms(self.offset_ms), self.slow_from);
+        let time_ms = median_ms.max(from_ms + cx.since(from_us) * SLOW_PERCENT / 100_000);
+        // Small corrections are no reason for the two to part, or for the median to fall.
+        let clock_ms = match self.last.clock_ms() {
+            last_ms if last_ms > median_ms + STEP_MS_MAX => median_ms,
+            last_ms if self.is_ahead() => last_ms.max(median_ms),
+            _ if time_ms > median_ms + STEP_MS_MAX => median_ms,
+            _ => time_ms,
+        };
+        self.last.then(time_ms, clock_ms)
+    }
+
     pub fn next(&mut self, cx: &mut Context) -> WaveTime {
         if crate::types::planted!(cx, ClockFollowed) {
             return cx.now.wall_ms.into();
         }
-        let (median_ms, (from_ms, from_us), was_ahead) =
-            (cx.now.clock_ms(self.offset_ms), self.slow_from, self.is_ahead());
-        let time_ms = median_ms.max(from_ms + cx.since(from_us) * SLOW_PERCENT / 100_000);
-        if time_ms == median_ms {
-            self.slow_from = (time_ms, cx.mono_us());
+        let was_ahead = self.is_ahead();
+        self.last = self.time(cx);
+        if self.last.time_ms == cx.now.clock_ms(self.offset_ms) {
+            self.slow_from = (self.last.time_ms, cx.mono_us());
         }
-        // Small corrections are no reason for the two to part, or for the median to fall.
-        let clock_ms = match self.last.clock_ms() {
-            last_ms if last_ms > median_ms + STEP_MS_MAX => median_ms,
-            last_ms if was_ahead => last_ms.max(median_ms),
-            _ if time_ms > median_ms + STEP_MS_MAX => median_ms,
-            _ => time_ms,
-        };
-        self.last = self.last.then(time_ms, clock_ms);
         match (was_ahead, self.is_ahead()) {
             (false, true) => {
                 let ahead_s = self.ahead_ms() / 1000;

@@ -8,7 +8,7 @@ use super::space::Allowance;
 use crate::context::Context;
 use crate::context::job::JobId;
 use crate::program::change::Bridge;
-use crate::program::moves::Transfer;
+use crate::program::moves::{Purpose, Transfer};
 use crate::protocol::blob::{BlobRef, Kept};
 use crate::protocol::message::TransferNews;
 use crate::protocol::state::{CellState, Found, Reach};
@@ -25,6 +25,7 @@ use std::sync::Arc;
 pub struct Hold {
     /// The old program's last.
     pub wave: Wave,
+    clock_ms: u64,
     bridge: Arc<Bridge>,
     shards: usize,
     transfers: Vec<Option<CellState>>,
@@ -49,10 +50,11 @@ enum Step {
 
 impl Hold {
     /// `shards` is how many the new program has.
-    pub fn new(cx: &Context, wave: Wave, bridge: Arc<Bridge>, shards: usize) -> Self {
+    pub fn new(cx: &Context, (wave, clock_ms): (Wave, u64), bridge: Arc<Bridge>, shards: usize) -> Self {
         let (transfers, advanced_us) = (vec![None; bridge.moves.transfers.len()], cx.mono_us());
         Self {
             wave,
+            clock_ms,
             bridge,
             shards,
             transfers,
@@ -143,7 +145,7 @@ impl Hold {
 
     /// In a new cut, every cell would else read nearly all transfers.
     fn is_always_read(&self, transfer: &Transfer) -> bool {
-        transfer.is_for_starting || self.bridge.origins.is_empty()
+        transfer.purpose != Purpose::Moving || self.bridge.origins.is_empty()
     }
 
     /// Each transfer, and whether the leader reads it.
@@ -162,7 +164,15 @@ impl Hold {
         };
         let (bridge, transfers, packer) =
             (self.bridge.clone(), self.read_transfers().collect(), StatePacker::new(cx, self.wave));
-        Step::Carrying(cx.work(CarryOver { pack, bridge, shards: self.shards, transfers, found, packer }))
+        Step::Carrying(cx.work(CarryOver {
+            pack,
+            bridge,
+            shards: self.shards,
+            clock_ms: self.clock_ms,
+            transfers,
+            found,
+            packer,
+        }))
     }
 
     /// Gives the checkpoint that is ready, and the blobs that it adds to those of the old cells.

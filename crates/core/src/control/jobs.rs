@@ -14,6 +14,7 @@ use bytes::Bytes;
 use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
 use std::sync::Arc;
+use wavefront_graph::SignalId;
 
 const PREPARE_NS_PER_SIGNAL: u64 = 300;
 /// A migration gets one more `reactor_timeout_ms` for each so many bytes of state.
@@ -29,6 +30,8 @@ pub struct CarryOver {
     pub pack: Pack,
     pub bridge: Arc<Bridge>,
     pub shards: usize,
+    /// Of the old program's last wave.
+    pub clock_ms: u64,
     /// Each with whether it is to be read.
     pub transfers: Vec<(CellState, bool)>,
     pub found: Found,
@@ -37,7 +40,8 @@ pub struct CarryOver {
 
 pub struct Carried {
     pub checkpoint: Box<Checkpoint>,
-    pub bytes: Bytes,
+    /// For the [settlement](wavefront_graph::Settlement::unused).
+    pub unused: Vec<SignalId>,
     pub patches: Vec<StateWrite>,
 }
 
@@ -61,9 +65,11 @@ impl Task for CarryOver {
     }
 
     fn run(self, progress: &Progress, work_ns: &mut u64) -> Self::Outcome {
-        let Self { pack: Pack { mut draft, mut dedup_table }, bridge, shards, transfers, found, mut packer } = self;
+        let Self { pack: Pack { mut draft, mut dedup_table }, bridge, shards, clock_ms, transfers, found, mut packer } =
+            self;
         let read = |(state, is_read): &(CellState, bool)| is_read.then(|| state.open(&found)).transpose();
         let contents = transfers.iter().map(read).collect::<Result<Vec<_>, _>>()?;
+        let unused = bridge.judge(&contents, clock_ms)?;
         let (mut patches, mut inherited, mut places) = (vec![], vec![], IndexSet::<usize, FxBuildHasher>::default());
         for (cell, Patch { saved, transfers }) in bridge.patches(&contents, work_ns)?.into_iter().enumerate() {
             patches.push(packer.pack(saved, progress, work_ns));
@@ -84,8 +90,9 @@ impl Task for CarryOver {
         }
         draft.parting = bridge.parting(&contents)?;
         (draft.program, draft.since) = (bridge.packed.clone(), draft.wave);
-        let (checkpoint, bytes) = Pack { draft, dedup_table }.run(progress, work_ns);
-        Ok(Carried { checkpoint, bytes, patches })
+        draft.dedup_table = dedup_table.encode();
+        *work_ns += draft.log_bytes() as u64;
+        Ok(Carried { checkpoint: draft, unused, patches })
     }
 }
 

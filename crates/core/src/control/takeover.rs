@@ -134,7 +134,7 @@ impl Leader {
             0 => "the founder, as nothing was saved yet; if its disk is lost, empty the data folders".into(),
             _ => format!("the disks that hold the checkpoint of wave {checkpoint}"),
         })?;
-        let program = match programs.into_iter().find(|program| program.epoch() == latest.program.epoch) {
+        let program = match latest.program.find_among(programs) {
             Some(program) => program,
             // A node that cannot run the graph halts, as it would if a leader had sent it.
             None => (latest.program.unpack(&cx.kinds))

@@ -65,6 +65,7 @@ impl Leader {
             leader: cx.me,
             epoch: self.program.epoch(),
             since: self.checkpoints.latest.since,
+            settlement: self.program.graph().settlement().cloned(),
             lineage: self.sequencer.lineage.clone(),
             up: self.peers.up().map(|(node, _)| node).collect(),
             keepers: self.placement.keepers.clone(),

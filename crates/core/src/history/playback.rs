@@ -174,7 +174,7 @@ impl Playback {
 
     fn enter(&mut self, checkpoint: &Checkpoint) -> Result<(), String> {
         let &Checkpoint { wave, time_ms, since, .. } = checkpoint;
-        let program = match self.known.clone().filter(|known| known.epoch() == checkpoint.program.epoch) {
+        let program = match checkpoint.program.find_among(self.known.clone()) {
             Some(known) => known,
             None => checkpoint.program.unpack_for_any_code(&self.kinds)?,
         };

@@ -24,9 +24,12 @@ impl<R: Read> Archive<R> {
         drop(found);
         let edited_ms = checkpoint.last_change_ms(end.time_ms);
         let genesis = Graph::decode(&program.graph().encode(), kinds).and_then(|graph| {
-            Genesis::with_states(graph.last_edited_by(edited_ms).raised(end.time_ms), nodes, end.time_ms, |signal| {
-                states.get(program.graph(), signal).cloned()
-            })
+            Genesis::with_states(
+                graph.last_edited_by(edited_ms).raised_without_a_wave(end.time_ms),
+                nodes,
+                end.time_ms,
+                |signal| states.get(program.graph(), signal).cloned(),
+            )
         });
         let past = Some(Past { end, dedup_table: dedup_table.encode() });
         Ok(Genesis { past, ..genesis.map_err(|error| error.to_string())? })

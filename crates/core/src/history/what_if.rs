@@ -67,13 +67,15 @@ pub struct Rival<'a> {
 
 impl<'a> Rival<'a> {
     pub fn new(mut what_if: WhatIf<'a>, scene: &Scene) -> Result<Self, String> {
-        // A change would keep the signals' order, in which a register is ahead of its former readers.
-        let real = scene.program.graph();
-        if let Ok(Edited { graph, .. }) = real.edited(&real.edit_to(&what_if.graph)) {
-            let renumbered = |&signal: &SignalId| graph.find(what_if.graph.name(signal));
-            what_if.signals = what_if.signals.iter().filter_map(renumbered).collect();
-            what_if.graph = Arc::new(graph);
-        }
+        // It is what an edit just after this wave would have made of the real graph.
+        let (real, states) = (scene.program.graph(), scene.evaluator.states());
+        let Edited { graph, .. } = real.edited(&real.edit_to(&what_if.graph)).map_err(|error| error.to_string())?;
+        let time = scene.time.then(scene.time.time_ms + 1, scene.time.clock_ms() + 1);
+        let saved = |signal| states.get(real, signal).cloned();
+        graph.settle_by(scene.wave + 1, time, real, saved).map_err(|error| error.to_string())?;
+        let renumbered = |&signal: &SignalId| graph.find(what_if.graph.name(signal));
+        what_if.signals = what_if.signals.iter().filter_map(renumbered).collect();
+        what_if.graph = Arc::new(graph);
         let evaluator = start(&what_if.graph, &scene.evaluator, scene)?;
         let plan = scene.program.graph().plan_change(&what_if.graph);
         let (own, real, divergences, differing_keys, quarantines) = Default::default();
@@ -183,7 +185,7 @@ impl<'a> Rival<'a> {
 /// Goes on from that evaluator's states, by the rules that the scene's waves have.
 fn start(graph: &Graph, from: &Evaluator, scene: &Scene) -> Result<Evaluator, String> {
     let copy = graph.fold().open(graph.kinds()).map_err(|error| error.to_string())?;
-    let graph = Arc::new(copy.under_rules_of(scene.program.graph()).following(from.graph()));
+    let graph = Arc::new(copy.continuing(from.graph(), scene.program.graph()));
     Evaluator::new(&graph, &Vec::from_iter(graph.ids()), &from.states(), &scene.program)
 }
 

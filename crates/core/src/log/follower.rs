@@ -170,7 +170,7 @@ impl Follower {
         if self.cluster_state.as_ref().is_some_and(|cluster_state| Arc::ptr_eq(&cluster_state.view, view)) {
             return None;
         }
-        let program = self.program(view.epoch).cloned();
+        let program = self.program(view.epoch).cloned().inspect(|program| program.settle(view.settlement.as_ref()));
         let (again_us, requests) = self.program_asked;
         // A request that has not got through is no reason to wait longer.
         if program.is_some() || cx.bus.net.is_stalled(view.leader) {

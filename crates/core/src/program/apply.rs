@@ -10,6 +10,8 @@ pub struct Apply {
     pub(crate) edit: Bytes,
     graph_id: u64,
     edition: u64,
+    /// How many edits lead to the new graph. One that only gives another date leaves the id as it is.
+    edits: u64,
     /// The [edition](super::Program::edition) that the change was planned on. Any other refuses it.
     pub base: u64,
     /// Patterns of the signals whose state may be lost.
@@ -22,12 +24,16 @@ impl Apply {
         let graph_id = if plan.is_empty() { old_id } else { Self::id_of(graph) };
         let base = super::edition(old_id, graph.edits() - u64::from(!plan.is_empty()));
         let edition = super::edition(graph_id, graph.edits());
-        Self { edit: graph.pack_edit(edit).into(), graph_id, edition, base, drop_state }
+        Self { edit: graph.pack_edit(edit).into(), graph_id, edition, edits: graph.edits(), base, drop_state }
     }
 
     /// The id of the graph that it leads to.
     pub fn graph_id(&self) -> u64 {
         self.graph_id
+    }
+
+    pub(crate) fn is_in_force(&self, program: &super::Program) -> bool {
+        self.graph_id == program.graph_id() && self.edits <= program.graph.edits()
     }
 
     /// The edition that it leads to.

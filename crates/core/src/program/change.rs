@@ -22,8 +22,6 @@ pub struct Bridge {
     pub(super) predecessors: Vec<Option<SignalId>>,
     /// The new signals that have no state, or that of another kind or type, rising.
     pub(super) started: Vec<SignalId>,
-    /// The reactors that read another formula over time.
-    pub(super) repriced: Vec<SignalId>,
     pub(super) doubted: Doubted,
 }
 
@@ -76,14 +74,12 @@ impl Bridge {
         let predecessors: Vec<_> = graph.ids().map(predecessor).collect();
         let kept = graph.ids().zip(&predecessors).filter_map(|(id, was)| Some((id, (*was)?)));
         let mut heirs = vec![None; old.graph.len()];
-        kept.clone().for_each(|(id, was)| heirs[was.index()] = Some(id));
-        let repriced = graph.with_new_formulas(&old.graph, kept);
+        kept.for_each(|(id, was)| heirs[was.index()] = Some(id));
         let fresh = graph.ids().filter(|id| predecessors[id.index()].is_none());
         let mut started: Vec<_> = fresh.chain(migrated.iter().filter_map(|name| graph.find(name))).collect();
         started.sort_unstable();
         let (packed, renumbering, new, moves) = (new.pack(), Renumbering::of(&heirs), Arc::new(new), Moves::default());
-        let bridge =
-            Self { old, new, packed, origins, moves, renumbering, heirs, predecessors, started, repriced, doubted };
+        let bridge = Self { old, new, packed, origins, moves, renumbering, heirs, predecessors, started, doubted };
         Self { moves: Moves::of(&bridge), ..bridge }
     }
 

@@ -26,7 +26,7 @@ use layout::Index;
 use plan::{CellId, Cut};
 use std::fmt;
 use std::sync::Arc;
-use wavefront_graph::{Graph, SignalId};
+use wavefront_graph::{Graph, Settlement, SignalId};
 
 pub struct Program {
     epoch: u64,
@@ -68,6 +68,11 @@ impl Program {
     /// Like the [id](Self::graph_id), but an edit that is undone does not bring it back. Changes are planned on this.
     pub fn edition(&self) -> u64 {
         edition(self.graph_id(), self.graph.edits())
+    }
+
+    /// Gives its edit its dates, unless it has them.
+    pub(crate) fn settle(&self, settlement: Option<&Settlement>) {
+        settlement.filter(|_| self.graph.is_unsettled()).into_iter().for_each(|it| self.graph.settle(it.clone()));
     }
 
     pub fn cell_of(&self, signal: SignalId) -> CellId {

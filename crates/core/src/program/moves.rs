@@ -8,7 +8,7 @@ use super::plan::CellId;
 use super::{Program, cell_state};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use wavefront_graph::{Engine, Graph, Handover, IdRuns, SavedState, SignalId, SignalState, Use, Value};
+use wavefront_graph::{Engine, Graph, IdRuns, Kept, SavedState, SignalId, SignalState, Use, Value};
 
 const WORK_NS_PER_SIGNAL: u64 = 300;
 
@@ -25,11 +25,19 @@ pub struct Parting {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Transfer {
     pub cell: CellId,
-    /// Only the leader needs it.
-    pub is_for_starting: bool,
+    pub purpose: Purpose,
     whole: IdRuns,
     values: IdRuns,
-    handovers: Vec<Handover>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Purpose {
+    /// New cells go on from it.
+    Moving,
+    /// The leader starts signals from it.
+    Starting,
+    /// The leader judges the edit by it. It has only what is [`Kept`] of each signal.
+    Judging,
 }
 
 #[derive(Default)]
@@ -51,15 +59,16 @@ impl Transfer {
     pub fn fill(&self, graph: &Graph, cell: &SavedState) -> Result<SavedState, String> {
         let (whole, values) = (self.whole.to_vec(), self.values.to_vec());
         let mut states = cell_state::open_some(cell, &[&whole[..], &values].concat())?;
+        if self.purpose == Purpose::Judging {
+            let kept = Vec::from_iter(states.iter().map(|(signal, state)| (*signal, graph.kept(*signal, state))));
+            return Ok(SavedState { root: crate::types::encode(&kept).into(), chunks: vec![] });
+        }
         for (_, state) in states.iter_mut().filter(|(signal, _)| values.binary_search(signal).is_ok()) {
-            let outputs = if self.is_for_starting { std::mem::take(&mut state.outputs) } else { Default::default() };
+            let outputs =
+                if self.purpose == Purpose::Starting { std::mem::take(&mut state.outputs) } else { Default::default() };
             *state = SignalState { outputs, ..SignalState::of_value(state.value.clone()) };
         }
-        let donors = Vec::from_iter(self.handovers.iter().map(|handover| handover.donor));
-        let donors =
-            BTreeMap::from_iter(if donors.is_empty() { vec![] } else { cell_state::open_some(cell, &donors)? });
-        let handed = graph.hand_over(&self.handovers, |donor| donors.get(&donor)).map_err(|error| error.to_string())?;
-        Ok(cell_state::handing(&states, &[], Vec::from_iter(handed)))
+        Ok(cell_state::flat(&states, &[]))
     }
 }
 
@@ -74,32 +83,25 @@ fn each_use(program: &Program, cell: CellId, mut each: impl FnMut(SignalId, Use)
 impl Moves {
     pub(super) fn of(bridge: &Bridge) -> Self {
         let (old, new) = (&bridge.old, &bridge.new);
-        let mut wanted = BTreeMap::<(CellId, bool), BTreeMap<SignalId, bool>>::new();
-        let mut order = |signal: SignalId, is_whole: bool, is_for_starting| {
-            if let Some(was) = bridge.predecessors[signal.index()].filter(|_| is_for_starting || !bridge.starts(signal))
+        let mut wanted = BTreeMap::<(CellId, Purpose), BTreeMap<SignalId, bool>>::new();
+        let mut order = |signal: SignalId, is_whole: bool, purpose| {
+            if let Some(was) =
+                bridge.predecessors[signal.index()].filter(|_| purpose == Purpose::Starting || !bridge.starts(signal))
             {
-                *wanted.entry((old.cell_of(was), is_for_starting)).or_default().entry(was).or_default() |= is_whole;
+                *wanted.entry((old.cell_of(was), purpose)).or_default().entry(was).or_default() |= is_whole;
             }
         };
         for &signal in &bridge.started {
-            order(signal, true, true);
-            new.graph.taken_over_sources(signal).into_iter().for_each(|source| order(source, true, true));
-            new.graph.inputs(signal).iter().for_each(|&input| order(input, false, true));
-            new.graph.formula_sources(signal).into_iter().for_each(|source| order(source, true, true));
+            order(signal, true, Purpose::Starting);
+            new.graph.uses(signal).for_each(|(used, _)| order(used, false, Purpose::Starting));
         }
-        new.graph.witnesses(&bridge.started).into_iter().for_each(|signal| order(signal, true, true));
-        bridge.doubted.signals(&new.graph).for_each(|signal| order(signal, false, true));
-        let mut repriced = vec![BTreeSet::new(); new.cells.len()];
-        for &reactor in &bridge.repriced {
-            repriced[new.cell_of(reactor) as usize].extend(new.graph.formula_sources(reactor));
-            repriced[new.cell_of(reactor) as usize].extend(new.graph.meters_to_ask(reactor, &old.graph));
-        }
-        for (reactor, was) in new.graph.ids().zip(&bridge.predecessors).skip(new.graph.source_count()) {
-            let joined = was.iter().flat_map(|&was| new.graph.joined_sources(reactor, &old.graph, was));
-            joined.for_each(|source| _ = repriced[new.cell_of(reactor) as usize].insert(source));
+        bridge.doubted.signals(&new.graph).for_each(|signal| order(signal, false, Purpose::Starting));
+        let mut recalled = vec![BTreeSet::new(); new.cells.len()];
+        for (reactor, source) in new.graph.recalled_after(&old.graph) {
+            recalled[new.cell_of(reactor) as usize].insert(source);
         }
         let (mut had, mut lacking) = (vec![Use::NONE; old.graph.len()], vec![]);
-        for (cell, formula_sources) in (0..).zip(repriced) {
+        for (cell, recalled) in (0..).zip(recalled) {
             let (origin, mut lacks) = (bridge.origins.get(cell as usize), BTreeMap::<SignalId, bool>::new());
             let mut held = vec![];
             if let Some(&origin) = origin {
@@ -111,27 +113,24 @@ impl Moves {
             let mut need = |signal: SignalId, used: Use| {
                 let has = bridge.predecessors[signal.index()].is_some_and(|was| had[was.index()].covers(used));
                 if !has || bridge.starts(signal) {
-                    *lacks.entry(signal).or_default() |= used == Use::OWN || new.graph.is_source(signal);
+                    *lacks.entry(signal).or_default() |= used.covers(Use::FACTS) || new.graph.is_source(signal);
                 }
             };
             each_use(new, cell, &mut need);
-            formula_sources.into_iter().for_each(|source| need(source, Use::VALUE));
+            recalled.into_iter().for_each(|source| need(source, Use::VALUE));
             held.into_iter().for_each(|signal| had[signal.index()] = Use::NONE);
-            lacks.iter().for_each(|(&signal, &is_whole)| order(signal, is_whole, false));
+            lacks.iter().for_each(|(&signal, &is_whole)| order(signal, is_whole, Purpose::Moving));
             lacking.push(lacks.into_iter().collect());
         }
-        for was in bridge.ended() {
-            wanted.entry((old.cell_of(was), true)).or_default().entry(was).or_default();
+        let asked = bridge.is_edit().then(|| new.graph.asked(&old.graph)).into_iter().flatten();
+        for (was, purpose) in
+            bridge.ended().map(|it| (it, Purpose::Starting)).chain(asked.map(|it| (it, Purpose::Judging)))
+        {
+            wanted.entry((old.cell_of(was), purpose)).or_default().entry(was).or_default();
         }
-        let mut handovers = BTreeMap::<_, Vec<_>>::new();
-        for handover in new.graph.handovers(&old.graph) {
-            wanted.entry((old.cell_of(handover.donor), true)).or_default();
-            handovers.entry((old.cell_of(handover.donor), true)).or_default().push(handover);
-        }
-        let transfer = |((cell, is_for_starting), signals): (_, BTreeMap<SignalId, bool>)| {
-            let handovers = handovers.remove(&(cell, is_for_starting)).unwrap_or_default();
+        let transfer = |((cell, purpose), signals): (_, BTreeMap<SignalId, bool>)| {
             let (whole, values): (Vec<SignalId>, Vec<SignalId>) = signals.keys().partition(|id| signals[id]);
-            Transfer { cell, is_for_starting, whole: IdRuns::new(&whole), values: IdRuns::new(&values), handovers }
+            Transfer { cell, purpose, whole: IdRuns::new(&whole), values: IdRuns::new(&values) }
         };
         Self { transfers: wanted.into_iter().map(transfer).collect(), lacking }
     }
@@ -140,6 +139,23 @@ impl Moves {
 impl Bridge {
     fn starts(&self, signal: SignalId) -> bool {
         self.started.binary_search(&signal).is_ok()
+    }
+
+    fn is_edit(&self) -> bool {
+        self.new.graph.edits() > self.old.graph.edits()
+    }
+
+    /// As [`Graph::judge`]. `contents` is as for [`Self::patches`].
+    pub fn judge(&self, contents: &[Option<SavedState>], clock_ms: u64) -> Result<Vec<SignalId>, String> {
+        if !self.is_edit() {
+            return Ok(vec![]);
+        }
+        let mut kept = BTreeMap::new();
+        let answers = self.moves.transfers.iter().zip(contents).filter(|(it, _)| it.purpose == Purpose::Judging);
+        for answer in answers.filter_map(|(_, content)| content.as_ref()) {
+            kept.extend(postcard::from_bytes::<Vec<(SignalId, Kept)>>(&answer.root).map_err(|it| it.to_string())?);
+        }
+        self.new.graph.judge(&self.old.graph, clock_ms, |was| kept[&was]).map_err(|error| error.to_string())
     }
 
     /// The old graph's reactors of authors' kinds whose outputs do not go on, rising.
@@ -152,7 +168,9 @@ impl Bridge {
     /// `contents` is as for [`Self::patches`].
     pub fn parting(&self, contents: &[Option<SavedState>]) -> Result<Vec<Parting>, String> {
         let (ended, mut parting) = (Vec::from_iter(self.ended()), vec![]);
-        for (transfer, content) in self.moves.transfers.iter().zip(contents).filter(|(it, _)| it.is_for_starting) {
+        for (transfer, content) in
+            self.moves.transfers.iter().zip(contents).filter(|(it, _)| it.purpose == Purpose::Starting)
+        {
             let own = Vec::from_iter(ended.iter().copied().filter(|&was| self.old.cell_of(was) == transfer.cell));
             let Some(content) = content.as_ref().filter(|_| !own.is_empty()) else { continue };
             for (reactor, SignalState { value, outputs, .. }) in cell_state::open_some(content, &own)? {
@@ -166,16 +184,18 @@ impl Bridge {
     /// Gives each new cell's patch. `contents` has each transfer for starting, and any of the others.
     pub fn patches(&self, contents: &[Option<SavedState>], work_ns: &mut u64) -> Result<Vec<Patch>, String> {
         let (mut known, mut for_starting, mut unread) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-        let mut handed = vec![vec![]; self.moves.lacking.len()];
         for (number, (transfer, content)) in self.moves.transfers.iter().zip(contents).enumerate() {
             let Some(content) = content else {
                 unread.insert(transfer.cell, number);
                 continue;
             };
-            let opened = cell_state::open(content)?;
-            opened.handed.into_iter().for_each(|it| handed[self.new.cell_of(it.0) as usize].push(it));
-            let states = opened.states.into_iter().filter_map(|(was, state)| Some((self.heirs[was.index()]?, state)));
-            if transfer.is_for_starting { &mut for_starting } else { &mut known }.extend(states);
+            let taken = match transfer.purpose {
+                Purpose::Moving => &mut known,
+                Purpose::Starting => &mut for_starting,
+                Purpose::Judging => continue,
+            };
+            let states = cell_state::open(content)?.states;
+            taken.extend(states.into_iter().filter_map(|(was, state)| Some((self.heirs[was.index()]?, state))));
         }
         *work_ns += WORK_NS_PER_SIGNAL * (known.len() + for_starting.len() + self.started.len()) as u64;
         known.extend(self.start(for_starting)?);
@@ -194,8 +214,7 @@ impl Bridge {
             // Sinks must hear of a converted value, as of a new signal.
             let is_fresh = |id: &SignalId| self.predecessors[id.index()].is_none() || self.converts(*id).is_some();
             let fresh = lacks.iter().map(|&(id, _)| id).filter(is_fresh).filter(|&id| self.new.cell_of(id) == cell);
-            let handed = std::mem::take(&mut handed[cell as usize]);
-            Ok(Patch { saved: cell_state::handing(&states, &Vec::from_iter(fresh), handed), transfers })
+            Ok(Patch { saved: cell_state::flat(&states, &Vec::from_iter(fresh)), transfers })
         };
         (0..).zip(&self.moves.lacking).map(patch).collect()
     }

@@ -6,11 +6,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::io::Read;
 use std::sync::Arc;
-use wavefront_graph::{Code, Extras, FoldedGraph, Graph, Kinds};
+use wavefront_graph::{Code, Extras, FoldedGraph, Graph, Kinds, Settlement};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Begins the bytes, before their checksum. Without it they are of the first form: a zstd frame of the graph and its cut.
 const FOLDED: &[u8] = b"fold";
+/// Comes before all that, with the dates of an edit that had none when it was packed.
+const SETTLED: &[u8] = b"date";
 /// Far more than the largest graph takes, so that damaged bytes cannot take all memory.
 const UNPACKED_BYTES_MAX: u64 = 2 << 30;
 
@@ -38,6 +40,27 @@ impl PackedProgram {
         self.compressed.len()
     }
 
+    #[must_use]
+    pub(crate) fn settled(&self, settlement: &Settlement) -> Self {
+        Self {
+            compressed: [SETTLED, &crate::types::encode(settlement), &self.compressed].concat().into(),
+            ..self.clone()
+        }
+    }
+
+    /// The dates that were put before the program's bytes, and those bytes.
+    fn parts(&self) -> Result<(Option<Settlement>, &[u8]), String> {
+        let Some(settled) = self.compressed.strip_prefix(SETTLED) else { return Ok((None, &self.compressed)) };
+        postcard::take_from_bytes(settled).map(|(settlement, rest)| (Some(settlement), rest)).map_err(|_| damaged())
+    }
+
+    /// Spares the unpacking. One that a node got before its edit had dates now has them.
+    pub(crate) fn find_among(&self, known: impl IntoIterator<Item = Arc<Program>>) -> Option<Arc<Program>> {
+        let program = known.into_iter().find(|program| program.epoch == self.epoch)?;
+        program.settle(self.parts().ok()?.0.as_ref());
+        Some(program)
+    }
+
     /// Opens none of the program's tables.
     pub fn unpack(&self, kinds: &Kinds) -> Result<Arc<Program>, String> {
         kinds.check_stored(&self.code)?;
@@ -54,7 +77,8 @@ impl PackedProgram {
 
     pub fn unpack_for_any_code(&self, kinds: &Kinds) -> Result<Arc<Program>, String> {
         kinds.check_stored_values(&self.code)?;
-        let Some(checked) = self.compressed.strip_prefix(FOLDED) else { return self.unpack_first_form(kinds) };
+        let (settlement, bytes) = self.parts()?;
+        let Some(checked) = bytes.strip_prefix(FOLDED) else { return self.unpack_first_form(kinds) };
         let frame = checked.split_first_chunk().filter(|(sum, frame)| xxh3_64(frame).to_le_bytes() == **sum);
         let plain = decompress(frame.ok_or_else(damaged)?.1)?;
         let ((mut graph, nodes, removed, cells, routes, index), rest): ((FoldedGraph, _, _, _, _, _), _) =
@@ -65,6 +89,7 @@ impl PackedProgram {
             Err(_) => Graph::decode(&graph.encode(), kinds),
         };
         let graph = Arc::new(graph.map_err(|error| error.to_string())?);
+        settlement.into_iter().for_each(|settlement| graph.settle(settlement));
         Ok(Arc::new(Program { epoch: self.epoch, graph, nodes, removed, cells, routes, index }))
     }
 

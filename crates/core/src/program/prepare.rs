@@ -28,7 +28,7 @@ pub struct Prepare {
 
 pub enum Goal {
     Edit(Apply),
-    /// The same graph and cells, under this program's rules. No earlier release made a wave after this time.
+    /// The same graph and cells, under the next rule set. No earlier release made a wave after this time.
     NewestRules {
         stopped_ms: u64,
         /// If the graph may have been edited, a time by which that was over.

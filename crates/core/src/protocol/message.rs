@@ -567,7 +567,8 @@ pub enum AsOf {
 pub enum Answer {
     Saved(Receipt),
     Done,
-    Applied(Wave),
+    /// The wave from which the program is in force, and the dates of the latest edit.
+    Applied(Wave, Option<wavefront_graph::Settlement>),
     Fresh {
         wave: Wave,
         position: Option<Wave>,

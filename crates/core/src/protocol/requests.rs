@@ -98,7 +98,8 @@ pub enum Reply {
     Done,
     Found(Finding),
     /// The graph has been in force since this wave.
-    Applied(Wave),
+    /// The wave from which the program is in force, and the dates of the latest edit.
+    Applied(Wave, Option<wavefront_graph::Settlement>),
     /// Ends the request.
     Refused(Refusal),
 }

@@ -12,6 +12,7 @@ use crate::types::{Invariant, Memory, NodeId, Term, Wave, holds};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use wavefront_graph::Settlement;
 
 /// None of this is in the log: any runner computes the same, so only speed depends on who runs what.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -22,6 +23,8 @@ pub struct View {
     pub epoch: u64,
     /// The last wave before that program.
     pub since: Wave,
+    /// Nodes get a program before its edit has a date.
+    pub settlement: Option<Settlement>,
     pub lineage: Lineage,
     /// In order of id.
     pub up: Vec<NodeId>,

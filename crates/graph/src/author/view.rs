@@ -233,7 +233,7 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
         self.board.recalled.get(&leaf.name_hash)
     }
 
-    pub(crate) fn followed(&self) -> crate::graph::totals::Followed {
+    pub(crate) fn followed(&self) -> crate::past::graph::totals::Followed {
         self.board.followed.get(&self.slot).copied().unwrap_or_default()
     }
 

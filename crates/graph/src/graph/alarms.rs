@@ -4,7 +4,6 @@ use crate::author::ports::Port;
 use crate::{ChangePlan, Graph, GraphError, Merge, SignalId, SignalState, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
-const ALARM: &str = "threshold";
 const REMEDY: &str = "give it an `initial`, or `\"starts_empty\": true` so that the alarm waits for a reading";
 
 /// Alarms that may be on at a graph's start because of sources that may have left out `initial`.
@@ -29,7 +28,7 @@ pub(super) fn check(graph: &Graph, unset: &[SignalId]) -> Result<(), GraphError>
 impl Doubted {
     /// Those that a change affects. A stored graph does not tell which zeros were stated, so all count that it does not list.
     pub(super) fn after(graph: &Graph, plan: &ChangePlan, is_listed: impl Fn(&str) -> bool) -> Self {
-        if !graph.setups.iter().any(|setup| setup.kind.name == ALARM) {
+        if !graph.setups.iter().any(|setup| setup.kind.traits.is_alarm) {
             return Self::default();
         }
         let is_zero = |&source: &SignalId| {
@@ -82,7 +81,7 @@ impl Doubted {
         let is_resting = followers(graph, &unset, |_, port| port.reads_value);
         // One with state or an author's code does not show now what it shows at its start.
         let kept = |id: SignalId, inputs: &[Value]| {
-            let is_stateless = graph.setup(id).is_stateless(graph.rule_set());
+            let is_stateless = graph.setup(id).is_pure();
             let may_jump = self.affected.binary_search(&id).is_ok() && (is_stateless || is_resting[id.index()]);
             if may_jump || self.alarms.binary_search(&id).is_ok() || (is_stateless && !graph.has_own_kind(id)) {
                 return failed(id);
@@ -114,7 +113,7 @@ fn followers(graph: &Graph, sources: &[SignalId], follows: impl Fn(SignalId, &Po
 /// The alarms that rest on the values of these sources, and by id whether a signal is `changed` or follows from one that
 /// is. With `changed`, only such alarms.
 fn resting_on(graph: &Graph, unset: &[SignalId], changed: Option<Vec<SignalId>>) -> (Vec<SignalId>, Vec<bool>) {
-    let is_alarm: Vec<_> = graph.setups.iter().map(|setup| setup.kind.name == ALARM).collect();
+    let is_alarm: Vec<_> = graph.setups.iter().map(|setup| setup.kind.traits.is_alarm).collect();
     let mut is_affected = vec![changed.is_none(); graph.len()];
     if unset.is_empty() || !is_alarm.contains(&true) {
         return (Vec::new(), is_affected);

@@ -4,7 +4,7 @@ use super::Setup;
 use crate::author::keyed::Keys;
 use crate::guard::{Activity, isolate_for_a_writer, name_subject, on_signal, watched};
 use crate::past::engine::convert_readings;
-use crate::{Error, Graph, GraphError, SignalId, SignalState, Value};
+use crate::{EditDate, Error, Graph, GraphError, SignalId, SignalState, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -24,9 +24,12 @@ pub struct ChangePlan {
     pub retuned: Vec<String>,
     /// Those of `removed` and `replaced` that have state to lose: sources, and reactors with a saved field or keys.
     pub drops_state: Vec<String>,
-    /// The bills that stay and keep fewer past prices and amounts, since more now share the room.
+    /// From when the changes of running totals and prices hold.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub less_room: Vec<String>,
+    pub dates: Vec<EditDate>,
+    /// The periods from this time on that an earlier release has counted are worked out again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mends_from_ms: Option<u64>,
 }
 
 impl Graph {
@@ -35,14 +38,13 @@ impl Graph {
     }
 
     /// For each signal, the one of the `old` graph that has its name.
-    pub(super) fn namesakes(&self, old: &Graph) -> Vec<Option<SignalId>> {
+    pub(crate) fn namesakes(&self, old: &Graph) -> Vec<Option<SignalId>> {
         self.ids().map(|id| old.find(self.name(id))).collect()
     }
 
-    pub(super) fn plan_by(&self, new: &Graph, namesakes: &[Option<SignalId>]) -> ChangePlan {
+    pub(crate) fn plan_by(&self, new: &Graph, namesakes: &[Option<SignalId>]) -> ChangePlan {
         let (mut plan, mut is_kept) = (ChangePlan::default(), vec![false; self.len()]);
         let mut has_namesake = is_kept.clone();
-        let has_less_room = new.rule_set() == self.rule_set() && new.dated_room() < self.dated_room();
         for (id, &namesake) in new.ids().zip(namesakes) {
             let name = || new.name(id).to_owned();
             namesake.into_iter().for_each(|old| has_namesake[old.index()] = true);
@@ -60,8 +62,6 @@ impl Graph {
                 false => tuning(self.setup(old)) != tuning(new.setup(id)),
             };
             plan.retuned.extend(is_retuned.then(name));
-            plan.less_room
-                .extend((has_less_room && !new.is_source(id) && new.read_over_time(id).next().is_some()).then(name));
         }
         for old in self.ids().filter(|old| !is_kept[old.index()]) {
             let name = || self.name(old).to_owned();
@@ -93,42 +93,6 @@ impl Graph {
 
     fn has_other_keys(&self, id: SignalId, old: &Graph, was: SignalId) -> bool {
         self.value_type(id).of_keys().is_some_and(|new| old.value_type(was).of_keys() != Some(new))
-    }
-
-    /// A reader keeps the past of the sources behind a price, and would give it to kinds that read the new type.
-    pub(super) fn check_migrated_prices(&self, old: &Graph, namesakes: &[Option<SignalId>]) -> Result<(), GraphError> {
-        let kept =
-            self.ids().zip(namesakes).filter_map(|(id, was)| Some((id, was.filter(|&it| self.inherits(id, old, it))?)));
-        let converted = kept.clone().filter(|&(id, was)| self.is_source(id) && self.converts(id, old, was));
-        let converted: BTreeMap<_, _> = converted.map(|(id, was)| (was, id)).collect();
-        for (id, was) in kept.filter(|&(id, _)| !converted.is_empty() && !self.is_source(id)) {
-            let behind = old.formulas(was).filter(|formula| formula.only_leaf().is_none());
-            let mut behind = behind.flat_map(|formula| Vec::from_iter(formula.sources().map(|(source, _)| source)));
-            if let Some(&source) =
-                behind.find_map(|it| converted.get(&it).filter(|it| self.formula_sources(id).contains(it)))
-            {
-                let problem = format!("it keeps the past of {:?} in the old type", self.name(source));
-                let remedy = "give its price a source of the new type under another name";
-                return Err(GraphError::about("reactor", self.name(id), format!("{problem}: {remedy}")));
-            }
-        }
-        Ok(())
-    }
-
-    /// Of these signals, each with the one that it was, those that read another formula over time than before.
-    /// The first engine that takes such a state must be given the states of that formula's sources.
-    pub fn with_new_formulas(&self, old: &Graph, kept: impl Iterator<Item = (SignalId, SignalId)>) -> Vec<SignalId> {
-        let mut verdicts = BTreeMap::new();
-        let differs = |&(id, was): &(SignalId, SignalId)| {
-            let key = (Vec::from_iter(self.read_over_time(id)), Vec::from_iter(old.read_over_time(was)));
-            let definitions = |graph: &Graph, id| graph.formulas(id).map(|it| it.definition()).collect::<Vec<_>>();
-            *verdicts.entry(key).or_insert_with(|| {
-                // Newer rules complete what an older format has left out.
-                let new = definitions(self, id);
-                new != definitions(old, was) || (self.rule_set() > old.rule_set() && !new.is_empty())
-            })
-        };
-        kept.filter(|&(id, _)| !self.is_source(id)).filter(differs).map(|(id, _)| id).collect()
     }
 
     /// A value of the signal that this one `was`, in this one's type.
@@ -170,7 +134,7 @@ impl Graph {
         GraphError::about(self.role(id), self.name(id), problem)
     }
 
-    pub(super) fn reads_the_same(
+    pub(crate) fn reads_the_same(
         &self,
         id: SignalId,
         old: &Graph,
@@ -189,13 +153,38 @@ impl ChangePlan {
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }
+
+    pub(super) fn changes_signals(&self) -> bool {
+        let Self { added, removed, replaced, migrated, rewired, retuned, .. } = self;
+        [added, removed, replaced, migrated, rewired, retuned].iter().any(|names| !names.is_empty())
+    }
+
+    /// A line for each date, with the first few changes that hold from then.
+    pub fn date_lines(&self) -> impl Iterator<Item = String> {
+        let mut changes = BTreeMap::<_, Vec<_>>::new();
+        for date @ EditDate { signal, inputs, .. } in &self.dates {
+            let wirings = inputs.iter().map(|input| format!("{input} in {signal}"));
+            changes.entry(date.when()).or_default().extend(wirings.chain(inputs.is_empty().then(|| signal.clone())));
+        }
+        for from_ms in self.mends_from_ms.iter().copied() {
+            changes
+                .entry(EditDate::since(from_ms))
+                .or_default()
+                .insert(0, "the periods from before the upgrade".into());
+        }
+        changes.into_iter().map(|(when, changes)| format!("{when}: {}", first_few(&changes)))
+    }
+}
+
+fn first_few(names: &[String]) -> String {
+    const SHOWN_MAX: usize = 10;
+    names[..names.len().min(SHOWN_MAX)].join(", ") + if names.len() > SHOWN_MAX { ", …" } else { "" }
 }
 
 /// A line for each sort of change, with its first few names.
 impl fmt::Display for ChangePlan {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        const NAMES_SHOWN_MAX: usize = 10;
-        let Self { added, removed, replaced, migrated, rewired, retuned, drops_state, less_room } = self;
+        let Self { added, removed, replaced, migrated, rewired, retuned, drops_state, .. } = self;
         let sorts = [
             ("add", added),
             ("remove", removed),
@@ -204,11 +193,9 @@ impl fmt::Display for ChangePlan {
             ("rewire", rewired),
             ("retune", retuned),
             ("drop the state of", drops_state),
-            ("shrink the room of", less_room),
         ];
         for (verb, names) in sorts.into_iter().filter(|(_, names)| !names.is_empty()) {
-            let shown = names[..names.len().min(NAMES_SHOWN_MAX)].join(", ");
-            writeln!(out, "{verb} {}: {shown}{}", names.len(), if names.len() > NAMES_SHOWN_MAX { ", …" } else { "" })?;
+            writeln!(out, "{verb} {}: {}", names.len(), first_few(names))?;
         }
         if self.is_empty() { writeln!(out, "no change") } else { Ok(()) }
     }

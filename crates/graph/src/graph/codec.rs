@@ -1,18 +1,17 @@
 //! The two forms in which a graph travels: encoded, which anyone may send, and folded, which nodes trust.
 
 use super::assemble::Assembly;
-use super::former_prices::FormerPrices;
-use super::formers::Former;
+use super::dates::{Annals, Dates};
 use super::lineage::{Lineage, RuleSet};
 use super::packed::{NameReader, read_inputs};
 use super::remembering::Remembering;
 use super::section::{FoldedSection, add_run, each_setup};
-use super::tenures::Tenure;
-use super::untraced::Untraced;
 use super::{Merging, Setup, Signals, SourceSetup};
+use crate::past::graph::{Traces, former_prices::FormerPrices, formers::Former, tenures::Tenure, untraced::Untraced};
 use crate::zones::{Atlas, Zones};
-use crate::{Graph, GraphError, Kinds, Value};
+use crate::{Graph, GraphError, Kinds, Settlement, Value};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 #[derive(Serialize, Deserialize)]
 struct Encoded<'a> {
@@ -46,11 +45,10 @@ pub struct FoldedGraph {
 pub struct Extras {
     pub(super) zones: Zones,
     lineage: Lineage,
-    tenures: Vec<Tenure>,
-    formers: Vec<Former>,
-    former_prices: FormerPrices,
     remembering: Remembering,
-    untraced: Option<Untraced>,
+    annals: Arc<Annals>,
+    settlement: Option<Settlement>,
+    past: Traces,
 }
 
 /// Stored, so variants may only be appended.
@@ -64,6 +62,7 @@ enum Extra {
     Stopped(u64),
     FormerPrices(FormerPrices),
     Untraced(Untraced),
+    Dates(Arc<Annals>, Option<Settlement>),
 }
 
 impl Default for Extras {
@@ -77,11 +76,10 @@ impl Extras {
         Self {
             zones,
             lineage: Lineage::UNSTATED,
-            tenures: Vec::new(),
-            formers: Vec::new(),
-            former_prices: Vec::new(),
             remembering: Vec::new(),
-            untraced: None,
+            annals: Arc::default(),
+            settlement: None,
+            past: Traces::default(),
         }
     }
 
@@ -94,12 +92,15 @@ impl Extras {
         let zones = (!self.zones.is_empty()).then(|| Extra::Zones(self.zones.clone()));
         let Lineage { rule_set, edits, stopped_ms } = self.lineage;
         let lineage = (self.lineage != Lineage::UNSTATED).then_some(Extra::Lineage(rule_set, edits));
-        let tenures = (!self.tenures.is_empty()).then(|| Extra::Tenures(self.tenures.clone()));
-        let formers = (!self.formers.is_empty()).then(|| Extra::Formers(self.formers.clone()));
+        let tenures = (!self.past.tenures.is_empty()).then(|| Extra::Tenures(self.past.tenures.clone()));
+        let formers = (!self.past.formers.is_empty()).then(|| Extra::Formers(self.past.formers.clone()));
         let remembering = (!self.remembering.is_empty()).then(|| Extra::Remembering(self.remembering.clone()));
-        let prices = (!self.former_prices.is_empty()).then(|| Extra::FormerPrices(self.former_prices.clone()));
-        let (untraced, stopped) = (self.untraced.clone().map(Extra::Untraced), stopped_ms.map(Extra::Stopped));
-        for extra in [zones, tenures, formers, prices, remembering, untraced, stopped, lineage].iter().flatten() {
+        let prices =
+            (!self.past.former_prices.is_empty()).then(|| Extra::FormerPrices(self.past.former_prices.clone()));
+        let (untraced, stopped) = (self.past.untraced.clone().map(Extra::Untraced), stopped_ms.map(Extra::Stopped));
+        let dates = (!self.annals.is_blank()).then(|| Extra::Dates(self.annals.clone(), self.settlement.clone()));
+        for extra in [zones, dates, tenures, formers, prices, remembering, untraced, stopped, lineage].iter().flatten()
+        {
             crate::append::append(out, extra).expect("text and numbers encode");
         }
     }
@@ -112,11 +113,12 @@ impl Extras {
             match extra {
                 Extra::Zones(zones) => extras.zones = zones,
                 Extra::Lineage(rule_set, edits) => extras.lineage = Lineage { rule_set, edits, ..extras.lineage },
-                Extra::Tenures(tenures) => extras.tenures = tenures,
-                Extra::Formers(formers) => extras.formers = formers,
-                Extra::FormerPrices(prices) => extras.former_prices = prices,
+                Extra::Tenures(tenures) => extras.past.tenures = tenures,
+                Extra::Formers(formers) => extras.past.formers = formers,
+                Extra::FormerPrices(prices) => extras.past.former_prices = prices,
                 Extra::Remembering(remembering) => extras.remembering = remembering,
-                Extra::Untraced(untraced) => extras.untraced = Some(untraced),
+                Extra::Untraced(untraced) => extras.past.untraced = Some(untraced),
+                Extra::Dates(annals, settlement) => (extras.annals, extras.settlement) = (annals, settlement),
                 Extra::Stopped(stopped_ms) => extras.lineage.stopped_ms = Some(stopped_ms),
             }
         }
@@ -138,11 +140,9 @@ impl FoldedGraph {
         let (source_setups, setups) = (source_setups.map_err(refusal)?, setups.map_err(refusal)?);
         let graph = Graph::of(kinds, atlas.into_used(), source_setups, setups, self.signals);
         Ok(Graph {
-            tenures: self.extras.tenures,
-            formers: self.extras.formers,
-            former_prices: self.extras.former_prices,
+            dates: Dates::new(self.extras.annals, self.extras.settlement),
             remembering: self.extras.remembering,
-            untraced: self.extras.untraced,
+            past: self.extras.past,
             ..graph
         }
         .with_lineage(self.extras.lineage))
@@ -185,11 +185,10 @@ impl Graph {
             extras: Extras {
                 zones: self.zones.clone(),
                 lineage: self.lineage,
-                tenures: self.tenures.clone(),
-                formers: self.formers.clone(),
-                former_prices: self.former_prices.clone(),
+                annals: self.dates.annals.clone(),
+                settlement: self.settlement().cloned(),
                 remembering: self.remembering.clone(),
-                untraced: self.untraced.clone(),
+                past: self.past.clone(),
             },
         }
     }
@@ -249,9 +248,9 @@ impl Graph {
         if !encoded.inputs.is_empty() {
             return Err(damaged());
         }
-        let graph = Graph { remembering: extras.remembering, untraced: extras.untraced, ..assembly.finish()? }
-            .with_former_prices(extras.former_prices);
-        Ok(graph.with_lineage(extras.lineage).with_tenures(extras.tenures).with_formers(extras.formers))
+        let (remembering, dates) = (extras.remembering, Dates::new(extras.annals, extras.settlement));
+        let graph = Graph { remembering, dates, ..assembly.finish()? }.with_lineage(extras.lineage);
+        if graph.dates.annals.fits(&graph) { Ok(graph.with_traces(extras.past)) } else { Err(damaged()) }
     }
 }
 

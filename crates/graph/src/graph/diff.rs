@@ -43,6 +43,7 @@ fn rewire(old: &Graph, was: SignalId, new: &Graph, id: SignalId) -> Option<Rewir
     let (had, has) = (BTreeSet::from_iter(&before), BTreeSet::from_iter(&after));
     let (kept, remove): (Vec<&str>, Vec<&str>) = before.iter().partition(|input| has.contains(input));
     let add = after.strip_prefix(&kept[..]).filter(|_| had.len() == before.len() && has.len() == after.len())?;
+    new.setup(id).kind.rewired(&before, &remove, add).ok().filter(|rewired| *rewired == after)?;
     let owned = |names: &[&str]| names.iter().map(|&name| name.to_owned()).collect();
     Some(Rewire { name: new.name(id).to_owned(), remove: owned(&remove), add: owned(add) })
 }

@@ -5,6 +5,7 @@
 use super::alarms::Doubted;
 use super::assemble::Assembly;
 use super::codec::Extras;
+use super::dates::Namings;
 use super::order::{self, DUPLICATE, params_text};
 use super::tables::Lists;
 use super::{Graph, alarms};
@@ -27,11 +28,13 @@ pub struct Edited {
 
 struct Draft<'a> {
     old: &'a Graph,
+    edit: &'a Edit,
     new_numbers: BTreeMap<&'a str, u32>,
     new_names: Vec<&'a str>,
     entries: BTreeMap<u32, Entry<'a>>,
     /// The first part of the edit that is in force already, which is a mistake unless all parts are.
     idle: Option<GraphError>,
+    has_unknown_name: bool,
 }
 
 enum Entry<'a> {
@@ -51,14 +54,21 @@ impl Graph {
     ///
     /// An edit that is in force already has an empty plan. Any other must find all that it removes.
     pub fn edited(&self, edit: &Edit) -> Result<Edited, GraphError> {
-        Draft::of(self, edit)?.finish(Atlas::after(self.kinds.zones(), self.zones.clone()))
+        self.edited_from(edit, None)
+    }
+
+    /// The same for an edit that holds from a time, or with 0 for all times, and not from its wave.
+    pub fn edited_from(&self, edit: &Edit, from_ms: Option<u64>) -> Result<Edited, GraphError> {
+        let misdated = |problem: String| GraphError::new(problem.replacen("at_ms", "from_ms", 1));
+        from_ms.filter(|&from_ms| from_ms > 0).map_or(Ok(()), crate::check_at_ms).map_err(misdated)?;
+        Draft::of(self, edit)?.finish(Atlas::after(self.kinds.zones(), self.zones.clone()), from_ms)
     }
 
     /// The edit that gave this graph, in a form from which every program makes the same, whatever its time zones.
     #[doc(hidden)]
     pub fn pack_edit(&self, edit: &Edit) -> Vec<u8> {
         let text = serde_json::to_string(edit).expect("an edit is JSON");
-        let mut bytes = postcard::to_stdvec(&text).expect("text encodes");
+        let mut bytes = postcard::to_stdvec(&(text, self.edited_from_ms())).expect("text encodes");
         Extras::of_zones(self.zones.clone()).append_to(&mut bytes);
         bytes
     }
@@ -66,16 +76,18 @@ impl Graph {
     /// Takes what [`pack_edit`](Self::pack_edit) gave.
     #[doc(hidden)]
     pub fn edited_as_packed(&self, bytes: &[u8]) -> Result<Edited, GraphError> {
-        let unpacked = postcard::take_from_bytes::<&str>(bytes).ok();
-        let unpacked = unpacked.and_then(|(text, rest)| Some((serde_json::from_str(text).ok()?, rest)));
-        let (edit, rest) = unpacked.ok_or_else(|| GraphError::new("the edit is damaged"))?;
-        Draft::of(self, &edit)?.finish(Atlas::pinned(self.kinds.zones(), Extras::read(rest)?.zones))
+        let unpacked = postcard::take_from_bytes::<(&str, _)>(bytes).ok();
+        let unpacked =
+            unpacked.and_then(|((text, from_ms), rest)| Some((serde_json::from_str(text).ok()?, from_ms, rest)));
+        let (edit, from_ms, rest) = unpacked.ok_or_else(|| GraphError::new("the edit is damaged"))?;
+        Draft::of(self, &edit)?.finish(Atlas::pinned(self.kinds.zones(), Extras::read(rest)?.zones), from_ms)
     }
 }
 
 impl<'a> Draft<'a> {
     fn of(old: &'a Graph, edit: &'a Edit) -> Result<Self, GraphError> {
-        let mut draft = Self { old, new_numbers: [].into(), new_names: vec![], entries: [].into(), idle: None };
+        let (new_numbers, new_names, entries) = Default::default();
+        let mut draft = Self { old, edit, new_numbers, new_names, entries, idle: None, has_unknown_name: false };
         for source in &edit.sources {
             draft.put("source", &source.name, Entry::Source(source))?;
         }
@@ -90,7 +102,9 @@ impl<'a> Draft<'a> {
             let inputs = spec.inputs.iter().map(|input| draft.input(&spec.name, input));
             draft.reactor(&spec.name)?.inputs = inputs.collect::<Result<_, _>>()?;
         }
-        edit.rewire.iter().try_for_each(|rewire| draft.rewire(rewire))?;
+        let mut rewires = BTreeMap::<&str, Vec<_>>::new();
+        edit.rewire.iter().for_each(|rewire| rewires.entry(&rewire.name).or_default().push(rewire));
+        rewires.iter().try_for_each(|(name, rewires)| draft.rewire(name, rewires))?;
         edit.retune.iter().try_for_each(|retune| draft.retune(retune))?;
         Ok(draft)
     }
@@ -141,24 +155,44 @@ impl<'a> Draft<'a> {
         }
     }
 
-    fn rewire(&mut self, Rewire { name, remove, add }: &Rewire) -> Result<(), GraphError> {
-        let mut inputs = std::mem::take(&mut self.reactor(name)?.inputs);
+    /// Takes all that the edit has for one reactor.
+    fn rewire(&mut self, name: &str, rewires: &[&Rewire]) -> Result<(), GraphError> {
+        let (inputs, kind) = self.reactor(name).map(|it| (std::mem::take(&mut it.inputs), it.kind))?;
         let (mut listed, mut idle): (BTreeSet<u32>, _) = (inputs.iter().copied().collect(), None);
-        for input in remove {
-            if !self.number(input).is_some_and(|number| listed.remove(&number)) {
-                idle.get_or_insert_with(|| format!("it has no input {:?} to remove", excerpt(input)));
+        let (mut removed, mut added) = (Vec::new(), Vec::new());
+        for input in rewires.iter().flat_map(|rewire| &rewire.remove) {
+            self.has_unknown_name |= self.number(input).is_none();
+            match self.number(input) {
+                Some(number) if listed.remove(&number) => removed.push(number),
+                _ => _ = idle.get_or_insert_with(|| format!("it has no input {:?} to remove", excerpt(input))),
             }
         }
-        inputs.retain(|input| listed.contains(input));
-        for input in add {
+        for input in rewires.iter().flat_map(|rewire| &rewire.add) {
             match self.input(name, input)? {
-                number if listed.insert(number) => inputs.push(number),
+                number if listed.insert(number) => added.push(number),
                 _ => _ = idle.get_or_insert_with(|| format!("it has the input {:?} already", excerpt(input))),
             }
         }
-        self.idle = self.idle.take().or(idle.map(|problem| GraphError::about("reactor", name, problem)));
-        self.reactor(name)?.inputs = inputs;
+        let refusal = |problem: String| GraphError::about("reactor", name, problem);
+        self.idle = self.idle.take().or(idle.map(refusal));
+        let forms = self.old.kinds.forms(kind).map_err(|unknown| refusal(unknown.to_string()))?;
+        self.reactor(name)?.inputs = forms[0].rewired(&inputs, &removed, &added).map_err(|shifted| {
+            let problem = format!("{:?} would move to a place with another meaning", excerpt(self.name(shifted)));
+            refusal(format!("{problem}: replace such an input by one other, or give the whole reactor"))
+        })?;
         Ok(())
+    }
+
+    /// What the edit's `rewire` and `retune` say, in the ids of the new graph.
+    fn namings(&self, new: &Graph) -> Namings {
+        let (mut namings, id) = (Namings::new(), |name| new.find(name).expect("the edit is checked"));
+        for Rewire { name, remove, add } in &self.edit.rewire {
+            namings.entry(id(name)).or_default().inputs.extend(remove.iter().chain(add).filter_map(|it| new.find(it)));
+        }
+        for Retune { name, params } in &self.edit.retune {
+            namings.entry(id(name)).or_default().params.extend(params.keys().cloned());
+        }
+        namings
     }
 
     fn retune(&mut self, Retune { name, params }: &Retune) -> Result<(), GraphError> {
@@ -188,7 +222,7 @@ impl<'a> Draft<'a> {
     }
 
     /// Each reactor's inputs, as places among the sources and then the reactors. With `keeps_order`, they are followed by
-    /// the reactors whose corrections it may still get.
+    /// the reactors whose amounts or past values it may still need.
     fn wires(&self, sources: &[u32], reactors: &[u32], keeps_order: bool) -> Result<Lists, GraphError> {
         let mut places = vec![None; self.old.len() + self.new_names.len()];
         sources.iter().chain(reactors).zip(0..).for_each(|(&number, place)| places[number as usize] = Some(place));
@@ -202,16 +236,25 @@ impl<'a> Draft<'a> {
                 let problem = format!("it still reads {:?}, which is removed", excerpt(self.name(gone)));
                 return Err(GraphError::about("reactor", self.name(reactor), problem));
             }
-            if keeps_order && (reactor as usize) < self.old.len() {
-                let is_reactor = |number: &u32| !matches!(self.entries.get(number), Some(Entry::Source(_)));
-                inputs.extend(self.old.correcting_reactors(SignalId(reactor)).map(|id| id.0).filter(is_reactor));
+            if keeps_order && self.goes_on(SignalId(reactor)) {
+                let forerunners = self.old.forerunners(SignalId(reactor)).into_iter();
+                inputs.extend(forerunners.filter(|&id| self.goes_on(id)).map(|id| id.0));
             }
             wires.push(inputs.drain(..).filter_map(|input| places[input as usize]));
         }
         Ok(wires)
     }
 
-    fn finish(self, atlas: Atlas) -> Result<Edited, GraphError> {
+    /// Whether it is a reactor of the old graph that keeps its kind, or may be migrated.
+    fn goes_on(&self, id: SignalId) -> bool {
+        (self.old.source_count()..self.old.len()).contains(&id.index())
+            && match self.entries.get(&id.0) {
+                Some(Entry::Reactor(own)) => own.kind == self.old.kind(id) || !self.old.kinds.is_standard(own.kind),
+                entry => entry.is_none(),
+            }
+    }
+
+    fn finish(self, atlas: Atlas, from_ms: Option<u64>) -> Result<Edited, GraphError> {
         let (old, (sources, reactors)) = (self.old, self.roles());
         let mut assembly = Assembly::new(&old.kinds, atlas, sources.len() + reactors.len())?;
         let mut last_setup = None;
@@ -227,8 +270,11 @@ impl<'a> Draft<'a> {
         }
         let (wires, ordered) = (self.wires(&sources, &reactors, false)?, self.wires(&sources, &reactors, true)?);
         let (name, mut numbers) = (|place: usize| self.name(reactors[place]), sources);
-        let has_no_cycle = order::sort(numbers.len(), &ordered, name, |_, _| Ok(())).is_ok();
-        order::sort(numbers.len(), if has_no_cycle { &ordered } else { &wires }, name, |place, inputs| {
+        if let Err(cycle) = order::sort(numbers.len(), &ordered, name, |_, _| Ok(())) {
+            order::sort(numbers.len(), &wires, name, |_, _| Ok(()))?;
+            return Err(order::through_a_former_input(&cycle));
+        }
+        order::sort(numbers.len(), &ordered, name, |place, inputs| {
             let (id, inputs) = (SignalId(reactors[place]), &inputs[..wires.get(place).len()]);
             numbers.push(id.0);
             match self.entries.get(&id.0) {
@@ -237,22 +283,25 @@ impl<'a> Draft<'a> {
             }
         })?;
         let unset = std::mem::take(&mut assembly.unset);
-        let mut graph = assembly.finish()?.with_lineage(old.lineage);
+        let graph = assembly.finish()?.with_lineage(old.lineage);
         alarms::check(&graph, &unset)?;
+        let namings = self.namings(&graph);
         let namesake = |number: u32| Some(SignalId(number)).filter(|id| id.index() < old.len());
         let namesakes: Vec<_> = numbers.into_iter().map(namesake).collect();
-        graph = graph.with_tenures_after(old, &namesakes);
-        let plan = old.plan_by(&graph, &namesakes);
-        if !plan.migrated.is_empty() {
-            graph.check_migrated_prices(old, &namesakes)?;
-        }
-        graph.lineage.edits += u64::from(!plan.is_empty());
-        graph = graph.with_formers_after(old, &plan).with_remembering_after(old, &namesakes);
-        graph = graph.with_former_prices_after(old, &namesakes).with_untraced_after(old, &namesakes);
+        graph.check_wirings(Some(old))?;
+        let mut graph = match old.rule_set().is_past() {
+            true => graph.traced_after(old, &namesakes)?,
+            false => graph.dated_after(old, &namesakes, from_ms, &namings),
+        };
+        let (dates, mends_from_ms) = (graph.edit_dates(None), graph.mends_from_ms());
+        let plan = ChangePlan { dates, mends_from_ms, ..old.plan_by(&graph, &namesakes) };
+        graph.lineage.edits = old.edits() + u64::from(!plan.is_empty());
+        let graph = graph.with_remembering_after(old, &namesakes);
         let is_listed = |name: &str| self.number(name).is_some_and(|number| self.entries.contains_key(&number));
         let doubted = Doubted::after(&graph, &plan, is_listed);
+        let only_dates = !plan.changes_signals() && !self.has_unknown_name;
         match self.idle {
-            Some(mistake) if !plan.is_empty() => Err(mistake),
+            Some(mistake) if !plan.is_empty() && !only_dates => Err(mistake),
             _ => Ok(Edited { graph, plan, namesakes, doubted }),
         }
     }

@@ -28,6 +28,11 @@ pub fn readings_remembered(sources: usize) -> u32 {
     if sources <= 32 { 40_000 } else { (1_000_000_000 / sources).min(4000) as u32 }
 }
 
+/// How many readings of each key the source of a price remembers at least, among this many such sources.
+pub fn prices_remembered(price_sources: usize) -> u32 {
+    (1_000_000_000 / price_sources.max(250)) as u32
+}
+
 /// See [`Wave::room`](crate::Wave::room).
 pub fn room(reactors: usize) -> usize {
     (8_000_000 / reactors.max(1)).clamp(1024, 500_000)

@@ -4,7 +4,6 @@ use super::Setup;
 use crate::Graph;
 use crate::zones::Atlas;
 use serde::{Deserialize, Serialize};
-use std::sync::OnceLock;
 
 /// The rules by which a graph's waves are computed. History is replayed, so a wave keeps the rules that it had.
 ///
@@ -28,7 +27,7 @@ impl RuleSet {
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
-pub(super) struct Lineage {
+pub(crate) struct Lineage {
     pub rule_set: RuleSet,
     pub edits: u64,
     /// If its rules were raised: no wave of the release before was later than this.
@@ -54,28 +53,13 @@ impl Graph {
         self.with_lineage(lineage)
     }
 
-    /// The same signals by the newest rules. If it had others, the last wave of an earlier release was by this time.
-    #[doc(hidden)]
-    pub fn raised(self, stopped_ms: u64) -> Self {
-        let stopped_ms = if self.rule_set() < RuleSet::NEWEST { Some(stopped_ms) } else { self.lineage.stopped_ms };
-        let lineage = Lineage { rule_set: RuleSet::NEWEST, stopped_ms, ..self.lineage };
-        self.with_lineage(lineage)
-    }
-
-    /// The same signals, by the rules of that graph.
-    #[doc(hidden)]
-    pub fn under_rules_of(self, other: &Graph) -> Self {
-        let lineage = Lineage { edits: self.lineage.edits, ..other.lineage };
-        self.with_lineage(lineage)
-    }
-
     /// How many edits have led to it. Unlike its [digest](Self::digest), that never comes back when an edit is undone.
     #[doc(hidden)]
     pub fn edits(&self) -> u64 {
         self.lineage.edits
     }
 
-    pub(super) fn with_lineage(mut self, lineage: Lineage) -> Self {
+    pub(crate) fn with_lineage(mut self, lineage: Lineage) -> Self {
         let kinds = self.kinds.under(lineage.rule_set);
         if kinds.are_past() != self.kinds.are_past() {
             let mut atlas = Atlas::pinned(kinds.zones(), self.zones.clone());
@@ -88,6 +72,7 @@ impl Graph {
                 }
             }
         }
-        Self { kinds, lineage, passing: OnceLock::new(), ..self }
+        let (readers, natures, demands) = Default::default();
+        Self { kinds, lineage, past: self.past.unsurveyed(), readers, natures, demands, ..self }
     }
 }

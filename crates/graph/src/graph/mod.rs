@@ -4,37 +4,32 @@ pub mod alarms;
 pub(crate) mod assemble;
 pub mod change;
 pub mod codec;
+pub(crate) mod dates;
+mod demands;
 mod diff;
 mod directory;
 pub mod edited;
-pub(crate) mod former_prices;
-pub(crate) mod formers;
-pub(crate) mod handovers;
+mod kept;
 pub mod limits;
 pub mod lineage;
 mod order;
 mod packed;
 pub(crate) mod partition;
-mod passing;
 pub mod pattern;
 mod remembering;
+mod rewiring;
 mod section;
 mod select;
 mod setup;
+pub mod sorts;
 pub(crate) mod tables;
-pub mod tenures;
-pub(crate) mod totals;
-mod untraced;
 pub mod uses;
-mod wiring;
+mod wirings;
 
-pub(crate) use passing::Passing;
 pub(crate) use setup::{Merging, Setup, SourceSetup};
-pub(crate) use wiring::{Wirings, has_lookalike, shows_other_inputs};
 
 use crate::author::ports::Port;
-use crate::formula::{Formula, Tuner};
-use crate::past::memory::Rules;
+use crate::past::graph::Traces;
 use crate::zones::{Atlas, Zones};
 use crate::{GraphError, GraphSpec, Kinds, Merge, ReactorSpec, SignalId, SourceOptions, SourceSpec, Value, ValueType};
 use directory::Directory;
@@ -54,20 +49,20 @@ use xxhash_rust::xxh3::xxh3_64;
 ///
 /// Sources keep the order of the spec. So do reactors, except that each comes after its inputs.
 pub struct Graph {
-    kinds: Kinds,
-    zones: Zones,
-    lineage: Lineage,
-    tenures: Vec<tenures::Tenure>,
-    formers: Vec<formers::Former>,
-    former_prices: former_prices::FormerPrices,
+    pub(crate) kinds: Kinds,
+    pub(crate) zones: Zones,
+    pub(crate) lineage: Lineage,
+    pub(crate) dates: dates::Dates,
+    pub(crate) past: Traces,
     remembering: remembering::Remembering,
-    untraced: Option<untraced::Untraced>,
     source_setups: Vec<SourceSetup>,
     has_only_int_sources: bool,
-    setups: Vec<Setup>,
+    pub(crate) setups: Vec<Setup>,
     signals: Signals,
-    readers: OnceLock<Readers>,
-    passing: OnceLock<passing::Survey>,
+    pub(crate) readers: OnceLock<Readers>,
+    natures: OnceLock<Vec<sorts::Nature>>,
+    demands: OnceLock<demands::Demands>,
+    metered: wirings::Metered,
 }
 
 /// All that does not depend on the program's code.
@@ -79,16 +74,18 @@ struct Signals {
     directory: Directory,
 }
 
-struct Readers {
+pub(crate) struct Readers {
     /// See [`Graph::class`].
     class_of: Vec<u32>,
     by_class: Lists<SignalId>,
+    /// Each reactor with each signal that it uses and does not list, rising.
+    further: Vec<(SignalId, SignalId)>,
 }
 
 impl Graph {
     /// Checks a spec. An error names the signal at fault, and its line if the spec was read from text.
     pub fn new(spec: &GraphSpec, kinds: &Kinds) -> Result<Self, GraphError> {
-        Self::with_zones(spec, kinds, Zones::new())
+        Self::with_zones(spec, kinds, Zones::new())?.fit_to_found().map_err(|error| spec.origin.locate(error))
     }
 
     /// As [`Graph::new`], for a graph that is to replace this one. Time zones keep their rules, unless this program
@@ -113,17 +110,17 @@ impl Graph {
             kinds: kinds.clone(),
             zones,
             lineage: Lineage::default(),
-            tenures: Vec::new(),
-            formers: Vec::new(),
-            former_prices: Vec::new(),
+            dates: Default::default(),
+            past: Traces::default(),
             remembering: Vec::new(),
-            untraced: None,
             source_setups,
             has_only_int_sources,
             setups,
             signals,
             readers: OnceLock::new(),
-            passing: OnceLock::new(),
+            natures: OnceLock::new(),
+            demands: OnceLock::new(),
+            metered: Default::default(),
         }
     }
 
@@ -211,7 +208,7 @@ impl Graph {
         self.all_readers().class_of[id.index()] as usize
     }
 
-    /// The reactors that read this signal or may get its corrections, rising, each once. The first call finds and keeps those of all signals.
+    /// The reactors that [use](Self::uses) this signal, rising, each once. The first call finds and keeps those of all signals.
     #[inline]
     pub fn readers(&self, id: SignalId) -> &[SignalId] {
         self.all_readers().by_class.get(self.class(id))
@@ -228,8 +225,8 @@ impl Graph {
             section.inputs.opened().filter_map(|place| id(first_reactor + place)).for_each(|id| _ = self.inputs(id));
         }
         old.signals.directory.opened().for_each(|name| _ = self.find(name));
-        if old.passing.get().is_some() && self.len() > self.source_count() {
-            self.passing(SignalId(self.source_count() as u32));
+        if old.demands.get().is_some() {
+            self.demands();
         }
     }
 
@@ -269,11 +266,6 @@ impl Graph {
     /// If the signal is a reactor.
     pub fn options(&self, source: SignalId) -> SourceOptions {
         self.source_setup(source).options
-    }
-
-    pub(crate) fn rules(&self, source: SignalId) -> Rules {
-        let (has_identity, ahead_ms) = (self.merge(source) != Merge::Sum, self.options(source).ahead_ms);
-        Rules { remember: self.remember(source), has_identity, ahead_ms, rule_set: self.rule_set() }
     }
 
     /// See [`Wave::room`](crate::Wave::room).
@@ -367,7 +359,7 @@ impl Graph {
 
     fn reactor_spec(&self, id: SignalId) -> ReactorSpec {
         let inputs = self.inputs(id).iter().map(|&input| self.name(input).to_owned()).collect();
-        let params = serde_json::from_str(&self.setup(id).params).expect("params were written as JSON");
+        let params = self.setup(id).params_json();
         ReactorSpec { name: self.name(id).to_owned(), kind: self.kind(id).to_owned(), inputs, params }
     }
 
@@ -399,14 +391,17 @@ impl Graph {
         self.readers.get_or_init(|| {
             let (mut partition, mut reactor) = (Partition::with_capacity(self.len()), self.source_count() as u32);
             self.ids().for_each(|_| partition.push(0));
+            let mut further = Vec::new();
             self.each_reactor(|_, inputs| {
-                let inputs = inputs.iter().copied().chain(self.tenured(SignalId(reactor)));
-                let inputs = inputs.chain(self.former_prices(SignalId(reactor)));
-                inputs.for_each(|input| partition.label_once(input.index(), reactor));
+                inputs.iter().for_each(|input| _ = partition.label_once(input.index(), reactor));
+                let held =
+                    self.held(SignalId(reactor)).into_iter().filter(|it| partition.label_once(it.index(), reactor));
+                further.extend(held.map(|held| (SignalId(reactor), held)));
                 reactor += 1;
             });
             let Classes { class_of, labels, .. } = partition.finish();
-            Readers { class_of, by_class: labels.map(SignalId) }
+            further.sort_unstable();
+            Readers { class_of, by_class: labels.map(SignalId), further }
         })
     }
 
@@ -421,19 +416,6 @@ impl Graph {
         let has_any = self.setup(reactor).kind.ports.iter().any(|port| port.reads_past);
         let ported = has_any.then(|| self.ported(reactor)).into_iter().flatten();
         ported.filter(|(_, port)| port.reads_past).map(|(input, _)| input)
-    }
-
-    fn formulas(&self, reactor: SignalId) -> impl Iterator<Item = Formula> {
-        self.read_over_time(reactor).filter_map(|input| Formula::of(self, input))
-    }
-
-    pub(crate) fn tuner(&self) -> Tuner {
-        Tuner {
-            kinds: self.kinds.clone(),
-            zones: self.zones.clone(),
-            rule_set: self.rule_set(),
-            stopped_ms: self.lineage.stopped_ms,
-        }
     }
 
     /// A hash of a source's type and merge, or of a reactor's kind. State carries over only to the same shape.

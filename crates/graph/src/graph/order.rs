@@ -8,6 +8,7 @@ use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 
 pub(super) const DUPLICATE: &str = "another signal has this name";
+const CYCLE_REMEDY: &str = "remove one of these inputs";
 
 /// The reactors in the spec's order, without a string for each input.
 pub(super) struct Listing {
@@ -130,6 +131,12 @@ pub(super) fn unknown_input(reader: &str, input: &str) -> GraphError {
     GraphError::about("reactor", reader, format!("unknown input {:?}", excerpt(input)))
 }
 
+/// Takes the refusal of a cycle in which some inputs are former ones.
+pub(super) fn through_a_former_input(cycle: &GraphError) -> GraphError {
+    let remedy = "a former input still counts for its own time, so give one of these reactors a new name";
+    GraphError::new(format!("{}{remedy}", cycle.to_string().trim_end_matches(CYCLE_REMEDY)))
+}
+
 fn cycle(mut members: Vec<String>) -> GraphError {
     const SHOWN_MAX: usize = 40;
     let first = members[0].clone();
@@ -138,6 +145,6 @@ fn cycle(mut members: Vec<String>) -> GraphError {
         members.splice(SHOWN_MAX / 2..members.len() - SHOWN_MAX / 2, [hidden]);
     }
     let path = members.join(" -> ");
-    let problem = format!("it is in a cycle, each reading the next: {path} -> {first}; remove one of these inputs");
+    let problem = format!("it is in a cycle, each reading the next: {path} -> {first}; {CYCLE_REMEDY}");
     GraphError::about("reactor", &first, problem)
 }

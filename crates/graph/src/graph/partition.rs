@@ -54,13 +54,15 @@ impl Partition {
         self.node_of[member] = child;
     }
 
-    /// The same, unless the member has the label already.
+    /// The same, unless the member has the label already. Tells whether it is new.
     #[inline]
-    pub fn label_once(&mut self, member: usize, label: u32) {
+    pub fn label_once(&mut self, member: usize, label: u32) -> bool {
         let node = self.nodes[self.node_of[member] as usize];
-        if node.parent == NONE || node.label != label {
+        let is_new = node.parent == NONE || node.label != label;
+        if is_new {
             self.label(member, label);
         }
+        is_new
     }
 
     fn add_node(&mut self, parent: u32, label: u32) -> u32 {

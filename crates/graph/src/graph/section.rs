@@ -1,7 +1,8 @@
 //! Consecutive signals that are compressed together, and opened together.
 
-use super::packed::{InputLists, Names};
+use super::packed::{InputLists, Names, read_inputs};
 use crate::folded::Folded;
+use crate::{Graph, SignalId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -49,5 +50,45 @@ pub(super) fn add_run(runs: &mut Vec<(u32, u32)>, (setup, len): (u32, u32)) {
     match runs.last_mut() {
         Some(last) if last.0 == setup => last.1 += len,
         _ => runs.push((setup, len)),
+    }
+}
+
+/// These open no section.
+impl Graph {
+    /// Each signal's place among the sources' or the reactors' setups, rising.
+    pub(super) fn each_setup(&self) -> impl Iterator<Item = usize> {
+        let runs = self.signals.sections.iter().flat_map(|section| section.read().runs);
+        runs.flat_map(|(setup, len)| std::iter::repeat_n(setup as usize, len as usize))
+    }
+
+    /// Visits each reactor's setup and inputs, rising.
+    pub(crate) fn each_reactor(&self, mut each: impl FnMut(usize, &[SignalId])) {
+        self.reactors_sections()
+            .for_each(|section| self.each_reactor_in(section, |_, setup, inputs| each(setup, inputs)));
+    }
+
+    pub(super) fn each_reactor_backwards(&self, mut each: impl FnMut(SignalId, &super::Setup, &[SignalId])) {
+        for section in self.reactors_sections().rev() {
+            let (mut reactors, mut lists) = (Vec::new(), super::Lists::new());
+            self.each_reactor_in(section, |id, setup, inputs| {
+                reactors.push((id, &self.setups[setup]));
+                lists.push(inputs.iter().copied());
+            });
+            reactors.into_iter().enumerate().rev().for_each(|(place, (id, setup))| each(id, setup, lists.get(place)));
+        }
+    }
+
+    fn reactors_sections(&self) -> std::ops::Range<usize> {
+        self.source_count() / SECTION_LEN..self.signals.sections.len()
+    }
+
+    fn each_reactor_in(&self, section: usize, mut each: impl FnMut(SignalId, usize, &[SignalId])) {
+        let (sheet, mut inputs) = (self.signals.sections[section].read(), Vec::new());
+        let (mut bytes, ids) = (&sheet.inputs[..], ((section * SECTION_LEN) as u32..).map(SignalId));
+        for (setup, reactor) in each_setup(&sheet.runs).zip(ids).filter(|&(_, id)| !self.is_source(id)) {
+            inputs.clear();
+            read_inputs(&mut bytes, reactor.0, &mut inputs).expect("the graph is checked");
+            each(reactor, setup as usize, &inputs);
+        }
     }
 }

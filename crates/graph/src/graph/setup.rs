@@ -6,7 +6,7 @@ use crate::guard::{Activity, isolate_for_a_writer, watched_if};
 use crate::kinds::{Kind, Migration};
 use crate::runner::Recipe;
 use crate::zones::Atlas;
-use crate::{Data, Error, Graph, GraphError, Kinds, Merge, Result, RuleSet, SourceOptions, Update, Value, ValueType};
+use crate::{Data, Error, Graph, GraphError, Kinds, Merge, Result, SourceOptions, Update, Value, ValueType};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -128,10 +128,18 @@ impl Setup {
         self.recipe.starts_with_state() || self.kind.codec.has_data() || self.kind.output.is_keyed()
     }
 
-    /// Whether its value can follow from its inputs' values and the time alone.
-    pub fn is_stateless(&self, rule_set: RuleSet) -> bool {
-        let has_state = if rule_set == RuleSet::Two { self.recipe.starts_with_state() } else { self.has_state() };
-        !has_state && self.kind.ports.iter().all(|port| port.reads_value)
+    /// Whether its value follows from its inputs' values and the time alone.
+    pub fn is_pure(&self) -> bool {
+        !self.has_state() && self.kind.ports.iter().all(|port| port.reads_value)
+    }
+
+    /// Whether some place in its list has a meaning of its own.
+    pub(super) fn has_places(&self) -> bool {
+        self.kind.traits.has_places || self.has_own_kind() || self.kind.ports.len() > 1
+    }
+
+    pub(super) fn params_json(&self) -> serde_json::Value {
+        serde_json::from_str(&self.params).expect("params were written as JSON")
     }
 
     pub fn migration_from(&self, shape: u64) -> Option<&Migration> {

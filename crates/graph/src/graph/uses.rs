@@ -1,21 +1,23 @@
-//! What an engine keeps of a signal, which follows from how its reactors read it.
+//! What an engine holds for a reactor that it owns.
 
-use crate::author::change::{HANDOVER, REPORT, SPLIT};
 use crate::author::ports::Port;
-use crate::{Change, Graph, RuleSet, SignalId, Value};
+use crate::{Feed, Graph, SignalId, Sort, Tracking};
+use std::collections::BTreeSet;
 use std::ops::BitOrAssign;
 
 /// A set of ways to hold a signal.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Use(u8);
 
 impl Use {
     pub const NONE: Self = Self(0);
-    const HELD: u8 = 1;
-    const EACH_UPDATE: u8 = 2;
-    const PAST: u8 = 4;
+    /// A source whose updates are only tallied.
+    pub(crate) const HELD: Self = Self(1);
+    pub(crate) const EACH_UPDATE: Self = Self(0b11);
     /// A copy of a source that has its value has all else too.
-    pub const VALUE: Self = Self(0b1111);
+    pub const VALUE: Self = Self(0b111);
+    /// Another engine's reactor, with what is recorded of it.
+    pub const FACTS: Self = Self(0b1111);
     pub const OWN: Self = Self(0b1_1111);
 
     /// Whether what an engine saves with this use suffices for the other.
@@ -30,138 +32,97 @@ impl BitOrAssign for Use {
     }
 }
 
-/// The news of an input for which a reactor runs, beside its updates. What other readers need does not run it.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Wants(u8);
-
-impl Wants {
-    /// A source's value that changes without an update, as with a new `initial`.
-    pub const VALUE: Self = Self(1);
-    /// The sorts of changes that a reactor [passes on](super::Passing).
-    const OWN: Self = Self(2);
-    const SOURCES: Self = Self(4);
-    const REPORTS: Self = Self(8);
-    pub const ALL: Self = Self(15);
-
-    #[inline]
-    pub fn sort_of(passed: &Change<Value>) -> Self {
-        match passed.origin {
-            None | SPLIT | HANDOVER => Self::OWN,
-            REPORT => Self::REPORTS,
-            Some(_) => Self::SOURCES,
-        }
-    }
-
-    #[inline]
-    pub fn has(self, news: Self) -> bool {
-        self.0 & news.0 != 0
-    }
-
-    #[must_use]
-    pub fn with(self, news: Self, is_wanted: bool) -> Self {
-        Self(self.0 | (news.0 * u8::from(is_wanted)))
-    }
-}
-
 impl Graph {
-    /// Whether the reactor can tell the input's value. An author's kind may ask of any one input whether it is missing.
-    pub(crate) fn reads_value(&self, reactor: SignalId, input: SignalId, port: &Port) -> bool {
-        port.reads_value
-            || (port.reads_each_update
-                && self.rule_set() > RuleSet::Two
-                && self.setup(reactor).kind.codec.is_authors()
-                && self.is_source(input)
-                && self.options(input).starts_empty)
-    }
-
-    pub(crate) fn wants(&self, reactor: SignalId, input: SignalId, port: &Port) -> Wants {
-        if self.rule_set() == RuleSet::Two {
-            return Wants::ALL;
-        }
-        if self.is_source(input) {
-            return Wants::default().with(Wants::VALUE, self.reads_value(reactor, input, port));
-        }
-        let passing = self.passing(reactor);
-        let relays = passing.own && self.setup(reactor).is_stateless(self.rule_set());
-        Wants::VALUE
-            .with(Wants::OWN, port.reads_each_update || relays || self.setup(input).kind.has_increments)
-            .with(Wants::SOURCES, port.reads_past || passing.sources)
-            .with(Wants::REPORTS, self.hears_reports(self.kind(reactor)))
-    }
-
-    /// Whether the reactor reads this change that another has passed on.
-    #[doc(hidden)]
-    pub fn reads_passed(&self, reactor: SignalId, input: SignalId, change: &Change<Value>) -> bool {
-        self.wants_of(reactor, input, Wants::sort_of(change))
-    }
-
-    /// Whether it reads the changes of the sources behind another.
-    #[doc(hidden)]
-    pub fn reads_as_formula(&self, reactor: SignalId, input: SignalId) -> bool {
-        self.passing(input).sources && self.wants_of(reactor, input, Wants::SOURCES)
-    }
-
-    fn wants_of(&self, reactor: SignalId, input: SignalId, news: Wants) -> bool {
-        self.ported(reactor).any(|(id, port)| id == input && self.wants(reactor, input, port).has(news))
-    }
-
-    /// A signal's inputs, [tenures](crate::Tenure) and former prices, each with what its engine does with it.
+    /// All that a signal's engine holds for it, each with what it does with it. A signal may come several times.
     #[doc(hidden)]
     pub fn uses(&self, id: SignalId) -> impl Iterator<Item = (SignalId, Use)> {
         let ported = (!self.is_source(id)).then(|| self.ported(id)).into_iter().flatten();
-        let tenured =
-            self.tenured(id).map(|input| (input, if self.is_source(input) { Use(Use::HELD) } else { Use::VALUE }));
-        let inputs =
-            ported.map(move |(input, port)| match self.reads_value(id, input, port) || !self.is_source(input) {
-                true => (input, Use::VALUE),
-                false => {
-                    let (each_update, past) = (u8::from(port.reads_each_update), u8::from(port.reads_past));
-                    (input, Use(Use::HELD | (each_update * Use::EACH_UPDATE) | (past * Use::PAST)))
-                }
-            });
-        inputs.chain(tenured).chain(self.former_prices(id).map(|source| (source, Use(Use::HELD | Use::EACH_UPDATE))))
+        ported.map(move |(input, port)| (input, self.use_at(id, input, port))).chain(self.further_uses(id))
     }
 
-    /// Whether it is of a kind that goes on from what a source knows when that becomes its input.
-    pub(crate) fn follows_meters(&self, id: SignalId) -> bool {
-        self.hears_reports(self.kind(id)) || self.keeps_samples(id)
-    }
-
-    /// Whether it is a `register` or an `energy`, which keep what they counted of an input that they lose.
-    pub(crate) fn keeps_samples(&self, id: SignalId) -> bool {
-        self.is_mended(self.kind(id), &["register", "energy"])
-    }
-
-    /// Whether the kind reads [reports](REPORT).
-    pub(super) fn hears_reports(&self, kind: &str) -> bool {
-        self.is_mended(kind, &["fresh", "fresh_sum", "fresh_keys", "stale_keys"])
-    }
-
-    /// Whether it is one of these standard kinds, and past rule set two.
-    pub(super) fn is_mended(&self, kind: &str, among: &[&str]) -> bool {
-        self.rule_set() > RuleSet::Two && among.contains(&kind) && self.kinds.is_standard(kind)
-    }
-
-    /// The sources that such a reactor lists more often than it did. The first engine that takes its state must be given theirs.
+    /// What its engine holds for it beside its present inputs. Some of those may come too.
     #[doc(hidden)]
-    pub fn joined_sources(&self, id: SignalId, old: &Graph, was: SignalId) -> Vec<SignalId> {
-        if !self.follows_meters(id) {
+    pub fn held(&self, id: SignalId) -> Vec<SignalId> {
+        self.further_uses(id).into_iter().map(|(held, _)| held).collect()
+    }
+
+    /// Those of its [readers](Self::readers) that have it among their inputs.
+    pub fn present_readers(&self, id: SignalId) -> Vec<SignalId> {
+        let further = &self.all_readers().further;
+        self.readers(id).iter().copied().filter(|&reader| further.binary_search(&(reader, id)).is_err()).collect()
+    }
+
+    /// For a reactor that watches meters: each input, with each signal whose keys are that input's meters.
+    #[doc(hidden)]
+    pub fn leaves(&self, reactor: SignalId) -> Vec<(SignalId, SignalId)> {
+        let inputs = self.inputs(reactor).iter();
+        let leaves =
+            inputs.map(|it| (*it, if self.is_tracking(*it) { self.inputs(*it) } else { std::slice::from_ref(it) }));
+        leaves.flat_map(|(input, leaves)| leaves.iter().map(move |&leaf| (input, leaf))).collect()
+    }
+
+    /// The signals that must stay ahead of a reactor, whatever it lists after an edit.
+    pub(super) fn forerunners(&self, reactor: SignalId) -> Vec<SignalId> {
+        self.forerunners_by_past_rules(reactor).unwrap_or_else(|| {
+            let is_dated = |port: &Port| self.has_dated_wiring(reactor) && self.setup(reactor).takes_amounts(port);
+            let present = self
+                .ported(reactor)
+                .filter(|(input, port)| !self.is_source(*input) && (port.reads_past || is_dated(port)));
+            present.map(|(input, _)| input).chain(self.reseated(reactor)).chain(self.changed_prices(reactor)).collect()
+        })
+    }
+
+    fn use_at(&self, reactor: SignalId, input: SignalId, port: &Port) -> Use {
+        match self.is_source(input) {
+            _ if self.is_tracking(reactor) => self.use_of_facts(input),
+            true if !self.reads_value(reactor, input, port) && port.reads_each_update => Use::EACH_UPDATE,
+            true if !self.reads_value(reactor, input, port) => Use::HELD,
+            _ => Use::VALUE,
+        }
+    }
+
+    fn use_of_facts(&self, id: SignalId) -> Use {
+        if self.is_source(id) { Use::VALUE } else { Use::FACTS }
+    }
+
+    fn further_uses(&self, id: SignalId) -> Vec<(SignalId, Use)> {
+        if self.is_source(id) {
             return Vec::new();
         }
-        let mut before = std::collections::BTreeMap::<_, i64>::new();
-        old.inputs(was).iter().for_each(|&input| *before.entry(old.name(input)).or_default() += 1);
-        let is_new = |&input: &SignalId| {
-            let left = before.entry(self.name(input)).or_default();
-            *left -= 1;
-            *left == -1 && self.is_source(input)
-        };
-        self.inputs(id).iter().copied().filter(is_new).collect()
+        if let Some(uses) = self.uses_by_past_rules(id) {
+            return uses;
+        }
+        let (setup, with_facts) = (self.setup(id), |held| (held, self.use_of_facts(held)));
+        let ports = setup.kind.ports.iter().filter(|port| setup.takes_amounts(port));
+        let formers = ports.flat_map(|port| self.reseated(id).map(move |input| (input, self.use_at(id, input, port))));
+        let (mut uses, mut may_reprice) = (Vec::from_iter(formers), false);
+        for (price, used) in self.price_uses(id) {
+            uses.extend(used.sources.iter().copied().chain(used.is_ever_by_waves.then_some(price)).map(with_facts));
+            may_reprice |= used.is_ever_by_waves || !used.sources.is_empty();
+        }
+        if may_reprice && setup.kind.traits.sort == Sort::Adding {
+            uses.extend(self.pulled(id).into_iter().map(with_facts));
+        }
+        if setup.recipe.tracking() == Some(Tracking::Newest) {
+            uses.extend(self.leaves(id).into_iter().map(|(_, leaf)| with_facts(leaf)));
+        }
+        uses
     }
 
-    /// The sources of the formulas that a signal reads over time.
-    #[doc(hidden)]
-    pub fn formula_sources(&self, id: SignalId) -> Vec<SignalId> {
-        let formulas = (!self.is_source(id)).then(|| self.formulas(id)).into_iter().flatten();
-        formulas.flat_map(|formula| Vec::from_iter(formula.sources().map(|(source, _)| source))).collect()
+    /// The signals whose facts tell all the reactor's amounts.
+    fn pulled(&self, reactor: SignalId) -> Vec<SignalId> {
+        let (mut found, mut unvisited, mut pulled) = (BTreeSet::new(), vec![reactor], Vec::new());
+        while let Some(id) = unvisited.pop() {
+            let meters = self.ported(id).filter(|(_, port)| !port.reads_past).map(|(input, _)| input);
+            for input in meters.chain(self.reseated(id)) {
+                let has_own_facts = self.is_source(input) || self.divides(input);
+                if !has_own_facts && self.feed(id, input) == Feed::Amounts && !self.has_own_kind(input) {
+                    unvisited.extend(found.insert(input).then_some(input));
+                } else if has_own_facts || self.is_recorded(input) {
+                    pulled.push(input);
+                }
+            }
+        }
+        pulled
     }
 }

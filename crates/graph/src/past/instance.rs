@@ -3,9 +3,10 @@
 use crate::author::reactor::Moment;
 use crate::chunk::{CHUNK_BYTES, scoped, set_chunk_bytes};
 use crate::formula::Formula;
-use crate::graph::uses::Wants;
-use crate::graph::{Passing, Setup, Wirings};
+use crate::graph::Setup;
 use crate::live::{Board, Live, Role, SlotNames, Wires};
+use crate::past::graph::uses::Wants;
+use crate::past::graph::{Passing, Wirings};
 use crate::runner::{Call, Outcome, Runner};
 use crate::time::{AFTER_OUTAGE, BY_CLOCKS};
 use crate::{Change, Graph, GraphError, SavedState, SetAside, SignalId, Value, WaveTime};

@@ -2,6 +2,7 @@
 
 pub(crate) mod counted;
 pub(crate) mod engine;
+pub(crate) mod graph;
 pub(crate) mod instance;
 pub(crate) mod memory;
 pub(crate) mod series;

@@ -196,17 +196,6 @@ fn a_reading_that_is_seconds_late_finds_its_price_among_thousands_of_bills() {
 }
 
 #[test]
-fn a_plan_names_the_bills_that_lose_room() {
-    let of = |bills: usize, sums: usize| {
-        let bills = (0..bills).map(|number| plain(&format!("b{number}"), "bill", &["m", "m"]));
-        let sums = (0..sums).map(|number| plain(&format!("s{number}"), "sum", &["m"]));
-        graph(&Kinds::standard(), &Vec::from_iter(bills.chain(sums).chain([source("m", "last")]))).unwrap()
-    };
-    assert!(of(2, 1).plan_change(&of(16, 100)).less_room.is_empty());
-    assert!(of(2, 1).plan_change(&of(17, 1)).to_string().ends_with("shrink the room of 2: b0, b1\n"));
-}
-
-#[test]
 fn a_source_prices_its_own_stays_and_not_those_of_a_removed_namesake() {
     let signals = |price, has_spot: bool| {
         let others =

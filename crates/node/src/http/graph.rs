@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use wavefront_core::{Apply, Program, Refusal, Wave};
 use wavefront_graph::guard::isolate;
-use wavefront_graph::{ChangePlan, Edit, GraphError, GraphSpec};
+use wavefront_graph::{ChangePlan, Edit, Graph, GraphError, GraphSpec};
 
 const GRAPH_BYTES_MAX: usize = 256 << 20;
 
@@ -21,6 +21,7 @@ struct ChangeJson<'a> {
     #[serde(borrow)]
     graph: Option<&'a RawValue>,
     edit: Option<Edit>,
+    from_ms: Option<u64>,
     #[serde(default)]
     dry_run: bool,
     base: Option<u64>,
@@ -43,6 +44,14 @@ pub struct ChangeReport {
     pub wave: Option<Wave>,
 }
 
+/// A change that is no dry run.
+struct Planned {
+    apply: Apply,
+    /// Whether the client has named its base.
+    has_base: bool,
+    graph: Graph,
+}
+
 pub async fn show(State(handle): State<Handle>) -> ApiResult {
     #[derive(Serialize)]
     struct GraphJson {
@@ -59,19 +68,20 @@ pub async fn change(State(handle): State<Handle>, body: Body) -> ApiResult {
     let program = handle.fresh_program().await?;
     let base = program.clone();
     let planned = aside_if(true, || isolate(move || plan(&base, &body))).await;
-    let (mut report, apply) = planned.map_err(|stopped| Refusal::Invalid(stopped.to_string()))??;
-    if let Some((apply, has_base)) = apply {
+    let (mut report, planned) = planned.map_err(|stopped| Refusal::Invalid(stopped.to_string()))??;
+    if let Some(Planned { apply, has_base, graph }) = planned {
         // No time limit: the leader has its own.
         let outcome = handle.apply(apply).await;
         // Without a base of the client's, the request may suit a graph that has overtaken this node's.
-        report.wave = Some(if has_base { outcome? } else { handle.stand_by(&program, outcome).await? });
+        let (wave, settlement) = if has_base { outcome? } else { handle.stand_by(&program, outcome).await? };
+        report.plan.dates = aside_if(true, move || graph.edit_dates(settlement.as_ref())).await;
+        report.wave = Some(wave);
     }
     Ok(json_response(to_json(&report)))
 }
 
-/// Unless it is a dry run, also gives what to apply, and whether the client has named its base.
-fn plan(program: &Program, body: &[u8]) -> Result<(ChangeReport, Option<(Apply, bool)>), ApiError> {
-    let ChangeJson { graph, edit, dry_run, base, drop_state } = parse_body(body)?;
+fn plan(program: &Program, body: &[u8]) -> Result<(ChangeReport, Option<Planned>), ApiError> {
+    let ChangeJson { graph, edit, from_ms, dry_run, base, drop_state } = parse_body(body)?;
     Patterns::check_count(drop_state.iter().filter(|pattern| pattern.contains('*')).count())?;
     let edit = match (graph, edit) {
         (Some(whole), None) => {
@@ -81,13 +91,13 @@ fn plan(program: &Program, body: &[u8]) -> Result<(ChangeReport, Option<(Apply, 
         (None, Some(edit)) => edit,
         _ => return Err(Refusal::Invalid("give either `graph` or `edit`".into()).into()),
     };
-    let edited = program.graph().edited(&edit).map_err(invalid)?;
+    let edited = program.graph().edited_from(&edit, from_ms).map_err(invalid)?;
     // Whatever is applied, it is the plan that is reported.
     let mut apply = Apply::new(program.graph_id(), &edit, &edited, drop_state);
     apply.base = base.unwrap_or(apply.base);
     let edit = (dry_run && graph.is_some()).then_some(edit);
     let report = ChangeReport { base: program.edition(), id: apply.edition(), plan: edited.plan, edit, wave: None };
-    Ok((report, (!dry_run).then_some((apply, base.is_some()))))
+    Ok((report, (!dry_run).then_some(Planned { apply, has_base: base.is_some(), graph: edited.graph })))
 }
 
 fn parse_graph(whole: &RawValue) -> Result<GraphSpec, Refusal> {

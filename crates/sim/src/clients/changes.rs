@@ -113,7 +113,7 @@ impl Clients<'_> {
             Response::Frame(_) | Response::Working => unreachable!("only readers get those"),
         };
         match (step, reply) {
-            (Step::Apply { may_drop: true }, &Reply::Applied(wave)) => {
+            (Step::Apply { may_drop: true }, &Reply::Applied(wave, _)) => {
                 operator.applied += 1;
                 desk.stage.counters.add("change_applied");
                 desk.ledger.on_applied(wave, operator.applied);

@@ -112,7 +112,7 @@ impl fmt::Display for Response {
                 write!(f, "{kind}: wave {}, {} values", frame.wave, frame.values.len())
             }
             Self::Reply(Reply::Written(outcomes)) => write!(f, "written: {outcomes:?}"),
-            Self::Reply(Reply::Applied(wave)) => write!(f, "applied: wave {wave}"),
+            Self::Reply(Reply::Applied(wave, _)) => write!(f, "applied: wave {wave}"),
             Self::Reply(Reply::Found(finding)) => write!(f, "found: {finding}"),
             Self::Reply(Reply::Done) => write!(f, "done"),
             Self::Reply(Reply::Refused(refusal)) => write!(f, "refused: {refusal:?}"),

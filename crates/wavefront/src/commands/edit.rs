@@ -1,6 +1,6 @@
 //! `wavefront edit`.
 
-use super::apply::{Change, print_wave};
+use super::apply::{Change, print_outcome};
 use anstream::print;
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
@@ -22,7 +22,7 @@ pub struct Args {
     /// Remove these signals
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     remove: Vec<String>,
-    /// Add an input at the end of a reactor's list
+    /// Add an input at the end of a reactor's list, or in the place of a price or a weighted input that is taken out
     #[arg(long, num_args = 2, value_names = ["INPUT", "REACTOR"])]
     connect: Vec<String>,
     /// Take an input out of a reactor's list
@@ -53,16 +53,20 @@ pub fn run(Args { file, source, reactor, remove, connect, disconnect, retune, ch
         let value = serde_json::from_str(&value).unwrap_or(Value::String(value));
         edit.retune.push(Retune { name, params: [(param, value)].into_iter().collect() });
     }
-    ensure!(edit != Edit::default(), "the edit is empty: name a file, or see --help for the options");
-    let report = make(&edit, &change)?;
+    let from_ms = change.date_ms()?;
+    ensure!(
+        edit != Edit::default() || from_ms.is_some(),
+        "the edit is empty: name a file, or see --help for the options"
+    );
+    let report = make(&edit, from_ms, &change)?;
     print!("{}", report.plan);
-    print_wave(&report);
+    print_outcome(&report);
     Ok(ExitCode::SUCCESS)
 }
 
 /// Plans again if another change came between, unless this one may have taken effect before that.
-fn make(edit: &Edit, change: &Change) -> Result<ChangeReport> {
-    let (mut courier, dry_run) = (change.courier()?, json!({"edit": edit, "dry_run": true}));
+fn make(edit: &Edit, from_ms: Option<u64>, change: &Change) -> Result<ChangeReport> {
+    let (mut courier, dry_run) = (change.courier()?, json!({"edit": edit, "from_ms": from_ms, "dry_run": true}));
     let mut planned: ChangeReport = courier.ask("graph", &dry_run)?;
     if change.dry_run {
         return Ok(planned);
@@ -70,7 +74,7 @@ fn make(edit: &Edit, change: &Change) -> Result<ChangeReport> {
     loop {
         let base = planned.base;
         courier.is_in_doubt = false;
-        let error = match change.send(&mut courier, edit, base) {
+        let error = match change.send(&mut courier, edit, from_ms, base) {
             Err(error) if !courier.is_in_doubt => error,
             outcome => return outcome,
         };

@@ -95,7 +95,7 @@ fn reply(cx: &mut Context, (id, count): Client, mut answers: impl Iterator<Item 
         None => match answers.next() {
             Some(Answer::Saved(receipt)) => Reply::Saved(receipt),
             Some(Answer::Refused(refusal)) => Reply::Refused(refusal),
-            Some(Answer::Applied(wave)) => Reply::Applied(wave),
+            Some(Answer::Applied(wave, settlement)) => Reply::Applied(wave, settlement),
             Some(_) => Reply::Done,
             None => return,
         },

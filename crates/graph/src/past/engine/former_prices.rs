@@ -1,4 +1,4 @@
-//! Gives the readings of [sources that have left a price](crate::graph::former_prices) to that price's readers.
+//! Gives the readings of [sources that have left a price](crate::past::graph::former_prices) to that price's readers.
 
 use super::Engine;
 use crate::{Change, Value};

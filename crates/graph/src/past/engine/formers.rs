@@ -1,4 +1,4 @@
-//! Dates the edits that have [changed a part of a price](crate::graph::formers), and tells new readers of them.
+//! Dates the edits that have [changed a part of a price](crate::past::graph::formers), and tells new readers of them.
 
 use super::build::{Saved, recall};
 use super::{Engine, SignalState};

@@ -18,11 +18,11 @@ mod write;
 
 use crate::author::reactor::Moment;
 use crate::engine::{Alarm, AlarmRun, Marks, Outputs, SignalState, Slot, on_reactor};
-use crate::graph::Passing;
 use crate::graph::tables::Lists;
-use crate::graph::uses::Wants;
 use crate::guard::{Watch, faulty_price, on_signal};
 use crate::live::{Board, Tallied, Wires};
+use crate::past::graph::Passing;
+use crate::past::graph::uses::Wants;
 use crate::runner::{Call, Outcome, Runner};
 use crate::source::dates::{self, DateTable};
 use crate::{Change, Graph, SetAside, SignalId, Value, WaveTime};

@@ -4,7 +4,7 @@ mod close;
 
 use super::growing::ByDate;
 use super::saved_as;
-use crate::graph::totals::Followed;
+use crate::past::graph::totals::Followed;
 use crate::standard::calendar::{Period, QUARTER_HOUR_MS, Zone};
 use crate::{Custom, Error, ExactSum, Feeds, Input, Number, Reactor, Result, RuleSet, View, Wave};
 pub use close::Close;

@@ -5,7 +5,7 @@ use crate::{Change, Graph, Merge, RuleSet, SignalId, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Each is a reader, a source, and how often that has left its price, rising.
-pub(super) type FormerPrices = Vec<(SignalId, SignalId, u64)>;
+pub(crate) type FormerPrices = Vec<(SignalId, SignalId, u64)>;
 
 impl Graph {
     /// Rising. One may have come back since.
@@ -16,7 +16,7 @@ impl Graph {
 
     /// The same, each with how often it has left. Any earlier stay under its name was another source's.
     pub(crate) fn stays(&self, reader: SignalId) -> impl Iterator<Item = (SignalId, u64)> + Clone {
-        let rest = &self.former_prices[self.former_prices.partition_point(|&(other, ..)| other < reader)..];
+        let rest = &self.past.former_prices[self.past.former_prices.partition_point(|&(other, ..)| other < reader)..];
         rest.iter().take_while(move |&&(other, ..)| other == reader).map(|&(_, source, stays)| (source, stays))
     }
 
@@ -61,7 +61,7 @@ impl Graph {
         self.with_former_prices(pairs)
     }
 
-    pub(super) fn with_former_prices(self, mut former_prices: FormerPrices) -> Self {
+    pub(super) fn with_former_prices(mut self, mut former_prices: FormerPrices) -> Self {
         former_prices.retain(|&(reader, source, _)| {
             (self.source_count()..self.len()).contains(&reader.index())
                 && (self.is_source(source) && self.merge(source) != Merge::Sum)
@@ -72,7 +72,8 @@ impl Graph {
             first.2 = first.2.saturating_add(if is_same { next.2 } else { 0 });
             is_same
         });
-        Self { former_prices, readers: Default::default(), ..self }
+        (self.past.former_prices, self.readers) = (former_prices, Default::default());
+        self
     }
 
     fn sources_behind(&self, input: SignalId) -> BTreeSet<SignalId> {

@@ -4,9 +4,9 @@ use crate::{Graph, RuleSet, SignalId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Untraced {
+pub(crate) struct Untraced {
     /// The last of those edits was in force by this time.
-    until_ms: u64,
+    pub(super) until_ms: u64,
     /// The numbers at which runs of signals end, rising. The first run is of old ones, the next of new ones, and so on.
     ends: Vec<u32>,
 }
@@ -14,19 +14,23 @@ pub(super) struct Untraced {
 impl Graph {
     /// Comes before its rules are [raised](Self::raised). Without a time, it has never been edited.
     #[doc(hidden)]
-    pub fn last_edited_by(self, time_ms: Option<u64>) -> Self {
+    pub fn last_edited_by(mut self, time_ms: Option<u64>) -> Self {
         let untraced = time_ms.map(|until_ms| Untraced { until_ms, ends: vec![self.len() as u32] });
-        if self.rule_set() == RuleSet::Two { Self { untraced, ..self } } else { self }
+        match self.rule_set() {
+            RuleSet::Two => self.past.untraced = untraced,
+            _ => self.past.changed_ms = time_ms,
+        }
+        self
     }
 
     /// The time before which the signal may have been another.
     pub(crate) fn untraced_until_ms(&self, id: SignalId) -> Option<u64> {
-        let Untraced { until_ms, ends } = self.untraced.as_ref()?;
+        let Untraced { until_ms, ends } = self.past.untraced.as_ref()?;
         ends.partition_point(|&end| end <= id.0).is_multiple_of(2).then_some(*until_ms)
     }
 
-    pub(super) fn with_untraced_after(self, old: &Graph, namesakes: &[Option<SignalId>]) -> Self {
-        let untraced = old.untraced.as_ref().map(|&Untraced { until_ms, .. }| {
+    pub(super) fn with_untraced_after(mut self, old: &Graph, namesakes: &[Option<SignalId>]) -> Self {
+        let untraced = old.past.untraced.as_ref().map(|&Untraced { until_ms, .. }| {
             let mut ends = Vec::new();
             for (was, number) in namesakes.iter().zip(0..) {
                 let is_old = was.is_some_and(|was| old.untraced_until_ms(was).is_some());
@@ -34,12 +38,13 @@ impl Graph {
             }
             Untraced { until_ms, ends }
         });
-        Self { untraced, ..self }
+        self.past.untraced = untraced;
+        self
     }
 
     /// The meters of a bill from before the upgrade, if they are sources and it has never had others.
     pub(crate) fn only_meters(&self, id: SignalId) -> Option<&[SignalId]> {
-        let is_as_founded = self.lineage.stopped_ms.is_some() && self.untraced.is_none() && self.edits() == 0;
+        let is_as_founded = self.lineage.stopped_ms.is_some() && self.past.untraced.is_none() && self.edits() == 0;
         let meters = (is_as_founded && self.is_mended(self.kind(id), &["bill"])).then(|| &self.inputs(id)[1..]);
         meters.filter(|meters| meters.iter().all(|&meter| self.is_source(meter)))
     }

@@ -2,8 +2,8 @@
 //!
 //! An edit's time is that of its first wave, so it is in the [state](crate::Outputs::redefined) of each signal that it changed.
 
-use super::limits::{FORMER_BYTES_MAX, FORMERS_MAX, FORMULA_SIGNALS_MAX};
 use crate::formula::{Definition, Leaf, SavedTerm};
+use crate::limits::{FORMER_BYTES_MAX, FORMERS_MAX, FORMULA_SIGNALS_MAX};
 use crate::{ChangePlan, Graph, Merge, RuleSet, SignalId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,7 +39,7 @@ struct Walk<'a> {
 impl Graph {
     /// Oldest first.
     pub(crate) fn formers_of(&self, id: SignalId) -> &[Former] {
-        let rest = &self.formers[self.formers.partition_point(|former| former.signal < id)..];
+        let rest = &self.past.formers[self.past.formers.partition_point(|former| former.signal < id)..];
         &rest[..rest.partition_point(|former| former.signal == id)]
     }
 
@@ -116,7 +116,7 @@ impl Graph {
         let names = [&plan.retuned, &plan.rewired, &plan.replaced, &plan.migrated].into_iter().flatten();
         let changed = names.filter_map(|name| old.find(name));
         let mut formers = Vec::new();
-        for was in BTreeSet::from_iter(changed.chain(old.formers.iter().map(|former| former.signal))) {
+        for was in BTreeSet::from_iter(changed.chain(old.past.formers.iter().map(|former| former.signal))) {
             let Some(signal) = self.find(old.name(was)) else { continue };
             let (kept, edit, now) = (old.formers_of(was), self.edits(), self.term(signal));
             let goes_on = heir(was).is_some() && self.value_type(signal) == old.value_type(was);
@@ -137,7 +137,7 @@ impl Graph {
     }
 
     /// Keeps the newest that fit, and of the others only that there were some.
-    pub(super) fn with_formers(self, mut formers: Vec<Former>) -> Self {
+    pub(super) fn with_formers(mut self, mut formers: Vec<Former>) -> Self {
         formers.retain(|former| former.signal.index() < self.len());
         formers.sort_by_key(|former| (std::cmp::Reverse(former.edit), former.signal));
         let (mut bytes, mut counts) = (0, BTreeMap::<SignalId, usize>::new());
@@ -156,7 +156,8 @@ impl Graph {
             true
         });
         formers.sort_by_key(|former| (former.signal, former.edit));
-        Self { formers, ..self }
+        self.past.formers = formers;
+        self
     }
 }
 

@@ -1,10 +1,8 @@
 //! Finds the reactors whose dated changes some reader needs. The others pass on only their values.
 
-use super::packed::read_inputs;
-use super::section::{SECTION_LEN, each_setup};
-use super::{Graph, limits};
 use crate::author::reactor::Passed;
 use crate::runner::Call;
+use crate::{Graph, limits};
 use crate::{RuleSet, SignalId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -66,7 +64,7 @@ impl Graph {
     }
 
     fn survey(&self) -> &Survey {
-        self.passing.get_or_init(|| self.find_passing())
+        self.past.passing.get_or_init(|| self.find_passing())
     }
 
     fn find_passing(&self) -> Survey {
@@ -79,7 +77,7 @@ impl Graph {
         let is_authors: Vec<_> = self.setups.iter().map(|setup| !self.kinds.is_standard(&setup.kind.name)).collect();
         let hears: Vec<_> = self.setups.iter().map(|setup| self.hears_reports(&setup.kind.name)).collect();
         // By reactor: how many signals its formula has along all paths, and the reactors that it reads if it is stateless.
-        let (mut sizes, mut upstream) = (Vec::<u8>::new(), super::Lists::new());
+        let (mut sizes, mut upstream) = (Vec::<u8>::new(), crate::Lists::new());
         let place = |id: SignalId| id.index().checked_sub(self.source_count());
         let mut verdicts = BTreeMap::new();
         let mut is_formula = |input: SignalId, size: u8| {
@@ -115,8 +113,8 @@ impl Graph {
     }
 
     /// The reader and all others that would run the same price of this kind for a time in the past, rising.
-    #[doc(hidden)]
-    pub fn fellow_readers(&self, reader: SignalId, kind: &str) -> Vec<SignalId> {
+    pub(crate) fn fellow_readers_by_past_rules(&self, reader: SignalId, kind: &str) -> Option<Vec<SignalId>> {
+        self.rule_set().is_past().then_some(())?;
         let is_in_formula = |id: &SignalId| !self.is_source(*id) && self.passing(*id).sources;
         let inputs =
             Vec::from_iter((!self.is_source(reader)).then(|| self.read_over_time(reader)).into_iter().flatten());
@@ -135,7 +133,7 @@ impl Graph {
             fellows.extend(readers.clone().filter(|&id| self.read_over_time(id).any(|input| input == price)));
             prices.extend(readers.filter(is_in_formula));
         }
-        fellows.into_iter().collect()
+        Some(fellows.into_iter().collect())
     }
 
     /// Whether the signal and all upstream of it are few enough for a formula, when each is counted once.
@@ -150,19 +148,5 @@ impl Graph {
             }
         }
         true
-    }
-
-    /// Visits each reactor's setup and inputs, rising, and opens no section.
-    pub(super) fn each_reactor(&self, mut each: impl FnMut(usize, &[SignalId])) {
-        let (first, mut inputs) = (self.source_count() / SECTION_LEN, Vec::new());
-        for (section, sheet) in self.signals.sections.iter().enumerate().skip(first).map(|(at, it)| (at, it.read())) {
-            let mut bytes = &sheet.inputs[..];
-            let signals = each_setup(&sheet.runs).zip((section * SECTION_LEN) as u32..);
-            for (setup, reactor) in signals.filter(|&(_, id)| !self.is_source(SignalId(id))) {
-                inputs.clear();
-                read_inputs(&mut bytes, reactor, &mut inputs).expect("the graph is checked");
-                each(setup as usize, &inputs);
-            }
-        }
     }
 }

@@ -21,7 +21,7 @@ impl Graph {
     /// By reactor, and then by input.
     #[doc(hidden)]
     pub fn tenures(&self) -> &[Tenure] {
-        &self.tenures
+        &self.past.tenures
     }
 
     /// The signals of which it has a tenure, rising. It may no longer list them.
@@ -31,13 +31,8 @@ impl Graph {
     }
 
     pub(crate) fn tenures_of(&self, id: SignalId) -> &[Tenure] {
-        let rest = &self.tenures[self.tenures.partition_point(|tenure| tenure.reactor < id)..];
+        let rest = &self.past.tenures[self.past.tenures.partition_point(|tenure| tenure.reactor < id)..];
         &rest[..rest.partition_point(|tenure| tenure.reactor == id)]
-    }
-
-    /// Those of its [readers](Self::readers) that have it among their inputs.
-    pub fn present_readers(&self, id: SignalId) -> Vec<SignalId> {
-        self.readers(id).iter().copied().filter(|&reader| !self.has_lost(reader, id)).collect()
     }
 
     fn has_lost(&self, reader: SignalId, input: SignalId) -> bool {
@@ -66,7 +61,7 @@ impl Graph {
     /// The sources of a `register` or an `energy` that another has lost. If it is new, it goes on from their last updates.
     #[doc(hidden)]
     pub fn taken_over_sources(&self, id: SignalId) -> Vec<SignalId> {
-        if self.tenures.is_empty() || !self.keeps_samples(id) {
+        if self.past.tenures.is_empty() || !self.keeps_samples(id) {
             return Vec::new();
         }
         let was_lost = |&input: &SignalId| {
@@ -102,14 +97,6 @@ impl Graph {
         inputs.chain(self.tenured(id)).filter(|&input| !self.is_source(input) && self.has_corrections(input))
     }
 
-    /// The same signals and rules, as the graph that follows this other one.
-    #[doc(hidden)]
-    pub fn following(self, old: &Graph) -> Self {
-        let namesakes = self.namesakes(old);
-        let graph = self.with_tenures_after(old, &namesakes).with_former_prices_after(old, &namesakes);
-        graph.with_untraced_after(old, &namesakes)
-    }
-
     pub(super) fn with_tenures_after(self, old: &Graph, namesakes: &[Option<SignalId>]) -> Self {
         if self.rule_set() == RuleSet::Two {
             return self.with_tenures(Vec::new());
@@ -139,14 +126,15 @@ impl Graph {
     }
 
     /// Keeps those by which a correction can come.
-    pub(super) fn with_tenures(self, mut tenures: Vec<Tenure>) -> Self {
+    pub(super) fn with_tenures(mut self, mut tenures: Vec<Tenure>) -> Self {
         tenures.retain(|&Tenure { reactor, input, times_before }| {
-            (input < reactor && reactor.index() < self.len() && times_before as usize <= super::limits::EDGES_MAX)
+            (input < reactor && reactor.index() < self.len() && times_before as usize <= crate::limits::EDGES_MAX)
                 && self.has_corrections(input)
                 && self.could_sum(reactor, input)
         });
         tenures.sort_by_key(|tenure| (tenure.reactor, tenure.input));
         tenures.dedup_by_key(|tenure| (tenure.reactor, tenure.input));
-        Self { tenures, readers: Default::default(), ..self }
+        (self.past.tenures, self.readers) = (tenures, Default::default());
+        self
     }
 }

@@ -1,0 +1,277 @@
+//! Carries a graph's annals over to the graph that an edit makes of it, and notes what the edit changes.
+
+use super::chronicle::{Amendment, Chronicle, PricePart, Reseating, Timeless};
+use super::steps::Succession;
+use super::{Annals, Dates, Latest, Upgrade};
+use crate::{Graph, SignalId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What an edit's `rewire` and `retune` say of one reactor. With a date, that holds from then even if it is in force.
+#[derive(Default)]
+pub(crate) struct Naming {
+    pub inputs: BTreeSet<SignalId>,
+    pub params: BTreeSet<String>,
+}
+
+pub(crate) type Namings = BTreeMap<SignalId, Naming>;
+
+struct Amending<'a> {
+    old: &'a Graph,
+    new: &'a Graph,
+    /// By new signal, the old one whose state it takes, and the other way round.
+    predecessors: Vec<Option<SignalId>>,
+    heirs: Vec<Option<SignalId>>,
+    /// The new ids of the old parts of prices that have no heir, and those of them whose definitions are yet to be carried.
+    retired: BTreeMap<SignalId, SignalId>,
+    uncarried: Vec<SignalId>,
+    annals: Annals,
+}
+
+impl Graph {
+    /// This graph as what an edit with that date has made of the `old` one.
+    pub(crate) fn dated_after(
+        self,
+        old: &Graph,
+        namesakes: &[Option<SignalId>],
+        from_ms: Option<u64>,
+        namings: &Namings,
+    ) -> Self {
+        let (mut amending, unnamed) = (Amending::new(old, &self, namesakes, from_ms), Naming::default());
+        amending.note_losses(namesakes);
+        for id in self.ids() {
+            let naming = namings.get(&id).filter(|_| from_ms.is_some());
+            if naming.is_some() || !amending.is_untouched(id) {
+                amending.amend(id, naming.unwrap_or(&unnamed));
+            }
+        }
+        let dates = Dates::new(amending.finish().into(), None);
+        Self { dates, ..self }
+    }
+}
+
+impl<'a> Amending<'a> {
+    fn new(old: &'a Graph, new: &'a Graph, namesakes: &[Option<SignalId>], from_ms: Option<u64>) -> Self {
+        let predecessor = |id: SignalId| namesakes[id.index()].filter(|&was| new.inherits(id, old, was));
+        let (predecessors, mut heirs) = (Vec::from_iter(new.ids().map(predecessor)), vec![None; old.len()]);
+        for (id, was) in new.ids().zip(&predecessors) {
+            was.iter().for_each(|was| heirs[was.index()] = Some(id));
+        }
+        let is_earliest = |it: &Upgrade| from_ms.is_some_and(|from_ms| from_ms < it.mended_from_ms.unwrap_or(it.at_ms));
+        let (latest, upgrade) = match old.upgrade() {
+            Some(it) if is_earliest(&it) => (Latest::Mending, Some(Upgrade { mended_from_ms: from_ms, ..it })),
+            upgrade => (Latest::Edit, upgrade),
+        };
+        let zones = old.dates.annals.zones.clone().into_iter().chain(old.zones.clone());
+        let zones = zones.filter(|(name, _)| !new.zones.contains_key(name)).collect();
+        let annals =
+            Annals { from_ms, latest, zones, upgrade, has_two_times: !old.has_one_time(), ..Annals::default() };
+        Self { old, new, predecessors, heirs, retired: BTreeMap::new(), uncarried: Vec::new(), annals }
+    }
+
+    fn heir(&self, was: SignalId) -> Option<SignalId> {
+        self.heirs.get(was.index()).copied().flatten()
+    }
+
+    fn has_the_same_inputs(&self, id: SignalId, was: SignalId) -> bool {
+        self.old.inputs(was).iter().map(|&input| self.heir(input)).eq(self.new.inputs(id).iter().copied().map(Some))
+    }
+
+    /// Whether it has always been as it is now.
+    fn is_untouched(&self, id: SignalId) -> bool {
+        let Self { old, new, .. } = *self;
+        self.predecessors[id.index()].is_some_and(|was| {
+            old.dated().chronicle(was).is_none()
+                && match new.is_source(id) {
+                    true => old.source_setup(was) == new.source_setup(id),
+                    false => {
+                        (old.shape(was), old.params(was), old.is_total(was))
+                            == (new.shape(id), new.params(id), new.is_total(id))
+                            && self.has_the_same_inputs(id, was)
+                    }
+                }
+        })
+    }
+
+    /// Notes the inputs that reactors lose, and the tracks that they leave.
+    fn note_losses(&mut self, namesakes: &[Option<SignalId>]) {
+        let (old, new, mut successors) = (self.old, self.new, vec![None; self.old.len()]);
+        new.ids().zip(namesakes).for_each(|(id, was)| was.iter().for_each(|was| successors[was.index()] = Some(id)));
+        let (mut lost, mut tracks) = (old.dates.annals.lost.clone(), Vec::from_iter(old.left_tracks()));
+        for (was, successor) in old.ids().zip(successors).skip(old.source_count()) {
+            if self.heir(was).is_none_or(|id| old.params(was) != new.params(id))
+                || old.changed_trackings(was).next().is_some()
+            {
+                let inputs = old.inputs(was).iter().copied().chain(old.reseated(was));
+                let trackings = old.setup(was).recipe.tracking().into_iter().chain(old.changed_trackings(was));
+                for tracking in trackings.filter(|tracking| tracking.needs_undated()) {
+                    tracks.extend(inputs.clone().map(|input| (input, tracking)));
+                }
+            }
+            if successor.is_none_or(|id| !self.has_the_same_inputs(id, was)) {
+                let mut times = BTreeMap::<SignalId, i64>::new();
+                old.inputs(was).iter().for_each(|&input| *times.entry(input).or_default() += 1);
+                let inputs = successor.into_iter().flat_map(|id| new.inputs(id));
+                inputs.filter_map(|it| self.predecessors[it.index()]).for_each(|it| *times.entry(it).or_default() -= 1);
+                lost.extend(times.into_iter().filter(|&(_, fewer)| fewer > 0).map(|(input, _)| input));
+            }
+        }
+        self.annals.lost = lost.into_iter().filter_map(|was| self.heir(was)).collect();
+        self.annals.left_tracks = tracks.into_iter().filter_map(|(was, it)| Some((self.heir(was)?, it))).collect();
+    }
+
+    fn amend(&mut self, id: SignalId, naming: &Naming) {
+        let (mut before, mut amendment) = (Chronicle::default(), Amendment::default());
+        let was = self.predecessors[id.index()];
+        if self.new.has_dated_wiring(id) {
+            amendment.goes_by_the_wave = self.new.is_wired_by_the_wave(id);
+            self.amend_seats(id, naming, &mut before, &mut amendment);
+        }
+        if let Some(was) = was.filter(|&was| !self.new.converts(id, self.old, was)) {
+            (before.definition, amendment.definition) = self.redefine(id, was, naming);
+        }
+        if let Some(was) = was.filter(|_| !self.new.is_source(id)) {
+            (before.prices, amendment.prices) = self.reprice(id, was, naming);
+            let (measures, now) = (self.old.dated().measures(was), self.new.present_measure(id));
+            let is_repeated = !naming.params.is_empty() && self.old.params(was) == self.new.params(id);
+            let is_set = is_repeated || self.old.present_measure(was) != now;
+            let amended = if is_set { Succession::always(now) } else { measures.clone() };
+            (before.measure, amendment.measure) = self.if_changed(measures, amended);
+        }
+        if amendment != (Amendment { goes_by_the_wave: amendment.goes_by_the_wave, ..Amendment::default() }) {
+            self.annals.amendments.insert(id, amendment);
+        }
+        if before != Chronicle::default() {
+            self.annals.chronicles.insert(id, before);
+        }
+    }
+
+    /// What a chronicle and an amendment have of one part.
+    fn if_changed<T: Clone + PartialEq>(&self, before: Succession<T>, amended: Succession<T>) -> Pair<T> {
+        match before.spliced([self.annals.from_ms.unwrap_or(0); 2], &amended) == before {
+            true => (Some(before).filter(Succession::varies), None),
+            false => (Some(before), Some(amended)),
+        }
+    }
+
+    fn amend_seats(&self, id: SignalId, naming: &Naming, before: &mut Chronicle, amendment: &mut Amendment) {
+        let (old, was, from_ms) = (self.old.dated(), self.predecessors[id.index()], self.annals.from_ms);
+        let mut now = self.new.present_seats(id);
+        let mut past = BTreeMap::from_iter(now.keys().map(|&input| (input, Succession::always(Vec::new()))));
+        for (input, steps) in was.into_iter().flat_map(|was| old.seats(was)) {
+            match self.heir(input) {
+                Some(heir) => _ = past.insert(heir, steps),
+                None => amendment.removed.extend(steps.end_of(|seats| !seats.is_empty()).map(|end_ms| (input, end_ms))),
+            }
+        }
+        before.removed_until_ms = was.map_or(0, |was| old.removed_until_ms(was));
+        for (input, steps) in past {
+            let seats = now.remove(&input).unwrap_or_default();
+            let named_ms = amendment.date(from_ms).filter(|_| naming.inputs.contains(&input));
+            let is_in_force =
+                *steps.latest() == seats && (named_ms.is_none() || steps.end_of(|it| *it != seats) <= named_ms);
+            if !is_in_force || steps.varies() || seats.is_empty() {
+                before.seats.insert(input, steps);
+            }
+            if !is_in_force {
+                let timeless = match self.predecessors[input.index()] {
+                    _ if from_ms.is_some() || self.annals.lost.contains(&input) => Timeless::No,
+                    Some(was) => Timeless::IfUnused(was),
+                    None => Timeless::Yes,
+                };
+                amendment.seats.push(Reseating { input, seats, timeless });
+            }
+        }
+    }
+
+    fn reprice(&mut self, id: SignalId, was: SignalId, naming: &Naming) -> Pair<Vec<SignalId>> {
+        let before = self.old.dated().all_prices(was).map(|it| Vec::from_iter(it.iter().map(|&it| self.part_id(it))));
+        let (then, now) = (before.latest(), Vec::from_iter(self.new.read_over_time(id)));
+        let amended = before.map(|own| by_place(own, then, &now, naming).unwrap_or_else(|| now.clone()));
+        self.if_changed(before, amended)
+    }
+
+    fn redefine(&mut self, id: SignalId, was: SignalId, naming: &Naming) -> Pair<PricePart> {
+        let before = self.carried_parts(was);
+        let (then, now) = (before.latest(), self.new.present_part(id));
+        let is_unchanged = *then == now && naming.inputs.is_empty() && naming.params.is_empty();
+        let amended = before.map(|own| match is_unchanged {
+            true => own.clone(),
+            false => self.merged(id, [own, then, &now], naming).unwrap_or_else(|| now.clone()),
+        });
+        self.if_changed(before, amended)
+    }
+
+    /// An earlier definition, with the change from the last to the new one. `None` if that leaves nothing of its own.
+    fn merged(&self, id: SignalId, parts: [&PricePart; 3], naming: &Naming) -> Option<PricePart> {
+        let setup = (parts[0] != parts[1] && !self.new.is_source(id)).then(|| self.new.setup(id))?;
+        let [own, then, now] = parts.map(|part| match part {
+            PricePart::Reactor { kind_hash, params, inputs, .. } if *kind_hash == setup.kind_hash => {
+                let params: Option<serde_json::Map<_, _>> = serde_json::from_str(params).ok()?;
+                Some((params.unwrap_or_default(), inputs))
+            }
+            _ => None,
+        });
+        let ((mut params, own), (params_then, then), (params_now, now)) = (own?, then?, now?);
+        let is_set = |key: &String| params_then.get(key) != params_now.get(key) || naming.params.contains(key);
+        params.retain(|key, _| !is_set(key));
+        params.extend(params_now.clone().into_iter().filter(|(key, _)| is_set(key)));
+        let inputs = match setup.has_places() {
+            true => by_place(own, then, now, naming)?,
+            false => {
+                let times = |list: &[SignalId], input: &SignalId| list.iter().filter(|it| *it == input).count();
+                let is_set = |it: &&SignalId| times(then, it) != times(now, it) || naming.inputs.contains(it);
+                own.iter().filter(|it| !is_set(it)).chain(now.iter().filter(is_set)).copied().collect()
+            }
+        };
+        let (kind, params) = (setup.kind.name.clone(), crate::graph::order::params_text(&params.into()));
+        self.new.reopen(&kind, setup.kind_hash, &params)?.recipe.check(inputs.len()).ok()?;
+        drop(setup.kind.ports_for(inputs.len()).ok()?);
+        Some(PricePart::Reactor { kind, kind_hash: setup.kind_hash, params: params.into(), inputs })
+    }
+
+    /// The new id of a part of a price.
+    fn part_id(&mut self, was: SignalId) -> SignalId {
+        let next = SignalId((self.new.len() + self.retired.len()) as u32);
+        self.heir(was).filter(|&id| !self.new.converts(id, self.old, was)).unwrap_or_else(|| {
+            *self.retired.entry(was).or_insert_with(|| {
+                self.annals.retired.push(self.old.part_name(was).to_owned());
+                self.uncarried.push(was);
+                next
+            })
+        })
+    }
+
+    fn carried_parts(&mut self, was: SignalId) -> Succession<PricePart> {
+        self.old.dated().parts(was).map(|part| {
+            let mut part = part.clone();
+            if let PricePart::Reactor { inputs, .. } = &mut part {
+                inputs.iter_mut().for_each(|input| *input = self.part_id(*input));
+            }
+            part
+        })
+    }
+
+    fn finish(mut self) -> Annals {
+        while let Some(was) = self.uncarried.pop() {
+            let without_readings = |part: &PricePart| {
+                if matches!(part, PricePart::Source { .. }) { PricePart::Gone } else { part.clone() }
+            };
+            let definition = Some(self.carried_parts(was).map(without_readings));
+            self.annals.chronicles.insert(self.retired[&was], Chronicle { definition, ..Chronicle::default() });
+        }
+        self.annals
+    }
+}
+
+/// One part of a chronicle, and of its amendment.
+type Pair<T> = (Option<Succession<T>>, Option<Succession<T>>);
+
+/// An earlier list with the places that differ from `then` to `now`, unless their places do not correspond.
+fn by_place(own: &[SignalId], then: &[SignalId], now: &[SignalId], naming: &Naming) -> Option<Vec<SignalId>> {
+    if then == now && naming.inputs.is_empty() {
+        return Some(own.to_vec());
+    }
+    let pick =
+        |((own, then), now): ((&SignalId, _), _)| *if then != now || naming.inputs.contains(now) { now } else { own };
+    (own.len() == then.len() && then.len() == now.len()).then(|| own.iter().zip(then).zip(now).map(pick).collect())
+}

@@ -1,0 +1,174 @@
+//! What the graph keeps of one signal's past, and what an edit does to that.
+
+use super::Settlement;
+use super::steps::Succession;
+use crate::graph::limits::FORMULA_SIGNALS_MAX;
+use crate::{Graph, Merge, SignalId, Tracking, Value};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// Whatever it leaves out has always been as the graph lists it now.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Chronicle {
+    /// A former input stays here even if it is listed at no time, so that the order of signals depends on no date.
+    pub seats: BTreeMap<SignalId, Succession<Vec<Seat>>>,
+    pub measure: Option<Succession<Measure>>,
+    /// The inputs that it reads over time.
+    pub prices: Option<Succession<Vec<SignalId>>>,
+    pub definition: Option<Succession<PricePart>>,
+    /// Before this, it had an input that has been removed.
+    pub removed_until_ms: u64,
+}
+
+/// One listing of an input.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Seat {
+    pub port: u8,
+    pub weight: Value,
+}
+
+/// The params by which a reactor counts amounts.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Measure {
+    /// A JSON object.
+    pub params: Arc<str>,
+    pub tracking: Option<Tracking>,
+}
+
+/// A signal as a part of a price. Stored, so variants may only be appended.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum PricePart {
+    Source {
+        initial: Value,
+        unwritten: Value,
+    },
+    Reactor {
+        kind: String,
+        kind_hash: u32,
+        params: Arc<str>,
+        inputs: Vec<SignalId>,
+    },
+    /// Only the waves tell its values.
+    Opaque,
+    /// Nothing tells them.
+    Gone,
+}
+
+/// What the latest edit makes of a signal from its date on. Each part is as it would be if that date were 0.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Amendment {
+    /// By input.
+    pub seats: Vec<Reseating>,
+    pub measure: Option<Succession<Measure>>,
+    pub prices: Option<Succession<Vec<SignalId>>>,
+    pub definition: Option<Succession<PricePart>>,
+    /// Its inputs that the edit removes, in the old graph, each with the end of its last listing.
+    pub removed: Vec<(SignalId, u64)>,
+    /// It holds from the wave's clock, whatever date the edit has.
+    pub goes_by_the_wave: bool,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Reseating {
+    pub input: SignalId,
+    pub seats: Vec<Seat>,
+    pub timeless: Timeless,
+}
+
+/// Whether a wiring holds for all times.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Timeless {
+    No,
+    Yes,
+    /// If this signal of the old graph has had no update.
+    IfUnused(SignalId),
+}
+
+impl Timeless {
+    pub fn condition(self) -> Option<SignalId> {
+        if let Self::IfUnused(was) = self { Some(was) } else { None }
+    }
+
+    pub fn holds(self, settlement: &Settlement) -> bool {
+        self == Self::Yes || self.condition().is_some_and(|was| settlement.is_unused(was))
+    }
+}
+
+impl Amendment {
+    /// `None` for the wave's clock.
+    pub fn date(&self, from_ms: Option<u64>) -> Option<u64> {
+        from_ms.filter(|_| !self.goes_by_the_wave)
+    }
+
+    /// The chronicle has every part that this sets.
+    pub fn applied_to(&self, before: &Chronicle, from_ms: Option<u64>, settlement: &Settlement) -> Chronicle {
+        fn splice<T: Clone + PartialEq>(
+            steps: &mut Option<Succession<T>>,
+            from_ms: [u64; 2],
+            later: &Option<Succession<T>>,
+        ) {
+            if let Some((before, later)) = steps.as_ref().zip(later.as_ref()) {
+                *steps = Some(before.spliced(from_ms, later)).filter(Succession::varies);
+            }
+        }
+        let (mut after, from_ms) =
+            (before.clone(), self.date(from_ms).map_or([settlement.clock_ms, settlement.time_ms], |it| [it; 2]));
+        for Reseating { input, seats, timeless } in &self.seats {
+            let from_ms = if timeless.holds(settlement) { [0; 2] } else { from_ms };
+            let steps = after.seats.remove(input).map(|it| it.spliced(from_ms, &Succession::always(seats.clone())));
+            after.seats.extend(steps.filter(|it| it.varies() || seats.is_empty()).map(|it| (*input, it)));
+        }
+        splice(&mut after.measure, from_ms, &self.measure);
+        splice(&mut after.prices, from_ms, &self.prices);
+        splice(&mut after.definition, from_ms, &self.definition);
+        for &(_, until_ms) in self.removed.iter().filter(|(was, _)| !settlement.is_unused(*was)) {
+            after.removed_until_ms = after.removed_until_ms.max(until_ms.min(settlement.time_ms));
+        }
+        after
+    }
+}
+
+/// Each part of a chronicle, as the graph lists it now.
+impl Graph {
+    /// None if its wiring has no dates.
+    pub(crate) fn present_seats(&self, id: SignalId) -> BTreeMap<SignalId, Vec<Seat>> {
+        let mut seats = BTreeMap::<_, Vec<_>>::new();
+        if !self.has_dated_wiring(id) {
+            return seats;
+        }
+        let setup = self.setup(id);
+        let weights = setup.kind.traits.weights.map(|name| setup.params_json()[name].take());
+        for (place, (input, port)) in self.ported(id).enumerate().filter(|(_, (_, port))| setup.takes_amounts(port)) {
+            let number = setup.kind.ports.iter().position(|other| std::ptr::eq(other, port));
+            let weight = weights.as_ref().map_or(Value::Int(1), |weights| Value::from_json(&weights[place]));
+            seats.entry(input).or_default().push(Seat { port: number.expect("it is one of them") as u8, weight });
+        }
+        seats
+    }
+
+    pub(crate) fn present_measure(&self, reactor: SignalId) -> Measure {
+        let setup = self.setup(reactor);
+        let (names, tracking) = (setup.kind.traits.dated_params, setup.recipe.tracking());
+        let all = if names.is_empty() { serde_json::Value::Null } else { setup.params_json() };
+        let dated = names.iter().filter_map(|&name| Some((name.to_owned(), all.get(name)?.clone())));
+        Measure { params: serde_json::Value::Object(dated.collect()).to_string().into(), tracking }
+    }
+
+    pub(crate) fn present_part(&self, id: SignalId) -> PricePart {
+        if self.is_source(id) {
+            let setup = self.source_setup(id);
+            return match setup.merge {
+                Merge::Sum => PricePart::Opaque,
+                _ => PricePart::Source { initial: setup.initial.clone(), unwritten: setup.unwritten(self.name(id)) },
+            };
+        }
+        let (setup, mut distinct) = (self.setup(id), BTreeSet::new());
+        let is_one_of_few = |input| !distinct.insert(input) || distinct.len() < FORMULA_SIGNALS_MAX;
+        if !setup.is_pure() || !self.inputs(id).iter().all(is_one_of_few) {
+            return PricePart::Opaque;
+        }
+        let (kind, params, inputs) = (setup.kind.name.clone(), setup.params.clone(), self.inputs(id).to_vec());
+        PricePart::Reactor { kind, kind_hash: setup.kind_hash, params, inputs }
+    }
+}

@@ -1,0 +1,163 @@
+//! How a price is worked out, for each stretch of time.
+
+use super::Dated;
+use super::chronicle::PricePart;
+use super::steps::{Steps, Succession};
+use crate::graph::Setup;
+use crate::graph::limits::FORMULA_SIGNALS_MAX;
+use crate::zones::Atlas;
+use crate::{Graph, SignalId, Value};
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum PriceForm {
+    /// Each term comes after its inputs, and the last is the price.
+    Formula(Vec<Term>),
+    /// The price's values in the waves are the facts.
+    ByWaves,
+    /// It needs a signal that has been removed.
+    Forgotten,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Term {
+    Source {
+        id: SignalId,
+        initial: Value,
+        /// Its value before the first update.
+        unwritten: Value,
+    },
+    Reactor {
+        name: String,
+        kind: String,
+        kind_hash: u32,
+        params: Arc<str>,
+        /// Places in the formula.
+        inputs: Vec<u32>,
+    },
+}
+
+/// Gathers a formula as of one time.
+struct Gathering<'a> {
+    dated: Dated<'a>,
+    at_ms: u64,
+    /// When the first of the parts that it has met changes.
+    until_ms: u64,
+    terms: Vec<Term>,
+    places: BTreeMap<SignalId, Option<u32>>,
+    is_by_waves: bool,
+}
+
+impl PriceForm {
+    pub fn sources(&self) -> impl Iterator<Item = SignalId> {
+        let terms = if let Self::Formula(terms) = self { &terms[..] } else { &[] };
+        terms.iter().filter_map(|term| if let Term::Source { id, .. } = term { Some(*id) } else { None })
+    }
+}
+
+impl<'a> Dated<'a> {
+    /// Each form with the time from which it holds.
+    pub fn price_forms(self, price: SignalId) -> Vec<(u64, PriceForm)> {
+        self.forms(price).into_vec()
+    }
+
+    pub(crate) fn forms(self, price: SignalId) -> Steps<PriceForm> {
+        let (mut forms, mut at_ms) = (Vec::new(), 0);
+        while at_ms < u64::MAX {
+            let (terms, places, is_by_waves) = Default::default();
+            let mut gathering = Gathering { dated: self, at_ms, until_ms: u64::MAX, terms, places, is_by_waves };
+            let form = match gathering.add(price) {
+                Some(_) => PriceForm::Formula(gathering.terms),
+                None if gathering.is_by_waves && price.index() < self.graph.len() => PriceForm::ByWaves,
+                None => PriceForm::Forgotten,
+            };
+            forms.push((std::mem::replace(&mut at_ms, gathering.until_ms), form));
+        }
+        Steps::of(forms)
+    }
+
+    pub(super) fn parts(self, id: SignalId) -> Cow<'a, Succession<PricePart>> {
+        let kept = self.chronicle(id).and_then(|chronicle| chronicle.definition.as_ref());
+        kept.map_or_else(|| Cow::Owned(Succession::always(self.graph.present_part(id))), Cow::Borrowed)
+    }
+}
+
+impl Gathering<'_> {
+    /// Gives the signal's place, if it is a formula.
+    fn add(&mut self, id: SignalId) -> Option<u32> {
+        if let Some(&place) = self.places.get(&id) {
+            return place;
+        }
+        self.is_by_waves |= self.places.len() == FORMULA_SIGNALS_MAX;
+        if self.is_by_waves {
+            return None;
+        }
+        self.places.insert(id, None);
+        let parts = self.dated.parts(id);
+        let (part, until_ms) = parts.by(self.dated.axis).at(self.at_ms);
+        self.until_ms = self.until_ms.min(until_ms);
+        self.is_by_waves |= *part == PricePart::Opaque;
+        let term = match part.clone() {
+            PricePart::Source { initial, unwritten } => Term::Source { id, initial, unwritten },
+            PricePart::Reactor { kind, kind_hash, params, inputs } => {
+                // It goes on past a removed input, since a later one may show that the waves tell the price.
+                let inputs = Vec::from_iter(inputs.into_iter().map(|input| self.add(input)));
+                let (name, inputs) = (self.dated.graph.part_name(id).into(), Option::from_iter(inputs)?);
+                Term::Reactor { name, kind, kind_hash, params, inputs }
+            }
+            PricePart::Opaque | PricePart::Gone => return None,
+        };
+        let place = Some(self.terms.len() as u32);
+        self.terms.push(term);
+        self.places.insert(id, place);
+        place
+    }
+}
+
+impl Graph {
+    /// Of a signal, or of a part of a price that has been removed.
+    pub(crate) fn part_name(&self, id: SignalId) -> &str {
+        id.index().checked_sub(self.len()).map_or_else(|| self.name(id), |place| &self.dates.annals.retired[place])
+    }
+
+    /// What it takes to run a [`Term::Reactor`]. `None` if the program no longer has that kind.
+    pub(crate) fn reopen(&self, kind: &str, kind_hash: u32, params: &str) -> Option<Setup> {
+        Setup::reopened(&self.kinds, &mut self.atlas(), kind, kind_hash, params).ok()
+    }
+
+    /// Reads [dated params](super::Wire::params), by the graph's rules for time zones.
+    #[doc(hidden)]
+    pub fn read_params<P: serde::de::DeserializeOwned>(&self, json: &str) -> crate::Result<P> {
+        Ok(self.atlas().open(|| serde_json::from_str(json)).0?)
+    }
+
+    fn atlas(&self) -> Atlas {
+        Atlas::pinned(
+            self.kinds.zones(),
+            self.dates.annals.zones.clone().into_iter().chain(self.zones.clone()).collect(),
+        )
+    }
+
+    /// The reader and all others that would run the same price of this kind for a time in the past, rising.
+    #[doc(hidden)]
+    pub fn fellow_readers(&self, reader: SignalId, kind: &str) -> Vec<SignalId> {
+        if let Some(fellows) = self.fellow_readers_by_past_rules(reader, kind) {
+            return fellows;
+        }
+        let of_the_kind = |price| {
+            let forms = self.dated_either_way().flat_map(move |dated| dated.price_forms(price));
+            let terms =
+                forms.flat_map(|(_, form)| if let PriceForm::Formula(terms) = form { terms } else { Vec::new() });
+            terms.filter_map(|term| match term {
+                Term::Reactor { name, kind: own, .. } if own == kind => Some(name),
+                _ => None,
+            })
+        };
+        let prices = (!self.is_source(reader)).then(|| self.price_uses(reader)).into_iter().flatten();
+        let faulty = BTreeSet::from_iter(prices.flat_map(|(price, _)| of_the_kind(price)));
+        let shared = self.priced().filter(|&(price, _)| of_the_kind(price).any(|name| faulty.contains(&name)));
+        BTreeSet::from_iter(shared.flat_map(|(_, readers)| readers).copied().chain([reader])).into_iter().collect()
+    }
+}

@@ -1,0 +1,306 @@
+//! The graph's past: from when each wiring and definition holds.
+//!
+//! An edit is made, and sent to all nodes, before its wave is known. So a graph keeps what was before its latest edit,
+//! and what that changes. A small [`Settlement`] then gives the dates. What an engine holds never depends on that.
+
+mod amending;
+pub(crate) mod chronicle;
+mod forms;
+mod needs;
+mod restating;
+mod shown;
+pub(crate) mod steps;
+mod wires;
+
+pub(super) use amending::Namings;
+pub use forms::{PriceForm, Term};
+pub use needs::Kept;
+pub use shown::EditDate;
+pub use wires::Wire;
+
+use crate::zones::Zones;
+use crate::{Graph, SignalId, Tracking};
+use chronicle::{Amendment, Chronicle, Measure, PricePart};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
+use steps::{Axis, Succession};
+
+/// What the leader learns as it puts an edit or an upgrade in force.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settlement {
+    /// The new graph's first wave, and its two times.
+    pub wave: u64,
+    pub clock_ms: u64,
+    pub time_ms: u64,
+    /// Those of the old graph's signals that were [asked](Graph::asked) about, and had had no update. Rising.
+    pub unused: Vec<SignalId>,
+}
+
+/// When a cluster of an earlier release came under the present rules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Upgrade {
+    /// The first wave by those rules, and its clock.
+    pub wave: u64,
+    pub at_ms: u64,
+    /// An earlier release may have edited the graph until then.
+    pub edited_ms: Option<u64>,
+    /// The least `from_ms` of the edits since.
+    pub mended_from_ms: Option<u64>,
+}
+
+/// What is stored. Removed parts of prices are numbered on after the graph's signals.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Annals {
+    /// As before the latest edit.
+    chronicles: BTreeMap<SignalId, Chronicle>,
+    amendments: BTreeMap<SignalId, Amendment>,
+    from_ms: Option<u64>,
+    latest: Latest,
+    /// The names of the removed parts.
+    retired: Vec<String>,
+    /// The rules of the zones that only earlier definitions name.
+    zones: Zones,
+    /// The signals that some reactor has lost.
+    lost: BTreeSet<SignalId>,
+    /// The tracks of readers that were removed or retuned.
+    left_tracks: BTreeSet<(SignalId, Tracking)>,
+    upgrade: Option<Upgrade>,
+    /// Whether an earlier edit was made while wave time and the clocks were apart.
+    has_two_times: bool,
+}
+
+/// What led to a graph.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+enum Latest {
+    #[default]
+    Founding,
+    Upgrade,
+    Edit,
+    /// An edit whose date is earlier than that of any since the upgrade.
+    Mending,
+}
+
+/// A graph's annals, with what is worked out from them.
+#[derive(Default)]
+pub(crate) struct Dates {
+    pub(super) annals: Arc<Annals>,
+    pub(super) settlement: OnceLock<Settlement>,
+    /// By [`Era`], but for the first.
+    outcomes: [OnceLock<Amended>; 3],
+}
+
+struct Amended {
+    chronicles: BTreeMap<SignalId, Chronicle>,
+    restating: OnceLock<restating::Restating>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Era {
+    Settled,
+    /// The edit's wave is taken to be far ahead.
+    Unsettled,
+    /// As if the edit held for all times. At any time a price has either this form or that of before.
+    Always,
+    Before,
+}
+
+/// The graph's wirings and prices over time.
+#[derive(Clone, Copy)]
+pub struct Dated<'a> {
+    graph: &'a Graph,
+    era: Era,
+    axis: Axis,
+}
+
+impl Settlement {
+    const FAR_AHEAD: Self = Self { wave: u64::MAX, clock_ms: u64::MAX - 1, time_ms: u64::MAX - 1, unused: Vec::new() };
+
+    fn is_unused(&self, was: SignalId) -> bool {
+        self.unused.binary_search(&was).is_ok()
+    }
+}
+
+impl Dates {
+    pub(super) fn new(annals: Arc<Annals>, settlement: Option<Settlement>) -> Self {
+        Self { annals, settlement: settlement.map(OnceLock::from).unwrap_or_default(), ..Self::default() }
+    }
+
+    /// Of a graph that is about to come under the present rules.
+    pub fn of_upgrade(edited_ms: Option<u64>) -> Self {
+        let Settlement { wave, clock_ms, .. } = Settlement::FAR_AHEAD;
+        let upgrade = Some(Upgrade { wave, at_ms: clock_ms, edited_ms, mended_from_ms: None });
+        Self::new(Annals { latest: Latest::Upgrade, upgrade, ..Annals::default() }.into(), None)
+    }
+}
+
+impl Annals {
+    pub(super) fn is_blank(&self) -> bool {
+        self.latest == Latest::Founding
+    }
+
+    /// Whether ones that were decoded can be used with that graph.
+    pub(super) fn fits(&self, graph: &Graph) -> bool {
+        fn holds<T: Clone + PartialEq>(steps: &Option<Succession<T>>, test: impl Fn(&T) -> bool) -> bool {
+            steps.as_ref().is_none_or(|steps| steps.is_in_order() && steps.values().all(test))
+        }
+        let exists = |id: &SignalId| id.index() < graph.len();
+        let is_known = |id: &SignalId| id.index() < graph.len() + self.retired.len();
+        let parts_fit = |id: &SignalId, measure: &Option<_>, prices: &Option<Succession<Vec<_>>>, definition: &_| {
+            let is_reactor = exists(id) && !graph.is_source(*id);
+            holds(measure, |_| is_reactor)
+                && holds(prices, |prices| is_reactor && prices.iter().all(|it| it < id || is_known(it) > exists(it)))
+                && holds(definition, |part| match part {
+                    PricePart::Source { .. } => graph.is_source(*id),
+                    PricePart::Reactor { inputs, .. } => inputs.iter().all(is_known),
+                    _ => true,
+                })
+        };
+        let is_edge = |input: &SignalId, id: &SignalId| input < id && exists(id) && !graph.is_source(*id);
+        let is_defined = |id| self.chronicles.get(&SignalId(id as u32)).is_some_and(|it| it.definition.is_some());
+        self.chronicles.iter().all(|(id, it)| {
+            parts_fit(id, &it.measure, &it.prices, &it.definition)
+                && it.seats.iter().all(|(input, steps)| is_edge(input, id) && steps.is_in_order())
+        }) && self.amendments.iter().all(|(id, it)| {
+            exists(id)
+                && parts_fit(id, &it.measure, &it.prices, &it.definition)
+                && it.seats.iter().all(|reseating| is_edge(&reseating.input, id))
+        }) && (graph.len()..graph.len() + self.retired.len()).all(is_defined)
+            && self.lost.iter().chain(self.left_tracks.iter().map(|(id, _)| id)).all(exists)
+    }
+}
+
+impl Graph {
+    /// As in force.
+    #[doc(hidden)]
+    pub fn dated(&self) -> Dated<'_> {
+        self.dated_in(if self.settlement().is_some() { Era::Settled } else { Era::Unsettled })
+    }
+
+    /// As before the latest edit, in this graph's ids.
+    #[doc(hidden)]
+    pub fn dated_before(&self) -> Dated<'_> {
+        self.dated_in(Era::Before)
+    }
+
+    /// Between them, they have every price that any settlement can give.
+    pub(super) fn dated_either_way(&self) -> impl Iterator<Item = Dated<'_>> {
+        [Era::Before, Era::Always].into_iter().flat_map(|era| self.dated_in(era).by_either_time())
+    }
+
+    fn dated_in(&self, era: Era) -> Dated<'_> {
+        Dated { graph: self, era, axis: Axis::Clocks }
+    }
+
+    /// Whether [`Dated::for_undated`] changes nothing.
+    #[doc(hidden)]
+    pub fn has_one_time(&self) -> bool {
+        !self.dates.annals.has_two_times && self.settlement().is_none_or(|it| it.clock_ms == it.time_ms)
+    }
+
+    /// Gives the latest edit its dates, unless it has them.
+    #[doc(hidden)]
+    pub fn settle(&self, settlement: Settlement) {
+        if self.is_unsettled() {
+            _ = self.dates.settlement.set(settlement);
+        }
+    }
+
+    /// Whether it must be [settled](Self::settle) before it runs a wave.
+    #[doc(hidden)]
+    pub fn is_unsettled(&self) -> bool {
+        !self.dates.annals.is_blank() && self.settlement().is_none()
+    }
+
+    #[doc(hidden)]
+    pub fn settlement(&self) -> Option<&Settlement> {
+        self.dates.settlement.get()
+    }
+
+    /// The first wave of the latest edit, or of the upgrade.
+    #[doc(hidden)]
+    pub fn edit_wave(&self) -> Option<u64> {
+        self.settlement().map(|settlement| settlement.wave)
+    }
+
+    /// The date that the latest edit was given.
+    #[doc(hidden)]
+    pub fn edited_from_ms(&self) -> Option<u64> {
+        self.dates.annals.from_ms
+    }
+
+    #[doc(hidden)]
+    pub fn upgrade(&self) -> Option<Upgrade> {
+        let Annals { upgrade, latest, .. } = *self.dates.annals;
+        match self.settlement().filter(|_| latest == Latest::Upgrade) {
+            Some(settlement) => upgrade.map(|it| Upgrade { wave: settlement.wave, at_ms: settlement.clock_ms, ..it }),
+            None => upgrade,
+        }
+    }
+
+    /// The latest edit's date, if that has lowered [`Upgrade::mended_from_ms`].
+    #[doc(hidden)]
+    pub fn mends_from_ms(&self) -> Option<u64> {
+        self.edited_from_ms().filter(|_| self.dates.annals.latest == Latest::Mending)
+    }
+
+    /// The inputs whose wiring has ever changed, rising. The reactor may no longer list them.
+    pub(super) fn reseated(&self, id: SignalId) -> impl Iterator<Item = SignalId> + Clone {
+        self.dates.annals.chronicles.get(&id).into_iter().flat_map(|chronicle| chronicle.seats.keys().copied())
+    }
+
+    /// The prices that a reactor has had, if they have changed. Some may have been removed.
+    pub(super) fn changed_prices(&self, id: SignalId) -> impl Iterator<Item = SignalId> {
+        let prices = self.dates.annals.chronicles.get(&id).and_then(|chronicle| chronicle.prices.as_ref());
+        prices.into_iter().flat_map(Succession::values).flatten().copied()
+    }
+
+    /// The measures that a reactor has had, if they have changed.
+    pub(super) fn changed_measures(&self, id: SignalId) -> impl Iterator<Item = &Measure> {
+        let measure = self.dates.annals.chronicles.get(&id).and_then(|chronicle| chronicle.measure.as_ref());
+        measure.into_iter().flat_map(Succession::values)
+    }
+
+    pub(super) fn changed_trackings(&self, id: SignalId) -> impl Iterator<Item = Tracking> {
+        self.changed_measures(id).filter_map(|measure| measure.tracking)
+    }
+
+    /// Those that go on though no reactor may read them.
+    pub(super) fn left_tracks(&self) -> impl Iterator<Item = (SignalId, Tracking)> {
+        self.dates.annals.left_tracks.iter().copied()
+    }
+}
+
+impl<'a> Dated<'a> {
+    /// The same by wave time, which undated amounts go by.
+    #[must_use]
+    pub fn for_undated(self) -> Self {
+        Self { axis: Axis::WaveTime, ..self }
+    }
+
+    /// It by the clocks, and by wave time if that may differ.
+    pub(super) fn by_either_time(self) -> impl Iterator<Item = Self> {
+        [self, self.for_undated()].into_iter().take(if self.graph.has_one_time() { 1 } else { 2 })
+    }
+
+    fn chronicle(self, id: SignalId) -> Option<&'a Chronicle> {
+        let amended = self.amended().and_then(|amended| amended.chronicles.get(&id));
+        amended.or_else(|| self.graph.dates.annals.chronicles.get(&id))
+    }
+
+    fn amended(self) -> Option<&'a Amended> {
+        let Dates { annals, settlement, outcomes } = &self.graph.dates;
+        Some(outcomes.get(self.era as usize)?.get_or_init(|| {
+            let (from_ms, settlement) = match (self.era, settlement.get()) {
+                (Era::Settled, Some(settlement)) => (annals.from_ms, settlement),
+                (Era::Always, _) => (Some(0), &Settlement::FAR_AHEAD),
+                _ => (annals.from_ms, &Settlement::FAR_AHEAD),
+            };
+            let blank = Chronicle::default();
+            let apply = |(id, amendment): (&SignalId, &Amendment)| {
+                (*id, amendment.applied_to(annals.chronicles.get(id).unwrap_or(&blank), from_ms, settlement))
+            };
+            Amended { chronicles: annals.amendments.iter().map(apply).collect(), restating: OnceLock::new() }
+        }))
+    }
+}

@@ -1,0 +1,134 @@
+//! What must be said again in an edit's first wave.
+//!
+//! A reader whose wires or price differ gets its inputs' amounts from that time on, and counts them anew. Every cell
+//! works that out from the graph, so none has to ask another.
+
+use super::steps::Steps;
+use super::{Dated, Era, Latest, Wire};
+use crate::{Feed, Graph, SignalId, Sort};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub(super) struct Restating {
+    /// For each reactor that the edit concerns, the inputs that it gets again, each from a time.
+    pub restated: BTreeMap<SignalId, Vec<(SignalId, u64)>>,
+    /// The least of those times for each input.
+    from_ms: BTreeMap<SignalId, u64>,
+    /// The reactors that need all their amounts from a time, for a reader or for another price.
+    pub recounted: BTreeMap<SignalId, u64>,
+}
+
+impl Graph {
+    /// The inputs whose amounts the reactor gets again in the [edit's wave](Self::edit_wave), each from a time. Rising.
+    #[doc(hidden)]
+    pub fn restated(&self, reactor: SignalId) -> &[(SignalId, u64)] {
+        self.dated().restating().restated.get(&reactor).map_or(&[], Vec::as_slice)
+    }
+
+    /// The earliest time from which any reader gets the signal's amounts, or those of a track of it, again.
+    #[doc(hidden)]
+    pub fn restates_from(&self, id: SignalId) -> Option<u64> {
+        self.dated().restating().from_ms.get(&id).copied()
+    }
+
+    /// The reactors that have a part in that, rising.
+    #[doc(hidden)]
+    pub fn restating(&self) -> impl Iterator<Item = SignalId> {
+        self.dated().restating().restated.keys().copied()
+    }
+
+    /// The readers whose price the latest edit changes, each with the first time at which it does.
+    fn repriced(&self, after: Dated) -> Vec<(SignalId, u64)> {
+        let (before, amendments) = (after.before(), &self.dates.annals.amendments);
+        let is_any_redefined = amendments.values().any(|amendment| amendment.definition.is_some());
+        let mut readers = BTreeSet::from_iter(amendments.iter().filter(|it| it.1.prices.is_some()).map(|it| *it.0));
+        let mut changed = BTreeMap::new();
+        for (price, own_readers) in self.priced().take_while(|_| is_any_redefined) {
+            if let Some(from_ms) = before.forms(price).first_difference(&after.forms(price)) {
+                changed.insert(price, from_ms);
+                readers.extend(own_readers);
+            }
+        }
+        let first_change = |reader| {
+            let [former, prices] = [before, after].map(|dated| dated.all_prices(reader).by(dated.axis).clone());
+            let redefined = prices.stretches().filter_map(|(from_ms, until_ms, prices)| {
+                let first_ms = prices.iter().filter_map(|price| changed.get(price)).min()?;
+                Some(from_ms.max(*first_ms)).filter(|&at_ms| at_ms < until_ms)
+            });
+            Some((reader, redefined.chain(former.first_difference(&prices)).min()?))
+        };
+        readers.into_iter().filter_map(first_change).collect()
+    }
+}
+
+impl<'a> Dated<'a> {
+    pub(super) fn restating(self) -> &'a Restating {
+        self.amended().expect("it is after the edit").restating.get_or_init(|| self.find_restating())
+    }
+
+    pub(super) fn before(self) -> Self {
+        Self { era: Era::Before, ..self }
+    }
+
+    fn find_restating(self) -> Restating {
+        let graph = self.graph;
+        let mut found = Restating::default();
+        self.by_either_time().flat_map(|dated| graph.repriced(dated)).for_each(|it| lower(&mut found.recounted, it));
+        // Periods learn what the present rules make of their facts. That needs no more than is kept, so it is not judged.
+        let mended_ms = graph.mends_from_ms().or((graph.dates.annals.latest == Latest::Upgrade).then_some(0));
+        if let Some(from_ms) = mended_ms.filter(|_| self.era == Era::Settled) {
+            graph.reactors_of(Sort::Following).into_iter().for_each(|id| lower(&mut found.recounted, (id, from_ms)));
+        }
+        let mut unvisited = BTreeSet::from_iter(graph.dates.annals.amendments.keys().copied());
+        unvisited.extend(found.recounted.keys());
+        // Readers come after their inputs, so all that is asked of a reactor is known when it is visited.
+        while let Some(reactor) = unvisited.pop_last().filter(|&id| !graph.is_source(id)) {
+            let (all_from_ms, mut restated) = (found.recounted.get(&reactor).copied(), BTreeMap::new());
+            self.by_either_time()
+                .flat_map(|it| it.restated(reactor, all_from_ms))
+                .for_each(|it| lower(&mut restated, it));
+            for (&input, &from_ms) in &restated {
+                lower(&mut found.from_ms, (input, from_ms));
+                if !graph.is_source(input) {
+                    unvisited.insert(input);
+                    if graph.feed(reactor, input) == Feed::Amounts {
+                        lower(&mut found.recounted, (input, from_ms));
+                    }
+                }
+            }
+            found.restated.insert(reactor, restated.into_iter().collect());
+        }
+        found
+    }
+
+    fn restated(self, reactor: SignalId, all_from_ms: Option<u64>) -> Vec<(SignalId, u64)> {
+        if !self.graph.takes_amounts(reactor) {
+            return Vec::new();
+        }
+        let mut by_input = BTreeMap::<_, [Vec<Wire>; 2]>::new();
+        for (side, dated) in [self.before(), self].into_iter().enumerate() {
+            dated
+                .wires_by_one_time(reactor)
+                .into_iter()
+                .for_each(|wire| by_input.entry(wire.input).or_default()[side].push(wire));
+        }
+        let first_needed = |(input, [before, after]): (_, [Vec<Wire>; 2])| {
+            let wired = |wire: &Wire| Some(wire.from_ms.max(all_from_ms?)).filter(|&at_ms| at_ms < wire.until_ms);
+            let changed_ms = counting(&before).first_difference(&counting(&after));
+            Some((input, after.iter().filter_map(wired).chain(changed_ms).min()?))
+        };
+        by_input.into_iter().filter_map(first_needed).collect()
+    }
+}
+
+fn lower(times: &mut BTreeMap<SignalId, u64>, (id, from_ms): (SignalId, u64)) {
+    times.entry(id).and_modify(|least_ms| *least_ms = from_ms.min(*least_ms)).or_insert(from_ms);
+}
+
+/// How one input's wires count it over time.
+fn counting(wires: &[Wire]) -> Steps<Vec<Wire>> {
+    let timeless = |wire: &Wire| Wire { from_ms: 0, until_ms: 0, ..wire.clone() };
+    let stretches = wires.chunk_by(|one, next| one.from_ms == next.from_ms);
+    let steps = stretches.flat_map(|it| [(it[0].from_ms, it.iter().map(timeless).collect()), (it[0].until_ms, vec![])]);
+    Steps::of([(0, Vec::new())].into_iter().chain(steps))
+}

@@ -1,0 +1,125 @@
+//! Something that changes at some times, and holds in between.
+
+use serde::{Deserialize, Serialize};
+
+/// Each value with the time from which it holds, rising. The first holds from 0, and neighbours differ.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Steps<T>(Vec<(u64, T)>);
+
+/// Steps for dated amounts, which go by the clocks, and for undated ones, which go by wave time.
+/// They differ only after an edit that was made while those two were apart.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Succession<T> {
+    dated: Steps<T>,
+    undated: Option<Steps<T>>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Axis {
+    Clocks,
+    WaveTime,
+}
+
+impl<T: Clone + PartialEq> Steps<T> {
+    /// The times do not fall, and the first is 0. Of two at one time the later counts.
+    pub fn of(steps: impl IntoIterator<Item = (u64, T)>) -> Self {
+        let mut joined = Vec::<(u64, T)>::new();
+        for (from_ms, value) in steps {
+            joined.pop_if(|last| last.0 == from_ms);
+            if joined.last().is_none_or(|last| last.1 != value) {
+                joined.push((from_ms, value));
+            }
+        }
+        Self(joined)
+    }
+
+    /// The value at that time, and until when it holds.
+    pub fn at(&self, at_ms: u64) -> (&T, u64) {
+        let next = self.0.partition_point(|step| step.0 <= at_ms);
+        (&self.0[next - 1].1, self.0.get(next).map_or(u64::MAX, |step| step.0))
+    }
+
+    /// Each value with the times from and until which it holds.
+    pub fn stretches(&self) -> impl Iterator<Item = (u64, u64, &T)> {
+        let ends = self.0.iter().skip(1).map(|step| step.0).chain([u64::MAX]);
+        self.0.iter().zip(ends).map(|((from_ms, value), until_ms)| (*from_ms, until_ms, value))
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &T> {
+        self.0.iter().map(|step| &step.1)
+    }
+
+    pub fn map<U: Clone + PartialEq>(&self, mut convert: impl FnMut(&T) -> U) -> Steps<U> {
+        Steps::of(self.0.iter().map(|(from_ms, value)| (*from_ms, convert(value))))
+    }
+
+    /// These before that time, and the `later` ones from then on.
+    fn spliced(&self, from_ms: u64, later: &Self) -> Self {
+        let before = self.0.iter().take_while(|step| step.0 < from_ms).cloned();
+        Self::of(before.chain(later.0.iter().map(|(at_ms, value)| (from_ms.max(*at_ms), value.clone()))))
+    }
+
+    pub fn first_difference(&self, other: &Self) -> Option<u64> {
+        let times = self.0.iter().chain(&other.0).map(|step| step.0);
+        times.filter(|&at_ms| self.at(at_ms).0 != other.at(at_ms).0).min()
+    }
+
+    pub fn into_vec(self) -> Vec<(u64, T)> {
+        self.0
+    }
+}
+
+impl<T: Clone + PartialEq> Succession<T> {
+    pub fn always(value: T) -> Self {
+        Self { dated: Steps(vec![(0, value)]), undated: None }
+    }
+
+    fn new(dated: Steps<T>, undated: Option<Steps<T>>) -> Self {
+        Self { undated: undated.filter(|undated| *undated != dated), dated }
+    }
+
+    pub fn by(&self, axis: Axis) -> &Steps<T> {
+        self.undated.as_ref().filter(|_| matches!(axis, Axis::WaveTime)).unwrap_or(&self.dated)
+    }
+
+    fn both(&self) -> impl Iterator<Item = &Steps<T>> {
+        [&self.dated].into_iter().chain(&self.undated)
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &T> {
+        self.both().flat_map(Steps::values)
+    }
+
+    pub fn latest(&self) -> &T {
+        self.dated.at(u64::MAX).0
+    }
+
+    /// The end of the last stretch with such a value.
+    pub fn end_of(&self, is_such: impl Fn(&T) -> bool) -> Option<u64> {
+        self.both()
+            .flat_map(Steps::stretches)
+            .filter(|(.., value)| is_such(value))
+            .map(|(_, until_ms, _)| until_ms)
+            .max()
+    }
+
+    pub fn map(&self, mut convert: impl FnMut(&T) -> T) -> Self {
+        Self::new(self.dated.map(&mut convert), self.undated.as_ref().map(|steps| steps.map(convert)))
+    }
+
+    /// These before that time, which is given on each [`Axis`], and the `later` ones from then on.
+    pub fn spliced(&self, from_ms: [u64; 2], later: &Self) -> Self {
+        let splice = |axis| self.by(axis).spliced(from_ms[axis as usize], later.by(axis));
+        Self::new(splice(Axis::Clocks), Some(splice(Axis::WaveTime)))
+    }
+
+    pub fn varies(&self) -> bool {
+        self.values().nth(1).is_some()
+    }
+
+    /// For one that was decoded.
+    pub fn is_in_order(&self) -> bool {
+        let rises = |Steps(steps): &Steps<T>| steps.is_sorted_by(|one, next| one.0 < next.0);
+        self.both().all(|steps| steps.0.first().is_some_and(|first| first.0 == 0) && rises(steps))
+    }
+}

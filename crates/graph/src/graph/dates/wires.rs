@@ -1,0 +1,97 @@
+//! Which inputs a reactor has at which times.
+
+use super::Dated;
+use super::chronicle::{Measure, Seat};
+use super::steps::Succession;
+use crate::{SignalId, Tracking, Value};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// One listing of an input, for a stretch of time in which the reactor counts it in one way.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Wire {
+    pub input: SignalId,
+    /// Among those that the kind declares.
+    pub port: u8,
+    pub from_ms: u64,
+    pub until_ms: u64,
+    /// The wave times of the undated amounts that it takes. If that is another stretch, one of the two is empty.
+    pub undated: Range<u64>,
+    /// 1, unless the kind has [weights](crate::Traits::weights).
+    pub weight: Value,
+    /// The [dated params](crate::Traits::dated_params), as a JSON object.
+    pub params: Arc<str>,
+    pub tracking: Option<Tracking>,
+}
+
+impl Dated<'_> {
+    /// Whether its wires are its present inputs, for all times.
+    pub fn is_timeless(self, reactor: SignalId) -> bool {
+        self.chronicle(reactor).is_none_or(|it| it.seats.is_empty() && it.measure.is_none())
+    }
+
+    /// By input, and then by time. Prices and removed signals are not among them.
+    pub fn wires(self, reactor: SignalId) -> Vec<Wire> {
+        let mut wires = self.wires_by_one_time(reactor);
+        let undated = self.by_either_time().nth(1).map(|dated| dated.wires_by_one_time(reactor));
+        if let Some(undated) = undated.filter(|undated| *undated != wires) {
+            wires.iter_mut().for_each(|wire| wire.undated = 0..0);
+            wires.extend(undated.into_iter().map(|wire| Wire { from_ms: 0, until_ms: 0, ..wire }));
+            wires.sort_by_key(|wire| wire.input);
+        }
+        wires
+    }
+
+    pub(super) fn wires_by_one_time(self, reactor: SignalId) -> Vec<Wire> {
+        let (measures, mut wires) = (self.measures(reactor), Vec::new());
+        for (input, steps) in self.seats(reactor) {
+            for (mut from_ms, end_ms, seats) in steps.by(self.axis).stretches().filter(|(.., seats)| !seats.is_empty())
+            {
+                while from_ms < end_ms {
+                    let (&Measure { ref params, tracking }, until_ms) = measures.by(self.axis).at(from_ms);
+                    let until_ms = until_ms.min(end_ms);
+                    for Seat { port, weight } in seats.iter().cloned() {
+                        let (undated, params) = (from_ms..until_ms, params.clone());
+                        wires.push(Wire { input, port, from_ms, until_ms, undated, weight, params, tracking });
+                    }
+                    from_ms = until_ms;
+                }
+            }
+        }
+        wires
+    }
+
+    /// Its [dated params](crate::Traits::dated_params), each with the time from which they hold.
+    pub fn params(self, reactor: SignalId) -> Vec<(u64, Arc<str>)> {
+        self.measures(reactor).by(self.axis).map(|measure| measure.params.clone()).into_vec()
+    }
+
+    /// Before this time it had an input that has been removed.
+    pub fn removed_until_ms(self, reactor: SignalId) -> u64 {
+        self.chronicle(reactor).map_or(0, |chronicle| chronicle.removed_until_ms)
+    }
+
+    /// Which signal is the `nth` that it reads over time, and from when. A removed one has an id beyond the graph's.
+    pub fn prices(self, reactor: SignalId, nth: usize) -> Vec<(u64, SignalId)> {
+        let present = || self.graph.read_over_time(reactor).nth(nth).expect("it reads so many");
+        self.all_prices(reactor).by(self.axis).map(|prices| prices.get(nth).copied().unwrap_or_else(present)).into_vec()
+    }
+
+    pub(super) fn seats(self, id: SignalId) -> BTreeMap<SignalId, Succession<Vec<Seat>>> {
+        let present = self.graph.present_seats(id).into_iter().map(|(input, seats)| (input, Succession::always(seats)));
+        let mut seats = BTreeMap::from_iter(present);
+        seats.extend(self.chronicle(id).into_iter().flat_map(|chronicle| chronicle.seats.clone()));
+        seats
+    }
+
+    pub(super) fn measures(self, reactor: SignalId) -> Succession<Measure> {
+        let kept = self.chronicle(reactor).and_then(|chronicle| chronicle.measure.clone());
+        kept.unwrap_or_else(|| Succession::always(self.graph.present_measure(reactor)))
+    }
+
+    pub(super) fn all_prices(self, reactor: SignalId) -> Succession<Vec<SignalId>> {
+        let kept = self.chronicle(reactor).and_then(|chronicle| chronicle.prices.clone());
+        kept.unwrap_or_else(|| Succession::always(self.graph.read_over_time(reactor).collect()))
+    }
+}

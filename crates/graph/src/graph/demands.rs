@@ -1,0 +1,224 @@
+//! What the readers of each signal need of it: its amounts, its tracks, or a record of its past.
+//!
+//! It takes in all that the latest edit's date could call for, so it does not depend on that date.
+
+use super::Setup;
+use crate::{Feed, Graph, PriceForm, SignalId, Sort, Tracking};
+use indexmap::IndexSet;
+use rustc_hash::FxBuildHasher;
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Clone, Copy, Default)]
+struct Demand {
+    wants_pieces: bool,
+    is_priced: bool,
+    wants_marks: bool,
+    /// A late price may need its amounts again.
+    is_pulled: bool,
+    /// Its undated updates or its values are facts.
+    is_recorded: bool,
+    is_price_source: bool,
+}
+
+pub(super) struct Demands {
+    by_signal: Vec<Demand>,
+    /// Each signal's place in `track_sets`, up to the last that has a track.
+    tracks: Vec<u32>,
+    track_sets: IndexSet<Vec<Tracking>, FxBuildHasher>,
+    prices: BTreeMap<SignalId, PriceUse>,
+    pub price_sources: usize,
+}
+
+/// A signal that some reactor reads or has read over time.
+#[derive(Default)]
+pub(super) struct PriceUse {
+    readers: Vec<SignalId>,
+    /// Of all its formulas.
+    pub sources: BTreeSet<SignalId>,
+    pub is_ever_by_waves: bool,
+}
+
+impl Graph {
+    /// Whether some present or former reader takes its amounts.
+    #[doc(hidden)]
+    pub fn wants_pieces(&self, id: SignalId) -> bool {
+        self.demand(id).wants_pieces
+    }
+
+    /// Whether some reader prices its amounts, also through others that pass them on.
+    #[doc(hidden)]
+    pub fn is_priced(&self, id: SignalId) -> bool {
+        self.demand(id).is_priced
+    }
+
+    /// Whether some reader must learn when a dated reading moves it.
+    #[doc(hidden)]
+    pub fn wants_marks(&self, id: SignalId) -> bool {
+        self.demand(id).wants_marks
+    }
+
+    /// What its present, former and removed readers make of its samples. Sorted.
+    #[doc(hidden)]
+    pub fn tracks(&self, id: SignalId) -> &[Tracking] {
+        self.demands().tracks_of(id)
+    }
+
+    /// Whether a source keeps its undated updates and its events like readings.
+    #[doc(hidden)]
+    pub fn keeps_undated(&self, source: SignalId) -> bool {
+        let Demand { is_recorded, is_price_source, .. } = self.demand(source);
+        is_recorded || is_price_source || self.tracks(source).iter().any(|tracking| tracking.needs_undated())
+    }
+
+    /// Whether its values in the waves are facts. A source's are only if it is a price that goes by the waves.
+    #[doc(hidden)]
+    pub fn is_recorded(&self, id: SignalId) -> bool {
+        match self.is_source(id) {
+            true => self.demands().prices.get(&id).is_some_and(|price| price.is_ever_by_waves),
+            false => self.demand(id).is_recorded || !self.tracks(id).is_empty(),
+        }
+    }
+
+    /// Whether it is in the formula of some reader's price, at any time.
+    #[doc(hidden)]
+    pub fn is_price_source(&self, id: SignalId) -> bool {
+        self.demand(id).is_price_source
+    }
+
+    /// Whether a price of the reactor can come late.
+    #[doc(hidden)]
+    pub fn is_repriceable(&self, reactor: SignalId) -> bool {
+        self.price_uses(reactor).any(|(_, price)| !price.sources.is_empty())
+    }
+
+    /// Whether it takes amounts from its present and former inputs.
+    pub(super) fn takes_amounts(&self, id: SignalId) -> bool {
+        self.has_dated_wiring(id)
+            && (self.setup(id).kind.traits.sort != Sort::Relaying || self.wants_pieces(id) || self.divides(id))
+    }
+
+    pub(super) fn is_price(&self, id: SignalId) -> bool {
+        self.demands().prices.contains_key(&id)
+    }
+
+    /// Each price, with those that read it or have read it.
+    pub(super) fn priced(&self) -> impl Iterator<Item = (SignalId, &[SignalId])> {
+        self.demands().prices.iter().map(|(&id, price)| (id, &price.readers[..]))
+    }
+
+    /// A reactor's present and former prices.
+    pub(super) fn price_uses(&self, reactor: SignalId) -> impl Iterator<Item = (SignalId, &PriceUse)> {
+        let prices = BTreeSet::from_iter(self.read_over_time(reactor).chain(self.changed_prices(reactor)));
+        prices.into_iter().map(|id| (id, &self.demands().prices[&id]))
+    }
+
+    fn demand(&self, id: SignalId) -> Demand {
+        self.demands().by_signal[id.index()]
+    }
+
+    /// The first call reads all reactors' inputs.
+    pub(super) fn demands(&self) -> &Demands {
+        self.demands.get_or_init(|| {
+            let (by_signal, track_sets) = (vec![Demand::default(); self.len()], [Vec::new()].into_iter().collect());
+            let mut demands =
+                Demands { by_signal, tracks: Vec::new(), track_sets, prices: BTreeMap::new(), price_sources: 0 };
+            let mut watched = BTreeSet::new();
+            self.left_tracks().for_each(|(id, tracking)| demands.add_track([id].into_iter(), tracking));
+            self.each_reactor_backwards(|id, setup, inputs| {
+                demands.add_watch(self, id, setup, inputs, &mut watched);
+                demands.add_reader(self, id, setup, inputs);
+            });
+            Demands { price_sources: demands.by_signal.iter().filter(|it| it.is_price_source).count(), ..demands }
+        })
+    }
+}
+
+impl Demands {
+    fn tracks_of(&self, id: SignalId) -> &[Tracking] {
+        &self.track_sets[self.tracks.get(id.index()).map_or(0, |&set| set as usize)]
+    }
+
+    fn add_track(&mut self, inputs: impl Iterator<Item = SignalId>, tracking: Tracking) {
+        for input in inputs {
+            if let Err(place) = self.tracks_of(input).binary_search(&tracking) {
+                let mut set = self.tracks_of(input).to_vec();
+                set.insert(place, tracking);
+                self.tracks.resize(self.tracks.len().max(input.index() + 1), 0);
+                self.tracks[input.index()] = self.track_sets.insert_full(set).0 as u32;
+            }
+        }
+    }
+
+    /// Gives the [leaves](Graph::leaves) their tracks. `watched` has the reactors whose meters some reader watches.
+    fn add_watch(
+        &mut self,
+        graph: &Graph,
+        id: SignalId,
+        setup: &Setup,
+        inputs: &[SignalId],
+        watched: &mut BTreeSet<SignalId>,
+    ) {
+        if watched.remove(&id) {
+            let leaves = if setup.is_tracking() { inputs } else { &[id] };
+            self.add_track(leaves.iter().copied(), Tracking::Newest);
+        }
+        if setup.recipe.tracking() == Some(Tracking::Newest) {
+            let (sources, reactors): (Vec<_>, Vec<_>) = inputs.iter().partition(|&&input| graph.is_source(input));
+            self.add_track(sources.into_iter(), Tracking::Newest);
+            reactors.iter().for_each(|&it| self.by_signal[it.index()].wants_pieces |= graph.has_increments(it));
+            watched.extend(reactors);
+        }
+    }
+
+    /// All its own readers have been added.
+    fn add_reader(&mut self, graph: &Graph, id: SignalId, setup: &Setup, inputs: &[SignalId]) {
+        let ported = || inputs.iter().copied().zip(setup.kind.ports_for(inputs.len()).expect("the graph is checked"));
+        let (own, sort, natures) = (self.by_signal[id.index()], setup.kind.traits.sort, graph.natures());
+        let divides = graph.divides_by(id, setup);
+        let (mut pulls, mut is_priced) = (own.is_pulled && !divides, own.is_priced);
+        for price in ported().filter(|(_, port)| port.reads_past).map(|it| it.0).chain(graph.changed_prices(id)) {
+            pulls |= self.add_price(graph, id, price) && sort == Sort::Adding;
+            is_priced = true;
+        }
+        for (input, port) in ported().take_while(|_| !setup.has_own_kind()) {
+            let is_summed = matches!(sort, Sort::Adding | Sort::Following) && !port.reads_past;
+            let is_level = setup.feed(natures[input.index()], graph.is_source(input)) == Feed::Values;
+            self.by_signal[input.index()].wants_marks |= own.wants_marks || (is_summed && is_level);
+        }
+        if !setup.has_dated_wiring(natures[id.index()]) || (sort == Sort::Relaying && !own.wants_pieces && !divides) {
+            return;
+        }
+        let meters = || ported().filter(|(_, port)| setup.takes_amounts(port)).map(|it| it.0).chain(graph.reseated(id));
+        if setup.is_tracking() {
+            let trackings = setup.recipe.tracking().into_iter().chain(graph.changed_trackings(id));
+            return trackings.for_each(|tracking| self.add_track(meters(), tracking));
+        }
+        for input in meters() {
+            let (demand, nature) = (&mut self.by_signal[input.index()], natures[input.index()]);
+            let has_amounts = setup.feed(nature, graph.is_source(input)) == Feed::Amounts;
+            let can_tell_again = has_amounts && !graph.is_source(input) && !nature.has_own_kind;
+            demand.wants_pieces |= has_amounts || graph.is_source(input);
+            demand.is_priced |= is_priced && has_amounts;
+            demand.is_pulled |= pulls && can_tell_again;
+            demand.is_recorded |= pulls && !can_tell_again;
+        }
+    }
+
+    /// Tells whether the price can come late.
+    fn add_price(&mut self, graph: &Graph, reader: SignalId, id: SignalId) -> bool {
+        let price = self.prices.entry(id).or_insert_with(|| {
+            let mut price = PriceUse::default();
+            for (_, form) in graph.dated_either_way().flat_map(|dated| dated.price_forms(id)) {
+                price.sources.extend(form.sources());
+                price.is_ever_by_waves |= form == PriceForm::ByWaves;
+            }
+            price.sources.iter().for_each(|source| self.by_signal[source.index()].is_price_source = true);
+            if price.is_ever_by_waves {
+                self.by_signal[id.index()].is_recorded = true;
+            }
+            price
+        });
+        price.readers.push(reader);
+        !price.sources.is_empty()
+    }
+}

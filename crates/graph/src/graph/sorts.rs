@@ -1,0 +1,149 @@
+//! Tells running totals from levels, and what each reader takes of its inputs.
+
+use super::Setup;
+use crate::author::ports::Port;
+use crate::{Data, Graph, Merge, SignalId, Sort};
+
+/// What a reader takes of an input, beside its value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Feed {
+    /// Those of a source.
+    Updates,
+    /// The dated growth of a running total.
+    Amounts,
+    /// A level's new values.
+    Values,
+}
+
+/// What follows for a signal from its kind and its inputs.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Nature {
+    pub is_total: bool,
+    has_increments: bool,
+    pub has_own_kind: bool,
+    /// It is a running total, or downstream of one.
+    pub rests_on_total: bool,
+}
+
+impl Setup {
+    pub(super) fn has_own_kind(&self) -> bool {
+        self.kind.codec.is_authors()
+    }
+
+    /// Whether what comes in at this port can be an amount.
+    pub(super) fn takes_amounts(&self, port: &Port) -> bool {
+        !port.reads_past && (!self.has_own_kind() || port.reads_each_update || !port.reads_value)
+    }
+
+    pub(super) fn has_dated_wiring(&self, nature: Nature) -> bool {
+        match self.kind.traits.sort {
+            Sort::Level => nature.is_total || (self.has_own_kind() && self.has_state()),
+            Sort::Relaying => nature.is_total,
+            Sort::Counting | Sort::Adding | Sort::Following => true,
+        }
+    }
+
+    /// Whether it adds up its inputs' tracks.
+    pub(super) fn is_tracking(&self) -> bool {
+        self.kind.traits.sort == Sort::Adding && self.recipe.tracking().is_some()
+    }
+
+    pub(super) fn feed(&self, input: Nature, is_source: bool) -> Feed {
+        let takes_growth = matches!(self.kind.traits.sort, Sort::Relaying | Sort::Following);
+        match (is_source, takes_growth) {
+            (true, false) => Feed::Updates,
+            _ if self.is_tracking() => Feed::Values,
+            _ if input.has_increments || (input.is_total && (takes_growth || self.has_own_kind())) => Feed::Amounts,
+            _ => Feed::Values,
+        }
+    }
+
+    fn nature(&self, has_state: bool, inputs: impl Iterator<Item = Nature> + Clone) -> Nature {
+        let (kind, has_own_kind) = (&self.kind, self.has_own_kind());
+        let relays = kind.traits.sort == Sort::Relaying && inputs.clone().all(|input| input.is_total);
+        // Only its runs show whether a user's kind passes its growth on. What it does not pass on lies at its wave.
+        let may_pass_on = has_own_kind
+            && (kind.output == i64::TYPE || kind.output == f64::TYPE)
+            && kind.ports.iter().any(|port| self.takes_amounts(port))
+            && (has_state || inputs.clone().any(|input| input.is_total));
+        let has_increments = kind.has_increments || (relays && inputs.clone().all(|input| input.has_increments));
+        let is_total = kind.traits.sort == Sort::Adding || relays || may_pass_on || has_increments;
+        let rests_on_total = is_total || inputs.clone().any(|input| input.rests_on_total);
+        Nature { is_total, has_increments, has_own_kind, rests_on_total }
+    }
+}
+
+impl Graph {
+    /// Whether its growth consists of dated amounts.
+    #[doc(hidden)]
+    pub fn is_total(&self, id: SignalId) -> bool {
+        self.natures()[id.index()].is_total
+    }
+
+    /// Whether its updates are its amounts, in place of its new values.
+    #[doc(hidden)]
+    pub fn has_increments(&self, id: SignalId) -> bool {
+        self.natures()[id.index()].has_increments
+    }
+
+    #[doc(hidden)]
+    pub fn feed(&self, reactor: SignalId, input: SignalId) -> Feed {
+        self.setup(reactor).feed(self.natures()[input.index()], self.is_source(input))
+    }
+
+    /// Whether it takes each amount by the wiring of its date. Any other signal goes by its present inputs.
+    #[doc(hidden)]
+    pub fn has_dated_wiring(&self, id: SignalId) -> bool {
+        !self.is_source(id) && self.setup(id).has_dated_wiring(self.natures()[id.index()])
+    }
+
+    /// Whether it is a running total of ints that has a divisor at some time. Its amounts then depend on its past.
+    #[doc(hidden)]
+    pub fn divides(&self, id: SignalId) -> bool {
+        !self.is_source(id) && self.divides_by(id, self.setup(id))
+    }
+
+    pub(super) fn divides_by(&self, reactor: SignalId, setup: &Setup) -> bool {
+        let Some(name) = setup.kind.traits.divisor else { return false };
+        let has_divisor = |params: &str| {
+            serde_json::from_str(params).is_ok_and(|all: serde_json::Value| all.get(name).is_some_and(|it| it != 1))
+        };
+        (setup.kind.output == i64::TYPE && self.is_total(reactor))
+            && (has_divisor(&setup.params) || self.changed_measures(reactor).any(|it| has_divisor(&it.params)))
+    }
+
+    /// Whether its wiring holds from an edit's wave, whatever date that has.
+    pub(super) fn is_wired_by_the_wave(&self, reactor: SignalId) -> bool {
+        self.setup(reactor).kind.traits.sort == Sort::Counting
+    }
+
+    pub(crate) fn is_tracking(&self, id: SignalId) -> bool {
+        !self.is_source(id) && self.setup(id).is_tracking()
+    }
+
+    /// Rising.
+    pub(super) fn reactors_of(&self, sort: Sort) -> Vec<SignalId> {
+        let (mut found, mut ids) = (Vec::new(), self.ids().skip(self.source_count()));
+        self.each_reactor(|setup, _| found.extend(ids.next().filter(|_| self.setups[setup].kind.traits.sort == sort)));
+        found
+    }
+
+    /// By signal. The first call reads all reactors' inputs.
+    pub(super) fn natures(&self) -> &[Nature] {
+        self.natures.get_or_init(|| {
+            let mut natures = vec![Nature::default(); self.source_count()];
+            if self.source_setups.iter().any(|setup| setup.merge == Merge::Sum) {
+                for (nature, setup) in natures.iter_mut().zip(self.each_setup()) {
+                    let is_total = self.source_setups[setup].merge == Merge::Sum;
+                    (nature.is_total, nature.rests_on_total) = (is_total, is_total);
+                }
+            }
+            natures.reserve_exact(self.len() - self.source_count());
+            let has_state = Vec::from_iter(self.setups.iter().map(|it| it.has_own_kind() && it.has_state()));
+            self.each_reactor(|setup, inputs| {
+                natures.push(self.setups[setup].nature(has_state[setup], inputs.iter().map(|it| natures[it.index()])));
+            });
+            natures
+        })
+    }
+}

@@ -1,0 +1,83 @@
+//! Wirings that have no right answer once readings have dates.
+
+use super::Setup;
+use crate::error::excerpt;
+use crate::{Feed, Graph, GraphError, OfCombined, SignalId, Sort};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+
+/// The sources behind each running total that was asked about. Thousands of prices may read one.
+pub(super) type Metered = Mutex<BTreeMap<SignalId, Arc<BTreeSet<SignalId>>>>;
+
+impl Graph {
+    /// Whether the reactor's price rests on a running total of one of the sources behind its own meters.
+    #[doc(hidden)]
+    pub fn prices_own_meters(&self, reactor: SignalId) -> bool {
+        let leads_on = |id: SignalId| self.natures()[id.index()].rests_on_total && !self.is_total(id);
+        let mut totals = self.upstream(self.read_over_time(reactor), leads_on);
+        totals.retain(|&id| self.is_total(id));
+        let own = if totals.is_empty() { BTreeSet::new() } else { self.metered_sources(reactor) };
+        let mut known = self.metered.lock().expect("no walk panics");
+        totals
+            .into_iter()
+            .any(|id| !known.entry(id).or_insert_with(|| self.metered_sources(id).into()).is_disjoint(&own))
+    }
+
+    fn metered_sources(&self, id: SignalId) -> BTreeSet<SignalId> {
+        self.upstream([id].into_iter(), |_| true).into_iter().take_while(|&it| self.is_source(it)).collect()
+    }
+
+    /// These signals, and for each that `leads_on`, the same of its inputs but for its prices.
+    fn upstream(&self, ids: impl Iterator<Item = SignalId>, leads_on: impl Fn(SignalId) -> bool) -> BTreeSet<SignalId> {
+        let (mut found, mut unvisited) = (BTreeSet::new(), Vec::from_iter(ids));
+        while let Some(id) = unvisited.pop() {
+            if found.insert(id) && !self.is_source(id) && leads_on(id) {
+                unvisited.extend(self.ported(id).filter(|(_, port)| !port.reads_past).map(|(input, _)| input));
+            }
+        }
+        found
+    }
+
+    pub(crate) fn fit_to_found(self) -> Result<Self, GraphError> {
+        self.check_wirings(None).map(|()| self)
+    }
+
+    /// Refuses a reactor that takes a combination's values for amounts or samples, unless the `old` graph had that wiring.
+    pub(super) fn check_wirings(&self, old: Option<&Graph>) -> Result<(), GraphError> {
+        let refuses = |setup: &Setup| match setup.kind.traits.of_combined {
+            OfCombined::Allowed => false,
+            OfCombined::RefusedInEdits => old.is_some(),
+            OfCombined::Refused => true,
+        };
+        let (mut suspects, mut relays) = (Vec::new(), vec![false; self.source_count()]);
+        if self.setups.iter().any(refuses) {
+            self.each_reactor(|setup, inputs| {
+                let is_suspect = refuses(&self.setups[setup]) && inputs.iter().any(|input| relays[input.index()]);
+                suspects.extend(is_suspect.then_some(SignalId(relays.len() as u32)));
+                relays.push(self.setups[setup].kind.traits.sort == Sort::Relaying);
+            });
+        }
+        for reactor in suspects {
+            let had = old.and_then(|old| {
+                let was = old.find(self.name(reactor)).filter(|&was| old.kind(was) == self.kind(reactor))?;
+                let levels = old.inputs(was).iter().filter(|&&input| old.feed(was, input) == Feed::Values);
+                Some(BTreeSet::from_iter(levels.map(|&input| old.name(input))))
+            });
+            for (input, _) in self.ported(reactor).filter(|(input, port)| relays[input.index()] && !port.reads_past) {
+                let is_new = had.as_ref().is_none_or(|had| !had.contains(self.name(input)));
+                if is_new && self.feed(reactor, input) == Feed::Values {
+                    return Err(self.combination_refusal(reactor, input));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn combination_refusal(&self, reactor: SignalId, input: SignalId) -> GraphError {
+        let (name, kind, own_kind) = (excerpt(self.name(input)), self.kind(input), self.kind(reactor));
+        let scaled = if self.read_over_time(reactor).next().is_some() { "its price" } else { "its result" };
+        let problem = format!("the values of the {kind} {name:?} are no readings, and have no dates");
+        let remedy = format!("list the meters themselves on the {own_kind}, and scale {scaled} to convert units");
+        GraphError::about("reactor", self.name(reactor), format!("{problem}: {remedy}"))
+    }
+}

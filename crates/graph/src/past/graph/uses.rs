@@ -1,0 +1,124 @@
+//! What a reactor needs of its inputs by past rules.
+
+use crate::author::change::{HANDOVER, REPORT, SPLIT};
+use crate::author::ports::Port;
+use crate::{Change, Graph, RuleSet, SignalId, Value};
+
+/// The news of an input for which a reactor runs, beside its updates. What other readers need does not run it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Wants(u8);
+
+impl Wants {
+    /// A source's value that changes without an update, as with a new `initial`.
+    pub const VALUE: Self = Self(1);
+    /// The sorts of changes that a reactor [passes on](super::Passing).
+    const OWN: Self = Self(2);
+    const SOURCES: Self = Self(4);
+    const REPORTS: Self = Self(8);
+    pub const ALL: Self = Self(15);
+
+    #[inline]
+    pub fn sort_of(passed: &Change<Value>) -> Self {
+        match passed.origin {
+            None | SPLIT | HANDOVER => Self::OWN,
+            REPORT => Self::REPORTS,
+            Some(_) => Self::SOURCES,
+        }
+    }
+
+    #[inline]
+    pub fn has(self, news: Self) -> bool {
+        self.0 & news.0 != 0
+    }
+
+    #[must_use]
+    pub fn with(self, news: Self, is_wanted: bool) -> Self {
+        Self(self.0 | (news.0 * u8::from(is_wanted)))
+    }
+}
+
+impl Graph {
+    /// Whether the reactor can tell the input's value. An author's kind may ask of any one input whether it is missing.
+    pub(crate) fn reads_value(&self, reactor: SignalId, input: SignalId, port: &Port) -> bool {
+        port.reads_value
+            || (port.reads_each_update
+                && self.rule_set() > RuleSet::Two
+                && self.setup(reactor).kind.codec.is_authors()
+                && self.is_source(input)
+                && self.options(input).starts_empty)
+    }
+
+    pub(crate) fn wants(&self, reactor: SignalId, input: SignalId, port: &Port) -> Wants {
+        if self.rule_set() == RuleSet::Two {
+            return Wants::ALL;
+        }
+        if self.is_source(input) {
+            return Wants::default().with(Wants::VALUE, self.reads_value(reactor, input, port));
+        }
+        let passing = self.passing(reactor);
+        let relays = passing.own && self.setup(reactor).is_stateless(self.rule_set());
+        Wants::VALUE
+            .with(Wants::OWN, port.reads_each_update || relays || self.setup(input).kind.has_increments)
+            .with(Wants::SOURCES, port.reads_past || passing.sources)
+            .with(Wants::REPORTS, self.hears_reports(self.kind(reactor)))
+    }
+
+    /// Whether the reactor reads this change that another has passed on.
+    #[doc(hidden)]
+    pub fn reads_passed(&self, reactor: SignalId, input: SignalId, change: &Change<Value>) -> bool {
+        self.wants_of(reactor, input, Wants::sort_of(change))
+    }
+
+    /// Whether it reads the changes of the sources behind another.
+    #[doc(hidden)]
+    pub fn reads_as_formula(&self, reactor: SignalId, input: SignalId) -> bool {
+        self.passing(input).sources && self.wants_of(reactor, input, Wants::SOURCES)
+    }
+
+    fn wants_of(&self, reactor: SignalId, input: SignalId, news: Wants) -> bool {
+        self.ported(reactor).any(|(id, port)| id == input && self.wants(reactor, input, port).has(news))
+    }
+
+    /// Whether it is of a kind that goes on from what a source knows when that becomes its input.
+    pub(crate) fn follows_meters(&self, id: SignalId) -> bool {
+        self.hears_reports(self.kind(id)) || self.keeps_samples(id)
+    }
+
+    /// Whether it is a `register` or an `energy`, which keep what they counted of an input that they lose.
+    pub(crate) fn keeps_samples(&self, id: SignalId) -> bool {
+        self.is_mended(self.kind(id), &["register", "energy"])
+    }
+
+    /// Whether the kind reads [reports](REPORT).
+    pub(super) fn hears_reports(&self, kind: &str) -> bool {
+        self.is_mended(kind, &["fresh", "fresh_sum", "fresh_keys", "stale_keys"])
+    }
+
+    /// Whether it is one of these standard kinds, and past rule set two.
+    pub(super) fn is_mended(&self, kind: &str, among: &[&str]) -> bool {
+        self.rule_set() > RuleSet::Two && among.contains(&kind) && self.kinds.is_standard(kind)
+    }
+
+    /// The sources that such a reactor lists more often than it did. The first engine that takes its state must be given theirs.
+    #[doc(hidden)]
+    pub fn joined_sources(&self, id: SignalId, old: &Graph, was: SignalId) -> Vec<SignalId> {
+        if !self.follows_meters(id) {
+            return Vec::new();
+        }
+        let mut before = std::collections::BTreeMap::<_, i64>::new();
+        old.inputs(was).iter().for_each(|&input| *before.entry(old.name(input)).or_default() += 1);
+        let is_new = |&input: &SignalId| {
+            let left = before.entry(self.name(input)).or_default();
+            *left -= 1;
+            *left == -1 && self.is_source(input)
+        };
+        self.inputs(id).iter().copied().filter(is_new).collect()
+    }
+
+    /// The sources of the formulas that a signal reads over time.
+    #[doc(hidden)]
+    pub fn formula_sources(&self, id: SignalId) -> Vec<SignalId> {
+        let formulas = (!self.is_source(id)).then(|| self.formulas(id)).into_iter().flatten();
+        formulas.flat_map(|formula| Vec::from_iter(formula.sources().map(|(source, _)| source))).collect()
+    }
+}
