@@ -27,6 +27,7 @@ pub(super) struct Demands {
     track_sets: IndexSet<Vec<Tracking>, FxBuildHasher>,
     prices: BTreeMap<SignalId, PriceUse>,
     pub price_sources: usize,
+    prices_by_waves: usize,
 }
 
 /// A signal that some reactor reads or has read over time.
@@ -70,13 +71,22 @@ impl Graph {
         is_recorded || is_price_source || self.tracks(source).iter().any(|tracking| tracking.needs_undated())
     }
 
-    /// Whether its values in the waves are facts. A source's are only if it is a price that goes by the waves.
+    /// Whether a reactor's updates in the waves are kept like a source's, for a track or a late price.
     #[doc(hidden)]
-    pub fn is_recorded(&self, id: SignalId) -> bool {
-        match self.is_source(id) {
-            true => self.demands().prices.get(&id).is_some_and(|price| price.is_ever_by_waves),
-            false => self.demand(id).is_recorded || !self.tracks(id).is_empty(),
-        }
+    pub fn keeps_series(&self, reactor: SignalId) -> bool {
+        self.demand(reactor).is_recorded || !self.tracks(reactor).is_empty()
+    }
+
+    /// Whether it is, at any time, a price that only its values in the waves tell.
+    #[doc(hidden)]
+    pub fn is_price_by_waves(&self, id: SignalId) -> bool {
+        self.demands().prices.get(&id).is_some_and(|price| price.is_ever_by_waves)
+    }
+
+    /// How many changes are kept of each such price.
+    #[doc(hidden)]
+    pub fn record_room(&self) -> usize {
+        super::limits::room(self.demands().prices_by_waves)
     }
 
     /// Whether it is in the formula of some reader's price, at any time.
@@ -120,8 +130,14 @@ impl Graph {
     pub(super) fn demands(&self) -> &Demands {
         self.demands.get_or_init(|| {
             let (by_signal, track_sets) = (vec![Demand::default(); self.len()], [Vec::new()].into_iter().collect());
-            let mut demands =
-                Demands { by_signal, tracks: Vec::new(), track_sets, prices: BTreeMap::new(), price_sources: 0 };
+            let mut demands = Demands {
+                by_signal,
+                tracks: Vec::new(),
+                track_sets,
+                prices: BTreeMap::new(),
+                price_sources: 0,
+                prices_by_waves: 0,
+            };
             let mut watched = BTreeSet::new();
             self.left_tracks().for_each(|(id, tracking)| demands.add_track([id].into_iter(), tracking));
             self.each_reactor_backwards(|id, setup, inputs| {
@@ -185,6 +201,10 @@ impl Demands {
             let is_level = setup.feed(natures[input.index()], graph.is_source(input)) == Feed::Values;
             self.by_signal[input.index()].wants_marks |= own.wants_marks || (is_summed && is_level);
         }
+        // A user's kind may pass on the growth of an input of which it reads only the value.
+        for input in inputs.iter().take_while(|_| setup.has_own_kind() && own.wants_pieces) {
+            self.by_signal[input.index()].wants_pieces |= natures[input.index()].is_total;
+        }
         if !setup.has_dated_wiring(natures[id.index()]) || (sort == Sort::Relaying && !own.wants_pieces && !divides) {
             return;
         }
@@ -213,9 +233,7 @@ impl Demands {
                 price.is_ever_by_waves |= form == PriceForm::ByWaves;
             }
             price.sources.iter().for_each(|source| self.by_signal[source.index()].is_price_source = true);
-            if price.is_ever_by_waves {
-                self.by_signal[id.index()].is_recorded = true;
-            }
+            self.prices_by_waves += usize::from(price.is_ever_by_waves);
             price
         });
         price.readers.push(reader);

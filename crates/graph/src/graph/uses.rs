@@ -72,6 +72,12 @@ impl Graph {
         })
     }
 
+    /// Whether the reactor can tell the input's value. A user's kind may ask of any one input whether it is missing.
+    pub(crate) fn reads_value(&self, reactor: SignalId, input: SignalId, port: &Port) -> bool {
+        let may_be_missing = || self.is_source(input) && self.options(input).starts_empty;
+        port.reads_value || (port.reads_each_update && self.setup(reactor).has_own_kind() && may_be_missing())
+    }
+
     fn use_at(&self, reactor: SignalId, input: SignalId, port: &Port) -> Use {
         match self.is_source(input) {
             _ if self.is_tracking(reactor) => self.use_of_facts(input),
@@ -101,7 +107,11 @@ impl Graph {
             may_reprice |= used.is_ever_by_waves || !used.sources.is_empty();
         }
         if may_reprice && setup.kind.traits.sort == Sort::Adding {
-            uses.extend(self.pulled(id).into_iter().map(with_facts));
+            let needs_only_readings = |held| self.is_source(held) && !self.keeps_undated(held);
+            let pulled = self.pulled(id).into_iter();
+            uses.extend(
+                pulled.map(|held| if needs_only_readings(held) { (held, Use::HELD) } else { with_facts(held) }),
+            );
         }
         if setup.recipe.tracking() == Some(Tracking::Newest) {
             uses.extend(self.leaves(id).into_iter().map(|(_, leaf)| with_facts(leaf)));
@@ -118,7 +128,7 @@ impl Graph {
                 let has_own_facts = self.is_source(input) || self.divides(input);
                 if !has_own_facts && self.feed(id, input) == Feed::Amounts && !self.has_own_kind(input) {
                     unvisited.extend(found.insert(input).then_some(input));
-                } else if has_own_facts || self.is_recorded(input) {
+                } else if has_own_facts || self.keeps_series(input) {
                     pulled.push(input);
                 }
             }

@@ -160,7 +160,7 @@ impl Engine {
                 let Some(inlet) = inlets.get_mut(slot) else { continue };
                 inlet.is_watched = true;
                 inlet.is_logged |= port.reads_each_update || port.reads_past || passing.sources;
-                if !sources[slot].is_read() && graph.reads_value(id, input, port) {
+                if !sources[slot].is_read() && graph.read_value(id, input, port) {
                     sources[slot] = Source::new(graph.source_setup(input));
                 }
             }

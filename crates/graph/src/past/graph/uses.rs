@@ -38,14 +38,8 @@ impl Wants {
 }
 
 impl Graph {
-    /// Whether the reactor can tell the input's value. An author's kind may ask of any one input whether it is missing.
-    pub(crate) fn reads_value(&self, reactor: SignalId, input: SignalId, port: &Port) -> bool {
-        port.reads_value
-            || (port.reads_each_update
-                && self.rule_set() > RuleSet::Two
-                && self.setup(reactor).kind.codec.is_authors()
-                && self.is_source(input)
-                && self.options(input).starts_empty)
+    pub(crate) fn read_value(&self, reactor: SignalId, input: SignalId, port: &Port) -> bool {
+        port.reads_value || (self.rule_set() > RuleSet::Two && self.reads_value(reactor, input, port))
     }
 
     pub(crate) fn wants(&self, reactor: SignalId, input: SignalId, port: &Port) -> Wants {
@@ -53,7 +47,7 @@ impl Graph {
             return Wants::ALL;
         }
         if self.is_source(input) {
-            return Wants::default().with(Wants::VALUE, self.reads_value(reactor, input, port));
+            return Wants::default().with(Wants::VALUE, self.read_value(reactor, input, port));
         }
         let passing = self.passing(reactor);
         let relays = passing.own && self.setup(reactor).is_stateless(self.rule_set());
