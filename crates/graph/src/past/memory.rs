@@ -4,6 +4,7 @@
 
 mod corrections;
 mod readings;
+mod upgrade;
 
 pub(crate) use corrections::Corrections;
 pub use corrections::Provenance;

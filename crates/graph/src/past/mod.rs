@@ -6,5 +6,6 @@ pub(crate) mod graph;
 pub(crate) mod instance;
 pub(crate) mod memory;
 pub(crate) mod series;
+pub(crate) mod source_upgrade;
 pub(crate) mod standard;
 pub(crate) mod trial;

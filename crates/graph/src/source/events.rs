@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 /// Every imported event that has counted. Events are *equal* if they have the same key, time and value.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Imported {
+pub(crate) struct Imported {
     /// Numbered from 1, since an id would take eight bytes with each event.
     origins: Table<u64, u64>,
     /// Numbered from 1 among equals. One that had the same number in its file has its origin as its tag.
@@ -66,7 +66,7 @@ impl Logbook {
         Ok(())
     }
 
-    pub(super) fn hold_event(&mut self, fact: &Datum) {
+    pub fn hold_event(&mut self, fact: &Datum) {
         let (held, event) = (&mut self.unusual().held, Datum { tag: 0, known_by: KnownBy::Content, ..fact.clone() });
         let count = 1 + held.remove(event.place()).map_or(0, |equal| equal.count);
         held.insert(Datum { count, ..event });

@@ -5,7 +5,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
-pub(super) struct HeldFacts {
+pub(crate) struct HeldFacts {
     data: BTreeMap<Place, Datum>,
     by_due_ms: BTreeSet<(u64, Place)>,
 }

@@ -11,7 +11,7 @@ use crate::{Aside, Cause, Change, Fact, Reading, Result, Sender, SetAside, Table
 use serde::{Deserialize, Serialize};
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Logbook {
+pub(crate) struct Logbook {
     pub series: Series,
     /// Of the reading that gives a `last` source its value.
     pub newest_key: u64,
@@ -22,7 +22,7 @@ pub(super) struct Logbook {
 
 /// What most sources never have.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Unusual {
+pub(crate) struct Unusual {
     pub held: HeldFacts,
     pub aside: SetAside,
     /// The values that readings have had at their revisions.
@@ -32,10 +32,12 @@ pub(super) struct Unusual {
     pub forgotten_before_ms: u64,
     /// `replaced` and `imported` may lack something that is dated before this time.
     pub unrecorded_before_ms: u64,
+    /// Nobody recorded which reactors had its readings from before this time, so none of those can be taken back.
+    pub untraced_before_ms: u64,
 }
 
 /// What a fact is judged by, and where its effects go.
-pub(super) struct Intake<'a> {
+pub(crate) struct Intake<'a> {
     pub rules: Rules,
     pub wave: u64,
     pub clock_ms: u64,

@@ -11,13 +11,15 @@ pub(crate) const KEYED: usize = 1;
 /// And where it notes its first undated update.
 pub(crate) const FIRST_UNDATED: usize = 2;
 
+/// Stands for the key of an undated update that an earlier release took.
+pub(crate) const UNKNOWN_KEY: u64 = u64::MAX;
 /// Stands in the array of low keys for an int that does not fit 32 bits.
 const ELSEWHERE: i32 = i32::MIN;
 
 /// An undated update of an int source usually touches only this one cache line.
 #[repr(align(64))]
 #[derive(Default)]
-pub(super) struct Merged {
+pub(crate) struct Merged {
     /// The value of an int source.
     int: i128,
     /// The ints that stand for the low keys. A source with one value for all keys has its last undated key here.
@@ -36,7 +38,7 @@ pub(super) struct Merged {
 const _: () = assert!(size_of::<Merged>() == 64);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum Stage {
+pub(crate) enum Stage {
     #[default]
     Unwritten,
     Written,
@@ -56,7 +58,7 @@ struct Rest {
 
 /// The update that stands for a key.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct Standing {
+pub(crate) struct Standing {
     /// As in [`Dates`], for the higher keys. It comes first, so that its upper bytes are the same in a whole chunk.
     date: u64,
     /// A float is held as its bits.
@@ -65,7 +67,7 @@ pub(super) struct Standing {
 
 /// Leaves `initial` out, so that it can change. A sum by key has its sum, so that restoring reads no key.
 #[derive(Serialize, Deserialize)]
-pub(super) enum SavedMerge<T = Table<u64, Standing>> {
+pub(crate) enum SavedMerge<T = Table<u64, Standing>> {
     /// Or else not read.
     Unwritten,
     /// The value is saved beside it. These three have the last undated key.

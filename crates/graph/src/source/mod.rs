@@ -3,12 +3,12 @@
 pub(crate) mod dates;
 mod events;
 mod held;
-mod logbook;
-mod merged;
+pub(crate) mod logbook;
+pub(crate) mod merged;
 mod overlaps;
 mod readings;
 mod saved;
-mod standing;
+pub(crate) mod standing;
 
 pub(crate) use saved::{SourceSaver, convert};
 
@@ -27,6 +27,8 @@ pub(crate) struct Rules {
     pub remember: u32,
     pub ahead_ms: u64,
     pub keeps_undated: bool,
+    /// An edit has vouched for the wiring from this time on, which an earlier release did not record.
+    pub mended_from_ms: Option<u64>,
 }
 
 /// The sources of one engine, by slot.
@@ -139,9 +141,8 @@ impl Sources {
             _ => {}
         }
         if self.details[slot as usize].rules.keeps_undated {
-            self.open(slot);
-            let series = &mut self.details[slot as usize].book.get_or_insert_default().series;
-            series.push_undated(key, value.clone(), Arrival::new(self.wave, self.time));
+            let arrival = Arrival::new(self.wave, self.time);
+            self.series_mut(slot).push_undated(key, value.clone(), arrival);
         }
         let (merged, book) = (&mut self.merged[slot as usize], self.details[slot as usize].book.as_deref_mut());
         let is_plain = book.is_none() && matches!(value, Value::Int(_));
@@ -203,6 +204,11 @@ impl Sources {
 
     pub fn series(&self, slot: u32) -> &Series {
         self.book(slot).map_or(Series::empty(), |book| &book.series)
+    }
+
+    pub fn series_mut(&mut self, slot: u32) -> &mut Series {
+        self.open(slot);
+        &mut self.details[slot as usize].book.get_or_insert_default().series
     }
 
     pub fn aside(&self, slot: u32) -> Option<&SetAside> {

@@ -39,6 +39,14 @@ impl Logbook {
         if has_rival && self.may_be_repeat(fact, sender) {
             return if sender.on_conflict == OnConflict::SameEvents { Ok(()) } else { Err(Cause::Conflict) };
         }
+        let untraced_ms = self.unusual.as_ref().map_or(0, |it| it.untraced_before_ms);
+        let is_corrected =
+            |it: &Addressed| it.is_stored && it.reading.tag <= fact.tag && it.reading.value != fact.value;
+        if fact.time_ms < untraced_ms.min(intake.rules.mended_from_ms.unwrap_or(u64::MAX))
+            && addressed.iter().any(is_corrected)
+        {
+            return Err(Cause::Forgotten);
+        }
         let mut changed = Vec::new();
         for Addressed { mut reading, is_stored } in addressed {
             let is_revised = is_rival(&reading) || reading.tag < fact.tag;
@@ -104,7 +112,7 @@ impl Logbook {
         is_repeatable && (fact.time_ms < sender.doubted_before_ms || may_have_had() == Some(true))
     }
 
-    pub(super) fn note_replaced(&mut self, reading: &Datum) {
+    pub fn note_replaced(&mut self, reading: &Datum) {
         let (replaced, datum) = (self.unusual().replaced.get_or_insert_default(), as_replaced(reading));
         if replaced.get(datum.place()).is_none() {
             replaced.insert(datum);

@@ -49,11 +49,17 @@ impl Sources {
         value: &Value,
         bytes: &'a [u8],
     ) -> Result<&'a [u8]> {
-        let ((merged, (newest, ages), mut book), rest) = postcard::take_from_bytes::<SavedSource>(bytes)?;
+        let ((merged, (newest, ages), book), rest) = postcard::take_from_bytes::<SavedSource>(bytes)?;
         let merged = if is_read { Merged::restore(setup, value, merged)? } else { Merged::default() };
         let date = |key| ages.get(key).filter(|&&age| is_read && age > 0).map_or(0, |age| newest.wrapping_sub(age - 1));
-        let (slot, dates) = (self.len(), Dates(std::array::from_fn(date)));
-        if !(is_read && rules.keeps_undated) {
+        self.adopt(setup, rules, (merged, Dates(std::array::from_fn(date)), book));
+        Ok(rest)
+    }
+
+    /// Adds a source that has a past as the next slot. The rules may have changed since.
+    pub fn adopt(&mut self, setup: &SourceSetup, rules: Rules, parts: (Merged, Dates, Option<Box<Logbook>>)) {
+        let (slot, (merged, dates, mut book)) = (self.len(), parts);
+        if merged.merge.is_none() || !rules.keeps_undated {
             book.iter_mut().for_each(|book| book.series.drop_undated());
         } else if book.as_ref().is_none_or(|book| !book.series.has_undated()) {
             standing::begin_keeping(&merged, dates, &mut book);
@@ -61,10 +67,9 @@ impl Sources {
         self.due.extend(book.as_ref().and_then(|book| book.first_due_ms()).map(|due_ms| (due_ms, slot as u32)));
         self.push(setup, rules, false);
         (self.merged[slot], self.details[slot].book) = (merged, book);
-        if newest > 0 {
+        if dates.0.iter().any(|&date| date > 0) {
             *self.dates.of(slot) = dates;
         }
-        Ok(rest)
     }
 }
 

@@ -2,14 +2,14 @@
 
 use super::dates::{Dates, is_undated, stamp, time_of};
 use super::logbook::Logbook;
-use super::merged::{FIRST_UNDATED, KEYED, Merged};
+use super::merged::{FIRST_UNDATED, KEYED, Merged, UNKNOWN_KEY};
 use crate::metering::piece::Arrival;
 use crate::store::Sample;
 use crate::{Change, Merge, Value};
 use std::ops::Range;
 
 /// Applies an undated update with this stamp.
-pub(super) fn write(merged: &mut Merged, dates: &mut Dates, book: Option<&mut Logbook>, update: (u64, u64, &Value)) {
+pub(crate) fn write(merged: &mut Merged, dates: &mut Dates, book: Option<&mut Logbook>, update: (u64, u64, &Value)) {
     let (key, stamp, value) = update;
     if !merged.is_by_key() {
         merged.set_undated_key(key);
@@ -44,7 +44,7 @@ fn standing(merged: &Merged, dates: &Dates, book: &Logbook, key: u64) -> (u64, u
 }
 
 /// Lets a reading with this stamp stand if it is the newest. Of two at one time, that with the higher key is.
-pub(super) fn offer(merged: &mut Merged, dates: &mut Dates, book: &mut Logbook, reading: (u64, u64, &Value)) {
+pub(crate) fn offer(merged: &mut Merged, dates: &mut Dates, book: &mut Logbook, reading: (u64, u64, &Value)) {
     let ((key, stamp, value), standing) = (reading, standing(merged, dates, book, reading.0));
     if (stamp, key) < standing {
         return;
@@ -93,7 +93,7 @@ fn last_undated(
 /// The last undated update of each key for which that is known. Its wave is not, and is given as the first.
 pub(super) fn undated(merged: &Merged, dates: Dates, book: Option<&Logbook>) -> Vec<Sample> {
     let sample = |(key, stamp, value): (u64, u64, Option<Value>)| {
-        let key = if merged.is_by_key() { key } else { merged.undated_key() };
+        let key = if merged.is_by_key() { key } else { Some(merged.undated_key()).filter(|&it| it != UNKNOWN_KEY)? };
         Some(Sample::undated(key, value?, Arrival { wave: 1, time_ms: time_of(stamp), behind_ms: 0 }))
     };
     last_undated(merged, dates, book).filter_map(sample).collect()

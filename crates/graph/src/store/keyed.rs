@@ -181,9 +181,10 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         self.expired.get_or_insert_default().floors.insert(floor.key, floor);
     }
 
-    /// Starts a key whose data before this time, which is not 0, are not known.
-    pub fn forget_before(&mut self, key: u64, first_ms: u64) {
-        self.begin_after(Datum { key, time_ms: first_ms - 1, ..Datum::default() });
+    /// Likewise, after data that are lost. The key takes no more of those times.
+    pub fn forget_through(&mut self, floor: Datum) {
+        let (key, first_ms) = (floor.key, floor.time_ms + 1);
+        self.begin_after(floor);
         self.heads.update(key, |head| head.first_ms = first_ms);
         self.lose(0..first_ms);
     }

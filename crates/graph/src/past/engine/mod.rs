@@ -13,7 +13,7 @@ mod former_prices;
 mod formers;
 mod joining;
 mod save;
-mod source;
+pub(super) mod source;
 mod write;
 
 use crate::author::reactor::Moment;

@@ -7,13 +7,9 @@ use crate::graph::SourceSetup;
 use crate::guard::{Activity, watched_if};
 use crate::past::memory::Memory;
 use crate::past::series::time_of;
+use crate::source::merged::{FIRST_UNDATED, KEYED, SavedMerge};
 use crate::{Change, Chunk, Error, ExactSum, FloatSum, IntSum, Merge, Result, Table, Value};
 use serde::{Deserialize, Serialize};
-
-/// Where among its dates a `last` source notes the last undated update whose key was not 0.
-const KEYED: usize = 1;
-/// And where it notes its first undated update, unless that was by earlier rules.
-const FIRST_UNDATED: usize = 2;
 
 /// The latest int of a key below this is held in an array, if it fits 32 bits.
 const FLAT_KEYS: usize = 8;
@@ -23,7 +19,7 @@ const ELSEWHERE: i32 = i32::MIN;
 /// An update of an int source usually touches only this one cache line.
 #[repr(align(64))]
 #[derive(Default)]
-pub(super) struct Source {
+pub(crate) struct Source {
     /// The value of an int source.
     int: i128,
     flat: [i32; FLAT_KEYS],
@@ -93,7 +89,7 @@ fn appendix(memory: Option<&Memory>) -> Option<impl Serialize> {
     memory.filter(has_any).map(|it| (&it.latecomers, &it.corrections, &it.outdone, &it.followed))
 }
 
-pub(super) struct Restored {
+pub(crate) struct Restored {
     pub source: Source,
     pub dates: Option<Dates>,
     pub memory: Option<Memory>,
@@ -369,6 +365,17 @@ impl Source {
         let tail = Tail { is_written, last_old_wave_ms, dates: (newest, &ages[..used]), memory };
         append(out, &(saved, None::<()>, None::<()>, tail)).expect("numbers encode");
         appendix(memory).iter().for_each(|it| append(out, it).expect("numbers encode"));
+    }
+
+    /// A `sum` source's updates, as the present rules save them.
+    pub fn sum_less(&self, initial: &Value) -> SavedMerge {
+        let mut floats = self.rest.as_ref().and_then(|rest| rest.floats.clone()).unwrap_or_default();
+        match *initial {
+            Value::Int(initial) => return SavedMerge::IntSum(0, self.int - i128::from(initial)),
+            Value::Float(initial) => floats.remove(initial),
+            _ => {}
+        }
+        SavedMerge::FloatSum(0, floats)
     }
 
     /// Without `is_read`, only the memory is restored.

@@ -94,6 +94,16 @@ impl Corrections {
         self.pasts.remove((reading.key, reading.at_ms));
     }
 
+    /// Each with its reading's key and time.
+    pub(super) fn replaced(&self) -> impl Iterator<Item = ((u64, u64), Value)> {
+        self.pasts.iter().flat_map(|(place, past)| past.former.into_iter().map(move |value| (place, value)))
+    }
+
+    /// The keys and times of the readings that have had more values than that.
+    pub fn incomplete(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.pasts.iter().filter(|(_, past)| past.had_more).map(|(place, _)| place)
+    }
+
     pub(super) fn forget(&mut self, key: u64, first_ms: u64) {
         forget_final(&mut self.pasts, key, first_ms);
     }

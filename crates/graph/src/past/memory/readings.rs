@@ -103,9 +103,14 @@ impl Readings {
 
     /// Each with its key and time.
     pub fn iter(&self) -> impl Iterator<Item = ((u64, u64), Value)> {
+        self.revised().map(|(place, (value, _))| (place, value))
+    }
+
+    /// And with its revision.
+    pub fn revised(&self) -> impl Iterator<Item = ((u64, u64), (Value, u64))> {
         let low = (0..).zip(&self.low).flat_map(|(key, it)| it.0.range(..).map(move |(at_ms, it)| ((key, at_ms), it)));
         let high = self.high.iter().flat_map(|high| high.readings.iter());
-        low.chain(high).map(|(place, revised)| (place, revised.into_parts().0))
+        low.chain(high).map(|(place, revised)| (place, revised.into_parts()))
     }
 
     /// As [`iter`](Self::iter), but of each key only so many, newest first.
