@@ -1,7 +1,7 @@
 //! What a released cluster of seven nodes stored opens whole. `data/make_clusters.py` makes such fixtures.
 
 mod common;
-#[path = "data/format-2/program.rs"]
+#[path = "data/program.rs"]
 mod program;
 
 use common::shell::Running;

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Writes the fixtures `coded` and `sharded` of one format: make_clusters.py PROGRAM FOLDER
 
-PROGRAM is `format-2/program.rs`, built on the release whose format they are to show. It needs `faketime`, with which the
-cluster lives through the midnight before a day of 25 hours.
+PROGRAM is `program.rs`, built on the release whose format they are to show, and FOLDER is named for that format. It needs
+`faketime`, with which the cluster lives through the midnight before a day of 25 hours.
 """
 
 import json
@@ -27,6 +27,8 @@ CENTURY_S = 100 * 365 * 86_400
 ZONE = "Europe/Oslo"
 MIDNIGHT_MS = 1_761_429_600_000  # 2025-10-26 in that zone
 MINUTE_MS = 60_000
+HOUR_MS = 60 * MINUTE_MS
+HAS_TENANTS = not sys.argv[-1].rstrip("/").endswith("format-2")
 
 
 SPOTS = [f"spot/{number}" for number in range(15)]
@@ -113,6 +115,40 @@ def corner_updates(step: int) -> list[Json]:
     return updates + [update("crowd", 0, 100 + step, key) for key in range(600 if step in (1, 9) else 1)]
 
 
+def tenants(edition: int) -> tuple[list[Json], list[Json]]:
+    """A flat that changes its tenant, in the edit that also changes both prices."""
+    day = {"zone": ZONE, "period": "day"}
+    night = [{"from": "22:00", "to": "06:00", "price": 3 + edition}]
+    reactors = [
+        reactor("clock/flat/tariff", "tariff", [], zone=ZONE, price=10 * edition, rates=night),
+        reactor("flat/price", "linear", ["flat/spot"], weights=[edition], offset=1),
+    ]
+    for tenant, when in (("old", 1), ("new", 2)):
+        name = f"flat/{tenant}"
+        dials, meters = (["flat/garage"] + [it] * (edition == when) for it in ("flat/dial", "flat/wh"))
+        reactors += [
+            reactor(f"{name}/used", "register", dials),
+            reactor(f"{name}/bill", "bill", ["clock/flat/tariff", f"{name}/used"]),
+            reactor(f"clock/{name}/invoice", "close", [f"{name}/bill"], **day),
+            reactor(f"{name}/total", "total", meters),
+            reactor(f"{name}/energy", "energy", meters),
+            reactor(f"{name}/spot", "bill", ["flat/price", *meters]),
+            reactor(f"{name}/drawn", "drawn", meters),
+            reactor(f"{name}/drawn/bill", "bill", ["flat/price", f"{name}/drawn"]),
+        ]
+    return [{"name": f"flat/{name}"} for name in ("dial", "wh", "garage", "spot")], reactors
+
+
+def tenants_updates(step: int) -> list[Json]:
+    """Each of the 48 hours before midnight but the twelfth last. The dial rises by 100 in each."""
+    hours = [hour for hour in range(12 * step, min(12 * step + 12, 48)) if hour != 36]
+    return [
+        {"source": f"flat/{name}", "value": value, "at_ms": MIDNIGHT_MS - (48 - hour) * HOUR_MS}
+        for hour in hours
+        for name, value in (("dial", 50_000 + 100 * hour), ("wh", 8), ("spot", 6))
+    ]
+
+
 def graph(edition: int) -> Json:
     """Every merge, type and standard kind. What is under `clock/` depends on the present time."""
     both, long_ms = ["meter", "events"], CENTURY_S * 1000
@@ -135,7 +171,7 @@ def graph(edition: int) -> Json:
         reactor("clock/so_far", "so_far", ["clock/bill"], zone=ZONE, period="day"),
         reactor("clock/close", "close", ["clock/bill"], zone=ZONE, period="day"),
     ]
-    sources = [
+    sources: list[Json] = [
         {"name": "meter", "merge": "sum_by_key"},
         {"name": "dial", "merge": "sum_by_key"},
         {"name": "events", "merge": "sum"},
@@ -143,8 +179,10 @@ def graph(edition: int) -> Json:
         {"name": "ratio", "type": "float", "merge": "sum"},
         {"name": "open", "type": "bool"},
     ]
-    more_sources, more_reactors = corner_cases(edition)
-    return {"sources": sources + more_sources, "reactors": reactors + more_reactors}
+    for more_sources, more_reactors in [corner_cases(edition)] + [tenants(edition)] * HAS_TENANTS:
+        sources += more_sources
+        reactors += more_reactors
+    return {"sources": sources, "reactors": reactors}
 
 
 def undated(step: int) -> list[Json]:
@@ -239,6 +277,7 @@ def make(program: str, out: Path, network: str, settings: list[str], scratch: Pa
         for _ in range(count):
             body = batch()
             body["updates"] += dated(len(writes)) + corner_updates(len(writes))
+            body["updates"] += tenants_updates(len(writes)) * HAS_TENANTS
             writes.append({"batch": body, "receipt": cluster.call("write", body)})
 
     with cluster.running("--found", f"--nodes={NODES}", f"--graph={scratch / 'graph.json'}"):

@@ -1,4 +1,4 @@
-//! The user's program that ran these clusters. Its kinds' fields and behaviour must stay as they are.
+//! The user's program that ran the clusters of formats 2 and 3. Its kinds' fields and behaviour must stay as they are.
 
 use serde::{Deserialize, Serialize};
 use wavefront::{
@@ -111,6 +111,27 @@ impl Reactor for Smoothed {
     }
 }
 
+/// Adds up what is above 0, and passes that on as its increments.
+#[derive(Default, Serialize, Deserialize)]
+struct Drawn {
+    total: i64,
+}
+
+impl Reactor for Drawn {
+    type Inputs = Updates<i64>;
+    type Output = i64;
+    type Params = ();
+    const HAS_INCREMENTS: bool = true;
+
+    fn react(&mut self, meters: View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
+        for amount in meters.changes().flat_map(|change| change.amounts()).filter(|amount| amount.value > 0) {
+            self.total += if amount.is_taken_back { -amount.value } else { amount.value };
+            wave.pass_on(amount);
+        }
+        Ok(self.total)
+    }
+}
+
 pub fn main() -> std::process::ExitCode {
     App::with_kinds(Kinds::standard().with_chunk_bytes(CHUNK_BYTES))
         .kind::<Priced>("priced")
@@ -118,5 +139,6 @@ pub fn main() -> std::process::ExitCode {
         .kind::<Runs>("runs")
         .kind::<Ratchet>("ratchet")
         .kind::<Smoothed>("smoothed")
+        .kind::<Drawn>("drawn")
         .main()
 }
