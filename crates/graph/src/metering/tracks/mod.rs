@@ -1,1 +1,157 @@
-//! Turns a meter's readings into amounts.
+//! What a signal's samples amount to as a dial or as a power, and when each of its meters last reported.
+//!
+//! A *track* belongs to the signal and not to a reader, so it never learns that a meter has moved. It keeps no copy of
+//! the samples, but reads them from the [`Series`].
+
+mod dial;
+mod newest;
+mod power;
+mod rule;
+mod size;
+#[cfg(test)]
+mod tests;
+mod walk;
+
+use super::piece::{Arrival, Piece};
+use crate::store::{Sample, Series};
+use crate::{Change, Tracking, Value};
+use dial::{Dial, Face};
+pub(crate) use newest::Newest;
+use power::Hold;
+use serde::{Deserialize, Serialize};
+pub(crate) use size::Size;
+use walk::{Entry, Landmarks};
+
+/// All tracks of one signal.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Tracks(Vec<Track>);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Track {
+    of: Tracking,
+    notes: Notes,
+    /// These two are of the open wave.
+    #[serde(skip)]
+    pieces: Vec<Piece>,
+    #[serde(skip)]
+    left_out: Vec<Change<Value>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Notes {
+    None,
+    IntDial(Landmarks<Dial<i64>>),
+    FloatDial(Landmarks<Dial<f64>>),
+    Hold(Landmarks<Hold>),
+    Newest(Newest),
+}
+
+/// Runs the body if the track's amounts depend on the order of its samples.
+macro_rules! if_ordered {
+    ($notes:expr, |$marks:ident| $body:expr) => {
+        match $notes {
+            Notes::IntDial($marks) => $body,
+            Notes::FloatDial($marks) => $body,
+            Notes::Hold($marks) => $body,
+            Notes::None | Notes::Newest(_) => Default::default(),
+        }
+    };
+}
+
+impl Tracks {
+    /// Starts the tracks that it lacks. `standing` gives each key's last undated update, which the series may not have.
+    pub fn set(&mut self, wanted: &[Tracking], series: &Series, standing: impl Fn() -> Vec<Sample>) {
+        for &of in wanted {
+            let Err(place) = self.0.binary_search_by_key(&of, |track| track.of) else { continue };
+            let mut notes = match of {
+                Tracking::Dial { rollover, is_net, is_float } => match (Face { rollover, is_net }) {
+                    face if is_float => Notes::FloatDial(Landmarks::new(face)),
+                    face => Notes::IntDial(Landmarks::new(face)),
+                },
+                Tracking::Held { gap_ms } => Notes::Hold(Landmarks::new(gap_ms)),
+                Tracking::Mean { .. } => Notes::None,
+                Tracking::Newest => Notes::Newest(Newest::of(series, standing())),
+            };
+            if_ordered!(&mut notes, |marks| marks.survey(series));
+            self.0.reserve_exact(1);
+            self.0.insert(place, Track { of, notes, pieces: Vec::new(), left_out: Vec::new() });
+        }
+    }
+
+    /// Takes all of a wave's changes, after the series has and before any of it expires.
+    pub fn follow(&mut self, series: &Series, changes: &[Change<Value>], arrival: Arrival) {
+        let entries = Entry::all_of(changes, arrival);
+        for Track { of, notes, pieces, left_out } in &mut self.0 {
+            for Entry { sample, is_removed } in &entries {
+                pieces.extend(power::mean(*of, sample).map(|piece| if *is_removed { piece.undone() } else { piece }));
+            }
+            if let Notes::Newest(newest) = notes {
+                changes.iter().for_each(|change| newest.take(change, series, arrival));
+            }
+            if_ordered!(notes, |marks| {
+                let is_forgotten = |it: &&Change<Value>| it.at_ms.is_some_and(|at| at < series.whole_from_ms(it.key));
+                left_out.extend(changes.iter().filter(is_forgotten).cloned());
+                let by_key = entries.chunk_by(|one, next| one.sample.key == next.sample.key);
+                by_key.for_each(|entries| marks.follow(series, entries, pieces));
+            });
+        }
+    }
+
+    pub fn end_wave(&mut self) {
+        self.0.iter_mut().for_each(|track| (track.pieces, track.left_out) = Default::default());
+    }
+
+    fn track(&self, of: Tracking) -> Option<&Track> {
+        self.0.iter().find(|track| track.of == of)
+    }
+
+    fn notes(&self, of: Tracking) -> &Notes {
+        self.track(of).map_or(&Notes::None, |track| &track.notes)
+    }
+
+    /// What the open wave has added and taken back.
+    pub fn pieces(&self, of: Tracking) -> &[Piece] {
+        self.track(of).map_or(&[], |track| &track.pieces)
+    }
+
+    /// The open wave's changes that cannot be put in order, since the series has forgotten what came after them.
+    pub fn left_out(&self, of: Tracking) -> &[Change<Value>] {
+        self.track(of).map_or(&[], |track| &track.left_out)
+    }
+
+    /// The amounts that stand and touch these times, uncut.
+    pub fn amounts(&self, of: Tracking, series: &Series, times: std::ops::Range<u64>, each: &mut dyn FnMut(Piece)) {
+        let mut give = |piece: Piece| {
+            if piece.clip(times.clone()).is_some() || piece.arrival.is_some_and(|it| times.contains(&it.time_ms)) {
+                each(piece);
+            }
+        };
+        if matches!(of, Tracking::Mean { .. } | Tracking::Held { .. }) {
+            let from_ms = times.start.saturating_sub(power::lead_ms(of));
+            series.kept(from_ms..times.end, &mut |sample| power::mean(of, &sample).into_iter().for_each(&mut give));
+        }
+        if_ordered!(self.notes(of), |marks| {
+            series.keys().flat_map(|key| marks.amounts(series, key, times.clone())).for_each(give);
+        });
+    }
+
+    /// From this time on, [`amounts`](Self::amounts) has all.
+    pub fn known_from_ms(&self, of: Tracking, series: &Series) -> u64 {
+        let lost = series.lost();
+        let dated_ms = lost.dated.map(|lost| lost.end.saturating_add(power::lead_ms(of)));
+        dated_ms.max(lost.undated.map(|lost| lost.end)).unwrap_or(0)
+    }
+
+    pub fn newest(&self) -> Option<&Newest> {
+        if let Notes::Newest(newest) = self.notes(Tracking::Newest) { Some(newest) } else { None }
+    }
+
+    /// The parts of what the key's last sample has added.
+    pub fn last_amount(&self, of: Tracking, series: &Series, key: u64) -> Vec<Piece> {
+        let Some(last) = series.newest(key) else { return Vec::new() };
+        match power::mean(of, &last) {
+            Some(mean) => vec![mean],
+            None => if_ordered!(self.notes(of), |marks| marks.added_by(series, &last)),
+        }
+    }
+}

@@ -1,7 +1,7 @@
 //! Which of a cumulative meter's readings to believe.
 
 use super::super::meters::{Increment, Rule, Step};
-use super::size::Size;
+use crate::metering::tracks::Size;
 use crate::{ExactSum, Number, RuleSet, Value};
 use serde::{Deserialize, Serialize};
 
@@ -83,7 +83,7 @@ type Shown<N> = Step<N, Option<i64>>;
 
 impl<N: Number> Shown<N> {
     fn size(&self, Rise { from, to }: Rise<N>) -> Size {
-        Size::between(from, to, self.rule_set)
+        if self.rule_set > RuleSet::Two { Size::between(from, to) } else { Size::rounded_between(from, to) }
     }
 
     fn magnitude(&self, to: N) -> Size {

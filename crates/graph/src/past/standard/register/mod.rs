@@ -2,7 +2,6 @@
 
 mod dial;
 mod handover;
-mod size;
 #[cfg(test)]
 mod tests;
 

@@ -1,12 +1,12 @@
 //! Distances on a dial, and the limits that they are held to.
 
-use crate::{Number, RuleSet, Value};
+use crate::{Number, Value};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
 
-/// Exact for ints, but by rule set two. Stored.
+/// Exact for ints. Stored.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) enum Size {
+pub(crate) enum Size {
     Exact(i128),
     Rounded(f64),
 }
@@ -19,13 +19,20 @@ impl Default for Size {
 
 impl Size {
     /// `to` less `from`.
-    pub fn between<N: Number>(from: N, to: N, rule_set: RuleSet) -> Self {
+    pub fn between<N: Number>(from: N, to: N) -> Self {
         match (from.into_value(), to.into_value()) {
-            (Ok(Value::Int(from)), Ok(Value::Int(to))) if rule_set > RuleSet::Two => {
-                Self::Exact(i128::from(to) - i128::from(from))
-            }
-            _ => Self::Rounded(to.minus(from).map_or_else(|| to.to_float() - from.to_float(), N::to_float)),
+            (Ok(Value::Int(from)), Ok(Value::Int(to))) => Self::Exact(i128::from(to) - i128::from(from)),
+            _ => Self::rounded_between(from, to),
         }
+    }
+
+    pub fn rounded_between<N: Number>(from: N, to: N) -> Self {
+        Self::Rounded(to.minus(from).map_or_else(|| to.to_float() - from.to_float(), N::to_float))
+    }
+
+    /// How far a number is from 0.
+    pub fn of<N: Number>(number: N) -> Self {
+        Self::between(N::default(), number).abs()
     }
 
     fn map(self, exact: impl FnOnce(i128) -> i128, rounded: impl FnOnce(f64) -> f64) -> Self {
@@ -60,7 +67,7 @@ impl Size {
         if other < self { other } else { self }
     }
 
-    fn rounded(self) -> f64 {
+    pub fn rounded(self) -> f64 {
         match self {
             Self::Exact(size) => size as f64,
             Self::Rounded(size) => size,

@@ -1,0 +1,355 @@
+//! Which of a cumulative meter's readings to believe.
+
+use super::rule::{Made, Rule};
+use super::size::Size;
+use crate::metering::piece::{Arrival, Piece, Scalar};
+use crate::store::Sample;
+use crate::{ExactSum, Number};
+use serde::{Deserialize, Serialize};
+
+const QUARTER_MS: u64 = 900_000;
+const QUARTERS_A_DAY: u64 = 96;
+/// A rise is doubtful if it is more than this many of the meter's largest.
+const REACH_RISES: u64 = 100;
+/// Unless the time that it took makes it no more than this many times as fast as the fastest.
+const REACH_PACES: u64 = 10;
+/// Before the first rise, it is doubtful if it is more than this for each day, and more than half of the reading.
+const FIRST_REACH: i64 = 10_000;
+/// A fall by no more than one such part of the reading is a dip, even beyond the meter's reach.
+const DIP_PARTS: u8 = 10;
+/// A new meter may be a few bad readings until it has advanced by more than this many of the largest rises.
+const PROVEN_RISES: u64 = 3;
+/// Until then, a rise of over this many of the old meter's largest may be that meter's return.
+const RETURN_RISES: u64 = 10;
+/// A return takes back up to this many amounts one by one, and more as one.
+const LISTED_MAX: usize = 16;
+
+/// What sort of dial a meter has.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Face {
+    pub rollover: Option<i64>,
+    pub is_net: bool,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(super) struct Dial<N: Number> {
+    verdict: Verdict,
+    /// The last reading that was believed.
+    high: Option<Shown<N>>,
+    pace: Pace,
+    /// A value that waits for the next to go on from it, as it was shown first and last.
+    doubt: Option<Box<[Shown<N>; 2]>>,
+    former: Option<Box<FormerMeter<N>>>,
+}
+
+/// How the last reading was taken.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+enum Verdict {
+    #[default]
+    Believed,
+    Doubted,
+    Ignored,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Shown<N> {
+    value: N,
+    at_ms: u64,
+    arrival: Option<Arrival>,
+}
+
+/// How fast a meter may rise. Unlike its largest rise, this stays as it is when a late reading fills a gap.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Pace {
+    /// The most that it has risen for each quarter hour.
+    fastest: f64,
+    /// The fewest quarter hours between two readings that were believed.
+    interval: Option<u64>,
+}
+
+/// What a change of meter has left behind, in case it was none.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct FormerMeter<N> {
+    high: Shown<N>,
+    pace: Pace,
+    /// The new meter's first reading.
+    start: Shown<N>,
+    /// What that has added, unless it is too much to list.
+    added: Option<Vec<Rise<N>>>,
+}
+
+/// A difference that need not fit a value.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Turn<N> {
+    from: N,
+    to: N,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Rise<N> {
+    turn: Turn<N>,
+    /// Before `at_ms`.
+    span_ms: u64,
+    at_ms: u64,
+    arrival: Option<Arrival>,
+}
+
+impl<N: Number> Shown<N> {
+    fn of(sample: &Sample) -> Option<Self> {
+        Some(Self { value: N::from_value(&sample.value).ok()?, at_ms: sample.at_ms(), arrival: sample.arrival })
+    }
+
+    fn quarters_to(self, later: Self) -> u64 {
+        (later.at_ms.saturating_sub(self.at_ms) / QUARTER_MS).max(1)
+    }
+
+    fn up_to(self, other: Self) -> Turn<N> {
+        Turn { from: self.value, to: other.value }
+    }
+}
+
+impl Pace {
+    /// So many of its largest rises.
+    fn rises(self, count: u64) -> Size {
+        self.over(count * self.interval.unwrap_or(0))
+    }
+
+    fn over(self, quarters: u64) -> Size {
+        Size::Rounded(self.fastest * quarters as f64)
+    }
+
+    /// How far the dial may get from a reading within so many quarter hours.
+    fn reach<N: Number>(self, from: Shown<N>, quarters: u64) -> Size {
+        if self.fastest > 0.0 {
+            return self.rises(REACH_RISES).max(self.over(REACH_PACES * quarters));
+        }
+        let days = (quarters / QUARTERS_A_DAY).max(1) as i64;
+        Size::of(N::from_int(FIRST_REACH * days)).max(Size::of(from.value).part(2))
+    }
+}
+
+impl<N: Number> Turn<N> {
+    fn size(self) -> Size {
+        Size::between(self.from, self.to)
+    }
+
+    fn between(self, earlier: Shown<N>, Shown { at_ms, arrival, .. }: Shown<N>) -> Rise<N> {
+        let is_dated = earlier.arrival.or(arrival).is_none();
+        Rise { turn: self, span_ms: if is_dated { at_ms.saturating_sub(earlier.at_ms) } else { 0 }, at_ms, arrival }
+    }
+
+    /// The fewest values that add up to it.
+    fn parts(mut self) -> impl Iterator<Item = N> {
+        std::iter::from_fn(move || {
+            if let Some(rest) = self.to.minus(self.from) {
+                self.from = self.to;
+                return (rest != N::default()).then_some(rest);
+            }
+            let (part, mut reached) = (if self.to > self.from { N::GREATEST } else { N::LEAST }, N::Sum::default());
+            [self.from, part].into_iter().for_each(|term| reached.add(term));
+            self.from = reached.get().expect("it lies between two readings");
+            Some(part)
+        })
+    }
+}
+
+impl<N: Number> Rise<N> {
+    fn pieces(self, key: u64) -> impl Iterator<Item = Piece> {
+        let Self { turn, span_ms, at_ms, arrival } = self;
+        let parts = turn.parts().filter_map(|part| Scalar::of_value(&part.into_value().ok()?));
+        parts.enumerate().map(move |(nth, part)| {
+            let piece =
+                arrival.map_or_else(|| Piece::span(at_ms - span_ms, at_ms, part), |it| Piece::undated(it, part));
+            Piece { key, is_rise: span_ms > 0, is_rest: nth > 0, ..piece }
+        })
+    }
+}
+
+impl Face {
+    fn can_show<N: Number>(self, value: N) -> bool {
+        self.rollover.is_none_or(|rollover| (N::default()..N::from_int(rollover)).contains(&value))
+    }
+
+    /// The limit, or one such part of the dial if that is less.
+    fn capped<N: Number>(self, limit: Size, parts: u8) -> Size {
+        self.rollover.map_or(limit, |rollover| limit.min(Size::of(N::from_int(rollover)).part(parts)))
+    }
+
+    /// How far the dial turns forward from one reading to another, through 0 if it has a rollover.
+    fn forward<N: Number>(self, from: Shown<N>, to: Shown<N>) -> Option<Turn<N>> {
+        match to.value >= from.value {
+            true => Some(from.up_to(to)),
+            false => Some(Turn { from: N::from_int(-self.rollover?), to: to.value.minus(from.value)? }),
+        }
+    }
+
+    /// The same either way, whichever is shorter.
+    fn shortest<N: Number>(self, from: Shown<N>, to: Shown<N>) -> Turn<N> {
+        let back = self.forward(to, from).map(|Turn { from, to }| Turn { from: to, to: from });
+        let ways = self.forward(from, to).into_iter().chain(back);
+        ways.reduce(|on, back| if back.size().abs() < on.size() { back } else { on }).unwrap_or(from.up_to(to))
+    }
+}
+
+impl<N: Number> Rule for Dial<N> {
+    type Params = Face;
+
+    fn step(&mut self, face: Face, sample: &Sample, made: &mut Made) {
+        made.own = 0;
+        self.verdict = match (Shown::of(sample).filter(|shown| face.can_show(shown.value)), self.high) {
+            (None, _) => Verdict::Ignored,
+            (_, None) => Verdict::Believed,
+            // A code for "no value" comes again unchanged, so a repeat confirms nothing.
+            (Some(shown), _) if self.doubt.as_ref().is_some_and(|it| it[0].value == shown.value) => Verdict::Doubted,
+            (Some(shown), Some(high)) => {
+                let doubt = self.doubt.take().map(|doubt| *doubt);
+                let mut judge = Judge { dial: self, face, high, doubt, shown, key: sample.key, made };
+                let verdict = if face.is_net { judge.both_ways() } else { judge.one_way() };
+                self.doubt = (verdict == Verdict::Doubted).then(|| Box::new([shown; 2]));
+                verdict
+            }
+        };
+        self.coast(sample);
+    }
+
+    fn coast(&mut self, last: &Sample) {
+        match (self.verdict, Shown::of(last), &mut self.doubt) {
+            (Verdict::Believed, shown @ Some(_), _) => self.high = shown,
+            (Verdict::Doubted, Some(shown), Some(doubt)) => doubt[1] = shown,
+            _ => {}
+        }
+    }
+
+    fn open_from_ms(&self) -> u64 {
+        self.former.as_ref().map(|former| former.high).or(self.high).map_or(u64::MAX, |high| high.at_ms)
+    }
+
+    fn final_ms(&self) -> u64 {
+        let listed = self.former.as_ref().filter(|former| former.added.is_some());
+        listed.map(|former| former.start).or(self.high).map_or(u64::MAX, |since| since.at_ms)
+    }
+}
+
+/// Judges one reading of a dial that has believed an earlier one.
+struct Judge<'a, N: Number> {
+    dial: &'a mut Dial<N>,
+    face: Face,
+    high: Shown<N>,
+    doubt: Option<[Shown<N>; 2]>,
+    shown: Shown<N>,
+    key: u64,
+    made: &'a mut Made,
+}
+
+impl<N: Number> Judge<'_, N> {
+    fn one_way(&mut self) -> Verdict {
+        let &mut Self { high, shown, .. } = self;
+        let rise = self.rise_to(shown).filter(|_| shown.value >= high.value || shown.value != N::default());
+        if let Some(rise) = rise.filter(|_| !self.is_rather_a_return()) {
+            return self.advance(high, rise);
+        }
+        if rise.is_none() && self.is_dip() {
+            return Verdict::Ignored;
+        }
+        if self.is_near_former() {
+            self.bring_former_back();
+            return self.one_way();
+        }
+        let goes_on = |&[doubted, _]: &[Shown<N>; 2]| match doubted.value > high.value {
+            true => doubted.up_to(shown).size() <= high.up_to(doubted).size().times(REACH_RISES as u8),
+            false => shown.value < high.value,
+        };
+        let Some([first, last]) = self.doubt.filter(|[it, _]| it.value < shown.value).filter(goes_on) else {
+            return Verdict::Doubted;
+        };
+        if let Some(jump) = (first.value > high.value).then(|| high.up_to(first)).or_else(|| self.rise_to(first)) {
+            self.count(jump.between(high, first));
+        } else {
+            let former = FormerMeter { high, pace: self.dial.pace, start: last, added: Some(Vec::new()) };
+            self.dial.former = Some(Box::new(former));
+        }
+        self.advance(last, last.up_to(shown))
+    }
+
+    fn both_ways(&mut self) -> Verdict {
+        let &mut Self { face, high, shown, .. } = self;
+        let turn = face.shortest(high, shown);
+        let is_blank = shown.value == N::default() && turn.size().abs() > self.dial.pace.rises(RETURN_RISES);
+        if turn.size().abs() <= self.reach(shown) && !is_blank {
+            return self.advance(high, turn);
+        }
+        let is_nearer = |&[it, _]: &[Shown<N>; 2]| face.shortest(it, shown).size().abs() < turn.size().abs();
+        let Some([first, last]) = self.doubt.filter(is_nearer) else { return Verdict::Doubted };
+        // A fall beyond reach is a new meter.
+        let jump = face.shortest(high, first);
+        if jump.size() > Size::default() || jump.size().abs() <= self.reach(first) {
+            self.count(jump.between(high, first));
+        }
+        self.advance(last, face.shortest(last, shown))
+    }
+
+    fn reach(&self, to: Shown<N>) -> Size {
+        self.dial.pace.reach(self.high, self.high.quarters_to(to))
+    }
+
+    fn rise_to(&self, to: Shown<N>) -> Option<Turn<N>> {
+        self.face.forward(self.high, to).filter(|rise| rise.size() <= self.face.capped::<N>(self.reach(to), 2))
+    }
+
+    fn is_dip(&self) -> bool {
+        let (near, size) = (self.dial.pace.reach(self.high, 0), Size::of(self.high.value));
+        let fall_max = match self.shown.value < self.high.value {
+            true => near.max(size.part(DIP_PARTS)).min(size.under_half()),
+            false => self.face.capped::<N>(near, DIP_PARTS),
+        };
+        self.face.forward(self.shown, self.high).is_some_and(|fall| fall.size() <= fall_max)
+    }
+
+    fn is_near_former(&self) -> bool {
+        let is_near = |it: &FormerMeter<N>| it.high.up_to(self.shown).size().abs() <= it.pace.reach(it.high, 0);
+        self.shown.value > self.high.value && self.dial.former.as_deref().is_some_and(is_near)
+    }
+
+    /// Bad readings that pass for a new meter widen the reach, and may so bring the old meter's next reading within it.
+    fn is_rather_a_return(&self) -> bool {
+        self.dial.former.as_ref().is_some_and(|former| {
+            let [rise, from_old] = [self.high, former.high].map(|from| from.up_to(self.shown).size());
+            let is_proven = former.start.up_to(self.high).size() > self.dial.pace.rises(PROVEN_RISES);
+            let is_likelier = from_old.abs() < rise && rise > former.pace.rises(RETURN_RISES);
+            !is_proven && is_likelier && self.is_near_former()
+        })
+    }
+
+    /// So it was a long dip, and what that has added is taken back from the times to which it went.
+    fn bring_former_back(&mut self) {
+        let Some(FormerMeter { high, pace, start, added }) = self.dial.former.take().map(|it| *it) else { return };
+        if let Some(added) = added {
+            self.made.pieces.extend(added.into_iter().flat_map(|rise| rise.pieces(self.key)).map(Piece::undone));
+        } else {
+            let is_dated = start.arrival.or(self.high.arrival).is_none();
+            let [from, to] = if is_dated { [start, self.high] } else { [self.shown; 2] };
+            self.count(self.high.up_to(start).between(from, to));
+        }
+        (self.high, self.dial.high, self.dial.pace) = (high, Some(high), pace);
+    }
+
+    fn count(&mut self, rise: Rise<N>) {
+        if let Some(former) = self.dial.former.as_mut().filter(|_| rise.turn.from != rise.turn.to) {
+            former.added.take_if(|added| added.len() == LISTED_MAX);
+            former.added.iter_mut().for_each(|added| added.push(rise));
+        }
+        self.made.pieces.extend(rise.pieces(self.key));
+    }
+
+    fn advance(&mut self, from: Shown<N>, turn: Turn<N>) -> Verdict {
+        let (quarters, Pace { fastest, interval }) = (from.quarters_to(self.shown), &mut self.dial.pace);
+        *fastest = fastest.max(turn.size().abs().rounded().min(f64::MAX) / quarters as f64);
+        *interval = Some(interval.map_or(quarters, |interval| interval.min(quarters)));
+        self.dial.former.take_if(|former| self.shown.value >= former.high.value);
+        let earlier = self.made.pieces.len();
+        self.count(turn.between(from, self.shown));
+        self.made.own = self.made.pieces.len() - earlier;
+        Verdict::Believed
+    }
+}

@@ -1,0 +1,66 @@
+//! When each meter last reported, and what.
+
+use crate::metering::piece::Arrival;
+use crate::store::{Sample, Series};
+use crate::{Change, Table, Value};
+use serde::{Deserialize, Serialize};
+
+/// By key, what a series does not tell of that. Times are wave times.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Newest(Table<u64, Heard>);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Heard {
+    /// When its latest reading was taken. One that was dated ahead counts from its arrival.
+    dated_ms: Option<u64>,
+    undated: Option<(u64, Value)>,
+}
+
+fn taken_ms(reading: Sample) -> u64 {
+    reading.until_ms.unwrap_or(reading.time_ms)
+}
+
+impl Newest {
+    pub(super) fn of(series: &Series, standing: Vec<Sample>) -> Self {
+        let dated = |key| (key, Heard { dated_ms: series.newest_dated(key).map(taken_ms), undated: None });
+        let mut newest = Self(series.keys().map(dated).collect());
+        let kept = series.keys().filter_map(|key| series.newest(key)).filter(|last| last.arrival.is_some());
+        kept.chain(standing).for_each(|last| newest.hear_undated(last.key, last.time_ms, last.value));
+        newest
+    }
+
+    fn hear_undated(&mut self, key: u64, time_ms: u64, value: Value) {
+        self.0.update(key, |heard| heard.undated = Some((time_ms, value)));
+    }
+
+    pub(super) fn take(&mut self, change: &Change<Value>, series: &Series, arrival: Arrival) {
+        let by_waves = |at_ms: u64| at_ms.saturating_add_signed(arrival.behind_ms).min(arrival.time_ms);
+        match (change.until_ms.or(change.at_ms), &change.old, &change.new) {
+            (None, _, Some(new)) => self.hear_undated(change.key, arrival.time_ms, new.clone()),
+            (Some(at_ms), None, Some(_)) => {
+                self.0.update(change.key, |heard| heard.dated_ms = heard.dated_ms.max(Some(by_waves(at_ms))));
+            }
+            (Some(_), Some(_), None) => {
+                let left_ms = series.newest_dated(change.key).map(taken_ms).map(by_waves);
+                self.0.update(change.key, |heard| heard.dated_ms = heard.dated_ms.min(left_ms));
+            }
+            // A revision is no sign of life.
+            _ => {}
+        }
+    }
+
+    /// Rising. A key may have had all its readings withdrawn.
+    pub fn keys(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().map(|(key, _)| key)
+    }
+
+    pub fn heard_ms(&self, key: u64) -> Option<u64> {
+        let Heard { dated_ms, undated } = self.0.get(key)?;
+        dated_ms.max(undated.map(|(time_ms, _)| time_ms))
+    }
+
+    pub fn value(&self, key: u64, series: &Series) -> Option<Value> {
+        let dated = series.newest_dated(key).map(|reading| (reading.time_ms, reading.value));
+        dated.into_iter().chain(self.0.get(key)?.undated).max_by_key(|&(time_ms, _)| time_ms).map(|(_, value)| value)
+    }
+}

@@ -1,0 +1,33 @@
+//! How the samples of one meter make amounts, one after the other.
+
+use crate::metering::piece::Piece;
+use crate::store::Sample;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// What is known of a meter after some of its samples.
+pub(crate) trait Rule: Clone + Default + PartialEq + Serialize + DeserializeOwned {
+    type Params: Copy + Serialize + DeserializeOwned;
+
+    fn step(&mut self, params: Self::Params, sample: &Sample, made: &mut Made);
+
+    /// Goes on over a run of samples of which each was taken like the one before it, given only the last. Coasting
+    /// twice must end like coasting to the second sample at once.
+    fn coast(&mut self, last: &Sample);
+
+    /// No later sample adds or takes back anything before this time.
+    fn open_from_ms(&self) -> u64;
+
+    /// No later sample takes back an amount that begins before this time.
+    fn final_ms(&self) -> u64 {
+        self.open_from_ms()
+    }
+}
+
+/// What some steps have added and taken back.
+#[derive(Default)]
+pub(crate) struct Made {
+    pub pieces: Vec<Piece>,
+    /// How many at their end are the last sample's own, as opposed to what it has settled of earlier ones.
+    pub own: usize,
+}

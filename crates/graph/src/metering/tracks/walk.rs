@@ -1,0 +1,188 @@
+//! Finds a meter's state at any time, and what a late sample does to its amounts.
+//!
+//! The state is marked only after a sample that a [`Rule`] cannot coast over. So the state at any time follows from the
+//! mark and the sample before it. A change is followed from there, with the old and the new state side by side, until
+//! the two are equal.
+
+use super::rule::{Made, Rule};
+use crate::metering::piece::{Arrival, Piece};
+use crate::store::{Sample, Series};
+use crate::{Change, Table, Value};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// Orders a key's samples. Those with one stamp are a *group*, and only the end of a group is marked.
+pub(super) fn stamp(sample: &Sample) -> u64 {
+    sample.time_ms << 1 | u64::from(sample.arrival.is_some())
+}
+
+fn since(series: &Series, key: u64, from: u64) -> impl Iterator<Item = Sample> {
+    series.since(key, from >> 1).skip_while(move |sample| stamp(sample) < from)
+}
+
+/// A sample that the open wave has added or removed.
+pub(super) struct Entry {
+    pub sample: Sample,
+    pub is_removed: bool,
+}
+
+impl Entry {
+    /// By key and stamp, and then as they came.
+    pub fn all_of(changes: &[Change<Value>], arrival: Arrival) -> Vec<Self> {
+        let mut entries = Vec::with_capacity(changes.len());
+        for change @ &Change { key, at_ms, until_ms, .. } in changes {
+            let (time_ms, arrival) = (at_ms.unwrap_or(arrival.time_ms), at_ms.is_none().then_some(arrival));
+            for (value, is_removed) in [(&change.old, true), (&change.new, false)] {
+                let sample = value.clone().map(|value| Sample { key, time_ms, until_ms, value, arrival, number: 0 });
+                entries.extend(sample.map(|sample| Self { sample, is_removed }));
+            }
+        }
+        entries.sort_by_key(|entry| (entry.sample.key, stamp(&entry.sample)));
+        entries
+    }
+
+    /// Makes its group what it was before.
+    fn undo(&self, group: &mut Vec<Sample>) {
+        let Self { sample, is_removed } = self;
+        if *is_removed {
+            let number = |it: &Sample| crate::Data::from_value(&it.value).unwrap_or(0.0);
+            let place = group.partition_point(|it| (number(it), it.until_ms) < (number(sample), sample.until_ms));
+            group.insert(place, sample.clone());
+        } else if let Some(place) = group.iter().rposition(|it| Sample { number: 0, ..it.clone() } == *sample) {
+            group.remove(place);
+        }
+    }
+}
+
+/// By key and stamp: the state after each group that the rule cannot coast over.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(super) struct Landmarks<R: Rule> {
+    params: R::Params,
+    marks: Table<(u64, u64), R>,
+}
+
+impl<R: Rule> Landmarks<R> {
+    pub fn new(params: R::Params) -> Self {
+        Self { params, marks: Table::default() }
+    }
+
+    /// Marks all that the series has.
+    pub fn survey(&mut self, series: &Series) {
+        for key in series.keys() {
+            let mut state = R::default();
+            for (stamp, group) in &series.since(key, 0).chunk_by(stamp) {
+                self.pass(&mut state, (key, stamp), &Vec::from_iter(group), &mut Made::default());
+            }
+        }
+    }
+
+    fn mark_up_to(&self, key: u64, stamp: u64) -> Option<(u64, R)> {
+        self.marks.at_or_before((key, stamp)).filter(|(at, _)| at.0 == key).map(|(at, state)| (at.1, state))
+    }
+
+    /// Given the last sample of a group.
+    fn state_after(&self, last: &Sample) -> R {
+        let (_, mut state) = self.mark_up_to(last.key, stamp(last)).unwrap_or_default();
+        state.coast(last);
+        state
+    }
+
+    fn state_before(&self, series: &Series, key: u64, until: u64) -> R {
+        let last = series.before(key, (until >> 1) + (until & 1)).find(|sample| stamp(sample) < until);
+        last.map(|last| self.state_after(&last)).unwrap_or_default()
+    }
+
+    /// Steps through a group, and leaves a mark there only if it needs one.
+    fn pass(&mut self, state: &mut R, place: (u64, u64), group: &[Sample], made: &mut Made) {
+        let mut coasted = state.clone();
+        group.last().into_iter().for_each(|last| coasted.coast(last));
+        group.iter().for_each(|sample| state.step(self.params, sample, made));
+        match coasted == *state {
+            true => self.marks.remove(place),
+            false => self.marks.insert(place, state.clone()),
+        };
+    }
+
+    /// Gives what one key's entries add and take back.
+    pub fn follow(&mut self, series: &Series, entries: &[Entry], out: &mut Vec<Piece>) {
+        let (key, start) = (entries[0].sample.key, out.len());
+        let (floor, whole_from_ms) = (series.floor(key), series.whole_from_ms(key));
+        let first = floor.as_ref().map_or(whole_from_ms << 1, |floor| stamp(floor) + 1);
+        let mut entries = &entries[entries.partition_point(|entry| stamp(&entry.sample) < first)..];
+        while !entries.is_empty() {
+            self.follow_stretch(series, &mut entries, out);
+        }
+        let final_ms = floor.map_or(0, |floor| self.forget_before(&floor));
+        _ = (start, final_ms);
+    }
+
+    /// Goes on from the first entry until the entries make no more difference, and takes those that it passes.
+    fn follow_stretch(&mut self, series: &Series, entries: &mut &[Entry], out: &mut Vec<Piece>) {
+        let (key, from) = (entries[0].sample.key, stamp(&entries[0].sample));
+        let mut new = self.state_before(series, key, from);
+        let (mut old, mut samples, mut group) = (new.clone(), since(series, key, from).peekable(), Vec::new());
+        let [mut was, mut is] = <[Made; 2]>::default();
+        loop {
+            let next_entry = entries.first().map(|entry| stamp(&entry.sample));
+            let Some(at) = samples.peek().map(stamp).into_iter().chain(next_entry).min() else { return };
+            if next_entry != Some(at) && old == new {
+                return;
+            }
+            group.extend(samples.peeking_take_while(|sample| stamp(sample) == at));
+            self.pass(&mut new, (key, at), &group, &mut is);
+            let count = entries.iter().take_while(|entry| stamp(&entry.sample) == at).count();
+            entries.split_off(..count).into_iter().flatten().rev().for_each(|entry| entry.undo(&mut group));
+            group.drain(..).for_each(|sample| old.step(self.params, &sample, &mut was));
+            if was.pieces != is.pieces {
+                out.extend(was.pieces.drain(..).rev().map(Piece::undone).chain(is.pieces.drain(..)));
+            }
+            [&mut was, &mut is].into_iter().for_each(|made| made.pieces.clear());
+        }
+    }
+
+    /// Drops the marks that no state needs any more. Gives the time before which no amount will be taken back.
+    fn forget_before(&mut self, floor: &Sample) -> u64 {
+        let (needed, mut state) = self.mark_up_to(floor.key, stamp(floor)).unwrap_or_default();
+        let spare = Vec::from_iter(self.marks.range((floor.key, 0)..(floor.key, needed)).map(|(place, _)| place));
+        spare.into_iter().for_each(|place| self.marks.remove_held(place));
+        state.coast(floor);
+        state.final_ms().min(floor.at_ms())
+    }
+
+    /// The key's amounts that stand in these times, and maybe some more.
+    pub fn amounts(&self, series: &Series, key: u64, times: Range<u64>) -> Vec<Piece> {
+        let from = series.floor(key).map_or(0, |floor| stamp(&floor) + 1).max(times.start.saturating_mul(2));
+        let mut samples = since(series, key, from).peekable();
+        let mut state = samples.peek().map(|_| self.state_before(series, key, from)).unwrap_or_default();
+        let (mut made, mut standing) = (Made::default(), Vec::new());
+        for sample in samples {
+            // After the clocks were set back, an undated sample may have any earlier date.
+            if sample.time_ms.min(state.open_from_ms()) >= times.end && !series.has_undated() {
+                break;
+            }
+            state.step(self.params, &sample, &mut made);
+            for piece in made.pieces.drain(..) {
+                if !piece.is_taken_back {
+                    standing.push(piece);
+                } else if let Some(place) = standing.iter().rposition(|it| it.clone().undone() == piece) {
+                    standing.remove(place);
+                }
+            }
+        }
+        standing
+    }
+
+    /// Given a key's last sample.
+    pub fn added_by(&self, series: &Series, last: &Sample) -> Vec<Piece> {
+        let (mut state, mut made) = (self.state_before(series, last.key, stamp(last)), Made::default());
+        since(series, last.key, stamp(last)).for_each(|sample| state.step(self.params, &sample, &mut made));
+        made.pieces.split_off(made.pieces.len() - made.own)
+    }
+
+    #[cfg(test)]
+    pub fn count(&self) -> usize {
+        self.marks.len()
+    }
+}
