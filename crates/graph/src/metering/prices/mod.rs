@@ -1,1 +1,127 @@
-//! Prices as of any time.
+//! What a price was at any time, and what amounts cost.
+//!
+//! A price is worked out from its sources' series and the graph's dated definitions, or else read from the [`Record`] of
+//! its values. So all readers in an engine share one history, and none saves a part of it.
+
+mod account;
+mod formula;
+mod price;
+mod record;
+mod schedule;
+mod source;
+
+pub(crate) use account::{Account, Pricing};
+pub(crate) use formula::{Barred, barring};
+pub(crate) use price::{Price, Version};
+pub(crate) use record::Record;
+pub(crate) use schedule::Schedule;
+
+use super::piece::Arrival;
+use crate::{Graph, SignalId, Value};
+use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
+use std::sync::Arc;
+
+/// Orders the facts of a price. Several waves may have one time, and a reading comes before them all, as of wave 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub time_ms: u64,
+    pub wave: u64,
+}
+
+impl Stamp {
+    pub const NEVER: Self = Self::start_of(u64::MAX);
+
+    pub const fn start_of(time_ms: u64) -> Self {
+        Self { time_ms, wave: 0 }
+    }
+
+    pub const fn end_of(time_ms: u64) -> Self {
+        Self { time_ms, wave: u64::MAX }
+    }
+
+    fn before(self) -> Option<Self> {
+        match self.wave.checked_sub(1) {
+            Some(wave) => Some(Self { wave, ..self }),
+            None => self.time_ms.checked_sub(1).map(Self::end_of),
+        }
+    }
+}
+
+impl From<Arrival> for Stamp {
+    fn from(Arrival { time_ms, wave, .. }: Arrival) -> Self {
+        Self { time_ms, wave }
+    }
+}
+
+/// As of when a price is asked for.
+#[derive(Clone, Copy)]
+pub(crate) struct When {
+    pub stamp: Stamp,
+    /// Only for an undated amount: what the clocks showed. Calendars go by that.
+    pub clock_ms: Option<u64>,
+}
+
+impl When {
+    pub fn dated(at_ms: u64) -> Self {
+        Self { stamp: Stamp::end_of(at_ms), clock_ms: None }
+    }
+
+    fn undated(arrival: Arrival) -> Self {
+        Self { stamp: arrival.into(), clock_ms: Some(arrival.clock_ms()) }
+    }
+
+    fn moved_to(self, stamp: Stamp) -> Self {
+        let moved = |clock_ms: u64| clock_ms.saturating_add(stamp.time_ms).saturating_sub(self.stamp.time_ms);
+        Self { stamp, clock_ms: self.clock_ms.map(moved) }
+    }
+}
+
+/// A signal as of some time, and how far that reaches.
+#[derive(Clone, Debug)]
+pub(crate) struct Quote {
+    /// `None` if it is forgotten.
+    pub value: Option<Value>,
+    /// The last and the next change of a fact or a definition that it rests on.
+    since: Stamp,
+    pub next: Option<Stamp>,
+    /// When time alone may change it.
+    wake_ms: u64,
+}
+
+impl Quote {
+    const FORGOTTEN: Self = Self { value: None, since: Stamp::start_of(0), next: None, wake_ms: u64::MAX };
+
+    /// Lets it reach no further than these changes.
+    fn narrow(&mut self, since: Stamp, next: Option<Stamp>) {
+        (self.since, self.next) = (self.since.max(since), self.next.into_iter().chain(next).min());
+    }
+
+    fn until_ms(&self) -> u64 {
+        self.next.map_or(self.wake_ms, |next| next.time_ms.min(self.wake_ms))
+    }
+
+    fn is_error(&self) -> bool {
+        self.value.as_ref().is_some_and(Value::is_error)
+    }
+}
+
+/// The prices of one engine. All in it can be worked out again, so it is never saved.
+#[derive(Default)]
+pub(crate) struct Prices {
+    schedules: RefCell<schedule::Schedules>,
+    /// What this wave has worked out so far.
+    worked: RefCell<Option<Box<price::Worked>>>,
+}
+
+impl Prices {
+    /// Of one of the inputs that a reactor reads over time.
+    pub fn schedule(&self, graph: &Graph, reader: SignalId, nth: usize) -> Arc<Schedule> {
+        self.schedules.borrow_mut().of(graph, reader, nth)
+    }
+
+    #[inline]
+    pub fn end_wave(&mut self) {
+        *self.worked.get_mut() = None;
+    }
+}

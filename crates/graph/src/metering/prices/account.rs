@@ -1,0 +1,250 @@
+//! What one bill owes. It keeps no amount that it can read again, so its state is a few words.
+
+use super::price::{UnitCost, joined};
+use super::{Price, Stamp, Version, When};
+use crate::metering::piece::{Original, Phase, Piece, Scalar};
+use crate::metering::pile::Pile;
+use crate::store::Lost;
+use crate::{Error, ExactSum, Number, Result};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// It keeps this many amounts without a price with their own dates, and further ones by quarter hour.
+const UNPRICED_MAX: usize = 4096;
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(crate) struct Account<N: Number> {
+    pub owed: N::Sum,
+    /// No dated amount reaches beyond this.
+    pub dated_until_ms: u64,
+    /// The furthest that the clocks were from the wave's time at an undated amount. It lies at the one, and has the price
+    /// of the other.
+    skew_ms: u64,
+    unpriced: Option<Box<Unpriced<N>>>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+struct Unpriced<N: Number> {
+    /// The undated amounts that wait for a good price. No series need have them.
+    waiting: Pile<N>,
+    /// The dated ones that wait lie in these times.
+    waiting_dates: Option<Range<u64>>,
+    /// The amounts whose price is forgotten.
+    priceless: Pile<N>,
+    /// A time for which it needed amounts that were forgotten.
+    unknown_ms: Option<u64>,
+}
+
+/// What all accounts of one bill have in common in a wave.
+pub(crate) struct Pricing<'a, N> {
+    pub price: Price<'a>,
+    /// The price's present value, if that is good and is the one as of this wave.
+    pub now: Option<N>,
+    pub fallback: Option<N>,
+    /// In an edit's first wave, from when all the bill's amounts are restated.
+    pub restated_ms: Option<u64>,
+    /// Gets each cost.
+    pub emit: &'a mut dyn FnMut(Piece),
+}
+
+/// Visits the amounts in some times, and tells which are forgotten.
+type Pull<'a> = &'a dyn Fn(Range<u64>, &mut dyn FnMut(Piece)) -> Lost;
+
+/// Cuts a piece wherever its cost changes by one of these versions.
+fn parts<const COUNT: usize>(
+    piece: &Piece,
+    price: Price,
+    versions: [Version; COUNT],
+) -> impl Iterator<Item = (Piece, [UnitCost; COUNT])> {
+    let first = piece.arrival.map_or(When::dated(piece.from_ms), When::undated);
+    let step_from = move |from_ms: u64| {
+        let time_ms = first.stamp.time_ms + (from_ms - piece.from_ms);
+        let when = if from_ms == piece.from_ms { first } else { first.moved_to(Stamp::end_of(time_ms)) };
+        let steps = versions.map(|version| price.cost(when, version));
+        let length_ms = steps.iter().map(|(_, until_ms)| until_ms - time_ms).min().unwrap_or(u64::MAX);
+        (from_ms..from_ms.saturating_add(length_ms), steps.map(|(cost, _)| cost))
+    };
+    let after = move |(times, _): &(Range<u64>, _)| (times.end < piece.to_ms).then(|| step_from(times.end));
+    let mut steps = std::iter::successors(Some(step_from(piece.from_ms)), after).peekable();
+    std::iter::from_fn(move || {
+        let (mut times, costs) = steps.next()?;
+        while let Some((more, _)) = steps.next_if(|(_, next)| *next == costs) {
+            times.end = more.end;
+        }
+        Some((piece.clip(times)?, costs))
+    })
+}
+
+impl<N: Number> Account<N> {
+    /// Whether a price that changes only from this wave on leaves it as it is.
+    #[inline]
+    pub fn is_settled(&self, time_ms: u64) -> bool {
+        self.dated_until_ms <= time_ms && self.unpriced.is_none()
+    }
+
+    /// Fails if no number would be right.
+    pub fn check(&self) -> Result<()> {
+        let unknown_ms = self.unpriced.as_ref().and_then(|it| it.unknown_ms.or(it.priceless.first_ms()));
+        unknown_ms.map_or(Ok(()), |at_ms| Err(Error::unknown(at_ms)))
+    }
+
+    pub fn make_unknown(&mut self, at_ms: u64) {
+        self.unpriced.get_or_insert_default().unknown_ms.get_or_insert(at_ms);
+    }
+
+    /// Takes one of a wave's amounts. [`Self::settle`] must follow the last, and brings them to the present price.
+    pub fn take(&mut self, piece: &Piece, pricing: &mut Pricing<N>) {
+        match piece.arrival {
+            Some(arrival) => self.skew_ms = self.skew_ms.max(arrival.behind_ms.unsigned_abs()),
+            None => self.dated_until_ms = self.dated_until_ms.max(piece.to_ms),
+        }
+        let version = match (piece.arrival == Some(pricing.price.arrival), pricing.now) {
+            (true, Some(price)) => return self.charge(piece.clone(), UnitCost::Known(price.into()), pricing),
+            (true, None) => Version::Present,
+            _ if piece.phase == Phase::Former => Version::Former,
+            _ => Version::Edited,
+        };
+        parts(piece, pricing.price, [version]).for_each(|(part, [cost])| self.charge(part, cost, pricing));
+    }
+
+    /// Prices anew the amounts of the times whose price this wave has changed.
+    pub fn settle(&mut self, pull: Pull, pricing: &mut Pricing<N>) {
+        let (price, shifted, skew_ms) = (pricing.price, pricing.price.shifted(), self.skew_ms);
+        let now = Stamp::from(price.arrival);
+        let reached = Vec::from_iter(shifted.iter().filter(|it| it.start < now || it.start.time_ms < self.dated_until_ms));
+        let dates = |it: &&Range<Stamp>| {
+            it.start.time_ms.saturating_sub(skew_ms)..it.end.time_ms.saturating_add(skew_ms + u64::from(it.end.wave > 0))
+        };
+        for times in joined(reached.iter().map(dates).collect()) {
+            let lost = match price.schedule.has_facts() {
+                true => pull(times.clone(), &mut |piece| self.price_anew(&piece, pricing)),
+                // The meters' series are then not held here, and only amounts that waited can have another price.
+                false => Lost { dated: self.unpriced.as_ref().and_then(|it| it.waiting_dates.clone()), undated: None },
+            };
+            let undated = lost.undated.filter(|_| reached[0].start < now);
+            let undated = undated.map(|lost| lost.start.saturating_sub(skew_ms)..lost.end.saturating_add(skew_ms));
+            self.check_lost(lost.dated, &times, price, |_| true);
+            self.check_lost(undated, &times, price, |old| old != UnitCost::Awaited);
+        }
+        if self.unpriced.is_some() {
+            self.settle_unpriced(!shifted.is_empty() || price.is_edited() || pricing.now.is_some(), pricing);
+        }
+    }
+
+    fn price_anew(&mut self, piece: &Piece, pricing: &mut Pricing<N>) {
+        if piece.arrival == Some(pricing.price.arrival) {
+            return;
+        }
+        for piece in phased(piece, pricing.restated_ms) {
+            for (part, [old, new]) in parts(&piece, pricing.price, [Version::Edited, Version::Present]) {
+                if old != new {
+                    self.charge(part.clone().undone(), old, pricing);
+                    self.charge(part, new, pricing);
+                } else if new == UnitCost::Forgotten && !is_nothing::<N>(&part) {
+                    self.make_unknown(part.from_ms);
+                }
+            }
+        }
+    }
+
+    /// The bill is unknown if a forgotten amount may now cost something else.
+    fn check_lost(&mut self, lost: Option<Range<u64>>, times: &Range<u64>, price: Price, matters: fn(UnitCost) -> bool) {
+        let Some(lost) = lost.and_then(|lost| Piece::span(lost.start, lost.end, 0).clip(times.clone())) else { return };
+        let mut parts = parts(&lost, price, [Version::Edited, Version::Present]);
+        if let Some((part, _)) = parts.find(|&(_, [old, new])| (old != new || new == UnitCost::Forgotten) && matters(old)) {
+            self.make_unknown(part.from_ms);
+        }
+    }
+
+    fn charge(&mut self, part: Piece, cost: UnitCost, pricing: &mut Pricing<N>) {
+        if matches!(part.original, Original::Lump(_)) && part.window() != (part.at_ms..part.until_ms) {
+            self.make_unknown(part.at_ms);
+        }
+        let price = match (cost, pricing.fallback) {
+            _ if is_nothing::<N>(&part) => return,
+            (UnitCost::Known(price), _) if N::IS_EXACT => price,
+            (UnitCost::Known(price), _) => Scalar::Float(price.to_float()),
+            (UnitCost::Forgotten, Some(fallback)) => fallback.into(),
+            (UnitCost::Forgotten, None) => return self.keep_priceless(part),
+            (UnitCost::Awaited, _) => return self.keep_waiting(part),
+        };
+        if price.to_float() != 0.0 {
+            let cost = part.times(price);
+            cost.add_to::<N>(&mut self.owed);
+            (pricing.emit)(cost);
+        }
+    }
+
+    #[cold]
+    pub fn keep_priceless(&mut self, part: Piece) {
+        let from_ms = part.from_ms;
+        // Amounts of different prices could cancel in a lump.
+        if !self.unpriced.get_or_insert_default().priceless.add_within(part, UNPRICED_MAX) {
+            self.make_unknown(from_ms);
+        }
+    }
+
+    #[cold]
+    pub fn keep_waiting(&mut self, part: Piece) {
+        let Unpriced { waiting, waiting_dates, .. } = &mut **self.unpriced.get_or_insert_default();
+        if part.arrival.is_some() {
+            waiting.add_within(part, UNPRICED_MAX);
+        } else {
+            let dates = waiting_dates.get_or_insert(part.window());
+            *dates = dates.start.min(part.from_ms)..dates.end.max(part.to_ms);
+        }
+    }
+
+    #[cold]
+    fn settle_unpriced(&mut self, may_have_prices: bool, pricing: &mut Pricing<N>) {
+        if may_have_prices {
+            self.end_waits(pricing);
+        }
+        if let (Some(unpriced), Some(_)) = (&mut self.unpriced, pricing.fallback) {
+            for piece in std::mem::take(&mut unpriced.priceless).since(0) {
+                phased(&piece, pricing.restated_ms).for_each(|part| self.charge(part, UnitCost::Forgotten, pricing));
+            }
+            self.unpriced.iter_mut().for_each(|unpriced| unpriced.unknown_ms = None);
+        }
+        self.unpriced.take_if(|it| {
+            it.waiting_dates.is_none() && it.unknown_ms.or(it.waiting.first_ms()).or(it.priceless.first_ms()).is_none()
+        });
+    }
+
+    /// Prices what has waited and no series has given back.
+    fn end_waits(&mut self, pricing: &mut Pricing<N>) {
+        let (price, unpriced) = (pricing.price, self.unpriced.get_or_insert_default());
+        let (waiting, dates) = (std::mem::take(&mut unpriced.waiting), unpriced.waiting_dates.take());
+        let restated_ms = pricing.restated_ms;
+        for piece in waiting.since(0).iter().flat_map(|piece| phased(piece, restated_ms)) {
+            for (part, [cost]) in parts(&piece, price, [Version::Present]) {
+                // It has waited until now, so whatever is forgotten was an error.
+                let now = || price.cost(When::undated(price.arrival), Version::Present).0;
+                self.charge(part, if cost == UnitCost::Forgotten { now() } else { cost }, pricing);
+            }
+        }
+        let Some(dates) = dates.map(|dates| Piece::span(dates.start, dates.end, 0)) else { return };
+        for (part, [cost]) in parts(&dates, price, [Version::Present]) {
+            match cost {
+                UnitCost::Known(_) => {}
+                UnitCost::Awaited => self.keep_waiting(part),
+                UnitCost::Forgotten => self.make_unknown(part.from_ms),
+            }
+        }
+    }
+}
+
+/// Whether it costs nothing at any price, however it is cut later.
+fn is_nothing<N: Number>(part: &Piece) -> bool {
+    !matches!(part.original, Original::Divided(_)) && part.sum::<N>() == N::Sum::default()
+}
+
+/// What changes from an edit's date on is a part of what the bill restates.
+fn phased(piece: &Piece, restated_ms: Option<u64>) -> impl Iterator<Item = Piece> + use<> {
+    let behind_ms = piece.arrival.map_or(0, |arrival| arrival.behind_ms);
+    let from_ms = restated_ms.map_or(u64::MAX, |from_ms| from_ms.saturating_sub_signed(behind_ms));
+    let parts = [(0..from_ms, Phase::Now), (from_ms..u64::MAX, Phase::Restated)];
+    parts.map(|(times, phase)| Some(piece.clip(times)?.in_phase(phase))).into_iter().flatten()
+}

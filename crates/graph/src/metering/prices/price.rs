@@ -1,0 +1,251 @@
+//! One reader's price in one wave.
+
+use super::formula::{Formula, Unworked};
+use super::schedule::{Basis, Schedule};
+use super::source::{Undone, next_after};
+use super::{Quote, Stamp, When};
+use crate::engine::Facts;
+use crate::metering::piece::{Arrival, Scalar};
+use crate::store::Series;
+use crate::{SignalId, Value};
+use std::cell::RefMut;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// A wave takes a price through these in turn.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Version {
+    /// As it was before the wave.
+    Former,
+    /// The same, but with an edit's new definitions from its date on.
+    Edited,
+    /// With the wave's updates too.
+    Present,
+}
+
+/// What a unit of some time costs.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum UnitCost {
+    Known(Scalar),
+    /// The price has been an error ever since.
+    Awaited,
+    Forgotten,
+}
+
+/// Each result is the same for every reader, so only the first works it out.
+#[derive(Default)]
+pub(super) struct Worked {
+    undone: BTreeMap<SignalId, Arc<Undone>>,
+    /// By basis, by whether it is before the wave, and by the time for which it was asked.
+    quotes: BTreeMap<(usize, bool, u64), Quote>,
+    /// By schedule: the last run of errors that was gone through, and what follows it.
+    errors: BTreeMap<(usize, Version, bool), (Range<Stamp>, UnitCost)>,
+    shifts: BTreeMap<usize, Arc<[Range<Stamp>]>>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Price<'a> {
+    pub facts: Facts<'a>,
+    pub schedule: &'a Schedule,
+    pub arrival: Arrival,
+}
+
+impl<'a> Price<'a> {
+    fn worked(&self) -> RefMut<'a, Worked> {
+        RefMut::map(self.facts.prices().worked.borrow_mut(), |worked| {
+            // A reader that has given up a kind gets other answers, which it must neither take nor leave.
+            if super::formula::has_barring_changed() {
+                *worked = None;
+            }
+            &mut **worked.get_or_insert_default()
+        })
+    }
+
+    fn series(&self, source: SignalId) -> &'a Series {
+        self.facts.series(source).unwrap_or(Series::empty())
+    }
+
+    fn undone(&self, source: SignalId) -> Arc<Undone> {
+        let new = || Arc::new(Undone::new(self.series(source), self.facts.changes(source), self.arrival.into()));
+        self.worked().undone.entry(source).or_insert_with(new).clone()
+    }
+
+    fn edited_ms(&self, is_undated: bool) -> Option<u64> {
+        self.facts.is_edit_wave().then(|| self.schedule.edited_ms(is_undated))?
+    }
+
+    /// The signal's value, which may be an error.
+    pub fn quote(&self, when: When, version: Version) -> Quote {
+        let is_former = version == Version::Former && self.facts.is_edit_wave();
+        let (basis, times) = self.schedule.at(when.stamp.time_ms, when.clock_ms.is_some(), is_former);
+        let mut quote = self.remembered(basis, when, version != Version::Present);
+        quote.narrow(Stamp::start_of(times.start), Some(Stamp::start_of(times.end)).filter(|&end| end < Stamp::NEVER));
+        quote
+    }
+
+    fn remembered(&self, basis: &Basis, when: When, is_before: bool) -> Quote {
+        let time_ms = when.stamp.time_ms;
+        if when.clock_ms.is_some_and(|clock_ms| clock_ms != time_ms) {
+            return self.work_out(basis, when, is_before);
+        }
+        let place = |time_ms| (basis.number, is_before, time_ms);
+        if let Some((_, quote)) = self.worked().quotes.range(place(0)..=place(time_ms)).next_back()
+            && (quote.since..quote.next.unwrap_or(Stamp::NEVER)).contains(&when.stamp)
+            && time_ms < quote.wake_ms
+        {
+            return quote.clone();
+        }
+        let quote = self.work_out(basis, when, is_before);
+        self.worked().quotes.insert(place(time_ms), quote.clone());
+        quote
+    }
+
+    fn work_out(&self, basis: &Basis, when: When, is_before: bool) -> Quote {
+        let Some(formula) = &basis.formula else { return self.shown(basis, when.stamp, is_before) };
+        let (mut quote, mut values, mut has_dates) = (Quote::FORGOTTEN, Vec::new(), false);
+        for source in formula.sources() {
+            let undone = is_before.then(|| self.undone(source.id));
+            let own = source.as_of(self.series(source.id), undone.as_deref().unwrap_or(Undone::NOTHING), when.stamp);
+            has_dates |= own.since.wave == 0 && own.since.time_ms > 0;
+            quote.narrow(own.since, own.next);
+            values.push(own.value);
+        }
+        let Some(values) = values.into_iter().collect::<Option<Vec<_>>>() else { return quote };
+        let clock_of = |when: When| when.clock_ms.unwrap_or(when.stamp.time_ms);
+        match formula.at(&values, clock_of(when.moved_to(quote.since)), clock_of(when)) {
+            Ok((value, None)) => Quote { value: Some(value), ..quote },
+            Ok((value, Some(wake_ms))) => {
+                Quote { value: Some(value), wake_ms: when.stamp.time_ms.saturating_add(wake_ms - clock_of(when)), ..quote }
+            }
+            // What it showed is its value only if no reading can have come late.
+            Err(Unworked::Barred) if has_dates => quote,
+            Err(_) => {
+                let mut shown = self.shown(basis, when.stamp, is_before);
+                shown.narrow(quote.since, quote.next);
+                shown
+            }
+        }
+    }
+
+    fn shown(&self, basis: &Basis, stamp: Stamp, is_before: bool) -> Quote {
+        let Some(record) = basis.recorded.and_then(|price| self.facts.record(price)) else { return Quote::FORGOTTEN };
+        let Some(last) = Stamp::from(self.arrival).before().filter(|_| is_before) else { return record.as_of(stamp) };
+        let quote = record.as_of(stamp.min(last));
+        Quote { next: quote.next.filter(|&next| next <= last), ..quote }
+    }
+
+    /// Whether the signal shows its value as of this wave. A reading or an edit that is dated ahead shows at once.
+    pub fn is_as_shown(&self) -> bool {
+        let now = Stamp::from(self.arrival);
+        let (basis, times) = self.schedule.at(now.time_ms, true, false);
+        let mut sources = basis.formula.iter().flat_map(Formula::sources).map(|source| self.series(source.id));
+        let is_ahead = |series: &Series, key| series.newest(key).is_some_and(|newest| newest.time_ms > now.time_ms);
+        times.end == u64::MAX && !sources.any(|series| series.keys().any(|key| is_ahead(series, key)))
+    }
+
+    /// The price then, or the next good one if that was an error. It holds until the time that comes with it.
+    pub(super) fn cost(&self, when: When, version: Version) -> (UnitCost, u64) {
+        let (time_ms, is_undated) = (when.stamp.time_ms, when.clock_ms.is_some());
+        let edited_ms = self.edited_ms(is_undated).filter(|&from_ms| version == Version::Edited && time_ms < from_ms);
+        let version = if edited_ms.is_some() { Version::Former } else { version };
+        let quote = self.quote(when, version);
+        let until_ms = quote.until_ms().min(edited_ms.unwrap_or(u64::MAX)).max(time_ms + 1);
+        (if quote.is_error() { self.next_good(when, quote, version) } else { cost_of(&quote.value) }, until_ms)
+    }
+
+    #[cold]
+    fn next_good(&self, when: When, mut quote: Quote, version: Version) -> UnitCost {
+        let place = (self.schedule.number, version, when.clock_ms.is_some());
+        if let Some(&(_, cost)) = self.worked().errors.get(&place).filter(|(run, _)| run.contains(&when.stamp)) {
+            return cost;
+        }
+        let (end, cost) = loop {
+            let Some(next) = quote.next else { break (Stamp::NEVER, UnitCost::Awaited) };
+            quote = self.quote(when.moved_to(next), version);
+            if !quote.is_error() {
+                break (next, cost_of(&quote.value));
+            }
+        };
+        self.worked().errors.insert(place, (when.stamp..end, cost));
+        cost
+    }
+
+    /// The times for which this wave's updates may have changed the signal's value, in any order.
+    pub fn changed(&self) -> Vec<Range<Stamp>> {
+        let mut changed = Vec::new();
+        for (basis, times) in self.schedule.stretches() {
+            let mut note = |from: Stamp, until: Option<Stamp>| {
+                let until = until.unwrap_or(Stamp::NEVER).min(Stamp::start_of(times.end));
+                changed.extend(Some(from.max(Stamp::start_of(times.start))..until).filter(|it| !it.is_empty()));
+            };
+            let sources = basis.formula.iter().flat_map(Formula::sources).map(|source| source.id);
+            for source in sources.filter(|&source| self.facts.changes(source).next().is_some()) {
+                let series = self.series(source);
+                self.undone(source).stamps().for_each(|(key, stamp)| note(stamp, next_after(series, key, stamp)));
+            }
+            let recorded = basis.recorded.filter(|&price| self.facts.record(price).is_some());
+            if recorded.is_some_and(|price| self.facts.value(price) != self.facts.previous(price)) {
+                note(self.arrival.into(), None);
+            }
+        }
+        changed
+    }
+
+    /// Whether this wave has given the signal another definition.
+    pub fn is_edited(&self) -> bool {
+        self.edited_ms(false).is_some()
+    }
+
+    /// The times whose present cost may differ from the edited one, rising and apart.
+    pub(super) fn shifted(&self) -> Arc<[Range<Stamp>]> {
+        if let Some(shifted) = self.worked().shifts.get(&self.schedule.number) {
+            return shifted.clone();
+        }
+        let edited = self.edited_ms(false).map(Stamp::start_of).map(|from| from..from);
+        let changed = joined(self.changed()).into_iter().filter(|times| !self.stays_an_error(times)).chain(edited);
+        let shifted = Arc::<[_]>::from(joined(changed.map(|times| self.borrowing_from(times.start)..times.end).collect()));
+        self.worked().shifts.insert(self.schedule.number, shifted.clone());
+        shifted
+    }
+
+    /// An error that only gives way to another leaves the amounts that wait as they are, however many.
+    fn stays_an_error(&self, times: &Range<Stamp>) -> bool {
+        [Version::Present, Version::Edited].into_iter().all(|version| {
+            let quote = self.quote(When { stamp: times.start, clock_ms: None }, version);
+            quote.is_error() && quote.wake_ms == u64::MAX && quote.next.is_none_or(|next| next >= times.end)
+        })
+    }
+
+    /// The start of the errors before this stamp, whose amounts have a later price.
+    fn borrowing_from(&self, mut stamp: Stamp) -> Stamp {
+        while let Some(before) = stamp.before() {
+            let quote = self.quote(When { stamp: before, clock_ms: None }, Version::Present);
+            let goes_by_time = quote.wake_ms < u64::MAX;
+            if !quote.is_error() {
+                break;
+            }
+            stamp = quote.since;
+            if goes_by_time && !self.quote(When { stamp, clock_ms: None }, Version::Present).is_error() {
+                break;
+            }
+        }
+        stamp
+    }
+}
+
+fn cost_of(value: &Option<Value>) -> UnitCost {
+    value.as_ref().and_then(Scalar::of_value).map_or(UnitCost::Forgotten, UnitCost::Known)
+}
+
+/// The same times as few ranges, rising.
+pub(super) fn joined<T: Copy + Ord>(mut ranges: Vec<Range<T>>) -> Vec<Range<T>> {
+    ranges.retain(|range| !range.is_empty());
+    ranges.sort_unstable_by_key(|range| range.start);
+    ranges.dedup_by(|later, earlier| {
+        let touches = later.start <= earlier.end;
+        earlier.end = if touches { earlier.end.max(later.end) } else { earlier.end };
+        touches
+    });
+    ranges
+}

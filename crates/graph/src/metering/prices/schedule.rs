@@ -1,0 +1,122 @@
+//! What a reader's price rests on at each time.
+
+use super::formula::Formula;
+use crate::graph::{Dated, PriceForm};
+use crate::metering::{first_difference, step_at};
+use crate::{Graph, SignalId};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// One definition of one price.
+pub(super) struct Basis {
+    /// Its number in this engine.
+    pub number: usize,
+    pub formula: Option<Formula>,
+    /// The price, if its recorded values may be needed.
+    pub recorded: Option<SignalId>,
+}
+
+impl PartialEq for Basis {
+    fn eq(&self, other: &Self) -> bool {
+        self.number == other.number
+    }
+}
+
+type Bases = Vec<(u64, Arc<Basis>)>;
+
+/// All readers that have had the same prices at the same times share one.
+pub(crate) struct Schedule {
+    pub(super) number: usize,
+    /// By the graph in force and by the one before, each for dated and for undated amounts.
+    bases: [[Bases; 2]; 2],
+}
+
+impl Schedule {
+    pub(super) fn at(&self, time_ms: u64, is_undated: bool, is_former: bool) -> (&Basis, Range<u64>) {
+        let (basis, times) = step_at(&self.bases[usize::from(is_former)][usize::from(is_undated)], time_ms);
+        (basis, times)
+    }
+
+    /// Those of the graph in force.
+    pub(super) fn stretches(&self) -> impl Iterator<Item = (&Arc<Basis>, Range<u64>)> {
+        let [dated, undated] = &self.bases[0];
+        let distinct = [dated].into_iter().chain((dated != undated).then_some(undated));
+        distinct.flat_map(|bases| bases.iter().map(|(from_ms, _)| step_at(bases, *from_ms)))
+    }
+
+    /// From when the latest edit has given it another definition.
+    pub(super) fn edited_ms(&self, is_undated: bool) -> Option<u64> {
+        let [present, former] = self.bases.each_ref().map(|bases| &bases[usize::from(is_undated)]);
+        first_difference(present, former)
+    }
+
+    /// Whether it is one signal's values in the waves for all times, so that no late fact can change it.
+    pub fn is_by_waves(&self) -> bool {
+        let first = &self.bases[0][0][0].1;
+        first.formula.is_none() && self.bases.iter().flatten().flatten().all(|(_, basis)| basis == first)
+    }
+
+    /// Whether it rests on any source or recorded value.
+    pub fn has_facts(&self) -> bool {
+        self.has_sources() || self.stretches().any(|(basis, _)| basis.formula.is_none() && basis.recorded.is_some())
+    }
+
+    pub fn has_sources(&self) -> bool {
+        self.stretches().any(|(basis, _)| basis.formula.iter().flat_map(Formula::sources).next().is_some())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Schedules {
+    by_reader: BTreeMap<(SignalId, usize), Arc<Schedule>>,
+    by_prices: BTreeMap<[[Vec<(u64, SignalId)>; 2]; 2], Arc<Schedule>>,
+    bases: BTreeMap<SignalId, Vec<(PriceForm, Arc<Basis>)>>,
+    basis_count: usize,
+}
+
+impl Schedules {
+    pub fn of(&mut self, graph: &Graph, reader: SignalId, nth: usize) -> Arc<Schedule> {
+        if let Some(schedule) = self.by_reader.get(&(reader, nth)) {
+            return schedule.clone();
+        }
+        let views = [graph.dated(), graph.dated_before()].map(|dated| [dated, dated.for_undated()]);
+        let prices = views.map(|views| views.map(|dated| dated.prices(reader, nth)));
+        let schedule = self.by_prices.get(&prices).cloned().unwrap_or_else(|| {
+            let bases = views.map(|views| views.map(|dated| self.bases(graph, dated, &dated.prices(reader, nth))));
+            let schedule = Arc::new(Schedule { number: self.by_prices.len(), bases });
+            self.by_prices.insert(prices, schedule.clone());
+            schedule
+        });
+        self.by_reader.insert((reader, nth), schedule.clone());
+        schedule
+    }
+
+    fn bases(&mut self, graph: &Graph, dated: Dated, prices: &[(u64, SignalId)]) -> Bases {
+        let mut bases = Bases::new();
+        for (&price, times) in prices.iter().map(|(from_ms, _)| step_at(prices, *from_ms)) {
+            let (forms, mut from_ms) = (dated.price_forms(price), times.start);
+            while from_ms < times.end {
+                let (form, held) = step_at(&forms, from_ms);
+                bases.push((from_ms, self.basis(graph, price, form)));
+                from_ms = held.end;
+            }
+        }
+        bases.dedup_by(|later, earlier| later.1 == earlier.1);
+        bases
+    }
+
+    fn basis(&mut self, graph: &Graph, price: SignalId, form: &PriceForm) -> Arc<Basis> {
+        let known = self.bases.entry(price).or_default();
+        if let Some((_, basis)) = known.iter().find(|(other, _)| other == form) {
+            return basis.clone();
+        }
+        let formula = if let PriceForm::Formula(terms) = form { Formula::new(graph, terms) } else { None };
+        let is_recorded = *form == PriceForm::ByWaves || formula.as_ref().is_some_and(Formula::has_authors);
+        let recorded = Some(price).filter(|price| is_recorded && price.index() < graph.len());
+        let basis = Arc::new(Basis { number: self.basis_count, formula, recorded });
+        self.basis_count += 1;
+        known.push((form.clone(), basis.clone()));
+        basis
+    }
+}

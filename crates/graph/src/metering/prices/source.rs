@@ -1,0 +1,100 @@
+//! A source's value as of any time, by its series as it is now or as it was before this wave.
+
+use super::{Quote, Stamp};
+use crate::store::{Sample, Series};
+use crate::{Change, ExactSum, Merge, Number, SignalId, Value};
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+/// A source as a part of a formula.
+pub(super) struct SourceTerm {
+    pub id: SignalId,
+    pub merge: Merge,
+    pub initial: Value,
+    /// The value before the first update.
+    pub unwritten: Value,
+}
+
+/// An update that holds, with what orders it among those of other keys.
+type Standing = ((Stamp, u64), Value);
+
+/// For each key and stamp that this wave has changed, what held then before the wave.
+#[derive(Default)]
+pub(super) struct Undone(BTreeMap<(u64, Stamp), Option<Standing>>);
+
+fn stamp_of(sample: &Sample) -> Stamp {
+    sample.arrival.map_or(Stamp::start_of(sample.time_ms), Stamp::from)
+}
+
+/// The stamp of a key's first update after this one.
+pub(super) fn next_after(series: &Series, key: u64, stamp: Stamp) -> Option<Stamp> {
+    series.since(key, stamp.time_ms).map(|sample| stamp_of(&sample)).find(|&later| later > stamp)
+}
+
+impl Undone {
+    pub const NOTHING: &Self = &Self(BTreeMap::new());
+
+    pub fn new<'a>(series: &Series, changes: impl Iterator<Item = &'a Change<Value>>, now: Stamp) -> Self {
+        let mut olds = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for change in changes {
+            let spans = olds.entry((change.key, change.at_ms.map_or(now, Stamp::start_of))).or_default();
+            spans.entry(change.until_ms).or_insert(change.old.as_ref());
+        }
+        let mut undone = Self::default();
+        for ((key, stamp), spans) in olds {
+            let own = spans.into_values().flatten().next().map(|old| ((stamp, key), old.clone()));
+            let standing = own.or_else(|| undone.standing(series, key, stamp.before()?));
+            undone.0.insert((key, stamp), standing);
+        }
+        undone
+    }
+
+    /// Each with its key.
+    pub fn stamps(&self) -> impl Iterator<Item = (u64, Stamp)> {
+        self.0.keys().copied()
+    }
+
+    fn standing(&self, series: &Series, key: u64, stamp: Stamp) -> Option<Standing> {
+        let kept = series.before(key, stamp.time_ms.saturating_add(1)).find(|sample| stamp_of(sample) <= stamp);
+        match self.0.range((key, Stamp::default())..=(key, stamp)).next_back() {
+            Some((&(_, changed), before)) if kept.as_ref().is_none_or(|it| stamp_of(it) <= changed) => before.clone(),
+            _ => kept.map(|it| ((stamp_of(&it), if it.arrival.is_some() { it.number } else { key }), it.value)),
+        }
+    }
+
+    fn next_after(&self, key: u64, stamp: Stamp) -> Option<Stamp> {
+        let (&(other, next), _) = self.0.range((Bound::Excluded((key, stamp)), Bound::Unbounded)).next()?;
+        (other == key).then_some(next)
+    }
+}
+
+impl SourceTerm {
+    pub fn as_of(&self, series: &Series, undone: &Undone, stamp: Stamp) -> Quote {
+        // Some update before this time may be missing.
+        let (mut quote, mut standing, mut whole_from_ms) = (Quote::FORGOTTEN, Vec::new(), 0);
+        for key in series.keys() {
+            let own = undone.standing(series, key, stamp);
+            let since = own.as_ref().map_or(Stamp::default(), |((since, _), _)| *since);
+            quote.narrow(since, next_after(series, key, stamp));
+            quote.narrow(since, undone.next_after(key, stamp));
+            whole_from_ms = whole_from_ms.max(if own.is_some() { 0 } else { series.whole_from_ms(key) });
+            standing.extend(own);
+        }
+        if whole_from_ms > if self.merge == Merge::Last { quote.since.time_ms } else { 0 } {
+            return quote;
+        }
+        let value = match (standing.iter().max_by_key(|(order, _)| *order), &self.initial) {
+            (None, _) => self.unwritten.clone(),
+            (Some((_, newest)), _) if self.merge == Merge::Last => newest.clone(),
+            (_, Value::Int(_)) => self.sum_of::<i64>(&standing),
+            _ => self.sum_of::<f64>(&standing),
+        };
+        Quote { value: Some(value), ..quote }
+    }
+
+    fn sum_of<N: Number>(&self, standing: &[Standing]) -> Value {
+        let (mut sum, values) = (N::Sum::default(), standing.iter().map(|(_, value)| value));
+        values.chain([&self.initial]).flat_map(N::from_value).for_each(|term| sum.add(term));
+        sum.get().and_then(N::into_value).unwrap_or_else(|error| error.into_value("a price"))
+    }
+}
