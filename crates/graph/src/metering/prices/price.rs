@@ -1,6 +1,6 @@
 //! One reader's price in one wave.
 
-use super::formula::{Formula, Unworked};
+use super::formula::{Barred, Formula, Unworked, barred};
 use super::schedule::{Basis, Schedule};
 use super::source::{Undone, next_after};
 use super::{Quote, Stamp, When};
@@ -36,6 +36,8 @@ pub(super) enum UnitCost {
 /// Each result is the same for every reader, so only the first works it out.
 #[derive(Default)]
 pub(super) struct Worked {
+    /// Readers that have given up other kinds than these get other results.
+    barred: Option<Barred>,
     undone: BTreeMap<SignalId, Arc<Undone>>,
     /// By basis, by whether it is before the wave, and by the time for which it was asked.
     quotes: BTreeMap<(usize, bool, u64), Quote>,
@@ -54,11 +56,9 @@ pub(crate) struct Price<'a> {
 impl<'a> Price<'a> {
     fn worked(&self) -> RefMut<'a, Worked> {
         RefMut::map(self.facts.prices().worked.borrow_mut(), |worked| {
-            // A reader that has given up a kind gets other answers, which it must neither take nor leave.
-            if super::formula::has_barring_changed() {
-                *worked = None;
-            }
-            &mut **worked.get_or_insert_default()
+            let barred = barred();
+            worked.take_if(|worked| worked.barred != barred);
+            &mut **worked.get_or_insert_with(|| Box::new(Worked { barred, ..Worked::default() }))
         })
     }
 

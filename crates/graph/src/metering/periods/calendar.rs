@@ -1,0 +1,85 @@
+//! The bounds of a reactor's periods, over all changes of its `zone` and `period`.
+
+use super::Booked;
+use crate::metering::piece::{Phase, Piece};
+use crate::metering::{first_difference, step_at};
+use crate::standard::PeriodParams;
+use crate::{ExactSum, Number, Result};
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+pub(crate) struct Calendar {
+    /// Each from the start of its first period on.
+    stretches: Vec<(u64, PeriodParams)>,
+    /// The reactor has no amounts before this, so the period that holds it starts here.
+    first_ms: u64,
+    /// The period that was asked for last, which the next amount is likely to be in too.
+    last: Cell<(u64, u64)>,
+}
+
+impl Calendar {
+    /// `params` are each from their date on, and the first from 0. The period that is open at a change runs to its end.
+    pub fn new(params: impl IntoIterator<Item = (u64, PeriodParams)>, first_ms: u64) -> Result<Self> {
+        let mut calendar = Self { stretches: Vec::new(), first_ms: 0, last: Cell::default() };
+        for (from_ms, params) in params {
+            let start_ms = if calendar.stretches.is_empty() { 0 } else { calendar.find(from_ms - 1)?.end };
+            calendar.stretches.retain(|(earlier_ms, _)| *earlier_ms < start_ms);
+            calendar.stretches.push((start_ms, params));
+        }
+        Ok(Self { first_ms, ..calendar })
+    }
+
+    #[inline]
+    pub fn around(&self, time_ms: u64) -> Result<Range<u64>> {
+        match self.last.get() {
+            (start_ms, end_ms) if (start_ms..end_ms).contains(&time_ms) => Ok(start_ms..end_ms),
+            _ => self.find(time_ms).inspect(|period| self.last.set((period.start, period.end))),
+        }
+    }
+
+    fn find(&self, time_ms: u64) -> Result<Range<u64>> {
+        let (PeriodParams { zone, period }, times) = step_at(&self.stretches, time_ms);
+        let start_ms = zone.start_of(*period, time_ms)?.max(times.start);
+        Ok(start_ms.max(if self.first_ms <= time_ms { self.first_ms } else { 0 })..zone.end_of(*period, time_ms)?)
+    }
+
+    /// From which bound of both on its periods are others.
+    pub fn differs_from(&self, other: &Self) -> Option<u64> {
+        let named = |(from_ms, it): &(u64, PeriodParams)| (*from_ms, (String::from(it.zone.clone()), it.period));
+        let [own, others] = [self, other].map(|calendar| Vec::from_iter(calendar.stretches.iter().map(named)));
+        first_difference(&own, &others)
+    }
+
+    /// How often the graph has taken newer rules for its present zone.
+    pub fn zone_updates(&self) -> u32 {
+        self.stretches.last().map_or(0, |(_, params)| params.zone.updates())
+    }
+
+    /// Adds each part of a piece to its period.
+    pub(super) fn book<N: Number>(&self, piece: &Piece, periods: &mut BTreeMap<u64, Booked<N::Sum>>) -> Result<()> {
+        let mut from_ms = piece.from_ms;
+        while from_ms < piece.to_ms {
+            let period = self.around(from_ms)?;
+            let new = || Booked { start_ms: period.start, amount: N::Sum::default() };
+            let booked = periods.entry(period.end).or_insert_with(new);
+            if piece.phase != Phase::Former {
+                booked.start_ms = period.start;
+            }
+            piece.clip(from_ms..period.end).into_iter().for_each(|part| part.add_to::<N>(&mut booked.amount));
+            from_ms = period.end;
+        }
+        Ok(())
+    }
+
+    /// Gives the periods that end after this time the bounds that they have by the zone's new rules.
+    pub(super) fn move_bounds<N: Number>(&self, after_ms: u64, periods: &mut BTreeMap<u64, Booked<N::Sum>>) -> Result<()> {
+        for (end_ms, Booked { start_ms, amount }) in periods.split_off(&(after_ms + 1)) {
+            let period = self.around(start_ms.midpoint(end_ms))?;
+            let booked = periods.entry(period.end).or_default();
+            booked.start_ms = period.start;
+            booked.amount.add_sum(&amount);
+        }
+        Ok(())
+    }
+}
