@@ -70,6 +70,8 @@ pub enum Original {
     /// Nobody knows where in its span it lies. It counts at the start, but has a price only if all its span has the same.
     Lump(Scalar),
     Divided(Arc<Divided>),
+    /// It adds nothing, and says that the amounts of its times could not all be restated.
+    Unknown,
 }
 
 /// The growth of (`base` + `terms`) ÷ `divisor`, rounded toward zero at every moment.
@@ -175,6 +177,14 @@ impl Piece {
         Self { arrival: Some(arrival), ..Self::point(arrival.clock_ms(), value) }
     }
 
+    pub fn unknown(times: Range<u64>) -> Self {
+        Self { original: Original::Unknown, phase: Phase::Restated, ..Self::span(times.start, times.end, 0) }
+    }
+
+    pub fn is_unknown(&self) -> bool {
+        matches!(self.original, Original::Unknown)
+    }
+
     /// Gives pieces that add up to a sum exactly, however large it is: lumps in the window of `place`. 0 has none.
     pub fn of_sum<N: Number>(place: &Self, sum: &N::Sum, mut each: impl FnMut(Self)) {
         let &Self { key, arrival, phase, from_ms, to_ms, .. } = place;
@@ -228,12 +238,21 @@ impl Piece {
         (from_ms < to_ms).then(|| Self { from_ms, to_ms, ..self.clone() })
     }
 
+    /// The same by the times for which wiring holds, where an undated amount has its wave's time and not its clock.
+    pub fn wired_in(&self, times: Range<u64>) -> Option<Self> {
+        match self.arrival {
+            Some(arrival) => times.contains(&arrival.time_ms).then(|| self.clone()),
+            None => self.clip(times),
+        }
+    }
+
     /// Adds what lies before the window's end, and removes what lies before its start. So a needless cut cancels, also
     /// for floats.
     pub fn add_to<N: Number>(&self, sum: &mut N::Sum) {
         for (time_ms, is_removal) in [(self.to_ms, self.is_taken_back), (self.from_ms, !self.is_taken_back)] {
             match &self.original {
                 Original::Even(_) | Original::Lump(_) if time_ms <= self.at_ms => {}
+                Original::Unknown => {}
                 Original::Lump(whole) => sum.add_term(*whole, self.factor, is_removal),
                 Original::Even(whole) => sum.add_term(self.part_before(*whole, time_ms), self.factor, is_removal),
                 Original::Divided(divided) => {

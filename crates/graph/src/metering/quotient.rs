@@ -23,6 +23,8 @@ pub(crate) struct Quotient {
     kept: Option<Kept>,
     /// The dates of the edits that have cut its amounts. No lump crosses one.
     cuts: BTreeSet<u64>,
+    /// The furthest that an undated amount has lain before its wave's time.
+    behind_ms: u64,
 }
 
 /// From when the terms are kept by quarter hour, which periods need, and from when as they came, which prices need.
@@ -76,7 +78,8 @@ impl Kept {
 
 impl Quotient {
     /// Turns a wave's growth of the numerator into that of the quotient. Call it in every edit's first wave too.
-    pub fn take(&mut self, numerator: Vec<Piece>, graph: &Graph, id: SignalId, is_edit: bool, out: &mut Vec<Piece>) {
+    pub fn take(&mut self, mut numerator: Vec<Piece>, graph: &Graph, id: SignalId, is_edit: bool, out: &mut Vec<Piece>) {
+        out.extend(numerator.extract_if(.., |piece| piece.is_unknown()));
         if numerator.is_empty() && (!is_edit || self.kept.is_none()) {
             return;
         }
@@ -85,7 +88,7 @@ impl Quotient {
         let before = before.as_ref().unwrap_or(&after);
         let restated_ms = graph.restates_from(id).filter(|_| is_edit);
         let cuts = [restated_ms, super::first_difference(&before.dated, &after.dated)].into_iter().flatten();
-        let Some(first_ms) = numerator.iter().map(|piece| piece.from_ms).chain(cuts.clone()).min() else { return };
+        let Some(first_ms) = numerator.iter().map(|piece| piece.from_ms).chain(cuts.clone().map(|it| it.saturating_sub(self.behind_ms))).min() else { return };
 
         let mut kept = *self.kept.get_or_insert_with(|| Kept::NOTHING.widen(0, graph, id));
         let old = self.since(first_ms, before);
@@ -100,20 +103,21 @@ impl Quotient {
         self.kept = Some(kept);
 
         let (new, restated_ms) = (self.since(first_ms, &after), restated_ms.unwrap_or(u64::MAX));
-        replace(old, new.iter().filter_map(|piece| piece.clip(0..restated_ms)), out);
-        out.extend(new.iter().filter_map(|it| it.clip(restated_ms..u64::MAX)).map(|it| it.in_phase(Phase::Restated)));
+        replace(old, new.iter().filter_map(|piece| piece.wired_in(0..restated_ms)), out);
+        out.extend(new.iter().filter_map(|it| it.wired_in(restated_ms..u64::MAX)).map(|it| it.in_phase(Phase::Restated)));
         self.make_room();
     }
 
     /// Visits its amounts in these times, and tells which it has no more.
     pub fn amounts(&self, times: Range<u64>, graph: &Graph, id: SignalId, each: &mut dyn FnMut(Piece)) -> Lost {
-        let pieces = self.since(times.start, &Divisions::of(graph, graph.dated(), id));
-        pieces.iter().filter_map(|piece| piece.clip(times.clone())).for_each(each);
+        let pieces = self.since(times.start.saturating_sub(self.behind_ms), &Divisions::of(graph, graph.dated(), id));
+        pieces.iter().filter_map(|piece| piece.wired_in(times.clone())).for_each(each);
         Lost { dated: self.kept.map(|kept| 0..kept.coarse_from_ms).filter(|lost| !lost.is_empty()), undated: None }
     }
 
     fn add(&mut self, piece: &Piece, kept: Kept) {
         piece.add_to::<i64>(&mut self.numerator);
+ self.behind_ms = self.behind_ms.max(piece.arrival.map_or(0, |it| it.behind_ms.max(0) as u64));
         if let Some(part) = piece.clip(kept.coarse_from_ms..kept.exact_from_ms) {
             self.terms.add_coarsely(&part, |time_ms| stretch_of(&self.cuts, time_ms));
         }

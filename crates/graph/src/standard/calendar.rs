@@ -1,6 +1,6 @@
 //! Local time. A zone's rules are the graph's own, never the machine's, so that all copies of a reactor agree.
 
-use crate::{Error, Result, RuleSet};
+use crate::{Error, Result};
 use jiff::civil::{Date, DateTime};
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, ToSpan};
@@ -26,18 +26,31 @@ impl Zone {
         Ok(self.0.to_datetime(Timestamp::from_millisecond(time_ms.try_into()?)?))
     }
 
+    /// When the wall clock next shows this time of the present day, or when it is changed, if that comes first.
+    pub(super) fn no_later_than(&self, time: TimeOfDay, now_ms: u64) -> Result<u64> {
+        let into_day_ms = TimeOfDay::of(self.local_time(now_ms)?).into_day_ms() + now_ms % MINUTE_MS;
+        let change = self.0.following(Timestamp::from_millisecond(now_ms.try_into()?)?).next();
+        let change_ms = change.map_or(u64::MAX, |change| change.timestamp().as_millisecond() as u64);
+        Ok(change_ms.min(now_ms + time.into_day_ms() - into_day_ms))
+    }
+
     /// When the period that holds this moment ends, and the next begins.
     pub fn end_of(&self, period: Period, time_ms: u64) -> Result<u64> {
-        Ok(self.around(period, time_ms, RuleSet::NEWEST)?[1])
+        Ok(self.around(period, time_ms)?[1])
     }
 
     /// When the period that holds this moment began.
     pub fn start_of(&self, period: Period, time_ms: u64) -> Result<u64> {
-        Ok(self.around(period, time_ms, RuleSet::NEWEST)?[0])
+        Ok(self.around(period, time_ms)?[0])
     }
 
-    pub(crate) fn around(&self, period: Period, time_ms: u64, rule_set: RuleSet) -> Result<[u64; 2]> {
-        let [start_ms, end_ms] = self.bounds(period, time_ms, rule_set)?;
+    pub(crate) fn around(&self, period: Period, time_ms: u64) -> Result<[u64; 2]> {
+        let (bounds, is_short) = (self.uncut(period, time_ms)?, matches!(period, Period::QuarterHour | Period::HalfHour | Period::Hour));
+        if is_short { self.cut(bounds, time_ms) } else { Ok(bounds) }
+    }
+
+    pub(crate) fn uncut(&self, period: Period, time_ms: u64) -> Result<[u64; 2]> {
+        let [start_ms, end_ms] = self.bounds(period, time_ms)?;
         Ok([start_ms.min(time_ms), end_ms.max(time_ms + 1)])
     }
 
@@ -53,13 +66,12 @@ impl Zone {
         })
     }
 
-    fn bounds(&self, period: Period, time_ms: u64, rule_set: RuleSet) -> Result<[u64; 2]> {
+    fn bounds(&self, period: Period, time_ms: u64) -> Result<[u64; 2]> {
         let local = self.local_time(time_ms)?;
         // Short periods go by elapsed time, so that an hour which the clocks repeat is two periods.
         let of_minutes = |minutes: u64| {
             let into_ms = local.minute() as u64 % minutes * MINUTE_MS + time_ms % MINUTE_MS;
-            let bounds = [time_ms.saturating_sub(into_ms), time_ms + minutes * MINUTE_MS - into_ms];
-            if rule_set == RuleSet::Two { Ok(bounds) } else { self.cut(bounds, time_ms) }
+            Ok([time_ms.saturating_sub(into_ms), time_ms + minutes * MINUTE_MS - into_ms])
         };
         let (today, monday) = (local.date(), local.date().checked_sub(local.weekday().to_monday_zero_offset().days())?);
         let months_from = |day: u8| -> Result<_> {
@@ -157,6 +169,12 @@ pub struct TimeOfDay {
 }
 
 impl TimeOfDay {
+    pub(super) const END: Self = Self { hour: 24, minute: 0 };
+
+    fn into_day_ms(self) -> u64 {
+        (u64::from(self.hour) * 60 + u64::from(self.minute)) * MINUTE_MS
+    }
+
     pub(crate) fn of(local: DateTime) -> Self {
         Self { hour: local.hour() as u8, minute: local.minute() as u8 }
     }

@@ -1,6 +1,6 @@
 //! A price that follows the local calendar.
 
-use super::calendar::{Day, MINUTE_MS, TimeOfDay, Zone};
+use super::calendar::{Day, TimeOfDay, Zone};
 use crate::{Error, Number, Reactor, Result, Wave};
 use jiff::civil::DateTime;
 use serde::{Deserialize, Serialize};
@@ -59,9 +59,11 @@ impl<N: Number> Reactor for Tariff<N> {
             wave.wake_at_clock(0);
             return Ok(*price);
         }
-        // Rates and zones change only on a whole minute, so looking at each needs no reasoning about clock changes.
-        wave.wake_at_clock((wave.clock_ms() / MINUTE_MS + 1) * MINUTE_MS);
         let local = zone.local_time(wave.clock_ms())?;
+        let bounds = rates.iter().flat_map(|rate| [rate.from, rate.to]).filter(|&bound| bound > TimeOfDay::of(local));
+        if !rates.is_empty() {
+            wave.wake_at_clock(zone.no_later_than(bounds.min().unwrap_or(TimeOfDay::END), wave.clock_ms())?);
+        }
         Ok(rates.iter().find(|rate| rate.holds_at(local)).map_or(*price, |rate| rate.price))
     }
 

@@ -223,6 +223,10 @@ impl Series {
         self.gap_ms = self.gap_ms.max(until_ms);
     }
 
+    pub fn gap_ms(&self) -> u64 {
+        self.gap_ms
+    }
+
     pub fn drop_undated(&mut self) {
         self.undated = None;
     }

@@ -5,6 +5,7 @@ use crate::metering::piece::Piece;
 use crate::{Error, Number, Result};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// It keeps this many periods that have ended, since they come back if the clocks were wrong.
 const ENDED_MAX: usize = 64;

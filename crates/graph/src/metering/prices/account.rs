@@ -1,6 +1,6 @@
 //! What one bill owes. It keeps no amount that it can read again, so its state is a few words.
 
-use super::price::{UnitCost, joined};
+use super::price::UnitCost;
 use super::{Price, Stamp, Version, When};
 use crate::metering::piece::{Original, Phase, Piece, Scalar};
 use crate::metering::pile::Pile;
@@ -18,9 +18,6 @@ pub(crate) struct Account<N: Number> {
     pub owed: N::Sum,
     /// No dated amount reaches beyond this.
     pub dated_until_ms: u64,
-    /// The furthest that the clocks were from the wave's time at an undated amount. It lies at the one, and has the price
-    /// of the other.
-    skew_ms: u64,
     unpriced: Option<Box<Unpriced<N>>>,
 }
 
@@ -59,6 +56,7 @@ fn parts<const COUNT: usize>(
     versions: [Version; COUNT],
 ) -> impl Iterator<Item = (Piece, [UnitCost; COUNT])> {
     let first = piece.arrival.map_or(When::dated(piece.from_ms), When::undated);
+let first = When { is_point: piece.is_point(), ..first };
     let step_from = move |from_ms: u64| {
         let time_ms = first.stamp.time_ms + (from_ms - piece.from_ms);
         let when = if from_ms == piece.from_ms { first } else { first.moved_to(Stamp::end_of(time_ms)) };
@@ -96,9 +94,11 @@ impl<N: Number> Account<N> {
 
     /// Takes one of a wave's amounts. [`Self::settle`] must follow the last, and brings them to the present price.
     pub fn take(&mut self, piece: &Piece, pricing: &mut Pricing<N>) {
-        match piece.arrival {
-            Some(arrival) => self.skew_ms = self.skew_ms.max(arrival.behind_ms.unsigned_abs()),
-            None => self.dated_until_ms = self.dated_until_ms.max(piece.to_ms),
+        if piece.is_unknown() {
+            return (pricing.emit)(piece.clone());
+        }
+        if piece.arrival.is_none() {
+            self.dated_until_ms = self.dated_until_ms.max(piece.to_ms);
         }
         let version = match (piece.arrival == Some(pricing.price.arrival), pricing.now) {
             (true, Some(price)) => return self.charge(piece.clone(), UnitCost::Known(price.into()), pricing),
@@ -111,22 +111,19 @@ impl<N: Number> Account<N> {
 
     /// Prices anew the amounts of the times whose price this wave has changed.
     pub fn settle(&mut self, pull: Pull, pricing: &mut Pricing<N>) {
-        let (price, shifted, skew_ms) = (pricing.price, pricing.price.shifted(), self.skew_ms);
-        let now = Stamp::from(price.arrival);
-        let reached = Vec::from_iter(shifted.iter().filter(|it| it.start < now || it.start.time_ms < self.dated_until_ms));
-        let dates = |it: &&Range<Stamp>| {
-            it.start.time_ms.saturating_sub(skew_ms)..it.end.time_ms.saturating_add(skew_ms + u64::from(it.end.wave > 0))
-        };
-        for times in joined(reached.iter().map(dates).collect()) {
+        let (price, shifted, now) = (pricing.price, pricing.price.shifted(), Stamp::from(pricing.price.arrival));
+        for &Range { start, end } in shifted.iter() {
+            if start >= now && start.time_ms >= self.dated_until_ms {
+                break;
+            }
+            let times = start.time_ms..end.time_ms;
             let lost = match price.schedule.has_facts() {
                 true => pull(times.clone(), &mut |piece| self.price_anew(&piece, pricing)),
-                // The meters' series are then not held here, and only amounts that waited can have another price.
-                false => Lost { dated: self.unpriced.as_ref().and_then(|it| it.waiting_dates.clone()), undated: None },
+                // The meters' series are then not held here.
+                false => Lost { dated: Some(0..self.dated_until_ms), undated: None },
             };
-            let undated = lost.undated.filter(|_| reached[0].start < now);
-            let undated = undated.map(|lost| lost.start.saturating_sub(skew_ms)..lost.end.saturating_add(skew_ms));
             self.check_lost(lost.dated, &times, price, |_| true);
-            self.check_lost(undated, &times, price, |old| old != UnitCost::Awaited);
+            self.check_lost(lost.undated.filter(|_| start < now), &times, price, |old| old != UnitCost::Awaited);
         }
         if self.unpriced.is_some() {
             self.settle_unpriced(!shifted.is_empty() || price.is_edited() || pricing.now.is_some(), pricing);
@@ -151,7 +148,8 @@ impl<N: Number> Account<N> {
 
     /// The bill is unknown if a forgotten amount may now cost something else.
     fn check_lost(&mut self, lost: Option<Range<u64>>, times: &Range<u64>, price: Price, matters: fn(UnitCost) -> bool) {
-        let Some(lost) = lost.and_then(|lost| Piece::span(lost.start, lost.end, 0).clip(times.clone())) else { return };
+        let lost = lost.filter(|lost| !lost.is_empty());
+let Some(lost) = lost.and_then(|lost| Piece::span(lost.start, lost.end, 0).clip(times.clone())) else { return };
         let mut parts = parts(&lost, price, [Version::Edited, Version::Present]);
         if let Some((part, _)) = parts.find(|&(_, [old, new])| (old != new || new == UnitCost::Forgotten) && matters(old)) {
             self.make_unknown(part.from_ms);
@@ -161,6 +159,9 @@ impl<N: Number> Account<N> {
     fn charge(&mut self, part: Piece, cost: UnitCost, pricing: &mut Pricing<N>) {
         if matches!(part.original, Original::Lump(_)) && part.window() != (part.at_ms..part.until_ms) {
             self.make_unknown(part.at_ms);
+        }
+        if cost == UnitCost::Forgotten && part.phase == Phase::Restated {
+            (pricing.emit)(Piece::unknown(part.window()));
         }
         let price = match (cost, pricing.fallback) {
             _ if is_nothing::<N>(&part) => return,
@@ -243,8 +244,7 @@ fn is_nothing<N: Number>(part: &Piece) -> bool {
 
 /// What changes from an edit's date on is a part of what the bill restates.
 fn phased(piece: &Piece, restated_ms: Option<u64>) -> impl Iterator<Item = Piece> + use<> {
-    let behind_ms = piece.arrival.map_or(0, |arrival| arrival.behind_ms);
-    let from_ms = restated_ms.map_or(u64::MAX, |from_ms| from_ms.saturating_sub_signed(behind_ms));
+    let from_ms = restated_ms.unwrap_or(u64::MAX);
     let parts = [(0..from_ms, Phase::Now), (from_ms..u64::MAX, Phase::Restated)];
-    parts.map(|(times, phase)| Some(piece.clip(times)?.in_phase(phase))).into_iter().flatten()
+    parts.map(|(times, phase)| Some(piece.wired_in(times)?.in_phase(phase))).into_iter().flatten()
 }

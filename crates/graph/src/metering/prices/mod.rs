@@ -11,7 +11,7 @@ mod schedule;
 mod source;
 
 pub(crate) use account::{Account, Pricing};
-pub(crate) use formula::{Barred, barring};
+pub(crate) use formula::{Barred, Unworked, barring, run_afresh};
 pub(crate) use price::{Price, Version};
 pub(crate) use record::Record;
 pub(crate) use schedule::Schedule;
@@ -60,20 +60,26 @@ pub(crate) struct When {
     pub stamp: Stamp,
     /// Only for an undated amount: what the clocks showed. Calendars go by that.
     pub clock_ms: Option<u64>,
+    /// As opposed to a time within a span.
+    is_point: bool,
 }
 
 impl When {
     pub fn dated(at_ms: u64) -> Self {
-        Self { stamp: Stamp::end_of(at_ms), clock_ms: None }
+        Self::at(Stamp::end_of(at_ms))
+}
+
+fn at(stamp: Stamp) -> Self {
+Self { stamp, clock_ms: None, is_point: true }
     }
 
-    fn undated(arrival: Arrival) -> Self {
-        Self { stamp: arrival.into(), clock_ms: Some(arrival.clock_ms()) }
+    pub fn undated(arrival: Arrival) -> Self {
+        Self { stamp: arrival.into(), clock_ms: Some(arrival.clock_ms()), is_point: true }
     }
 
     fn moved_to(self, stamp: Stamp) -> Self {
         let moved = |clock_ms: u64| clock_ms.saturating_add(stamp.time_ms).saturating_sub(self.stamp.time_ms);
-        Self { stamp, clock_ms: self.clock_ms.map(moved) }
+        Self { stamp, clock_ms: self.clock_ms.map(moved), ..self }
     }
 }
 

@@ -6,6 +6,7 @@ use super::source::{Undone, next_after};
 use super::{Quote, Stamp, When};
 use crate::engine::Facts;
 use crate::metering::piece::{Arrival, Scalar};
+use crate::standard::calendar::MINUTE_MS;
 use crate::store::Series;
 use crate::{SignalId, Value};
 use std::cell::RefMut;
@@ -39,8 +40,8 @@ pub(super) struct Worked {
     /// Readers that have given up other kinds than these get other results.
     barred: Option<Barred>,
     undone: BTreeMap<SignalId, Arc<Undone>>,
-    /// By basis, by whether it is before the wave, and by the time for which it was asked.
-    quotes: BTreeMap<(usize, bool, u64), Quote>,
+    /// By basis, by whether it is before the wave, by whether it is for one moment only, and by the time asked.
+    quotes: BTreeMap<(usize, bool, bool, u64), Quote>,
     /// By schedule: the last run of errors that was gone through, and what follows it.
     errors: BTreeMap<(usize, Version, bool), (Range<Stamp>, UnitCost)>,
     shifts: BTreeMap<usize, Arc<[Range<Stamp>]>>,
@@ -89,8 +90,10 @@ impl<'a> Price<'a> {
         if when.clock_ms.is_some_and(|clock_ms| clock_ms != time_ms) {
             return self.work_out(basis, when, is_before);
         }
-        let place = |time_ms| (basis.number, is_before, time_ms);
-        if let Some((_, quote)) = self.worked().quotes.range(place(0)..=place(time_ms)).next_back()
+        let is_momentary = when.is_point && basis.formula.as_ref().is_some_and(Formula::has_authors);
+let place = |time_ms| (basis.number, is_before, is_momentary, time_ms);
+let places = place(if is_momentary { time_ms } else { 0 })..=place(time_ms);
+        if let Some((_, quote)) = self.worked().quotes.range(places).next_back()
             && (quote.since..quote.next.unwrap_or(Stamp::NEVER)).contains(&when.stamp)
             && time_ms < quote.wake_ms
         {
@@ -112,12 +115,8 @@ impl<'a> Price<'a> {
             values.push(own.value);
         }
         let Some(values) = values.into_iter().collect::<Option<Vec<_>>>() else { return quote };
-        let clock_of = |when: When| when.clock_ms.unwrap_or(when.stamp.time_ms);
-        match formula.at(&values, clock_of(when.moved_to(quote.since)), clock_of(when)) {
-            Ok((value, None)) => Quote { value: Some(value), ..quote },
-            Ok((value, Some(wake_ms))) => {
-                Quote { value: Some(value), wake_ms: when.stamp.time_ms.saturating_add(wake_ms - clock_of(when)), ..quote }
-            }
+        match value_at(formula, values, quote.since, when) {
+            Ok((value, wake_ms)) => Quote { value: Some(value), wake_ms, ..quote },
             // What it showed is its value only if no reading can have come late.
             Err(Unworked::Barred) if has_dates => quote,
             Err(_) => {
@@ -197,14 +196,15 @@ impl<'a> Price<'a> {
         self.edited_ms(false).is_some()
     }
 
-    /// The times whose present cost may differ from the edited one, rising and apart.
+    /// The times whose present cost may differ from the edited one, rising and apart. Each ends with a millisecond.
     pub(super) fn shifted(&self) -> Arc<[Range<Stamp>]> {
         if let Some(shifted) = self.worked().shifts.get(&self.schedule.number) {
             return shifted.clone();
         }
         let edited = self.edited_ms(false).map(Stamp::start_of).map(|from| from..from);
         let changed = joined(self.changed()).into_iter().filter(|times| !self.stays_an_error(times)).chain(edited);
-        let shifted = Arc::<[_]>::from(joined(changed.map(|times| self.borrowing_from(times.start)..times.end).collect()));
+        let widen = |Range { start, end }: Range<Stamp>| self.borrowing_from(start)..Stamp::start_of(end.time_ms + u64::from(end.wave > 0));
+let shifted = Arc::<[_]>::from(joined(changed.map(widen).collect()));
         self.worked().shifts.insert(self.schedule.number, shifted.clone());
         shifted
     }
@@ -212,7 +212,7 @@ impl<'a> Price<'a> {
     /// An error that only gives way to another leaves the amounts that wait as they are, however many.
     fn stays_an_error(&self, times: &Range<Stamp>) -> bool {
         [Version::Present, Version::Edited].into_iter().all(|version| {
-            let quote = self.quote(When { stamp: times.start, clock_ms: None }, version);
+            let quote = self.quote(When::at(times.start), version);
             quote.is_error() && quote.wake_ms == u64::MAX && quote.next.is_none_or(|next| next >= times.end)
         })
     }
@@ -220,13 +220,13 @@ impl<'a> Price<'a> {
     /// The start of the errors before this stamp, whose amounts have a later price.
     fn borrowing_from(&self, mut stamp: Stamp) -> Stamp {
         while let Some(before) = stamp.before() {
-            let quote = self.quote(When { stamp: before, clock_ms: None }, Version::Present);
+            let quote = self.quote(When::at(before), Version::Present);
             let goes_by_time = quote.wake_ms < u64::MAX;
             if !quote.is_error() {
                 break;
             }
             stamp = quote.since;
-            if goes_by_time && !self.quote(When { stamp, clock_ms: None }, Version::Present).is_error() {
+            if goes_by_time && !self.quote(When::at(stamp), Version::Present).is_error() {
                 break;
             }
         }
@@ -234,16 +234,37 @@ impl<'a> Price<'a> {
     }
 }
 
+/// With the time until which it holds, if no source changes. The sources have had these values `since` then.
+fn value_at(formula: &Formula, sources: Vec<Value>, since: Stamp, when: When) -> Result<(Value, u64), Unworked> {
+    let time_ms = when.stamp.time_ms;
+    if when.is_point || when.clock_ms.is_some() || !formula.has_authors() {
+        let clock_ms = when.clock_ms.unwrap_or(time_ms);
+        let (value, wake_ms) = formula.at(sources, clock_ms)?;
+        return Ok((value, if wake_ms == u64::MAX { wake_ms } else { time_ms.saturating_add(wake_ms - clock_ms) }));
+    }
+    // A user's kind may read the time without saying when that matters. Over a span it runs at each whole minute too,
+    // so that the parts do not depend on where the span was cut.
+    let minute_ms = time_ms - time_ms % MINUTE_MS;
+    let mut from_ms = since.time_ms.max(minute_ms);
+    loop {
+        let (value, wake_ms) = formula.at(sources.clone(), from_ms)?;
+        if wake_ms > time_ms {
+            return Ok((value, wake_ms.min(minute_ms + MINUTE_MS)));
+        }
+        from_ms = wake_ms;
+    }
+}
+
 fn cost_of(value: &Option<Value>) -> UnitCost {
     value.as_ref().and_then(Scalar::of_value).map_or(UnitCost::Forgotten, UnitCost::Known)
 }
 
-/// The same times as few ranges, rising.
-pub(super) fn joined<T: Copy + Ord>(mut ranges: Vec<Range<T>>) -> Vec<Range<T>> {
+/// The same times as few ranges, rising, of which no two share a millisecond.
+fn joined(mut ranges: Vec<Range<Stamp>>) -> Vec<Range<Stamp>> {
     ranges.retain(|range| !range.is_empty());
     ranges.sort_unstable_by_key(|range| range.start);
     ranges.dedup_by(|later, earlier| {
-        let touches = later.start <= earlier.end;
+        let touches = later.start.time_ms <= earlier.end.time_ms;
         earlier.end = if touches { earlier.end.max(later.end) } else { earlier.end };
         touches
     });

@@ -71,7 +71,7 @@ impl Undone {
 impl SourceTerm {
     pub fn as_of(&self, series: &Series, undone: &Undone, stamp: Stamp) -> Quote {
         // Some update before this time may be missing.
-        let (mut quote, mut standing, mut whole_from_ms) = (Quote::FORGOTTEN, Vec::new(), 0);
+        let (mut quote, mut standing, mut whole_from_ms) = (Quote::FORGOTTEN, Vec::new(), series.gap_ms());
         for key in series.keys() {
             let own = undone.standing(series, key, stamp);
             let since = own.as_ref().map_or(Stamp::default(), |((since, _), _)| *since);
@@ -80,7 +80,7 @@ impl SourceTerm {
             whole_from_ms = whole_from_ms.max(if own.is_some() { 0 } else { series.whole_from_ms(key) });
             standing.extend(own);
         }
-        if whole_from_ms > if self.merge == Merge::Last { quote.since.time_ms } else { 0 } {
+        if whole_from_ms > if self.merge == Merge::Last { quote.since.time_ms + 1 } else { 0 } {
             return quote;
         }
         let value = match (standing.iter().max_by_key(|(order, _)| *order), &self.initial) {

@@ -34,12 +34,16 @@ impl<'a> Calendar<'a> {
         Self { zone: &wave.params().zone, period: wave.params().period, rule_set: wave.rule_set() }
     }
 
+    fn around(&self, time_ms: u64) -> Result<[u64; 2]> {
+        if self.rule_set == RuleSet::Two { self.zone.uncut(self.period, time_ms) } else { self.zone.around(self.period, time_ms) }
+    }
+
     fn start_of(&self, time_ms: u64) -> Result<u64> {
-        Ok(self.zone.around(self.period, time_ms, self.rule_set)?[0])
+        Ok(self.around(time_ms)?[0])
     }
 
     fn end_of(&self, time_ms: u64) -> Result<u64> {
-        Ok(self.zone.around(self.period, time_ms, self.rule_set)?[1])
+        Ok(self.around(time_ms)?[1])
     }
 
     /// When an open period ends, which moves if the zone has got new rules since the updates that were `seen`.

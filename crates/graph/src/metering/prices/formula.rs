@@ -1,0 +1,137 @@
+//! A price as a function of time and of sources, so that it can be worked out as of any time.
+
+use super::source::SourceTerm;
+use crate::author::reactor::Moment;
+use crate::graph::{Setup, Term};
+use crate::guard::as_a_price;
+use crate::live::{Board, Live, Role, SlotNames, Wires};
+use crate::runner::{Call, Outcome, Runner};
+use crate::time::BY_CLOCKS;
+use crate::{Graph, RuleSet, Value};
+use std::cell::RefCell;
+use std::sync::Arc;
+
+/// A user's kind could ask to run at every millisecond of a month.
+const STEP_MS_MIN: u64 = 1000;
+
+/// A signal and all upstream of it, each after its inputs.
+pub(super) struct Formula(Vec<(String, Operand)>, RuleSet);
+
+enum Operand {
+    Source(SourceTerm),
+    /// With the places of its inputs.
+    Reactor(Setup, Vec<u32>),
+}
+
+/// Why a user's kind gives no value for an earlier time.
+pub(crate) enum Unworked {
+    /// It asked for updates or a previous value, which only the waves had.
+    LooksBack(Value),
+    /// It has hung or crashed for this reader before.
+    Barred,
+}
+
+/// The kinds that one reader no longer runs.
+pub(crate) type Barred = Arc<Vec<String>>;
+
+thread_local! {
+    static BARRED: RefCell<Option<Barred>> = const { RefCell::new(None) };
+}
+
+/// Runs a reader, whose formulas then leave these kinds alone.
+#[inline(always)]
+pub(crate) fn barring<T>(kinds: &Option<Barred>, run: impl FnOnce() -> T) -> T {
+    kinds.iter().for_each(|kinds| BARRED.set(Some(kinds.clone())));
+    let outcome = run();
+    kinds.iter().for_each(|_| BARRED.set(None));
+    outcome
+}
+
+/// Those of the reader that runs.
+pub(super) fn barred() -> Option<Barred> {
+    BARRED.with_borrow(Clone::clone)
+}
+
+impl Formula {
+    /// `None` if the program no longer has one of its kinds.
+    pub fn new(graph: &Graph, terms: &[Term]) -> Option<Self> {
+        let operand = |term: &Term| match term.clone() {
+            Term::Source { id, initial, unwritten } => {
+                let source = SourceTerm { id, merge: graph.merge(id), initial, unwritten };
+                Some((graph.name(id).to_owned(), Operand::Source(source)))
+            }
+            Term::Reactor { name, kind, kind_hash, params, inputs } => {
+                Some((name, Operand::Reactor(graph.reopen(&kind, kind_hash, &params)?, inputs)))
+            }
+        };
+        terms.iter().map(operand).collect::<Option<_>>().map(|operands| Self(operands, graph.rule_set()))
+    }
+
+    pub fn sources(&self) -> impl Iterator<Item = &SourceTerm> {
+        self.0.iter().filter_map(|(_, operand)| if let Operand::Source(source) = operand { Some(source) } else { None })
+    }
+
+    pub fn has_authors(&self) -> bool {
+        self.0.iter().any(|(_, operand)| matches!(operand, Operand::Reactor(it, _) if it.kind.codec.is_authors()))
+    }
+
+    /// Its value at that time for these values of its sources, and when time alone may change that.
+    pub fn at(&self, sources: Vec<Value>, clock_ms: u64) -> Result<(Value, u64), Unworked> {
+        let (mut board, mut sources) = (Board { rule_set: self.1, ..Board::default() }, sources.into_iter());
+        let mut wakes = Vec::<u64>::new();
+        for (_, operand) in &self.0 {
+            let Operand::Reactor(setup, inputs) = operand else {
+                board.signals.extend(sources.next().map(|value| Live::new(value, Role::Readings)));
+                wakes.push(u64::MAX);
+                continue;
+            };
+            let (value, own_ms) = run_afresh(setup, inputs, &board, self, clock_ms)?;
+            // A standard kind that passes on an error does so for as long as that lasts.
+            let may_pass_on = value.is_error() && !setup.kind.codec.is_authors();
+            let cause = inputs.iter().find(|&&input| may_pass_on && board.signals[input as usize].value == value);
+            let wake_of = |&input: &u32| wakes[input as usize];
+            wakes.push(cause.map_or_else(|| inputs.iter().map(wake_of).fold(own_ms, u64::min), wake_of));
+            board.signals.push(Live::new(value, Role::Values));
+        }
+        Ok((board.signals.pop().expect("a price is a signal").value, wakes[wakes.len() - 1]))
+    }
+}
+
+/// Runs a new reactor as the board's next signal, with no updates. Gives its value, and when it asks to run again.
+pub(crate) fn run_afresh(
+    setup: &Setup,
+    slots: &[u32],
+    board: &Board,
+    names: &dyn SlotNames,
+    clock_ms: u64,
+) -> Result<(Value, u64), Unworked> {
+    let (kind, is_authors, unset) = (&setup.kind, setup.kind.codec.is_authors(), Value::Int(0));
+    if is_authors && barred().is_some_and(|kinds| kinds.contains(&kind.name)) {
+        return Err(Unworked::Barred);
+    }
+    let wires = Wires { board, names, slots, changed: &[], first_edge: 0, has_errors: true };
+    let moment = Moment { inputs_are_new: true, ..Moment::wave(0, clock_ms.into()) };
+    let mut call = Call { wires, moment, shown: &unset, other: None, passed: None };
+    let mut run = || {
+        let mut runner = Runner::new(setup, 0);
+        (runner.run(&mut call), runner.wake_ms())
+    };
+    board.has_looked_back.set(false);
+    let (outcome, wake) = if is_authors { as_a_price(&kind.name, run) } else { run() };
+    let value = match outcome {
+        Outcome::Same => unset.clone(),
+        Outcome::Int(int) => Value::Int(int),
+        Outcome::Other => call.into_value(names.name(board.signals.len() as u32)),
+    };
+    if is_authors && board.has_looked_back.get() {
+        return Err(Unworked::LooksBack(value));
+    }
+    let wake_ms = wake.map(|wake| wake.checked_sub(BY_CLOCKS).unwrap_or(wake).max(clock_ms + 1));
+    Ok((value, wake_ms.and_then(|it| it.checked_next_multiple_of(STEP_MS_MIN)).unwrap_or(u64::MAX)))
+}
+
+impl SlotNames for Formula {
+    fn name(&self, slot: u32) -> &str {
+        &self.0[slot as usize].0
+    }
+}
