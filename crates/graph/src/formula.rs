@@ -1,14 +1,12 @@
 //! A signal as a function of time and of sources, so that it can be worked out as of any time.
 
-use crate::author::reactor::Moment;
 use crate::graph::{Setup, SourceSetup};
-use crate::guard::as_a_price;
-use crate::live::{Board, Live, Role, SlotNames, Wires};
-use crate::runner::{Call, Outcome, Runner};
+use crate::live::{Board, Live, Role, SlotNames};
+use crate::metering::prices::{self, run_afresh};
+pub(crate) use crate::metering::prices::{Barred, barring};
 use crate::zones::{Atlas, Zones};
 use crate::{Graph, Kinds, Merge, RuleSet, SignalId, Value};
 use serde::{Deserialize, Serialize};
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
@@ -60,22 +58,6 @@ pub(crate) enum Unworked {
     LooksBack,
     /// An author's kind has hung or crashed for this reader before.
     Barred,
-}
-
-/// The kinds that one reader no longer runs.
-pub(crate) type Barred = Arc<Vec<String>>;
-
-thread_local! {
-    static BARRED: RefCell<Option<Barred>> = const { RefCell::new(None) };
-}
-
-/// Runs a reader, whose formulas then leave these kinds alone.
-#[inline(always)]
-pub(crate) fn barring<T>(kinds: &Option<Barred>, run: impl FnOnce() -> T) -> T {
-    kinds.iter().for_each(|kinds| BARRED.set(Some(kinds.clone())));
-    let outcome = run();
-    kinds.iter().for_each(|_| BARRED.set(None));
-    outcome
 }
 
 pub(crate) fn name_hash(name: &str) -> u64 {
@@ -150,39 +132,18 @@ impl Formula {
 
     /// Runs each reactor afresh, at that time and with no updates.
     pub fn at(&self, at_ms: u64, value_of: impl Fn(&Leaf) -> Option<Value>) -> Result<Value, Unworked> {
-        let (mut board, unset) = (Board { rule_set: self.1, ..Board::default() }, Value::Int(0));
-        for (name, term) in &self.0 {
+        let mut board = Board { rule_set: self.1, ..Board::default() };
+        for (_, term) in &self.0 {
             board.signals.push(match term {
                 Term::Source(_, leaf) => Live::new(value_of(leaf).ok_or(Unworked::Forgotten)?, Role::Readings),
-                Term::Reactor(setup, slots) => {
-                    let wires =
-                        Wires { board: &board, names: self, slots, changed: &[], first_edge: 0, has_errors: true };
-                    let moment = Moment { inputs_are_new: true, ..Moment::wave(0, at_ms.into()) };
-                    let mut call = Call { wires, moment, shown: &unset, other: None, passed: None };
-                    let value = match self.run(setup, &mut call)? {
-                        Outcome::Same => unset.clone(),
-                        Outcome::Int(int) => Value::Int(int),
-                        Outcome::Other => call.into_value(name),
-                    };
-                    Live::new(value, Role::Values)
-                }
+                Term::Reactor(setup, slots) => match run_afresh(setup, slots, &board, self, at_ms) {
+                    Err(prices::Unworked::LooksBack(_)) if self.1 > RuleSet::Two => return Err(Unworked::LooksBack),
+                    Err(prices::Unworked::Barred) => return Err(Unworked::Barred),
+                    Ok((value, _)) | Err(prices::Unworked::LooksBack(value)) => Live::new(value, Role::Values),
+                },
             });
         }
         board.signals.pop().map(|last| last.value).ok_or(Unworked::Forgotten)
-    }
-
-    fn run(&self, setup: &Setup, call: &mut Call) -> Result<Outcome, Unworked> {
-        let (kind, has_looked_back) = (&setup.kind, &call.wires.board.has_looked_back);
-        let mut run = || Runner::new(setup, 0).run(call);
-        if !kind.codec.is_authors() {
-            return Ok(run());
-        }
-        if BARRED.with_borrow(|barred| barred.as_ref().is_some_and(|kinds| kinds.contains(&kind.name))) {
-            return Err(Unworked::Barred);
-        }
-        has_looked_back.set(false);
-        let outcome = as_a_price(&kind.name, run);
-        if has_looked_back.get() && self.1 > RuleSet::Two { Err(Unworked::LooksBack) } else { Ok(outcome) }
     }
 }
 

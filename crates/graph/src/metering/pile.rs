@@ -59,8 +59,13 @@ impl<N: Number> Pile<N> {
             return true;
         }
         let lump = self.lumps.at_or_before(piece.to_ms - 1);
-        let is_exact = self.exact_count() < room && lump.is_none_or(|(at_ms, it)| at_ms + it.length_ms <= piece.from_ms);
-        if is_exact { self.enter(piece) } else { self.add_coarsely(&piece, quarter_hour_of) }
+        let is_exact =
+            self.exact_count() < room && lump.is_none_or(|(at_ms, it)| at_ms + it.length_ms <= piece.from_ms);
+        if is_exact {
+            self.enter(piece)
+        } else {
+            self.add_coarsely(&piece, quarter_hour_of)
+        }
         is_exact
     }
 

@@ -4,9 +4,8 @@
 use super::piece::{Divided, Original, Phase, Piece};
 use super::pile::{Pile, quarter_hour_of};
 use super::step_at;
-use crate::graph::Dated;
 use crate::store::Lost;
-use crate::{ExactSum, Graph, IntSum, SignalId};
+use crate::{Dated, ExactSum, Graph, IntSum, SignalId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -78,7 +77,14 @@ impl Kept {
 
 impl Quotient {
     /// Turns a wave's growth of the numerator into that of the quotient. Call it in every edit's first wave too.
-    pub fn take(&mut self, mut numerator: Vec<Piece>, graph: &Graph, id: SignalId, is_edit: bool, out: &mut Vec<Piece>) {
+    pub fn take(
+        &mut self,
+        mut numerator: Vec<Piece>,
+        graph: &Graph,
+        id: SignalId,
+        is_edit: bool,
+        out: &mut Vec<Piece>,
+    ) {
         out.extend(numerator.extract_if(.., |piece| piece.is_unknown()));
         if numerator.is_empty() && (!is_edit || self.kept.is_none()) {
             return;
@@ -88,7 +94,14 @@ impl Quotient {
         let before = before.as_ref().unwrap_or(&after);
         let restated_ms = graph.restates_from(id).filter(|_| is_edit);
         let cuts = [restated_ms, super::first_difference(&before.dated, &after.dated)].into_iter().flatten();
-        let Some(first_ms) = numerator.iter().map(|piece| piece.from_ms).chain(cuts.clone().map(|it| it.saturating_sub(self.behind_ms))).min() else { return };
+        let Some(first_ms) = numerator
+            .iter()
+            .map(|piece| piece.from_ms)
+            .chain(cuts.clone().map(|it| it.saturating_sub(self.behind_ms)))
+            .min()
+        else {
+            return;
+        };
 
         let mut kept = *self.kept.get_or_insert_with(|| Kept::NOTHING.widen(0, graph, id));
         let old = self.since(first_ms, before);
@@ -104,7 +117,9 @@ impl Quotient {
 
         let (new, restated_ms) = (self.since(first_ms, &after), restated_ms.unwrap_or(u64::MAX));
         replace(old, new.iter().filter_map(|piece| piece.wired_in(0..restated_ms)), out);
-        out.extend(new.iter().filter_map(|it| it.wired_in(restated_ms..u64::MAX)).map(|it| it.in_phase(Phase::Restated)));
+        out.extend(
+            new.iter().filter_map(|it| it.wired_in(restated_ms..u64::MAX)).map(|it| it.in_phase(Phase::Restated)),
+        );
         self.make_room();
     }
 
@@ -117,7 +132,7 @@ impl Quotient {
 
     fn add(&mut self, piece: &Piece, kept: Kept) {
         piece.add_to::<i64>(&mut self.numerator);
- self.behind_ms = self.behind_ms.max(piece.arrival.map_or(0, |it| it.behind_ms.max(0) as u64));
+        self.behind_ms = self.behind_ms.max(piece.arrival.map_or(0, |it| it.behind_ms.max(0) as u64));
         if let Some(part) = piece.clip(kept.coarse_from_ms..kept.exact_from_ms) {
             self.terms.add_coarsely(&part, |time_ms| stretch_of(&self.cuts, time_ms));
         }

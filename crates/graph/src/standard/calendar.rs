@@ -45,7 +45,8 @@ impl Zone {
     }
 
     pub(crate) fn around(&self, period: Period, time_ms: u64) -> Result<[u64; 2]> {
-        let (bounds, is_short) = (self.uncut(period, time_ms)?, matches!(period, Period::QuarterHour | Period::HalfHour | Period::Hour));
+        let (bounds, is_short) =
+            (self.uncut(period, time_ms)?, matches!(period, Period::QuarterHour | Period::HalfHour | Period::Hour));
         if is_short { self.cut(bounds, time_ms) } else { Ok(bounds) }
     }
 

@@ -73,7 +73,11 @@ impl Calendar {
     }
 
     /// Gives the periods that end after this time the bounds that they have by the zone's new rules.
-    pub(super) fn move_bounds<N: Number>(&self, after_ms: u64, periods: &mut BTreeMap<u64, Booked<N::Sum>>) -> Result<()> {
+    pub(super) fn move_bounds<N: Number>(
+        &self,
+        after_ms: u64,
+        periods: &mut BTreeMap<u64, Booked<N::Sum>>,
+    ) -> Result<()> {
         for (end_ms, Booked { start_ms, amount }) in periods.split_off(&(after_ms + 1)) {
             let period = self.around(start_ms.midpoint(end_ms))?;
             let booked = periods.entry(period.end).or_default();

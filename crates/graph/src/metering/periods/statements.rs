@@ -57,7 +57,8 @@ impl<N: Number> Statements<N> {
 
     /// Closes at most one period, since a signal has one value a wave. Tells by the clocks when the next is due.
     pub fn close_one(&mut self, calendar: &Calendar, clock_ms: u64, settle_after_ms: u64) -> Result<u64> {
-        let (settled_ms, mut next) = (clock_ms.saturating_sub(settle_after_ms), calendar.around(self.next_ms.unwrap_or(clock_ms))?);
+        let (settled_ms, mut next) =
+            (clock_ms.saturating_sub(settle_after_ms), calendar.around(self.next_ms.unwrap_or(clock_ms))?);
         if next.end <= settled_ms {
             let Booked { amount, .. } = self.unstated.remove(&next.end).unwrap_or_default();
             let start_ms = if next.contains(&self.fixed_ms) { self.fixed_ms } else { next.start };
@@ -83,8 +84,11 @@ impl<N: Number> Statements<N> {
         let turn_ms = until_ms.min(self.last_ms + 1);
         loop {
             let mut changed = self.unstated.range(turn_ms..until_ms).chain(self.unstated.range(..turn_ms));
-            let (&end_ms, growth) = changed.find(|&(&end_ms, _)| end_ms <= passed_ms || self.stated.get(end_ms).is_some())?;
-            if growth.amount != N::Sum::default() || self.stated.get(end_ms).is_some_and(|it| it.start_ms != growth.start_ms) {
+            let (&end_ms, growth) =
+                changed.find(|&(&end_ms, _)| end_ms <= passed_ms || self.stated.get(end_ms).is_some())?;
+            if growth.amount != N::Sum::default()
+                || self.stated.get(end_ms).is_some_and(|it| it.start_ms != growth.start_ms)
+            {
                 return Some(end_ms);
             }
             self.unstated.remove(&end_ms);

@@ -2,12 +2,12 @@
 
 use super::source::SourceTerm;
 use crate::author::reactor::Moment;
-use crate::graph::{Setup, Term};
+use crate::graph::Setup;
 use crate::guard::as_a_price;
 use crate::live::{Board, Live, Role, SlotNames, Wires};
 use crate::runner::{Call, Outcome, Runner};
 use crate::time::BY_CLOCKS;
-use crate::{Graph, RuleSet, Value};
+use crate::{Graph, RuleSet, Term, Value};
 use std::cell::RefCell;
 use std::sync::Arc;
 

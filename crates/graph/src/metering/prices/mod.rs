@@ -3,18 +3,14 @@
 //! A price is worked out from its sources' series and the graph's dated definitions, or else read from the [`Record`] of
 //! its values. So all readers in an engine share one history, and none saves a part of it.
 
-mod account;
 mod formula;
-mod price;
 mod record;
 mod schedule;
 mod source;
 
-pub(crate) use account::{Account, Pricing};
 pub(crate) use formula::{Barred, Unworked, barring, run_afresh};
-pub(crate) use price::{Price, Version};
 pub(crate) use record::Record;
-pub(crate) use schedule::Schedule;
+pub(crate) use schedule::{Schedule, needs};
 
 use super::piece::Arrival;
 use crate::{Graph, SignalId, Value};
@@ -67,10 +63,10 @@ pub(crate) struct When {
 impl When {
     pub fn dated(at_ms: u64) -> Self {
         Self::at(Stamp::end_of(at_ms))
-}
+    }
 
-fn at(stamp: Stamp) -> Self {
-Self { stamp, clock_ms: None, is_point: true }
+    fn at(stamp: Stamp) -> Self {
+        Self { stamp, clock_ms: None, is_point: true }
     }
 
     pub fn undated(arrival: Arrival) -> Self {
@@ -117,7 +113,7 @@ impl Quote {
 pub(crate) struct Prices {
     schedules: RefCell<schedule::Schedules>,
     /// What this wave has worked out so far.
-    worked: RefCell<Option<Box<price::Worked>>>,
+    worked: RefCell<Option<Box<()>>>,
 }
 
 impl Prices {

@@ -22,7 +22,9 @@ pub(crate) struct Record {
 
 /// Entries, of which the first is long.
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Block(#[serde(serialize_with = "crate::append::put_bytes", deserialize_with = "crate::append::take_bytes")] Vec<u8>);
+struct Block(
+    #[serde(serialize_with = "crate::append::put_bytes", deserialize_with = "crate::append::take_bytes")] Vec<u8>,
+);
 
 impl Record {
     pub fn is_empty(&self) -> bool {
@@ -141,7 +143,10 @@ mod tests {
         for (nth, pair) in entries.windows(2).enumerate() {
             for quote in [pair[0].0, pair[1].0.before().unwrap()].map(|stamp| record.as_of(stamp)) {
                 if nth >= 2000 - 1024 || quote.value.is_some() {
-                    assert_eq!((quote.since, quote.value.unwrap(), quote.next), (pair[0].0, pair[0].1.clone(), Some(pair[1].0)));
+                    assert_eq!(
+                        (quote.since, quote.value.unwrap(), quote.next),
+                        (pair[0].0, pair[0].1.clone(), Some(pair[1].0))
+                    );
                 }
             }
         }

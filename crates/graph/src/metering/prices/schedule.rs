@@ -1,9 +1,8 @@
 //! What a reader's price rests on at each time.
 
 use super::formula::Formula;
-use crate::graph::{Dated, PriceForm};
 use crate::metering::{first_difference, step_at};
-use crate::{Graph, SignalId};
+use crate::{Dated, Graph, PriceForm, SignalId};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -119,4 +118,22 @@ impl Schedules {
         known.push((form.clone(), basis.clone()));
         basis
     }
+}
+
+/// The signals behind the inputs that a reactor reads over time, whose news it must hear. They may repeat.
+#[derive(Default)]
+pub(crate) struct PriceNeeds {
+    pub sources: Vec<SignalId>,
+    pub recorded: Vec<SignalId>,
+}
+
+pub(crate) fn needs(graph: &Graph, reader: SignalId) -> PriceNeeds {
+    let (mut needs, dated) = (PriceNeeds::default(), graph.dated());
+    for (_, price) in (0..graph.read_over_time(reader).count()).flat_map(|nth| dated.prices(reader, nth)) {
+        for (_, form) in dated.price_forms(price) {
+            needs.sources.extend(form.sources());
+            needs.recorded.extend((form == PriceForm::ByWaves).then_some(price));
+        }
+    }
+    needs
 }

@@ -35,7 +35,11 @@ impl<'a> Calendar<'a> {
     }
 
     fn around(&self, time_ms: u64) -> Result<[u64; 2]> {
-        if self.rule_set == RuleSet::Two { self.zone.uncut(self.period, time_ms) } else { self.zone.around(self.period, time_ms) }
+        if self.rule_set == RuleSet::Two {
+            self.zone.uncut(self.period, time_ms)
+        } else {
+            self.zone.around(self.period, time_ms)
+        }
     }
 
     fn start_of(&self, time_ms: u64) -> Result<u64> {
