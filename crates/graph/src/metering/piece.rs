@@ -137,6 +137,8 @@ pub struct Piece {
     pub phase: Phase,
     /// Tells apart the meters that have the same key on different inputs.
     pub via: u64,
+    /// No amount of its meter that begins before this time will be taken back.
+    pub final_ms: u64,
     /// A dial's rise, which is one update at its span's end.
     pub is_rise: bool,
     /// A further part of an amount that fits no value, and so no update of its own.
@@ -164,6 +166,7 @@ impl Piece {
             is_taken_back: false,
             phase: Phase::Now,
             via: 0,
+            final_ms: 0,
             is_rise: false,
             is_rest: false,
         }

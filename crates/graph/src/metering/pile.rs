@@ -157,5 +157,5 @@ fn place_of(point: &Piece) -> (u64, u64) {
 
 /// Without what only says where it came from.
 fn bare(piece: Piece) -> Piece {
-    Piece { key: 0, via: 0, phase: Default::default(), ..piece }
+    Piece { key: 0, via: 0, final_ms: 0, phase: Default::default(), ..piece }
 }

@@ -31,6 +31,12 @@ impl Record {
         self.count == 0
     }
 
+    /// It knows the value from this time on.
+    pub fn kept_from_ms(&self) -> u64 {
+        let sealed = self.sealed.as_ref().and_then(|sealed| sealed.first_key()).map(|(time_ms, _)| time_ms);
+        sealed.or_else(|| Some(self.open.first()?.time_ms)).unwrap_or(u64::MAX)
+    }
+
     /// Stamps must rise. It keeps the newest `room` entries, and up to two blocks more.
     #[inline]
     pub fn push(&mut self, stamp: Stamp, value: &Value, room: usize) {
