@@ -18,6 +18,8 @@ from processes import Lab, Process, succeeds
 HOST = f"127.{128 + (os.getpid() >> 16)}.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
 PORTS = itertools.count(7500)
 USER, PASSWORD = "grid", "open sesame"
+# Neither PostgreSQL nor PgBouncer runs as root.
+DATABASE_OWNER = "postgres" if os.geteuid() == 0 else None
 LOGIN = f'username = "{USER}"\npassword_file = "password"\n'
 TLS = '[tls]\nca = "ca.pem"\ncertificate = "client.pem"\nkey = "client.pem"\n'
 
@@ -105,16 +107,15 @@ class Postgres(Server):
 
     def __init__(self, lab: Lab, has_tls: bool = False, port: int | None = None) -> None:
         self.port = port or next(PORTS)
-        owner = "postgres" if os.geteuid() == 0 else None
         data = lab.folder / "postgres"
         data.mkdir()
-        shutil.chown(data, owner or os.geteuid())
+        shutil.chown(data, DATABASE_OWNER or os.geteuid())
         initdb = [program("initdb"), "--no-sync", "-E", "UTF8", "-A", "trust", "-U", "postgres", str(data)]
-        subprocess.run(initdb, user=owner, cwd=data, check=True, stdout=subprocess.DEVNULL)
-        flags = ["-D", str(data), "-h", HOST, "-p", str(self.port), "-k", ""]
+        subprocess.run(initdb, user=DATABASE_OWNER, cwd=data, check=True, stdout=subprocess.DEVNULL)
+        flags = ["-D", str(data), "-h", HOST, "-p", str(self.port), "-k", "", "--wal_level=logical"]
         if has_tls:
             key = Path(shutil.copy(lab.folder / "server.pem", data))
-            shutil.chown(key, owner or os.geteuid())
+            shutil.chown(key, DATABASE_OWNER or os.geteuid())
             key.chmod(0o600)
             flags += ["-l", f"--ssl_cert_file={key}", f"--ssl_key_file={key}", f"--ssl_ca_file={lab.folder}/ca.pem"]
             rules = (
@@ -123,12 +124,26 @@ class Postgres(Server):
         else:
             rules = "host all all 127.0.0.0/8 trust"
         (data / "pg_hba.conf").write_text(rules + "\n")
-        self.start(lab, "postgres", *flags, user=owner)
+        self.start(lab, "postgres", *flags, user=DATABASE_OWNER)
 
     def is_ready(self) -> bool:
         return succeeds(program("pg_isready"), "-h", HOST, "-p", self.port)
 
-    def query(self, statement: str) -> list[tuple[object, ...]]:
-        with psycopg.connect(host=HOST, port=self.port, user="postgres", sslmode="disable") as session:
+    def query(self, statement: str, database: str = "postgres") -> list[tuple[object, ...]]:
+        with psycopg.connect(
+            host=HOST, port=self.port, user="postgres", dbname=database, sslmode="disable", autocommit=True
+        ) as session:
             cursor = session.execute(statement.encode())
             return cursor.fetchall() if cursor.description else []
+
+
+class PgBouncer(Server):
+    """It pools by transaction, and hands out its connections in turn."""
+
+    def __init__(self, lab: Lab, server: Postgres) -> None:
+        self.port = next(PORTS)
+        lines = ["[databases]", f"postgres = host={HOST} port={server.port}", "[pgbouncer]", "unix_socket_dir ="]
+        lines += [f"listen_addr = {HOST}", f"listen_port = {self.port}", "auth_type = trust", "auth_file = pooled"]
+        lines += ["pool_mode = transaction", "server_round_robin = 1", "min_pool_size = 3"]
+        lab.file("pooled", '"postgres" ""\n')
+        self.start(lab, "pgbouncer", lab.file("pgbouncer.ini", "\n".join(lines) + "\n"), user=DATABASE_OWNER)

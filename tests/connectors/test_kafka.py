@@ -166,6 +166,32 @@ def test_another_log_with_the_same_offsets_stops_it_and_the_remedy_counts_nothin
     assert cluster.read("m/1") == {"m/1": 102}
 
 
+def test_a_backlog_that_is_counted_in_part_goes_on_exactly_or_is_refused(
+    lab: Lab, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    broker, cluster = Tansu(lab, TOPICS), Cluster(lab, GRAPH)
+    publish(broker, *[json.dumps([1] * 10_000)] * 100)
+    with monkeypatch.context() as patch:
+        patch.setenv("TMPDIR", str(lab.folder / "missing"))
+        cluster.connect("kafka", head(broker.address) + IN).fails("set TMPDIR")
+    connector = cluster.connect("kafka", head(broker.address) + IN)
+
+    def counts_a_little() -> object:
+        connector.child.send_signal(signal.SIGCONT)
+        time.sleep(0.05)
+        connector.child.send_signal(signal.SIGSTOP)
+        return cluster.read("m/1")["m/1"]
+
+    connector.while_running(counts_a_little)
+    connector.stop()
+    publish(broker, "1000000")
+    cluster.connect("kafka", head(broker.address) + IN + 'key = "$key"\n').fails("put it back")
+    assert offsets(cluster) == [0, 0, 0] and 0 < cluster.read("m/1")["m/1"] < 1_000_000
+    cluster.apply(GRAPH | {"sources": [{"name": "m/new"}, *GRAPH["sources"]]})
+    cluster.connect("kafka", head(broker.address) + IN).while_running(lambda: offsets(cluster) == [101, 0, 0])
+    assert cluster.read("m/1") == {"m/1": 2_000_000}
+
+
 def test_a_topic_that_is_deleted_stops_it_with_the_cause(lab: Lab) -> None:
     broker, cluster = Tansu(lab, TOPICS), Cluster(lab, GRAPH)
     connector = cluster.connect("kafka", head(broker.address) + IN)

@@ -1,3 +1,4 @@
+import itertools
 import json
 import signal
 import subprocess
@@ -137,6 +138,22 @@ def test_what_cannot_be_used_is_listed_and_counted_and_the_graph_may_change(lab:
     cluster.apply(meters("sum_by_key", {"name": "m/newer", "type": "float"}))
     device.publish("newer", json.dumps(reading(6, 1.5)).encode("utf-8-sig"))
     connector.while_running(lambda: cluster.read("m/newer,unusable") == {"m/newer": 1.5, "unusable": 5})
+
+
+def test_intervals_in_local_time_count_through_the_hour_that_comes_twice_and_can_be_withdrawn(lab: Lab) -> None:
+    broker, cluster = Mosquitto(lab), Cluster(lab, meters("sum_by_key"))
+    quarters = IN.replace("time =", "until =") + 'interval_ms = 900000\ntime_zone = "Europe/Oslo"\n'
+    hours = IN.replace("meters/", "meters/hourly/") + 'until = "to"\n'
+    device, connector = Device(lab, broker), cluster.connect("mqtt", head(broker) + quarters + hours)
+    connector.says("subscribed")
+    # The quarters are shorter, so they count in its place.
+    device.publish("hourly/1", {"id": 0, "wh": 7, "at": "2025-10-26T01:00:00Z", "to": "2025-10-26T02:00:00Z"})
+    connector.while_running(lambda: cluster.read("all/total") == {"all/total": 7})
+    for hour, minute in itertools.product([1, 2, 2, 3], range(0, 60, 15)):
+        device.publish(1, {"id": 0, "wh": 250, "at": f"2025-10-26 {hour:02}:{minute:02}"})
+    connector.while_running(lambda: cluster.read("all/total") == {"all/total": 4000})
+    device.publish(1, {"id": 0, "wh": None, "at": "2025-10-26 03:45"})
+    connector.while_running(lambda: cluster.read("all/total,unusable") == {"all/total": 3750, "unusable": 0})
 
 
 def test_a_resumed_session_takes_new_topics_and_any_signal_can_go_out(lab: Lab) -> None:

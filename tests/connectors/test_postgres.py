@@ -1,8 +1,10 @@
 import time
 from decimal import Decimal
 
+import pytest
+
 from processes import KEYED, WAVEFRONT, Cluster, Json, Lab, Witness, load, meters, succeeds, torment
-from servers import LOGIN, PASSWORD, TLS, USER, Postgres, make_keys
+from servers import HOST, LOGIN, PASSWORD, TLS, USER, PgBouncer, Postgres, Server, make_keys
 
 OUT = '[out]\nsignals = ["m/*", "all/*"]\nhistory = true\n'
 HISTORY = """
@@ -15,7 +17,7 @@ ONE_WAVE = """
     FROM grid.latest"""
 
 
-def head(server: Postgres) -> str:
+def head(server: Server) -> str:
     return f'name = "grid"\nserver = "{server.address}"\nusername = "postgres"\n'
 
 
@@ -130,6 +132,64 @@ def test_keys_go_when_their_signal_turns_plain_and_lost_tables_are_not_begun_ane
     assert server.query("SELECT to_regnamespace('grid')") == [(None,)]
     connector = cluster.connect("postgres", head(server) + OUT, "--from-snapshot")
     connector.while_running(lambda: latest(server) == cluster.read("m/*,all/*"))
+
+
+def test_two_outputs_behind_a_pooler_keep_to_their_own_tables(lab: Lab) -> None:
+    firsts = {"north": 1000, "south": 2000}
+    server, cluster = Postgres(lab), Cluster(lab, {"sources": [{"name": it, "initial": n} for it, n in firsts.items()]})
+    set_up = head(PgBouncer(lab, server)) + '[out]\nsignals = ["grid"]\nhistory = true\n'
+    connectors = {name: cluster.connect("postgres", set_up.replace("grid", name), name=name) for name in firsts}
+
+    def history(name: str) -> list[tuple[object, ...]]:
+        is_there = server.query(f"SELECT to_regclass('{name}.history')") != [(None,)]
+        return server.query(f"SELECT signal, value FROM {name}.history ORDER BY wave") if is_there else []
+
+    connectors["north"].while_running(lambda: all(map(history, firsts)))
+    for step in range(1, 50):
+        cluster.run("write", *(word for name, first in firsts.items() for word in (name, first + step)))
+    expected = [[(name, first + step) for step in range(50)] for name, first in firsts.items()]
+    for connector in connectors.values():
+        connector.while_running(lambda: list(map(history, firsts)) == expected)
+        assert "disconnected" not in connector.log()
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+def test_a_subscriber_follows_published_tables(lab: Lab, is_old: bool) -> None:
+    server, cluster = Postgres(lab), Cluster(lab, KEYED)
+    connector = cluster.connect("postgres", head(server) + OUT)
+    connector.while_running(lambda: latest(server))
+    if is_old:
+        server.query("ALTER TABLE grid.latest DROP id")
+        server.query("ALTER TABLE grid.history DROP id")
+    server.query("CREATE PUBLICATION whole FOR TABLE grid.latest, grid.history")
+    cluster.run("write", "m/1", 5, "--key", 7)
+    connector.while_running(lambda: latest(server)["m/1"] == 5)
+
+    server.query("CREATE DATABASE copy")
+    server.query("SELECT pg_create_logical_replication_slot('whole', 'pgoutput')")
+    columns = "signal text, key numeric, value numeric, json json, wave bigint, time timestamptz, id bigint PRIMARY KEY"
+    server.query(f"CREATE SCHEMA grid CREATE TABLE latest ({columns}) CREATE TABLE history ({columns})", "copy")
+    origin = f"CONNECTION 'host={HOST} port={server.port} user=postgres dbname=postgres'"
+    server.query(f"CREATE SUBSCRIPTION whole {origin} PUBLICATION whole WITH (create_slot = false)", "copy")
+
+    def is_copied() -> bool:
+        rows = "SELECT * FROM grid.latest UNION ALL SELECT * FROM grid.history ORDER BY id, wave, signal, key"
+        return server.query(rows) == server.query(rows, "copy")
+
+    connector.while_running(is_copied)
+    cluster.run("write", "m/1", 6, "--key", 7)
+    connector.while_running(lambda: latest(server)["m/1"] != 5)
+    assert server.query("DELETE FROM grid.history WHERE value = 5 RETURNING id")
+    connector.while_running(is_copied)
+
+
+def test_a_refusal_that_would_come_again_stops_it(lab: Lab) -> None:
+    server, cluster = Postgres(lab), Cluster(lab, meters("sum"))
+    connector = cluster.connect("postgres", head(server) + OUT)
+    connector.while_running(lambda: latest(server))
+    server.query("ALTER TABLE grid.latest REPLICA IDENTITY NOTHING; CREATE PUBLICATION whole FOR ALL TABLES")
+    cluster.run("write", "m/1", 5)
+    connector.fails("replica identity")
 
 
 def test_tls_and_credentials_of_a_user_who_owns_only_its_schema(lab: Lab) -> None:

@@ -82,8 +82,8 @@ impl AsideFile {
         };
         // In a topic that was made again, another record has the same place.
         let (mut seen, hasher) = (HashSet::new(), RandomState::new());
-        let mut is_new = move |Entry { topic, place, timestamp_ms, key, payload, .. }: &Entry| {
-            place.is_none_or(|place| seen.insert((place, hasher.hash_one((topic, timestamp_ms, key, payload)))))
+        let mut is_new = move |Entry { topic, place, timestamp_ms, key, payload, causes, .. }: &Entry| {
+            place.is_none_or(|place| seen.insert((place, hasher.hash_one((topic, timestamp_ms, key, payload, causes)))))
         };
         let lines = file.into_iter().flat_map(|file| BufReader::new(file).split(b'\n'));
         Ok(lines.filter_map(move |line| match line {

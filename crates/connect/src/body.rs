@@ -1,6 +1,7 @@
 //! A message's JSON.
 
 use serde_json::Value as Json;
+use std::borrow::Cow;
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -20,6 +21,11 @@ impl Body {
     pub fn exact(&self) -> &Json {
         self.exact.as_ref().unwrap_or(&self.json)
     }
+}
+
+/// Many devices put their numbers in quotes.
+pub fn unquoted(json: &Json) -> Cow<'_, Json> {
+    json.as_str().and_then(|text| serde_json::from_str(text).ok()).map_or(Cow::Borrowed(json), Cow::Owned)
 }
 
 /// Whether this is a number with a fraction that is lost in a float.

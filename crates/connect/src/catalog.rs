@@ -18,6 +18,19 @@ impl Catalog {
         Self { graph, sources: sources.map(|source| (source.name.clone(), source)).collect(), kinds }
     }
 
+    /// Of sources with these names, types and merges, numbered in turn.
+    #[cfg(test)]
+    pub fn with(sources: &[(&str, &str, wavefront_graph::Merge)], graph: u64) -> Self {
+        let signals = (0..).zip(sources).map(|(id, &(name, value_type, merge))| SignalInfo {
+            id: wavefront_graph::SignalId(id),
+            name: name.into(),
+            value_type: value_type.into(),
+            is_source: true,
+            merge: Some(merge),
+        });
+        Self::of(signals.collect(), graph, Kinds::standard())
+    }
+
     pub async fn load(client: &Client, patterns: &[String], kinds: &Kinds) -> Result<Self> {
         let patterns: Vec<_> = patterns.iter().map(String::as_str).collect();
         if let Some((signals, graph)) = resolve(client, &patterns).await? {
@@ -58,7 +71,6 @@ impl Catalog {
         self.sources.remove(name).ok_or_else(|| unknown(name))
     }
 
-    /// The cluster would refuse a whole batch for one bad value.
     pub fn admit(&self, source: &SignalInfo, value: Value) -> Result<Value> {
         self.kinds.admit(&source.value_type, value).map_err(|cause| anyhow!("the source {:?}: {cause}", source.name))
     }

@@ -190,7 +190,11 @@ impl<'a> Change<'a> {
 
     /// What a broker gets.
     pub fn json(&self) -> String {
-        let (signal, Frame { wave, time_ms, .. }) = (Json::from(self.signal), self.frame);
+        self.json_of((self.frame.wave, self.frame.time_ms))
+    }
+
+    pub fn json_of(&self, (wave, time_ms): (u64, u64)) -> String {
+        let signal = Json::from(self.signal);
         let key = self.key.map(|key| format!(r#""key":{key},"#)).unwrap_or_default();
         let rest = self.value.as_ref().map_or(r#""removed":true"#.into(), |value| format!(r#""value":{value}"#));
         format!(r#"{{"signal":{signal},{key}"wave":{wave},"time_ms":{time_ms},{rest}}}"#)

@@ -8,6 +8,7 @@ use serde::Deserialize;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::net::IpAddr;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 /// PostgreSQL cuts a longer name short.
@@ -46,6 +47,7 @@ pub struct Config {
     #[serde(default)]
     set_aside_file: PathBuf,
     pub(crate) set_aside_counter: Option<String>,
+    pub(crate) session_expiry_s: Option<NonZeroU32>,
     #[serde(default, rename = "in")]
     pub(crate) routes: Vec<Route>,
     pub(crate) out: Option<Out>,
@@ -93,11 +95,6 @@ impl Config {
     /// What the cluster calls this connector's writer and sink.
     pub(crate) fn identity(&self) -> String {
         format!("{}/{}", self.protocol, self.name)
-    }
-
-    /// Whether messages of this topic may have readings.
-    pub(crate) fn is_dated(&self, topic: &str) -> bool {
-        self.routes.iter().any(|route| route.is_dated() && route.takes(topic))
     }
 
     pub(crate) fn password(&self) -> Result<Option<String>> {
@@ -157,6 +154,7 @@ impl Config {
             ("[[in]]", !self.routes.is_empty(), &[Mqtt, Kafka]),
             ("`topic`", out.is_some_and(|out| out.topic.is_some()), &[Mqtt, Kafka]),
             ("`retain`", out.is_some_and(|out| out.retain.is_some()), &[Mqtt]),
+            ("`session_expiry_s`", self.session_expiry_s.is_some(), &[Mqtt]),
             ("`history`", out.is_some_and(|out| out.history), &[Postgres]),
             ("`database`", self.database.is_some(), &[Postgres]),
             ("[librdkafka]", !self.librdkafka.is_empty(), &[Kafka]),
@@ -244,6 +242,10 @@ mod tests {
             (Mqtt, route("topic = '$share/g/a'\ntime = 't'"), "shared subscription"),
             (Kafka, route("topic = 'a/+'"), "Kafka topic"),
             (Kafka, route("topic = 'a'\nrevision = 'r'"), "needs a `time`"),
+            (Kafka, route("topic = 'a'\ninterval_ms = 5"), "two of"),
+            (Kafka, route("topic = 'a'\nuntil = 'u'"), "two of"),
+            (Kafka, route("topic = 'a'\ntime = 't'\nuntil = 'u'\ninterval_ms = 5"), "two of"),
+            (Kafka, route("topic = 'a'\ntime = 't'\ninterval_ms = 0"), "nonzero"),
             (Postgres, route("topic = 'a'"), "does not take [[in]]"),
             (Postgres, out(""), "`username`"),
             (Kafka, out("topic = '{signal}'"), "no {fields}"),

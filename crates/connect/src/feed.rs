@@ -47,6 +47,11 @@ impl<'a> Feed<'a> {
         }
     }
 
+    /// A snapshot of the newest wave. Only under a name may a pattern have lost all its signals.
+    pub async fn present(&self) -> Result<Frame> {
+        next(&mut self.sink().named(&format!("{}/present", self.connector.config.identity()))).await
+    }
+
     /// Calls `deliver` with each run of frames, which is never empty, and its changes, until that fails.
     pub async fn run(
         self,

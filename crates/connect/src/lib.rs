@@ -11,16 +11,22 @@ mod catalog;
 mod change;
 mod config;
 mod feed;
+mod folds;
 mod ingest;
 #[cfg(feature = "kafka")]
 mod kafka;
 mod message;
+mod moment;
 #[cfg(feature = "mqtt")]
 mod mqtt;
+mod note;
+mod past;
 #[cfg(feature = "postgres")]
 mod postgres;
+mod recent;
 mod retry;
 mod route;
+mod row;
 mod sole_writer;
 mod template;
 #[cfg(any(feature = "mqtt", feature = "postgres"))]

@@ -1,21 +1,21 @@
-//! An `[[in]]` table, which turns a topic's messages into updates.
+//! An `[[in]]` table, which turns a topic's messages into rows.
 
-use crate::body::{Body, only_looks_whole};
-use crate::catalog::Catalog;
+use crate::body::{Body, unquoted};
 use crate::config::Protocol;
+use crate::folds::Folds;
 use crate::message::Message;
+use crate::moment::{Moment, now_ms};
+use crate::row::{Date, Row, Untyped, describe, meter_hash, numbered};
 use crate::template::Template;
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use jiff::tz::{TimeZone, TimeZoneDatabase};
-use jiff::{Timestamp, civil};
 use serde::{Deserialize, Deserializer};
 use serde_json::Value as Json;
 use std::borrow::Cow;
 use std::fmt;
-use wavefront_graph::{Merge, Update, Value, check_at_ms};
-
-/// Past this, a float does not tell which whole number was meant.
-const EXACT_FLOAT_MAX: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+use std::num::NonZeroU64;
+use wavefront_graph::check_at_ms;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -24,11 +24,13 @@ pub struct Route {
     pub topic: String,
     pub source: Template,
     each: Option<String>,
-    value: Option<String>,
+    pub value: Option<String>,
     key: Option<String>,
     #[serde(default)]
     hash_keys: bool,
     time: Option<String>,
+    until: Option<String>,
+    interval_ms: Option<NonZeroU64>,
     #[serde(default, deserialize_with = "zone")]
     time_zone: Option<TimeZone>,
     revision: Option<String>,
@@ -47,7 +49,14 @@ struct Scope<'a> {
 
 impl Route {
     pub fn check(&self, protocol: Protocol) -> Result<()> {
-        ensure!(self.time.is_some() || self.revision.is_none(), "a `revision` needs a `time`");
+        ensure!(
+            !matches!(
+                (&self.time, &self.until, self.interval_ms),
+                (Some(_), Some(_), Some(_)) | (None, Some(_), None) | (None, None, Some(_))
+            ),
+            "an interval takes two of `time`, `until` and `interval_ms`"
+        );
+        ensure!(self.is_dated() || self.revision.is_none(), "a `revision` needs a `time`");
         if protocol == Protocol::Kafka {
             let is_legal = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
             ensure!(self.topic.bytes().all(is_legal), "a Kafka topic has letters, digits, ., _ and -, and no wildcard");
@@ -64,7 +73,7 @@ impl Route {
             "+ and {{field}} each stand for a whole level, and # for the rest"
         );
         ensure!(
-            self.time.is_some() || self.at_least_once,
+            self.is_dated() || self.at_least_once,
             "MQTT may deliver a message twice, and only a dated reading then counts once: \
              name its `time` field, or set `at_least_once = true` if a repeat does no harm"
         );
@@ -99,30 +108,53 @@ impl Route {
         }
     }
 
-    /// Whether only their order tells a reading from its correction.
-    pub fn is_corrected_by_order(&self) -> bool {
-        self.is_dated() && self.revision.is_none()
+    fn is_dated(&self) -> bool {
+        self.time.is_some() || self.until.is_some()
     }
 
-    pub fn is_dated(&self) -> bool {
-        self.time.is_some()
+    /// Of all that decides what it makes of a message. Saved notes depend on it, so a key that is not set has no part.
+    pub fn hash(&self) -> u64 {
+        let zone = self.time_zone.as_ref().and_then(TimeZone::iana_name).map(Into::into);
+        let (topic, source) = (Some(self.topic.clone()), Some(self.source.to_string()));
+        let (hash_keys, interval_ms) = (self.hash_keys.then(String::new), self.interval_ms.map(|ms| ms.to_string()));
+        let others = [
+            ("topic", &topic),
+            ("source", &source),
+            ("hash_keys", &hash_keys),
+            ("interval_ms", &interval_ms),
+            ("time_zone", &zone),
+        ];
+        let given = self.fields().into_iter().chain(others).filter_map(|(name, text)| Some([name, text.as_deref()?]));
+        given.flatten().fold(0, |hash, text| xxh3_64_with_seed(text.as_bytes(), hash))
     }
 
-    /// Gives each reading of the message, or why it cannot be used.
-    pub fn read(&self, message: &Message, body: &Body, catalog: &Catalog, mut take: impl FnMut(Result<Update>)) {
+    fn fields(&self) -> [(&str, &Option<String>); 6] {
+        let Self { each, value, key, time, until, revision, .. } = self;
+        [("each", each), ("value", value), ("key", key), ("time", time), ("until", until), ("revision", revision)]
+    }
+
+    /// Gives each reading of the message, or why it cannot be used. `route` is this table's place in the file.
+    pub fn read(
+        &self,
+        route: usize,
+        message: &Message,
+        body: &Body,
+        folds: &mut Folds,
+        mut take: impl FnMut(Result<Row, String>),
+    ) {
         let scope = |body| Scope { filter: &self.topic, message, body, item: body };
         let (whole, exact) = (scope(&body.json), scope(body.exact()));
-        match self.items(whole.body).zip(self.items(exact.body)) {
-            Some((items, exact_items)) => {
+        let mut row = |number, scope, exact| {
+            self.row(route, number, &scope, &exact, folds).map_err(|cause| numbered(number, cause))
+        };
+        match (self.items(whole.body).zip(self.items(exact.body)), &self.each) {
+            (Some((items, exact_items)), _) => {
                 for (number, pair) in (1..).zip(items.iter().zip(exact_items)) {
-                    let update = self.update(&self.within(whole, pair.0), &self.within(exact, pair.1), catalog);
-                    take(update.with_context(|| format!("reading {number}")));
+                    take(row(Some(number), self.within(whole, pair.0), self.within(exact, pair.1)));
                 }
             }
-            None => take(match &self.each {
-                Some(field) => Err(anyhow!("it has no list {field:?}")),
-                None => self.update(&whole, &exact, catalog),
-            }),
+            (None, Some(field)) => take(Err(format!("it has no list {field:?}"))),
+            (None, None) => take(row(None, whole, exact)),
         }
     }
 
@@ -140,25 +172,50 @@ impl Route {
         Scope { item, body: if self.each.is_some() { whole.body } else { item }, ..whole }
     }
 
-    fn update(&self, scope: &Scope, exact: &Scope, catalog: &Catalog) -> Result<Update> {
-        let mut name = String::new();
-        self.source.fill(&mut name, |field, name| scope.parse(field, |json| append_text(json, name)))?;
-        let source = catalog.find(&name)?;
-        ensure!(
-            source.merge != Some(Merge::Sum) || scope.message.place.is_some() || self.at_least_once,
-            "{name:?} is a `sum` source, which would count a repeat again: use a `total` of a `sum_by_key` source"
-        );
-        let admit = |json: &Json| catalog.admit(source, value(json, &source.value_type));
-        let valued = if matches!(source.value_type.as_str(), "int" | "bool") { exact } else { scope };
-        Ok(Update {
-            source: source.id,
-            value: Some(self.value.as_ref().map_or_else(|| admit(valued.item), |field| valued.parse(field, admit))?),
-            until_ms: None,
-            is_replaced: false,
-            key: self.key.as_ref().map_or(Ok(0), |field| scope.parse(field, |json| self.key(json)))?,
-            at_ms: self.time.as_ref().map(|field| scope.parse(field, |json| self.time_ms(json))).transpose()?,
-            revision: self.revision.as_ref().map_or(Ok(0), |field| scope.parse(field, natural))?,
-        })
+    fn row(&self, route: usize, number: Option<usize>, scope: &Scope, exact: &Scope, folds: &mut Folds) -> Result<Row> {
+        let mut source = String::new();
+        self.source.fill(&mut source, |field, name| scope.parse(field, |json| append_text(json, name)))?;
+        let value = match &self.value {
+            Some(field) => scope.parse(field, |json| exact.parse(field, |exact| Ok(Untyped::of(json, exact))))?,
+            None => Untyped::of(scope.item, exact.item),
+        };
+        let key = self.key.as_ref().map_or(Ok(0), |field| scope.parse(field, |json| self.key(json)))?;
+        let revision = self.revision.as_ref().map_or(Ok(0), |field| scope.parse(field, natural))?;
+        let date = self.date(scope, |moment| {
+            if self.time_zone.is_none() {
+                return Some(moment.first_ms);
+            }
+            // Only within a partition are a meter's readings in order.
+            let Message { place, timestamp_ms, .. } = scope.message;
+            let stream = (route as u64) << 32 | place.map_or(0, |place| place.partition as u64);
+            let sent_ms = timestamp_ms.and_then(|ms| ms.try_into().ok()).filter(|&ms| check_at_ms(ms).is_ok());
+            folds.settle(meter_hash(&source, key) ^ stream, moment, sent_ms.unwrap_or_else(now_ms))
+        })?;
+        Ok(Row { route, number, source, key, value, date, revision })
+    }
+
+    fn date(&self, scope: &Scope, settle: impl FnOnce(Moment) -> Option<u64>) -> Result<Option<Date>> {
+        let parse = |field: &String| scope.parse(field, |json| Moment::parse(&unquoted(json), self.time_zone.as_ref()));
+        let (time, until) = (self.time.as_ref().map(parse).transpose()?, self.until.as_ref().map(parse).transpose()?);
+        let start = match (time, until.zip(self.interval_ms)) {
+            (Some(time), _) => time,
+            (None, Some((until, interval_ms))) => until.earlier_by(interval_ms.get())?,
+            (None, None) => return Ok(None),
+        };
+        let end_after = |at_ms: u64| match (self.interval_ms, until) {
+            (Some(interval_ms), _) => {
+                let until_ms = at_ms.saturating_add(interval_ms.get());
+                check_at_ms(until_ms).ok().map(|()| Some(until_ms)).context("its interval ends after 2200")
+            }
+            (None, Some(until)) => {
+                until.next_after(at_ms).map(Some).context("its interval ends no later than it begins")
+            }
+            (None, None) => Ok(None),
+        };
+        // Whether it makes a row may not depend on how it is settled.
+        end_after(start.first_ms)?;
+        let (at_ms, until_ms) = settle(start).and_then(|at_ms| Some((at_ms, end_after(at_ms).ok()?))).unzip();
+        Ok(Some(Date { earliest_ms: start.first_ms, at_ms, until_ms: until_ms.flatten() }))
     }
 
     fn key(&self, json: &Json) -> Result<u64> {
@@ -168,44 +225,22 @@ impl Route {
             None => natural(json),
         }
     }
-
-    fn time_ms(&self, json: &Json) -> Result<u64> {
-        let at_ms = match unquoted(json).as_ref() {
-            // Between 2000 and 2200, the size of a Unix time tells its unit.
-            Json::Number(number) => {
-                let (whole, real) = (number.as_u64(), number.as_f64().unwrap_or_default());
-                let finer = [1, 1000, 1_000_000].map(|per_ms| whole.unwrap_or(real as u64) / per_ms);
-                [(real * 1000.0).round() as u64].into_iter().chain(finer).find(|&ms| check_at_ms(ms).is_ok())
-            }
-            Json::String(text) => self.moment(text)?.as_millisecond().try_into().ok(),
-            _ => bail!("it is not a time"),
-        };
-        at_ms.filter(|&ms| check_at_ms(ms).is_ok()).context("it is before 2000 or after 2200")
-    }
-
-    fn moment(&self, text: &str) -> Result<Timestamp> {
-        text.parse().or_else(|_| {
-            let local: civil::DateTime = text.parse().ok().context("it is not like 2027-01-05T14:30:00Z")?;
-            let zone = self.time_zone.as_ref().context("it has no offset from UTC: set a `time_zone`")?;
-            let moment = zone.to_ambiguous_timestamp(local).unambiguous();
-            moment.ok().context("the clocks showed that time twice, or never")
-        })
-    }
 }
 
 impl fmt::Display for Route {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { topic, source, each, value, key, time, revision, .. } = self;
-        write!(out, "{topic} to {source}")?;
-        let fields = [("each", each), ("value", value), ("key", key), ("time", time), ("revision", revision)];
-        fields.iter().try_for_each(|(role, field)| field.iter().try_for_each(|field| write!(out, ", {role} {field:?}")))
+        write!(out, "{} to {}", self.topic, self.source)?;
+        for (role, field) in self.fields() {
+            field.iter().try_for_each(|field| write!(out, ", {role} {field:?}"))?;
+        }
+        self.interval_ms.iter().try_for_each(|ms| write!(out, ", intervals of {ms} ms"))
     }
 }
 
 impl Scope<'_> {
     fn parse<T>(&self, field: &str, parse: impl FnOnce(&Json) -> Result<T>) -> Result<T> {
         let json = self.find(field).with_context(|| format!("it has no {field:?}"))?;
-        parse(&json).with_context(|| format!("its {field:?} is {:.60}", json.to_string()))
+        parse(&json).with_context(|| describe(field, &json))
     }
 
     fn find(&self, field: &str) -> Option<Cow<'_, Json>> {
@@ -241,16 +276,6 @@ fn append_text(json: &Json, out: &mut String) -> Result<()> {
     Ok(())
 }
 
-/// Many devices put their numbers in quotes.
-fn unquoted(json: &Json) -> Cow<'_, Json> {
-    json.as_str().and_then(|text| serde_json::from_str(text).ok()).map_or(Cow::Borrowed(json), Cow::Owned)
-}
-
-fn whole(json: &Json) -> Option<i64> {
-    let is_whole = |real: &f64| real.fract() == 0.0 && real.abs() < EXACT_FLOAT_MAX;
-    json.as_i64().or_else(|| json.as_f64().filter(is_whole).map(|real| real as i64))
-}
-
 /// A serial number such as `0004e301` or `4711-0815` is a name. `7.0` may be meant for the key 7, so it is none.
 fn is_name(text: &str) -> bool {
     let text = text.trim();
@@ -261,20 +286,6 @@ fn is_name(text: &str) -> bool {
 fn natural(json: &Json) -> Result<u64> {
     let number = json.as_str().map_or_else(|| json.as_u64(), |text| text.parse().ok());
     number.context("it is not a whole number from 0 up")
-}
-
-/// The source's type has the last word, and says what is wrong.
-fn value(json: &Json, value_type: &str) -> Value {
-    let plain = unquoted(json);
-    match (value_type, whole(&plain)) {
-        ("int" | "bool", _) if json.as_str().is_some_and(|text| only_looks_whole(text.trim())) => {
-            Value::from_json(json)
-        }
-        ("int", Some(whole)) => Value::Int(whole),
-        ("bool", Some(flag @ 0..=1)) => Value::Bool(flag == 1),
-        ("float" | "bool", _) => Value::from_json(&plain),
-        _ => Value::from_json(json),
-    }
 }
 
 fn zone<'de, D: Deserializer<'de>>(from: D) -> Result<Option<TimeZone>, D::Error> {

@@ -10,6 +10,7 @@ use futures_util::future::join_all;
 use std::hash::{BuildHasher, RandomState};
 use wavefront_client::{Batch, Client, Error};
 
+const FIRST_SEQ: u64 = 1;
 const CLAIMS_GROWTH: u64 = 4;
 const CLAIMS_MAX: u64 = 4096;
 
@@ -17,27 +18,25 @@ pub struct SoleWriter<'a> {
     client: &'a Client,
     name: String,
     seq: u64,
-    sender: u64,
-    /// All batches before this one are other processes'.
-    first_seq: u64,
+    process: u64,
+    /// No process has had this name before.
+    is_first: bool,
 }
 
 impl<'a> SoleWriter<'a> {
     /// A busy holder uses the next `seq` before a claim to it arrives. So ever more are claimed at once, until one is won.
     pub async fn take_over(client: &'a Client, name: String) -> Result<Self, Error> {
-        let sender = RandomState::new().hash_one(()).max(1);
-        let (mut writer, mut count) = (Self { client, name, seq: 0, sender, first_seq: u64::MAX }, 1);
+        let process = RandomState::new().hash_one(()).max(1);
+        let (mut writer, mut count) = (Self { client, name, seq: 0, process, is_first: false }, 1);
         writer.seq = writer.next_seq().await?;
         loop {
             let seqs = writer.seq..writer.seq + count;
-            let claims = seqs
-                .clone()
-                .map(async |seq| client.named_writer(&writer.name, seq).write(Batch::new().with_process(sender)).await);
+            let claims = seqs.clone().map(async |seq| {
+                client.named_writer(&writer.name, seq).write(Batch::new().with_process(process)).await
+            });
             let mut outcomes = awaiting("it to save a batch", join_all(claims)).await;
-            let won = seqs.clone().zip(&outcomes).find(|(_, outcome)| outcome.is_ok());
-            writer.first_seq = won.map_or(writer.first_seq, |(seq, _)| seq.min(writer.first_seq));
             if outcomes.last().is_some_and(Result::is_ok) {
-                return Ok(Self { seq: seqs.end, ..writer });
+                return Ok(Self { seq: seqs.end, is_first: seqs.start == FIRST_SEQ, ..writer });
             }
             count = if outcomes.iter().any(Result::is_ok) { 1 } else { CLAIMS_MAX.min(count * CLAIMS_GROWTH) };
             writer.seq = writer.next_seq().await?;
@@ -47,19 +46,28 @@ impl<'a> SoleWriter<'a> {
         }
     }
 
-    pub fn first_seq(&self) -> u64 {
-        self.first_seq
+    pub fn is_first(&self) -> bool {
+        self.is_first
     }
 
-    /// That of the next batch.
-    pub fn seq(&self) -> u64 {
-        self.seq
+    /// The last that any process has saved under this name.
+    pub async fn note(&self) -> Result<Option<Vec<u8>>> {
+        let (next_seq, note) = patiently(async || self.client.last_note(&self.name).await).await?;
+        self.check_seq(next_seq)?;
+        Ok(Some(note).filter(|note| !note.is_empty()))
+    }
+
+    pub async fn save_note(&mut self, note: Vec<u8>) -> Result<()> {
+        let mut batch = Batch::new();
+        batch.set_note(note);
+        let Err(error) = self.write(batch).await else { return Ok(()) };
+        self.check().await.and(Err(error.into()))
     }
 
     pub async fn write(&mut self, batch: Batch) -> Result<(), Error> {
         awaiting(
             "it to save a batch",
-            self.client.named_writer(&self.name, self.seq).write(batch.with_process(self.sender)),
+            self.client.named_writer(&self.name, self.seq).write(batch.with_process(self.process)),
         )
         .await?;
         self.seq += 1;
@@ -67,7 +75,11 @@ impl<'a> SoleWriter<'a> {
     }
 
     pub async fn check(&self) -> Result<()> {
-        ensure!(self.next_seq().await? <= self.seq, "another connector with this `name` has taken over");
+        self.check_seq(self.next_seq().await?)
+    }
+
+    fn check_seq(&self, next_seq: u64) -> Result<()> {
+        ensure!(next_seq <= self.seq, "another connector with this `name` has taken over");
         Ok(())
     }
 

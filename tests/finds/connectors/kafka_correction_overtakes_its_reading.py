@@ -4,6 +4,7 @@ of one goes to another, and then some late readings. If these held up the first 
 correction would come before its reading and be undone.
 With --level the later record is an undated level, which an earlier one would replace.
 With --stamped there is one late reading, far behind the correction, and its timestamp is its own time. --stamped-level is both.
+Nothing orders the two values, so both must be listed, with a command that makes the total right.
 
 Needs confluent-kafka and Tansu. With --control there are no late readings.
 """
@@ -43,6 +44,10 @@ def test(lab):
     producer.flush(30)
     cluster.connect("kafka", set_up)
     need(lambda: sum(cluster.offsets()) >= records, "the connector", 60)
+    if not LEVEL and cluster.disputed() != [1, 9000]:
+        return verdict(False, "1 and 9000 are listed", cluster.set_aside("kafka"))
+    if not LEVEL:
+        cluster.settle(1)
     seen = [cluster.value("total"), cluster.value("level")]
     return verdict(seen[LEVEL] == [10, records - 1][LEVEL], [10, records - 1], seen)
 

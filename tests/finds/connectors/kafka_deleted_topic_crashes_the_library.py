@@ -1,4 +1,5 @@
-"""A topic is deleted under a running connector, which dies of a signal inside librdkafka and names no cause.
+"""A topic is deleted under a running connector, which may die of a signal inside librdkafka, as the manual says.
+It must end, lose nothing, and name the cause at its next start.
 
 Needs confluent-kafka and Tansu. With --control the connector is stopped first, and started afterwards.
 """
@@ -16,11 +17,12 @@ def test(lab):
     if lab.control:
         connector.stop()
     broker.ask("topic", "delete", "meters")
-    if lab.control:
-        connector.start()
+    has_ended = wait(lambda: not connector.runs(), 30)
+    connector.stop()
+    connector.start()
     wait(lambda: not connector.runs(), 30)
-    got = connector.child.poll(), connector.last_words()
-    return verdict(got[0] == 1 and "cannot use the topic" in got[1], "it ends with 1 and the cause", got)
+    got = has_ended, connector.child.poll(), "cannot use the topic" in connector.last_words(), cluster.value("wh")
+    return verdict(got == (True, 1, True, 1), "it ends, and then ends with 1 and the cause", got)
 
 
 main(test)

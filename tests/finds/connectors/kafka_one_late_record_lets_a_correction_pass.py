@@ -3,6 +3,7 @@
 3,000 records after it comes one late reading of another meter, whose timestamp is its own time. That one record makes the connector
 go by readings. The corrected reading is beyond the window, so its correction does not wait for it, and is undone.
 With --level nothing is corrected, and there are 100 meters. Each record also has an undated level, which ends on an old value.
+The [[in]] has the timestamp as its `revision`, as the manual asks for corrections in a topic without keys.
 
 Needs confluent-kafka and Tansu. With --control there is no late reading.
 """
@@ -21,7 +22,8 @@ def test(lab):
     total = {"name": "total", "kind": "total", "inputs": ["m"]}
     cluster = Cluster(lab, {"sources": sources, "reactors": [total]}, nodes=1)
     set_up = f'name = "grid"\nserver = "{broker.address}"\n[[in]]\ntopic = "meters"\nsource = "m"\nkey = "id"\n'
-    set_up += 'value = "wh"\ntime = "at"\n' + LEVEL * '[[in]]\ntopic = "meters"\nsource = "level"\nvalue = "level"\n'
+    set_up += 'value = "wh"\ntime = "at"\nrevision = "$timestamp"\n'
+    set_up += LEVEL * '[[in]]\ntopic = "meters"\nsource = "level"\nvalue = "level"\n'
     producer, records = Producer({"bootstrap.servers": broker.address, "log_level": 0}), 0
 
     def send(partition, meter, wh, ms, stamp=None):

@@ -3,6 +3,7 @@
 Much later it corrects one reading (9000 to 1), in a list of one. That has the earlier timestamp, so the connector takes it for
 the original: the reading waits for it, and undoes it.
 With --produced each record is one reading with the time of its production, and only the correction has its reading's time.
+Nothing orders the two values, so both must be listed, with a command that makes the total right.
 
 Needs confluent-kafka and Tansu. With --control the correction's timestamp is the time of its production.
 """
@@ -33,6 +34,9 @@ def test(lab):
     producer.flush(30)
     cluster.connect("kafka", set_up)
     need(lambda: sum(cluster.offsets()) >= 101, "the connector", 60)
+    if cluster.disputed() != [1, 9000]:
+        return verdict(False, "1 and 9000 are listed", cluster.set_aside("kafka"))
+    cluster.settle(1)
     return verdict(cluster.value("total") == 100 * size, 100 * size, cluster.value("total"))
 
 

@@ -3,7 +3,7 @@
 When the connector is back, the broker repeats the message with the DUP flag, and that undoes the correction.
 
 Needs paho-mqtt and mosquitto. With --control the connector is killed after the batch's receipt.
-With --power-cut the one file that the connector does not sync is emptied, as a power cut may leave it.
+With --power-cut all its files are emptied, as a power cut may leave them.
 """
 
 # Also: --power-cut
@@ -29,8 +29,8 @@ def test(lab):
     connector.child.kill()
     connector.child.wait()
     if "--power-cut" in sys.argv:
-        (unsynced,) = lab.folder.glob("*.under-way")
-        unsynced.write_bytes(b"")
+        for file in lab.folder.glob("mqtt.set-aside.*"):
+            file.write_bytes(b"")
     cluster.write("operator", 1, [{"source": "wh", "value": 90, "at_ms": AN_HOUR_AGO_MS}])
     need(lambda: cluster.value("total") == 91, "the correction")
     connector.start().says("subscribed")

@@ -40,7 +40,8 @@ def test(lab):
         connector.child.send_signal(signal.SIGSTOP)
     upload()
     connector.child.send_signal(signal.SIGCONT)
-    need(lambda: sum(file.stat().st_size for file in lab.folder.glob("*.received")) == 800 + 8 * has_first, "hashes")
+    need(lambda: len(cluster.set_aside("mqtt")) == 100, "the list")
+    time.sleep(0.5)
     if "--new-session" in sys.argv:
         connector.stop()
         broker.end_session("wavefront-grid-in")

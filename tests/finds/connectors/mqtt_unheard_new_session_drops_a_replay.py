@@ -26,11 +26,11 @@ def test(lab):
     connector = cluster.connect("mqtt", set_up + 'value = "kwh"\n').says("subscribed")
     upload()
     need(lambda: len(cluster.set_aside("mqtt")) == 100, "the list")
-    need(lambda: sum(file.stat().st_size for file in lab.folder.glob("*.received")) == 800, "the hashes")
     others = int("--counted" in sys.argv)
     if others:
         device.publish("meter", {"kwh": 1, "at": AN_HOUR_AGO_MS + 100})
-        need(lambda: sum(file.stat().st_size for file in lab.folder.glob("*.received")) == 808, "its hash")
+        need(lambda: cluster.value("total") == 1, "the other message")
+    time.sleep(0.5)
     connector.stop()
     broker.end_session("wavefront-grid-in")
     before = logins()

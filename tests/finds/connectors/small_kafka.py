@@ -22,7 +22,9 @@ PRODUCE, FETCH, LIST_OFFSETS, METADATA, FIND_COORDINATOR, HANDSHAKE, VERSIONS, P
     22,
     36,
 )
+DESCRIBE_CONFIGS = 32
 SPOKEN = {
+    DESCRIBE_CONFIGS: (0, 0),
     PRODUCE: (3, 3),
     FETCH: (4, 4),
     LIST_OFFSETS: (0, 2),
@@ -33,7 +35,7 @@ SPOKEN = {
     PRODUCER_ID: (0, 0),
     AUTHENTICATE: (0, 0),
 }
-OUT_OF_RANGE, TOO_LARGE, GROUP_DENIED, UNSUPPORTED_VERSION = 1, 10, 30, 35
+OUT_OF_RANGE, TOO_LARGE, TOPIC_DENIED, GROUP_DENIED, UNSUPPORTED_VERSION = 1, 10, 29, 30, 35
 
 
 def pack(form, *values):
@@ -85,6 +87,9 @@ class Log:
         self.batches, self.first, self.end, self.aborted, self.open, self.bytes_max = [], 0, 0, [], {}, 1_048_588
         self.asked: list[int] = []
 
+    def refusal(self, batch: bytes) -> int:
+        return TOO_LARGE if len(batch) > self.bytes_max else 0
+
     def store(self, batch):
         count = struct.unpack_from(">i", batch, 23)[0] + 1
         self.batches.append((self.end + count, pack("q", self.end) + batch[8:]))
@@ -127,6 +132,8 @@ class SmallKafka:
     def __init__(self, lab, *topics, listen=HOST, advertise=None):
         self.logs, self.port, self.advertised = {topic: [Log()] for topic in topics}, free_port(), advertise or listen
         self.denies_groups, self.logins, self.address = False, [], f"{listen}:{self.port}"
+        # None if the user may not describe the topics.
+        self.policy: str | None = "delete"
         for host in {listen, self.advertised}:
             listener = lab.enter_context(socket.create_server((host, self.port)))
             threading.Thread(target=self.accept, args=[listener], daemon=True).start()
@@ -161,9 +168,8 @@ class SmallKafka:
 
         def produce(log):
             batch = ask.blob()
-            return (
-                pack("hqq", TOO_LARGE, -1, -1) if len(batch) > log.bytes_max else pack("hqq", 0, log.store(batch), -1)
-            )
+            code = log.refusal(batch)
+            return pack("hqq", code, -1 if code else log.store(batch), -1)
 
         def fetch(log):
             offset, _ = ask.take("qi")
@@ -194,6 +200,10 @@ class SmallKafka:
             return array([me + pack("h", -1)]) + pack("i", 1) + array(topics)
         if kind == FIND_COORDINATOR:
             return pack("hi", GROUP_DENIED, -1) + text("") + pack("i", -1) if self.denies_groups else pack("h", 0) + me
+        if kind == DESCRIBE_CONFIGS:
+            entries = array([text("cleanup.policy") + text(self.policy) + bytes(3)] if self.policy else [])
+            error = pack("hh", 0 if self.policy else TOPIC_DENIED, -1)
+            return pack("i", 0) + array(ask.each(lambda: error + pack("b", ask.take("b")) + text(ask.text()) + entries))
         if kind == PRODUCER_ID:
             return pack("ihqh", 0, 0, 1000, 0)
         if kind == HANDSHAKE:

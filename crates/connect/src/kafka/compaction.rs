@@ -1,11 +1,13 @@
 //! Watches for topics from which Kafka may take any record, read or not. A topic can become one at any time.
 
 use super::CALL_TIMEOUT;
+use crate::retry::Lost;
 use crate::route::Route;
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use rdkafka::ClientConfig;
 use rdkafka::admin::{AdminClient, AdminOptions, OwnedResourceSpecifier, ResourceSpecifier};
 use rdkafka::client::DefaultClientContext;
+use rdkafka::error::{KafkaError, RDKafkaErrorCode as Code};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub struct Compaction<'a> {
@@ -13,21 +15,54 @@ pub struct Compaction<'a> {
     routes: &'a [Route],
     /// It outlives a check that is given up, since the library frees it before the queue that the answer goes to.
     admin: Option<AdminClient<DefaultClientContext>>,
-    /// The broker's last word on each topic.
+    /// The broker's last word on each topic that it has ever described.
     is_compacted: BTreeMap<&'a str, bool>,
+    /// The topics in which offsets have gone by unseen, since the broker last described them.
+    with_gaps: BTreeSet<String>,
 }
 
 impl<'a> Compaction<'a> {
     pub fn new(settings: &'a ClientConfig, routes: &'a [Route]) -> Self {
-        Self { settings, routes, admin: None, is_compacted: BTreeMap::new() }
+        Self { settings, routes, admin: None, is_compacted: BTreeMap::new(), with_gaps: BTreeSet::new() }
     }
 
     pub fn applies_to(&self, topic: &str) -> bool {
         self.is_compacted.get(topic) == Some(&true)
     }
 
+    pub fn note_gap(&mut self, topic: &str) {
+        if self.routes.iter().any(|route| route.topic == topic && !route.at_least_once) {
+            self.with_gaps.insert(topic.into());
+        }
+    }
+
     /// Fails if a topic is compacted whose every record must count.
     pub async fn check(&mut self) -> Result<()> {
+        // Without an answer, a gap has it asked again.
+        let _ = self.ask().await;
+        self.judge()
+    }
+
+    /// The library hides transactions' markers, so only the policy shows that a gap had no record.
+    pub async fn check_gaps(&mut self) -> Result<()> {
+        if self.with_gaps.is_empty() {
+            return Ok(());
+        }
+        match self.ask().await {
+            Err(KafkaError::AdminOp(Code::UnsupportedFeature)) => {}
+            outcome => outcome.context(Lost)?,
+        }
+        self.judge()?;
+        if let Some(topic) = self.with_gaps.first() {
+            bail!(
+                "{topic:?} has a gap in its offsets, and the broker does not tell whether it is compacted: let this \
+                 user describe the topic's configs, or set `at_least_once = true` to read on regardless"
+            );
+        }
+        Ok(())
+    }
+
+    async fn ask(&mut self) -> Result<(), KafkaError> {
         let topics: BTreeSet<_> = self.routes.iter().map(|route| route.topic.as_str()).collect();
         let asked: Vec<_> = topics.iter().map(|topic| ResourceSpecifier::Topic(topic)).collect();
         let options = AdminOptions::new().request_timeout(Some(CALL_TIMEOUT));
@@ -35,17 +70,18 @@ impl<'a> Compaction<'a> {
             Some(admin) => admin,
             none => none.insert(self.settings.create()?),
         };
-        let described = admin.describe_configs(&asked, &options).await.unwrap_or_default();
+        let described = admin.describe_configs(&asked, &options).await?;
         for topic in topics {
             let own = described.iter().flatten().find(|it| it.specifier == OwnedResourceSpecifier::Topic(topic.into()));
             if let Some(policy) = own.and_then(|it| it.get("cleanup.policy")?.value.as_ref()) {
                 self.is_compacted.insert(topic, policy.contains("compact"));
+                self.with_gaps.remove(topic);
             }
-            self.is_compacted.entry(topic).or_insert_with(|| {
-                tracing::info!(event = "topic_not_described", topic, "the broker does not tell if it is compacted");
-                false
-            });
         }
+        Ok(())
+    }
+
+    fn judge(&self) -> Result<()> {
         if let Some(route) = self.routes.iter().find(|it| self.applies_to(&it.topic) && !it.at_least_once) {
             bail!(
                 "{:?} is compacted, so Kafka deletes records unread: set its `cleanup.policy` to `delete`, \

@@ -44,7 +44,6 @@ pub fn message(record: &BorrowedMessage) -> Message {
         place: Some(Place { partition: record.partition(), offset: record.offset() }),
         key: record.key().map(Bytes::copy_from_slice),
         timestamp_ms: record.timestamp().to_millis(),
-        ..Message::default()
     }
 }
 

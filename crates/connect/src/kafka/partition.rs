@@ -1,22 +1,14 @@
-//! One partition's records on their way to the cluster, once the log has proved to be the one that was read before.
+//! Hands out one partition's records, once its log has proved to be the one that was read before.
 
-use super::position::{Fingerprint, Position};
-use super::turns::{NEIGHBOURS, turns_ms};
+use super::position::{Fingerprint, Last, Position};
 use crate::message::Message;
 use anyhow::{Result, bail, ensure};
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::UNIX_EPOCH;
-
-/// Turns are judged by up to this many records, or this size, so that right timestamps outweigh a run of wrong ones.
-const WINDOW: usize = 4096;
-const WINDOW_BYTES: usize = 1 << 20;
 
 pub struct Partition {
-    /// The source that holds its position.
-    pub source: String,
-    /// What that source holds.
-    pub saved: i64,
+    /// The source that holds its offset.
+    source: String,
     /// After the records that have been taken.
     position: Position,
     /// Of the log: records before this have come, or never will.
@@ -24,13 +16,10 @@ pub struct Partition {
     /// Until the log has been read up to the position.
     check: Option<Check>,
     is_compacted: bool,
-    /// Records before this offset take their turns now.
+    /// As the broker gave it at the start.
     end: i64,
-    empty_to: i64,
+    has_gap: bool,
     waiting: VecDeque<(i64, Message)>,
-    waiting_bytes: usize,
-    /// Of the first records that wait.
-    turns_ms: VecDeque<i64>,
 }
 
 /// Only the end of the log is sure to have no record that was counted.
@@ -61,36 +50,22 @@ struct Check {
 }
 
 impl Partition {
-    pub fn resume(source: String, saved: i64, log: Range<i64>, is_compacted: bool) -> Result<Self> {
-        let position = Position::decode(saved).unwrap_or(Position { next: log.start, last: None });
+    pub fn resume(source: String, position: Position, log: Range<i64>, is_compacted: bool) -> Result<Self> {
         let Position { next, last } = position;
-        // A bare offset gets its fingerprint from the record before it.
-        let read_to = last.map_or(next - 1, |last| last.offset).max(log.start);
-        let may_have_expired = last.is_none_or(|last| last.offset < log.start);
-        let check = Some(Check { found: None, may_have_expired, unread: log.start..read_to });
-        let partition = Self {
-            source,
-            saved,
-            position,
-            read_to,
-            check,
-            is_compacted,
-            end: log.end,
-            empty_to: 0,
-            waiting: VecDeque::new(),
-            waiting_bytes: 0,
-            turns_ms: VecDeque::new(),
-        };
         ensure!(
             next >= log.start,
-            "{0} should go on at offset {next}, but Kafka has deleted the records before {1} unread. \
-             To accept the loss, run `wavefront write {0} {1}`",
-            partition.source,
+            "{source} should go on at offset {next}, but Kafka has deleted the records before {0} unread. \
+             To accept the loss, run `wavefront write {source} {0}`",
             log.start
         );
-        if next > log.end {
-            bail!(partition.other_log(&format!("ends at {}", log.end)));
-        }
+        let earliest = last.offsets().map(|offsets| *offsets.start());
+        let read_to = earliest.unwrap_or(next - 1).max(log.start);
+        let may_have_expired = earliest.is_none_or(|offset| offset < log.start);
+        let check = Some(Check { found: None, may_have_expired, unread: log.start..read_to });
+        let (end, waiting) = (log.end, VecDeque::new());
+        let mut partition = Self { source, position, read_to, check, is_compacted, end, has_gap: false, waiting };
+        ensure!(next <= end, partition.other_log(&format!("ends at {end}")));
+        partition.pass(read_to)?;
         Ok(partition)
     }
 
@@ -110,105 +85,69 @@ impl Partition {
         self.read_to
     }
 
-    pub fn end(&self) -> i64 {
-        self.end
-    }
-
-    /// What has come is in the log, whatever the broker says.
-    pub fn set_end(&mut self, end: i64) {
-        self.end = end.max(self.read_to);
-    }
-
-    /// Whether its turn cannot be told before more of it has come.
-    pub fn is_behind(&self) -> bool {
-        self.turns_ms.is_empty() && self.has_room() && self.read_to.max(self.empty_to) < self.end
-    }
-
-    pub fn has_room(&self) -> bool {
-        self.waiting.len() < if self.waiting_bytes < WINDOW_BYTES { WINDOW } else { 2 * NEIGHBOURS }
-    }
-
     pub fn receive(&mut self, offset: i64, record: Message) -> Result<()> {
         if offset < self.read_to {
             return Ok(());
         }
-        self.pass(offset)?;
-        if let Some(check) = &mut self.check {
-            check.found = Some(Fingerprint::of(offset, &record));
-        } else {
-            self.waiting_bytes += record.payload.len();
-            self.waiting.push_back((offset, record));
+        self.skip_to(offset)?;
+        match &mut self.check {
+            Some(check) => check.found = Some(Fingerprint::of(offset, &record)),
+            None => self.waiting.push_back((offset, record)),
         }
         self.pass(offset + 1)
     }
 
+    /// The log has a transaction's marker here, unless it has a record that has come.
+    pub fn receive_marker(&mut self, offset: i64) -> Result<()> {
+        self.skip_to(offset)?;
+        self.pass(offset + 1)
+    }
+
+    fn skip_to(&mut self, offset: i64) -> Result<()> {
+        self.has_gap |= offset > self.read_to.max(self.position.next);
+        self.pass(offset)
+    }
+
     /// No further record will come from before this offset.
-    pub fn pass(&mut self, offset: i64) -> Result<()> {
+    fn pass(&mut self, offset: i64) -> Result<()> {
         self.read_to = self.read_to.max(offset);
         let check = self.check.take_if(|_| self.read_to >= self.position.next);
         check.map_or(Ok(()), |check| self.conclude(check))
     }
 
     fn conclude(&mut self, Check { found, may_have_expired, unread }: Check) -> Result<()> {
-        ensure!(found.is_some() || unread.is_empty(), BeganTooLate);
-        let seen = Position { last: found, ..self.position };
-        let Some(counted) = self.position.last.filter(|_| seen.encode().ok() != self.position.encode().ok()) else {
-            self.position = seen;
-            return Ok(());
-        };
-        // Compaction may have taken the record, so there only another one in its very place tells anything.
-        let is_in_its_place = |found: Fingerprint| self.position.is_exact() && found.offset == counted.offset;
+        let counted = self.position.last;
         match found {
-            Some(found) if !self.is_compacted || is_in_its_place(found) => {
-                bail!(self.other_log(&format!("has another record at {} than was counted", found.offset)))
-            }
-            None if !self.is_compacted && !may_have_expired => {
-                bail!(self.other_log("no longer has the record that was counted last"))
-            }
-            _ => Ok(()),
+            Some(found) if counted.matches(found) => self.position.last = Last::Record(found),
+            // Compaction may have taken the record, and left an earlier one.
+            Some(found) if self.is_compacted && counted.offsets().is_some_and(|it| found.offset < *it.end()) => {}
+            Some(found) => bail!(self.other_log(&format!("has another record at {} than was counted", found.offset))),
+            None if !unread.is_empty() => bail!(BeganTooLate),
+            None if may_have_expired || self.is_compacted => self.position.last = Last::Nothing,
+            None => bail!(self.other_log("no longer has the record that was counted last")),
         }
-    }
-
-    /// Waits no longer for what lies before the end. If records are there after all, they still count when they come.
-    pub fn give_up_on_tail(&mut self) {
-        self.empty_to = self.end;
-    }
-
-    /// When its next record was produced, at the latest. None if it has none before its end.
-    pub fn turn_ms(&mut self) -> Option<i64> {
-        self.waiting.front().filter(|(offset, _)| *offset < self.end)?;
-        if self.turns_ms.is_empty() {
-            let stamps: Vec<_> = self.waiting.iter().map(|(_, record)| record.timestamp_ms.unwrap_or(0)).collect();
-            let now_ms = UNIX_EPOCH.elapsed().map_or(i64::MAX, |since| since.as_millis() as i64);
-            // The later half is judged again, with what follows it.
-            self.turns_ms.extend(&turns_ms(&stamps, now_ms)[..stamps.len().div_ceil(2)]);
-        }
-        self.turns_ms.front().copied()
-    }
-
-    pub fn take(&mut self) -> Result<Message> {
-        let (offset, record) = self.waiting.pop_front().expect("it is this partition's turn");
-        self.turns_ms.pop_front();
-        self.waiting_bytes -= record.payload.len();
-        self.position = Position::after(Fingerprint::of(offset, &record));
-        self.saved = self.position.encode()?;
-        Ok(Message { position: self.saved, ..record })
-    }
-
-    /// The records that wait behind this many, with their offsets.
-    pub fn waiting_after(&self, first: usize) -> impl Iterator<Item = &(i64, Message)> {
-        self.waiting.range(first..)
+        Ok(())
     }
 
     pub fn has_records(&self) -> bool {
         !self.waiting.is_empty()
     }
 
-    /// Moves on past what is no record, such as a transaction's marker. Tells whether that is still to be saved.
-    pub fn settle(&mut self) -> Result<bool> {
+    pub fn take_before(&mut self, end: i64) -> Option<Message> {
+        let (offset, record) = self.waiting.pop_front_if(|(offset, _)| *offset < end)?;
+        self.position = Position { next: offset + 1, last: Last::Record(Fingerprint::of(offset, &record)) };
+        Some(record)
+    }
+
+    /// It is also past what is no record, such as a transaction's marker.
+    pub fn position(&self) -> Position {
         let next = self.waiting.front().map_or(self.read_to, |(offset, _)| *offset);
-        self.position.next = self.position.next.max(next);
-        Ok(std::mem::replace(&mut self.saved, self.position.encode()?) != self.saved)
+        Position { next: self.position.next.max(next), ..self.position }
+    }
+
+    /// Whether offsets have gone by unseen since the last call. Transactions leave such gaps, and so does compaction.
+    pub fn take_gap(&mut self) -> bool {
+        std::mem::take(&mut self.has_gap)
     }
 }
 
@@ -216,37 +155,50 @@ impl Partition {
 mod tests {
     use super::*;
 
+    fn at(next: usize) -> Position {
+        Position { next: next as i64, last: Last::Unknown }
+    }
+
     /// Reads a log in which an empty payload stands for a marker. Gives what counts, and the position.
-    fn read(saved: i64, first: usize, log: &[&'static str]) -> Result<(String, i64)> {
+    fn read(saved: Position, first: usize, log: &[&'static str]) -> Result<(String, Position)> {
         read_batches(saved, first, log, 1)
     }
 
+    fn after(log: &[&'static str]) -> Position {
+        read(at(0), 0, log).unwrap().1
+    }
+
     /// The broker leaves out a batch that begins before the offset that it is asked for.
-    fn read_batches(saved: i64, first: usize, log: &[&'static str], batch: usize) -> Result<(String, i64)> {
+    fn read_batches(saved: Position, first: usize, log: &[&'static str], batch: usize) -> Result<(String, Position)> {
         let mut attempts = (0..).map(|power| attempt(saved, first, log, batch, (1 << power) - 1));
         attempts.find(|outcome| !outcome.as_ref().is_err_and(|error| error.is::<BeganTooLate>())).unwrap()
     }
 
-    fn attempt(saved: i64, first: usize, log: &[&'static str], batch: usize, back: i64) -> Result<(String, i64)> {
+    fn attempt(
+        saved: Position,
+        first: usize,
+        log: &[&'static str],
+        batch: usize,
+        back: i64,
+    ) -> Result<(String, Position)> {
         let mut partition = Partition::resume("p".into(), saved, first as i64..log.len() as i64, false)?;
         partition.begin_by(partition.read_to() - back);
         let (mut counted, skipped) = (String::new(), (partition.read_to() as usize).next_multiple_of(batch));
         for (offset, &payload) in (0..).zip(log).skip(skipped).filter(|(_, it)| !it.is_empty()) {
             partition.receive(offset, Message { payload: payload.into(), ..Message::default() })?;
-            while partition.turn_ms().is_some() {
-                counted += str::from_utf8(&partition.take()?.payload)?;
+            if let Some(record) = partition.take_before(i64::MAX) {
+                counted += str::from_utf8(&record.payload)?;
             }
         }
-        partition.pass(log.len() as i64)?;
-        partition.settle()?;
-        Ok((counted, partition.saved))
+        partition.receive_marker(log.len() as i64 - 1)?;
+        Ok((counted, partition.position()))
     }
 
     #[test]
     fn a_log_that_only_grows_and_expires_counts_once_wherever_it_is_resumed() {
         let log = ["a", "b", "", "c", "", "", "d", "", "", "", "e"];
         for stop in 0..=log.len() {
-            let (before, saved) = read(0, 0, &log[..stop]).unwrap();
+            let (before, saved) = read(at(0), 0, &log[..stop]).unwrap();
             for first in 0..=stop {
                 assert_eq!(before.clone() + &read(saved, first, &log).unwrap().0, "abcde");
             }
@@ -260,22 +212,9 @@ mod tests {
     fn a_position_within_a_batch_that_the_broker_leaves_out_skips_nothing() {
         let log = ["a", "b", "c", "d", "e", "f", "g", "h", "i"];
         for stop in 1..=log.len() {
-            for saved in [read(0, 0, &log[..stop]).unwrap().1, stop as i64] {
+            for saved in [after(&log[..stop]), at(stop)] {
                 assert_eq!(read_batches(saved, 0, &log, 4).unwrap().0, log[stop..].concat());
             }
-        }
-    }
-
-    #[test]
-    fn records_count_though_they_were_given_up_on_or_lie_past_the_reported_end() {
-        let mut partition = Partition::resume("p".into(), 0, 0..1, false).unwrap();
-        partition.give_up_on_tail();
-        partition.settle().unwrap();
-        assert!(!partition.is_behind() && Position::decode(partition.saved).unwrap().next == 0);
-        for offset in 0..2 {
-            partition.receive(offset, Message::default()).unwrap();
-            partition.set_end(1);
-            assert!(partition.turn_ms().is_some() && partition.take().is_ok());
         }
     }
 
@@ -283,7 +222,7 @@ mod tests {
     fn the_last_record_is_checked_behind_any_number_of_aborted_ones() {
         for gap in [0, 1, 2, 3, 4, 15, 16, 300, 5000] {
             let log = |records: &[&'static str], more| [records, &vec![""; gap], &[more]].concat();
-            let (_, saved) = read(0, 0, &log(&["a", "b"], "")).unwrap();
+            let saved = after(&log(&["a", "b"], ""));
             let grown = |records| [log(records, ""), vec!["c"]].concat();
             for first in [0, 1, 2, gap + 3] {
                 assert_eq!(read(saved, first, &grown(&["a", "b"])).unwrap().0, "c");
@@ -295,21 +234,40 @@ mod tests {
     }
 
     #[test]
+    fn another_log_is_noticed_after_all_records_had_expired() {
+        let (_, emptied) = read(after(&["a", "b"]), 2, &["a", "b"]).unwrap();
+        assert!(read(emptied, 0, &["x", "y", "z"]).unwrap_err().to_string().contains("made again"));
+    }
+
+    #[test]
     fn a_compacted_log_may_lack_the_last_record_but_not_have_another() {
-        let resume = || Partition::resume("p".into(), read(0, 0, &["a"]).unwrap().1, 0..2, true).unwrap();
+        let resume = || Partition::resume("p".into(), after(&["a"]), 0..2, true).unwrap();
         assert!(resume().receive(1, Message::default()).is_ok());
         assert!(resume().receive(0, Message::default()).is_err());
     }
 
     #[test]
+    fn only_unseen_offsets_behind_the_position_are_a_gap() {
+        let mut partition = Partition::resume("p".into(), after(&["a", "", ""]), 0..9, false).unwrap();
+        partition.receive(0, Message { payload: "a".into(), ..Message::default() }).unwrap();
+        partition.receive(3, Message::default()).unwrap();
+        partition.receive_marker(4).unwrap();
+        assert!(!partition.take_gap());
+        partition.receive(6, Message::default()).unwrap();
+        assert!(partition.take_gap());
+        partition.receive_marker(8).unwrap();
+        assert!(partition.take_gap());
+    }
+
+    #[test]
     fn another_log_is_refused_at_any_length_and_the_remedy_counts_nothing() {
-        let (_, adopted) = read(2, 0, &["a", "b"]).unwrap();
-        for saved in [read(0, 0, &["a", "b"]).unwrap().1, read(0, 0, &["a", "b", ""]).unwrap().1, adopted] {
+        let (_, adopted) = read(at(2), 0, &["a", "b"]).unwrap();
+        for saved in [after(&["a", "b"]), after(&["a", "b", ""]), adopted] {
             for other in [["a", "x", "y", "z"], ["a", "", "b", "z"]] {
                 for end in 0..=other.len() {
                     let said = read(saved, 0, &other[..end]).unwrap_err().to_string();
                     assert!(said.contains(&format!("`wavefront write p {end}`")), "{said}");
-                    assert_eq!(read(end as i64, 0, &other[..end]).unwrap().0, "");
+                    assert_eq!(read(at(end), 0, &other[..end]).unwrap().0, "");
                 }
             }
         }

@@ -2,8 +2,8 @@
 //!
 //! A broker may send one copy for each subscription that matches, also for those of topics that the file no longer has.
 
-use super::recent::Recent;
 use crate::message::Message;
+use crate::recent::Recent;
 use crate::route::Route;
 use std::collections::HashSet;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};

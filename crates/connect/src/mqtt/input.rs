@@ -1,26 +1,30 @@
 //! Takes messages from a broker, and acknowledges each once it is saved.
 
 use super::copies::{Copies, subscription_id};
+use super::doubts::Doubts;
 use super::events::Events;
-use super::received::ReceivedFile;
-use super::repeats::Repeats;
-use super::under_way::UnderWay;
-use super::{Connection, OVERHEAD_BYTES, PUBLISHED_IN_FLIGHT_MAX, UNSAVED_MESSAGES_MAX, options};
+use super::run::Run;
+use super::{Connection, OVERHEAD_BYTES, PUBLISHED_IN_FLIGHT_MAX, UNSAVED_MESSAGES_MAX, options, properties};
 use crate::Connector;
-use crate::ingest::Ingest;
+use crate::folds::Folds;
+use crate::ingest::{BATCH_BYTES, Ingest};
 use crate::message::Message;
+use crate::moment::now_ms;
+use crate::note;
 use crate::retry::{Lost, reconnecting};
 use crate::route::Route;
+use crate::row::Rows;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::ready;
 use rumqttc::{
     AckMode, AsyncClient, ConnAck, Event, ManualAck, Packet, PersistedAckMode, PersistedSession, QoS,
     RetainForwardRule, SessionStore, SessionStoreKey, SubscribeFilterInput, SubscribeProperties, SubscribeReasonCode,
 };
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Past this the socket is not read, which also holds back large messages, and those of QoS 0.
 const UNSAVED_BYTES_MAX: usize = 64 << 20;
@@ -34,25 +38,25 @@ struct Delivery {
 }
 
 struct Receipt {
-    is_new: bool,
-    packet: Option<u64>,
     ack: Option<ManualAck>,
     _room: OwnedSemaphorePermit,
 }
 
 pub async fn input(connector: &Connector) -> Result<()> {
     let config = &connector.config;
-    let file = ReceivedFile(config.aside_file().0.with_extension(format!("{}.received", config.name)));
-    let mut under_way = UnderWay::new(file.0.with_added_extension("under-way"));
-    // Other inputs keep no packets, and need no folder that they may write.
-    let keeps_packets = config.routes.iter().any(Route::is_corrected_by_order);
-    let settle = |seq| if keeps_packets { under_way.settle(seq, |packets| file.append(packets)) } else { Ok(()) };
-    let mut ingest = Ingest::take_over(connector, settle).await?;
-    let mut received = file.load()?;
+    let mut ingest = Ingest::take_over(connector).await?;
+    let mut doubts = match ingest.writer.note().await? {
+        None if ingest.writer.is_first() => Doubts::none(&config.routes),
+        note => note.as_deref().map_or(Ok(Doubts::default()), note::decode)?.carried_to(&config.routes, now_ms()),
+    };
+    if std::mem::take(&mut doubts.is_unsaved) {
+        ingest.writer.save_note(note::encode(&doubts)).await?;
+    }
+    let expiry_s = config.session_expiry_s.map_or(SESSION_NEVER_EXPIRES, u32::from);
     let connect = async || {
         let mut options = options(config, "in")?;
-        options.set_clean_start(false).set_session_expiry_interval(Some(SESSION_NEVER_EXPIRES));
-        options.set_ack_mode(AckMode::Manual).set_session_store(NothingToResend);
+        options.set_clean_start(false).set_session_expiry_interval(Some(expiry_s));
+        options.set_ack_mode(AckMode::Manual).set_session_store(NothingToResend { expiry_s });
         // The broker would drop a message that is over a stated limit, and tell nobody.
         options.set_receive_maximum(Some(UNSAVED_MESSAGES_MAX)).set_unlimited_incoming_packet_size();
         Connection::open(options).await
@@ -60,16 +64,19 @@ pub async fn input(connector: &Connector) -> Result<()> {
     reconnecting(&config.server, connect, async |Connection { client, events, accepted }| {
         if !accepted.session_present {
             tracing::warn!(event = "new_session", "the broker has no session of this name, so it has kept no messages");
-            under_way.clear()?;
-            received = file.clear()?;
         }
+        let granted_s = accepted.properties.as_ref().and_then(|it| it.session_expiry_interval).unwrap_or(expiry_s);
+        ensure!(
+            granted_s >= expiry_s,
+            "the broker lets the session expire, and so drops all messages, once the connector is away for {granted_s} s: \
+             raise its limit, or accept that with `session_expiry_s = {granted_s}`"
+        );
         let subscriptions = subscribe(&client, &config.routes, &accepted).await?;
         let (inbox, unsaved) = mpsc::unbounded_channel();
-        let repeats = Repeats::new(&config.routes, &connector.client.cluster_id(), &mut received);
         let copies = Copies::new(&config.routes);
         // Joined, since a batch that is under way must be settled even if the connection breaks.
-        let receiving = async { Ok(receive(&client, events, subscriptions, copies, repeats, inbox).await) };
-        tokio::try_join!(receiving, save(&client, &mut ingest, &file, &under_way, unsaved))?.0
+        let receiving = async { Ok(receive(&client, events, subscriptions, copies, inbox).await) };
+        tokio::try_join!(receiving, save(connector, &client, &mut ingest, &mut doubts, unsaved))?.0
     })
     .await
 }
@@ -103,7 +110,6 @@ async fn receive(
     mut events: Events,
     mut unanswered: usize,
     mut copies: Copies<'_>,
-    mut repeats: Repeats<'_>,
     inbox: mpsc::UnboundedSender<Delivery>,
 ) -> Result<()> {
     let room = Arc::new(Semaphore::new(UNSAVED_BYTES_MAX));
@@ -113,14 +119,9 @@ async fn receive(
                 let bytes = (OVERHEAD_BYTES + publish.size()).min(UNSAVED_BYTES_MAX);
                 let (ack, room) = (client.prepare_ack(&publish), room.clone().acquire_many_owned(bytes as u32).await?);
                 let topic = String::from_utf8_lossy(&publish.topic).into();
-                let mut message = Message { topic, payload: publish.payload, ..Message::default() };
-                let ids = publish.properties.map(|it| it.subscription_identifiers).unwrap_or_default();
-                let is_new = copies.is_first(&message, publish.pkid, &ids);
-                let packet = repeats.mark(&mut message, publish.pkid, publish.dup);
-                if publish.retain {
-                    repeats.mark_retained(&mut message);
-                }
-                let receipt = Receipt { is_new, packet, ack, _room: room };
+                let (number, (payload, ids)) = (publish.pkid, properties::part(publish));
+                let message = Message { topic, payload, ..Message::default() };
+                let (is_new, receipt) = (copies.is_first(&message, number, &ids), Receipt { ack, _room: room });
                 let _ = inbox.send(Delivery { message: is_new.then_some(message), receipt });
             }
             Event::Incoming(Packet::SubAck(answer)) => {
@@ -139,60 +140,54 @@ async fn receive(
 
 /// Each batch is acknowledged and makes room at once, so the connection lives through a backlog of any length.
 async fn save(
+    connector: &Connector,
     client: &AsyncClient,
     ingest: &mut Ingest<'_>,
-    file: &ReceivedFile,
-    under_way: &UnderWay,
+    doubts: &mut Doubts,
     mut unsaved: mpsc::UnboundedReceiver<Delivery>,
 ) -> Result<()> {
-    let (mut arrived, mut messages, mut receipts) = (vec![], VecDeque::new(), VecDeque::new());
-    let mut followed_at: Option<Instant> = None;
-    while unsaved.recv_many(&mut arrived, usize::MAX).await > 0 {
-        for Delivery { message, receipt } in arrived.drain(..) {
-            receipts.push_back(receipt);
-            messages.extend(message);
+    let (routes, origin) = (&connector.config.routes, xxh3_64(connector.config.identity().as_bytes()).max(1));
+    let (mut folds, mut followed_at) = (Folds::default(), None::<Instant>);
+    while let mut next @ Some(_) = unsaved.recv().await {
+        // A source that has become a `sum` source takes a batch without a word. Repeats come on a new connection.
+        if followed_at.is_none_or(|at| at.elapsed() >= FOLLOW_GRAPH_EVERY) {
+            ingest.follow_graph().await?;
+            followed_at = Some(Instant::now());
         }
-        while !receipts.is_empty() {
-            // A source that has become a `sum` source takes a batch without a word. Repeats come on a new connection.
-            if followed_at.is_none_or(|at| at.elapsed() >= FOLLOW_GRAPH_EVERY) {
-                ingest.follow_graph().await?;
-                followed_at = Some(Instant::now());
+        let (mut run, mut receipts, mut bytes) = (Run { routes, origin, messages: vec![] }, vec![], 0);
+        while let Some(Delivery { message, receipt }) = next {
+            if let Some(message) = message {
+                let rows = Rows::of(&message, routes, &mut folds);
+                bytes += rows.bytes();
+                run.messages.push((message, rows));
             }
-            let announce = |seq, count| {
-                let packets = Vec::from_iter(of_first(&receipts, count).filter_map(|receipt| receipt.packet));
-                if packets.is_empty() { Ok(()) } else { under_way.announce(seq, &packets) }
-            };
-            let saved = if messages.is_empty() {
-                0
-            } else {
-                ingest.save_announced(messages.make_contiguous(), announce).await?
-            };
-            messages.drain(..saved);
-            let done = Vec::from_iter(receipts.drain(..of_first(&receipts, saved).count()));
-            let packets: Vec<_> = done.iter().filter_map(|receipt| receipt.packet).collect();
-            if !packets.is_empty() {
-                file.append(&packets)?;
-            }
-            // On a broken connection this does nothing, and the messages come again.
-            done.into_iter().filter_map(|receipt| receipt.ack).for_each(|ack| _ = client.try_manual_ack(ack));
+            receipts.push(receipt);
+            next = if bytes < BATCH_BYTES { unsaved.try_recv().ok() } else { None };
         }
+        while !run.messages.is_empty() && !save_run(&run, ingest, doubts).await? {}
+        // On a broken connection this does nothing, and the messages come again.
+        receipts.into_iter().filter_map(|receipt| receipt.ack).for_each(|ack| _ = client.try_manual_ack(ack));
     }
     Ok(())
 }
 
-/// The receipts of so many messages, and of the copies among and behind them.
-fn of_first(receipts: &VecDeque<Receipt>, messages: usize) -> impl Iterator<Item = &Receipt> {
-    let mut new = 0;
-    receipts.iter().take_while(move |receipt| {
-        new += usize::from(receipt.is_new);
-        new <= messages
-    })
+/// False if the graph has changed before all was saved.
+async fn save_run(run: &Run<'_>, ingest: &mut Ingest<'_>, doubts: &mut Doubts) -> Result<bool> {
+    for draft in run.drafts(doubts, &ingest.catalog, now_ms()) {
+        if !ingest.save(draft).await? {
+            return Ok(false);
+        }
+    }
+    doubts.is_unsaved = false;
+    Ok(true)
 }
 
 /// The library subscribes in a resumed session only if it has stored its own half. For a client that only receives
 /// with QoS 1, that half is always empty.
 #[derive(Debug)]
-struct NothingToResend;
+struct NothingToResend {
+    expiry_s: u32,
+}
 
 type Stored<'a, T> = futures_util::future::BoxFuture<'a, Result<T, rumqttc::SessionStoreError>>;
 
@@ -202,7 +197,7 @@ impl SessionStore for NothingToResend {
             format_version: 1,
             client_id: key.client_id().into(),
             clean_start: false,
-            session_expiry_interval: Some(SESSION_NEVER_EXPIRES),
+            session_expiry_interval: Some(self.expiry_s),
             outgoing_inflight_upper_limit: Some(PUBLISHED_IN_FLIGHT_MAX),
             ack_mode: PersistedAckMode::Manual,
             last_pkid: 0,

@@ -4,15 +4,14 @@
 //! connection could settle a message that is not saved.
 
 mod copies;
+mod doubts;
 mod events;
 mod input;
 mod output;
 mod prompt;
-mod received;
-mod recent;
-mod repeats;
+mod properties;
 mod retained;
-mod under_way;
+mod run;
 
 pub use input::input;
 pub use output::output;

@@ -3,31 +3,36 @@
 //! A broker may refuse one message and take the next. So a change is sent only once the broker has taken the one before
 //! it on its topic.
 
-use super::retained::{Topics, own_topics, signature};
+mod restating;
+
+use super::retained::{list, signature};
 use super::{Connection, OVERHEAD_BYTES, options};
 use crate::Connector;
-use crate::change::{Change, OldKeys, changes, with_moved_keys, with_old_keys};
+use crate::change::{Change, OldKeys, with_moved_keys, with_old_keys};
 use crate::config::Out;
 use crate::feed::{Feed, Start};
-use crate::retry::{Lost, patiently, reconnecting};
+use crate::retry::{Lost, reconnecting};
 use crate::template::Template;
 use anyhow::{Context, Result, bail};
+use restating::LastSent;
 use rumqttc::{
     AsyncClient, ConnectionError, DisconnectReasonCode, PubAckReason, PublishNotice, PublishNoticeError,
     PublishOptions, StateError,
 };
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::cell::RefCell;
+use std::collections::{HashMap, VecDeque};
 
 /// mosquitto answers so for its `message_size_limit`, though MQTT has that reason only for ending a connection.
 const PACKET_TOO_LARGE: u8 = DisconnectReasonCode::PacketTooLarge as u8;
-/// As many as a read may name.
-const KEYS_PER_READ: usize = 1000;
 
 struct Publisher<'a> {
     connector: &'a Connector,
     client: AsyncClient,
     template: &'a Template,
     retain: bool,
+    last_sent: &'a mut LastSent,
+    /// How many messages the broker has taken.
+    taken: usize,
     packet_bytes_max: usize,
     /// A broker need not say what it takes. It has refused a payload of this size.
     refused_bytes: Option<usize>,
@@ -49,30 +54,45 @@ struct InFlight<'a> {
 pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
     let (template, retain) = (out.topic.as_ref().context("[out] has no topic")?, out.retain.unwrap_or(true));
     let connect = async || Connection::open(options(&connector.config, "out")?).await;
-    let (mut refused_bytes, mut retained) = (None, Topics::new());
-    let list = async || {
-        let warn = |error: &_| tracing::warn!(event = "retained_unknown", "what is gone stays retained: {error:#}");
-        own_topics(&connector.config, template).await.inspect_err(warn).unwrap_or_default()
-    };
-    if retain && connector.from_snapshot {
-        retained = list().await;
-    }
-    let retained_keys = async || list().await.into_values().flatten().collect();
+    let (mut refused_bytes, mut last_sent) = (None, LastSent::default());
+    let list = async || list(&connector.config, template).await;
+    let retained_keys = async || list().await.into_values().filter_map(|it| it.key).collect();
+    // One topic for all signals retains only the last change of any.
+    let retains_all = retain && template.fields().count() > 0;
+    let mut is_after_gap = retains_all && connector.from_snapshot;
     reconnecting(&connector.config.server, connect, async |Connection { client, mut events, accepted }| {
         let packet_bytes_max = accepted.properties.and_then(|it| it.max_packet_size).unwrap_or(u32::MAX) as usize;
         // It holds for one connection, since a broker that was restarted may take more.
         let (known, tried_bytes) = (refused_bytes.take(), None);
+        last_sent.begin_connection();
         let mut publisher = Publisher {
             connector,
             client,
             template,
             retain,
+            last_sent: &mut last_sent,
+            taken: 0,
             packet_bytes_max,
             refused_bytes: known,
             taken_bytes: 0,
             tried_bytes,
         };
-        let feeding = Feed::new(connector, out).run(Start::Committed, async |_, changes| {
+        // Changes do not wait for the broker's list, but after a gap, where what is gone should go with the snapshot.
+        let (found, is_asking) = (RefCell::new(None), retains_all && !is_after_gap);
+        let asking = async {
+            if is_asking {
+                found.replace(Some((list().await, Feed::new(connector, out).present().await?)));
+            }
+            std::future::pending().await
+        };
+        let feeding = Feed::new(connector, out).run(Start::Committed, async |frames, changes| {
+            if is_after_gap && frames[0].snapshot {
+                let topics = list().await;
+                publisher.publish(&changes, false).await?;
+                publisher.restate(topics, &frames[0]).await?;
+                is_after_gap = false;
+                return publisher.check_list().await;
+            }
             let changes = match retain {
                 true => {
                     with_moved_keys(
@@ -83,8 +103,10 @@ pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
                 }
                 false => with_old_keys(connector, changes, OldKeys::Passing, async || vec![]).await?,
             };
-            publisher.publish(&changes).await?;
-            publisher.erase_others(&mut retained, &changes).await
+            publisher.publish(&changes, false).await?;
+            let due = found.borrow_mut().take_if(|(_, snapshot)| snapshot.wave <= frames[frames.len() - 1].wave);
+            let Some((topics, snapshot)) = due else { return Ok(()) };
+            publisher.restate(topics, &snapshot).await
         });
         let driving = async {
             loop {
@@ -96,6 +118,7 @@ pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
         let error = tokio::select! {
             biased;
             error = driving => error,
+            end = asking => return end,
             end = feeding => return end,
         };
         refused_bytes = publisher.tried_bytes.filter(|_| error.downcast_ref().is_some_and(is_too_large));
@@ -115,10 +138,15 @@ fn is_too_large(error: &ConnectionError) -> bool {
 }
 
 impl Publisher<'_> {
-    async fn publish(&mut self, changes: &[Change<'_>]) -> Result<()> {
+    async fn publish(&mut self, changes: &[Change<'_>], is_restated: bool) -> Result<()> {
         let mut in_flight = InFlight::default();
         for change in changes {
-            let (topic, payload) = (self.topic(change), if change.is_erased { String::new() } else { change.json() });
+            let topic = self.topic(change);
+            let stamp = match self.retain {
+                true => self.last_sent.stamp(&topic, change, is_restated),
+                false => (change.frame.wave, change.frame.time_ms),
+            };
+            let payload = if change.is_erased { String::new() } else { change.json_of(stamp) };
             let bytes = payload.len();
             if OVERHEAD_BYTES + topic.len() + bytes > self.packet_bytes_max {
                 let cause = format!("the broker takes packets of up to {} bytes", self.packet_bytes_max);
@@ -146,52 +174,8 @@ impl Publisher<'_> {
         self.settle(&mut in_flight, 0).await
     }
 
-    /// Empties those of the topics that a snapshot shows to be gone.
-    async fn erase_others(&mut self, topics: &mut Topics, snapshot: &[Change<'_>]) -> Result<()> {
-        if topics.is_empty() {
-            return Ok(());
-        }
-        snapshot.iter().for_each(|change| _ = topics.remove(&self.topic(change)));
-        // A snapshot has an error in place of too many keys.
-        let hides_keys = |change: &&Change| {
-            let is_keyed = change.frame.value_type(change.signal) == Some("keyed");
-            is_keyed && change.key.is_none() && !change.clears_keys
-        };
-        for unlisted in snapshot.iter().filter(hides_keys) {
-            self.refresh_keys(topics, unlisted).await?;
-        }
-        let mut notices = vec![];
-        for topic in topics.keys() {
-            let options = PublishOptions::at_least_once().retained();
-            notices.push(self.client.publish_tracked(topic.as_str(), "", options).await?);
-        }
-        for (topic, notice) in topics.keys().zip(notices) {
-            match notice.wait_completion_async().await {
-                Err(PublishNoticeError::V5PubAck(reason)) => bail!("the broker does not erase {topic:?}: {reason:?}"),
-                outcome => outcome.context(Lost)?,
-            }
-        }
-        topics.clear();
-        Ok(())
-    }
-
-    /// Sends those of a signal's retained keys again that it has in this wave, and takes them off the list.
-    async fn refresh_keys(&mut self, topics: &mut Topics, &Change { frame, signal, .. }: &Change<'_>) -> Result<()> {
-        let keys: BTreeSet<_> = topics.values().flatten().filter(|it| it.0 == signal).map(|it| it.1).collect();
-        for keys in Vec::from_iter(keys).chunks(KEYS_PER_READ) {
-            let client = self.connector.client.with_keys(keys.iter().copied());
-            let part = [patiently(async || client.read_at([signal], frame.wave).await).await?];
-            // Only the whole frame tells which topics are taken.
-            let present = changes(None, &part)?.into_iter().filter(|it| it.key.is_some());
-            let present: Vec<_> = present.map(|it| it.within(frame)).collect();
-            self.publish(&present).await?;
-            present.iter().for_each(|change| _ = topics.remove(&self.topic(change)));
-        }
-        Ok(())
-    }
-
     /// Waits for the answers to all but the newest.
-    async fn settle(&self, in_flight: &mut InFlight<'_>, may_stay: usize) -> Result<()> {
+    async fn settle(&mut self, in_flight: &mut InFlight<'_>, may_stay: usize) -> Result<()> {
         use PubAckReason::{NotAuthorized, PayloadFormatInvalid, TopicNameInvalid};
         for (change, notice) in in_flight.notices.drain(..in_flight.notices.len().saturating_sub(may_stay)) {
             match notice.wait_completion_async().await {
@@ -208,7 +192,7 @@ impl Publisher<'_> {
                 Err(PublishNoticeError::RetainNotSupported) => {
                     bail!("the broker retains nothing: set `retain = false`")
                 }
-                outcome => outcome.context(Lost)?,
+                outcome => outcome.map(|()| self.taken += 1).context(Lost)?,
             }
         }
         Ok(())

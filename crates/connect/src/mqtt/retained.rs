@@ -1,38 +1,70 @@
-//! Asks a broker what it retains of a connector's earlier runs. After a gap, nothing else knows.
+//! Asks a broker what it retains. It may have lost or gone back on anything since a connector last saw it.
 
 use super::{Connection, options};
+use crate::change::Change;
 use crate::config::Config;
 use crate::template::Template;
 use anyhow::{Result, ensure};
 use rumqttc::{Event, Packet, PublishProperties, QoS, SubscribeReasonCode};
 use serde::Deserialize;
+use serde_json::value::RawValue;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// MQTT does not tell where the retained messages end.
 const NO_MORE_AFTER: Duration = Duration::from_secs(1);
+const ATTEMPTS_MAX: u32 = 3;
 
 /// Tells this connector's retained messages from those of others under the same topics.
 pub fn signature(config: &Config) -> PublishProperties {
     PublishProperties { user_properties: vec![("by".into(), config.name.clone())], ..PublishProperties::default() }
 }
 
-/// Each topic, with the signal and the key if it is that of one.
-pub type Topics = BTreeMap<String, Option<(String, u64)>>;
+pub type Topics = BTreeMap<String, Retained>;
 
-fn key_of(payload: &[u8]) -> Option<(String, u64)> {
-    #[derive(Deserialize)]
-    struct Named {
-        signal: String,
-        key: Option<u64>,
-    }
-    let Named { signal, key } = serde_json::from_slice(payload).ok()?;
-    Some((signal, key?))
+pub struct Retained {
+    pub is_own: bool,
+    /// The signal and the key, if it is that of one.
+    pub key: Option<(String, u64)>,
+    /// None if it tells of a removal.
+    pub value_hash: Option<u64>,
 }
 
-pub async fn own_topics(config: &Config, template: &Template) -> Result<Topics> {
+impl Retained {
+    fn parse(payload: &[u8], is_own: bool) -> Option<Self> {
+        #[derive(Deserialize)]
+        struct Fields<'a> {
+            signal: String,
+            key: Option<u64>,
+            #[serde(borrow)]
+            value: Option<&'a RawValue>,
+        }
+        let Fields { signal, key, value } = serde_json::from_slice(payload).ok()?;
+        let (key, value_hash) = (key.filter(|_| is_own), value.map(|value| xxh3_64(value.get().as_bytes())));
+        Some(Self { is_own, key: key.map(|key| (signal, key)), value_hash })
+    }
+
+    pub fn shows(&self, change: &Change) -> bool {
+        self.value_hash == change.value.as_ref().map(|value| xxh3_64(value.to_string().as_bytes()))
+    }
+}
+
+/// Empty if the broker does not tell. It may also leave some out without a word.
+pub async fn list(config: &Config, template: &Template) -> Topics {
+    for _ in 0..ATTEMPTS_MAX {
+        match ask(config, template).await {
+            Ok(topics) => return topics,
+            Err(error) => tracing::warn!(event = "retained_unknown", "what is gone may stay retained: {error:#}"),
+        }
+        sleep(NO_MORE_AFTER).await;
+    }
+    Topics::new()
+}
+
+async fn ask(config: &Config, template: &Template) -> Result<Topics> {
     let mut options = options(config, "list")?;
     options.set_unlimited_incoming_packet_size();
     let Connection { client, mut events, .. } = Connection::open(options).await?;
@@ -58,7 +90,7 @@ pub async fn own_topics(config: &Config, template: &Template) -> Result<Topics> 
                 Event::Incoming(Packet::Publish(publish)) if publish.retain => {
                     let is_own = publish.properties.is_some_and(|it| it.user_properties == own);
                     let topic = String::from_utf8_lossy(&publish.topic).into_owned();
-                    topics.extend(is_own.then(|| (topic, key_of(&publish.payload))));
+                    topics.extend(Retained::parse(&publish.payload, is_own).map(|retained| (topic, retained)));
                 }
                 Event::Incoming(Packet::UnsubAck(_)) => return Ok(topics),
                 _ => continue,

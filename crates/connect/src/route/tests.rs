@@ -1,6 +1,6 @@
 use super::*;
-use wavefront_client::SignalInfo;
-use wavefront_graph::{Kinds, SignalId};
+use crate::catalog::Catalog;
+use wavefront_graph::{Merge, SignalId, Update, Value};
 
 const NOON_MS: u64 = 1_799_236_800_000;
 
@@ -10,17 +10,11 @@ fn route(fields: &str) -> Route {
 
 /// Each source is named for its type, but for `events`, which is a `sum`.
 fn read(fields: &str, source: &str, payload: &str) -> Vec<Result<Update, String>> {
-    let signals = ["int", "float", "bool", "events"].map(|name| SignalInfo {
-        id: SignalId(0),
-        name: name.into(),
-        value_type: name.replace("events", "int"),
-        is_source: true,
-        merge: Some(if name == "events" { Merge::Sum } else { Merge::Last }),
-    });
-    let catalog = Catalog::of(signals.into(), 0, Kinds::standard());
+    let [int, float, bool] = ["int", "float", "bool"].map(|name| (name, name, Merge::Last));
+    let (catalog, routes) = (Catalog::with(&[int, float, bool, ("events", "int", Merge::Sum)], 0), [route(fields)]);
     let (message, mut outcomes) = (Message { topic: format!("m/{source}"), ..Message::default() }, vec![]);
-    route(fields).read(&message, &Body::parse(payload.as_bytes()).unwrap(), &catalog, |outcome| {
-        outcomes.push(outcome.map_err(|cause| format!("{cause:#}")));
+    routes[0].read(0, &message, &Body::parse(payload.as_bytes()).unwrap(), &mut Folds::default(), |row| {
+        outcomes.push(row.and_then(|row| row.update(&routes, &catalog)).map(|(update, _)| update));
     });
     outcomes
 }
@@ -40,7 +34,7 @@ fn topics_match_by_level() {
 
 #[test]
 fn a_value_is_taken_only_if_it_is_exact() {
-    let value = |source, payload| one("", source, payload).map(|update| update.written_value()).ok();
+    let value = |source, payload| one("", source, payload).map(|update| update.value.unwrap()).ok();
     for payload in ["12", "12.0", "\"12\"", "1.2e1"] {
         assert_eq!((value("int", payload), value("float", payload)), (Some(Value::Int(12)), Some(Value::Float(12.0))));
     }
@@ -65,7 +59,15 @@ fn a_time_is_taken_only_if_it_is_one_moment() {
     }
     assert_eq!(time("", "1799236800.123").unwrap().at_ms, Some(NOON_MS + 123));
     assert!(time("", "\"2027-01-06T13:00:00\"").unwrap_err().contains("`time_zone`"));
-    for doubtful in ["0", "-1", "null", "\"1970-01-01T00:00:00Z\"", "\"2027-10-31T02:30:00\"", "\"06/01/2027\""] {
+    for doubtful in [
+        "0",
+        "-1",
+        "null",
+        "\"1970-01-01T00:00:00Z\"",
+        "\"2025-10-26T02:30:00\"",
+        "\"2027-03-28T02:30:00\"",
+        "\"06/01/2027\"",
+    ] {
         assert!(time(oslo, doubtful).is_err(), "{doubtful}");
     }
 }
@@ -74,20 +76,70 @@ fn a_time_is_taken_only_if_it_is_one_moment() {
 fn a_bad_reading_spoils_no_other_in_its_list() {
     let fields = "each = 'data.all'\nvalue = 'obis.1.8.0'\nkey = 'id'\ntime = 'at'\nrevision = 'rev'";
     let payload = r#"{"at": 1799236800, "rev": 2, "data": {"all": [{"id": 1}, {"id": "007", "obis": {"1.8.0": 5}}]}}"#;
-    let good = Update { at_ms: Some(NOON_MS), revision: 2, ..Update::new(SignalId(0), 7, Value::Int(5)) };
+    let good = Update {
+        source: SignalId(0),
+        key: 7,
+        value: Some(Value::Int(5)),
+        at_ms: Some(NOON_MS),
+        until_ms: None,
+        revision: 2,
+        is_replaced: false,
+    };
     assert_eq!(read(fields, "int", payload), [Err("reading 1: it has no \"obis.1.8.0\"".into()), Ok(good)]);
 }
 
 #[test]
-fn names_become_keys_and_repeats_reach_sums_only_on_request() {
+fn names_become_keys_only_on_request() {
     let (fields, payload) = ("value = 'v'\nkey = 'k'\n", r#"{"v": 1, "k": "NMI7"}"#);
     assert!(one(fields, "int", payload).unwrap_err().contains("hash_keys"));
     assert_eq!(
         one(&format!("{fields}hash_keys = true"), "int", payload).unwrap().key,
         wavefront_client::key_of("NMI7")
     );
-    assert!(one("", "events", "1").unwrap_err().contains("`sum` source"));
-    assert!(one("at_least_once = true", "events", "1").is_ok());
+}
+
+#[test]
+fn any_two_of_start_end_and_length_make_an_interval() {
+    let span = |fields: &str, to: u64| {
+        let payload = format!(r#"{{"v": 1, "from": {NOON_MS}, "to": {to}}}"#);
+        one(&format!("value = 'v'\n{fields}"), "int", &payload).map(|update| (update.at_ms, update.until_ms))
+    };
+    let (both, end_ms) = ("time = 'from'\nuntil = 'to'", NOON_MS + 900_000);
+    for fields in [both, "time = 'from'\ninterval_ms = 900000", "until = 'to'\ninterval_ms = 900000"] {
+        assert_eq!(span(fields, end_ms), Ok((Some(NOON_MS), Some(end_ms))));
+    }
+    assert!(span(both, NOON_MS).unwrap_err().contains("no later"));
+    assert!(span("time = 'from'\ninterval_ms = 9000000000000", 0).unwrap_err().contains("2200"));
+    assert!(span("until = 'to'\ninterval_ms = 9000000000000", end_ms).unwrap_err().contains("2000"));
+}
+
+#[test]
+fn local_intervals_follow_each_other_through_the_hour_that_comes_twice() {
+    let times = ["01:00", "01:30", "02:00", "02:30", "02:00", "02:30", "03:00"].map(|it| format!("2025-10-26 {it}"));
+    let payload = Json::from_iter(times.windows(2).map(|pair| serde_json::json!({"v": 1, "t": pair}))).to_string();
+    let updates = read("value = 'v'\ntime = 't.0'\nuntil = 't.1'\ntime_zone = 'Europe/Oslo'", "int", &payload);
+    let spans = updates.into_iter().map(Result::unwrap).map(|update| [update.at_ms, update.until_ms]);
+    assert!(spans.eq((0..6).map(|n| [n, n + 1].map(|n| Some(1_761_433_200_000 + n * 1_800_000)))));
+}
+
+#[test]
+fn null_withdraws_only_a_reading() {
+    let payload = r#"{"v": null, "at": 1799236800}"#;
+    assert_eq!(one("value = 'v'\ntime = 'at'", "int", payload).unwrap().value, None);
+    assert!(one("value = 'v'\ntime = 'at'", "events", payload).is_err() && one("value = 'v'", "int", payload).is_err());
+}
+
+#[test]
+fn the_hash_stays_the_same_and_has_only_what_shapes_a_reading() {
+    let keys = ["each", "value", "key", "time", "until", "revision"].map(|key| format!("{key} = 'a'"));
+    let others = ["", "hash_keys = true", "interval_ms = 1", "time_zone = 'Europe/Oslo'", "time_zone = 'UTC'"];
+    let hashes = keys.iter().map(String::as_str).chain(others).map(|fields| route(fields).hash());
+    assert_eq!(hashes.collect::<std::collections::BTreeSet<_>>().len(), 11);
+    assert_eq!(route("at_least_once = true").hash(), route("").hash());
+    assert_eq!(
+        (route("time = 't'").hash(), meter_hash("a", 7)),
+        (1_602_520_618_707_878_685, 12_833_435_752_675_302_722)
+    );
 }
 
 #[test]
@@ -95,7 +147,7 @@ fn a_fraction_is_never_rounded_to_an_int() {
     let fields = "each = 'all'\nvalue = 'v'";
     let value = |source, number: &str| {
         let payload = format!(r#"{{"\"1.0\\": 0.99999999999999999, "all": [{{"v": {number}}}]}}"#);
-        one(fields, source, &payload).map(|update| update.written_value()).ok()
+        one(fields, source, &payload).map(|update| update.value.unwrap()).ok()
     };
     for number in
         ["0.99999999999999999", "4503599627370497.5", "-1e-400", "10000000000000000001e-19", "1.00000000000000001"]
@@ -114,10 +166,7 @@ fn a_fraction_is_never_rounded_to_an_int() {
 #[test]
 fn a_list_that_has_the_value_itself_is_one_reading() {
     let values = |fields, payload| -> Vec<_> {
-        read(fields, "int", payload)
-            .into_iter()
-            .map(|update| update.map(|update| update.written_value()).ok())
-            .collect()
+        read(fields, "int", payload).into_iter().map(|update| update.map(|update| update.value.unwrap()).ok()).collect()
     };
     assert_eq!(values("time = '0'\nvalue = '1'", "[1799236800, 8]"), [Some(Value::Int(8))]);
     assert_eq!(values("time = '0'\nvalue = '1.w'", r#"[1799236800, {"w": 8}]"#), [Some(Value::Int(8))]);

@@ -10,10 +10,6 @@ pub struct Recent<T, const MAX: usize> {
 }
 
 impl<T: Default, const MAX: usize> Recent<T, MAX> {
-    pub fn contains(&self, key: u64) -> bool {
-        self.newer.contains_key(&key) || self.older.contains_key(&key)
-    }
-
     pub fn entry(&mut self, key: u64) -> &mut T {
         if self.newer.len() >= MAX {
             self.older = std::mem::take(&mut self.newer);
