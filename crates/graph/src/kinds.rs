@@ -55,8 +55,10 @@ pub(crate) struct Kind {
     pub has_increments: bool,
     pub traits: Traits,
     pub codec: Codec,
-    pub tune: fn(&serde_json::Value, Codec) -> Result<Arc<dyn Recipe>>,
+    pub tune: Tune,
 }
+
+type Tune = Arc<dyn Fn(&serde_json::Value, Codec) -> Result<Arc<dyn Recipe>> + Send + Sync>;
 
 impl Kinds {
     /// The kinds in [`standard`](crate::standard), and the types `int`, `float` and `bool`.
@@ -78,6 +80,19 @@ impl Kinds {
         self.edit().kinds.remove(name);
         self.edit().past.remove(name);
         self.overload::<R>(name)
+    }
+
+    /// Has only this kind, whose reactors all get these params.
+    pub(crate) fn of_one<R: Reactor>(name: &str, params: R::Params) -> Result<Self> {
+        let is_standard = R::TRAITS != Traits::NONE || R::tracking(&params).is_some();
+        let mut kinds = Self(Arc::default(), RuleSet::NEWEST).kind::<R>(name);
+        let registry = kinds.edit();
+        registry.built_in.extend(is_standard.then(|| kind_entry(name)));
+        let kind = Arc::make_mut(registry.kinds.values_mut().flatten().next().expect("it has been added"));
+        kind.codec = if is_standard { Codec::STANDARD } else { kind.codec };
+        let recipe: Arc<dyn Recipe> = Arc::new(Tuned::<R>::new(params, kind.codec)?);
+        kind.tune = Arc::new(move |_, _| Ok(recipe.clone()));
+        Ok(kinds)
     }
 
     /// Lets tests meet many chunks with little state. All nodes must have the same.
@@ -225,7 +240,7 @@ impl Kind {
             has_increments: R::HAS_INCREMENTS,
             traits: R::TRAITS,
             codec: Codec::of::<R>(),
-            tune,
+            tune: Arc::new(tune),
         }
     }
 

@@ -80,7 +80,7 @@ pub use chunk::{Chunk, SavedState};
 pub use chunk::{scoped, use_default_chunks};
 pub use dating::check_at_ms;
 pub use edit::{Edit, Retune, Rewire};
-pub use engine::{Crossing, Engine, Outputs, Rise, SignalState, Slot, Unsaved};
+pub use engine::{Crossing, Engine, Outputs, Passed, Rise, SignalState, Slot, Unsaved};
 pub use error::GraphError;
 pub use exact::{ExactSum, FloatSum, IntSum, Number};
 pub use fact::{Fact, OnConflict, Sender};

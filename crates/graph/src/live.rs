@@ -24,6 +24,11 @@ pub struct Board {
     pub(crate) amends: Vec<crate::Amend>,
     /// For the reactor that runs: the readings of its [former prices](Graph::former_prices).
     pub(crate) former_prices: Vec<Change<Value>>,
+    /// For the standard kind that runs: what it is to count, the pieces that it passes on, and its new base.
+    pub(crate) intake: crate::engine::Intake,
+    pub(crate) emitted: std::cell::RefCell<Vec<crate::metering::piece::Piece>>,
+    pub(crate) new_base: std::cell::Cell<Option<Value>>,
+    pub(crate) is_edit_wave: bool,
     /// False only if no date counts in this wave.
     pub has_dates: bool,
     /// By slot, for the inputs that are read over time.
@@ -104,6 +109,17 @@ impl Tallied {
         self.count += 1;
         self.sum += i128::from(int);
     }
+
+    #[inline]
+    pub fn join(&mut self, other: Self) {
+        self.count += other.count;
+        self.sum += other.sum;
+    }
+
+    #[must_use]
+    pub fn less(self, part: Self) -> Self {
+        Self { count: self.count - part.count, sum: self.sum - part.sum }
+    }
 }
 
 impl Board {
@@ -123,10 +139,16 @@ impl Board {
         let (signal, sort) = (&mut self.signals[slot as usize], Wants::sort_of(&change));
         let is_first = !signal.passed.has(sort);
         signal.passed = signal.passed.with(sort, true);
+        self.log_passed(slot, change);
+        is_first.then_some(sort)
+    }
+
+    /// Keeps a change that a reactor passes on.
+    pub(crate) fn log_passed(&mut self, slot: u32, change: Change<Value>) {
+        let signal = &mut self.signals[slot as usize];
         signal.update_count += u32::from(signal.role == Role::Increments && change.is_new());
         self.has_dates = true;
         self.log(slot, change);
-        is_first.then_some(sort)
     }
 
     /// Adds a reading's change to a tally. Neighbours with one date, as in most batches, make one amount.
@@ -204,6 +226,9 @@ pub struct Live {
     last_logged: u32,
     pub role: Role,
     has_changed: bool,
+    /// In this wave, a dated reading has reached it, and it has passed on amounts.
+    pub is_moved: bool,
+    pub has_passed: bool,
     passed: Wants,
     pub value: Value,
     /// Valid while `has_changed`.
@@ -219,6 +244,8 @@ impl Live {
             last_logged,
             role,
             has_changed: false,
+            is_moved: false,
+            has_passed: false,
             passed: Wants::default(),
             value,
             previous,
@@ -269,11 +296,11 @@ impl Live {
     #[inline]
     pub fn end_wave(&mut self) {
         (self.update_count, self.has_changed, self.first_logged, self.last_logged) = (0, false, NONE, NONE);
-        self.passed = Wants::default();
+        (self.is_moved, self.has_passed, self.passed) = (false, false, Wants::default());
     }
 }
 
-fn added(change: &Change<Value>) -> i128 {
+pub(crate) fn added(change: &Change<Value>) -> i128 {
     let int = |value: &Option<Value>| i128::from(value.as_ref().map_or(0, as_int));
     int(&change.new) - int(&change.old)
 }
@@ -289,6 +316,11 @@ pub(crate) fn as_int(value: &Value) -> i64 {
 
 pub(crate) trait SlotNames {
     fn name(&self, slot: u32) -> &str;
+
+    /// What the present engine holds, if that runs the reactor.
+    fn holdings(&self) -> Option<&crate::engine::Holdings> {
+        None
+    }
 
     /// That of a source, where there is a graph to tell.
     fn initial(&self, _slot: u32) -> Option<&Value> {
@@ -311,6 +343,11 @@ pub struct Wires<'a> {
 }
 
 impl Wires<'_> {
+    #[inline]
+    pub(crate) fn changed_slots(self) -> impl Iterator<Item = u32> {
+        self.changed.iter().map(move |&edge| self.slots[(edge - self.first_edge) as usize])
+    }
+
     /// Copies the changes of the sources upstream, each marked with its source.
     #[inline(never)]
     pub(crate) fn pass_sources(&self, passed: &mut Vec<Change<Value>>) {

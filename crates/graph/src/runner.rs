@@ -215,6 +215,7 @@ impl<R: Reactor> Body for Typed<R> {
                 params: self.params.get(),
                 wake_ms,
                 passed,
+                board: call.wires.board,
                 room,
                 dated_room,
                 rule_set,

@@ -112,7 +112,7 @@ impl Cell {
             let slot = self.engine.slot(signal).expect("a frame holds only what its cell reads");
             match news {
                 News::Value(value) => self.engine.import(slot, value),
-                News::Dated(change) => self.engine.import_change(slot, *change),
+                News::Dated(change) => self.engine.import_passed(slot, *change),
             }
         }
         *work_ns += WORK_NS_PER_BYTE * frames.iter().chain([&share.bytes]).map(Bytes::len).sum::<usize>() as u64;

@@ -2,7 +2,7 @@
 //! them, and a cell feeds them to its engine without building anything in between.
 
 use std::sync::Arc;
-use wavefront_graph::{Change, SignalId, Value};
+use wavefront_graph::{Passed, SignalId, Value};
 
 const TAG_BITS: u32 = 3;
 const INT: u64 = 0;
@@ -72,13 +72,13 @@ pub fn changes(bytes: &[u8]) -> impl Iterator<Item = (SignalId, Value)> {
 /// What a cell hears of a reactor upstream.
 pub enum News {
     Value(Value),
-    /// A change that the reactor passes on.
-    Dated(Box<Change<Value>>),
+    /// What the reactor passes on.
+    Dated(Box<Passed>),
 }
 
-pub fn put_dated(out: &mut Vec<u8>, signal: SignalId, change: &Change<Value>) {
+pub fn put_dated(out: &mut Vec<u8>, signal: SignalId, passed: &Passed) {
     put_varint(out, u64::from(signal.0) << TAG_BITS | DATED);
-    wavefront_graph::append(out, change).expect("numbers and values encode");
+    wavefront_graph::append(out, passed).expect("numbers and values encode");
 }
 
 /// Reads what [`put_change`] and [`put_dated`] wrote.

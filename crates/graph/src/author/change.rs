@@ -122,3 +122,16 @@ impl<N> From<Amount<N>> for Change<N> {
         Self { key: 0, at_ms, until_ms, old, new, final_ms: u64::MAX, origin: None, via: 0 }
     }
 }
+
+/// Adds up the ints of each date, so that the ledger does not depend on how the engine grouped them.
+pub(crate) fn join_by_date<N: Number>(mut amounts: Vec<Amount<N>>, mut each: impl FnMut(Amount<N>)) {
+    if !N::IS_EXACT {
+        return amounts.into_iter().for_each(each);
+    }
+    amounts.sort_unstable_by_key(|amount| (amount.at_ms, amount.until_ms));
+    for alike in amounts.chunk_by(|one, next| (one.at_ms, one.until_ms) == (next.at_ms, next.until_ms)) {
+        let (mut sum, amount) = (N::Sum::default(), |value| Amount { value, is_taken_back: false, ..alike[0] });
+        alike.iter().for_each(|amount| amount.add_to(&mut sum));
+        crate::exact::parts(sum).map(amount).for_each(&mut each);
+    }
+}

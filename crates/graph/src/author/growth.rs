@@ -35,6 +35,11 @@ impl<N: Number> Growth<N> {
         self.amount.at_ms
     }
 
+    /// The end of the span over which it is spread, if it has one.
+    pub fn until_ms(&self) -> Option<u64> {
+        self.amount.until_ms
+    }
+
     #[inline]
     pub fn add_to(self, sum: &mut N::Sum) {
         match self.factor {

@@ -1,18 +1,14 @@
-//! Unit tests of one reactor, with no graph and no cluster.
+//! Unit tests of one reactor, with no graph file and no cluster.
 
-use crate::formula::Formula;
-use crate::graph::{Setup, SourceSetup};
-use crate::kinds::Kind;
-use crate::live::Role;
-use crate::past::memory::{Dated, Memory, Rules, Taken};
-use crate::past::series::stamp;
-use crate::runner::{Recipe, Tuned};
-use crate::{Change, Data, Instance, Merge, Reactor, Reading, Result, Seen, Value, ValueType, WaveTime, limits};
+use crate::{Change, Data, Engine, Error, Graph, GraphSpec, Kinds, Merge, Reactor, ReactorSpec, Reading, Result};
+use crate::{SignalId, SourceSpec, Update, Value, WaveTime};
+use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::sync::Arc;
 
 /// So small that a few rows make a table of several chunks.
 const CHUNK_BYTES: usize = 256;
+const NAME: &str = "reactor";
 
 /// Feeds one reactor wave by wave. Inputs are numbered through all of `R::Inputs`. Each is a `last` source that
 /// starts from its type's default, so a reading that is written again is a resend or a revision.
@@ -29,56 +25,15 @@ const CHUNK_BYTES: usize = 256;
 /// assert_eq!(window.wave_at(1100), Ok(0));
 /// ```
 pub struct Harness<R: Reactor> {
-    steady: Instance,
-    restored: Instance,
-    inputs: Vec<Fed>,
+    steady: Engine,
+    restored: Engine,
+    id: SignalId,
+    /// These two are for the next wave.
+    updates: Vec<Update>,
+    failures: BTreeMap<SignalId, Value>,
     wave: u64,
     time: WaveTime,
     reactor: PhantomData<R>,
-}
-
-/// One input.
-struct Fed {
-    value_type: ValueType,
-    value: Value,
-    /// The stamp and the key of the update that gave the value.
-    newest: (u64, u64),
-    memory: Memory,
-    /// These two are for the next wave.
-    updates: Vec<Reading<Value>>,
-    failure: Option<Value>,
-}
-
-impl Fed {
-    fn new(value_type: ValueType) -> Result<Self> {
-        let value = value_type.default_value()?;
-        Ok(Self { value_type, value, newest: (0, 0), memory: Memory::default(), updates: vec![], failure: None })
-    }
-
-    fn formula(&self, name: &str) -> Formula {
-        let (value_type, initial) = (self.value_type, self.value.clone());
-        Formula::of_source(name, &SourceSetup { value_type, merge: Merge::Last, initial, options: Default::default() })
-    }
-
-    fn take_updates(&mut self, wave: u64, time: WaveTime) -> Vec<Change<Value>> {
-        let rules = Rules { remember: limits::readings_remembered(1), has_identity: true, ..Rules::default() };
-        let mut changes = Vec::new();
-        for update in std::mem::take(&mut self.updates) {
-            let Reading { value, key, at_ms } = update.clone();
-            let dated = at_ms.map(|at_ms| Dated { key, at_ms, value: value.clone(), revision: 0 });
-            match dated.map(|dated| self.memory.take(dated, Default::default(), rules, wave, time.clock_ms())) {
-                None => changes.push(update.into()),
-                Some(Taken::Changed(change)) => changes.push(change),
-                Some(_) => continue,
-            }
-            let place = (stamp(at_ms, time.time_ms), at_ms.map_or(0, |_| key));
-            if place >= self.newest {
-                (self.value, self.newest) = (value, place);
-            }
-        }
-        self.value = self.failure.take().unwrap_or_else(|| self.value.clone());
-        changes
-    }
 }
 
 impl<R: Reactor> Harness<R> {
@@ -93,29 +48,24 @@ impl<R: Reactor> Harness<R> {
     }
 
     pub fn try_new(params: R::Params, inputs: usize) -> Result<Self> {
-        let kind = Arc::new(Kind::new::<R>("reactor"));
-        let recipe = Tuned::<R>::new(params, kind.codec)?;
-        let inputs = kind.ports_for(inputs)?.map(|port| Fed::new(port.value_type)).collect::<Result<Vec<_>>>()?;
-        recipe.check(inputs.len())?;
-        let setup = Setup::new(kind, "null", Arc::new(recipe));
+        let kinds = Kinds::of_one::<R>(NAME, params)?.with_chunk_bytes(CHUNK_BYTES);
+        let (kind, mut spec) = (&kinds.forms(NAME)?[0], GraphSpec::default());
+        for (input, port) in kind.ports_for(inputs)?.enumerate() {
+            let initial = serde_json::to_value(port.value_type.default_value()?.as_json())?;
+            spec.sources.push(SourceSpec::new(format!("input/{input}"), port.value_type.name(), Merge::Last, initial));
+        }
+        // The graph would put the reactor's name before the cause.
+        (kind.tune)(&serde_json::Value::Null, kind.codec)?.check(inputs)?;
+        let (id, inputs) = (SignalId(inputs as u32), spec.sources.iter().map(|source| source.name.clone()).collect());
+        spec.reactors.push(ReactorSpec { name: NAME.into(), kind: NAME.into(), inputs, params: Default::default() });
+        let graph = Arc::new(Graph::new(&spec, &kinds)?);
         let start = || {
-            let names = inputs.iter().enumerate().map(|(input, fed)| {
-                let name = format!("input/{input}");
-                (name.clone(), Role::Readings, Some(fed.formula(&name)))
-            });
-            let mut instance = Instance::new("reactor", setup.clone(), 0, names);
-            instance.chunk_bytes = CHUNK_BYTES;
-            instance.start(inputs.iter().map(|input| &input.value));
-            instance
+            let mut engine = Engine::new(graph.clone(), &Vec::from_iter(graph.ids()), &mut |_| None)?;
+            engine.present().into_iter().for_each(|circuit| circuit.listen_to(id));
+            Ok::<_, Error>(engine)
         };
-        Ok(Self {
-            steady: start(),
-            restored: start(),
-            inputs,
-            wave: 0,
-            time: WaveTime::default(),
-            reactor: PhantomData,
-        })
+        let (updates, failures, wave, time, reactor) = Default::default();
+        Ok(Self { steady: start()?, restored: start()?, id, updates, failures, wave, time, reactor })
     }
 
     /// Adds an update to the next wave.
@@ -130,18 +80,51 @@ impl<R: Reactor> Harness<R> {
     /// Adds an update with a key or a time.
     #[track_caller]
     pub fn write_reading(&mut self, input: usize, Reading { value, key, at_ms }: Reading<impl Data>) -> &mut Self {
-        let fed = &mut self.inputs[input];
-        match value.into_value().and_then(|value| fed.value_type.admit(value)) {
-            Ok(value) => fed.updates.push(Reading { value, key, at_ms }),
-            Err(error) => panic!("input {input} is of type {}: {error}", fed.value_type.name()),
+        let (source, value) = self.admit(input, value);
+        self.push(Update { at_ms, ..Update::new(source, key, value) })
+    }
+
+    /// Adds a reading of an interval.
+    #[track_caller]
+    pub fn write_interval(
+        &mut self,
+        input: usize,
+        key: u64,
+        value: impl Data,
+        span_ms: std::ops::Range<u64>,
+    ) -> &mut Self {
+        let (source, value) = self.admit(input, value);
+        self.push(Update { at_ms: Some(span_ms.start), until_ms: Some(span_ms.end), ..Update::new(source, key, value) })
+    }
+
+    /// Withdraws the reading of this key and time.
+    pub fn withdraw(&mut self, input: usize, key: u64, at_ms: u64) -> &mut Self {
+        self.push(Update { at_ms: Some(at_ms), value: None, ..Update::new(self.source(input), key, Value::Int(0)) })
+    }
+
+    #[track_caller]
+    fn source(&self, input: usize) -> SignalId {
+        self.steady.graph().inputs(self.id)[input]
+    }
+
+    #[track_caller]
+    fn admit(&self, input: usize, value: impl Data) -> (SignalId, Value) {
+        let value_type = self.steady.graph().value_type(self.source(input));
+        match value.into_value().and_then(|value| value_type.admit(value)) {
+            Ok(value) => (self.source(input), value),
+            Err(error) => panic!("input {input} is of type {}: {error}", value_type.name()),
         }
-        fed.failure = None;
+    }
+
+    fn push(&mut self, update: Update) -> &mut Self {
+        self.failures.remove(&update.source);
+        self.updates.push(update);
         self
     }
 
     /// Makes the input's value an error, until it is next written.
     pub fn fail(&mut self, input: usize, cause: &str) -> &mut Self {
-        self.inputs[input].failure = Some(Value::Error(cause.into()));
+        self.failures.insert(self.source(input), Value::Error(cause.into()));
         self
     }
 
@@ -156,13 +139,22 @@ impl<R: Reactor> Harness<R> {
     pub fn wave_with_clock(&mut self, time_ms: u64, clock_ms: u64) -> Result<R::Output> {
         assert!(time_ms >= self.time.time_ms, "wave time never falls, and it is {} already", self.time.time_ms);
         (self.wave, self.time) = (self.wave + 1, self.time.then(time_ms, clock_ms));
-        self.restored.check_save().unwrap_or_else(|cause| panic!("{cause}"));
-        self.restored.restore(&self.restored.save()).expect("the state reads back");
-        let changes: Vec<_> = self.inputs.iter_mut().map(|input| input.take_updates(self.wave, self.time)).collect();
-        let seen = || self.inputs.iter().zip(&changes).map(|(input, changes)| Seen { value: &input.value, changes });
+        self.restored.save_changed(|_, _| {}).iter().for_each(|(_, cause)| panic!("{cause}"));
+        self.restored.restore_reactor(self.id, &self.restored.save_reactor(self.id)).expect("the state reads back");
+        let (updates, failures) = (std::mem::take(&mut self.updates), std::mem::take(&mut self.failures));
+        for engine in [&mut self.steady, &mut self.restored] {
+            let slot = |engine: &Engine, source| engine.slot(source).expect("every input is held");
+            engine.begin(self.wave, self.time);
+            updates.iter().for_each(|update| engine.write_update(slot(engine, update.source), update.clone()));
+            for (&source, error) in &failures {
+                let slot = slot(engine, source);
+                engine.present().into_iter().for_each(|circuit| circuit.fail_source(slot, error.clone()));
+            }
+            engine.run(&mut |_, _| {});
+        }
         assert_eq!(
-            self.steady.step(self.wave, self.time, seen()),
-            self.restored.step(self.wave, self.time, seen()),
+            self.steady.value(self.id),
+            self.restored.value(self.id),
             "a restored copy gave another output: the reactor is not deterministic, or does not save all its state"
         );
         self.output()
@@ -170,17 +162,17 @@ impl<R: Reactor> Harness<R> {
 
     /// A [`Keyed`](crate::Keyed) output has all its keys.
     pub fn output(&self) -> Result<R::Output> {
-        let value = self.steady.value();
-        R::Output::from_value(&if value.is_error() { value.clone() } else { self.steady.snapshot(None) })
+        let error = self.steady.value(self.id).filter(|value| value.is_error()).cloned();
+        R::Output::from_value(&error.or_else(|| self.steady.snapshot(self.id, None)).expect("the reactor is held"))
     }
 
     /// What the reactor [passed on](crate::Wave::pass_on) in the last wave.
     pub fn passed_on(&self) -> Result<Vec<Change<R::Output>>> {
-        self.steady.passed_on().iter().map(|change| change.try_map(R::Output::from_value)).collect()
+        self.steady.passed_changes(self.id).iter().map(|change| change.try_map(R::Output::from_value)).collect()
     }
 
     /// The wake-up that the reactor waits for.
     pub fn wake_ms(&self) -> Option<u64> {
-        self.steady.wake_ms()
+        self.steady.wake_ms(self.id)
     }
 }

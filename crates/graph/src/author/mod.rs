@@ -1,5 +1,6 @@
 //! What the author of a reactor sees.
 
+mod amounts;
 pub mod builder;
 pub mod change;
 pub mod data;

@@ -87,6 +87,7 @@ pub struct Wave<'a, P = ()> {
     pub(crate) wake_ms: &'a mut Option<u64>,
     /// `None` if no reader needs it.
     pub(crate) passed: Option<&'a mut Passed>,
+    pub(crate) board: &'a crate::live::Board,
     pub(crate) room: usize,
     pub(crate) dated_room: usize,
     pub(crate) rule_set: RuleSet,
@@ -216,6 +217,7 @@ impl<'a, P> Wave<'a, P> {
 
 const MISSING: &str = "no value, for lack of a reading";
 const UNKNOWN: &str = "give it a fallback_price to go on with an estimate";
+const WITHOUT_DATES: &str = "it has no right value, since dated readings move ";
 const LEFT_OUT: &str = "give it leave_out_forgotten to go on without that";
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -271,8 +273,14 @@ impl Error {
         Self::new(format!("unknown, since something dated {time} came after it had forgotten that time; {remedy}"))
     }
 
+    /// A reactor adds up or prices by a level that dated readings have moved.
+    #[cold]
+    pub(crate) fn without_dates(level: &str, remedy: &str) -> Self {
+        Self::new(format!("{WITHOUT_DATES}{level}, and a level's changes have no dates; {remedy}"))
+    }
+
     pub(crate) fn is_unknown(&self) -> bool {
-        self.cause.ends_with(UNKNOWN) || self.cause.ends_with(LEFT_OUT)
+        self.cause.ends_with(UNKNOWN) || self.cause.ends_with(LEFT_OUT) || self.cause.contains(WITHOUT_DATES)
     }
 
     /// Whether it is an input's error in whose place that of an unknown input should show.

@@ -38,9 +38,9 @@ impl<T> Reading<T> {
 /// One input in one wave.
 pub struct InputView<'a, T, R = reads::All> {
     signal: &'a Live,
-    board: &'a Board,
-    names: &'a dyn SlotNames,
-    slot: u32,
+    pub(crate) board: &'a Board,
+    pub(crate) names: &'a dyn SlotNames,
+    pub(crate) slot: u32,
     index: usize,
     /// The slots of its list, if it is in one.
     list: &'a [u32],
@@ -72,7 +72,11 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
     /// Passes on the input's error. A source's updates stay good when its value overflows, so that is no error to a
     /// reactor which reads only those.
     pub fn check(&self) -> Result<()> {
-        if self.former.is_some() { Ok(()) } else { check::<R>(self.signal) }
+        match &self.board.intake.fault {
+            Some(fault) => Err(fault.clone()),
+            None if self.former.is_some() => Ok(()),
+            None => check::<R>(self.signal),
+        }
     }
 
     /// The value at the end of this wave, or the error that the input shows.
@@ -277,6 +281,7 @@ fn check<R: Reads>(signal: &Live) -> Result<()> {
 
 #[cold]
 fn check_all<R: Reads>(board: &Board, slots: &[u32]) -> Result<()> {
+    board.intake.fault.clone().map_or(Ok(()), Err)?;
     slots.iter().filter_map(|&slot| board.signals.get(slot as usize)).try_for_each(check::<R>)
 }
 
@@ -296,7 +301,7 @@ impl Wires<'_> {
 
 /// A list of inputs in one wave. Everything but `iter` and `values` costs only what was updated.
 pub struct InputsView<'a, T, R = reads::All> {
-    wires: Wires<'a>,
+    pub(crate) wires: Wires<'a>,
     types: PhantomData<(T, R)>,
 }
 
@@ -378,7 +383,7 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
     #[inline]
     fn changed_slots(&self) -> impl Iterator<Item = u32> {
         self.wires.board.has_looked_back.set(true);
-        self.wires.changed.iter().map(|&edge| self.wires.slots[(edge - self.wires.first_edge) as usize])
+        self.wires.changed_slots()
     }
 
     /// In a graph's first wave, what others have [handed over](crate::graph::handovers).
@@ -436,7 +441,7 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
         let undated = self.split_as_held(|amount| amounts.push(amount));
         // The correction of what it never counted leaves no trace.
         let amended = BTreeSet::from_iter(board.amends.iter().map(|amend| amend.change.at_ms));
-        crate::past::standard::join_by_date(amounts, |amount| {
+        super::change::join_by_date(amounts, |amount| {
             if amount.value != T::default() || !amended.contains(&amount.at_ms) {
                 dated(amount);
             }
@@ -454,7 +459,9 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
         let mut by_date = std::collections::BTreeMap::<_, Vec<Amount<T>>>::new();
         let undated = self.split_as_held(|amount| {
             let alike = by_date.entry(amount.at_ms).or_default();
-            match alike.iter().rposition(|it| it.value == amount.value && it.is_taken_back != amount.is_taken_back) {
+            match alike.iter().rposition(|it| {
+                (it.value, it.until_ms) == (amount.value, amount.until_ms) && it.is_taken_back != amount.is_taken_back
+            }) {
                 Some(place) => _ = alike.swap_remove(place),
                 None => alike.push(amount),
             }

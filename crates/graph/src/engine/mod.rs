@@ -1,20 +1,41 @@
 //! Evaluates a part of a graph, wave by wave, by the rules that the graph has.
 
+mod amends;
+mod amounts;
+mod circuit;
+mod facts;
+mod faults;
+mod gather;
+mod layout;
 mod marks;
 mod outputs;
+mod passing;
+mod pieces;
+mod save;
+mod start;
 mod state;
+mod taps;
+mod write;
 
+pub(crate) use facts::{Facts, Holdings, SignalFacts};
+pub(crate) use gather::Intake;
+pub(crate) use layout::wiring_hash;
 pub(crate) use marks::Marks;
 pub(crate) use outputs::{Alarm, AlarmRun};
 pub use outputs::{Crossing, Outputs, Rise};
+pub use passing::Passed;
+pub(crate) use save::{put_facts, split_facts};
+pub(crate) use start::{Saved, evaluate_unsaved_imports, refusal, source_rules};
 pub(crate) use state::Borrowed;
 pub use state::{SignalState, Unsaved};
 
 use crate::guard::{name_subject, on_signal};
 use crate::live::SlotNames;
 use crate::runner::Runner;
+use crate::time::{AFTER_OUTAGE, BY_CLOCKS};
 use crate::{
-    Change, Fact, FrozenKeys, Graph, GraphError, Sender, SetAside, SignalId, Table, Update, Value, WaveTime, past,
+    Fact, FrozenKeys, Graph, GraphError, SavedState, Sender, SetAside, SignalId, Table, Update, Value, WaveTime, past,
+    scoped,
 };
 use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
@@ -32,12 +53,14 @@ pub struct Slot(pub(crate) u32);
 pub struct Engine(pub(crate) ByRules);
 
 pub(crate) enum ByRules {
+    Present(Box<circuit::Circuit>),
     Past(Box<past::engine::Engine>),
 }
 
 macro_rules! either {
     ($by_rules:expr, $($call:tt)+) => {
         match $by_rules {
+            ByRules::Present(engine) => engine.$($call)+,
             ByRules::Past(engine) => engine.$($call)+,
         }
     };
@@ -54,7 +77,16 @@ impl Engine {
         owned: &[SignalId],
         saved: &mut dyn FnMut(SignalId) -> Option<SignalState>,
     ) -> Result<Self, GraphError> {
-        Ok(Self(ByRules::Past(Box::new(past::engine::Engine::new(graph, owned, saved)?))))
+        if let Some(id) = owned.iter().find(|id| id.index() >= graph.len()) {
+            return Err(GraphError::new(format!("the graph has no signal number {}", id.0)));
+        }
+        let mut owned = owned.to_vec();
+        owned.sort_unstable();
+        owned.dedup();
+        Ok(Self(match graph.rule_set().is_past() {
+            true => ByRules::Past(Box::new(past::engine::Engine::new(graph, &owned, saved)?)),
+            false => ByRules::Present(Box::new(circuit::Circuit::new(graph, &owned, saved)?)),
+        }))
     }
 
     pub fn graph(&self) -> &Arc<Graph> {
@@ -87,12 +119,6 @@ impl Engine {
     #[inline]
     pub fn warm(&self, slots: impl Iterator<Item = Slot>) {
         either!(&self.0, warm(slots))
-    }
-
-    /// Fetches what readings of these sources and keys will touch besides.
-    #[inline]
-    pub fn warm_readings(&self, meters: impl Iterator<Item = (Slot, u64)>) {
-        either!(&self.0, warm_readings(meters))
     }
 
     /// Gives the value to which another engine's reactor changed in the open wave.
@@ -151,29 +177,14 @@ impl Engine {
         either!(&mut self.0, save_changed(each))
     }
 
-    pub fn import_change(&mut self, slot: Slot, change: Change<Value>) {
-        either!(&mut self.0, import_change(slot, change))
-    }
-
-    pub fn passed_on(&self) -> &[(SignalId, Change<Value>)] {
+    /// What owned reactors told beside their values in the last wave, for the engines that read those reactors.
+    pub fn passed_on(&self) -> &[(SignalId, Passed)] {
         either!(&self.0, passed_on())
     }
 
-    pub fn kept_out(&self, id: SignalId) -> Option<&SetAside> {
-        either!(&self.0, kept_out(id))
-    }
-
-    pub fn note_time_of_states(&mut self, time_ms: u64) {
-        either!(&mut self.0, note_time_of_states(time_ms))
-    }
-
-    #[inline]
-    pub fn set_provenance(&mut self, provenance: crate::Provenance) {
-        either!(&mut self.0, set_provenance(provenance))
-    }
-
-    pub fn note_replaced(&mut self, slot: Slot, key: u64, value: Value, at_ms: Option<u64>, revision: u64) {
-        either!(&mut self.0, note_replaced(slot, key, value, at_ms, revision))
+    /// Gives what another engine's reactor [passed on](Self::passed_on) in the open wave.
+    pub fn import_passed(&mut self, slot: Slot, passed: Passed) {
+        either!(&mut self.0, import_passed(slot, passed))
     }
 
     /// Says who sends the updates that are written from now on.
@@ -243,14 +254,31 @@ impl Engine {
         either!(&self.0, amended_by(reactor).collect::<Vec<_>>()).into_iter()
     }
 
-    /// For a new engine that has all of a graph, beside the states that it had from the `old` one.
+    /// The own state of a reactor, without what the engine keeps of it.
+    ///
+    /// # Panics
+    /// If it is not owned.
     #[doc(hidden)]
-    pub fn take_over<'a>(
-        &mut self,
-        old: &Graph,
-        saved: impl Fn(SignalId) -> Option<&'a SignalState>,
-    ) -> Result<(), GraphError> {
-        either!(&mut self.0, take_over(old, saved))
+    pub fn save_reactor(&self, id: SignalId) -> SavedState {
+        let (runner, mut root) = (either!(&self.0, runner(id)).expect("the reactor is owned"), Vec::new());
+        let (_, chunks) = scoped(&[], || runner.save(self.graph().setup(id), &mut root));
+        SavedState { root: root.into(), chunks }
+    }
+
+    /// Between two waves, replaces a reactor by one made from such a state. Past rules leave it as it is.
+    #[doc(hidden)]
+    pub fn restore_reactor(&mut self, id: SignalId, state: &SavedState) -> Result<(), GraphError> {
+        self.present().map_or(Ok(()), |circuit| circuit.restore_reactor(id, state))
+    }
+
+    /// The time, of waves or of the clocks, from which an owned reactor wants to run without news.
+    pub(crate) fn wake_ms(&self, id: SignalId) -> Option<u64> {
+        let wake = either!(&self.0, runner(id))?.wake_ms().filter(|&wake| wake != AFTER_OUTAGE);
+        wake.map(|wake| if (BY_CLOCKS..u64::MAX).contains(&wake) { wake - BY_CLOCKS } else { wake })
+    }
+
+    pub(crate) fn present(&mut self) -> Option<&mut circuit::Circuit> {
+        if let ByRules::Present(circuit) = &mut self.0 { Some(circuit) } else { None }
     }
 }
 

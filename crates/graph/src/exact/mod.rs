@@ -62,6 +62,22 @@ pub trait ExactSum<N>: Clone + Default + PartialEq + Serialize + DeserializeOwne
     fn products(&self, each: impl FnMut(Scalar, Factor, bool));
 }
 
+/// Values that add up to a sum of values, and no more of them than that had. Floats that overflow give none.
+pub(crate) fn parts<N: Number>(sum: N::Sum) -> impl Iterator<Item = N> {
+    let mut rest = Some(sum);
+    std::iter::from_fn(move || {
+        let mut sum = rest.take()?;
+        if sum.get().is_ok() || !N::IS_EXACT {
+            return sum.get().ok();
+        }
+        let is_positive = sum.divided_by(N::GREATEST).is_ok_and(|parts| parts > N::default());
+        let part = if is_positive { N::GREATEST } else { N::LEAST };
+        sum.remove(part);
+        rest = Some(sum);
+        Some(part)
+    })
+}
+
 impl Number for i64 {
     type Sum = IntSum;
     const LEAST: Self = Self::MIN;

@@ -1,7 +1,108 @@
 //! Functions of the inputs' present values. They save nothing: each keeps a cache, so as to visit only what changed.
 
-use crate::{Levels, Number, Reactor, Result, View, Wave};
+use crate::{Error, ExactSum, Levels, Number, Reactor, Result, Sort, Traits, View, Wave};
 use serde::{Deserialize, Serialize};
+
+/// `sum`: of the inputs' values.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Sum<N: Number = i64> {
+    /// An input that is an error counts as 0 here, and shows in place of the result.
+    #[serde(skip)]
+    cache: Option<N::Sum>,
+}
+
+impl<N: Number> Sum<N> {
+    #[inline]
+    pub(crate) fn of(&mut self, inputs: &View<Levels<N>>) -> Result<N> {
+        let is_cached = self.cache.is_some();
+        let sum = self.cache.get_or_insert_default();
+        if is_cached {
+            for input in inputs.changed() {
+                sum.remove(input.previous().unwrap_or_default());
+                sum.add(input.value().unwrap_or_default());
+            }
+        } else {
+            inputs.values().flatten().for_each(|value| sum.add(value));
+        }
+        inputs.check()?;
+        sum.get()
+    }
+}
+
+impl<N: Number> Reactor for Sum<N> {
+    type Inputs = Levels<N>;
+    type Output = N;
+    type Params = ();
+    const TRAITS: Traits = Traits::of(Sort::Relaying);
+
+    #[inline]
+    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave) -> Result<N> {
+        if inputs.follows_an_edit() {
+            rebase(&inputs, &LinearParams::weights(vec![one(); inputs.len()]), wave);
+        }
+        self.of(&inputs)
+    }
+}
+
+/// Lets readers tell growth from the step that an edit makes.
+#[cold]
+fn rebase<N: Number, P>(inputs: &View<Levels<N>>, params: &LinearParams<N>, wave: &Wave<P>) {
+    if wave.inputs_are_new() || inputs.changed().any(|input| input.rebased().is_some()) {
+        let bases = inputs.iter().map(|it| it.rebased().unwrap_or_else(|| it.previous()).or_else(|_| it.value()));
+        wave.rebase(bases.collect::<Result<Vec<_>>>().and_then(|it| params.numerator(it).divided_by(params.divisor)));
+    }
+}
+
+/// `linear`: (offset + Σ weight × value) / divisor. Ints round toward zero.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Linear<N: Number = i64> {
+    #[serde(skip)]
+    cache: Option<N::Sum>,
+}
+
+impl<N: Number> Linear<N> {
+    /// An input that is an error counts as 0.
+    #[inline]
+    pub(crate) fn numerator(&mut self, inputs: &View<Levels<N>>, params: &LinearParams<N>) -> &N::Sum {
+        if let Some(sum) = &mut self.cache {
+            for input in inputs.changed() {
+                sum.remove_product(params.weights[input.index()], input.previous().unwrap_or_default());
+                sum.add_product(params.weights[input.index()], input.value().unwrap_or_default());
+            }
+        }
+        self.cache.get_or_insert_with(|| params.numerator(inputs.values().map(Result::unwrap_or_default)))
+    }
+}
+
+impl<N: Number> Reactor for Linear<N> {
+    type Inputs = Levels<N>;
+    type Output = N;
+    type Params = LinearParams<N>;
+    const TRAITS: Traits = Traits {
+        weights: Some("weights"),
+        divisor: Some("divisor"),
+        dated_params: &["offset", "divisor"],
+        has_places: true,
+        ..Traits::of(Sort::Relaying)
+    };
+
+    #[inline]
+    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<Self::Params>) -> Result<N> {
+        if inputs.follows_an_edit() {
+            rebase(&inputs, wave.params(), wave);
+        }
+        let sum = self.numerator(&inputs, wave.params());
+        inputs.check()?;
+        sum.divided_by(wave.params().divisor)
+    }
+
+    fn check(params: &Self::Params, inputs: usize) -> Result<()> {
+        if params.weights.len() != inputs {
+            return Err(Error::new(format!("weights has {} entries for {inputs} inputs", params.weights.len())));
+        }
+        if params.divisor == N::default() { Err(Error::new("divisor must not be 0")) } else { Ok(()) }
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, bound = "N: Number")]
@@ -22,6 +123,13 @@ impl<N: Number> LinearParams<N> {
     /// With offset 0 and divisor 1.
     pub fn weights(weights: impl Into<Vec<N>>) -> Self {
         Self { weights: weights.into(), offset: N::default(), divisor: one() }
+    }
+
+    fn numerator(&self, values: impl IntoIterator<Item = N>) -> N::Sum {
+        let mut sum = N::Sum::default();
+        sum.add(self.offset);
+        values.into_iter().zip(&self.weights).for_each(|(value, &weight)| sum.add_product(weight, value));
+        sum
     }
 }
 

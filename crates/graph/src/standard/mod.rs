@@ -12,13 +12,11 @@ mod threshold;
 
 use crate::Kinds;
 pub use calendar::{Day, DayOfMonth, Period, TimeOfDay, Zone};
-pub use combine::{Extreme, LinearParams, Max, Min};
+pub use combine::{Extreme, Linear, LinearParams, Max, Min, Sum};
 pub use digest::{Digest, DigestParams};
 pub use known::{CountKnown, SumKnown};
 pub use tariff::{Rate, Tariff, TariffParams};
 pub use threshold::{Limits, LowerLimit, Threshold, ThresholdParams};
-
-pub use crate::past::standard::combine::{Linear, Sum};
 
 pub use crate::past::standard::accumulate::{Count, Total};
 pub use crate::past::standard::by_key::TotalByKey;

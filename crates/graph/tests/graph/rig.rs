@@ -3,7 +3,10 @@
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use wavefront_graph::{Engine, Graph, GraphError, GraphSpec, Kinds, Provenance, SignalId, Update, Value, WaveTime};
+use wavefront_graph::{
+    Edit, Engine, Graph, GraphError, GraphSpec, Kinds, Provenance, Sender, Settlement, SignalId, Update, Value,
+    WaveTime,
+};
 
 pub fn source(name: &str, merge: &str) -> Json {
     json!({"name": name, "merge": merge})
@@ -20,6 +23,10 @@ pub fn graph(kinds: &Kinds, signals: &[Json]) -> Result<Graph, GraphError> {
     Graph::new(&spec, kinds)
 }
 
+fn stored(graph: &Graph) -> Arc<Graph> {
+    Graph::decode(&graph.encode(), graph.kinds()).unwrap().into()
+}
+
 pub struct Rig {
     pub engine: Engine,
     pub changed: Vec<String>,
@@ -28,6 +35,9 @@ pub struct Rig {
     /// For the next wave.
     pub updates: Vec<Update>,
     pub provenance: Provenance,
+    pub sender: Sender,
+    /// An edit that has had no wave, and the inputs that had had no update before it.
+    unsettled: Option<(Graph, Vec<SignalId>)>,
 }
 
 impl Rig {
@@ -45,6 +55,8 @@ impl Rig {
             time_ms: 0,
             updates: vec![],
             provenance: Provenance::default(),
+            sender: Sender::default(),
+            unsettled: None,
         }
     }
 
@@ -78,12 +90,17 @@ impl Rig {
     }
 
     pub fn wave_without_failover(&mut self, time: impl Into<WaveTime>) -> &mut Self {
+        let time: WaveTime = time.into();
+        if let Some((new, unused)) = self.unsettled.take() {
+            new.settle(Settlement { wave: self.wave + 1, clock_ms: time.clock_ms(), time_ms: time.time_ms, unused });
+            self.switch_to(stored(&new));
+        }
         let (graph, changed) = (self.engine.graph().clone(), &mut self.changed);
         changed.clear();
-        let time: WaveTime = time.into();
         (self.wave, self.time_ms) = (self.wave + 1, time.time_ms);
         self.engine.begin(self.wave, time);
         self.engine.set_provenance(self.provenance);
+        self.engine.set_sender(self.sender);
         for update @ Update { source, .. } in self.updates.drain(..) {
             self.engine.write_update(self.engine.slot(source).unwrap(), update);
         }
@@ -105,9 +122,37 @@ impl Rig {
 
     /// Goes to the graph of these signals as a cluster does, which also carries what the graph knows of its past.
     pub fn edit_to(&mut self, signals: &[Json]) -> &mut Self {
-        let old = self.engine.graph();
+        self.settle();
+        let (old, saved) = (self.engine.graph().clone(), BTreeMap::from_iter(self.engine.save()));
         let new = old.edited(&old.edit_to(&graph(old.kinds(), signals).unwrap())).unwrap().graph;
-        self.switch_to(Graph::decode(&new.encode(), new.kinds()).unwrap().into())
+        self.switch_to(stored(&new));
+        if !old.rule_set().is_past() {
+            let unused = new.judge(&old, self.time_ms, |was| old.kept(was, &saved[&was])).unwrap();
+            self.unsettled = Some((new, unused));
+        }
+        self
+    }
+
+    /// An edit whose first wave will be at this time.
+    pub fn try_edit(
+        &mut self,
+        edit: &Edit,
+        from_ms: Option<u64>,
+        time: impl Into<WaveTime>,
+    ) -> Result<&mut Self, GraphError> {
+        self.settle();
+        let (old, saved) = (self.engine.graph().clone(), BTreeMap::from_iter(self.engine.save()));
+        let new = old.edited_from(edit, from_ms)?.graph;
+        new.settle_by(self.wave + 1, time, &old, |was| saved.get(&was).cloned())?;
+        Ok(self.switch_to(stored(&new)))
+    }
+
+    /// A cluster runs a wave between any two edits.
+    fn settle(&mut self) {
+        if self.unsettled.is_some() {
+            let updates = std::mem::take(&mut self.updates);
+            self.wave(self.time_ms + 1).updates = updates;
+        }
     }
 
     pub fn get(&self, name: &str) -> Json {

@@ -13,13 +13,14 @@ use crate::live::{Board, Live, Role, Tallied};
 use crate::past::graph::uses::Wants;
 use crate::past::graph::{Wirings, has_lookalike, shows_other_inputs};
 use crate::runner::Runner;
-use crate::{Change, Error, Graph, GraphError, Result, RuleSet, SignalId, Value};
+use crate::{Change, Graph, GraphError, Result, RuleSet, SignalId, Value};
 use indexmap::IndexSet;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-pub(super) type Saved<'a> = &'a mut dyn FnMut(SignalId) -> Option<SignalState>;
+pub(super) use crate::engine::Saved;
+use crate::engine::{evaluate_unsaved_imports, refusal};
 
 impl Engine {
     /// Holds the `owned` signals, every source that they read, and the values of the other reactors that they read.
@@ -28,12 +29,8 @@ impl Engine {
     /// is evaluated once with no updates. States may come from an older graph: a reactor whose inputs or params differ
     /// keeps its state and runs in the next wave. A state of another kind is migrated or refused.
     pub fn new(graph: Arc<Graph>, owned: &[SignalId], saved: Saved) -> Result<Self, GraphError> {
-        if let Some(id) = owned.iter().find(|id| id.index() >= graph.len()) {
-            return Err(GraphError::new(format!("the graph has no signal number {}", id.0)));
-        }
         set_chunk_bytes(graph.kinds().chunk_bytes());
-        let owned = sorted(owned.to_vec());
-        let mut engine = Self::lay_out(graph.clone(), &owned);
+        let mut engine = Self::lay_out(graph.clone(), owned);
         engine.watch_former_prices();
         let mut states: Vec<_> = engine.ids.iter().map(|&id| saved(id)).collect();
         engine.recall_earlier(&states, saved)?;
@@ -42,7 +39,7 @@ impl Engine {
         let held = priced.filter_map(|(id, _)| Some((id, states[engine.ids.get_index_of(&id)?].clone())));
         let mut behind_formulas: BTreeMap<_, _> = held.collect();
         let metered = engine.metered_states(&states);
-        engine.evaluate_unsaved_imports(&owned, &mut states, saved)?;
+        evaluate_unsaved_imports(&graph, &engine.ids, owned, &mut states, saved)?;
         let (mut wirings, mut unwritten) = (Wirings::new(&graph), Vec::new());
         for (slot, state) in states.into_iter().enumerate() {
             let id = engine.ids[slot];
@@ -228,39 +225,6 @@ impl Engine {
         }
     }
 
-    /// Finds their first values with a second engine, which owns them and all unsaved reactors upstream of them.
-    fn evaluate_unsaved_imports(
-        &self,
-        owned: &[SignalId],
-        states: &mut [Option<SignalState>],
-        saved: Saved,
-    ) -> Result<(), GraphError> {
-        let is_import = |id: SignalId| !self.graph.is_source(id) && owned.binary_search(&id).is_err();
-        let unsaved: Vec<_> =
-            (0..states.len()).filter(|&slot| states[slot].is_none() && is_import(self.ids[slot])).collect();
-        if unsaved.is_empty() {
-            return Ok(());
-        }
-        let (mut upstream, mut to_evaluate) = (BTreeMap::new(), Vec::new());
-        let mut stack: Vec<_> = unsaved.iter().map(|&slot| self.ids[slot]).collect();
-        while let Some(id) = stack.pop() {
-            upstream.entry(id).or_insert_with(|| {
-                let state = self.ids.get_index_of(&id).map_or_else(|| saved(id), |slot| states[slot].clone());
-                if state.is_none() {
-                    to_evaluate.push(id);
-                    stack.extend(self.graph.inputs(id));
-                }
-                state
-            });
-        }
-        let helper = Self::new(self.graph.clone(), &to_evaluate, &mut |id| upstream.remove(&id).flatten())?;
-        for slot in unsaved {
-            let value = helper.value_near(self.ids[slot], &mut 0).expect("the second engine owns it").clone();
-            states[slot] = Some(SignalState::of_value(value));
-        }
-        Ok(())
-    }
-
     /// Adds it to `unwritten` if its state tells that it has never had an update.
     fn start_source(
         &mut self,
@@ -363,14 +327,4 @@ fn remembered(graph: &Graph, id: SignalId, leaf: &Leaf, saved: Option<SignalStat
     };
     let changes = memory.iter().flat_map(|memory| memory.recall()).filter_map(told).chain(undated);
     Ok(Recalled::new(leaf, changes, first, graph.dated_room()))
-}
-
-fn sorted(mut ids: Vec<SignalId>) -> Vec<SignalId> {
-    ids.sort_unstable();
-    ids.dedup();
-    ids
-}
-
-fn refusal(graph: &Graph, id: SignalId, error: &Error) -> GraphError {
-    GraphError::about(graph.role(id), graph.name(id), format!("its saved state cannot be used: {error}"))
 }

@@ -13,11 +13,12 @@ mod former_prices;
 mod formers;
 mod joining;
 mod save;
+mod seam;
 pub(super) mod source;
 mod write;
 
 use crate::author::reactor::Moment;
-use crate::engine::{Alarm, AlarmRun, Marks, Outputs, SignalState, Slot, on_reactor};
+use crate::engine::{Alarm, AlarmRun, Marks, Outputs, Passed, SignalState, Slot, on_reactor};
 use crate::graph::tables::Lists;
 use crate::guard::{Watch, faulty_price, on_signal};
 use crate::live::{Board, Tallied, Wires};
@@ -78,7 +79,7 @@ pub struct Engine {
     last_old_wave_ms: Option<u64>,
     /// Of the updates that are being written.
     provenance: crate::Provenance,
-    passed_on: Vec<(SignalId, Change<Value>)>,
+    passed_on: Vec<(SignalId, Passed)>,
     /// The slots whose states may have changed since they were last saved.
     unsaved: Marks,
 
@@ -228,21 +229,22 @@ impl Engine {
         passed.extend(runner.counted.as_ref().map(|counted| counted.handovers(&passed)).unwrap_or_default());
         for change in passed.drain(..) {
             self.import_change(Slot(slot), change.clone());
-            self.passed_on.push((id, change));
+            self.passed_on.push((id, change.into()));
         }
         self.passed = passed;
         self.amend_increments(slot);
     }
 
     /// The dated changes that owned reactors passed on in the last wave, for the engines that read those reactors.
-    pub fn passed_on(&self) -> &[(SignalId, Change<Value>)] {
+    pub fn passed_on(&self) -> &[(SignalId, Passed)] {
         &self.passed_on
     }
 
     /// Those of the last wave that have a date: each owned reactor that made some, with each that read them.
     pub fn backdated(&self) -> BTreeSet<(SignalId, SignalId)> {
-        let dated = self.passed_on.iter().filter(|(_, change)| change.at_ms.is_some());
-        let sorts = BTreeSet::from_iter(dated.map(|(id, change)| (*id, Wants::sort_of(change))));
+        let changes = self.passed_on.iter().filter_map(|(id, passed)| Some((id, passed.change()?)));
+        let dated = changes.filter(|(_, change)| change.at_ms.is_some());
+        let sorts = BTreeSet::from_iter(dated.map(|(id, change)| (*id, Wants::sort_of(&change))));
         let readers_of = |(id, sort): (SignalId, Wants)| {
             let edges = self.slot(id).into_iter().flat_map(|Slot(slot)| self.readers.get(slot as usize));
             let wanting = edges.filter(move |&&edge| self.edge_wants[edge as usize].has(sort));

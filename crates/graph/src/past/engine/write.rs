@@ -290,7 +290,11 @@ impl Engine {
     }
 
     /// Gives a change that another engine's reactor [passed on](Self::passed_on) in the open wave.
-    pub fn import_change(&mut self, Slot(slot): Slot, change: Change<Value>) {
+    pub fn import_passed(&mut self, slot: Slot, passed: crate::Passed) {
+        passed.change().into_iter().for_each(|change| self.import_change(slot, change));
+    }
+
+    pub(super) fn import_change(&mut self, Slot(slot): Slot, change: Change<Value>) {
         if let Some(sort) = self.board.pass(slot, change) {
             self.touched.push(slot);
             self.mark_wanting(slot, sort);

@@ -52,19 +52,3 @@ impl<T: Data> Reactor for Count<T> {
         i64::try_from(self.count).map_err(|_| Error::overflow())
     }
 }
-
-/// Values that add up to a sum of values, and no more of them than that had. Floats that overflow give none.
-pub(super) fn parts<N: Number>(sum: N::Sum) -> impl Iterator<Item = N> {
-    let mut rest = Some(sum);
-    std::iter::from_fn(move || {
-        let mut sum = rest.take()?;
-        if sum.get().is_ok() || !N::IS_EXACT {
-            return sum.get().ok();
-        }
-        let is_positive = sum.divided_by(N::GREATEST).is_ok_and(|parts| parts > N::default());
-        let part = if is_positive { N::GREATEST } else { N::LEAST };
-        sum.remove(part);
-        rest = Some(sum);
-        Some(part)
-    })
-}

@@ -1,18 +1,15 @@
-//! Functions of the inputs' present values. They save nothing: each keeps a cache, so as to visit only what changed.
+//! How `sum` and `linear` told of their growth.
 
 use super::growing::Growing;
-use crate::standard::LinearParams;
+use crate::standard::{self, LinearParams};
 use crate::{Amount, Change, Error, ExactSum, Growth, Levels, Number, Reactor, Result, RuleSet, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// `sum`: of the inputs' values.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Sum<N: Number = i64> {
-    /// An input that is an error counts as 0 here, and shows in place of the result.
-    #[serde(skip)]
-    cache: Option<N::Sum>,
-}
+#[serde(bound = "")]
+pub struct Sum<N: Number = i64>(#[serde(skip)] standard::Sum<N>);
 
 impl<N: Number> Reactor for Sum<N> {
     type Inputs = Levels<N>;
@@ -24,18 +21,7 @@ impl<N: Number> Reactor for Sum<N> {
         if wave.is_passing_on() {
             pass_on_growth(&inputs, wave);
         }
-        let is_cached = self.cache.is_some();
-        let sum = self.cache.get_or_insert_default();
-        if is_cached {
-            for input in inputs.changed() {
-                sum.remove(input.previous().unwrap_or_default());
-                sum.add(input.value().unwrap_or_default());
-            }
-        } else {
-            inputs.values().flatten().for_each(|value| sum.add(value));
-        }
-        inputs.check()?;
-        sum.get()
+        self.0.of(&inputs)
     }
 }
 
@@ -84,10 +70,8 @@ fn each_growth<N: Number>(inputs: &View<Levels<N>>, mut each: impl FnMut(usize, 
 
 /// `linear`: (offset + Σ weight × value) / divisor. Ints round toward zero.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Linear<N: Number = i64> {
-    #[serde(skip)]
-    cache: Option<N::Sum>,
-}
+#[serde(bound = "")]
+pub struct Linear<N: Number = i64>(#[serde(skip)] standard::Linear<N>);
 
 impl<N: Number> Reactor for Linear<N> {
     type Inputs = Levels<N>;
@@ -96,33 +80,16 @@ impl<N: Number> Reactor for Linear<N> {
 
     #[inline]
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<Self::Params>) -> Result<N> {
-        let LinearParams { weights, offset, divisor } = wave.params();
-        let is_cached = self.cache.is_some();
-        let sum = self.cache.get_or_insert_default();
-        if is_cached {
-            for input in inputs.changed() {
-                sum.remove_product(weights[input.index()], input.previous().unwrap_or_default());
-                sum.add_product(weights[input.index()], input.value().unwrap_or_default());
-            }
-        } else {
-            sum.add(*offset);
-            inputs
-                .values()
-                .zip(weights)
-                .for_each(|(value, &weight)| sum.add_product(weight, value.unwrap_or_default()));
-        }
+        let sum = self.0.numerator(&inputs, wave.params());
         if wave.is_passing_on() && wave.rule_set() > RuleSet::Two && must_tell(&inputs, wave) {
             pass_on_weighted_growth(&inputs, sum, wave);
         }
         inputs.check()?;
-        sum.divided_by(*divisor)
+        sum.divided_by(wave.params().divisor)
     }
 
     fn check(params: &Self::Params, inputs: usize) -> Result<()> {
-        if params.weights.len() != inputs {
-            return Err(Error::new(format!("weights has {} entries for {inputs} inputs", params.weights.len())));
-        }
-        if params.divisor == N::default() { Err(Error::new("divisor must not be 0")) } else { Ok(()) }
+        standard::Linear::<N>::check(params, inputs)
     }
 }
 

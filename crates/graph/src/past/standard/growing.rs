@@ -1,7 +1,7 @@
 //! One wave's growth of a running total, on its way to the readers that want it by date.
 
-use super::accumulate::parts;
 use crate::author::growth::Bundle;
+use crate::exact::parts;
 use crate::standard::calendar::QUARTER_HOUR_MS;
 use crate::{Amount, Change, ExactSum, Growth, Number, RuleSet, Wave};
 use std::collections::BTreeMap;

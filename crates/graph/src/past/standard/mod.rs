@@ -17,7 +17,6 @@ pub(crate) mod window;
 
 use crate::{Kinds, Result};
 use accumulate::{Count, Total};
-pub(crate) use bill::combine as join_by_date;
 use bill::{Bill, FallbackPrice};
 use by_key::TotalByKey;
 use combine::{Linear, Sum};

@@ -23,7 +23,7 @@ pub fn keep(graph: &Graph, mut homes: Vec<Option<CellId>>, cells: u32) -> Kept {
         homes[reactor.index()] = homes[reactor.index()].or_else(first_reader);
     }
     for reactor in reactors(graph) {
-        let inputs = graph.inputs(reactor).iter().copied().chain(graph.tenured(reactor));
+        let inputs = graph.inputs(reactor).iter().copied().chain(graph.held(reactor));
         let floor = inputs.clone().filter(|&id| !graph.is_source(id)).filter_map(|id| homes[id.index()]).max();
         let home = homes[reactor.index()].max(floor).unwrap_or_else(|| {
             // It reads only sources and has no reader. The source that the fewest read says most about where it belongs.

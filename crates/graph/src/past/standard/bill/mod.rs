@@ -3,8 +3,9 @@
 mod pools;
 mod rule_set_two;
 
-use super::accumulate::parts;
 use super::growing::Growing;
+use crate::author::change::join_by_date as combine;
+use crate::exact::parts;
 use crate::standard::calendar::{MINUTE_MS, QUARTER_HOUR_MS};
 use crate::{
     Amount, Error, ExactSum, Growth, History, Number, Reactor, Result, RuleSet, Shift, Table, Tally, Timeline, View,
@@ -221,19 +222,6 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
 
     fn complete_upgrade(&mut self, _: &P) {
         self.note_rule_set_two(0);
-    }
-}
-
-/// Adds up the ints of each date, so that the ledger does not depend on how the engine grouped them.
-pub(crate) fn combine<N: Number>(mut amounts: Vec<Amount<N>>, mut each: impl FnMut(Amount<N>)) {
-    if !N::IS_EXACT {
-        return amounts.into_iter().for_each(each);
-    }
-    amounts.sort_unstable_by_key(|amount| amount.at_ms);
-    for alike in amounts.chunk_by(|one, next| one.at_ms == next.at_ms) {
-        let (mut sum, amount) = (N::Sum::default(), |value| Amount { value, is_taken_back: false, ..alike[0] });
-        alike.iter().for_each(|amount| amount.add_to(&mut sum));
-        parts(sum).map(amount).for_each(&mut each);
     }
 }
 

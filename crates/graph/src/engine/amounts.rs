@@ -1,0 +1,112 @@
+//! A signal's amounts: those that the open wave has changed, and all that stand in a stretch of time.
+
+use super::facts::Facts;
+use super::pieces;
+use super::taps::{Supply, Tap};
+use crate::SignalId;
+use crate::metering::piece::{Phase, Piece};
+use crate::store::Lost;
+use std::ops::Range;
+
+/// A chain of sums may be as long as the graph.
+const STACK_BYTES: (usize, usize) = (64 << 10, 1 << 20);
+
+impl Facts<'_> {
+    /// Whether the engine itself knows what the signal's amounts consist of.
+    fn is_standard(self, id: SignalId) -> bool {
+        !self.graph().is_source(id) && !self.graph().is_users(id)
+    }
+
+    /// What the open wave has changed.
+    pub(super) fn each_change(self, slot: u32, supply: Supply, each: &mut dyn FnMut(&Piece)) {
+        let (id, signal, arrival) = (self.id(slot), &self.board.signals[slot as usize], self.held.arrival());
+        match supply {
+            Supply::Track(of) => self.tracks(id).into_iter().flat_map(|tracks| tracks.pieces(of)).for_each(each),
+            Supply::Values => {
+                signal.new_value().iter().for_each(|it| each(&Piece::undated(arrival, pieces::scalar(it))))
+            }
+            Supply::Own => {
+                if !self.is_standard(id) {
+                    self.board.logged(signal).flat_map(|it| pieces::of_change(it, arrival)).for_each(|it| each(&it));
+                }
+                self.held.pieces.get(&slot).into_iter().flatten().filter(|it| !it.is_unknown()).for_each(each);
+            }
+        }
+    }
+
+    /// All amounts from this time on, as they are after the first wave of an edit, and the times for which some are lost.
+    pub(super) fn each_restated(self, slot: u32, supply: Supply, from_ms: u64, each: &mut dyn FnMut(Piece)) {
+        let mut give = |piece: Piece| match piece.arrival {
+            Some(arrival) if arrival.time_ms < from_ms => {}
+            Some(_) => each(piece),
+            None => piece.clip(from_ms..u64::MAX).into_iter().for_each(&mut *each),
+        };
+        if supply == Supply::Own && self.is_standard(self.id(slot)) {
+            let all = self.held.pieces.get(&slot).into_iter().flatten();
+            return all.filter(|piece| piece.phase == Phase::Restated).cloned().for_each(give);
+        }
+        let lost = self.each_kept(slot, supply, from_ms..u64::MAX, &mut give).unwrap_or_else(|| {
+            // No edit that needs the past of such a signal is saved.
+            self.each_change(slot, supply, &mut |piece| give(piece.clone()));
+            Lost { dated: Some(0..self.held.time.clock_ms()), undated: None }
+        });
+        lost.dated.into_iter().chain(lost.undated).filter(|it| !it.is_empty()).map(Piece::unknown).for_each(give);
+    }
+
+    /// The kept amounts that touch these times, uncut. `None` if the signal has no series.
+    fn each_kept(self, slot: u32, supply: Supply, times: Range<u64>, each: &mut dyn FnMut(Piece)) -> Option<Lost> {
+        let series = self.held.series(slot)?;
+        let Supply::Track(of) = supply else {
+            series.kept(times, &mut |sample| each(pieces::of_sample(sample)));
+            return Some(series.lost());
+        };
+        let tracks = self.tracks(self.id(slot))?;
+        tracks.amounts(of, series, times, each);
+        let Lost { dated, undated } = series.lost();
+        let until_ms = tracks.known_from_ms(of, series);
+        let widened = |lost: Range<u64>| Some(lost.start..until_ms).filter(|it| !it.is_empty());
+        Some(Lost { dated: dated.and_then(widened), undated: undated.and_then(widened) })
+    }
+
+    /// All amounts that a reactor's inputs have in these times, as they are after the open wave, by its dated wiring.
+    pub fn pull(self, reactor: SignalId, times: Range<u64>, each: &mut dyn FnMut(Piece)) -> Lost {
+        let (graph, mut lost) = (self.graph(), Lost { dated: None, undated: None });
+        widen(&mut lost.dated, Some(0..graph.dated().removed_until_ms(reactor)), &(0..u64::MAX));
+        for wire in graph.dated().wires(reactor) {
+            let tap = Tap::of(graph, reactor, &wire);
+            let touches = |held: &Range<u64>| held.start < times.end && times.start < held.end;
+            if !touches(&tap.dated) && !touches(&tap.undated) {
+                continue;
+            }
+            let slot = self.held.slot(wire.input);
+            let mut give = |piece: Piece| {
+                let part = tap.part(&piece).and_then(|part| part.clip(times.clone()));
+                part.into_iter().for_each(|part| deeper(|| each(part)));
+            };
+            let behind = match slot.and_then(|slot| self.held.facts.get(&slot)?.quotient.as_ref()) {
+                Some(quotient) if tap.supply == Supply::Own => {
+                    quotient.amounts(times.clone(), graph, wire.input, &mut give)
+                }
+                _ if tap.supply == Supply::Own && self.is_standard(wire.input) => {
+                    deeper(|| self.pull(wire.input, times.clone(), &mut give))
+                }
+                _ => slot
+                    .and_then(|slot| self.each_kept(slot, tap.supply, times.clone(), &mut give))
+                    .unwrap_or(Lost { dated: None, undated: None }),
+            };
+            widen(&mut lost.dated, behind.dated, &tap.dated);
+            widen(&mut lost.undated, behind.undated, &tap.undated);
+        }
+        lost
+    }
+}
+
+fn deeper<T>(work: impl FnOnce() -> T) -> T {
+    stacker::maybe_grow(STACK_BYTES.0, STACK_BYTES.1, work)
+}
+
+/// Adds to a hull the part of `more` that lies `within`.
+fn widen(hull: &mut Option<Range<u64>>, more: Option<Range<u64>>, within: &Range<u64>) {
+    let part = more.map(|more| more.start.max(within.start)..more.end.min(within.end)).filter(|it| !it.is_empty());
+    *hull = hull.take().into_iter().chain(part).reduce(|one, other| one.start.min(other.start)..one.end.max(other.end));
+}

@@ -1,0 +1,274 @@
+//! The facts that an engine holds of its signals, and how a standard kind reads them.
+//!
+//! They belong to their signal. Every engine that needs them keeps the same, so no result depends on the cut.
+
+use super::circuit::Circuit;
+use super::faults::Faults;
+use crate::live::{Board, Role, SlotNames, Wires};
+use crate::metering::piece::{Arrival, Piece};
+use crate::metering::prices::{Prices, Record, Stamp};
+use crate::metering::quotient::Quotient;
+use crate::metering::tracks::Tracks;
+use crate::source::Sources;
+use crate::store::{Sample, Series};
+use crate::{Change, Graph, SignalId, Value, WaveTime};
+use indexmap::IndexSet;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// Rising, so sources come first. An id's index is its slot.
+pub(super) type Ids = IndexSet<SignalId, FxBuildHasher>;
+
+/// What is kept of a signal beside a source's own series and a reactor's own state.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct SignalFacts {
+    /// A reactor's updates.
+    pub series: Option<Series>,
+    pub tracks: Option<Tracks>,
+    /// Its values, if it is a price that goes by the waves.
+    pub record: Option<Record>,
+    pub quotient: Option<Quotient>,
+    /// Its series or its record begins with the next wave, since it had changed before anything kept that.
+    pub series_begins: bool,
+    pub record_begins: bool,
+    /// Only its owner keeps the rest.
+    pub(super) faults: Faults,
+    /// Of a user's running total that shows an error: its last value, and then what it has passed on since.
+    pub(super) known_growth: Vec<Piece>,
+}
+
+impl SignalFacts {
+    /// Whether every wave with news of the signal adds to it.
+    pub(super) fn is_kept_up(&self) -> bool {
+        self.series.is_some() || self.tracks.is_some() || self.record.is_some() || self.quotient.is_some()
+    }
+
+    pub(super) fn is_blank(&self) -> bool {
+        !self.is_kept_up() && self.faults == Faults::default() && self.known_growth.is_empty()
+    }
+}
+
+pub(crate) struct Holdings {
+    pub(super) graph: Arc<Graph>,
+    pub(super) ids: Ids,
+    pub(super) sources: Sources,
+    /// By slot.
+    pub(super) facts: FxHashMap<u32, SignalFacts>,
+    /// The slots among those that are other engines' reactors.
+    pub(super) imported_facts: Vec<u32>,
+    /// And those whose facts begin with the next wave.
+    pub(super) beginning: Vec<u32>,
+    pub(super) prices: Prices,
+    /// Of the open wave, or else the last.
+    pub(super) wave: u64,
+    pub(super) time: WaveTime,
+    pub(super) is_edit_wave: bool,
+    pub(super) running: SignalId,
+
+    // The rest is of the open wave, and by slot.
+    pub(super) pieces: BTreeMap<u32, Vec<Piece>>,
+    pub(super) numerators: BTreeMap<u32, Vec<Piece>>,
+    pub(super) rebased: BTreeMap<u32, Value>,
+    /// Those whose facts have grown.
+    grown: Vec<u32>,
+}
+
+impl Holdings {
+    pub(super) fn new(graph: Arc<Graph>, ids: Ids) -> Self {
+        let (sources, facts, imported_facts, beginning, prices, time, pieces, numerators, rebased, grown) =
+            Default::default();
+        let (wave, is_edit_wave, running) = (0, false, SignalId(0));
+        Self {
+            graph,
+            ids,
+            sources,
+            facts,
+            imported_facts,
+            beginning,
+            prices,
+            wave,
+            time,
+            is_edit_wave,
+            running,
+            pieces,
+            numerators,
+            rebased,
+            grown,
+        }
+    }
+
+    #[inline]
+    pub(super) fn slot(&self, id: SignalId) -> Option<u32> {
+        self.ids.get_index_of(&id).map(|slot| slot as u32)
+    }
+
+    pub(super) fn arrival(&self) -> Arrival {
+        Arrival::new(self.wave, self.time)
+    }
+
+    pub(super) fn series(&self, slot: u32) -> Option<&Series> {
+        match (slot as usize) < self.sources.len() {
+            true => Some(self.sources.series(slot)),
+            false => self.facts.get(&slot)?.series.as_ref(),
+        }
+    }
+
+    pub(super) fn begin(&mut self, wave: u64, time: WaveTime) {
+        (self.wave, self.time, self.is_edit_wave) = (wave, time, self.graph.edit_wave() == Some(wave));
+        self.sources.begin(wave, time);
+    }
+
+    /// Nothing expires before this, since tracks and reactors read what a wave's changes lie next to.
+    pub(super) fn end_wave(&mut self) {
+        for slot in self.grown.drain(..) {
+            let facts = self.facts.get_mut(&slot).expect("it has facts");
+            facts.tracks.iter_mut().for_each(Tracks::end_wave);
+            facts.series.iter_mut().for_each(|series| series.expire(self.graph.room() as u32, self.time));
+        }
+        self.sources.end_wave();
+        self.prices.end_wave();
+        self.pieces.clear();
+        self.numerators.clear();
+        self.rebased.clear();
+    }
+}
+
+impl SlotNames for Holdings {
+    fn name(&self, slot: u32) -> &str {
+        self.graph.name(self.ids[slot as usize])
+    }
+
+    fn holdings(&self) -> Option<&Holdings> {
+        Some(self)
+    }
+}
+
+impl Circuit {
+    /// Starts the series and records that waited for a wave to tell the time.
+    pub(super) fn begin_facts(&mut self) {
+        let arrival = self.held.arrival();
+        for slot in std::mem::take(&mut self.held.beginning) {
+            let facts = self.held.facts.get_mut(&slot).expect("it has facts");
+            let value = &self.board.signals[slot as usize].value;
+            if let (true, Some(record)) = (std::mem::take(&mut facts.record_begins), &mut facts.record) {
+                let stamp = Stamp { time_ms: arrival.time_ms.min(arrival.clock_ms()), wave: 0 };
+                record.push(stamp, value, self.held.graph.record_room());
+            }
+            if let (true, Some(series)) = (std::mem::take(&mut facts.series_begins), &mut facts.series) {
+                series.begin_after(0..arrival.time_ms.min(arrival.clock_ms()), None::<Sample>);
+            }
+            self.unsaved.insert(slot);
+        }
+    }
+
+    /// Adds the open wave's news of a signal to its facts.
+    #[inline(never)]
+    pub(super) fn keep_facts(&mut self, slot: u32) {
+        let (signal, arrival, held) = (&self.board.signals[slot as usize], self.held.arrival(), &mut self.held);
+        let facts = held.facts.get_mut(&slot).expect("it has facts");
+        if let Some(record) = facts.record.as_mut().filter(|_| signal.has_changed()) {
+            record.push(arrival.into(), &signal.value, held.graph.record_room());
+        }
+        if facts.series.is_none() && facts.tracks.is_none() {
+            return;
+        }
+        let own = signal.new_value().map(|value| crate::Reading::new(value.clone()).into());
+        let changes = Vec::from_iter(own.into_iter().chain(self.board.changes(signal).cloned()));
+        if let Some(series) = &mut facts.series {
+            match signal.role {
+                Role::Increments => changes.iter().for_each(|change| series.record(change, arrival)),
+                _ => signal.new_value().into_iter().for_each(|value| series.push_undated(0, value.clone(), arrival)),
+            }
+        }
+        if let Some(tracks) = &mut facts.tracks {
+            tracks.follow(facts.series.as_ref().unwrap_or_else(|| held.sources.series(slot)), &changes, arrival);
+        }
+        held.grown.push(slot);
+    }
+}
+
+/// What a standard kind may read beside its inputs: all that the graph says it [uses](Graph::uses).
+#[derive(Clone, Copy)]
+pub(crate) struct Facts<'a> {
+    pub(super) held: &'a Holdings,
+    pub(super) board: &'a Board,
+    /// The inputs of the view that gave it.
+    wires: Option<Wires<'a>>,
+}
+
+impl<'a> Facts<'a> {
+    pub(super) fn of(held: &'a Holdings, board: &'a Board) -> Self {
+        Self { held, board, wires: None }
+    }
+
+    /// `None` for a reactor that past rules run, or that is a part of a price.
+    #[inline]
+    pub fn behind(wires: Wires<'a>) -> Option<Self> {
+        Some(Self { held: wires.names.holdings()?, board: wires.board, wires: Some(wires) })
+    }
+
+    pub fn graph(self) -> &'a Arc<Graph> {
+        &self.held.graph
+    }
+
+    /// The one that runs.
+    pub fn reactor(self) -> SignalId {
+        self.held.running
+    }
+
+    /// Whether this is the first wave of an edit.
+    pub fn is_edit_wave(self) -> bool {
+        self.held.is_edit_wave
+    }
+
+    pub fn prices(self) -> &'a Prices {
+        &self.held.prices
+    }
+
+    pub fn id(self, slot: u32) -> SignalId {
+        self.held.ids[slot as usize]
+    }
+
+    pub fn series(self, id: SignalId) -> Option<&'a Series> {
+        self.held.series(self.held.slot(id)?)
+    }
+
+    pub fn tracks(self, id: SignalId) -> Option<&'a Tracks> {
+        self.held.facts.get(&self.held.slot(id)?)?.tracks.as_ref()
+    }
+
+    pub fn record(self, id: SignalId) -> Option<&'a Record> {
+        self.held.facts.get(&self.held.slot(id)?)?.record.as_ref()
+    }
+
+    fn signal(self, id: SignalId) -> &'a crate::live::Live {
+        &self.board.signals[self.held.slot(id).expect("what a reactor uses is held") as usize]
+    }
+
+    pub fn value(self, id: SignalId) -> &'a Value {
+        &self.signal(id).value
+    }
+
+    pub fn previous(self, id: SignalId) -> &'a Value {
+        self.signal(id).previous()
+    }
+
+    /// Those of the open wave.
+    pub fn changes(self, id: SignalId) -> impl Iterator<Item = &'a Change<Value>> {
+        self.board.changes(self.signal(id))
+    }
+
+    /// What a level's last value would have been by the definitions of this wave's edit, if those moved it.
+    pub fn rebased(self, slot: u32) -> Option<&'a Value> {
+        self.held.rebased.get(&slot)
+    }
+
+    /// The inputs with news in this wave, and the signals behind them that have some. It may repeat.
+    pub fn news(self) -> impl Iterator<Item = SignalId> {
+        let inputs = self.wires.into_iter().flat_map(Wires::changed_slots);
+        let slots = inputs.chain(self.board.intake.hidden.iter().copied());
+        slots.filter_map(move |slot| self.held.ids.get_index(slot as usize).copied())
+    }
+}

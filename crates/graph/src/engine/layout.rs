@@ -1,0 +1,367 @@
+//! Numbers the slots, tallies and edges of an engine.
+
+use super::circuit::{Circuit, Duties, Hears, Inlet, Owned};
+use super::facts::{Holdings, Ids};
+use super::taps::{Feeding, Form, Supply, Tap, taps_of};
+use super::{Alarm, Marks};
+use crate::author::ports::Port;
+use crate::graph::partition::{Classes, Partition};
+use crate::graph::tables::Lists;
+use crate::live::{Board, Live, Role, Tallied};
+use crate::runner::Runner;
+use crate::{Feed, Graph, Merge, SignalId, Sort, Tracking, Use, Value, Wire};
+use rustc_hash::FxHashMap;
+use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_64;
+
+const NONE: u32 = u32::MAX;
+
+struct Edge {
+    /// `None` for a wake edge.
+    signal: Option<SignalId>,
+    hears: Hears,
+    /// Whether the signal's updates and new values mark it.
+    is_reading: bool,
+    feeding: u32,
+    /// Its source is counted in a tally, which may take its place.
+    is_tallied: bool,
+    needs_each_update: bool,
+}
+
+/// Finds the edges of one reactor.
+struct Wirer<'a> {
+    graph: &'a Graph,
+    id: SignalId,
+    sort: Sort,
+    is_users: bool,
+    tracking: Option<Tracking>,
+    duties: Duties,
+    /// `None` if each present input counts once, for all times.
+    wires: Option<Vec<Wire>>,
+    /// With `wires`: how often each input is listed, until its first edge has taken all its wires.
+    listed: FxHashMap<SignalId, u32>,
+    feedings: &'a mut Vec<Feeding>,
+}
+
+impl<'a> Wirer<'a> {
+    fn new(graph: &'a Graph, id: SignalId, feedings: &'a mut Vec<Feeding>) -> Self {
+        let (setup, is_users) = (graph.setup(id), graph.is_users(id));
+        let (traits, passes_on) = (setup.kind.traits, passes_on(graph, id));
+        let relays = traits.sort == Sort::Relaying && passes_on;
+        let (counts, marks) = (traits.sort == Sort::Counting, !is_users && graph.wants_marks(id));
+        let duties = Duties { counts, relays, passes_on, marks, ..Duties::default() };
+        let is_idle = traits.sort == Sort::Relaying && !relays;
+        let is_plain = is_idle || (graph.dated().is_timeless(id) && traits.weights.is_none());
+        let (wires, mut listed) = ((!is_plain).then(|| graph.dated().wires(id)), FxHashMap::default());
+        graph.inputs(id).iter().take_while(|_| !is_plain).for_each(|&input| *listed.entry(input).or_default() += 1);
+        let sort = if is_idle { Sort::Level } else { traits.sort };
+        Self { graph, id, sort, is_users, tracking: setup.recipe.tracking(), duties, wires, listed, feedings }
+    }
+
+    fn input_edge(&mut self, input: SignalId, port: &Port) -> Edge {
+        let feeding = match self.wires {
+            _ if port.reads_past => NONE,
+            None => self.feeding(input, port, 1),
+            Some(_) => self.listed.remove(&input).map_or(NONE, |listed| self.feeding(input, port, listed)),
+        };
+        let (is_source, form) = (self.graph.is_source(input), self.feedings.get(feeding as usize).map(|it| it.form));
+        let amounts = !is_source
+            && (form.is_some_and(|form| form != Form::Nothing)
+                || self.graph.has_increments(input)
+                || (self.is_users && (port.reads_each_update || self.duties.passes_on)));
+        let is_tallied = port.is_tally() && is_source && self.tracking.is_none();
+        let marks = !is_source && !self.is_users;
+        Edge {
+            signal: Some(input),
+            hears: Hears { value: is_source && self.graph.reads_value(self.id, input, port), amounts, marks },
+            is_reading: true,
+            feeding,
+            is_tallied,
+            needs_each_update: port.reads_each_update || port.reads_past || (form.is_some() && !is_tallied),
+        }
+    }
+
+    /// For what its inputs' edges do not carry: former inputs, and the amends of what a user's kind reads by a tally.
+    fn hidden_edges(&mut self, inputs: &mut [Edge]) -> Vec<Edge> {
+        let (graph, mut fed) = (self.graph, Vec::new());
+        for edge in inputs.iter_mut().filter(|edge| self.is_users && edge.is_tallied && edge.feeding != NONE) {
+            fed.extend(edge.signal.map(|input| (input, std::mem::replace(&mut edge.feeding, NONE))));
+        }
+        if let Some(wires) = &self.wires {
+            let mut former = FxHashMap::from_iter(wires.iter().map(|wire| (wire.input, wire.port)));
+            graph.ported(self.id).filter(|(_, port)| !port.reads_past).for_each(|(input, _)| _ = former.remove(&input));
+            for (input, port) in former {
+                fed.push((input, self.feeding(input, &graph.setup(self.id).kind.ports[usize::from(port)], 0)));
+            }
+        }
+        fed.retain(|&(_, feeding)| feeding != NONE);
+        fed.sort_unstable();
+        let now_ms = graph.settlement().map_or(0, |settlement| settlement.time_ms);
+        let is_ahead = |bound_ms: u64| now_ms < bound_ms && bound_ms < u64::MAX;
+        let edge = |(signal, feeding): (SignalId, u32)| {
+            let turns = |tap: &Tap| is_ahead(tap.undated.start) || is_ahead(tap.undated.end);
+            let is_reading = self.feedings.get(feeding as usize).is_none_or(|it| it.taps.iter().any(turns));
+            let hears = Hears { value: false, amounts: true, marks: false };
+            Edge { signal: Some(signal), hears, is_reading, feeding, is_tallied: false, needs_each_update: is_reading }
+        };
+        fed.into_iter().chain(self.watched().into_iter().map(|signal| (signal, NONE))).map(edge).collect()
+    }
+
+    /// The signals behind its inputs whose every change it must see.
+    fn watched(&self) -> Vec<SignalId> {
+        let mut watched = Vec::new();
+        if self.tracking == Some(Tracking::Newest) {
+            let behind = self.graph.leaves(self.id).into_iter().filter(|(input, leaf)| input != leaf);
+            watched.extend(behind.map(|(_, leaf)| leaf));
+        }
+        if self.graph.read_over_time(self.id).next().is_some() {
+            let is_behind = |&id: &SignalId| self.graph.is_price_source(id) || self.graph.is_price_by_waves(id);
+            let is_input = |id: &SignalId| self.graph.read_over_time(self.id).any(|price| price == *id);
+            watched.extend(self.graph.held(self.id).into_iter().filter(|id| is_behind(id) && !is_input(id)));
+        }
+        watched
+    }
+
+    fn feeding(&mut self, input: SignalId, port: &Port, listed: u32) -> u32 {
+        let Self { graph, id, sort, .. } = *self;
+        if sort == Sort::Level && (!self.is_users || self.wires.is_none()) {
+            return NONE;
+        }
+        let taps = match &self.wires {
+            Some(wires) => taps_of(graph, id, wires, input),
+            None => vec![Tap::timeless(graph, id, input, self.tracking)],
+        };
+        let is_level = graph.feed(id, input) == Feed::Values || (sort == Sort::Following && !graph.is_total(input));
+        let form = match sort {
+            Sort::Level if is_level || (taps.len() == listed as usize && taps.iter().all(Tap::is_timeless)) => {
+                return NONE;
+            }
+            Sort::Level if taps.is_empty() => return NONE,
+            Sort::Level => Form::Amends { listed },
+            Sort::Following if is_level => Form::Nothing,
+            _ if port.is_tally() && taps.iter().all(|tap| !matches!(tap.supply, Supply::Track(_))) => Form::Tallied,
+            _ => Form::Pieces,
+        };
+        let feeding = Feeding { taps, form, is_fragile: is_level && matches!(sort, Sort::Adding | Sort::Following) };
+        // Neighbours are mostly wired alike, and only those that are can share a tally.
+        let recent = self.feedings.iter().enumerate().rev().take(4).find(|(_, known)| **known == feeding);
+        recent.map(|(place, _)| place).unwrap_or_else(|| {
+            self.feedings.push(feeding);
+            self.feedings.len() - 1
+        }) as u32
+    }
+}
+
+impl Graph {
+    /// Whether it is a reactor of a user's kind.
+    pub(super) fn is_users(&self, id: SignalId) -> bool {
+        !self.is_source(id) && self.setup(id).kind.codec.is_authors()
+    }
+}
+
+/// Whether a reactor tells of its amounts.
+fn passes_on(graph: &Graph, id: SignalId) -> bool {
+    graph.wants_pieces(id) || graph.has_increments(id) || graph.divides(id)
+}
+
+fn role(graph: &Graph, id: SignalId) -> Role {
+    match graph.is_source(id) {
+        true if graph.merge(id) == Merge::Sum => Role::Events,
+        true => Role::Readings,
+        false if graph.has_increments(id) => Role::Increments,
+        false => Role::Values,
+    }
+}
+
+/// A hash of a reactor's kind, params and inputs, and of `more`. It means the same in another graph, and so tells who must run in it.
+pub(crate) fn wiring_hash(graph: &Graph, reactor: SignalId, more: impl IntoIterator<Item = u64>) -> u32 {
+    // Nothing goes into a seed, where a short text could cancel it.
+    let join = |hash: u64, word: u64| xxh3_64(&(u128::from(hash) << 64 | u128::from(word)).to_le_bytes());
+    let setup = graph.setup(reactor);
+    let own = join(graph.shape(reactor) ^ u64::from(setup.zone_updates) << 32, xxh3_64(setup.params.as_bytes()));
+    let inputs = graph.inputs(reactor).iter();
+    let inputs = inputs.flat_map(|&input| [xxh3_64(graph.name(input).as_bytes()), graph.shape(input)]);
+    inputs.chain(more).fold(own, join) as u32
+}
+
+/// The edges of all reactors, before tallies have taken the places of their sources.
+#[derive(Default)]
+struct Draft {
+    feedings: Vec<Feeding>,
+    /// By reactor.
+    reactors: Vec<Drafted>,
+    /// By label, a reactor's place and the feeding by which it reads the sources that have the label.
+    labels: Vec<(usize, u32)>,
+}
+
+struct Drafted {
+    duties: Duties,
+    /// Those of its inputs that are in no tally, each with how many that are come before it.
+    inputs: Vec<(usize, Edge)>,
+    hidden: Vec<Edge>,
+}
+
+impl Draft {
+    fn add(&mut self, graph: &Graph, id: SignalId, ids: &Ids, partition: &mut Partition) {
+        let mut wirer = Wirer::new(graph, id, &mut self.feedings);
+        let mut edges = Vec::from_iter(graph.ported(id).map(|(input, port)| wirer.input_edge(input, port)));
+        let hidden = wirer.hidden_edges(&mut edges);
+        let (mut inputs, mut tallied) = (Vec::new(), Vec::new());
+        let is_fed = edges.iter().any(|edge| edge.feeding != NONE);
+        let duties = Duties { gathers: is_fed || !hidden.is_empty(), ..wirer.duties };
+        for edge in edges {
+            match edge.signal.filter(|_| edge.is_tallied) {
+                // A further listing, whose wires are with the first.
+                Some(_) if edge.feeding == NONE && wirer.sort != Sort::Level => {}
+                Some(source) => tallied.push((edge.feeding, source)),
+                None => inputs.push((tallied.len(), edge)),
+            }
+        }
+        tallied.sort_by_key(|&(feeding, _)| feeding);
+        for alike in tallied.chunk_by(|one, next| one.0 == next.0) {
+            alike.iter().for_each(|&(_, source)| partition.label(slot_of(ids, source), self.labels.len() as u32));
+            self.labels.push((self.reactors.len(), alike[0].0));
+        }
+        self.reactors.push(Drafted { duties, inputs, hidden });
+    }
+}
+
+fn slot_of(ids: &Ids, id: SignalId) -> usize {
+    ids.get_index_of(&id).expect("all that is owned or used is held")
+}
+
+impl Circuit {
+    /// Fills in all but the states and the values. Also gives what is done with each slot.
+    pub(super) fn lay_out(graph: Arc<Graph>, owned: &[SignalId]) -> (Self, Vec<Use>) {
+        let mut uses = indexmap::IndexMap::<_, _, rustc_hash::FxBuildHasher>::default();
+        uses.extend(owned.iter().map(|&id| (id, Use::OWN)));
+        for (id, used) in owned.iter().flat_map(|&id| graph.uses(id)) {
+            *uses.entry(id).or_insert(Use::NONE) |= used;
+        }
+        uses.sort_unstable_keys();
+        let (ids, uses): (Ids, Vec<Use>) = uses.into_iter().unzip();
+        let source_count = ids.partition_point(|&id| graph.is_source(id));
+        let owned_reactors = &owned[owned.partition_point(|&id| graph.is_source(id))..];
+
+        let (mut draft, mut partition) = (Draft::default(), Partition::with_capacity(source_count));
+        (0..source_count).for_each(|_| partition.push(0));
+        owned_reactors.iter().for_each(|&id| draft.add(&graph, id, &ids, &mut partition));
+        let Classes { class_of, roots, labels } = partition.finish();
+        let listed = |tally| {
+            let readers = labels.get(tally).iter().map(|&label| draft.labels[label as usize]);
+            readers.map(move |(place, feeding)| (place, (tally as u32, feeding)))
+        };
+        let tallies_of = Lists::grouped(owned_reactors.len(), (0..roots.len()).flat_map(listed), (0, 0));
+        let inlet = |(&class, used): (&u32, &Use)| Inlet {
+            tally: if labels.get(class as usize).is_empty() { NONE } else { class },
+            is_owned: used.covers(Use::OWN),
+            is_watched: used.covers(Use::VALUE),
+            is_logged: false,
+            has_facts: false,
+        };
+        let inlets = class_of.iter().zip(&uses).map(inlet).collect();
+
+        let mut circuit = Self::without_edges(Holdings::new(graph, ids), inlets, roots.len());
+        circuit.feedings = draft.feedings;
+        let mut reading = Vec::new();
+        for (place, (&id, drafted)) in owned_reactors.iter().zip(draft.reactors).enumerate() {
+            circuit.add_reactor(id, drafted, tallies_of.get(place), &mut reading);
+        }
+        circuit.link(&reading);
+        (circuit, uses)
+    }
+
+    fn add_reactor(&mut self, id: SignalId, drafted: Drafted, tallies: &[(u32, u32)], reading: &mut Vec<u32>) {
+        let wake_edge = self.add_edge(NONE, Hears::default(), NONE);
+        // A list has no more tallies than sources, so they take the places of the first.
+        let mut placed = 0;
+        for (tallied, edge) in drafted.inputs.into_iter().map(|(at, edge)| (at, Some(edge))).chain([(usize::MAX, None)])
+        {
+            let end = tallied.min(tallies.len());
+            for &(tally, feeding) in &tallies[std::mem::replace(&mut placed, end)..end] {
+                reading.push(self.add_edge(self.held.ids.len() as u32 + tally, Hears::default(), feeding));
+            }
+            reading.extend(edge.and_then(|edge| self.add_signal_edge(&edge)));
+        }
+        let hidden_edge = self.edge_slots.len() as u32;
+        reading.extend(drafted.hidden.iter().filter_map(|edge| self.add_signal_edge(edge)));
+        let graph = &self.held.graph;
+        self.reactors.push(Owned {
+            runner: Runner::new(graph.setup(id), wiring_hash(graph, id, None)),
+            id,
+            slot: slot_of(&self.held.ids, id) as u32,
+            wake_edge,
+            hidden_edge,
+            end_edge: self.edge_slots.len() as u32,
+            errors: 0,
+            outputs: Default::default(),
+            alarm: Alarm::of(graph, id),
+            duties: drafted.duties,
+        });
+    }
+
+    /// Gives its number if it [is reading](Edge::is_reading).
+    fn add_signal_edge(&mut self, edge: &Edge) -> Option<u32> {
+        let slot = slot_of(&self.held.ids, edge.signal?);
+        if let Some(inlet) = self.inlets.get_mut(slot).filter(|_| edge.needs_each_update) {
+            (inlet.is_watched, inlet.is_logged) = (true, true);
+        }
+        Some(self.add_edge(slot as u32, edge.hears, edge.feeding)).filter(|_| edge.is_reading)
+    }
+
+    fn add_edge(&mut self, slot: u32, hears: Hears, feeding: u32) -> u32 {
+        self.edge_slots.push(slot);
+        self.edge_reactors.push(self.reactors.len() as u32);
+        self.edge_hears.push(hears);
+        self.edge_feedings.push(feeding);
+        self.edge_slots.len() as u32 - 1
+    }
+
+    fn link(&mut self, reading: &[u32]) {
+        let (slots, edges) = (self.held.ids.len() + self.dated_parts.len(), self.edge_slots.len());
+        let entry = |edge: u32| (self.edge_slots[edge as usize] as usize, edge);
+        let following = (0..).zip(&self.edge_hears).filter(|(_, hears)| hears.amounts || hears.marks);
+        self.readers = Lists::grouped(slots, reading.iter().copied().map(entry), 0);
+        self.followers = Lists::grouped(self.held.ids.len(), following.map(|(edge, _)| entry(edge)), 0);
+        self.marked = Marks::new(edges);
+    }
+
+    fn without_edges(held: Holdings, inlets: Vec<Inlet>, tallies: usize) -> Self {
+        let graph = &held.graph;
+        Self {
+            board: Board {
+                signals: held.ids.iter().map(|&id| Live::new(Value::Int(0), role(graph, id))).collect(),
+                tallies: vec![Tallied::default(); tallies],
+                amounts: vec![Vec::new(); tallies],
+                room: graph.room(),
+                rule_set: graph.rule_set(),
+                ..Board::default()
+            },
+            source_changes: vec![0; inlets.len()],
+            reactors: Vec::new(),
+            readers: Lists::new(),
+            followers: Lists::new(),
+            edge_slots: Vec::new(),
+            edge_reactors: Vec::new(),
+            edge_hears: Vec::new(),
+            edge_feedings: Vec::new(),
+            feedings: Vec::new(),
+            wakes: Default::default(),
+            sender: Default::default(),
+            passed_on: Vec::new(),
+            amended: Default::default(),
+            unsaved: Marks::new(held.ids.len()),
+            written: Marks::new(inlets.len()),
+            retuned: Vec::new(),
+            failures: Vec::new(),
+            tallied: Vec::new(),
+            dated_parts: vec![Default::default(); tallies],
+            marked: Marks::new(0),
+            touched: Vec::new(),
+            changed_edges: Vec::new(),
+            changes: Vec::new(),
+            held,
+            inlets,
+        }
+    }
+}

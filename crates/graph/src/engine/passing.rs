@@ -1,0 +1,222 @@
+//! What a reactor tells its readers beside its value, in its own engine and in others.
+
+use super::circuit::{Circuit, Owned};
+use super::{Slot, pieces};
+use crate::live::Role;
+use crate::metering::piece::{Phase, Piece};
+use crate::{Change, Data, ExactSum, Number, SignalId, Value};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// Up to this many pieces are passed on as they were made.
+const LOOSE_MAX: usize = 64;
+
+/// News of a reactor, which its engine gives to the engines that read it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Passed(pub(crate) Tidings);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Tidings {
+    /// With its `until_ms`, which serde leaves out.
+    Change(Change<Value>, Option<u64>),
+    Piece(Piece),
+    /// What a dividing reactor is about to divide, for the engines that keep its quotient too.
+    Numerator(Piece),
+    /// A dated reading has reached it.
+    Moved,
+    /// What its value of the wave before would have been by its new definition.
+    Rebased(Value),
+}
+
+impl Passed {
+    /// The change, if a user's kind has [passed it on](crate::Wave::pass_on).
+    pub fn change(&self) -> Option<Change<Value>> {
+        let Tidings::Change(change, until_ms) = &self.0 else { return None };
+        Some(Change { until_ms: *until_ms, ..change.clone() })
+    }
+
+    fn is_dated(&self, wave: u64) -> bool {
+        match &self.0 {
+            Tidings::Change(change, _) => change.at_ms.is_some(),
+            Tidings::Piece(piece) => piece.arrival.is_none_or(|arrival| arrival.wave < wave),
+            _ => false,
+        }
+    }
+}
+
+impl From<Change<Value>> for Passed {
+    fn from(change: Change<Value>) -> Self {
+        let until_ms = change.until_ms;
+        Self(Tidings::Change(change, until_ms))
+    }
+}
+
+impl Circuit {
+    pub fn passed_on(&self) -> &[(SignalId, Passed)] {
+        &self.passed_on
+    }
+
+    pub fn backdated(&self) -> BTreeSet<(SignalId, SignalId)> {
+        let dated = self.passed_on.iter().filter(|(_, passed)| passed.is_dated(self.held.wave));
+        let readers_of = |id: SignalId| {
+            let edges = self.held.slot(id).into_iter().flat_map(|slot| self.followers.get(slot as usize));
+            let hearing = edges.filter(|&&edge| self.edge_hears[edge as usize].amounts);
+            hearing.map(move |&edge| (id, self.reactors[self.edge_reactors[edge as usize] as usize].id))
+        };
+        BTreeSet::from_iter(dated.map(|&(id, _)| id)).into_iter().flat_map(readers_of).collect()
+    }
+
+    pub fn import_passed(&mut self, Slot(slot): Slot, Passed(tidings): Passed) {
+        let signal = &mut self.board.signals[slot as usize];
+        let is_amount = matches!(tidings, Tidings::Change(..) | Tidings::Piece(_));
+        let is_first = !is_amount || !std::mem::replace(&mut signal.has_passed, true);
+        match tidings {
+            Tidings::Change(change, until_ms) => self.board.log_passed(slot, Change { until_ms, ..change }),
+            Tidings::Piece(piece) => self.held.pieces.entry(slot).or_default().push(piece),
+            Tidings::Numerator(piece) => return self.held.numerators.entry(slot).or_default().push(piece),
+            Tidings::Moved => signal.is_moved = true,
+            Tidings::Rebased(value) => _ = self.held.rebased.insert(slot, value),
+        }
+        if is_first {
+            self.board.has_dates = true;
+            self.touched.push(slot);
+            self.mark_followers(slot, |hears| if is_amount { hears.amounts } else { hears.marks });
+        }
+    }
+
+    /// Once all that other engines tell of the open wave is here.
+    pub(super) fn settle_imports(&mut self) {
+        for slot in Vec::from_iter(self.held.pieces.keys().copied()) {
+            self.log_pieces(slot);
+        }
+        for nth in 0..self.held.imported_facts.len() {
+            let slot = self.held.imported_facts[nth];
+            let numerator = self.held.numerators.remove(&slot);
+            if numerator.is_some() || self.held.is_edit_wave {
+                self.divide(slot, numerator.unwrap_or_default());
+            }
+            let signal = &self.board.signals[slot as usize];
+            if signal.has_changed() || signal.has_passed {
+                self.keep_facts(slot);
+            }
+        }
+    }
+
+    /// For the reactor that has just run.
+    #[inline(never)]
+    pub(super) fn pass_on(&mut self, place: usize) {
+        let Owned { id, slot, duties, .. } = self.reactors[place];
+        let mut pieces = match duties.relays {
+            true => std::mem::take(&mut self.board.intake.pieces),
+            false => self.board.emitted.take(),
+        };
+        if self.held.graph.divides(id) {
+            let numerator = pieces.iter().take_while(|_| self.held.graph.is_priced(id));
+            self.passed_on.extend(numerator.map(|piece| (id, Passed(Tidings::Numerator(piece.clone())))));
+            pieces = self.divide(slot, pieces);
+        } else if duties.passes_on && self.held.graph.is_users(id) && !self.held.graph.has_increments(id) {
+            match self.held.graph.value_type(id) == f64::TYPE {
+                true => self.add_untold_growth::<f64>(slot, &mut pieces),
+                false => self.add_untold_growth::<i64>(slot, &mut pieces),
+            }
+        }
+        let edges = self.changed_edges.iter().map(|&edge| self.edge_slots[edge as usize]);
+        let is_moved =
+            duties.marks && edges.chain(self.board.intake.hidden.iter().copied()).any(|it| self.is_moved(it));
+        let marks =
+            is_moved.then_some(Tidings::Moved).into_iter().chain(self.board.new_base.take().map(Tidings::Rebased));
+        let tidings = self.shorten(id, pieces).into_iter().map(Tidings::Piece).chain(marks).map(Passed);
+        for passed in std::mem::take(&mut self.changes).into_iter().map(Passed::from).chain(tidings) {
+            self.import_passed(Slot(slot), passed.clone());
+            self.passed_on.push((id, passed));
+        }
+        self.log_pieces(slot);
+        if duties.has_facts {
+            self.keep_facts(slot);
+        }
+    }
+
+    fn shorten(&self, id: SignalId, mut pieces: Vec<Piece>) -> Vec<Piece> {
+        let graph = &self.held.graph;
+        if self.held.is_edit_wave {
+            let restates = graph.restates_from(id).is_some();
+            pieces.retain(|piece| !piece.is_unknown() || (restates && piece.phase == Phase::Restated));
+            pieces.iter_mut().filter(|it| !restates || it.phase == Phase::Former).for_each(|it| it.phase = Phase::Now);
+        } else if pieces.len() <= LOOSE_MAX || graph.setup(id).kind.traits.sort != crate::Sort::Relaying {
+            return pieces;
+        }
+        pieces::condense(pieces, graph.has_increments(id) && graph.wants_pieces(id))
+    }
+
+    /// Gives the amounts of a dividing reactor, if its quotient is kept here.
+    fn divide(&mut self, slot: u32, numerator: Vec<Piece>) -> Vec<Piece> {
+        let (held, mut amounts) = (&mut self.held, Vec::new());
+        if let Some(quotient) = held.facts.get_mut(&slot).and_then(|facts| facts.quotient.as_mut()) {
+            quotient.take(numerator, &held.graph, held.ids[slot as usize], held.is_edit_wave, &mut amounts);
+            self.unsaved.insert(slot);
+        }
+        amounts
+    }
+
+    /// The part of a user's running total that it has not passed on lies at the wave. What it grows by during an error
+    /// counts when it has a value again.
+    fn add_untold_growth<N: Number>(&mut self, slot: u32, pieces: &mut Vec<Piece>) {
+        let (signal, arrival) = (&self.board.signals[slot as usize], self.held.arrival());
+        let facts = self.held.facts.entry(slot).or_default();
+        let mut known = std::mem::take(&mut facts.known_growth);
+        if !signal.previous().is_error() {
+            known = vec![Piece::undated(arrival, pieces::scalar(signal.previous()))];
+        }
+        if known.is_empty() {
+            return;
+        }
+        let mut told = N::Sum::default();
+        let passed = self.changes.iter().flat_map(|change| pieces::of_change(change, arrival));
+        let has_told = known.drain(1..).chain(passed).map(|piece| piece.add_to::<N>(&mut told)).count() > 0;
+        let place = known[0].clone();
+        let Ok(value) = N::from_value(&signal.value) else {
+            Piece::of_sum::<N>(&place, &told, |piece| known.push(piece));
+            return facts.known_growth = known;
+        };
+        // Two floats differ by their rounding too, which is no growth.
+        if N::IS_EXACT || !has_told {
+            let mut rest = place.undone().sum::<N>();
+            rest.add(value);
+            rest.remove_sum(&told);
+            Piece::of_sum::<N>(&Piece::undated(arrival, 0), &rest, |piece| pieces.push(piece));
+        }
+    }
+
+    /// Shows a standard reactor's pieces to those that read changes.
+    fn log_pieces(&mut self, slot: u32) {
+        let (graph, id) = (&self.held.graph, self.held.ids[slot as usize]);
+        let Some(all) = self.held.pieces.get(&slot).filter(|_| !graph.is_users(id)) else { return };
+        let mut readers = self.readers.get(slot as usize).iter().map(|&edge| self.edge_reactors[edge as usize]);
+        let convert = match self.board.signals[slot as usize].role {
+            Role::Increments => pieces::increments,
+            _ if readers.any(|place| graph.is_users(self.reactors[place as usize].id)) => pieces::growth,
+            _ => return,
+        };
+        let net = self.held.is_edit_wave.then(|| pieces::net(all));
+        let changes = convert(net.as_ref().unwrap_or(all), graph.value_type(id));
+        changes.into_iter().for_each(|change| self.board.log_passed(slot, change));
+    }
+
+    /// Lets a reactor pass on, though no reader needs that.
+    pub fn listen_to(&mut self, reactor: SignalId) {
+        self.place(reactor).into_iter().for_each(|place| self.reactors[place].duties.passes_on = true);
+    }
+}
+
+impl super::Engine {
+    /// What a reactor passed on in the last wave, as a user's kind would read it.
+    pub(crate) fn passed_changes(&self, reactor: SignalId) -> Vec<Change<Value>> {
+        let own = self.passed_on().iter().filter(|(id, _)| *id == reactor).map(|(_, passed)| passed);
+        if self.graph().is_users(reactor) {
+            return own.filter_map(Passed::change).collect();
+        }
+        let all =
+            own.filter_map(|passed| if let Tidings::Piece(piece) = &passed.0 { Some(piece.clone()) } else { None });
+        pieces::increments(&Vec::from_iter(all), self.graph().value_type(reactor))
+    }
+}

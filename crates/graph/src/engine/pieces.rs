@@ -1,0 +1,115 @@
+//! Turns the changes that sources and users' kinds deal in into pieces and back, and keeps lists of pieces short.
+
+use crate::metering::piece::{Arrival, Phase, Piece, Scalar};
+use crate::store::Sample;
+use crate::{Amount, Change, Data, ExactSum, Number, Value, ValueType};
+use indexmap::IndexMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+/// A value that is no number is an update all the same.
+pub(super) fn scalar(value: &Value) -> Scalar {
+    Scalar::of_value(value).unwrap_or(Scalar::Int(0))
+}
+
+pub(super) fn of_change(change: &Change<Value>, arrival: Arrival) -> impl Iterator<Item = Piece> {
+    let piece = |value: &Value| match change.at_ms {
+        Some(at_ms) => Piece::dated(at_ms.min(u64::MAX - 1), change.until_ms, scalar(value)).of_key(change.key),
+        None => Piece::undated(arrival, scalar(value)).of_key(change.key),
+    };
+    let pieces = change.old.as_ref().map(|old| piece(old).undone()).into_iter().chain(change.new.as_ref().map(piece));
+    pieces.map(|piece| Piece { via: change.via, ..piece })
+}
+
+pub(super) fn of_sample(Sample { key, time_ms, until_ms, value, arrival, .. }: Sample) -> Piece {
+    let value = scalar(&value);
+    arrival.map_or_else(|| Piece::dated(time_ms, until_ms, value), |arrival| Piece::undated(arrival, value)).of_key(key)
+}
+
+pub(super) fn change_of_sample(Sample { key, time_ms, until_ms, value, arrival, .. }: Sample) -> Change<Value> {
+    let at_ms = arrival.is_none().then_some(time_ms);
+    Change { key, final_ms: 0, ..Amount { at_ms, until_ms, value, is_taken_back: false }.into() }
+}
+
+/// The place of a piece, for a change with these values.
+fn placed(piece: &Piece, values: Change<Value>) -> Change<Value> {
+    let at_ms = piece.arrival.is_none().then_some(piece.from_ms);
+    let (until_ms, final_ms) = ((!piece.is_point()).then_some(piece.to_ms), 0);
+    let (old, new) = if piece.is_taken_back { (values.new, values.old) } else { (values.old, values.new) };
+    Change { key: piece.key, at_ms, until_ms, old, new, final_ms, origin: None, via: piece.via }
+}
+
+fn unsigned<N: Number>(piece: &Piece) -> N::Sum {
+    Piece { is_taken_back: false, ..piece.clone() }.sum::<N>()
+}
+
+/// A piece as increments of this type. One that fits no value comes in parts, as long as those are few.
+pub(super) fn each_change(piece: &Piece, value_type: ValueType, each: &mut dyn FnMut(Change<Value>)) {
+    fn typed<N: Number>(piece: &Piece, each: &mut dyn FnMut(Change<Value>)) {
+        const PARTS_MAX: usize = 16;
+        let values = crate::exact::parts::<N>(unsigned::<N>(piece)).take(PARTS_MAX).flat_map(N::into_value);
+        values.for_each(|value| each(placed(piece, crate::Reading::new(value).into())));
+    }
+    match piece.is_unknown() {
+        true => {}
+        false if value_type == f64::TYPE => typed::<f64>(piece, each),
+        false => typed::<i64>(piece, each),
+    }
+}
+
+/// A reactor's pieces as its updates. One that takes the place of another of its meter and span is a revision.
+pub(super) fn increments(pieces: &[Piece], value_type: ValueType) -> Vec<Change<Value>> {
+    let (mut changes, mut open) = (Vec::<Change<Value>>::new(), FxHashMap::<_, Vec<usize>>::default());
+    let taken_back_first =
+        [true, false].into_iter().flat_map(|is| pieces.iter().filter(move |it| it.is_taken_back == is));
+    for piece in taken_back_first {
+        each_change(piece, value_type, &mut |change| {
+            let place = (change.meter(), change.at_ms, change.until_ms);
+            if change.new.is_none() {
+                open.entry(place).or_default().push(changes.len());
+            } else if let Some(revised) = open.get_mut(&place).and_then(Vec::pop) {
+                return changes[revised].new = change.new;
+            }
+            changes.push(change);
+        });
+    }
+    changes
+}
+
+/// A reactor's pieces as the terms of its [growth](crate::InputView::growth).
+pub(super) fn growth(pieces: &[Piece], value_type: ValueType) -> Vec<Change<Value>> {
+    fn typed<N: Number>(pieces: &[Piece]) -> Vec<Change<Value>> {
+        let mut changes = Vec::new();
+        for piece in pieces.iter().filter(|piece| !piece.is_unknown()) {
+            unsigned::<N>(piece).terms(|term| changes.extend(term.into_change().map(|values| placed(piece, values))));
+        }
+        changes
+    }
+    if value_type == f64::TYPE { typed::<f64>(pieces) } else { typed::<i64>(pieces) }
+}
+
+/// Drops the pieces that cancel. Unless each must stay an update of its own, it also joins those that are alike, or an
+/// amount would travel once along each of the paths through a web of sums.
+pub(super) fn condense(pieces: Vec<Piece>, keeps_updates: bool) -> Vec<Piece> {
+    let mut counts = IndexMap::<Vec<u8>, (Piece, i64), FxBuildHasher>::default();
+    for piece in pieces {
+        let (step, piece) = (if piece.is_taken_back { -1 } else { 1 }, Piece { is_taken_back: false, ..piece });
+        counts.entry(postcard::to_stdvec(&piece).expect("numbers encode")).or_insert((piece, 0)).1 += step;
+    }
+    let mut condensed = Vec::new();
+    for (piece, count) in counts.into_values() {
+        let (piece, count) = (Piece { is_taken_back: count < 0, ..piece }, count.unsigned_abs());
+        if keeps_updates {
+            condensed.extend(std::iter::repeat_n(piece, count as usize));
+        } else {
+            // Only a power of two multiplies a float without rounding.
+            let powers = (0..u64::BITS - count.leading_zeros()).map(|bit| 1 << bit).filter(|power| count & power != 0);
+            condensed.extend(powers.map(|power| piece.clone().times(power as i64)));
+        }
+    }
+    condensed
+}
+
+/// What has changed, with nothing of what an edit only restates.
+pub(super) fn net(pieces: &[Piece]) -> Vec<Piece> {
+    condense(pieces.iter().filter(|it| !it.is_unknown()).map(|it| it.clone().in_phase(Phase::Now)).collect(), true)
+}

@@ -1,0 +1,90 @@
+//! An engine's state between two waves.
+//!
+//! A signal's [facts](SignalFacts), if it has any, come after a source's own bytes and before a reactor's.
+
+use super::circuit::Circuit;
+use super::facts::SignalFacts;
+use super::{Borrowed, Outputs, SignalState, Unsaved, on_reactor, refusal};
+use crate::append::append;
+use crate::chunk::{scoped, set_chunk_bytes};
+use crate::{GraphError, Result, SavedState, SignalId};
+
+/// Begins a signal's facts. No reactor's state begins so, as the version in its header fits 32 bits.
+const FACTS: [u8; 9] = [u8::MAX; 9];
+
+pub(crate) fn put_facts(out: &mut Vec<u8>, facts: &SignalFacts) {
+    append(out, &(FACTS, facts)).expect("numbers and values encode");
+}
+
+/// Takes off what [`put_facts`] wrote, if it did.
+pub(crate) fn split_facts(bytes: &[u8]) -> Result<(Option<SignalFacts>, &[u8])> {
+    let Some(bytes) = bytes.strip_prefix(&FACTS) else { return Ok((None, bytes)) };
+    Ok(postcard::take_from_bytes(bytes).map(|(facts, rest)| (Some(facts), rest))?)
+}
+
+impl Circuit {
+    pub fn save_each(&self, each: impl FnMut(SignalId, Borrowed)) -> Unsaved {
+        self.save_slots(0..self.held.ids.len() as u32, each)
+    }
+
+    pub fn save_changed(&mut self, each: impl FnMut(SignalId, Borrowed)) -> Unsaved {
+        let mut slots = Vec::new();
+        if let Some(first) = self.unsaved.first(0) {
+            self.unsaved.drain_below(first, self.held.ids.len() as u32, |slot| slots.push(slot));
+        }
+        self.held.sources.enter_dates();
+        let unsaved = self.save_slots(slots.iter().copied(), each);
+        if !unsaved.is_empty() {
+            self.unsaved.insert_all(&slots);
+        }
+        unsaved
+    }
+
+    fn save_slots(&self, slots: impl Iterator<Item = u32>, mut each: impl FnMut(SignalId, Borrowed)) -> Unsaved {
+        let (graph, sources) = (&self.held.graph, &self.held.sources);
+        let (saver, mut state, mut unsaved) = (sources.saver(), Vec::new(), Vec::new());
+        for slot in slots.filter(|&slot| slot as usize >= sources.len() || !sources.is_blank(slot)) {
+            let (id, mut outputs) = (self.held.ids[slot as usize], self.source_outputs(slot));
+            state.clear();
+            let ((), chunks) = scoped(&[], || {
+                let is_source = (slot as usize) < sources.len();
+                if is_source {
+                    saver.save(slot, graph.source_setup(id), &mut state);
+                }
+                self.held
+                    .facts
+                    .get(&slot)
+                    .filter(|it| !it.is_blank())
+                    .into_iter()
+                    .for_each(|it| put_facts(&mut state, it));
+                if !is_source && let Some(owned) = self.place(id).map(|place| &self.reactors[place]) {
+                    let saved = on_reactor(graph, id, || owned.runner.save(graph.setup(id), &mut state));
+                    unsaved.extend(saved.err().map(|cause| (id, cause)));
+                    outputs = owned.outputs.clone();
+                }
+            });
+            each(id, SignalState { value: &self.board.signals[slot as usize].value, state: &state, outputs, chunks });
+        }
+        unsaved
+    }
+
+    pub fn restore_reactor(&mut self, id: SignalId, state: &SavedState) -> Result<(), GraphError> {
+        let (graph, place) = (&self.held.graph, self.place(id).expect("the reactor is owned"));
+        set_chunk_bytes(graph.kinds().chunk_bytes());
+        let restored = self.reactors[place].runner.restore(graph.setup(id), &state.root, &state.chunks);
+        restored.map_err(|error| refusal(graph, id, &error))
+    }
+
+    pub fn outputs(&self, id: SignalId) -> Option<Outputs> {
+        let slot = self.held.slot(id)?;
+        Some(self.place(id).map_or_else(|| self.source_outputs(slot), |place| self.reactors[place].outputs.clone()))
+    }
+
+    fn source_outputs(&self, slot: u32) -> Outputs {
+        Outputs { last_change: self.source_changes.get(slot as usize).copied().unwrap_or(0), ..Outputs::default() }
+    }
+
+    pub fn output_hashes(&self) -> impl Iterator<Item = (SignalId, u32)> {
+        self.reactors.iter().map(|owned| (owned.id, owned.outputs.hash))
+    }
+}

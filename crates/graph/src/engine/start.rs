@@ -1,0 +1,174 @@
+//! Starts each signal of an engine from its saved state, or from scratch.
+
+use super::circuit::Circuit;
+use super::facts::SignalFacts;
+use super::save::split_facts;
+use super::{Engine, SignalState, on_reactor};
+use crate::author::reactor::Moment;
+use crate::chunk::{scoped, set_chunk_bytes};
+use crate::metering::prices::{Record, Stamp};
+use crate::source::Rules;
+use crate::{Error, Graph, GraphError, Result, SignalId, Use, Value};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub(crate) type Saved<'a> = &'a mut dyn FnMut(SignalId) -> Option<SignalState>;
+
+impl Circuit {
+    /// `owned` is rising.
+    pub fn new(graph: Arc<Graph>, owned: &[SignalId], saved: Saved) -> Result<Self, GraphError> {
+        set_chunk_bytes(graph.kinds().chunk_bytes());
+        let (mut circuit, uses) = Self::lay_out(graph.clone(), owned);
+        let mut states = Vec::from_iter(circuit.held.ids.iter().map(|&id| saved(id)));
+        evaluate_unsaved_imports(&graph, &circuit.held.ids, owned, &mut states, saved)?;
+        for ((slot, state), used) in (0..).zip(states).zip(uses) {
+            let id = circuit.held.ids[slot as usize];
+            let started = match graph.is_source(id) {
+                true => circuit.start_source(slot, state, used.covers(Use::VALUE)),
+                false if used.covers(Use::OWN) => on_reactor(&graph, id, || circuit.start_reactor(slot, state)),
+                false => circuit.start_import(slot, state.expect("it has been evaluated"), used),
+            };
+            circuit.set(slot as usize, started.map_err(|error| refusal(&graph, id, &error))?);
+            circuit.board.signals[slot as usize].end_wave();
+            circuit.unsaved.insert(slot);
+        }
+        circuit.held.prices.end_wave();
+        Ok(circuit)
+    }
+
+    fn start_source(&mut self, slot: u32, saved: Option<SignalState>, is_read: bool) -> Result<Value> {
+        let (graph, id) = (self.held.graph.clone(), self.held.ids[slot as usize]);
+        let (setup, rules, mut facts) = (graph.source_setup(id), source_rules(&graph, id), None);
+        // The value alone is enough for an engine that only starts the source's readers, and runs no wave.
+        match saved.as_ref().filter(|saved| !saved.state.is_empty()) {
+            None => self.held.sources.push(setup, rules, is_read),
+            Some(SignalState { value, state, chunks, .. }) => {
+                let restore = || split_facts(self.held.sources.restore(setup, rules, is_read, value, state)?);
+                facts = scoped(chunks, restore).0?.0;
+                // They differ when `initial` was changed, which then shows in the next wave.
+                self.retuned.extend((is_read && self.source_value(slot) != *value).then_some(slot));
+            }
+        }
+        let Some(saved) = saved.filter(|_| is_read) else {
+            let value = self.source_value(slot);
+            self.inlets[slot as usize].has_facts = is_read && self.start_facts(slot, None, &value, 0);
+            return Ok(value);
+        };
+        self.source_changes[slot as usize] = saved.outputs.last_change;
+        self.inlets[slot as usize].has_facts = self.start_facts(slot, facts, &saved.value, saved.outputs.last_change);
+        Ok(saved.value)
+    }
+
+    fn start_import(&mut self, slot: u32, saved: SignalState, used: Use) -> Result<Value> {
+        if used.covers(Use::FACTS) {
+            let facts = scoped(&saved.chunks, || split_facts(&saved.state)).0?.0;
+            let shared = facts.map(|all| SignalFacts { faults: Default::default(), known_growth: Vec::new(), ..all });
+            if self.start_facts(slot, shared, &saved.value, saved.outputs.last_change) {
+                self.held.imported_facts.push(slot);
+            }
+        }
+        Ok(saved.value)
+    }
+
+    fn start_reactor(&mut self, slot: u32, saved: Option<SignalState>) -> Result<Value> {
+        let (graph, id) = (self.held.graph.clone(), self.held.ids[slot as usize]);
+        let place = self.place(id).expect("it is owned");
+        let Some(SignalState { value, state, outputs, chunks }) = saved else {
+            self.evaluate(place, Moment::START);
+            let value = self.board.signals[slot as usize].value.clone();
+            self.reactors[place].duties.has_facts = self.start_facts(slot, None, &value, 0);
+            return Ok(value);
+        };
+        let (mut facts, own) = scoped(&chunks, || split_facts(&state)).0?;
+        facts.iter_mut().for_each(|facts| facts.faults.review(&graph, id));
+        let has_fault = facts.as_ref().is_some_and(|facts| facts.faults != Default::default());
+        let has_facts = self.start_facts(slot, facts, &value, outputs.last_change);
+        let reactor = &mut self.reactors[place];
+        reactor.runner.restore(graph.setup(id), own, &chunks)?;
+        (reactor.outputs, reactor.duties.has_facts, reactor.duties.has_fault) = (outputs, has_facts, has_fault);
+        self.wakes.extend(reactor.runner.wake_ms().map(|wake_ms| (wake_ms, place as u32)));
+        if reactor.runner.is_stale(&value) {
+            self.marked.insert(reactor.wake_edge);
+        }
+        Ok(value)
+    }
+
+    /// Gives a signal the facts that the graph needs of it, and no others. Tells whether waves must add to them.
+    fn start_facts(&mut self, slot: u32, saved: Option<SignalFacts>, value: &Value, last_change: u64) -> bool {
+        let (held, id) = (&mut self.held, self.held.ids[slot as usize]);
+        let (graph, wanted) = (&held.graph, held.graph.tracks(id));
+        let (has_series, has_record) = (!graph.is_source(id) && graph.keeps_series(id), graph.is_price_by_waves(id));
+        if saved.is_none() && wanted.is_empty() && !has_series && !has_record && !graph.divides(id) {
+            return false;
+        }
+        let mut facts = saved.unwrap_or_default();
+        facts.series_begins |= facts.series.is_none() && last_change > 0;
+        facts.record_begins |= facts.record.is_none() && last_change > 0;
+        (facts.series_begins, facts.record_begins) =
+            (facts.series_begins & has_series, facts.record_begins & has_record);
+        facts.series = has_series.then(|| facts.series.take().unwrap_or_default());
+        facts.quotient = graph.divides(id).then(|| facts.quotient.take().unwrap_or_default());
+        facts.record = has_record.then(|| facts.record.take().unwrap_or_else(Record::default));
+        if let Some(record) = facts.record.as_mut().filter(|record| record.is_empty() && !facts.record_begins) {
+            record.push(Stamp::default(), value, graph.record_room());
+        }
+        if !wanted.is_empty() {
+            let series = facts.series.as_ref().unwrap_or_else(|| held.sources.series(slot));
+            let standing = || if graph.is_source(id) { held.sources.standing_undated(slot) } else { Vec::new() };
+            facts.tracks.get_or_insert_default().set(wanted, series, standing);
+        } else if !graph.is_source(id) {
+            facts.tracks = None;
+        }
+        if let Some(inlet) = self.inlets.get_mut(slot as usize) {
+            inlet.is_logged |= facts.tracks.is_some();
+        }
+        let is_kept_up = facts.is_kept_up();
+        held.beginning.extend((facts.series_begins || facts.record_begins).then_some(slot));
+        held.facts.insert(slot, facts);
+        is_kept_up
+    }
+}
+
+pub(crate) fn source_rules(graph: &Graph, source: SignalId) -> Rules {
+    let (remember, ahead_ms) = (graph.remember(source), graph.options(source).ahead_ms);
+    let mended_from_ms = graph.upgrade().and_then(|upgrade| upgrade.mended_from_ms);
+    Rules { remember, ahead_ms, mended_from_ms, keeps_undated: graph.keeps_undated(source) }
+}
+
+/// Finds the first values of other engines' reactors with a second engine, which owns them and all unsaved reactors
+/// upstream of them. `states` goes with `ids`.
+pub(crate) fn evaluate_unsaved_imports(
+    graph: &Arc<Graph>,
+    ids: &super::facts::Ids,
+    owned: &[SignalId],
+    states: &mut [Option<SignalState>],
+    saved: Saved,
+) -> Result<(), GraphError> {
+    let is_import = |id: SignalId| !graph.is_source(id) && owned.binary_search(&id).is_err();
+    let unsaved = Vec::from_iter((0..states.len()).filter(|&slot| states[slot].is_none() && is_import(ids[slot])));
+    if unsaved.is_empty() {
+        return Ok(());
+    }
+    let (mut upstream, mut to_evaluate) = (BTreeMap::new(), Vec::new());
+    let mut stack = Vec::from_iter(unsaved.iter().map(|&slot| ids[slot]));
+    while let Some(id) = stack.pop() {
+        upstream.entry(id).or_insert_with(|| {
+            let state = ids.get_index_of(&id).map_or_else(|| saved(id), |slot| states[slot].clone());
+            if state.is_none() {
+                to_evaluate.push(id);
+                stack.extend(graph.inputs(id));
+            }
+            state
+        });
+    }
+    let helper = Engine::new(graph.clone(), &to_evaluate, &mut |id| upstream.remove(&id).flatten())?;
+    for slot in unsaved {
+        let value = helper.value(ids[slot]).expect("the second engine owns it").clone();
+        states[slot] = Some(SignalState::of_value(value));
+    }
+    Ok(())
+}
+
+pub(crate) fn refusal(graph: &Graph, id: SignalId, error: &Error) -> GraphError {
+    GraphError::about(graph.role(id), graph.name(id), format!("its saved state cannot be used: {error}"))
+}
