@@ -52,11 +52,12 @@ pub struct Board {
     pub rule_set: crate::RuleSet,
     /// Set when a reactor asks what is new in the wave, or what was before it.
     pub(crate) has_looked_back: std::cell::Cell<bool>,
-    /// For the reactor that runs: see [`habits`](crate::author::habits).
-    pub(crate) habits: std::cell::Cell<u8>,
+    /// For the reactor that runs: what it has [asked](crate::author::former_inputs).
+    pub(crate) asked: std::cell::Cell<u8>,
     /// By input, the places of its `amends`.
     pub(crate) amend_places: std::cell::RefCell<BTreeMap<std::sync::Arc<str>, Vec<usize>>>,
     pub(crate) shows_former: std::cell::Cell<bool>,
+    pub(crate) needs_former: Option<crate::author::former_inputs::NeedsFormer>,
     pub(crate) trial: std::cell::RefCell<crate::past::trial::Trial>,
 }
 

@@ -1,7 +1,7 @@
 //! One reactor with its type erased: running it, catching its panics, and saving it.
 
 use crate::append::append;
-use crate::author::habits::Habits;
+use crate::author::former_inputs::FormerInputs;
 use crate::author::history::converting_histories;
 use crate::author::keyed::Keys;
 use crate::author::reactor::{Moment, Passed};
@@ -43,6 +43,7 @@ pub(crate) trait Body: Send {
     fn history(&mut self) -> Option<&mut History>;
     fn note_no_amounts(&mut self);
     fn keys(&self) -> Option<&Keys>;
+    fn keeps_only_per_input(&self) -> bool;
     fn hand_over(&self, inputs: &[(u64, u32)]) -> Vec<Vec<u8>>;
     /// Of its state, without the keys of its output.
     fn copy(&self) -> Result<Box<dyn Body>>;
@@ -246,6 +247,10 @@ impl<R: Reactor> Body for Typed<R> {
         self.state.note_no_amounts();
     }
 
+    fn keeps_only_per_input(&self) -> bool {
+        R::KEEPS_ONLY_PER_INPUT || size_of::<R>() == size_of::<crate::PerInput<()>>()
+    }
+
     fn keys(&self) -> Option<&Keys> {
         self.keys.as_deref()
     }
@@ -292,7 +297,7 @@ pub(crate) struct Runner {
     barred: Option<Barred>,
     pub counted: Option<Box<Counted>>,
     /// Of an author's kind that has a list.
-    habits: Option<Box<Habits>>,
+    formers: Option<Box<FormerInputs>>,
     /// For its next run.
     handed: Option<Box<[u8]>>,
 }
@@ -326,10 +331,10 @@ impl Runner {
     pub fn new(setup: &Setup, wiring: u32) -> Self {
         let body = guarded(|| Ok(setup.recipe.create())).map_err(|error| error.to_string().into());
         let has_list = setup.kind.ports.iter().any(|port| port.is_list && port.reads_each_update);
-        let habits = (has_list && setup.kind.codec.is_authors()).then(Box::default);
+        let formers = (has_list && setup.kind.codec.is_authors()).then(Box::default);
         Self {
             body,
-            habits,
+            formers,
             wake_ms: None,
             wiring,
             wiring_seen: wiring,
@@ -362,9 +367,9 @@ impl Runner {
             (Form::Counted, rest) => postcard::take_from_bytes(rest).map(|(counted, rest)| (Some(counted), rest))?,
             _ => (None, state),
         };
-        let (mut habits, state) = match postcard::take_from_bytes(state)? {
+        let (mut formers, state) = match postcard::take_from_bytes(state)? {
             (Form::Habits, rest) => postcard::take_from_bytes(rest)?,
-            _ => (Habits::default(), state),
+            _ => (FormerInputs::default(), state),
         };
         let saved_kind = u32::from_le_bytes(header.kind);
         let migration = setup.migration_from(saved_kind.into());
@@ -381,7 +386,7 @@ impl Runner {
             },
             (_, Some(Migration { state, keys, timelines, .. })) => {
                 // Readers get converted keys as a whole.
-                habits.shown_keys.take_if(|_| keys.is_some());
+                formers.shown_keys.take_if(|_| keys.is_some());
                 let migrated = || {
                     let keys = match (&stored.keys, keys) {
                         (Some(old), Some(convert)) => Some(old.converted(&**convert)?),
@@ -396,8 +401,8 @@ impl Runner {
             }
         };
         self.set_body(body);
-        if self.habits.is_some() || habits.shown_keys.is_some() {
-            self.habits = Some(Box::new(habits));
+        if self.formers.is_some() || formers.shown_keys.is_some() {
+            self.formers = Some(Box::new(formers));
         }
         (self.barred, self.counted) = (barred, counted);
         (self.wake_ms, self.wiring_seen) = (header.wake_ms, u32::from_le_bytes(header.wiring));
@@ -412,8 +417,8 @@ impl Runner {
         self.handed.iter().for_each(|handed| append(out, &Form::Handed(handed.to_vec())).expect("bytes encode"));
         self.barred.iter().for_each(|kinds| append(out, &Form::Barred(kinds.to_vec())).expect("text encodes"));
         self.counted.iter().for_each(|counted| append(out, &(Form::Counted, counted)).expect("numbers encode"));
-        for habits in self.habits.iter().filter(|habits| !habits.is_blank()) {
-            append(out, &(Form::Habits, habits)).expect("text encodes");
+        for formers in self.formers.iter().filter(|formers| !formers.is_blank()) {
+            append(out, &(Form::Habits, formers)).expect("text encodes");
         }
         let start = out.len();
         let (cause, outcome) =
@@ -450,7 +455,7 @@ impl Runner {
 
     pub fn keys(&self) -> Option<&Keys> {
         let own = self.body.as_ref().ok()?.keys()?;
-        Some(self.habits.as_ref().and_then(|habits| habits.shown_keys.as_ref()).unwrap_or(own))
+        Some(self.formers.as_ref().and_then(|formers| formers.shown_keys.as_ref()).unwrap_or(own))
     }
 
     /// Takes the hash that earlier rules gave to the same inputs and params for its own. If it `must_run`, that hash stays
@@ -522,8 +527,8 @@ impl Runner {
             Ok(body) => {
                 let board = call.wires.board;
                 handed.into_iter().for_each(|handed| board.handed.set(handed.into()));
-                let run = || match self.habits.as_mut().filter(|_| board.rule_set > crate::RuleSet::Two) {
-                    Some(habits) => habits.run(&mut **body, call, &mut self.wake_ms),
+                let run = || match self.formers.as_mut().filter(|_| board.rule_set > crate::RuleSet::Two) {
+                    Some(formers) => formers.run(&mut **body, call, &mut self.wake_ms),
                     None => body.react(call, &mut self.wake_ms),
                 };
                 staggered(self.wiring, || barring(&self.barred, run))

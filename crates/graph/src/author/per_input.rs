@@ -1,6 +1,6 @@
 //! State that belongs to one input of a list.
 
-use super::habits::{FORGETS, PRESENT};
+use super::former_inputs::{FORGETS, PRESENT};
 use super::ports::reads::EachInput;
 use crate::formula::name_hash;
 use crate::past::trial::Trial;

@@ -25,6 +25,10 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
     /// Whether its readers get what it [passes on](Wave::pass_on) as its updates, in place of its new values.
     const HAS_INCREMENTS: bool = false;
 
+    /// Whether all that it has beside its [`PerInput`](crate::PerInput) fields is rebuilt from those when its inputs are
+    /// new. It then needs no correction of an input that it has lost.
+    const KEEPS_ONLY_PER_INPUT: bool = false;
+
     #[doc(hidden)]
     const TRAITS: Traits = Traits::NONE;
 

@@ -1,7 +1,7 @@
 //! What a reactor sees of its inputs in one wave.
 
 use super::change::REPORT;
-use super::habits::{AMENDED, APART, PRESENT};
+use super::former_inputs::{AMENDED, APART, PRESENT};
 use super::ports::reads::{self, Reads};
 use crate::formula::{Formula, Leaf, Tuner};
 use crate::live::{Board, Live, Role, SlotNames, Wires};
@@ -327,8 +327,8 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
         self.wires.board.trial.borrow().clone()
     }
 
-    pub(crate) fn note(&self, habit: u8) {
-        self.wires.board.note(habit);
+    pub(crate) fn note(&self, asked: u8) {
+        self.wires.board.note(asked);
     }
 
     pub(crate) fn listed(&self) -> impl Iterator<Item = InputView<'a, T, R>> + use<'a, T, R> {
@@ -342,7 +342,7 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
         self.wires.changed.iter().map(move |&edge| inputs.at((edge - inputs.wires.first_edge) as usize))
     }
 
-    /// So many of its inputs, and then the former ones that have corrections, if it is [shown](super::habits) those.
+    /// So many of its inputs, and then the former ones that have corrections, if it is [shown](super::former_inputs) those.
     #[inline]
     fn with_former<F: Fn(usize) -> usize>(
         &self,

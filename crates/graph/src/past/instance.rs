@@ -65,7 +65,7 @@ impl Instance {
         inputs: impl Iterator<Item = (String, Role, Option<Formula>)>,
     ) -> Self {
         let room = crate::limits::room(1);
-        let mut board = Board { room, dated_room: room, ..Board::default() };
+        let mut board = Board { room, needs_former: Some(super::trial::needs), dated_room: room, ..Board::default() };
         let (mut input_names, mut roles, mut slots) = (Vec::new(), Vec::new(), Vec::new());
         for (slot, (name, role, formula)) in (0..).zip(inputs) {
             board.signals.push(Live::new(Value::Int(0), role));

@@ -3,7 +3,7 @@
 //! Two copies get that input's readings as a present input's, and one also their corrections. Then both drop what
 //! they keep by input, and rebuild what they derive from that. If they now differ, the kind adds up something beside it.
 
-use crate::author::habits::AMENDED;
+use crate::author::former_inputs::AMENDED;
 use crate::author::reactor::Moment;
 use crate::chunk::scoped;
 use crate::live::Wires;
@@ -39,9 +39,9 @@ pub(crate) fn needs(body: &dyn Body, call: &Call, corrections: &[&Change<Value>]
             reading.into_iter().chain([if is_corrected { change.clone() } else { idle }])
         });
         let mut copy = body.copy().ok()?;
-        board.habits.set(0);
+        board.asked.set(0);
         run(&mut copy, Trial::Changes(changes.collect()));
-        let has_looked = board.habits.get() & AMENDED != 0;
+        let has_looked = board.asked.get() & AMENDED != 0;
         run(&mut copy, Trial::Forgetting);
         Some((copy, has_looked))
     });

@@ -38,7 +38,7 @@ pub(crate) enum Form {
     Barred(Vec<String>),
     /// What the reactor has [counted](crate::past::counted) follows, and then another form.
     Counted,
-    /// Likewise its [habits](crate::author::habits).
+    /// Likewise its [habits](crate::author::former_inputs).
     Habits,
     /// What others have [handed over](crate::graph::handovers) for its next run. Another form follows.
     Handed(Vec<u8>),

@@ -187,6 +187,7 @@ impl Engine {
                 followed,
                 tuner: Some(graph.tuner()),
                 room: graph.room(),
+                needs_former: Some(crate::past::trial::needs),
                 dated_room: if reactors.is_empty() { 0 } else { graph.dated_room() },
                 rule_set: graph.rule_set(),
                 ..Board::default()

@@ -1,6 +1,7 @@
-//! How an author's kind goes through its list, which decides how it gets the corrections of an input that it has lost.
+//! How a user's kind gets the changes of an input that its list has lost.
 //!
-//! One that takes changes input by input gets that input after the others, unless it needs each one's place or value.
+//! They come with the changes of the whole list. A kind that takes changes input by input gets the former input after
+//! the others, unless it has asked for places or values, which that lacks. It then shows an error.
 
 use super::keyed::Keys;
 use crate::live::{Board, Wires};
@@ -18,8 +19,11 @@ pub(crate) const FORGETS: u8 = 4;
 /// In this run it has seen the corrections of its former inputs.
 pub(crate) const AMENDED: u8 = 8;
 
+/// Tells whether a kind with a `PerInput` needs these changes, in place of what the kind declares.
+pub(crate) type NeedsFormer = fn(&dyn Body, &Call, &[&crate::Change<crate::Value>]) -> bool;
+
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Habits {
+pub(crate) struct FormerInputs {
     /// From the first run with [`APART`] on.
     shown: u8,
     /// A former input whose correction it did not take.
@@ -30,12 +34,12 @@ pub(crate) struct Habits {
 
 impl Board {
     #[inline]
-    pub(crate) fn note(&self, habit: u8) {
-        self.habits.set(self.habits.get() | habit);
+    pub(crate) fn note(&self, asked: u8) {
+        self.asked.set(self.asked.get() | asked);
     }
 }
 
-impl Habits {
+impl FormerInputs {
     pub fn is_blank(&self) -> bool {
         self.shown == 0
     }
@@ -61,7 +65,7 @@ impl Habits {
 
     fn begin(&mut self, board: &Board, inputs_are_new: bool) {
         self.missed.take_if(|_| inputs_are_new);
-        board.habits.set(0);
+        board.asked.set(0);
         let mut places = board.amend_places.borrow_mut();
         places.clear();
         for (place, amend) in board.amends.iter().enumerate() {
@@ -72,7 +76,7 @@ impl Habits {
 
     fn end(&mut self, body: &dyn Body, call: &Call) {
         let Wires { board, names, slots, .. } = call.wires;
-        let seen = board.habits.get() | self.shown;
+        let seen = board.asked.get() | self.shown;
         board.shows_former.set(false);
         if seen & APART != 0 {
             self.shown = seen & !AMENDED;
@@ -83,7 +87,10 @@ impl Habits {
         let listed = BTreeSet::from_iter(slots.iter().map(|&slot| names.name(slot)));
         let is_missed = |amend: &&Amend| matches!(amend.sort, Amending::Adds(_)) && !listed.contains(&*amend.input);
         let missed = Vec::from_iter(board.amends.iter().filter(is_missed));
-        let needs_them = || crate::past::trial::needs(body, call, &Vec::from_iter(missed.iter().map(|it| &it.change)));
+        let needs_them = || match board.needs_former {
+            Some(needs) => needs(body, call, &Vec::from_iter(missed.iter().map(|it| &it.change))),
+            None => !body.keeps_only_per_input(),
+        };
         self.missed = missed.first().filter(|_| seen & FORGETS == 0 || needs_them()).map(|it| (*it.input).into());
     }
 }
