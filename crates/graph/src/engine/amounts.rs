@@ -36,11 +36,7 @@ impl Facts<'_> {
 
     /// All amounts from this time on, as they are after the first wave of an edit, and the times for which some are lost.
     pub(super) fn each_restated(self, slot: u32, supply: Supply, from_ms: u64, each: &mut dyn FnMut(Piece)) {
-        let mut give = |piece: Piece| match piece.arrival {
-            Some(arrival) if arrival.time_ms < from_ms => {}
-            Some(_) => each(piece),
-            None => piece.clip(from_ms..u64::MAX).into_iter().for_each(&mut *each),
-        };
+        let mut give = |piece: Piece| piece.wired_in(from_ms..u64::MAX).into_iter().for_each(&mut *each);
         if supply == Supply::Own && self.is_standard(self.id(slot)) {
             let all = self.held.pieces.get(&slot).into_iter().flatten();
             return all.filter(|piece| piece.phase == Phase::Restated).cloned().for_each(give);

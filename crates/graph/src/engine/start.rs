@@ -95,7 +95,7 @@ impl Circuit {
 
     /// Gives a signal the facts that the graph needs of it, and no others. Tells whether waves must add to them.
     fn start_facts(&mut self, slot: u32, saved: Option<SignalFacts>, value: &Value, last_change: u64) -> bool {
-        let (held, id) = (&mut self.held, self.held.ids[slot as usize]);
+        let (id, held) = (self.held.ids[slot as usize], &mut self.held);
         let (graph, wanted) = (&held.graph, held.graph.tracks(id));
         let (has_series, has_record) = (!graph.is_source(id) && graph.keeps_series(id), graph.is_price_by_waves(id));
         if saved.is_none() && wanted.is_empty() && !has_series && !has_record && !graph.divides(id) {

@@ -1,7 +1,7 @@
 //! The dated wiring of an input, in the form in which the engine applies it to amounts.
 
 use crate::metering::piece::{Piece, Scalar};
-use crate::{Data, Feed, Graph, SignalId, Tracking, Wire};
+use crate::{Data, Feed, Graph, SignalId, Sort, Tracking, Wire};
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -23,7 +23,7 @@ pub(super) struct Tap {
     /// An undated amount goes by its wave's time, which never falls.
     pub undated: Range<u64>,
     factor: Option<Scalar>,
-    /// A hash of the input's name, if the reader's increments must tell their meters apart, or else 0.
+    /// A hash of the input's name, if the reader must tell meters apart, or else 0.
     via: u64,
 }
 
@@ -57,7 +57,7 @@ impl Tap {
             (None, Feed::Values) => Supply::Values,
             (None, _) => Supply::Own,
         };
-        let is_told = graph.has_increments(reader) && !graph.is_users(reader);
+        let is_told = graph.has_increments(reader) || graph.setup(reader).kind.traits.sort == Sort::Counting;
         let via = if is_told { xxh3_64(graph.name(input).as_bytes()) } else { 0 };
         Self { supply, dated: 0..u64::MAX, undated: 0..u64::MAX, factor: None, via }
     }
@@ -73,11 +73,8 @@ impl Tap {
 
     /// The part of an amount that it lets through.
     pub fn part(&self, piece: &Piece) -> Option<Piece> {
-        let part = match piece.arrival {
-            Some(arrival) => self.undated.contains(&arrival.time_ms).then(|| piece.clone()),
-            None => piece.clip(self.dated.clone()),
-        };
-        part.map(|part| self.weighed(part))
+        let times = if piece.arrival.is_some() { &self.undated } else { &self.dated };
+        piece.wired_in(times.clone()).map(|part| self.weighed(part))
     }
 
     /// The whole update, if both the piece and the tap hold its date.
@@ -91,9 +88,7 @@ impl Tap {
     }
 
     fn weighed(&self, mut piece: Piece) -> Piece {
-        if self.via != 0 {
-            piece.via = piece.via.rotate_left(1) ^ self.via;
-        }
+        piece.via ^= self.via;
         match self.factor {
             Some(factor) => piece.times(factor),
             None => piece,
