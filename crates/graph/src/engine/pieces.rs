@@ -17,7 +17,7 @@ pub(super) fn of_change(change: &Change<Value>, arrival: Arrival) -> impl Iterat
         None => Piece::undated(arrival, scalar(value)).of_key(change.key),
     };
     let pieces = change.old.as_ref().map(|old| piece(old).undone()).into_iter().chain(change.new.as_ref().map(piece));
-    pieces.map(|piece| Piece { via: change.via, ..piece })
+    pieces.map(|piece| Piece { via: change.via, final_ms: change.final_ms, ..piece })
 }
 
 pub(super) fn of_sample(Sample { key, time_ms, until_ms, value, arrival, .. }: Sample) -> Piece {
@@ -33,7 +33,7 @@ pub(super) fn change_of_sample(Sample { key, time_ms, until_ms, value, arrival, 
 /// The place of a piece, for a change with these values.
 fn placed(piece: &Piece, values: Change<Value>) -> Change<Value> {
     let at_ms = piece.arrival.is_none().then_some(piece.from_ms);
-    let (until_ms, final_ms) = ((!piece.is_point()).then_some(piece.to_ms), 0);
+    let (until_ms, final_ms) = ((!piece.is_point()).then_some(piece.to_ms), piece.final_ms);
     let (old, new) = if piece.is_taken_back { (values.new, values.old) } else { (values.old, values.new) };
     Change { key: piece.key, at_ms, until_ms, old, new, final_ms, origin: None, via: piece.via }
 }
@@ -92,8 +92,10 @@ pub(super) fn growth(pieces: &[Piece], value_type: ValueType) -> Vec<Change<Valu
 pub(super) fn condense(pieces: Vec<Piece>, keeps_updates: bool) -> Vec<Piece> {
     let mut counts = IndexMap::<Vec<u8>, (Piece, i64), FxBuildHasher>::default();
     for piece in pieces {
-        let (step, piece) = (if piece.is_taken_back { -1 } else { 1 }, Piece { is_taken_back: false, ..piece });
-        counts.entry(postcard::to_stdvec(&piece).expect("numbers encode")).or_insert((piece, 0)).1 += step;
+        let name = postcard::to_stdvec(&Piece { is_taken_back: false, final_ms: 0, ..piece.clone() });
+        let (step, final_ms) = (if piece.is_taken_back { -1 } else { 1 }, piece.final_ms);
+        let (first, count) = counts.entry(name.expect("numbers encode")).or_insert((piece, 0));
+        (first.final_ms, *count) = (first.final_ms.min(final_ms), *count + step);
     }
     let mut condensed = Vec::new();
     for (piece, count) in counts.into_values() {

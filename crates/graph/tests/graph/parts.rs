@@ -1,16 +1,13 @@
-//! Random graphs, evaluated whole, cut into parts that fail over at random, and by lone instances. All must agree.
+//! Random graphs, evaluated whole, cut into parts that fail over at random, and restored before every wave. All must agree.
 
 use crate::rig::{Rig, graph, reactor, source};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
-use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use wavefront_graph::{
-    Change, Engine, Graph, Instance, Kinds, Reactor, Result, Seen, SignalId, Update, Updates, Value, View, Wave,
-};
+use wavefront_graph::{Engine, Graph, Kinds, Passed, SignalId, Update, Value};
 
 fn random_graph(random: &mut Random) -> Arc<Graph> {
     let mut signals = Vec::new();
@@ -58,34 +55,10 @@ fn random_updates(random: &mut Random, graph: &Graph, time_ms: u64) -> Vec<Updat
     (0..count).map(update).collect()
 }
 
-/// Passes on its input's changes as they are.
-#[derive(Default, Serialize, Deserialize)]
-struct Echo;
-
-impl Reactor for Echo {
-    type Inputs = Updates<i64>;
-    type Output = i64;
-    type Params = ();
-    const HAS_INCREMENTS: bool = true;
-
-    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
-        inputs.changes().for_each(|change| wave.pass_on(change));
-        Ok(0)
-    }
-}
-
-/// Has the graph's sources, and then an echo of each.
-fn echoes(of: &Graph) -> Engine {
-    let sources = of.to_spec().sources;
-    let echoes = sources.iter().map(|it| reactor(&format!("echo {}", it.name), "echo", &[&it.name], json!({})));
-    let signals: Vec<_> = sources.iter().map(|source| json!(source)).chain(echoes).collect();
-    Rig::of(graph(&Kinds::standard().kind::<Echo>("echo"), &signals).unwrap()).engine
-}
-
 #[derive(Debug, Default, PartialEq)]
 struct News {
     values: Vec<(SignalId, Value)>,
-    dated: Vec<(SignalId, Change<Value>)>,
+    dated: Vec<(SignalId, Passed)>,
 }
 
 /// Imports from `news`, and adds its own.
@@ -102,43 +75,27 @@ fn run(engine: &mut Engine, (wave, time_ms): (u64, u64), updates: &[Update], mut
         }
     }
     for (id, change) in &news.dated {
-        engine.slot(*id).into_iter().for_each(|slot| engine.import_change(slot, change.clone()));
+        engine.slot(*id).into_iter().for_each(|slot| engine.import_passed(slot, change.clone()));
     }
     engine.run(&mut |id, value| news.values.push((id, value.clone())));
     news.dated.extend_from_slice(engine.passed_on());
     news
 }
 
-fn check_instance(instance: &mut Instance, id: SignalId, whole: &Engine, (wave, time_ms): (u64, u64), news: &News) {
-    let inputs = whole.graph().inputs(id);
-    let of = |input| news.dated.iter().filter(|(id, _)| *id == input).map(|(_, change)| change.clone()).collect();
-    let changes: Vec<Vec<_>> = inputs.iter().copied().map(of).collect();
-    let seen =
-        inputs.iter().zip(&changes).map(|(&input, changes)| Seen { value: whole.value(input).unwrap(), changes });
-    // Restoring drops every cache, so this also checks incremental results against recomputed ones.
-    instance.restore(&instance.save()).unwrap();
-    assert_eq!(Some(instance.step(wave, time_ms, seen)), whole.value(id), "{}", whole.graph().kind(id));
-}
-
 #[test]
-fn parts_and_instances_agree_with_the_whole() {
+fn parts_agree_with_the_whole() {
     for seed in 0..60 {
         let random = &mut Random::seed_from_u64(seed);
         let graph = random_graph(random);
         let all: Vec<_> = graph.ids().collect();
         let start = |owned: &[SignalId]| Engine::new(graph.clone(), owned, &mut |_| None).unwrap();
-        let (mut whole, mut echoes) = (start(&all), echoes(&graph));
+        let (mut whole, mut restored) = (start(&all), start(&all));
         let mut parts: Vec<_> = all.chunks(random.random_range(1..40)).map(|owned| (owned, start(owned))).collect();
-        let mut instances: Vec<_> = all[graph.source_count()..].iter().map(|&id| (id, graph.instance(id))).collect();
-        for (id, instance) in &mut instances {
-            let values = graph.inputs(*id).iter().map(|&input| whole.value(input).unwrap());
-            assert_eq!(Some(instance.start(values)), whole.value(*id), "seed {seed}");
-        }
         let (mut time_ms, mut by_changes) = (3_599_500, BTreeMap::new());
         for wave in 1..60 {
             time_ms += random.random_range(0..30);
             let updates = random_updates(random, &graph, time_ms);
-            let mut expected = run(&mut whole, (wave, time_ms), &updates, News::default());
+            let expected = run(&mut whole, (wave, time_ms), &updates, News::default());
             let (checkpoint, mut news) = (BTreeMap::from_iter(whole.save()), News::default());
             for (owned, part) in &mut parts {
                 news = run(part, (wave, time_ms), &updates, news);
@@ -157,21 +114,14 @@ fn parts_and_instances_agree_with_the_whole() {
                     *part = Engine::new(graph.clone(), owned, &mut |id| saved.get(&id).cloned()).unwrap();
                 }
             }
-            assert_eq!(news.values, expected.values, "seed {seed}");
-            let echoed = run(&mut echoes, (wave, time_ms), &updates, News::default()).dated.into_iter();
-            expected
-                .dated
-                .extend(echoed.map(|(echo, change)| (SignalId(echo.0 - graph.source_count() as u32), change)));
+            assert_eq!(news, expected, "seed {seed}");
             whole.save_changed(|id, state| _ = by_changes.insert(id, state.into()));
             assert_eq!(by_changes, checkpoint, "seed {seed}, wave {wave}");
-            for (id, instance) in &mut instances {
-                check_instance(instance, *id, &whole, (wave, time_ms), &expected);
-                assert_eq!(
-                    (&instance.save().root[..], instance.save().chunks),
-                    (&checkpoint[id].state[..], checkpoint[id].chunks.clone()),
-                    "seed {seed}"
-                );
-            }
+            // Restoring drops every cache, so this checks incremental results against recomputed ones.
+            let saved = BTreeMap::from_iter(restored.save());
+            restored = Engine::new(graph.clone(), &all, &mut |id| saved.get(&id).cloned()).unwrap();
+            assert_eq!(run(&mut restored, (wave, time_ms), &updates, News::default()), expected, "seed {seed}");
+            assert_eq!(BTreeMap::from_iter(restored.save()), checkpoint, "seed {seed}, wave {wave}");
         }
     }
 }
