@@ -56,11 +56,11 @@ fn many_dates_take_few_bytes_for_each_total() {
     let mut signals = vec![source("m", "last"), by("day", "so_far", "all")];
     signals.push(plain("all", "sum", &names.iter().map(String::as_str).collect::<Vec<_>>()));
     signals.extend(names.iter().map(|name| plain(name, "total", &["m"])));
-    for (gap_ms, today, bytes_max) in [(1, 3000, 0), (QUARTER, 49, 4 * 3000)] {
+    for (gap_ms, today, bytes_max) in [(1, 3000, 64), (QUARTER, 49, 4 * 3000)] {
         let mut rig = Rig::new(&signals);
         (0..3000).for_each(|ago| _ = rig.reading("m", 0, 1, Some(NOW - ago * gap_ms)));
         let passed = rig.wave_without_failover(NOW).engine.passed_on();
-        let bytes = passed.iter().map(|(_, it)| if let Some(Value::Json(text)) = &it.new { text.len() } else { 0 });
+        let bytes = passed.iter().map(|(_, it)| postcard::to_stdvec(it).unwrap().len());
         assert!(passed.len() <= 2 * 21 && bytes.max() <= Some(bytes_max));
         assert_eq!(rig.get("so_far"), 20 * today);
     }
