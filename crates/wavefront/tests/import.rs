@@ -56,6 +56,15 @@ impl Site {
         serde_json::from_str::<Value>(&self.shell.ok("read * --json")).unwrap()["values"].take()
     }
 
+    /// Whether it failed for a conflict. It may fail for nothing else.
+    #[track_caller]
+    fn has_conflict(&self, import: &str) -> bool {
+        let output = self.shell.command(import).output().unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(said.contains(": conflict") && said.contains("--all-new"), !output.status.success(), "{said}");
+        !output.status.success()
+    }
+
     /// That exactly the rows of `numbered(1..=rows)` have counted.
     #[track_caller]
     fn assert_counted(&self, rows: u64) {
@@ -169,7 +178,6 @@ fn a_bad_row_half_way_stops_all_until_it_is_mended() {
 fn a_growing_file_adds_only_its_new_rows() {
     let (site, mut random) = (Site::start(1), Xoshiro256PlusPlus::seed_from_u64(1));
     let mut rows = 0;
-    // Enough batches for several writers.
     for _ in 0..30 {
         let bits = random.random_range(1..14);
         let more = random.random_range(1..1 << bits);
@@ -188,11 +196,11 @@ fn a_file_whose_imported_rows_have_changed_is_refused() {
     let site = Site::start(1);
     site.save("a.csv", numbered(1..=9000)).ok("import a.csv");
     for (changed, lines) in [
-        (numbered(1..=9500).replace(",8500\n", ",8501\n"), "lines 8194 to"),
-        (numbered((1..=9500).filter(|&value| value != 9000)), "lines 8994 to"),
+        (numbered(1..=9500).replace(",8500\n", ",8501\n"), "lines 2 to 9001 differ"),
+        (numbered((1..=9500).filter(|&value| value != 9000)), "lines 2 to 9001 differ"),
         (numbered(0..=9500), "lines 2 to"),
         (numbered((1..=9000).rev()), "lines 2 to"),
-        (numbered(9001..=9100), "lines 2 to"),
+        (numbered(9001..=9100), "more rows were imported"),
     ] {
         site.save("a.csv", changed).fails("import a.csv", lines);
     }
@@ -201,6 +209,11 @@ fn a_file_whose_imported_rows_have_changed_is_refused() {
     site.save("b.csv", numbered(9001..=9100)).ok("import b.csv");
     site.save("a.csv", numbered(9101..=9200)).ok("import a.csv --name tuesday");
     site.assert_counted(9200);
+    // The user's word goes on from a line, and only once.
+    for flags in ["--imported-through 101", "--imported-through 101", ""] {
+        site.save("a.csv", numbered(9101..=9300)).ok(&format!("import a.csv {flags}"));
+        site.assert_counted(9300);
+    }
 }
 
 #[test]
@@ -245,8 +258,13 @@ fn an_edited_file_revises_its_readings_and_an_unchanged_one_undoes_no_correction
     let site = Site::start(1);
     let file =
         |second: u32| format!("source,time,value\ntx/17,2021-01-05 12:00Z,500\ntx/17,2021-01-05 12:30Z,{second}");
-    for second in [400, 420, 400] {
-        site.save("a.csv", file(second)).ok("import a.csv");
+    for (second, is_put_back) in [(400, false), (420, false), (400, true), (420, true), (400, true)] {
+        let (shell, before) = (site.save("a.csv", file(second)), site.values());
+        if is_put_back {
+            shell.fails("import a.csv", "line 3: conflict");
+            assert_eq!(site.values(), before);
+        }
+        shell.ok(if is_put_back { "import a.csv --all-new" } else { "import a.csv" });
         assert_eq!((&site.values()["energy"], &site.values()["readings"]), (&json!(500 + second), &json!(2)));
     }
     for (command, energy) in [
@@ -273,32 +291,36 @@ fn a_file_that_is_edited_renamed_or_cut_undoes_no_correction_and_says_so() {
     let import = |site: &Site, name: &str, content: String, notice: &str, used: u64| {
         let output = site.save(name, content).command(&format!("import {name}")).output().unwrap();
         let said = String::from_utf8(output.stderr).unwrap();
-        assert!(output.status.success() && said.contains(notice), "{said}");
+        assert!(output.status.success() == notice.is_empty() && said.contains(notice), "{said}");
         assert_eq!(said.contains("--all-new"), !notice.is_empty(), "{said}");
         assert_eq!(site.values()["used"], used);
     };
     import(&site, "a.csv", file(0..1200, 900, 1), "", 1200 * 900 + 1);
     site.shell.ok("write m 9 --key 1 --at 2021-01-05T12:00:00Z");
+    import(&site, "a.csv", file(0..1200, 900, 2), "1 row was set aside\n  line 3: conflict", 1_079_111);
     import(
         &site,
         "a.csv",
         file(0..1200, 900, 2),
-        "1 row was left out, so as to undo no correction\n  line 3",
+        "write m VALUE --key 1 --at 2021-01-05T12:00:00Z --revision 1",
         1_079_111,
     );
+    site.shell.ok("import a.csv --same-events");
     import(&site, "a.csv", file(0..1200, 900, 2), "", 1_079_111);
     // By another file, and of more readings than a list holds.
     import(&site, "mended.csv", file(0..1200, 9, 2), "", 10_802);
     site.cluster.kill(0);
     site.cluster.restart(0).unwrap();
     site.cluster.wait_until_ready().unwrap();
-    import(&site, "a.csv", file(0..1200, 900, 3), "at least 1000 rows were left out", 10_803);
-    import(&site, "a.csv", file(1190..1200, 900, 3), "10 rows were left out", 10_803);
-    import(&site, "b.csv", file(1190..1200, 900, 2), "11 rows were left out", 10_803);
-    assert!(site.shell.ok("set-aside").starts_with("m: 0 set aside, and old values"));
-    // A new value corrects, and then is the file's own to take back.
+    import(&site, "a.csv", file(0..1200, 900, 3), "1000 rows were set aside, and up to 200 more", 10_803);
+    import(&site, "a.csv", file(1190..1200, 900, 3), "10 rows were set aside", 10_803);
+    import(&site, "b.csv", file(1190..1200, 900, 2), "11 rows were set aside", 10_803);
+    assert!(site.shell.ok("set-aside").contains("): conflict"));
+    // A new value corrects, and a higher revision settles a conflict for good.
     import(&site, "a.csv", file(1190..1200, 10, 3), "", 10_813);
-    import(&site, "a.csv", file(1190..1200, 900, 3), "", 10_803 + 8910);
+    import(&site, "a.csv", file(1199..1200, 900, 3), "1 row was set aside", 10_813);
+    site.shell.ok("write m 9 --key 1199 --at 2021-01-05T12:00:00Z --revision 1");
+    import(&site, "a.csv", file(1199..1200, 900, 3), "", 10_812);
     site.shell.ok("import mended.csv --all-new");
     assert_eq!(site.values()["used"], 10_802);
 }
@@ -321,14 +343,12 @@ fn rows_that_are_appended_in_any_order_undo_no_correction() {
                 appended.push((reading, value));
             }
             let latest = BTreeMap::from_iter(appended.clone());
-            for (reading, it) in latest.into_iter().filter(|&(reading, it)| in_file.insert(reading, it) != Some(it)) {
-                // Not even a new row brings back a value from before a correction.
-                if had.insert((reading, it)) || standing[&reading] != 1000 {
-                    standing.insert(reading, it);
-                }
-            }
+            // Not even a new row brings back a value from before a correction.
+            standing.extend(latest.clone().into_iter().filter(|it| !had.contains(it)));
+            in_file.extend(latest);
             had.extend(appended);
-            site.save("a.csv", &file).ok(format!("import a.csv {flag}").trim());
+            site.save("a.csv", &file);
+            site.has_conflict(&format!("import a.csv {flag}"));
             assert_eq!(site.values()["energy"], standing.values().sum::<u64>(), "round {round}");
             let (key, quarter) = *standing.keys().nth(draws.random_range(0..standing.len())).unwrap();
             let at = jiff::Timestamp::from_millisecond(at_ms(quarter) as i64).unwrap();
@@ -365,7 +385,7 @@ fn a_file_that_gains_late_rows_at_its_end_and_later_ones_anywhere_by_turns_undoe
 }
 
 #[test]
-fn a_value_that_an_appended_row_revised_returns_only_if_that_row_is_removed() {
+fn a_value_that_an_appended_row_revised_returns_only_if_that_row_is_removed_and_the_user_insists() {
     let graph = json!({"sources": [{"name": "a"}]});
     let (site, file) = (Site::of(graph, 1, &[]), "source,time,value\na,2021-01-05 12:00Z,900\n");
     site.save("a.csv", file).ok("import a.csv");
@@ -377,10 +397,12 @@ fn a_value_that_an_appended_row_revised_returns_only_if_that_row_is_removed() {
         assert!(site.shell.ok(&format!("read a --wave {wave}")).ends_with("\t9\n"));
     }
     let file = "source,time,value\na,2021-01-05 13:00Z,5\n";
-    for (more, value) in [("", 5), ("a,2021-01-05 13:00Z,6\n", 6), ("", 5)] {
-        site.save("b.csv", file.to_owned() + more).ok("import b.csv");
-        assert_eq!(site.values()["a"], value);
+    for (more, has_conflict, value) in [("", false, 5), ("a,2021-01-05 13:00Z,6\n", false, 6), ("", true, 6)] {
+        site.save("b.csv", file.to_owned() + more);
+        assert_eq!((site.has_conflict("import b.csv"), &site.values()["a"]), (has_conflict, &json!(value)));
     }
+    site.shell.ok("import b.csv --all-new");
+    assert_eq!(site.values()["a"], 5);
 }
 
 #[test]
@@ -409,13 +431,17 @@ fn a_last_line_without_a_line_break_waits_if_the_file_had_one_before() {
 }
 
 #[test]
-fn an_event_that_is_set_aside_fails_only_one_run() {
-    let site = Site::of(json!({"sources": [{"name": "sold", "merge": "sum"}]}), 1, &[]);
+fn an_event_that_is_set_aside_is_sent_again_until_it_is_taken() {
+    let graph = |ahead_ms: u64| json!({"sources": [{"name": "sold", "merge": "sum", "ahead_ms": ahead_ms}]});
+    let site = Site::of(graph(1000), 1, &[]);
     let file = "source,value,time\nsold,1,2021-01-01T00:00Z\nsold,2,2198-01-01T00:00Z\n";
     site.save("a.csv", file).fails("import a.csv", "line 3: further ahead");
-    site.shell.ok("import a.csv");
-    site.save("a.csv", file.to_owned() + "sold,4,2199-01-01T00:00Z\n")
-        .fails("import a.csv", "1 row was set aside\n  line 4");
+    site.save("a.csv", file.to_owned() + "sold,4,2021-01-02T00:00Z\n")
+        .fails("import a.csv", "1 row was set aside\n  line 3");
+    site.save("patient.json", graph(200 * 365 * 86_400_000).to_string()).ok("apply patient.json");
+    assert!(site.shell.ok("import a.csv").starts_with("imported 1 of 3 rows"));
+    assert!(site.shell.ok("import a.csv").starts_with("imported 0 of 3 rows"));
+    assert_eq!(site.values()["sold"], 5);
 }
 
 #[test]
@@ -430,22 +456,30 @@ fn exports_of_dated_events_that_overlap_are_refused() {
     let before = site.values();
     for (name, quarters) in [("d", 3999..4000), ("d", 1000..1991), ("d", 10..5000), ("c", 1990..2001)] {
         let said = String::from_utf8(import(name, quarters, "").stderr).unwrap();
-        assert!(said.contains("was imported before, from a file of another name"), "{said}");
+        assert!(said.contains("was imported before, or an equal event was"), "{said}");
     }
     assert_eq!(site.values(), before);
-    assert!(import("c", 1990..2001, "--all-new").status.success() && import("c", 1990..2002, "").status.success());
+    assert!(import("c", 1990..2001, "--all-new").status.success() && !import("c", 1990..2002, "").status.success());
+    assert!(import("d", 10..5000, "--same-events").status.success() && import("d", 10..5001, "").status.success());
+    let of_quarter = |quarter: u64| 100 * quarter + 55;
+    assert_eq!(site.values()["tx/17"], (10..5001).chain([2000]).map(of_quarter).sum::<u64>());
 }
 
 #[test]
-fn an_export_within_another_is_refused_but_not_one_that_only_has_rows_alike() {
+fn an_export_within_another_is_refused_until_the_user_says_that_its_rows_are_new() {
     let site = Site::of(json!({"sources": [{"name": "tx/17", "merge": "sum"}]}), 1, &[]);
     site.save("month", export(0..31 * 96)).ok("import month");
+    let month = site.values()["tx/17"].as_u64().unwrap();
     for quarters in [96..2 * 96, 1001..1097, 1..31 * 96 - 1] {
-        site.save("part", export(quarters)).fails("import part", "lie within those of a file of another name");
+        site.save("part", export(quarters)).fails("import part", "line 2 was imported before");
     }
-    let day = export(96..2 * 96);
-    let fewer = day.lines().enumerate().filter(|(line, _)| *line != 50).map(|(_, row)| format!("{row}\n"));
-    site.save("till", String::from_iter(fewer)).ok("import till");
+    site.save("till", export(1..2)).fails("import till", "--all-new");
+    for flags in ["--all-new", "--all-new", ""] {
+        site.shell.ok(&format!("import till {flags}"));
+    }
+    // An export of both tills has each of those rows twice.
+    site.save("both", export(1..2) + &export(1..2)).ok("import both --same-events");
+    assert_eq!(site.values()["tx/17"], month + 155);
 }
 
 /// Events of `tx/17`, each with its value and its milliseconds into 2021.
@@ -462,8 +496,8 @@ fn a_stretch_is_refused_however_brief_and_wherever_it_is_cut() {
         site.save(&format!("all{case}"), events(rows.clone())).ok(&format!("import all{case}"));
         // Another export may list the rows of one moment in another order.
         rows.chunks_mut(together as usize).for_each(<[_]>::reverse);
-        for part in [301..800, 1000..1040, 4..1195] {
-            site.save("part", events(rows[part].to_vec())).fails("import part", "lie within those of a file");
+        for part in [301..800, 1000..1040, 4..1195, 700..701] {
+            site.save("part", events(rows[part].to_vec())).fails("import part", "was imported before");
         }
     }
 }
@@ -492,15 +526,15 @@ fn a_played_time_takes_one_round_trip() {
 }
 
 #[test]
-fn a_file_of_events_leaves_its_marks_once_and_together() {
+fn a_file_of_events_takes_few_requests() {
     let site = Site::of(json!({"sources": [{"name": "tx/17", "merge": "sum"}]}), 1, &[]);
     site.save("a.csv", events((0..200).map(|row| (1, row * 400_000))));
     let counts @ [look_ups, batches, messages] = requests_of(&site, "import a.csv");
-    assert!(look_ups < 150 && (200..240).contains(&batches) && messages < 25, "{counts:?}");
+    assert!(look_ups < 15 && batches < 15 && messages < 15, "{counts:?}");
 }
 
 #[test]
-fn a_correction_within_a_file_stands_until_that_file_takes_it_back() {
+fn a_correction_within_a_file_stands_until_the_user_takes_it_back() {
     let site = Site::start(1);
     let file = |rows: &[(u32, u32)]| {
         let rows = rows.iter().map(|(hour, value)| format!("tx/17,{value},2021-01-05 {hour}:00Z\n"));
@@ -510,42 +544,74 @@ fn a_correction_within_a_file_stands_until_that_file_takes_it_back() {
     site.save("a.csv", file(&all)).ok("import a.csv");
     site.shell.ok("write tx/17 7 --at 2021-01-05T11:00:00Z");
     for rows in 1..=all.len() {
-        site.save(&format!("b{rows}.csv"), file(&all[..rows])).ok(&format!("import b{rows}.csv"));
+        site.save(&format!("b{rows}.csv"), file(&all[..rows]));
+        assert!(site.has_conflict(&format!("import b{rows}.csv")));
         assert_eq!(site.values()["energy"], 9 + 7, "{rows}");
     }
-    site.save("a.csv", file(&all[..3])).ok("import a.csv");
-    assert_eq!(site.values()["energy"], 90 + 7);
+    site.save("a.csv", file(&all[..3])).fails("import a.csv", "2 rows were set aside");
+    site.shell.ok("import a.csv --all-new");
+    assert_eq!(site.values()["energy"], 90 + 800);
 }
 
 #[test]
-fn a_newer_export_may_return_to_a_value_but_undoes_no_later_correction() {
+fn a_return_to_a_value_is_a_conflict_and_undoes_no_correction() {
     let site = Site::start(1);
-    let import = |name: &str, values: &[u32]| {
+    let import = |name: &str, values: &[u32], flags: &str| {
         let rows = String::from_iter(values.iter().map(|value| format!("tx/17,{value},2021-01-05 10:00Z\n")));
-        site.save(name, format!("source,value,time\n{rows}")).ok(&format!("import {name}"));
-        site.values()["energy"].as_u64().unwrap()
+        site.save(name, format!("source,value,time\n{rows}"));
+        (site.has_conflict(&format!("import {name} {flags}")), site.values()["energy"].as_u64().unwrap())
     };
-    assert_eq!([import("a", &[5, 7]), import("b", &[5, 7, 5]), import("c", &[5, 7])], [7, 5, 5]);
-    assert_eq!([import("d", &[5, 7, 5, 7, 5, 7]), import("e", &[5, 7, 5, 7, 5])], [7, 7]);
+    assert_eq!([import("a", &[5, 7], ""), import("b", &[5, 7, 5], "")], [(false, 7), (true, 7)]);
+    assert_eq!([import("b", &[5, 7, 5], "--all-new"), import("c", &[5, 7], "")], [(false, 5), (true, 5)]);
+    assert_eq!([import("d", &[5, 7, 5, 7, 5, 7], ""), import("e", &[5, 7, 5, 7, 5], "")], [(true, 5), (false, 5)]);
     site.shell.ok("write tx/17 9 --at 2021-01-05T10:00:00Z");
-    assert_eq!(import("f", &[5, 7, 5, 7, 5, 7, 5]), 9);
+    assert_eq!(import("f", &[5, 7, 5, 7, 5, 7, 5], ""), (true, 9));
+}
+
+#[test]
+fn a_day_counts_once_in_quarter_hours_and_in_hours_and_may_be_withdrawn() {
+    let day = |minutes: u64, value: &str, revision: u64| {
+        let at = |step: u64| 1_609_459_200 + step * minutes * 60;
+        let row = |step| format!("tx/17,{},{},{value},{revision}\n", at(step), at(step + 1));
+        format!("source,start,end,value,revision\n{}", String::from_iter((0..1440 / minutes).map(row)))
+    };
+    for order in [["quarters", "hours"], ["hours", "quarters"]] {
+        let site = Site::start(1);
+        site.save("quarters", day(15, "250", 0));
+        site.save("hours", day(60, "1001", 0));
+        let outputs = order.map(|file| site.shell.command(&format!("import {file}")).output().unwrap());
+        let said = String::from_utf8_lossy(&outputs[1].stderr);
+        assert!(outputs.iter().all(|output| output.status.success()), "{said}");
+        assert_eq!(
+            said.contains("24 rows were set aside") && said.contains("line 2: overlap"),
+            order[1] == "hours",
+            "{said}"
+        );
+        assert_eq!((&site.values()["energy"], &site.values()["readings"]), (&json!(24_000), &json!(96)));
+        assert!(site.shell.ok("set-aside").contains("): overlap"));
+        site.save("gone", day(15, "", 0)).ok("import gone --withdraw-gaps");
+        assert_eq!(site.values()["energy"], 24_024);
+        site.save("revised", day(720, "7", 1)).ok("import revised");
+        assert_eq!((&site.values()["energy"], &site.values()["readings"]), (&json!(14), &json!(2)));
+    }
 }
 
 #[test]
 fn estimates_neither_make_a_return_nor_hide_one() {
     // Files and writes in turn, and the value that each leaves. An estimate is negative, and a write has a `w`.
+    // A conflict has a `!`.
     let cases = [
-        "5 7 5 = 5, w7 = 7, -7 5 7 5 = 7, -5 -7 5 7 5 = 7, -5 5 7 5 = 7, -7 5 7 5 7 = 7, -7 5 7 5 7 5 = 5",
-        "-7 5 7 5 = 5, w7 = 7, 5 7 5 = 7, -5 -7 5 7 5 = 7",
-        "-5 5 7 5 = 5, w7 = 7, -7 5 7 5 = 7",
-        "-5 -7 5 = 5, -5 -7 5 7 = 7, -5 -7 5 7 5 = 5, -5 -7 5 7 = 5",
-        "-5 -7 = 7, -5 -7 -5 = 5, w7 = 7, -5 -7 -5 5 = 7, 5 7 5 = 7",
-        "5 7 5 7 = 7, -7 5 7 5 = 7",
-        "5 = 5, w7 = 7, 5 -7 5 = 7, 5 -7 5 7 5 = 5",
-        "5 7 = 7, 5 -9 7 -9 5 -7 = 5, w7 = 7, 5 7 5 = 7",
-        "9 -7 = 9, 9 -7 7 = 7, 9 -7 = 7",
-        "9 -7 8 = 8, 9 -7 8 7 = 7, 9 -7 8 = 7",
-        "-7 9 = 9, -7 = 9, -7 9 7 = 7",
+        "5 7 5 = 5, w7 = 7, -7 5 7 5 = 7!, -5 -7 5 7 5 = 7!, -5 5 7 5 = 7!, -7 5 7 5 7 = 7, -7 5 7 5 7 5 = 7!",
+        "-7 5 7 5 = 5, w7 = 7, 5 7 5 = 7!, -5 -7 5 7 5 = 7!",
+        "-5 5 7 5 = 5, w7 = 7, -7 5 7 5 = 7!",
+        "-5 -7 5 = 5, -5 -7 5 7 = 5!, -5 -7 5 7 5 = 5, -5 -7 5 7 = 5!",
+        "-5 -7 = 7, -5 -7 -5 = 7!, w7 = 7, -5 -7 -5 5 = 7!, 5 7 5 = 7!",
+        "5 7 5 7 = 7, -7 5 7 5 = 7!",
+        "5 = 5, w7 = 7, 5 -7 5 = 7!, 5 -7 5 7 5 = 7!",
+        "5 7 = 7, 5 -9 7 -9 5 -7 = 7!, 5 7 9 = 9",
+        "9 -7 = 9, 9 -7 7 = 7, 9 -7 = 7!",
+        "9 -7 8 = 8, 9 -7 8 7 = 7, 9 -7 8 = 7!",
+        "-7 9 = 9, -7 = 9!, -7 9 7 = 9!",
     ];
     let site = Site::start(1);
     for (hour, case) in (10..).zip(cases) {
@@ -556,21 +622,23 @@ fn estimates_neither_make_a_return_nor_hide_one() {
                 None => format!("tx/17,{value},{at},actual\n"),
             };
             let file = format!("source,value,time,quality\n{}", String::from_iter(values.split(' ').map(row)));
-            match values.strip_prefix('w') {
-                Some(value) => site.shell.ok(&format!("write tx/17 {value} --at {at}")),
-                None => site.save(&format!("{hour}-{step}"), file).ok(&format!("import {hour}-{step}")),
-            };
-            assert_eq!(site.values()["energy"], before + expected.parse::<i64>().unwrap(), "step {step} of {case}");
+            site.save(&format!("{hour}-{step}"), file);
+            let has_conflict = site.has_conflict(&match values.strip_prefix('w') {
+                Some(value) => format!("write tx/17 {value} --at {at}"),
+                None => format!("import {hour}-{step}"),
+            });
+            let value = site.values()["energy"].as_i64().unwrap() - before;
+            assert_eq!(format!("{value}{}", if has_conflict { "!" } else { "" }), expected, "step {step} of {case}");
         }
     }
 }
 
 #[test]
-fn an_unchanged_file_does_not_mark_its_returns_again() {
+fn an_unchanged_file_sends_no_rows_and_no_note() {
     let site = Site::start(1);
     site.save("a.csv", events((0..20 * 17).map(|row| (5 + row % 2, row / 17 * 60_000)))).ok("import a.csv");
     let [_, batches, _] = requests_of(&site, "import a.csv");
-    assert!(batches < 20, "{batches}");
+    assert!(batches <= 2, "{batches}");
 }
 
 #[test]
@@ -587,8 +655,13 @@ fn an_unchanged_file_says_so_if_a_part_of_a_copy_elsewhere_may_have_changed_its_
         site.shell.ok("import a.csv");
     }
     site.save("copy/a.csv", file(2, 50)).ok("import copy/a.csv --only 2");
-    site.shell.fails("import a.csv", "the reading of line 3 too");
-    for (command, energy) in [("import a.csv", 351), ("import a.csv --all-new", 321), ("import a.csv", 321)] {
+    site.shell.fails("import a.csv", "line 3: conflict");
+    for (command, energy) in [
+        ("import a.csv --same-events", 351),
+        ("import a.csv", 351),
+        ("import a.csv --all-new", 321),
+        ("import a.csv", 321),
+    ] {
         site.shell.ok(command);
         assert_eq!(site.values()["energy"], energy, "{command}");
     }
@@ -768,14 +841,15 @@ fn another_holder_cannot_count_the_first_events_of_a_grown_file_again() {
     };
     for rows in [40, 300, 301, 5000] {
         save(rows, u64::MAX);
-        if rows > 40 {
-            shell.fails("import a.csv --token-file token", "its first rows were imported with another holder's token");
-        }
-        shell.ok("import a.csv");
+        shell.ok(if rows == 301 { "import a.csv --token-file token" } else { "import a.csv" });
+        assert!(shell.ok("import a.csv --token-file token").starts_with("imported 0 of"));
+        assert!(shell.ok("read tx/17").ends_with(&format!("\t{rows}\n")));
     }
     // Another till's file only begins alike.
     save(400, 39);
-    shell.ok("import a.csv --token-file token");
+    shell.fails("import a.csv --token-file token", "--name");
+    shell.fails("import a.csv --token-file token --name till", "--all-new");
+    shell.ok("import a.csv --token-file token --name till --all-new");
     assert!(shell.ok("read tx/17").ends_with("\t5401\n"));
 }
 
@@ -790,9 +864,9 @@ fn another_holders_older_copy_of_a_reading_that_returned_undoes_no_correction() 
     };
     assert_eq!(import(&[5, 7, 5, 7], ""), 7);
     std::fs::write(dir.path().join("b.csv"), events([(5, 0), (7, 0), (5, 0)])).unwrap();
-    shell.ok("import b.csv --token-file token");
+    shell.fails("import b.csv --token-file token", "line 4: conflict");
     assert!(shell.ok("read energy").ends_with("\t7\n"));
-    assert_eq!(import(&[5, 7, 5, 7, 5], " --token-file token"), 5);
+    assert_eq!(import(&[5, 7, 5, 7, 5], " --token-file token --all-new"), 5);
 }
 
 #[test]
@@ -845,8 +919,10 @@ fn a_file_that_goes_back_to_what_it_was_is_sent_again_though_it_began_otherwise(
     let site = Site::start(1);
     let first = "source,time,value\ntx/17,2021-01-05 12:00Z,500\ntx/17,2021-01-05 12:30Z,400";
     let second = "source,time,value\ntx/17,2021-01-05 12:30Z,420";
-    for (file, energy) in [(first, 900), (second, 920), (first, 900), (second, 920)] {
-        site.save("a.csv", file).ok("import a.csv");
+    for (step, (file, energy)) in [(first, 900), (second, 920), (first, 900), (second, 920)].into_iter().enumerate() {
+        site.save("a.csv", file);
+        assert_eq!(site.has_conflict("import a.csv"), step > 1);
+        site.shell.ok(if step > 1 { "import a.csv --all-new" } else { "import a.csv" });
         assert_eq!(site.values()["energy"], energy);
     }
 }
@@ -910,7 +986,7 @@ fn a_row_that_was_set_aside_in_a_killed_run_is_not_hidden_by_a_full_list() {
     eventually("the first batch", || (site.values()["breaker"] == true).then_some(()));
     drop(import);
     assert_eq!(site.cluster.node(0).try_write(2, ahead(2000..3000)).0, 200);
-    site.shell.fails("import a.csv", "set aside");
+    site.shell.fails("import a.csv", "line 2: further ahead");
 }
 
 fn north_and_south() -> Site {
@@ -925,10 +1001,11 @@ fn hourly(values: &[u64]) -> String {
 }
 
 #[test]
-fn a_file_that_is_put_back_undoes_what_an_overlapping_part_sent() {
+fn a_file_that_is_put_back_conflicts_with_what_an_overlapping_part_sent() {
     let site = north_and_south();
     std::fs::create_dir(site.shell.0.join("jobs")).unwrap();
     let (whole, part) = ("a.csv --time-zone UTC", "jobs/../a.csv --time-zone UTC --only north");
+    let (mut standing, mut had) = (BTreeMap::new(), BTreeSet::new());
     for (values, flags) in [
         (&[2, 1][..], whole),
         (&[2, 900], part),
@@ -942,11 +1019,17 @@ fn a_file_that_is_put_back_undoes_what_an_overlapping_part_sent() {
         (&[2, 1, 4, 700], part),
         (&[2, 1, 4, 8], whole),
     ] {
-        site.save("a.csv", hourly(values)).ok(&format!("import {flags}"));
+        site.save("a.csv", hourly(values));
+        let is_return =
+            values.iter().enumerate().any(|it| standing.insert(it.0, it.1) != Some(it.1) && !had.insert(it));
+        assert_eq!(site.has_conflict(&format!("import {flags}")), is_return, "{values:?} {flags}");
+        if is_return {
+            site.shell.ok(&format!("import {flags} --all-new"));
+        }
         assert_eq!(site.values()["used"], values.iter().sum::<u64>(), "{values:?} {flags}");
     }
     site.shell.ok("import a.csv --time-zone Europe/Oslo");
-    assert!(site.shell.ok("import a.csv --time-zone UTC").starts_with("imported 12 of 12"));
+    assert!(site.has_conflict("import a.csv --time-zone UTC"));
 }
 
 #[test]
@@ -1002,6 +1085,5 @@ fn rows_that_were_set_aside_are_not_forgotten_when_they_leave_the_list() {
     site.save("a.csv", "source,time,value\ntx/17,2198-01-01 00:00Z,5").fails("import a.csv", "1 row was set aside");
     let ahead = (0..1000).map(|key| json!({"source": "tx/17", "key": key, "value": 1, "at_ms": 7_000_000_000_000_u64}));
     assert_eq!(site.cluster.node(0).try_write(1, ahead.collect()).0, 200);
-    site.shell.fails("import a.csv", "sends the whole file again");
     site.shell.fails("import a.csv", "line 2: further ahead");
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A newer export has 5, 7 and then 5 for one reading, which stands at 7. The manual says that it replaces the 7.
+"""A newer export has 5, 7 and then 5 for one reading, which stands at 7. It is a conflict, and --all-new replaces the 7.
 
 By default the first two rows are estimates and the third is actual. Control: all are actual.
 --first-estimate: only the first is an estimate. Control: all are actual.
@@ -47,6 +47,8 @@ with node():
         estimates = 0 if CONTROL else 1 if "--first-estimate" in sys.argv else 2
         load("a.csv", [5, 7], estimates=estimates)
         done = load("b.csv", [5, 7, 5], estimates=estimates)
+    is_named = done.returncode == 1 and ": conflict" in done.stderr
+    command(*done.args[1:3], "--all-new").check_returncode()
     got = call("/v1/read?signals=total")["values"]["total"]
 print(f"expected 5, got {got}; exit {done.returncode}")
-sys.exit(got != 5 and done.returncode == 0)
+sys.exit(got != 5 or not is_named)

@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """On 7880328 (WAVEFRONT_7880328) an imported reading is corrected by hand. After the upgrade another row of its file is edited,
 and the next import puts the old reading back. The control runs PROGRAM all the time.
+
+7880328 kept no replaced values, so both rows are conflicts. One write settles the edited one.
 """
 
 import lib
@@ -13,7 +15,9 @@ with node():
     command("write", "m", 9, "--at", "2026-01-01T00:00:00Z").check_returncode()
 lib.PROGRAM = PROGRAM
 with node():
-    command("import", file("a.csv", rows(2))).check_returncode()
+    is_named = has_conflict(file("a.csv", rows(2)))
+    if not CONTROL:
+        command("write", "m", 2, "--at", "2026-01-01T01:00:00Z", "--revision", 1).check_returncode()
     total = call("/v1/read?signals=total")["values"]["total"]
 print(f"expected 11, got {total}")
-sys.exit(total != 11)
+sys.exit(total != 11 or not is_named)

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A file is imported while its last line is being written, and 81 of 812 counts. The control cuts it between two lines.
 
-The writer closes the file in between. With --open it keeps it open, as a logger with a buffer does.
+The writer closes the file in between, and the manual says that the 81 then counts, and that the whole file is refused.
+With --open it keeps it open, as a logger with a buffer does.
 With --grown the file was imported before, when it ended with a whole line.
 """
 
@@ -16,7 +17,9 @@ with node(), contextlib.ExitStack() as writer:
     if "--grown" in sys.argv:
         command("import", file("a.csv", TEXT[:-6])).check_returncode()
     for text in TEXT[: -6 if CONTROL else -2], TEXT:
-        command("import", file("a.csv", text))
+        done = command("import", file("a.csv", text))
     total = call("/v1/read?signals=total")["values"]["total"]
-print(f"expected 813, got {total}")
-sys.exit(total != 813)
+is_unknowable = not sys.argv[2:]
+expected, got = (82 if is_unknowable else 813, is_unknowable), (total, "lines 2 to 3 differ" in done.stderr)
+print(f"expected {expected}, got {got}")
+sys.exit(got != expected)

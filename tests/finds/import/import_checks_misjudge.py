@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Two files are imported, one after the other.
+"""Two files are imported, one after the other. If the second is in conflict with the first, --all-new settles that.
 
 By default the second export has one more row, which corrects a reading back to its first value. Control: to a third value.
 --tills: two shops' five days on a `sum` source, both closed on three. Control: one of those days differs.
@@ -45,9 +45,15 @@ elif "--edit" in sys.argv:
 else:
     rows, last = [(5, 0), (7, 0)], 6 if CONTROL else 5
     runs, expected = (("a.csv", rows), ("b.csv", [*rows, (last, 0)])), (last, 0)
+# Two tills' equal rows, and a return to a value, are the same bytes as a repeat.
+is_ambiguous = not {"--brief", "--edit"} & {*sys.argv} and sys.argv[2:] != ["--control"]
 with node():
     first, done = (load(*run) for run in runs)
     first.check_returncode()
+    if is_ambiguous:
+        if done.returncode != 1 or not all(words in done.stderr for words in ("conflict", "line ", "--all-new")):
+            sys.exit(f"expected a conflict, got {done}")
+        done = command("import", TOP / "b.csv", "--all-new")
     got = call("/v1/read?signals=total")["values"]["total"], done.returncode
 print(f"expected total and exit {expected}, got {got}")
 sys.exit(got != expected)

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """32 daily files of 200 events that do not overlap are imported 16 at a time.
-It shows if that takes over twice as long as with --all-new, which takes no turn. With --control both have --all-new.
+It shows if that takes over twice as long as with --all-new, which tries no events first. With --control both have --all-new.
 """
 
 from concurrent.futures import ThreadPoolExecutor

@@ -18,7 +18,7 @@ with node():
     if (run.wait() == 0) != CONTROL or total() != 5:
         sys.exit(2)
     command("write", "m", 7, "--at", "2026-01-01T00:00:00Z").check_returncode()
-    command("import", file("b.csv", rows)).check_returncode()
+    is_named = has_conflict(file("b.csv", rows))
     got = total()
 print(f"expected 7, got {got}")
-sys.exit(got != 7)
+sys.exit(got != 7 or not is_named)

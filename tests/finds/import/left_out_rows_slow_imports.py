@@ -15,7 +15,7 @@ def seconds(name, value):
     rows = "".join(f"{source},{value},{1767225600000 + n * 900_000}\n" for n in TIMES for source in NAMES)
     path, began = file(name, "source,value,at_ms\n" + rows), os.times().children_user
     try:
-        command("import", path).check_returncode()
+        has_conflict(path)
     except subprocess.TimeoutExpired:
         return 60
     print(f"{name}: {os.times().children_user - began:.1f} s", flush=True)

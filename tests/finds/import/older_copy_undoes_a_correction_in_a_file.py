@@ -14,10 +14,10 @@ with node():
     if "--piped" in sys.argv:
         for number, rows in enumerate([OLD, NEW, OLD + "m,0,2026-01-01T01:00Z\n"]):
             words = [PROGRAM, "import", "/dev/stdin", "--dir", TOP / "c", *(["--name", f"f{number}"] * CONTROL)]
-            done = subprocess.run(words, input=HEAD + rows, capture_output=True, text=True, check=True)
+            done = subprocess.run(words, input=HEAD + rows, capture_output=True, text=True, check=number < 2)
     else:
         for name, rows in [("a.csv", OLD)] * CONTROL + [("a.csv", OLD + NEW), ("a-monday.csv", OLD)]:
-            (done := command("import", file(name, HEAD + rows))).check_returncode()
+            done = command("import", file(name, HEAD + rows))
     total = call("/v1/read?signals=total")["values"]["total"]
 print(f"expected 9, got {total}; the last run said: {done.stdout}{done.stderr}")
-sys.exit(total != 9)
+sys.exit(total != 9 or done.returncode != 1 or "line 2: conflict" not in done.stderr)

@@ -26,7 +26,8 @@ lib.PROGRAM = PROGRAM
 with node():
     if "--not-again" not in sys.argv:
         events("a.csv", 0, 10).returncode and sys.exit(2)
-    events("b.csv", 5, 15)
+    is_refused = events("b.csv", 5, 15).returncode == 1 and call("/v1/read?signals=e")["values"]["e"] == 10
+    command("import", TOP / "b.csv", "--imported-through", 6)
     total = call("/v1/read?signals=e")["values"]["e"]
-print(f"expected 10 and a refusal, or 15; got {total}")
-sys.exit(total > 15)
+print(f"expected a refusal and then 15; got {is_refused} and {total}")
+sys.exit(total != 15 or not is_refused)

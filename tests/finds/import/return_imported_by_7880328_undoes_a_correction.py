@@ -18,4 +18,4 @@ with node():
     done = command("import", file("b.csv", rows))
     got = call("/v1/read?signals=total")["values"]["total"]
 print(f"expected 7, got {got};", done.returncode, done.stdout.strip(), repr(done.stderr))
-sys.exit(got != 7)
+sys.exit(got != 7 or "line 4: conflict" not in done.stderr)

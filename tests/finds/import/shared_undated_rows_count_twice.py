@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Two files have a row without a time in common, and it counts twice. The control gives the rows their times."""
+"""Two files have a row without a time in common. The manual says that it counts for each, since nothing tells it from an equal row.
+
+The control gives the rows their times, and it counts once.
+"""
 
 from lib import *
 
@@ -8,5 +11,6 @@ with node():
         rows = "".join(f"m,{value},{f'2026-01-01T0{value}:00Z' * CONTROL}\n" for value in values)
         command("import", file(name, "source,value,time\n" + rows)).check_returncode()
     total = call("/v1/read?signals=total")["values"]["total"]
-print(f"expected 7, got {total}")
-sys.exit(total != 7)
+expected = 7 if CONTROL else 9
+print(f"expected {expected}, got {total}")
+sys.exit(total != expected)

@@ -32,10 +32,10 @@ with node():
     if not CONTROL:
         if saved >= 1500:
             sys.exit(2)
-        if "was imported before" in done.stderr or "Take out" in done.stderr or "to its end" not in done.stderr:
+        if done.returncode or count() != saved + 1000:
             sys.exit(1)
-        command("import", TOP / "a.csv").check_returncode()
-        done = command("import", TOP / "b.csv")
+        done = command("import", TOP / "a.csv")
+    command(*done.args[1:3], "--same-events").check_returncode()
     total = count()
-print(f"expected 2000 and a refusal, got {total} and {done.stderr}")
-sys.exit(total != 2000 or "line 501 was imported before" not in done.stderr)
+print(f"expected a refusal and then 2500, got {done.stderr} and {total}")
+sys.exit(total != 2500 or f"line {2 if CONTROL else 1502} was imported before" not in done.stderr)

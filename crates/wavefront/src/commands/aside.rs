@@ -44,11 +44,15 @@ fn table(SetAsideReport { wave, signals }: &SetAsideReport) -> Result<String> {
                 Cause::TooFarAhead => "further ahead than the source takes",
                 Cause::Forgotten => "older than what is remembered",
                 Cause::Corrected => "a correction has replaced it",
-                Cause::Conflict => "it may be a repeat as well as news",
-                Cause::Overlap => "another interval counts in its place",
+                Cause::Conflict => "conflict: it may be a repeat as well as news",
+                Cause::Overlap => "overlap: another interval counts in its place",
             };
             writeln!(out, "  {value} at {time} (key {key}, wave {wave}): {cause}")?;
         }
+    }
+    if signals.iter().flat_map(|signal| &signal.readings).any(|reading| reading.cause == Cause::Conflict) {
+        writeln!(out, "To settle a conflict, write the right value with --at and a higher --revision,")?;
+        writeln!(out, "or import its file again with --same-events or --all-new.")?;
     }
     Ok(out)
 }

@@ -1,7 +1,7 @@
 //! `wavefront import`.
 
 use super::target::Target;
-use crate::import::{self, Import, LastLine, Options, Sheet};
+use crate::import::{self, Answers, Import, LastLine, Options, Sheet};
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use std::io::{self, Write};
@@ -20,9 +20,6 @@ pub struct Args {
     /// Give each time a wave of its own, so that alarms and peaks of sums see every moment of the file
     #[arg(long)]
     play: bool,
-    /// Send the rows even if they seem to have been imported before
-    #[arg(long)]
-    all_new: bool,
     /// Check the file against the graph and print its updates as JSON, but import nothing
     #[arg(long)]
     dry_run: bool,
@@ -30,9 +27,11 @@ pub struct Args {
     target: Target,
     #[command(flatten)]
     options: Options,
+    #[command(flatten)]
+    answers: Answers,
 }
 
-pub fn run(Args { file, name, play, all_new, dry_run, target, options }: Args) -> Result<ExitCode> {
+pub fn run(Args { file, name, play, dry_run, target, options, answers }: Args) -> Result<ExitCode> {
     let (bytes, is_being_written) = import::load(&file).with_context(|| format!("cannot read {}", file.display()))?;
     target.with_client(async |client: Client| {
         let (signals, graph) = client.signals(&["*"]).await?;
@@ -43,41 +42,28 @@ pub fn run(Args { file, name, play, all_new, dry_run, target, options }: Args) -
         let last_line = LastLine::of(name, &text);
         // A dry run needs no right to write, which looking for a mark does.
         let is_unfinished = is_being_written || !dry_run && last_line.is_unfinished(&client).await?;
-        let rows = import::read(&text, is_unfinished, &options, &signals).with_context(nothing)?;
+        let sheet = import::read(&text, is_unfinished, &options, &signals).with_context(nothing)?;
         drop(text);
         let content = xxh3_64(&bytes);
         drop(bytes);
         if dry_run {
-            let sheet = rows.arrange(|_| 0);
-            let _ = writeln!(io::stderr(), "{} rows would be sent{}", sheet.updates.len(), left_out(&sheet));
+            let _ = writeln!(io::stderr(), "{} rows would be sent{}", sheet.update_count(), left_out(&sheet));
             return super::print::finish(print_updates(&sheet));
         }
         last_line.note(&client).await?;
-        let sheet = import::arrange(&client, name, &options.only(), rows).await?;
-        let real_path = file.canonicalize().ok();
-        let import = Import {
-            client: &client,
-            graph,
-            sheet: &sheet,
-            paths: std::path::absolute(&file).into_iter().chain(real_path.clone()).collect(),
-            real_path: real_path.as_deref().filter(|_| file.is_file()),
-            content,
-            only: &options.only(),
-            name,
-            is_name_given,
-            is_all_new: all_new,
-            is_played: play,
-        };
+        let path = &file.canonicalize().unwrap_or_else(|_| file.clone());
+        let import = Import { client: &client, graph, sheet: &sheet, path, content, name, is_name_given, answers, is_played: play };
         let notify = |notice: &str| _ = writeln!(io::stderr(), "{}: {notice}", file.display());
         let tally =
-            import.run(progress(sheet.updates.len())?, notify).await.with_context(|| file.display().to_string())?;
+            import.run(progress(sheet.update_count())?, notify).await.with_context(|| file.display().to_string())?;
 
-        let mut summary = format!("imported {} of {} rows", tally.new, sheet.updates.len());
+        let (new, all) = (tally.rows(), sheet.update_count());
+        let mut summary = format!("imported {new} of {all} rows");
         summary.extend(tally.wave.map(|wave| format!(", the last in wave {wave}")));
-        summary.extend((tally.earlier > 0).then(|| format!("; {} were imported before, as {name:?}", tally.earlier)));
+        summary.extend((new < all).then(|| format!("; {} were imported before, as {name:?}", all - new)));
         let printed = writeln!(io::stdout(), "{summary}{}", left_out(&sheet));
         ensure!(
-            !sheet.is_cut,
+            !sheet.left_out.is_cut,
             "the last line of {} was left out, as it has no line break and {}",
             file.display(),
             match is_being_written {
@@ -92,10 +78,10 @@ pub fn run(Args { file, name, play, all_new, dry_run, target, options }: Args) -
 /// What the file holds besides the rows that are sent.
 fn left_out(sheet: &Sheet) -> String {
     let counts = [
-        (sheet.gaps, "gaps with no value"),
-        (sheet.superseded, "repeated or revised by another row"),
-        (sheet.unwanted, "left out by --only"),
-        (sheet.is_cut.into(), "lines that are still being written"),
+        (sheet.left_out.gaps, "gaps with no value"),
+        (sheet.left_out.superseded, "repeated or revised by another row"),
+        (sheet.left_out.unwanted, "left out by --only"),
+        (sheet.left_out.is_cut.into(), "lines that are still being written"),
     ];
     counts.iter().filter(|(count, _)| *count > 0).map(|(count, what)| format!("; {what}: {count}")).collect()
 }
@@ -114,12 +100,13 @@ fn progress(rows: usize) -> Result<impl FnMut(usize)> {
 
 fn print_updates(sheet: &Sheet) -> io::Result<()> {
     let mut out = io::BufWriter::new(io::stdout().lock());
-    for update in &sheet.updates {
+    for update in sheet.updates() {
         let (source, key, value) =
-            (serde_json::to_string(sheet.source_of(update))?, update.key, update.written_value());
+            (serde_json::to_string(sheet.source_of(&update))?, update.key, update.written_value());
         let at_ms = update.at_ms.map_or(String::new(), |at_ms| format!(r#","at_ms":{at_ms}"#));
+        let until_ms = update.until_ms.map_or(String::new(), |until_ms| format!(r#","until_ms":{until_ms}"#));
         let revision = if update.revision > 0 { format!(r#","revision":{}"#, update.revision) } else { String::new() };
-        writeln!(out, r#"{{"source":{source},"key":{key},"value":{value}{at_ms}{revision}}}"#)?;
+        writeln!(out, r#"{{"source":{source},"key":{key},"value":{value}{at_ms}{until_ms}{revision}}}"#)?;
     }
     out.flush()
 }

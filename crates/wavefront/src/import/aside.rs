@@ -1,225 +1,176 @@
 //! Finds the rows of an import that the cluster saved, and then set aside.
 
 use super::Sheet;
-use super::batches::Saved;
-use super::marks::{count, count_past};
+use super::draft::RowKind;
+use super::record::{Hull, Owed};
 use anyhow::{Context, Result};
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use jiff::Timestamp;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use wavefront_client::Client;
 use wavefront_graph::{Aside, Cause, SetAside};
 
-const ROWS_SHOWN_MAX: usize = 5;
-
-/// Its writer has an odd number of batches from before rows are sent until no run need answer for them, even if one is killed.
-pub struct Check<'a> {
-    client: &'a Client,
-    sheet: &'a Sheet<'a>,
-    writer: String,
-    batches: u64,
-    /// No run has answered for the rows of this wave and later ones.
-    first_wave: u64,
-    before: Listing,
-}
-
-impl<'a> Check<'a> {
-    pub async fn begin(client: &'a Client, sheet: &'a Sheet<'a>, writer: String) -> Result<Self> {
-        let batches = count(client, &writer).await? | 1;
-        let first_wave = count_past(client, &writer, batches - 1).await?.wave;
-        Ok(Self { client, sheet, writer, batches, first_wave, before: Listing::now(client, sheet).await? })
-    }
-
-    /// The batches may be from before the run began.
-    pub async fn findings(&self, batches: &[Saved]) -> Result<Findings> {
-        Ok(Listing::now(self.client, self.sheet).await?.findings(self, batches))
-    }
-
-    /// Where the rows of this run begin, with those of the runs before it that did not end.
-    pub fn first_unanswered_row(&self, batches: &[Saved]) -> usize {
-        let first = batches.iter().find(|batch| *batch.waves.end() >= self.first_wave);
-        first.map_or(self.sheet.updates.len(), |batch| batch.rows.start)
-    }
-
-    fn is_first(&self) -> bool {
-        self.batches == 1
-    }
-
-    pub async fn end(self) -> Result<()> {
-        count_past(self.client, &self.writer, self.batches).await?;
-        Ok(())
-    }
-}
+pub const ROWS_SHOWN_MAX: usize = 5;
 
 /// What each signal had set aside at one moment.
 #[derive(Default)]
-struct Listing {
-    wave: u64,
-    signals: Vec<(String, SetAside)>,
+pub struct Listing {
+    pub wave: u64,
+    signals: BTreeMap<String, SetAside>,
+}
+
+pub struct Listed {
+    signal: String,
+    pub cause: Cause,
 }
 
 impl Listing {
-    async fn now(client: &Client, sheet: &Sheet<'_>) -> Result<Self> {
-        if sheet.updates.iter().all(|update| update.at_ms.is_none()) {
-            return Ok(Self::default());
-        }
+    pub async fn now(client: &Client) -> Result<Self> {
         let (signals, wave) = client.set_aside(&["*"]).await.context("cannot learn which readings are set aside")?;
-        Ok(Self { wave, signals })
+        Ok(Self { wave, signals: signals.into_iter().collect() })
     }
 
-    fn findings(&self, check @ Check { sheet, first_wave, before, .. }: &Check, batches: &[Saved]) -> Findings {
-        // Without a receipt, a batch can be told from others' only within the waves of a run that was killed.
-        let waves = |batch: &Saved| match batch.waves.clone().into_inner() {
-            (first, last) if first < last => *first_wave..=last,
-            (wave, _) => wave..=wave,
-        };
-        let is_unanswered = |batch: &&Saved| (*first_wave..=before.wave).contains(batch.waves.end());
-        let first_unanswered = batches.iter().find(is_unanswered).map(|batch| *waves(batch).start());
-        let written: HashSet<_> = sheet.updates.iter().map(|update| sheet.source_of(update)).collect();
-        let reactors: HashSet<_> = sheet.reactors().collect();
-        let counts_before: HashMap<_, _> = before.signals.iter().map(|(name, aside)| (name, aside.count)).collect();
-        let (mut listed, mut unlisted) = (BTreeMap::new(), 0);
-        let (mut is_kept_out_cut, mut full) = (false, HashSet::new());
-        for (name, aside) in &self.signals {
-            let is_reactor = reactors.contains(name.as_str());
-            if is_reactor || written.contains(name.as_str()) {
-                let counted = || aside.readings.iter().filter(|reading| reading.cause != Cause::Corrected);
-                let recent = counted().filter(|reading| reading.wave > before.wave).count() as u64;
-                let oldest_listed = counted().next().map_or(u64::MAX, |reading| reading.wave);
-                unlisted += match first_unanswered {
-                    Some(wave) if wave <= oldest_listed => aside.count.saturating_sub(counted().count() as u64),
-                    _ => aside.count.saturating_sub(counts_before.get(name).unwrap_or(&0) + recent),
-                };
-                let kept_out =
-                    aside.readings.iter().filter(|it| it.cause == Cause::Corrected && it.wave >= *first_wave);
-                is_kept_out_cut |= kept_out.count() == SetAside::LISTED_MAX;
-                if aside.readings.len() - counted().count() == SetAside::LISTED_MAX {
-                    full.insert(name.as_str());
-                }
-                for reading in &aside.readings {
-                    // A reactor does not say whose reading it was.
-                    let meter = (!is_reactor).then_some((name.as_str(), reading.key));
-                    listed.insert((reading.at_ms, meter, reading.wave), (name, reading));
-                }
-            }
-        }
-        let (mut rows, mut kept_out, mut ever_kept_out) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
-        for (batch, row) in batches.iter().flat_map(|batch| batch.rows.clone().map(move |row| (batch, row))) {
-            let (update, (first, last)) = (&sheet.updates[row], waves(batch).into_inner());
-            let (Some(at_ms), source) = (update.at_ms, sheet.source_of(update)) else { continue };
-            if first > last {
-                // The entry may be another's, but a reading that is put back needlessly still counts once.
-                let meter = Some((source, update.key));
-                let mut entries = listed.range((at_ms, meter, *batch.waves.start())..=(at_ms, meter, last));
-                let may_be_kept_out = full.contains(source) || entries.any(|(_, it)| it.1.cause == Cause::Corrected);
-                ever_kept_out.extend(may_be_kept_out.then_some(row));
-                continue;
-            }
-            let find = |meter| listed.range((at_ms, meter, first)..=(at_ms, meter, last)).next().map(|(_, it)| it);
-            match find(Some((source, update.key))).or_else(|| find(None)) {
-                Some(&(_, &Aside { wave, cause: Cause::Corrected, .. })) => {
-                    ever_kept_out.push(row);
-                    kept_out.extend((wave >= *first_wave).then_some(row));
-                }
-                Some(&(name, &Aside { wave, cause, .. })) => {
-                    let (is_earlier, is_told) = (wave <= before.wave, wave < *first_wave && !check.is_first());
-                    rows.insert(row, Row { signal: name.clone(), cause, is_earlier, is_told });
-                }
-                None => ever_kept_out.extend((last <= before.wave && full.contains(source)).then_some(row)),
-            }
-        }
-        Findings { rows, unlisted, kept_out, is_kept_out_cut, ever_kept_out }
+    /// One of which only the wave is known.
+    pub fn at(wave: u64) -> Self {
+        Self { wave, ..Self::default() }
     }
+
+    /// What became of these rows, which were saved since `before`, in waves that `is_theirs`.
+    pub fn findings(&self, before: &Self, sheet: &Sheet, rows: &[usize], is_theirs: impl Fn(u64) -> bool) -> Findings {
+        let mut concerned = reactors(sheet);
+        concerned.extend(rows.iter().filter(|_| !self.signals.is_empty()).map(|&row| sheet.meter(row).0));
+        let unlisted = |(name, aside): (&String, &SetAside)| {
+            let counted = || aside.readings.iter().filter(|reading| reading.cause != Cause::Corrected);
+            let known = before.signals.get(name).map_or(0, |before| before.count) + counted().count() as u64;
+            let is_cut = concerned.contains(name.as_str()) && counted().all(|reading| reading.wave > before.wave);
+            if is_cut { aside.count.saturating_sub(known) } else { 0 }
+        };
+        let unlisted = self.signals.iter().map(unlisted).sum();
+        Findings { rows: self.rows(sheet, rows, is_theirs), unlisted, times: Hull::of(sheet, rows.iter().copied()) }
+    }
+
+    pub fn rows(&self, sheet: &Sheet, rows: &[usize], is_theirs: impl Fn(u64) -> bool) -> BTreeMap<usize, Listed> {
+        let (reactors, mut listed) = (reactors(sheet), HashMap::<_, Vec<_>>::new());
+        for (name, aside) in &self.signals {
+            for reading in aside.readings.iter().filter(|it| it.cause != Cause::Corrected && is_theirs(it.wave)) {
+                // A reactor does not say whose reading it was.
+                let meter = (!reactors.contains(name.as_str())).then_some((name.as_str(), reading.key));
+                listed.entry((reading.at_ms, meter)).or_default().push((name, reading));
+            }
+        }
+        let find = |&row: &usize| {
+            let entry = &sheet.entries[row];
+            // Several events, and several intervals, may begin at one time.
+            let is_it = |(_, reading): &&(_, &Aside)| {
+                let is_alone = sheet.kind(row) == RowKind::Reading && reading.cause != Cause::Overlap;
+                is_alone || entry.value.as_ref() == Some(&reading.value)
+            };
+            let of_source = listed.get(&(entry.at_ms()?, Some(sheet.meter(row)))).and_then(|it| it.iter().find(is_it));
+            let (name, reading) = of_source.or_else(|| listed.get(&(entry.at_ms()?, None))?.first())?;
+            Some((row, Listed { signal: name.to_string(), cause: reading.cause }))
+        };
+        rows.iter().filter_map(find).collect()
+    }
+}
+
+fn reactors<'a>(sheet: &Sheet<'a>) -> HashSet<&'a str> {
+    sheet.signals.iter().filter(|signal| !signal.is_source).map(|signal| signal.name.as_str()).collect()
 }
 
 /// The rows that do not count.
+#[derive(Default)]
 pub struct Findings {
-    rows: BTreeMap<usize, Row>,
-    /// How many readings have left the lists, and may be rows too.
+    rows: BTreeMap<usize, Listed>,
+    /// How many readings have left the lists, and may be any of the rows.
     unlisted: u64,
-    /// Those that would have undone corrections, and of which the user has not heard.
-    kept_out: BTreeSet<usize>,
-    /// More of those may have left the lists.
-    is_kept_out_cut: bool,
-    /// Also those of which the user has heard, and all earlier rows of a source whose list is full.
-    ever_kept_out: Vec<usize>,
-}
-
-struct Row {
-    signal: String,
-    cause: Cause,
-    /// It was set aside before this run.
-    is_earlier: bool,
-    /// A run that ended has named it.
-    is_told: bool,
+    /// Of all the rows.
+    times: Hull,
 }
 
 impl Findings {
-    pub fn is_whole(&self) -> bool {
-        self.unlisted == 0
+    /// Their sources keep those that overlap, and count them if the others are withdrawn.
+    fn refused(&self) -> impl Iterator<Item = (usize, &Listed)> {
+        self.rows.iter().filter(|(_, listed)| listed.cause != Cause::Overlap).map(|(&row, listed)| (row, listed))
     }
 
-    pub fn has(&self, row: usize) -> bool {
-        self.rows.contains_key(&row)
+    /// Whether the lists were too short to tell, and nothing else is wrong.
+    pub fn are_only_cut(&self) -> bool {
+        self.unlisted > 0 && self.refused().next().is_none()
     }
 
-    pub fn take_earlier(&mut self) -> Vec<usize> {
-        self.rows.extract_if(.., |_, row| row.is_earlier).map(|(place, _)| place).collect()
-    }
-
-    pub fn drop_told(&mut self) {
-        self.rows.retain(|_, row| !row.is_told);
-    }
-
-    pub fn take_kept_out(&mut self) -> Vec<usize> {
-        self.kept_out.clear();
-        std::mem::take(&mut self.ever_kept_out)
-    }
-
-    pub fn add(&mut self, later: Self) {
-        self.rows.extend(later.rows);
-        self.unlisted = self.unlisted.max(later.unlisted);
-        self.kept_out.extend(later.kept_out);
-        self.is_kept_out_cut |= later.is_kept_out_cut;
+    pub fn add_to(&self, owed: &mut Owed, sheet: &Sheet) {
+        self.refused().for_each(|(row, _)| owed.add(sheet, row));
+        if self.unlisted > 0 {
+            owed.times = owed.times.with(self.times);
+        }
     }
 
     pub fn notice(&self, sheet: &Sheet) -> Option<String> {
-        let rows = match (self.kept_out.len(), self.is_kept_out_cut) {
-            (0, _) => return None,
-            (1, false) => "1 row was".into(),
-            (rows, false) => format!("{rows} rows were"),
-            (rows, true) => format!("at least {rows} rows were"),
-        };
-        let lines: BTreeSet<_> = self.kept_out.iter().map(|&row| sheet.lines[row]).collect();
-        let shown = lines
-            .iter()
-            .take(ROWS_SHOWN_MAX)
-            .map(|line| format!("\n  line {line}: a correction has replaced its value"));
-        Some(format!(
-            "{rows} left out, so as to undo no correction{}\n\
-             {}--all-new puts them all back.",
-            shown.collect::<String>(),
-            if sheet.all_have_identity() { "To put such a value back, give its row a higher revision. " } else { "" }
-        ))
+        let overlapped = self.rows.iter().filter(|(_, listed)| listed.cause == Cause::Overlap);
+        let rows = Vec::from_iter(overlapped.map(|(&row, listed)| (row, listed)));
+        (!rows.is_empty()).then(|| {
+            format!(
+                "{}{} set aside, as other intervals cover the same time{}\n\
+                 The highest revision counts, and then the shorter interval. To replace those, give these rows a higher revision.",
+                if self.unlisted > 0 { "at least " } else { "" },
+                rows_were(rows.len()),
+                first_lines(sheet, &rows)
+            )
+        })
     }
 
     pub fn complaint(&self, sheet: &Sheet) -> Option<String> {
-        let unlisted = self.unlisted;
-        let mut complaint = match (self.rows.len(), unlisted) {
+        let (rows, unlisted) = (Vec::from_iter(self.refused()), self.unlisted);
+        let mut complaint = match (rows.len(), unlisted) {
             (0, 0) => return None,
             (0, _) => {
                 format!("up to {unlisted} readings were set aside meanwhile, and the lists are too short to tell whose")
             }
-            (1, 0) => "1 row was set aside".into(),
-            (rows, 0) => format!("{rows} rows were set aside"),
-            (rows, _) => format!("{rows} rows were set aside, and up to {unlisted} more that are not listed"),
+            (rows, 0) => format!("{} set aside", rows_were(rows)),
+            (rows, _) => format!("{} set aside, and up to {unlisted} more that are not listed", rows_were(rows)),
         };
-        let by_line: BTreeMap<_, _> =
-            self.rows.iter().map(|(&place, row)| ((sheet.lines[place], place), row)).collect();
-        for ((line, _), Row { signal: name, cause, .. }) in by_line.into_iter().take(ROWS_SHOWN_MAX) {
-            complaint += &match cause {
-                Cause::TooFarAhead => format!("\n  line {line}: further ahead than {name:?} takes; see its `ahead_ms`"),
-                _ => format!("\n  line {line}: older than what {name:?} remembers"),
-            };
+        complaint += &first_lines(sheet, &rows);
+        complaint +=
+            "\nAll other rows count. `wavefront set-aside` lists what does not, and the next run sends it again.";
+        let conflict = |kind| rows.iter().find(|&&(row, it)| it.cause == Cause::Conflict && sheet.kind(row) == kind);
+        if let Some(&(row, _)) = conflict(RowKind::Reading) {
+            complaint += &format!(
+                "\nTo keep the values that stand, add --same-events. To put this file's back, add --all-new.\n\
+                 To settle a reading for good, write its right value with a higher revision. For line {}:\n  {}",
+                sheet.entries[row].line,
+                settling_command(sheet, row)
+            );
         }
-        Some(complaint + "\nAll other rows count. `wavefront set-aside` lists what does not.")
+        if conflict(RowKind::Event).is_some() {
+            complaint +=
+                "\nIf equal rows are the same events, add --same-events. If they are to count too, add --all-new.";
+        }
+        Some(complaint)
     }
+}
+
+fn rows_were(count: usize) -> String {
+    if count == 1 { "1 row was".into() } else { format!("{count} rows were") }
+}
+
+fn first_lines(sheet: &Sheet, rows: &[(usize, &Listed)]) -> String {
+    let line = |&(row, Listed { signal, cause }): &(usize, &Listed)| {
+        let cause = match (cause, sheet.kind(row)) {
+            (Cause::TooFarAhead, _) => format!("further ahead than {signal:?} takes; see its `ahead_ms`"),
+            (Cause::Forgotten, _) => format!("older than what {signal:?} remembers"),
+            (Cause::Overlap, _) => format!("overlap in {signal:?}"),
+            (Cause::Conflict, RowKind::Event) => "conflict: another import has an equal event".into(),
+            (Cause::Conflict | Cause::Corrected, _) => "conflict: its value may be one that was corrected since".into(),
+        };
+        format!("\n  line {}: {cause}", sheet.entries[row].line)
+    };
+    rows.iter().take(ROWS_SHOWN_MAX).map(line).collect()
+}
+
+fn settling_command(sheet: &Sheet, row: usize) -> String {
+    let ((source, key), entry) = (sheet.meter(row), &sheet.entries[row]);
+    let flag = |flag, ms: Option<u64>| Some(format!(" {flag} {}", Timestamp::from_millisecond(ms? as i64).ok()?));
+    let times =
+        String::from_iter([flag("--at", entry.at_ms()), flag("--until", entry.until_ms())].into_iter().flatten());
+    let source = shlex::try_quote(source).unwrap_or_default();
+    format!("wavefront write {source} VALUE --key {key}{times} --revision {}", entry.revision.saturating_add(1))
 }

@@ -34,7 +34,7 @@ fn settle_night(night: &mut [Stamp], is_newest_first: bool) -> bool {
     };
     let [step] = (1..night.len()).filter(is_step_back).collect::<Vec<_>>()[..] else { return false };
     for (place, stamp) in night.iter_mut().enumerate() {
-        *stamp = Stamp::at(if (place < step) == is_newest_first { stamp.later } else { stamp.earlier });
+        *stamp = stamp.settled((place < step) == is_newest_first);
     }
     true
 }

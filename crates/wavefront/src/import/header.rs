@@ -213,7 +213,7 @@ impl Header {
 
     /// Refuses a row of which something that matters may be left out.
     pub fn check(&self, row: &Row) -> Result<()> {
-        // An end beside a start adds nothing, provided that it is a time.
+        // A column "to" may hold something else than an end.
         let is_no_time = |&place: &usize| !row.cell(place).contains(':') && row.cell(place).len() < "20270105".len();
         let odd_end = self.place(Role::End).filter(|_| self.clock() != Some(Role::End)).filter(is_no_time);
         let mut unread = self.unread.iter().copied().chain(odd_end).chain(self.columns.len()..row.cells().count());

@@ -1,42 +1,39 @@
-//! Files of readings: [`read`] turns one into updates, and [`Import`] saves each of them once.
+//! Files of readings: [`read`] turns one into a [`Sheet`], and [`Import`] saves each of its rows once.
 //!
-//! A `table` or a `nem12` file is read into a `Draft`, which checks the rows against each other. [`arrange`] puts them in order.
+//! A `table` or a `nem12` file is read into a `draft`, which checks the rows against each other. A `run` finds the `record` of
+//! the file's earlier runs in the `notes` of its writer, makes a `plan` of what is left, and sends that with the new record.
 
 mod aside;
-mod batches;
-mod beginnings;
-mod copies;
-mod editions;
-mod ends;
+mod draft;
+mod edits;
 mod folds;
 mod header;
+mod likeness;
 mod marks;
 mod meters;
 mod nem12;
+mod notes;
 mod numbers;
-mod once;
 mod options;
-mod overlaps;
-mod periods;
-mod replaced;
-mod resend;
-mod returns;
-mod rows;
+mod past;
+mod plan;
+mod progress;
+mod record;
+mod run;
 mod sheet;
+mod spans;
 mod table;
 #[cfg(test)]
 mod tests;
 mod text;
 mod times;
-mod turn;
+mod trial;
 mod unfinished;
 mod units;
 mod values;
-mod versions;
 
-pub use ends::arrange;
-pub use once::Import;
 pub use options::Options;
+pub use run::{Answers, Import};
 pub use sheet::Sheet;
 pub use text::{decode, load};
 pub use unfinished::LastLine;
@@ -47,22 +44,17 @@ use wavefront_client::SignalInfo;
 const EXCERPT_CHARS_MAX: usize = 60;
 
 /// The rows that a file means, or what is wrong with it. `signals` are in rising order.
-pub fn read<'a>(
-    text: &str,
-    is_unfinished: bool,
-    options: &Options,
-    signals: &'a [SignalInfo],
-) -> Result<rows::Rows<'a>> {
+pub fn read<'a>(text: &str, is_unfinished: bool, options: &Options, signals: &'a [SignalInfo]) -> Result<Sheet<'a>> {
     let whole = if is_unfinished { unfinished::ended(text) } else { text.len() };
     let (is_cut, text) = (whole < text.len(), &text[..whole]);
-    let (mut meters, mut draft) = (meters::Meters::new(options, signals), sheet::Draft::default());
+    let (mut meters, mut draft) = (meters::Meters::new(options, signals), draft::Draft::default());
     match nem12::separator(text) {
         Some(separator) => nem12::read(text, separator, options, &mut meters, &mut draft)?,
         None => table::read(text, options, &mut meters, &mut draft)?,
     }
-    let mut rows = draft.finish(signals)?;
-    rows.sheet.is_cut = is_cut;
-    meters.check_keys().map(|()| rows)
+    let mut sheet = draft.finish(options, signals)?;
+    sheet.left_out.is_cut = is_cut;
+    meters.check_keys().map(|()| sheet)
 }
 
 /// A cell as a message quotes it.

@@ -3,9 +3,10 @@
 //! A 200 record begins a channel. Each 300 record under it has a day of values, their quality and when they were last
 //! updated. Where the quality varies, 400 records give it for runs of intervals. A 900 record ends the file.
 
+use super::draft::{Draft, Entry};
 use super::meters::{Meter, Meters};
 use super::numbers::{Decimal, Numbers};
-use super::sheet::{Draft, Entry};
+use super::spans::End;
 use super::text::{Row, SEPARATORS, TITLE_ROWS_MAX, rows};
 use super::times::{Stamp, reading_ms};
 use super::values::{self, Quality};
@@ -141,7 +142,8 @@ impl Nem12<'_, '_> {
         let numbers = Numbers { shift, ..self.numbers };
         for (place, quality) in qualities(&cells[count], &events, count)?.into_iter().enumerate() {
             let start = midnight.checked_add(SignedDuration::from_mins((place * minutes) as i64))?;
-            let stamp = Some(Stamp::at(reading_ms(start)?));
+            let end = Some(End::at([start + SignedDuration::from_mins(minutes as i64); 2])?);
+            let stamp = Some(Stamp { end, ..Stamp::at(reading_ms(start)?) });
             let cell = if quality == Quality::Gap { "" } else { &cells[place] };
             let value = parsed(cell, "value", |text| values::value(text, &meter.source.value_type, numbers))?;
             let (line, source, key) = (record.line, meter.source.id, meter.key);

@@ -8,7 +8,6 @@ use clap::ValueEnum;
 use encoding_rs::Encoding;
 use jiff::Span;
 use jiff::tz::{TimeZone, TimeZoneDatabase};
-use std::collections::BTreeSet;
 use wavefront_graph::pattern_matches;
 
 #[derive(clap::Args)]
@@ -35,13 +34,19 @@ pub struct Options {
     pub(super) ignore: Vec<String>,
     /// Import only the meters, meters' columns or NEM12 channels that match
     #[arg(long, value_name = "METER")]
-    only: Vec<String>,
+    pub(super) only: Vec<String>,
     /// The unit that the sources take, such as kWh; needed if the file states its units
     #[arg(long)]
     pub(super) unit: Vec<String>,
-    /// What a word in the quality column means, such as M=actual: actual, estimate or gap
+    /// What a word in the quality column means, such as M=actual: actual, estimate, gap or withdrawn
     #[arg(long, value_name = "WORD=MEANING", value_parser = |text: &str| pair(text, |meaning| Quality::from_str(meaning, true)))]
     pub(super) quality: Vec<(String, Quality)>,
+    /// A gap withdraws the reading that its meter has for that time
+    #[arg(long)]
+    pub(super) withdraw_gaps: bool,
+    /// Leave out the ends of intervals, so that each value holds from its start, as a price does
+    #[arg(long)]
+    pub(super) no_spans: bool,
     /// The file's times are the ends of intervals of this length, such as 30m or 1d
     #[arg(long, value_name = "LENGTH")]
     pub(super) interval_end: Option<Span>,
@@ -63,10 +68,6 @@ pub struct Options {
 }
 
 impl Options {
-    pub fn only(&self) -> BTreeSet<&str> {
-        self.only.iter().map(String::as_str).collect()
-    }
-
     pub(super) fn wants(&self, meter: &str) -> bool {
         self.only.is_empty() || self.only.iter().any(|pattern| pattern_matches(pattern, meter))
     }

@@ -1,231 +1,187 @@
-//! Checks a file's readings against each other.
+//! A file's rows, and the updates that each stands for. A *row* is a place among them, in the file's order.
 
-use super::folds;
-use super::rows::Rows;
-use super::times::{COUNTED_HOURS, Clock, Stamp};
-use super::values::Quality;
-use anyhow::{Error, Result, anyhow, ensure};
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::ops::Range;
+use super::draft::{Entry, RowKind, signal};
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::io::Write;
 use wavefront_client::SignalInfo;
-use wavefront_graph::{Merge, SignalId, Update, Value};
+use wavefront_graph::Update;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-const PROBLEMS_SHOWN_MAX: usize = 5;
-
-/// A meter and a time.
-pub type Identity = ((SignalId, u64), Option<u64>);
-
-/// A reading as the file has it.
-pub struct Entry {
-    pub line: u32,
-    pub source: SignalId,
-    pub key: Option<u64>,
-    pub stamp: Option<Stamp>,
-    pub revision: u64,
-    /// `None` for a gap.
-    pub value: Option<Value>,
-    pub quality: Quality,
-}
-
-impl Entry {
-    pub fn meter(&self) -> (SignalId, u64) {
-        (self.source, self.key.unwrap_or(0))
-    }
-
-    pub fn at_ms(&self) -> Option<u64> {
-        self.stamp.map(|stamp| stamp.earlier)
-    }
-
-    pub fn says_the_same(&self, other: &Self) -> bool {
-        std::ptr::eq(self, other) || (&self.value, self.revision) == (&other.value, other.revision)
-    }
-}
-
-/// What has been read of a file, in its order.
-#[derive(Default)]
-pub struct Draft {
-    entries: Vec<Entry>,
-    /// How many values `--only` has left out.
-    pub unwanted: usize,
-    pub ignored_meters: BTreeSet<String>,
-    /// The first few that differ, each with its first line.
-    problems: Vec<(u32, String)>,
-    rows_refused: usize,
-}
-
-/// A row that corrects a reading back to a value of an earlier row.
-pub(super) struct Return {
-    /// The reading's values in the file, up to this row's.
-    pub values: Vec<Update>,
-    /// How many of those, at their start, were only estimated.
-    pub estimates: usize,
-    /// No later row corrects it.
-    pub is_last: bool,
-}
-
-/// The updates of a file, in the order in which they are sent.
 pub struct Sheet<'a> {
-    pub updates: Vec<Update>,
-    /// The line of each update.
-    pub lines: Vec<u32>,
-    /// What updates were before an appended row revised them. They have its value now, so that the old one never shows again.
-    pub(super) revised: HashMap<usize, Update>,
-    /// The rows that another of the same revision has corrected, in the order of those.
-    pub(super) replaced: Vec<Update>,
-    pub(super) returns: Vec<Return>,
-    pub gaps: usize,
-    pub unwanted: usize,
-    pub ignored_meters: BTreeSet<String>,
-    /// How many readings were left out, as another of the file has the same identity and stands.
-    pub superseded: usize,
-    /// The last line was left out, as it is still being written.
-    pub is_cut: bool,
+    pub(super) entries: Vec<Entry>,
+    meanings: Vec<Meaning>,
+    /// By the row that stands for a reading, those of its revision that stood before it with other values.
+    replaced: HashMap<usize, Vec<usize>>,
     /// Rising.
     pub(super) signals: &'a [SignalInfo],
+    pub(super) selection: Selection,
+    pub left_out: LeftOut,
 }
 
-impl Draft {
-    pub fn push(&mut self, entry: Entry) {
-        self.entries.push(entry);
+/// Which of a file's meters are read.
+pub struct Selection {
+    pub only: BTreeSet<String>,
+    pub ignored_meters: BTreeSet<String>,
+}
+
+/// What the file holds besides the rows that are sent.
+#[derive(Clone, Copy, Default)]
+pub struct LeftOut {
+    pub gaps: usize,
+    pub unwanted: usize,
+    /// Rows of a reading for which another row stands.
+    pub superseded: usize,
+    /// The last line, as it is still being written.
+    pub is_cut: bool,
+}
+
+struct Meaning {
+    kind: RowKind,
+    /// Among the file's equal events, or the rows of its reading, or the undated rows. The first is 1.
+    number: u64,
+    undated_before: usize,
+    /// Of all that the row means, however it is spelled, with its number. Rows that the file gains leave it as it is.
+    hash: u64,
+    /// The row that is sent for it: the one that stands for its reading, or else itself. None if it never changed its reading.
+    sent_as: Option<usize>,
+}
+
+impl<'a> Sheet<'a> {
+    pub(super) fn new(entries: Vec<Entry>, signals: &'a [SignalInfo], selection: Selection, left_out: LeftOut) -> Self {
+        let meanings = meanings(&entries, signals);
+        let mut sheet = Self { entries, meanings, replaced: HashMap::new(), signals, selection, left_out };
+        sheet.sift_readings();
+        sheet
     }
 
-    pub fn refuse(&mut self, line: u32, problem: Error) {
-        self.rows_refused += 1;
-        if self.problems.len() < PROBLEMS_SHOWN_MAX {
-            let problem = problem.to_string();
-            let is_new = self.problems.iter().all(|(_, other)| *other != problem);
-            self.problems.extend(is_new.then_some((line, problem)));
+    /// Of a reading's rows, that of the highest revision stands, then the best quality, then the last.
+    fn sift_readings(&mut self) {
+        let Self { entries, meanings, replaced, left_out, .. } = self;
+        let reading = |entry: &Entry| (entry.meter(), entry.at_ms(), entry.until_ms());
+        let repeats = entries.iter().zip(&*meanings).filter(|(_, it)| it.kind == RowKind::Reading && it.number > 1);
+        let mut readings: HashMap<_, _> = repeats.map(|(entry, _)| (reading(entry), Vec::new())).collect();
+        for (row, entry) in entries.iter().enumerate() {
+            readings.get_mut(&reading(entry)).into_iter().for_each(|rows| rows.push(row));
         }
-    }
-
-    pub fn finish(mut self, signals: &[SignalInfo]) -> Result<Rows<'_>> {
-        if self.rows_refused == 0 {
-            self.refuse_blanks(signals);
-            self.refuse_skipped_times();
-            self.settle_folds();
-        }
-        let shown: String = self.problems.iter().map(|(line, problem)| format!("\n  line {line}: {problem}")).collect();
-        let rows = if self.rows_refused == 1 { "row" } else { "rows" };
-        ensure!(self.rows_refused == 0, "{} {rows} cannot be read{shown}", self.rows_refused);
-        ensure!(!self.entries.is_empty() || self.unwanted == 0, "--only matches no meter of the file");
-
-        let Self { mut entries, unwanted, ignored_meters, .. } = self;
-        let all = entries.len();
-        entries.retain(|entry| entry.value.is_some());
-        let (updates, lines, revised, gaps) = (Vec::new(), Vec::new(), HashMap::new(), all - entries.len());
-        let sheet = Sheet {
-            updates,
-            lines,
-            revised,
-            replaced: Vec::new(),
-            returns: Vec::new(),
-            gaps,
-            unwanted,
-            ignored_meters,
-            superseded: 0,
-            is_cut: false,
-            signals,
-        };
-        Ok(Rows { entries, sheet })
-    }
-
-    /// A cell that is empty where others are filled was most likely meant to repeat the one above it.
-    fn refuse_blanks(&mut self, signals: &[SignalInfo]) {
-        let having = |has: fn(&Entry) -> bool| -> HashSet<_> {
-            self.entries.iter().filter(|entry| has(entry)).map(|entry| entry.source).collect()
-        };
-        let (keyed, dated) = (having(|entry| entry.key.is_some()), having(|entry| entry.stamp.is_some()));
-        let blank = |entry: &Entry| {
-            let sums_by_key = || !keyed.is_empty() && signal(signals, entry.source).merge == Some(Merge::SumByKey);
-            let problem = if entry.key.is_none() && (keyed.contains(&entry.source) || sums_by_key()) {
-                "the key is empty, though other rows have one: fill it in"
-            } else if entry.stamp.is_none() && dated.contains(&entry.source) {
-                "the time is empty, though other rows of this source have one: fill it in"
-            } else if entry.stamp.is_none() && entry.revision > 0 {
-                "a revision needs the time of the reading that it revises"
-            } else {
-                return None;
-            };
-            Some((entry.line, problem))
-        };
-        for (line, problem) in self.entries.iter().filter_map(blank).collect::<Vec<_>>() {
-            self.refuse(line, anyhow!(problem));
-        }
-    }
-
-    /// A row or a column may stand for a time that the clocks skipped, but it cannot have a value.
-    fn refuse_skipped_times(&mut self) {
-        let having = |clock| {
-            let has = move |entry: &&Entry| entry.value.is_some() && entry.stamp.is_some_and(|it| it.clock == clock);
-            self.entries.iter().filter(has)
-        };
-        // The interval that ends as the clocks go forward has two names, and a meter may use either.
-        let left: HashSet<_> = having(Clock::Left).map(|entry| (entry.meter(), entry.at_ms())).collect();
-        let doubled = having(Clock::Showed).filter(|entry| left.contains(&(entry.meter(), entry.at_ms())));
-        let doubled = doubled.map(|entry| (entry.line, "an hour ends both at this time and at the one before"));
-        let skipped = having(Clock::Skipped).map(|entry| (entry.line, "a value has a time that never was"));
-        for (line, problem) in doubled.chain(skipped).collect::<Vec<_>>() {
-            self.refuse(line, anyhow!("{problem}, by that day's clocks: check the time zone, or {COUNTED_HOURS}"));
-        }
-    }
-
-    fn settle_folds(&mut self) {
-        let in_doubt = self.entries.iter().filter(|entry| entry.stamp.is_some_and(Stamp::is_in_doubt));
-        let mut meters: BTreeMap<_, (Vec<usize>, Vec<Stamp>)> =
-            in_doubt.map(|entry| (entry.meter(), Default::default())).collect();
-        for (place, entry) in self.entries.iter().enumerate() {
-            if let Some((meter, stamp)) = meters.get_mut(&entry.meter()).zip(entry.stamp) {
-                meter.extend([(place, stamp)]);
+        for rows in readings.into_values() {
+            let (mut rank, mut standing, mut earlier) = (entries[rows[0]].rank(), rows[0], Vec::new());
+            for &row in &rows {
+                meanings[row].sent_as = None;
+                if entries[row].rank() >= rank && !entries[row].says_the_same(&entries[standing]) {
+                    earlier.push(std::mem::replace(&mut standing, row));
+                }
+                rank = rank.max(entries[row].rank());
             }
-        }
-        for (places, mut stamps) in meters.into_values() {
-            for night in folds::settle(&mut stamps) {
-                let entries = places[night].iter().map(|&place| &self.entries[place]);
-                let Some(line) = entries.filter(|entry| entry.value.is_some()).map(|entry| entry.line).next() else {
-                    continue;
-                };
-                let problem = "this time came twice, as the clocks went back, and the order of the meter's rows does \
-                               not tell which is meant: add its offset, such as +01:00";
-                self.refuse(line, anyhow!("{problem}, or {COUNTED_HOURS}"));
-            }
-            places.into_iter().zip(stamps).for_each(|(place, stamp)| self.entries[place].stamp = Some(stamp));
+            earlier.iter().chain([&standing]).for_each(|&row| meanings[row].sent_as = Some(standing));
+            let spelling = |row: usize| entries[row].value.as_ref().map(ToString::to_string);
+            let mut values = HashSet::from([spelling(standing)]);
+            earlier.retain(|&row| entries[row].revision == entries[standing].revision && values.insert(spelling(row)));
+            replaced.insert(standing, earlier);
+            left_out.superseded += rows.len() - 1;
         }
     }
-}
 
-pub(super) fn has_identity(source: &SignalInfo, at_ms: Option<u64>) -> bool {
-    at_ms.is_some() && matches!(source.merge, Some(Merge::Last | Merge::SumByKey))
-}
+    /// How many rows a first import sends.
+    pub fn update_count(&self) -> usize {
+        self.entries.len() - self.left_out.superseded
+    }
 
-pub(super) fn signal(signals: &[SignalInfo], id: SignalId) -> &SignalInfo {
-    &signals[signals.partition_point(|signal| signal.id < id)]
-}
+    /// Those rows' updates, in the order in which they are sent.
+    pub fn updates(&self) -> impl Iterator<Item = Update> {
+        let mut rows = Vec::from_iter(self.standing());
+        rows.sort_by_key(|&row| self.turn(row));
+        rows.into_iter().map(|row| self.update(row))
+    }
 
-impl Sheet<'_> {
-    pub fn source_of(&self, update: &Update) -> &str {
+    pub fn source_of(&self, update: &Update) -> &'a str {
         &signal(self.signals, update.source).name
     }
 
-    /// The lines of these updates, for a message.
-    pub fn span(&self, rows: Range<usize>) -> String {
-        let lines = || self.lines[rows.clone()].iter();
-        format!("lines {} to {}", lines().min().unwrap_or(&0), lines().max().unwrap_or(&0))
+    /// The rows for which no other stands.
+    pub(super) fn standing(&self) -> impl Iterator<Item = usize> {
+        (0..self.entries.len()).filter(|&row| self.sent_as(row) == Some(row))
     }
 
-    pub fn reactors(&self) -> impl Iterator<Item = &str> {
-        self.signals.iter().filter(|signal| !signal.is_source).map(|signal| signal.name.as_str())
+    pub(super) fn rows(&self, kind: RowKind) -> impl Iterator<Item = usize> {
+        (0..self.entries.len()).filter(move |&row| self.kind(row) == kind)
     }
 
-    /// The dated rows without identity, from this one on.
-    pub(super) fn events(&self, start: usize) -> impl DoubleEndedIterator<Item = usize> {
-        (start..self.updates.len()).filter(|&row| {
-            let update = &self.updates[row];
-            update.at_ms.is_some() && !has_identity(signal(self.signals, update.source), update.at_ms)
-        })
+    /// Whether it has events or undated rows, which nothing can revise once they have counted.
+    pub(super) fn has_final_rows(&self) -> bool {
+        self.meanings.iter().any(|meaning| meaning.kind != RowKind::Reading)
     }
 
-    /// Whether the cluster knows each of the updates when it comes again.
-    pub fn all_have_identity(&self) -> bool {
-        self.updates.iter().all(|update| has_identity(signal(self.signals, update.source), update.at_ms))
+    pub(super) fn kind(&self, row: usize) -> RowKind {
+        self.meanings[row].kind
     }
+
+    pub(super) fn hash(&self, row: usize) -> u64 {
+        self.meanings[row].hash
+    }
+
+    /// Of its meter, time and value, wherever it stands.
+    pub(super) fn content_hash(&self, row: usize) -> u64 {
+        let update @ Update { key, at_ms, .. } = &self.update(row);
+        xxh3_64(format!("{}\0{key}\0{}\0{at_ms:?}", self.source_of(update), update.written_value()).as_bytes())
+    }
+
+    pub(super) fn sent_as(&self, row: usize) -> Option<usize> {
+        self.meanings[row].sent_as
+    }
+
+    /// Its source's name and its key.
+    pub(super) fn meter(&self, row: usize) -> (&'a str, u64) {
+        let (source, key) = self.entries[row].meter();
+        (&signal(self.signals, source).name, key)
+    }
+
+    /// Rows are sent in this order: by time, but a row without one keeps its place, since its order is all that it has.
+    pub(super) fn turn(&self, row: usize) -> (usize, u64, usize) {
+        (self.meanings[row].undated_before, self.entries[row].at_ms().unwrap_or(u64::MAX), row)
+    }
+
+    pub(super) fn update(&self, row: usize) -> Update {
+        let entry = &self.entries[row];
+        let ((source, key), at_ms, until_ms) = (entry.meter(), entry.at_ms(), entry.until_ms());
+        Update { at_ms, until_ms, revision: entry.revision, ..Update::new(source, key, entry.value.clone()) }
+    }
+
+    /// What a batch holds for a row that stands: an event with its number, or a reading with the values that it has replaced.
+    pub(super) fn sent_updates(&self, row: usize) -> impl Iterator<Item = Update> {
+        let mut update = self.update(row);
+        if self.kind(row) == RowKind::Event {
+            update.revision = self.meanings[row].number;
+        }
+        let replaced = self.replaced.get(&row).into_iter().flatten();
+        [update].into_iter().chain(replaced.map(|&row| Update { is_replaced: true, ..self.update(row) }))
+    }
+
+    /// The lines of these rows, for a message.
+    pub(super) fn lines(&self, rows: &[usize]) -> String {
+        let lines = || rows.iter().map(|&row| self.entries[row].line);
+        format!("lines {} to {}", lines().min().unwrap_or(0), lines().max().unwrap_or(0))
+    }
+}
+
+/// The hashes are stored in notes, so they must never change.
+fn meanings(entries: &[Entry], signals: &[SignalInfo]) -> Vec<Meaning> {
+    let of_numbers = |numbers: [u64; 3], seed| xxh3_64_with_seed(numbers.map(u64::to_le_bytes).as_flattened(), seed);
+    let (mut counts, mut undated, mut text) = (HashMap::new(), 0, Vec::new());
+    let meaning = |(row, entry): (usize, &Entry)| {
+        text.clear();
+        text.extend(signal(signals, entry.source).name.bytes());
+        entry.value.iter().for_each(|value| _ = write!(text, "\0{value}"));
+        let (kind, value, until_ms) = (entry.kind(signals), xxh3_64(&text), entry.until_ms().unwrap_or(0));
+        let (meter, at_ms, undated_before) = (entry.meter(), entry.at_ms().unwrap_or(0), undated as usize);
+        let count = match kind {
+            RowKind::Reading => counts.entry((meter, at_ms, until_ms)).or_insert(0),
+            RowKind::Event => counts.entry((meter, at_ms, value)).or_insert(0),
+            RowKind::Undated => &mut undated,
+        };
+        *count += 1;
+        let hash =
+            of_numbers([entry.revision, entry.quality as u64, *count], of_numbers([meter.1, at_ms, until_ms], value));
+        Meaning { kind, number: *count, undated_before, hash, sent_as: Some(row) }
+    };
+    entries.iter().enumerate().map(meaning).collect()
 }

@@ -1,15 +1,16 @@
 //! Files with a header: a reading in each row, a column for each meter, or a column for each time of day.
 
+use super::draft::{Draft, Entry};
 use super::header::{Header, Readings, Role};
 use super::meters::Meters;
 use super::numbers::{Decimal, Numbers};
 use super::options::matching;
-use super::sheet::{Draft, Entry};
+use super::spans::End;
 use super::text::{Row, rows};
-use super::times::{self, DateOrder, Stamp, Times};
+use super::times::{self, Clock, DateOrder, Stamp, Times};
 use super::values::{self, Quality};
 use super::{Options, excerpt, parsed, units};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use std::collections::HashSet;
 
 pub fn read(text: &str, options: &Options, meters: &mut Meters, draft: &mut Draft) -> Result<()> {
@@ -101,6 +102,10 @@ impl Table<'_, '_> {
 
     fn read_row(&mut self, row: &Row, times: &mut Times, draft: &mut Draft) -> Result<()> {
         let (header, numbers) = (self.header, self.numbers);
+        ensure!(
+            !self.has_only_units(row),
+            "this row has units, and no values: remove it, or move them into the header, as in \"value (kWh)\""
+        );
         header.check(row)?;
         let revision = parsed(header.cell(row, Role::Revision), "revision", |text| numbers.whole(text))?.unwrap_or(0);
         let quality = parsed(header.cell(row, Role::Quality), "quality", |it| Quality::of(it, &self.options.quality))?;
@@ -112,6 +117,7 @@ impl Table<'_, '_> {
                 draft.unwanted += 1;
                 continue;
             }
+            self.check_named(name)?;
             let meter = self.meters.find(name, key, numbers)?;
             let stamp = match row_stamp.filter(|_| column.clock.is_none()) {
                 Some(stamp) => stamp,
@@ -126,7 +132,7 @@ impl Table<'_, '_> {
                 excerpt(&meter.source.name)
             );
             let value_type = &meter.source.value_type;
-            let value = match quality == Quality::Gap || values::is_gap(cell, value_type) {
+            let value = match matches!(quality, Quality::Gap | Quality::Withdrawn) || values::is_gap(cell, value_type) {
                 true => None,
                 false => {
                     let numbers = Numbers { shift: self.shift(row, column, value_type)?, ..numbers };
@@ -150,6 +156,26 @@ impl Table<'_, '_> {
         Ok(())
     }
 
+    fn has_only_units(&self, row: &Row) -> bool {
+        self.header.readings.iter().all(|column| units::is_unit(row.cell(column.place)))
+    }
+
+    fn check_named(&self, meter: &str) -> Result<()> {
+        let told = || matching(&self.options.map, "").or(self.options.source.as_ref());
+        if !meter.trim().is_empty() || told().is_some_and(|source| !source.contains("{}")) {
+            return Ok(());
+        }
+        match self.header.place(Role::Source).or(self.header.place(Role::Key)) {
+            Some(place) => bail!(
+                "the column {} is empty, so the row has no source: fill it in, or add --source NAME",
+                excerpt(self.header.row.cell(place))
+            ),
+            None => bail!(
+                "no column names a meter to stand for {{}}: add --column COLUMN=key, or give --source a whole name"
+            ),
+        }
+    }
+
     fn shift(&self, row: &Row, column: &Readings, value_type: &str) -> Result<i32> {
         let wanted = &self.options.unit;
         match Some(self.header.cell(row, Role::Unit)).filter(|unit| !unit.is_empty()).or(column.unit.as_deref()) {
@@ -171,9 +197,6 @@ impl Table<'_, '_> {
     fn stamp(&self, row: &Row, column: &Readings, times: &mut Times) -> Result<Option<Stamp>> {
         let (header, role) = (self.header, self.header.clock());
         let clock = column.clock.as_deref().or(role.map(|role| header.cell(row, role)));
-        if role == Some(Role::AtMs) {
-            return parsed(header.cell(row, Role::AtMs), "time", |text| times.of_unix_ms(self.numbers.whole(text)?));
-        }
         let time = match (header.has(Role::Date).then(|| header.cell(row, Role::Date)), clock) {
             (Some(date), Some(clock)) => {
                 ensure!(date.is_empty() == clock.is_empty(), "one of the date and the time of day is empty");
@@ -183,12 +206,31 @@ impl Table<'_, '_> {
             }
             (date, clock) => date.or(clock).unwrap_or_default().into(),
         };
-        let zone = if time.trim().is_empty() { "" } else { header.cell(row, Role::Zone) };
-        let stamp = parsed(&format!("{time} {zone}"), "time", |text| match self.options.hours_from_midnight {
-            true => times.after_midnight(text),
-            false => times.stamp(text),
+        let zone = if time.trim().is_empty() || role == Some(Role::AtMs) { "" } else { header.cell(row, Role::Zone) };
+        let start = format!("{time} {zone}");
+        let stamp = parsed(&start, "time", |text| match role {
+            Some(Role::AtMs) => times.of_unix_ms(self.numbers.whole(text)?),
+            _ if self.options.hours_from_midnight => times.after_midnight(text),
+            _ => times.stamp(text),
         })?;
-        let has_only_end = stamp.is_none() && !header.cell(row, Role::End).is_empty();
-        (!has_only_end).then_some(stamp).context("the interval has an end and no start")
+        ensure!(stamp.is_some() || header.cell(row, Role::End).is_empty(), "the interval has an end and no start");
+        let lacks_end = |it: &Stamp| it.end.is_none() && it.clock != Clock::Skipped && !self.options.no_spans;
+        let Some(stamp) = stamp.filter(lacks_end) else { return Ok(stamp) };
+        let end = parsed(self.end(row, column), "end", |text| match self.options.hours_from_midnight {
+            true => End::after_midnight(stamp, start.trim(), text),
+            false => End::read(times, stamp, start.trim(), text),
+        });
+        Ok(Some(Stamp { end: end.map_err(|problem| anyhow!("{problem}. --no-spans leaves all ends out"))?, ..stamp }))
+    }
+
+    /// What stands beside a start, in a column of its own or in a range.
+    fn end<'r>(&'r self, row: &'r Row, column: &Readings) -> &'r str {
+        let header = self.header;
+        let time = match header.clock() {
+            Some(role) if role != Role::End && header.has(Role::End) => return header.cell(row, Role::End),
+            _ if column.clock.is_some() => header.row.cell(column.place),
+            role => header.cell(row, role.unwrap_or(Role::Date)),
+        };
+        times::range_of_clocks(time).or_else(|| times::range_of_times(time)).map_or("", |(_, end)| end)
     }
 }

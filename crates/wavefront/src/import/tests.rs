@@ -14,8 +14,7 @@ struct Flags {
     options: Options,
 }
 
-/// A line for each update, and one for each count of values that are not sent.
-fn understood(file: &str, flags: &str) -> Result<Vec<String>> {
+pub(super) fn signals() -> Vec<SignalInfo> {
     let sources = [("live", "int"), ("tx", "int"), ("kwh", "float"), ("m/A", "int"), ("m/B", "int"), ("events", "int")];
     let describe = |(id, (name, value_type)): (u32, (&str, &str))| SignalInfo {
         id: SignalId(id),
@@ -28,17 +27,29 @@ fn understood(file: &str, flags: &str) -> Result<Vec<String>> {
             _ => Merge::Last,
         }),
     };
-    let signals: Vec<_> = (0..).zip(sources).map(describe).collect();
-    let Flags { options } = Flags::try_parse_from(["import"].into_iter().chain(flags.split_whitespace()))?;
-    let sheet = read(file, false, &options, &signals)?.arrange(|_| 0);
+    (0..).zip(sources).map(describe).collect()
+}
+
+pub(super) fn options(flags: &str) -> Result<Options> {
+    Ok(Flags::try_parse_from(["import"].into_iter().chain(flags.split_whitespace()))?.options)
+}
+
+/// A line for each update, and one for each count of values that are not sent.
+fn understood(file: &str, flags: &str) -> Result<Vec<String>> {
+    let (signals, options) = (signals(), options(flags)?);
+    let sheet = read(file, false, &options, &signals)?;
     let line = |update @ Update { key, at_ms, .. }: &Update| {
         let value = update.written_value();
         let time = at_ms.map(|at_ms| Timestamp::from_millisecond(at_ms as i64).unwrap().strftime(" %F %R").to_string());
         format!("{} {key} {value}{}", sheet.source_of(update), time.unwrap_or_default())
     };
-    let counts = [(sheet.gaps, "gaps"), (sheet.superseded, "superseded"), (sheet.unwanted, "unwanted")];
+    let counts = [
+        (sheet.left_out.gaps, "gaps"),
+        (sheet.left_out.superseded, "superseded"),
+        (sheet.left_out.unwanted, "unwanted"),
+    ];
     let counts = counts.iter().filter(|(count, _)| *count > 0).map(|(count, what)| format!("{count} {what}"));
-    Ok(sheet.updates.iter().map(line).chain(counts).collect())
+    Ok(sheet.updates().map(|update| line(&update)).chain(counts).collect())
 }
 
 #[track_caller]
@@ -418,4 +429,95 @@ fn a_date_alone_is_the_start_of_its_day_where_the_clocks_change_at_midnight() {
     ] {
         means(&format!("source,date,value\nlive,{date},1"), flags, &[&format!("live 0 1 {start}")]);
     }
+}
+
+/// The length of each update's interval in minutes, or 0.
+fn lengths(file: &str, flags: &str) -> Vec<u64> {
+    let (signals, options) = (signals(), options(flags).unwrap());
+    let sheet = read(file, false, &options, &signals).unwrap_or_else(|error| panic!("{file}: {error:#}"));
+    sheet.updates().map(|it| it.until_ms.map_or(0, |until_ms| (until_ms - it.at_ms.unwrap()) / 60_000)).collect()
+}
+
+#[test]
+fn an_interval_keeps_its_length_wherever_the_file_tells_it() {
+    for (columns, cells, flags, minutes) in [
+        ("time", "2027-01-05 08:00Z", "", 0),
+        ("start,end", "2027-01-05T08:00Z,2027-01-05T09:15+01:00", "", 15),
+        ("start,end", "2027-01-05T08:00Z,2027-01-05T08:15Z", "--no-spans", 0),
+        ("start,end", "2027-01-05T08:00Z,2027-01-05T08:00Z", "", 0),
+        ("start,end", "2027-01-05T08:00Z,", "", 0),
+        ("start,end", "2027-01-05T08:00+01:00,08:30", "", 30),
+        ("start,end", "202701050800,202701050830", UTC, 30),
+        ("at_ms,end", "1799224380000,1799224440", "", 1),
+        ("from,to", "2027-01-05,2027-01-06", UTC, 1440),
+        ("date,start,end", "2027-01-05,23:45,00:00", UTC, 15),
+        ("date,start,end", "2027-01-05,23:45,24:00", UTC, 15),
+        ("date,start,end", "2027-01-05,11:30 AM,12:29 PM", UTC, 59),
+        ("date,start,end,zone", "2027-01-05,23:00,00:00,CET", "", 60),
+        ("date,time", "2027-01-05,08:00-08:30", UTC, 30),
+        ("time", "05.01.2027 23:00 - 06.01.2027 00:00", UTC, 60),
+        ("time", "2027-01-05 08:00Z", "--interval-end 5m", 5),
+        ("time", "2027-01-05 08:00Z", "--interval-end 5m --no-spans", 0),
+        ("time", "2027-01-05 08:00Z", "--interval-end 0s", 0),
+        ("end", "2026-04-01 00:00", "--time-zone Europe/Oslo --interval-end 1mo", 31 * 1440 - 60),
+        ("date,time", "2026-10-25,24:00-25:00", "--time-zone Europe/Oslo --hours-from-midnight", 60),
+    ] {
+        assert_eq!(lengths(&format!("source,{columns},value\nlive,{cells},1"), flags), [minutes], "{cells} {flags}");
+    }
+    assert_eq!(lengths("source,date,00:00-12:00,12:00-24:00\nlive,2027-01-05,1,2", UTC), [720, 720]);
+    let nem12 = "200,N1,E1,1,E1,N1,S1,Wh,720,\n300,20270105,1,2,A,,,,\n900";
+    assert_eq!(lengths(nem12, "--unit Wh --source tx --hash-keys"), [720, 720]);
+    is_refused("source,start,end,value\nlive,2027-01-05 08:00Z,2027-01-04 08:15Z,1", "", "is before the start");
+    is_refused("source,start,end,value\nlive,2027-01-05 08:00Z,tomorrow,1", "", "--no-spans");
+}
+
+#[test]
+fn intervals_neither_overlap_nor_part_when_the_clocks_change() {
+    let zone = TimeZone::get("Europe/Oslo").unwrap();
+    for (first, minutes) in
+        ["2026-03-28T21:00Z", "2026-10-24T21:00Z"].into_iter().flat_map(|it| [(it, 15), (it, 30), (it, 60)])
+    {
+        let moment = |step: i64| first.parse::<Timestamp>().unwrap() + SignedDuration::from_mins(step * minutes);
+        let local = |step: i64, by: i64| zone.to_offset(moment(by)).to_datetime(moment(step));
+        for (form, end_form) in [("", "%F %R"), ("", "%R"), ("%:z", "%R"), (" %Z", "%F %R")] {
+            for by_old_clock in 0..2 {
+                let row = |step: i64| {
+                    let (zone, end) =
+                        (moment(step).to_zoned_datetime(zone.clone()), local(step + 1, step + 1 - by_old_clock));
+                    format!(
+                        "live,{}{},{},1\n",
+                        local(step, step).strftime("%F %R"),
+                        zone.strftime(form),
+                        end.strftime(end_form)
+                    )
+                };
+                let file = format!("source,start,end,value\n{}", String::from_iter((0..30).map(row)));
+                assert_eq!(lengths(&file, "--time-zone Europe/Oslo"), [minutes as u64; 30], "{file}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_reading_is_withdrawn_only_if_the_file_or_a_flag_says_so() {
+    let file = |cells: &str| format!("source,time,value,status\n{cells}");
+    let withdrawal = ["live 0 null 2027-01-05 00:00"];
+    means(&file("live,2027-01-05,5,deleted"), UTC, &withdrawal);
+    means(&file("live,2027-01-05,,X"), "--time-zone UTC --quality x=withdrawn", &withdrawal);
+    means(&file("live,2027-01-05,null,"), UTC, &["1 gaps"]);
+    means(&file("live,2027-01-05,null,"), "--time-zone UTC --withdraw-gaps", &withdrawal);
+    means(&file("events,2027-01-05,null,"), "--time-zone UTC --withdraw-gaps", &["1 gaps"]);
+    means(&file("live,2027-01-05,5,deleted\nlive,2027-01-05,6,"), UTC, &["live 0 6 2027-01-05 00:00", "1 superseded"]);
+    is_refused(&file("events,2027-01-05,5,deleted"), UTC, "can be withdrawn");
+    is_refused(&file("live,,5,deleted"), UTC, "can be withdrawn");
+}
+
+#[test]
+fn a_row_without_a_source_says_what_it_lacks() {
+    is_refused("source,time,value\n,2027-01-05,5", UTC, "the column \"source\" is empty");
+    is_refused("meter,time,value\n,2027-01-05,5", "--time-zone UTC --source m/{}", "the column \"meter\" is empty");
+    is_refused("key,time,value\n,2027-01-05,5", UTC, "add --source NAME");
+    is_refused("time,value\n2027-01-05,5", UTC, "add --source NAME");
+    is_refused("time,value\n2027-01-05,5", "--time-zone UTC --source {}", "no column names a meter");
+    is_refused("source,time,value\n,UTC,[kWh]\nlive,2027-01-05,5", UTC, "line 2: this row has units");
 }

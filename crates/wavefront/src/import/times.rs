@@ -1,6 +1,7 @@
 //! Dates and times as spreadsheets write them. One that can be read in two ways is refused.
 
 use super::Options;
+use super::spans::End;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use jiff::civil::{DateTime, Time};
 use jiff::fmt::strtime;
@@ -77,6 +78,7 @@ pub struct Stamp {
     pub earlier: u64,
     pub later: u64,
     pub clock: Clock,
+    pub end: Option<End>,
 }
 
 /// Whether the clocks showed a local time.
@@ -91,9 +93,26 @@ pub enum Clock {
 /// The first and the last moment that a time may mean.
 type Moments = ([Timestamp; 2], Clock);
 
+/// A time as it is written.
+#[derive(Clone, Copy)]
+pub(super) struct Spelled<'a> {
+    pub local: DateTime,
+    pub offset: Option<Offset>,
+    pub zone_name: Option<&'a str>,
+    pub has_clock: bool,
+}
+
 impl Stamp {
     pub fn at(at_ms: u64) -> Self {
-        Self { earlier: at_ms, later: at_ms, clock: Clock::Showed }
+        Self { earlier: at_ms, later: at_ms, clock: Clock::Showed, end: None }
+    }
+
+    /// As the second time that the clocks showed it, or else the first.
+    pub fn settled(self, is_later: bool) -> Self {
+        match is_later {
+            true => Self { end: self.end.map(End::second), ..Self::at(self.later) },
+            false => Self { end: self.end, ..Self::at(self.earlier) },
+        }
     }
 
     pub fn is_in_doubt(self) -> bool {
@@ -103,9 +122,8 @@ impl Stamp {
 
 /// A time of day that has a cell of its own, such as 8, 0830 or 08:30-09:00, as it is written after a date.
 pub fn clock(cell: &str) -> Cow<'_, str> {
-    let is_plain = |text: &str| text.len() <= 5 && text.contains(':');
-    match cell.split_once(['-', '–']) {
-        Some((start, end)) if is_plain(start.trim()) && is_plain(end.trim()) => return start.trim().into(),
+    match range_of_clocks(cell) {
+        Some((start, _)) => return start.into(),
         _ if !cell.bytes().all(|byte| byte.is_ascii_digit()) => return cell.into(),
         _ => {}
     }
@@ -163,17 +181,17 @@ impl Times {
 
     /// When the reading was taken, or its interval began.
     pub fn stamp(&mut self, text: &str) -> Result<Stamp> {
-        let ([earlier, later], clock) = match (text.parse::<u64>(), text.len()) {
-            // 20270105, and so on down to the second. As Unix times these would be far in the future.
-            (Ok(_), 8 | 10 | 12 | 14) if text.starts_with('2') => {
-                self.spelled(&format!("{} {}", &text[..8], clock(&text[8..])))?
-            }
-            (Ok(seconds), 9 | 10) => return self.of_unix_ms(seconds * 1000),
-            (Ok(ms), 12 | 13) => return self.of_unix_ms(ms),
-            (Ok(_), _) => bail!("is neither a date nor Unix seconds or milliseconds: {FORM}"),
-            (Err(_), _) => text.parse().map(|moment| ([moment; 2], Clock::Showed)).or_else(|_| self.spelled(text))?,
+        let moments = match absolute(text)? {
+            Some(moment) => ([moment; 2], Clock::Showed),
+            None => self.spelled(text).and_then(|time| self.moments(time, self.interval.is_some()))?,
         };
-        Ok(Stamp { earlier: self.start_ms(earlier)?, later: self.start_ms(later)?, clock })
+        self.stamp_of(moments)
+    }
+
+    fn stamp_of(&self, ([earlier, later], clock): Moments) -> Result<Stamp> {
+        let is_end = self.interval.is_some_and(|length| !length.is_zero());
+        let end = is_end.then(|| End::at([earlier, later])).transpose()?;
+        Ok(Stamp { earlier: self.start_ms(earlier)?, later: self.start_ms(later)?, clock, end })
     }
 
     /// For a time of day that counts from the day's beginning, whatever the clocks did meanwhile.
@@ -185,14 +203,13 @@ impl Times {
         self.check_order(date)?;
         let midnight = self.local(date)?.0.date().to_zoned_datetime(self.zone.clone().context("needs --time-zone")?)?;
         let elapsed = SignedDuration::from_mins(60 * i64::from(hours) + i64::from(minutes));
-        let at_ms = self.start_ms(midnight.timestamp() + elapsed)?;
-        let is_of_the_day = at_ms < reading_ms(midnight.tomorrow()?.start_of_day()?.timestamp())?;
-        Ok(Stamp { clock: if is_of_the_day { Clock::Showed } else { Clock::Skipped }, ..Stamp::at(at_ms) })
+        let stamp = self.stamp_of(([midnight.timestamp() + elapsed; 2], Clock::Showed))?;
+        let is_of_the_day = stamp.earlier < reading_ms(midnight.tomorrow()?.start_of_day()?.timestamp())?;
+        Ok(Stamp { clock: if is_of_the_day { Clock::Showed } else { Clock::Skipped }, ..stamp })
     }
 
     pub fn of_unix_ms(&self, ms: u64) -> Result<Stamp> {
-        check_at_ms(ms).map_err(|cause| anyhow!("cannot be used, since {cause}"))?;
-        self.start_ms(Timestamp::from_millisecond(ms as i64)?).map(Stamp::at)
+        self.stamp_of(([unix_moment(ms)?; 2], Clock::Showed))
     }
 
     fn start_ms(&self, moment: Timestamp) -> Result<u64> {
@@ -216,21 +233,31 @@ impl Times {
         Ok(())
     }
 
-    fn spelled(&mut self, text: &str) -> Result<Moments> {
+    pub(super) fn spelled<'a>(&mut self, text: &'a str) -> Result<Spelled<'a>> {
         self.check_order(text)?;
-        let (text, zone_name) = split_zone(start_of_range(text.trim_end()));
-        let (local, offset) = self.local(text)?;
+        let (text, zone_name) = split_zone(range_of_times(text).map_or(text, |(start, _)| start));
+        let text: Cow<str> =
+            if is_compact(text) { format!("{} {}", &text[..8], clock(&text[8..])).into() } else { text.into() };
+        let (local, offset) = self.local(text.trim_end())?;
+        Ok(Spelled { local, offset, zone_name, has_clock: text.contains(':') })
+    }
+
+    pub(super) fn moments(
+        &self,
+        Spelled { local, offset, zone_name, has_clock }: Spelled,
+        is_end: bool,
+    ) -> Result<Moments> {
         match (offset, zone_name) {
             (Some(offset), _) => Ok(([offset.to_timestamp(local)?; 2], Clock::Showed)),
             (None, Some(name)) if name.contains('/') => {
-                self.in_zone(local, &TimeZoneDatabase::bundled().get(name).ok().context("has an unknown time zone")?)
+                in_zone(local, &TimeZoneDatabase::bundled().get(name).ok().context("has an unknown time zone")?, is_end)
             }
             (None, Some(name)) => Ok(([self.abbreviated(local, &name.to_uppercase())?; 2], Clock::Showed)),
             (None, None) => {
                 let unknown = "has no time zone: name one, such as --time-zone Europe/Oslo or --time-zone UTC";
                 let zone = self.zone.as_ref().context(unknown)?;
-                match text.contains(':') {
-                    true => self.in_zone(local, zone),
+                match has_clock {
+                    true => in_zone(local, zone, is_end),
                     // A day has one beginning, even if its midnight was skipped or came twice.
                     false => Ok(([zone.to_timestamp(local)?; 2], Clock::Showed)),
                 }
@@ -257,7 +284,8 @@ impl Times {
 
     fn abbreviated(&self, local: DateTime, name: &str) -> Result<Timestamp> {
         let own = self.zone.iter().find_map(|zone| {
-            let (moments, _) = self.in_zone(local, zone).ok().filter(|(_, clock)| *clock != Clock::Skipped)?;
+            let (moments, _) =
+                in_zone(local, zone, self.interval.is_some()).ok().filter(|(_, clock)| *clock != Clock::Skipped)?;
             moments.into_iter().find(|&moment| zone.to_offset_info(moment).abbreviation() == name)
         });
         let known = || {
@@ -268,22 +296,43 @@ impl Times {
             format!("ends in {name}, which is no one offset: give a --time-zone whose clocks showed {name} then")
         })
     }
+}
 
-    fn in_zone(&self, local: DateTime, zone: &TimeZone) -> Result<Moments> {
-        let offsets = |local| match zone.to_ambiguous_timestamp(local).offset() {
-            AmbiguousOffset::Unambiguous { offset } => [Some(offset); 2],
-            AmbiguousOffset::Fold { before, after } => [Some(before), Some(after)],
-            AmbiguousOffset::Gap { .. } => [None; 2],
-        };
-        // An interval that ends as the clocks change may be stamped by the clock of before the change.
-        let just_before = self.interval.map(|_| offsets(local.saturating_sub(SignedDuration::from_nanos(1))));
-        let clock = if offsets(local)[0].is_some() { Clock::Showed } else { Clock::Left };
-        let offsets = || offsets(local).into_iter().chain(just_before.into_iter().flatten()).flatten();
-        Ok(match offsets().max().zip(offsets().min()) {
-            Some((first, last)) => ([first.to_timestamp(local)?, last.to_timestamp(local)?], clock),
-            None => ([zone.to_timestamp(local)?; 2], Clock::Skipped),
-        })
+fn in_zone(local: DateTime, zone: &TimeZone, is_end: bool) -> Result<Moments> {
+    let offsets = |local| match zone.to_ambiguous_timestamp(local).offset() {
+        AmbiguousOffset::Unambiguous { offset } => [Some(offset); 2],
+        AmbiguousOffset::Fold { before, after } => [Some(before), Some(after)],
+        AmbiguousOffset::Gap { .. } => [None; 2],
+    };
+    // An interval that ends as the clocks change may be stamped by the clock of before the change.
+    let just_before = is_end.then(|| offsets(local.saturating_sub(SignedDuration::from_nanos(1))));
+    let clock = if offsets(local)[0].is_some() { Clock::Showed } else { Clock::Left };
+    let offsets = || offsets(local).into_iter().chain(just_before.into_iter().flatten()).flatten();
+    Ok(match offsets().max().zip(offsets().min()) {
+        Some((first, last)) => ([first.to_timestamp(local)?, last.to_timestamp(local)?], clock),
+        None => ([zone.to_timestamp(local)?; 2], Clock::Skipped),
+    })
+}
+
+/// 20270105, and so on down to the second. As Unix times these would be far in the future.
+fn is_compact(text: &str) -> bool {
+    matches!(text.len(), 8 | 10 | 12 | 14) && text.starts_with('2') && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// The moment of a Unix time, or of one in a standard form with its offset.
+pub(super) fn absolute(text: &str) -> Result<Option<Timestamp>> {
+    match (text.parse::<u64>(), text.len()) {
+        _ if is_compact(text) => Ok(None),
+        (Ok(seconds), 9 | 10) => unix_moment(seconds * 1000).map(Some),
+        (Ok(ms), 12 | 13) => unix_moment(ms).map(Some),
+        (Ok(_), _) => bail!("is neither a date nor Unix seconds or milliseconds: {FORM}"),
+        (Err(_), _) => Ok(text.parse().ok()),
     }
+}
+
+fn unix_moment(ms: u64) -> Result<Timestamp> {
+    check_at_ms(ms).map_err(|cause| anyhow!("cannot be used, since {cause}"))?;
+    Ok(Timestamp::from_millisecond(ms as i64)?)
 }
 
 pub fn reading_ms(moment: Timestamp) -> Result<u64> {
@@ -291,11 +340,18 @@ pub fn reading_ms(moment: Timestamp) -> Result<u64> {
     ms.filter(|&ms| check_at_ms(ms).is_ok()).context("is before 2000 or after 2200")
 }
 
-/// Of "05.01.2027 08:00 - 05.01.2027 09:00". An end with a zone or a PM, which may hold for both, is left to fail.
-fn start_of_range(text: &str) -> &str {
+/// The start and the end of "08:30-09:00".
+pub(super) fn range_of_clocks(cell: &str) -> Option<(&str, &str)> {
+    let is_plain = |text: &str| text.len() <= 5 && text.contains(':');
+    let (start, end) = cell.split_once(['-', '–'])?;
+    Some((start.trim(), end.trim())).filter(|(start, end)| is_plain(start) && is_plain(end))
+}
+
+/// Those of "05.01.2027 08:00 - 05.01.2027 09:00". An end with a zone or a PM, which may hold for both, is left to fail.
+pub(super) fn range_of_times(text: &str) -> Option<(&str, &str)> {
     let is_plain =
         |end: &str| end.contains(':') && end.bytes().all(|byte| byte.is_ascii_digit() || b" ./-:".contains(&byte));
-    text.split_once(" - ").filter(|(start, end)| start.contains(':') && is_plain(end)).map_or(text, |(start, _)| start)
+    text.split_once(" - ").filter(|(start, end)| start.contains(':') && is_plain(end))
 }
 
 /// Parts a time from the letters at its end, such as Z, CET, (CET) or Europe/Oslo.

@@ -1,6 +1,6 @@
 //! Tells whether a file's last line may be half written. Its bytes cannot, since many whole files end without a line break.
 
-use super::marks::{count_past, hash, is_left, missing, writer_of};
+use super::marks::{hash, is_left, leave, left, writer_of};
 use super::text::trimmed;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -37,13 +37,13 @@ impl LastLine {
 
     pub async fn is_unfinished(&self, client: &Client) -> Result<bool, Error> {
         Ok(!self.is_ended
-            && missing(client, self.beginnings.clone()).await?.len() < self.beginnings.len()
+            && !left(client, self.beginnings.iter().map(|mark| ((), mark.clone()))).await?.is_empty()
             && !is_left(client, &self.whole).await?)
     }
 
     pub async fn note(&self, client: &Client) -> Result<(), Error> {
         for mark in [&self.whole].into_iter().chain(self.beginnings.last()).filter(|_| self.is_ended) {
-            count_past(client, mark, 0).await?;
+            leave(client, mark).await?;
         }
         Ok(())
     }

@@ -22,6 +22,12 @@ fn scale(unit: &str) -> Option<(&'static str, i32)> {
     })
 }
 
+/// Whether a cell holds a unit alone, such as "kWh" or "[W]".
+pub fn is_unit(cell: &str) -> bool {
+    let inner = cell.trim_matches(['(', '[', ']', ')']);
+    inner.starts_with(char::is_alphabetic) && scale(inner).is_some()
+}
+
 /// Parts a column's name like "Value (kWh)", "value [W]" or "value_kwh" into the rest and the unit.
 pub fn split(name: &str) -> (&str, Option<&str>) {
     let inner = name.trim_end_matches([')', ']']);

@@ -9,12 +9,13 @@ use wavefront_graph::Value;
 const NO_VALUE: [&str; 12] =
     ["null", "none", "nil", "nan", "na", "n/a", "#n/a", "unavailable", "unknown", "missing", "-", "--"];
 
-/// Of two readings of one time and revision in a file, the greater stands.
+/// Of two readings of one time and revision in a file, an estimate never replaces an actual or a withdrawal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Quality {
     Gap,
     Estimate,
     Actual,
+    Withdrawn,
 }
 
 impl Quality {
@@ -26,9 +27,12 @@ impl Quality {
             "a" | "actual" | "good" | "ok" | "valid" | "validated" | "measured" | "final" => Some(Self::Actual),
             "e" | "s" | "estimate" | "estimated" | "substitute" | "substituted" | "provisional" => Some(Self::Estimate),
             "invalid" | "bad" | "error" | "missing" | "null" | "unavailable" => Some(Self::Gap),
+            "withdrawn" | "deleted" | "cancelled" | "canceled" => Some(Self::Withdrawn),
             _ => None,
         };
-        known.with_context(|| format!("is unknown: say what it means, with --quality '{word}=actual', estimate or gap"))
+        known.with_context(|| {
+            format!("is unknown: say what it means, with --quality '{word}=actual', estimate, gap or withdrawn")
+        })
     }
 }
 
