@@ -117,6 +117,8 @@ pub use past::graph::tenures::Tenure;
 pub use past::instance::{Instance, Seen};
 pub use past::memory::Provenance;
 pub use spec::{GraphSpec, Merge, Origin, ReactorSpec, SourceOptions, SourceSpec};
+#[doc(hidden)]
+pub use store::{fuzz_page, sample_page};
 pub use table::{Key, Row, Table, TimeSeries};
 pub use time::{Clocks, WaveTime};
 #[doc(hidden)]

@@ -32,6 +32,8 @@ enum Decoder {
     Graph,
     /// A graph's length as a varint, the graph, and a cell's state.
     State,
+    /// Of a source's readings.
+    Page,
 }
 
 /// The first byte picks the decoder. Tells whether that accepted the rest.
@@ -46,6 +48,7 @@ pub fn decode(input: &[u8]) -> bool {
             Decoder::Batches => batches(bytes),
             Decoder::Checkpoint => checkpoint(bytes),
             Decoder::Graph => graph(bytes),
+            Decoder::Page => wavefront_graph::fuzz_page(bytes),
             Decoder::State => {
                 let mut reader = codec::Reader(bytes);
                 state(&Arc::new(Graph::decode(reader.bytes()?, &KINDS).ok()?), reader.0)

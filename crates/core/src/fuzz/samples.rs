@@ -41,6 +41,7 @@ pub fn samples() -> Vec<Vec<u8>> {
     let mut samples = Vec::new();
     let mut add = |decoder: Decoder, bytes: &[u8]| samples.push([&[decoder as u8], bytes].concat());
     add(Decoder::Graph, &encoded);
+    add(Decoder::Page, &wavefront_graph::sample_page());
     packets.values().for_each(|packet| add(Decoder::Packet, packet));
     add(Decoder::Segment, &records[..3].concat());
 

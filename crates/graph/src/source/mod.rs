@@ -9,6 +9,8 @@ mod overlaps;
 mod readings;
 mod saved;
 pub(crate) mod standing;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use saved::{SourceSaver, convert};
 

@@ -16,6 +16,7 @@ impl Logbook {
         let Some(&Datum { key, time_ms, span_ms, .. }) = changed.last() else { return };
         let reach_ms = if span_ms == 0 { 0 } else { head.span_ms_max.saturating_sub(1) };
         let last_ms = time_ms + span_ms.saturating_sub(1);
+        // All that overlap a reading which overlaps these.
         let times = time_ms.saturating_sub(2 * reach_ms)..=last_ms + reach_ms;
         let stored = self.series.dated.range((key, head), times, Direction::Rising);
         let both = stored.merge_join_by(changed, |old, new| old.place().cmp(&new.place()));
@@ -23,7 +24,8 @@ impl Logbook {
         judge(&mut news);
         let first_change = intake.changes.len();
         for (old, new) in olds.into_iter().zip(news) {
-            if new.time_ms > last_ms || new.end_ms() <= time_ms || old.as_ref() == Some(&new) {
+            let is_reached = new.time_ms <= last_ms && new.end_ms() > time_ms && (span_ms > 0 || new.span_ms == 0);
+            if !is_reached || old.as_ref() == Some(&new) {
                 continue;
             }
             let (was, is) = (old.as_ref().and_then(counted), counted(&new));

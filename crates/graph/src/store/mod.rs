@@ -6,12 +6,18 @@
 mod bits;
 mod buckets;
 mod datum;
+mod fuzz;
 mod keyed;
+#[cfg(test)]
+mod measure;
 mod page;
 mod run;
 mod series;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use datum::{Datum, Direction, KnownBy, Place};
+pub use fuzz::{fuzz_page, sample_page};
 pub(crate) use keyed::{KeyHead, KeyedStore};
 pub(crate) use run::Extent;
 pub(crate) use series::{Lost, Sample, Series};

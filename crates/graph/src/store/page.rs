@@ -105,7 +105,6 @@ impl SealedPage {
         PageReader::new(bytes).expect("a chunk is known by its hash, so it is the page that was written")
     }
 
-    #[cfg(test)]
     pub fn chunk(&self) -> &Chunk {
         &self.chunk
     }

@@ -5,7 +5,7 @@ mod levels;
 mod page;
 mod series;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use crate::chunk::{chunk_bytes, stagger};
 pub use key::Key;

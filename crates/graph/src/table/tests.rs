@@ -5,12 +5,12 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use std::collections::{BTreeMap, BTreeSet};
 
-fn save(table: &impl Serialize) -> SavedState {
+pub(crate) fn save(table: &impl Serialize) -> SavedState {
     let (root, chunks) = scoped(&[], || postcard::to_stdvec(table).unwrap());
     SavedState { root: root.into(), chunks }
 }
 
-fn restore<T: DeserializeOwned>(saved: &SavedState) -> T {
+pub(crate) fn restore<T: DeserializeOwned>(saved: &SavedState) -> T {
     scoped(&saved.chunks, || postcard::from_bytes(&saved.root).unwrap()).0
 }
 
