@@ -169,6 +169,34 @@ impl Reactor for Divides {
     }
 }
 
+/// No shape shows the width of its float.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(tag = "plan")]
+enum Plan<F> {
+    #[default]
+    Free,
+    Flat {
+        rate: F,
+    },
+}
+
+impl<F: Serialize + DeserializeOwned + 'static> Custom for Plan<F> {
+    const NAME: &str = "plan";
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Charges<F>(#[serde(skip)] std::marker::PhantomData<F>);
+
+impl<F: Default + Serialize + DeserializeOwned + Into<f64> + Send + 'static> Reactor for Charges<F> {
+    type Inputs = (Level<Plan<F>>, Level<f64>);
+    type Output = f64;
+    type Params = ();
+
+    fn react(&mut self, (plan, used): View<Self::Inputs>, _: &mut Wave) -> Result<f64> {
+        Ok(if let Plan::Flat { rate } = plan.value()? { rate.into() * used.value()? } else { 0.0 })
+    }
+}
+
 /// Each next build of the program, and what it must be refused for.
 const BUILDS: [(&str, &str); 4] =
     [("unsigned", "kind account"), ("swapped", "kind account"), ("longer", "kind account"), ("euros", "type order")];
@@ -183,6 +211,7 @@ fn program() -> App {
         .kind::<Keeps<Sinks>>("sinks")
         .kind::<Divides>("divides");
     let app = if build == "euros" { app.value_type::<OrderInEuros>() } else { app.type_migration(price) };
+    let app = if build == "narrow" { app.kind::<Charges<f32>>("charges") } else { app.kind::<Charges<f64>>("charges") };
     match &*build {
         "unsigned" => app.kind::<Keeps<Unsigned>>("account"),
         "swapped" => app.kind::<Keeps<Swapped>>("account"),
@@ -251,6 +280,23 @@ fn changed_code_is_refused_by_name() {
     assert_eq!(cluster.node(2).values("*"), values);
 }
 
+fn a_change_that_no_shape_shows_halts_the_node_that_would_misread() {
+    let graph = json!({
+        "sources": [{"name": "plan", "type": "plan"}, {"name": "used"}],
+        "reactors": [{"name": "cost", "kind": "charges", "inputs": ["plan", "used"]}]
+    });
+    let mut cluster = Cluster::of(std::env::current_exe().unwrap(), 1, Some(&graph), &[]);
+    cluster.node(0).write(1, "plan", json!({"plan": "Flat", "rate": 0.123456789012}));
+    back_up(&cluster);
+    cluster.node(0).write(2, "used", 1);
+    restart_as(&mut cluster, 0, "narrow");
+    let ended = eventually("the node to halt", || cluster.reap().pop());
+    assert!(ended.contains("type plan, which loses or changes `/rate`"), "{ended}");
+    restart_as(&mut cluster, 0, "first");
+    cluster.node(0).write(3, "used", 2);
+    assert_eq!(cluster.node(0).values("cost")["cost"], 0.246913578024);
+}
+
 fn a_type_is_migrated_in_one_wave() {
     let cluster = cluster_of(&[]);
     let (node, graph) = (cluster.node(0), json!({"graph": {"sources": [{"name": "order", "type": "priced"}]}}));
@@ -315,6 +361,7 @@ fn main() -> ExitCode {
     }
     std::thread::scope(|scope| {
         scope.spawn(changed_code_is_refused_by_name);
+        scope.spawn(a_change_that_no_shape_shows_halts_the_node_that_would_misread);
         scope.spawn(a_type_is_migrated_in_one_wave);
         scope.spawn(awkward_states_work_or_fail_alone);
     });

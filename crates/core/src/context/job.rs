@@ -5,6 +5,7 @@
 use crate::types::{Micros, Progress};
 use std::any::Any;
 use std::sync::Arc;
+use wavefront_graph::Kinds;
 
 /// What a job costs in the simulator before it does anything.
 const OVERHEAD_NS: u64 = 5_000;
@@ -48,6 +49,9 @@ impl Task for Discard {
 /// Tells apart the outcomes of tasks that have the same type of outcome.
 struct Finished<T: Task>(T::Outcome);
 
+/// Takes the place of any outcome that rests on a value which this program misreads.
+struct Misread(String);
+
 type Work = dyn FnOnce(&Progress, &mut u64) -> Box<dyn Any + Send> + Send;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -72,14 +76,17 @@ pub struct Done {
 }
 
 impl Job {
-    pub(crate) fn new<T: Task>(id: JobId, task: T) -> Self {
+    pub(crate) fn new<T: Task>(id: JobId, task: T, kinds: Kinds) -> Self {
         Self {
             id,
             is_urgent: T::IS_URGENT,
             is_background: T::IS_BACKGROUND,
             is_patient: task.is_patient(),
             patience_beside_runs: task.patience_beside_runs(),
-            work: Box::new(|progress, work_ns| Box::new(Finished::<T>(task.run(progress, work_ns)))),
+            work: Box::new(move |progress, work_ns| match kinds.reading_whole(|| task.run(progress, work_ns)) {
+                Ok(outcome) => Box::new(Finished::<T>(outcome)),
+                Err(cause) => Box::new(Misread(cause)),
+            }),
             progress: Arc::default(),
         }
     }
@@ -128,6 +135,10 @@ impl Done {
     /// An estimate of the job's cost that depends on nothing but the job.
     pub fn work_ns(&self) -> u64 {
         self.work_ns
+    }
+
+    pub(crate) fn misreading(&self) -> Option<String> {
+        self.outcome.as_ref()?.downcast_ref().map(|Misread(cause)| cause.clone())
     }
 
     /// The outcome, if the job was such a task.

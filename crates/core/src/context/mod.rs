@@ -118,7 +118,7 @@ impl Context {
 
     pub(crate) fn work(&mut self, task: impl Task) -> JobId {
         let id = JobId(self.token());
-        self.outputs.push(Output::Work(Job::new(id, task)));
+        self.outputs.push(Output::Work(Job::new(id, task, self.kinds.clone())));
         id
     }
 

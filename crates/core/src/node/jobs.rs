@@ -19,6 +19,9 @@ use crate::store::packing::PackState;
 impl Node {
     pub(super) fn on_done(&mut self, mut done: Done) {
         let (cx, job, took_us) = (&mut self.cx, done.id(), done.took_us);
+        if let Some(cause) = done.misreading() {
+            return cx.output(Output::Halt(Err(cause)));
+        }
         if done.take::<Discard>().is_some() {
             return;
         }

@@ -1,7 +1,7 @@
 //! The Rust types that signals carry.
 
 use crate::guard::{Activity, name_subject, watched};
-use crate::state::{Shape, has_non_finite};
+use crate::state::{Shape, has_non_finite, misread};
 use crate::{Error, Result, Value};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -55,6 +55,7 @@ pub struct ValueType {
     admit: fn(Value) -> Result<Value>,
     default: fn() -> Result<Value>,
     shape: fn() -> u64,
+    is_open: fn() -> bool,
     parts: fn(&serde_json::Value) -> Option<u64>,
 }
 
@@ -66,6 +67,7 @@ impl ValueType {
             admit: |_| Err(not_an_output()),
             default: || Err(not_an_output()),
             shape: || 0,
+            is_open: || false,
             parts: |_| None,
         }
     }
@@ -95,6 +97,7 @@ impl ValueType {
             admit,
             default: || T::default().into_value(),
             shape: || Shape::of::<T>(true).hash(),
+            is_open: misread::is_open::<T>,
             parts: Shape::hash_of_parts::<T>,
         }
     }
@@ -113,6 +116,26 @@ impl ValueType {
     /// Gives the one form in which this type holds a client's value.
     pub(crate) fn admit(self, value: Value) -> Result<Value> {
         (self.admit)(value)
+    }
+
+    /// The same for a value that some program has admitted before.
+    pub(crate) fn admit_stored(self, value: Value) -> Result<Value> {
+        misread::check(self, &value);
+        self.admit(value)
+    }
+
+    /// Whether its shape may hide a part of it.
+    pub(crate) fn is_open(self) -> bool {
+        (self.is_open)()
+    }
+
+    /// Refuses a reactor's output that its readers would take for another. So no program misreads its own values.
+    pub(crate) fn check_output(self, value: &Value) -> Result<()> {
+        let Value::Json(text) = value else { return Ok(()) };
+        let fault = self.is_open().then(|| misread::fault(self, text)).flatten();
+        fault.map_or(Ok(()), |fault| {
+            Err(Error::new(format!("the type {} {fault} when it reads this value back", self.name)))
+        })
     }
 
     pub(crate) fn default_value(self) -> Result<Value> {
@@ -216,14 +239,17 @@ impl<T: Custom> Data for T {
         watched(Activity::Run, || {
             let admitted = serde_json::from_str::<T>(&value.to_string())?.into_value()?;
             // Readers decode an update without a way to fail, so what is saved must read back.
-            T::from_value(&admitted)?;
+            serde_json::from_str::<T>(&admitted.to_string())?;
             Ok(admitted)
         })
     });
 
     fn from_value(value: &Value) -> Result<Self> {
         match value {
-            Value::Json(text) => Ok(serde_json::from_str(text)?),
+            Value::Json(text) => {
+                misread::check(T::TYPE, value);
+                Ok(serde_json::from_str(text)?)
+            }
             _ => Err(mismatch(value, T::NAME)),
         }
     }

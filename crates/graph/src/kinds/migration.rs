@@ -34,6 +34,12 @@ impl Kinds {
         found
     }
 
+    /// Every Rust type that has this name, perhaps more than once.
+    pub(crate) fn types_named(&self, name: &str) -> impl Iterator<Item = ValueType> {
+        let of_kinds = self.all().flat_map(|kind| kind.types()).map(|it| it.of_keys().unwrap_or(it));
+        self.0.types.values().copied().chain(of_kinds).filter(move |it| it.name() == name)
+    }
+
     fn timelines(&self, old: &Kind, new: &Kind) -> Option<Conversion> {
         let types = |kind: &Kind| {
             let types = kind.ports.iter().filter(|port| port.reads_past).map(|port| port.value_type);

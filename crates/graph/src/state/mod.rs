@@ -2,6 +2,7 @@
 
 mod described;
 mod hearing;
+pub(crate) mod misread;
 mod parts;
 mod probe;
 mod shape;

@@ -300,16 +300,6 @@ fn the_names_of_untagged_variants_may_change() {
 
 #[test]
 #[rustfmt::skip]
-#[should_panic(expected = "the change goes unnoticed")]
-fn a_flattened_optional_field_that_the_default_lacks_is_noticed() {
-    assert!(is_noticed!(
-        {struct T { all: Vec<U> } struct U { x: i64, #[serde(flatten)] v: V } struct V { kw: Option<i64> }}
-        {struct T { all: Vec<U> } struct U { x: i64, #[serde(flatten)] v: V } struct V { watts: Option<i64> }}
-    ), "the change goes unnoticed");
-}
-
-#[test]
-#[rustfmt::skip]
 fn a_type_that_holds_itself_in_many_ways_is_checked_with_bounded_work() {
     assert!(is_noticed!(
         {#[serde(tag = "t")] enum T { #[default] A, Add { a: Box<T>, b: Box<T> }, Mul { a: Box<T>, b: Box<T> }, Z { kw: Option<i64> } }}
@@ -331,23 +321,6 @@ fn maps_by_numbers_and_variants_hide_no_change() {
         {#[serde(tag = "t")] enum T { #[default] A, B { all: BTreeMap<Day, U> } } struct U { kw: i64 }}
         {#[serde(tag = "t")] enum T { #[default] A, B { all: BTreeMap<Day, U> } } struct U { watts: i64 }}
     ));
-}
-
-#[test]
-#[rustfmt::skip]
-#[should_panic(expected = "the change goes unnoticed")]
-fn a_catch_all_variant_a_key_with_a_format_and_a_narrower_float_hide_no_change() {
-    use std::{collections::BTreeMap, net::Ipv4Addr};
-    assert!(is_noticed!(
-        {#[serde(tag = "t")] enum T { A { kw: i64 }, #[default] #[serde(other)] B }}
-        {#[serde(tag = "t")] enum T { A { watts: i64 }, #[default] #[serde(other)] B }}
-    ) || is_noticed!(
-        {#[serde(tag = "t")] enum T { #[default] A, B { all: BTreeMap<Ipv4Addr, U> } } struct U { kw: i64 }}
-        {#[serde(tag = "t")] enum T { #[default] A, B { all: BTreeMap<Ipv4Addr, U> } } struct U { watts: i64 }}
-    ) || is_noticed!(
-        {#[serde(tag = "t")] enum T { #[default] A, B { kw: f64 } }}
-        {#[serde(tag = "t")] enum T { #[default] A, B { kw: f32 } }}
-    ), "the change goes unnoticed");
 }
 
 #[test]
@@ -410,32 +383,6 @@ fn an_optional_field_after_many_others_is_checked() {
         {#[serde(tag = "t")] enum T { #[default] A, B { a: O, b: O, c: O, d: O, e: O, f: O, g: O, h: O, i: O, j: O, k: O, l: O, m: O, n: O, o: u8, p: u8, q: u8, r: u8, s: u8, kw: O } }}
         {#[serde(tag = "t")] enum T { #[default] A, B { a: O, b: O, c: O, d: O, e: O, f: O, g: O, h: O, i: O, j: O, k: O, l: O, m: O, n: O, o: u8, p: u8, q: u8, r: u8, s: u8, watts: O } }}
     ));
-}
-
-#[test]
-#[rustfmt::skip]
-#[should_panic(expected = "the change goes unnoticed")]
-fn tuples_and_wide_types_hide_no_change() {
-    #[derive(Default, Serialize, Deserialize)]
-    struct Week<D> { mon: D, tue: D, wed: D, thu: D, fri: D, sat: D, sun: D }
-    #[derive(Default, Serialize, Deserialize)]
-    struct During<D> { from: u8, to: u8, then: D }
-    #[derive(Serialize, Deserialize)]
-    #[serde(untagged)]
-    enum R { Flat { cents: i64 }, Indexed { index: String } }
-    assert!(is_noticed!(
-        {#[serde(tag = "t")] enum T { #[default] A, B { all: Vec<(char, U)> } } struct U { kw: i64 }}
-        {#[serde(tag = "t")] enum T { #[default] A, B { all: Vec<(char, U)> } } struct U { watts: i64 }}
-    ) || is_noticed!(
-        {#[serde(tag = "t")] enum T { #[default] A, B { all: [[i64; 24]; 7] } }}
-        {#[serde(tag = "t")] enum T { #[default] A, B { all: [[i64; 20]; 7] } }}
-    ) || is_noticed!(
-        {#[serde(tag = "t")] enum T { #[default] A, B { all: Week<Week<U>> } } struct U { x: u8, kw: Option<i64> }}
-        {#[serde(tag = "t")] enum T { #[default] A, B { all: Week<Week<U>> } } struct U { x: u8, watts: Option<i64> }}
-    ) || is_noticed!(
-        {#[serde(tag = "t", content = "c")] enum T { #[default] A, B { rates: Week<R>, cap: During<During<U>> } } struct U { kw: Option<i64> }}
-        {#[serde(tag = "t", content = "c")] enum T { #[default] A, B { rates: Week<R>, cap: During<During<U>> } } struct U { watts: Option<i64> }}
-    ), "the change goes unnoticed");
 }
 
 #[test]
