@@ -7,11 +7,14 @@ use super::{Rules, Sources, standing};
 use crate::append::append;
 use crate::chunk::scoped;
 use crate::graph::SourceSetup;
-use crate::{Chunk, Result, Value};
+use crate::{Chunk, Error, Result, Value};
 use std::borrow::Cow;
 
+/// A state's first byte. That of an earlier format is below 8.
+const FORM: u8 = 8;
+
 /// The dates are the greatest, and for each 0 or how far it lies before that, plus 1.
-type SavedSource = (SavedMerge, (u64, Vec<u64>), Option<Box<Logbook>>);
+type SavedSource = (u8, SavedMerge, (u64, Vec<u64>), Option<Box<Logbook>>);
 
 pub(crate) struct SourceSaver<'a> {
     sources: &'a Sources,
@@ -26,7 +29,8 @@ impl SourceSaver<'_> {
         let used = dates.iter().rposition(|&date| date > 0).map_or(0, |last| last + 1);
         let ages = dates.map(|date| if date == 0 { 0 } else { newest - date + 1 });
         let merged = self.sources.merged[slot as usize].save(setup);
-        append(out, &(merged, (newest, &ages[..used]), self.sources.book(slot))).expect("numbers and text encode");
+        append(out, &(FORM, merged, (newest, &ages[..used]), self.sources.book(slot)))
+            .expect("numbers and text encode");
     }
 }
 
@@ -49,7 +53,9 @@ impl Sources {
         value: &Value,
         bytes: &'a [u8],
     ) -> Result<&'a [u8]> {
-        let ((merged, (newest, ages), book), rest) = postcard::take_from_bytes::<SavedSource>(bytes)?;
+        let ((FORM, merged, (newest, ages), book), rest) = postcard::take_from_bytes::<SavedSource>(bytes)? else {
+            return Err(Error::new("it is that of another format"));
+        };
         let merged = if is_read { Merged::restore(setup, value, merged)? } else { Merged::default() };
         let date = |key| ages.get(key).filter(|&&age| is_read && age > 0).map_or(0, |age| newest.wrapping_sub(age - 1));
         self.adopt(setup, rules, (merged, Dates(std::array::from_fn(date)), book));
@@ -73,6 +79,11 @@ impl Sources {
     }
 }
 
+/// Whether a saved source is of the present format.
+pub(crate) fn is_present(root: &[u8]) -> bool {
+    root.first() == Some(&FORM)
+}
+
 /// A saved source, with each value in it converted to another `Custom` type. Bytes after its own are dropped.
 pub(crate) fn convert(
     root: &[u8],
@@ -80,7 +91,7 @@ pub(crate) fn convert(
     convert: impl Fn(&Value) -> Result<Value>,
 ) -> Result<(Vec<u8>, Vec<Chunk>)> {
     let mut saved = scoped(chunks, || postcard::from_bytes::<SavedSource>(root)).0?;
-    saved.2.iter_mut().try_for_each(|book| book.convert(&convert))?;
+    saved.3.iter_mut().try_for_each(|book| book.convert(&convert))?;
     let (root, chunks) = scoped(&[], || postcard::to_stdvec(&saved));
     Ok((root?, chunks))
 }
