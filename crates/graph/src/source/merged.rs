@@ -276,7 +276,7 @@ impl Merged {
         match (setup.merge, merged.is_int, saved) {
             (.., SavedMerge::Unwritten) => merged.stage = Stage::Unwritten,
             (Merge::Last, _, SavedMerge::Last(key)) => {
-                let admit = || setup.value_type.admit(value.clone());
+                let admit = || setup.value_type.admit_stored(value.clone());
                 merged.apply(0, &watched_if(setup.value_type.is_custom(), Activity::State, admit)?);
                 undated_key = Some(key);
             }
