@@ -177,6 +177,11 @@ paths:
                 base:
                   description: Refuse the change unless the graph in force has this id.
                   oneOf: [{$ref: "#/components/schemas/Count"}, {type: "null"}]
+                from_ms:
+                  description: >-
+                    When the change holds from for running totals and prices, in Unix milliseconds. 0 is for all times.
+                    By default it is the clock of its wave.
+                  oneOf: [{$ref: "#/components/schemas/Count"}, {type: "null"}]
                 drop_state:
                   $ref: "#/components/schemas/Names"
                   description: Patterns of the signals that may lose their state.
@@ -197,6 +202,22 @@ paths:
                   plan:
                     type: object
                     required: [added, removed, replaced, migrated, rewired, retuned, drops_state]
+                    properties:
+                      mends_from_ms:
+                        $ref: "#/components/schemas/Count"
+                        description: Periods from before the upgrade are worked out again from here.
+                      dates:
+                        type: array
+                        items:
+                          type: object
+                          required: [signal, from_ms]
+                          properties:
+                            signal: {type: string}
+                            inputs: {$ref: "#/components/schemas/Names"}
+                            from_ms:
+                              description: 0 is for all times. A dry run has null for the clock of the wave.
+                              oneOf: [{$ref: "#/components/schemas/Count"}, {type: "null"}]
+                            always_if_unused: {type: boolean}
                     additionalProperties: {$ref: "#/components/schemas/Names"}
         default: {$ref: "#/components/responses/Refused"}
 

@@ -18,13 +18,6 @@ impl Updates {
         message::encode_repeated(5, &self.values, &mut out);
         put_column(&mut out, 6, self.at_ms_plus_one.iter().copied());
         put_column(&mut out, 7, self.revisions.iter().copied());
-        if self.file != 0 {
-            uint64::encode(8, &self.file, &mut out);
-            prost::encoding::bool::encode(9, &self.insists, &mut out);
-            prost::encoding::bool::encode(11, &self.is_replaced, &mut out);
-            prost::encoding::bool::encode(12, &self.yields, &mut out);
-            prost::encoding::bool::encode(13, &self.is_latest, &mut out);
-        }
         put_column(&mut out, 14, self.until_ms.iter().copied());
         put_column(&mut out, 15, self.withdrawn.iter().map(|&flag| flag.into()));
         put_column(&mut out, 20, self.replaced.iter().map(|&flag| flag.into()));
@@ -89,12 +82,8 @@ mod tests {
             values: vec![(&wavefront_graph::Value::Float(0.5)).into(); 2],
             at_ms_plus_one: edges().cycle().take(50_000).collect(),
             revisions: edges().collect(),
-            file: u64::MAX,
-            insists: true,
-            yields: true,
-            is_latest: true,
+            file: 0,
             sender: 7,
-            is_replaced: true,
             until_ms: edges().collect(),
             withdrawn: vec![false, true],
             replaced: vec![true, false],

@@ -132,17 +132,6 @@ impl Updates {
         });
     }
 
-    #[inline]
-    pub fn provenance(&self) -> graph::Provenance {
-        graph::Provenance {
-            file: self.file,
-            insists: self.insists,
-            is_replaced: self.is_replaced,
-            yields: self.yields,
-            is_latest: self.is_latest,
-        }
-    }
-
     fn push_other(&mut self, value: &graph::Value) {
         self.values.extend(self.ints.drain(..).map(|int| Value::from(&graph::Value::Int(int))));
         self.values.push(value.into());

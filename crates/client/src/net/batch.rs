@@ -6,7 +6,7 @@ use prost::Message;
 use prost::bytes::Bytes;
 use std::marker::PhantomData;
 use std::sync::Arc;
-use wavefront_graph::{Data, Provenance, Reading, Sender, SignalId, Update};
+use wavefront_graph::{Data, Reading, Sender, SignalId, Update};
 use wavefront_proto::{BATCH_UPDATES_MAX, REQUEST_BYTES_MAX, Signal, Updates};
 
 /// Leaves room in the message for the writer's name and numbers.
@@ -71,18 +71,6 @@ impl Batch {
         self.clear();
         self.updates.graph = graph;
         updates.for_each(|update| self.updates.push(&update));
-    }
-
-    /// Makes its updates a file's, as `wavefront import` does. It holds until the batch is emptied.
-    pub fn with_provenance(mut self, provenance: Provenance) -> Self {
-        Provenance {
-            file: self.updates.file,
-            insists: self.updates.insists,
-            is_replaced: self.updates.is_replaced,
-            yields: self.updates.yields,
-            is_latest: self.updates.is_latest,
-        } = provenance;
-        self
     }
 
     /// Keeps it from passing for a resend of an equal batch of another process. It holds until the batch is emptied.

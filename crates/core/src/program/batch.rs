@@ -13,7 +13,7 @@ pub use run::{Updates, updates};
 use super::Program;
 use super::codec::{Reader, put_bytes, put_varint};
 use super::layout::Routing;
-use wavefront_graph::{Provenance, Sender, Update};
+use wavefront_graph::{Sender, Update};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const WRITER_NAME_BYTES_MAX: usize = 256;
@@ -172,19 +172,6 @@ impl Batch {
         put_bytes(&mut noted, note);
         noted.extend_from_slice(entry.runs);
         Self::new(self.epoch, entry.writer, entry.seq, entry.digest, &noted)
-    }
-
-    /// Its digest stays, so that a batch which an earlier release saved is known again.
-    pub fn with_provenance(self, provenance: Provenance) -> Self {
-        if provenance.file == 0 || self.epoch & MISFIT != 0 {
-            return self;
-        }
-        let (entry, mut marked) = (entries(&self.entry).next().expect("a batch is an entry"), Vec::new());
-        for run in runs(entry.runs) {
-            put_varint(&mut marked, run.route);
-            put_bytes(&mut marked, &run::of_file(provenance, run.updates));
-        }
-        Self::new(self.epoch, entry.writer, entry.seq, entry.digest, &marked)
     }
 }
 

@@ -108,7 +108,6 @@ impl Bridge {
         Ok(self
             .new
             .batch_with_digest(entry.writer, entry.seq, Some(entry.digest), &updates)
-            .with_provenance(first.provenance)
             .with_sender(first.sender)
             .with_digested_note(entry.note))
     }

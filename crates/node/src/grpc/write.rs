@@ -158,6 +158,9 @@ impl WriteStream {
         let unnamed = || Refusal::Invalid(format!("writer {writer} has no name on this stream: set `writer_name`"));
         let writer = self.writers.get(&writer).ok_or_else(unnamed)?;
         Handle::check_batch(writer, seq, packed.sources.len())?;
+        if packed.file != 0 {
+            return Err(Refusal::Invalid("this import or connector is of an earlier release: upgrade it".into()).into());
+        }
         packed.check_note().map_err(Refusal::Invalid)?;
         let (graph, is_current) = (program.graph(), packed.graph == program.graph_id());
         if !is_current && !packed.sources.is_empty() || packed.check_dating().is_err() {
@@ -190,7 +193,7 @@ impl WriteStream {
 
 #[inline]
 fn marked(batch: wavefront_core::Batch, sent: &proto::Updates) -> wavefront_core::Batch {
-    batch.with_provenance(sent.provenance()).with_sender(sent.sent_by()).with_process(sent.sender).with_note(&sent.note)
+    batch.with_sender(sent.sent_by()).with_process(sent.sender).with_note(&sent.note)
 }
 
 fn check_sources(caller: &Caller, program: &Program, sources: &[u32]) -> Result<(), Unfit> {

@@ -17,7 +17,7 @@ use wavefront_graph::{Provenance, Sender, SignalId, Update, Value};
 const WORDS_MIN: usize = 6;
 /// In place of a width: the updates are written one by one, each with its revision.
 const REVISED: u8 = 9;
-/// Before the width, if the updates are a file's.
+/// Before the width, if the updates are a file's. Only format 3 has it.
 const OF_FILE: u8 = 10;
 /// In place of a width: as [`REVISED`], and each with all else that an update can have.
 const IN_FULL: u8 = 11;
@@ -73,12 +73,6 @@ fn form_for(update: &Update) -> u8 {
 /// Gives a sender to what [`put`] wrote.
 pub fn of_sender(sender: Sender, updates: &[u8]) -> Vec<u8> {
     [&[OF_SENDER], &crate::types::encode(&sender)[..], updates].concat()
-}
-
-/// Gives a provenance to what [`put`] wrote.
-pub fn of_file(Provenance { file, insists, is_replaced, yields, is_latest }: Provenance, updates: &[u8]) -> Vec<u8> {
-    let flags = u8::from(insists) | u8::from(is_replaced) << 1 | u8::from(yields) << 2 | u8::from(is_latest) << 3;
-    [&[OF_FILE], &file.to_le_bytes()[..], &[flags], updates].concat()
 }
 
 #[inline]
