@@ -40,7 +40,6 @@ mod error;
 mod exact;
 mod fact;
 mod folded;
-mod formula;
 mod graph;
 #[doc(hidden)]
 pub mod guard;
@@ -55,7 +54,6 @@ pub mod standard;
 mod state;
 mod store;
 mod table;
-mod tape;
 mod time;
 mod traits;
 mod value;

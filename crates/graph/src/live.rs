@@ -1,7 +1,7 @@
 //! A signal during a wave. The engine and a lone instance both fill these in, and views read them.
 
 use crate::author::change::SPLIT;
-use crate::formula::{Formula, Tuner};
+use crate::past::formula::{Formula, Tuner};
 use crate::past::graph::uses::Wants;
 use crate::{Amount, Change, Graph, Merge, SignalId, Value};
 use std::collections::BTreeMap;
@@ -36,11 +36,11 @@ pub struct Board {
     /// For the formulas that those had in earlier graphs.
     pub(crate) tuner: Option<Tuner>,
     /// While new reactors start, and in a graph's first wave: by the hash of its name, what a source remembers that may be new to a `History`.
-    pub(crate) recalled: BTreeMap<u64, crate::author::history::Recalled>,
+    pub(crate) recalled: BTreeMap<u64, crate::past::history::Recalled>,
     /// By slot, for the inputs of `so_far` and `close`.
     pub(crate) followed: BTreeMap<u32, crate::past::graph::totals::Followed>,
     /// While new reactors start, by slot, for the inputs that they read over time.
-    pub(crate) earlier: BTreeMap<u32, crate::author::history::Earlier>,
+    pub(crate) earlier: BTreeMap<u32, crate::past::history::Earlier>,
     /// In a graph's first wave, by slot: see [`InputView::recent`](crate::InputView::recent).
     pub(crate) recent: BTreeMap<u32, Recent>,
     /// For the reactor that runs: see [`InputsView::handed`](crate::InputsView::handed).
@@ -357,7 +357,7 @@ impl Wires<'_> {
         for &edge in self.changed {
             let slot = self.slots[(edge - self.first_edge) as usize];
             let signal = &self.board.signals[slot as usize];
-            let own = signal.role.is_source().then(|| crate::formula::name_hash(self.names.name(slot)));
+            let own = signal.role.is_source().then(|| crate::past::formula::name_hash(self.names.name(slot)));
             passed.extend(self.board.logged(signal).filter_map(|change| {
                 let origin = change.origin.or(own)?;
                 let is_first =

@@ -2,17 +2,17 @@
 
 use crate::append::append;
 use crate::author::former_inputs::FormerInputs;
-use crate::author::history::converting_histories;
 use crate::author::keyed::Keys;
 use crate::author::reactor::{Moment, Passed};
 use crate::chunk::{scoped, staggered};
 use crate::error::excerpt;
-use crate::formula::{Barred, barring};
 use crate::graph::Setup;
 use crate::guard::{Activity, faulty_price, guarded, watched};
 use crate::kinds::Migration;
 use crate::live::{Board, Wires};
+use crate::metering::prices::{Barred, barring};
 use crate::past::counted::Counted;
+use crate::past::history::converting_histories;
 use crate::state::{Codec, Form, NEW_KIND, Survey};
 use crate::{Chunk, Data, Error, History, Ports, Reactor, Result, SetAside, SignalState, Tracking, Value, Wave};
 use serde::{Deserialize, Serialize};

@@ -4,7 +4,6 @@ mod amounts;
 pub mod builder;
 pub mod change;
 pub mod data;
-mod eras;
 pub(crate) mod former_inputs;
 pub mod growth;
 pub mod harness;

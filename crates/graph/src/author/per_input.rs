@@ -2,7 +2,7 @@
 
 use super::former_inputs::{FORGETS, PRESENT};
 use super::ports::reads::EachInput;
-use crate::formula::name_hash;
+use crate::past::formula::name_hash;
 use crate::past::trial::Trial;
 use crate::{Data, InputView, InputsView, Wave};
 use serde::{Deserialize, Serialize};

@@ -3,8 +3,8 @@
 use super::change::REPORT;
 use super::former_inputs::{AMENDED, APART, PRESENT};
 use super::ports::reads::{self, Reads};
-use crate::formula::{Formula, Leaf, Tuner};
 use crate::live::{Board, Live, Role, SlotNames, Wires};
+use crate::past::formula::{Formula, Leaf, Tuner};
 use crate::past::trial::Trial;
 use crate::{Amend, Amount, Change, Data, Error, Growth, Number, Result, RuleSet, Value};
 use std::collections::BTreeSet;
@@ -233,7 +233,7 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
         self.board.formulas.get(&self.slot)
     }
 
-    pub(crate) fn recalled(&self, leaf: &Leaf) -> Option<&'a super::history::Recalled> {
+    pub(crate) fn recalled(&self, leaf: &Leaf) -> Option<&'a crate::past::history::Recalled> {
         self.board.recalled.get(&leaf.name_hash)
     }
 
@@ -246,7 +246,7 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
         &self.board.former_prices
     }
 
-    pub(crate) fn earlier(&self) -> Option<&'a super::history::Earlier> {
+    pub(crate) fn earlier(&self) -> Option<&'a crate::past::history::Earlier> {
         self.board.earlier.get(&self.slot)
     }
 

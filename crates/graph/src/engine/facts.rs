@@ -223,6 +223,10 @@ impl<'a> Facts<'a> {
         self.held.is_edit_wave
     }
 
+    pub fn arrival(self) -> Arrival {
+        self.held.arrival()
+    }
+
     pub fn prices(self) -> &'a Prices {
         &self.held.prices
     }

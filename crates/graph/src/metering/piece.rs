@@ -177,7 +177,12 @@ impl Piece {
     }
 
     pub fn undated(arrival: Arrival, value: impl Into<Scalar>) -> Self {
-        Self { arrival: Some(arrival), ..Self::point(arrival.clock_ms(), value) }
+        Self { arrival: Some(arrival), final_ms: u64::MAX, ..Self::point(arrival.clock_ms(), value) }
+    }
+
+    pub fn lump(times: Range<u64>, value: Scalar) -> Self {
+        let even = Self::span(times.start, times.end, value);
+        if even.is_point() { even } else { Self { original: Original::Lump(value), ..even } }
     }
 
     pub fn unknown(times: Range<u64>) -> Self {
@@ -192,8 +197,7 @@ impl Piece {
     pub fn of_sum<N: Number>(place: &Self, sum: &N::Sum, mut each: impl FnMut(Self)) {
         let &Self { key, arrival, phase, from_ms, to_ms, .. } = place;
         sum.products(|value, factor, is_taken_back| {
-            let original = if to_ms - from_ms > 1 { Original::Lump(value) } else { Original::Even(value) };
-            each(Self { key, original, arrival, factor, is_taken_back, phase, ..Self::span(from_ms, to_ms, value) });
+            each(Self { key, arrival, factor, is_taken_back, phase, ..Self::lump(from_ms..to_ms, value) });
         });
     }
 

@@ -2,9 +2,9 @@
 
 use crate::author::reactor::Moment;
 use crate::chunk::{CHUNK_BYTES, scoped, set_chunk_bytes};
-use crate::formula::Formula;
 use crate::graph::Setup;
 use crate::live::{Board, Live, Role, SlotNames, Wires};
+use crate::past::formula::Formula;
 use crate::past::graph::uses::Wants;
 use crate::past::graph::{Passing, Wirings};
 use crate::runner::{Call, Outcome, Runner};
@@ -130,7 +130,7 @@ impl Instance {
     /// What a register tells another, whose list a change of the graph has given so many more places for this input.
     #[doc(hidden)]
     pub fn hand_over(&self, input: &str, places: u32) -> Vec<u8> {
-        self.runner.hand_over(&[(crate::formula::name_hash(input), places)]).concat()
+        self.runner.hand_over(&[(crate::past::formula::name_hash(input), places)]).concat()
     }
 
     /// Before the first step after that change.

@@ -2,7 +2,9 @@
 
 pub(crate) mod counted;
 pub(crate) mod engine;
+pub(crate) mod formula;
 pub(crate) mod graph;
+pub(crate) mod history;
 pub(crate) mod instance;
 pub(crate) mod memory;
 pub(crate) mod series;

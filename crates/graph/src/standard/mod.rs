@@ -28,8 +28,10 @@ pub use crate::past::standard::register::{LenientRegister, Register, RegisterPar
 pub use crate::past::standard::stale::{FreshKeys, FreshSum, Stale, StaleKeys};
 pub use crate::past::standard::window::{Extent, SteppedWindow, Window, WindowParams};
 
-pub use crate::past::standard::bill::{Bill, Fallback, FallbackPrice};
-pub use crate::past::standard::periods::{Close, Closing, PeriodParams, SoFar, Statement};
+mod bill;
+mod periods;
+pub use bill::{Bill, Fallback, FallbackPrice};
+pub use periods::{Close, Closing, PeriodParams, Settling, SettlingParams, SoFar, Statement};
 
 macro_rules! with_both_forms {
     ($kinds:expr, $($name:literal => $kind:ident),*) => {
@@ -73,4 +75,6 @@ fn with_billing(kinds: Kinds) -> Kinds {
     with_both_forms!(kinds, "bill" => Bill, "tariff" => Tariff, "close" => Close, "so_far" => SoFar)
         .overload::<Bill<i64, FallbackPrice<i64>>>("bill")
         .overload::<Bill<f64, FallbackPrice<f64>>>("bill")
+        .overload::<Close<i64, SettlingParams>>("close")
+        .overload::<Close<f64, SettlingParams>>("close")
 }

@@ -1,7 +1,6 @@
 //! The bounds of a reactor's periods, over all changes of its `zone` and `period`.
 
 use super::Booked;
-use crate::metering::piece::{Phase, Piece};
 use crate::metering::{first_difference, step_at};
 use crate::standard::PeriodParams;
 use crate::{ExactSum, Number, Result};
@@ -54,22 +53,6 @@ impl Calendar {
     /// How often the graph has taken newer rules for its present zone.
     pub fn zone_updates(&self) -> u32 {
         self.stretches.last().map_or(0, |(_, params)| params.zone.updates())
-    }
-
-    /// Adds each part of a piece to its period.
-    pub(super) fn book<N: Number>(&self, piece: &Piece, periods: &mut BTreeMap<u64, Booked<N::Sum>>) -> Result<()> {
-        let mut from_ms = piece.from_ms;
-        while from_ms < piece.to_ms {
-            let period = self.around(from_ms)?;
-            let new = || Booked { start_ms: period.start, amount: N::Sum::default() };
-            let booked = periods.entry(period.end).or_insert_with(new);
-            if piece.phase != Phase::Former {
-                booked.start_ms = period.start;
-            }
-            piece.clip(from_ms..period.end).into_iter().for_each(|part| part.add_to::<N>(&mut booked.amount));
-            from_ms = period.end;
-        }
-        Ok(())
     }
 
     /// Gives the periods that end after this time the bounds that they have by the zone's new rules.

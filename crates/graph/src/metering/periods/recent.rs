@@ -1,6 +1,6 @@
 //! The sums of the periods around the present one.
 
-use super::{Booked, Calendar};
+use super::{Booked, Calendar, Periods, book};
 use crate::metering::piece::Piece;
 use crate::{Error, Number, Result};
 use serde::{Deserialize, Serialize};
@@ -20,16 +20,6 @@ pub(crate) struct RecentPeriods<N: Number> {
 }
 
 impl<N: Number> RecentPeriods<N> {
-    /// Call it before a wave's amounts.
-    pub fn begin(&mut self, calendar: &Calendar) -> Result<()> {
-        let has_new_rules = std::mem::replace(&mut self.zone_updates, calendar.zone_updates()) < self.zone_updates;
-        if has_new_rules { calendar.move_bounds::<N>(0, &mut self.periods) } else { Ok(()) }
-    }
-
-    pub fn add(&mut self, piece: &Piece, calendar: &Calendar) -> Result<()> {
-        piece.clip(self.first_ms..u64::MAX).map_or(Ok(()), |kept| calendar.book::<N>(&kept, &mut self.periods))
-    }
-
     /// What lies in the present period. Old ones are dropped.
     pub fn amount(&mut self, present: &Range<u64>) -> Result<N::Sum> {
         while self.periods.len() > ENDED_MAX
@@ -43,10 +33,29 @@ impl<N: Number> RecentPeriods<N> {
         }
         Ok(self.periods.get(&present.end).map(|booked| booked.amount.clone()).unwrap_or_default())
     }
+}
 
-    /// For an edit after which all amounts from this time on come again, as its periods are others.
-    pub fn start_anew(&mut self, from_ms: u64) {
+impl<N: Number> Periods<N> for RecentPeriods<N> {
+    fn begin(&mut self, calendar: &Calendar, _: u64) -> Result<()> {
+        let has_new_rules = std::mem::replace(&mut self.zone_updates, calendar.zone_updates()) < self.zone_updates;
+        if has_new_rules { calendar.move_bounds::<N>(0, &mut self.periods) } else { Ok(()) }
+    }
+
+    fn around(&self, time_ms: u64, calendar: &Calendar) -> Result<Range<u64>> {
+        calendar.around(time_ms)
+    }
+
+    fn add(&mut self, piece: &Piece, calendar: &Calendar) -> Result<()> {
+        let Some(kept) = piece.clip(self.first_ms..u64::MAX) else { return Ok(()) };
+        book::<N>(&kept, &mut self.periods, |time_ms| calendar.around(time_ms))
+    }
+
+    fn start_anew(&mut self, from_ms: u64) {
         self.periods.retain(|&end_ms, _| end_ms <= from_ms);
         self.first_ms = self.first_ms.min(from_ms);
+    }
+
+    fn amounts(&self) -> BTreeMap<u64, Booked<N::Sum>> {
+        self.periods.clone()
     }
 }

@@ -1,10 +1,11 @@
 //! Closes periods when they are due, and again whenever they change.
 
-use super::{Booked, Calendar};
+use super::{Booked, Calendar, Periods, book};
 use crate::metering::piece::Piece;
 use crate::{ExactSum, Number, Result, Table};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
@@ -13,12 +14,13 @@ pub(crate) struct Statements<N: Number> {
     pub stated: Table<u64, Stated<N::Sum>>,
     /// What periods have grown by since then, or in all.
     pub unstated: BTreeMap<u64, Booked<N::Sum>>,
-    /// From the period of this time on, each is yet to close, even with nothing in it. `None` before the first wave.
-    pub next_ms: Option<u64>,
+    /// From this period on, each is yet to close, even with nothing in it. It is empty before the first wave.
+    pub next: Range<u64>,
     /// The end of the period that was closed last.
     pub last_ms: u64,
-    /// The periods before this time were closed by older rules of the zone, and keep their bounds.
-    pub fixed_ms: u64,
+    /// The period that was open when the calendar last lost its past, as by new rules of the zone. It keeps its bounds,
+    /// and so do those before it.
+    pub fixed: Range<u64>,
     pub zone_updates: u32,
 }
 
@@ -29,42 +31,78 @@ pub(crate) struct Stated<S> {
     pub revision: u64,
 }
 
-impl<N: Number> Statements<N> {
-    /// Call it before a wave's amounts.
-    pub fn begin(&mut self, calendar: &Calendar, clock_ms: u64) -> Result<()> {
-        let next_ms = *self.next_ms.get_or_insert(clock_ms);
-        if std::mem::replace(&mut self.zone_updates, calendar.zone_updates()) < self.zone_updates {
-            self.fixed_ms = self.stated.last_key().unwrap_or(0);
-            calendar.move_bounds::<N>(next_ms, &mut self.unstated)?;
+impl<N: Number> Periods<N> for Statements<N> {
+    fn begin(&mut self, calendar: &Calendar, clock_ms: u64) -> Result<()> {
+        let has_new_rules = std::mem::replace(&mut self.zone_updates, calendar.zone_updates()) < self.zone_updates;
+        if self.next.is_empty() {
+            self.next = calendar.around(clock_ms)?;
+        } else if has_new_rules {
+            calendar.move_bounds::<N>(self.next.start, &mut self.unstated)?;
+            self.fixed = self.next.start..calendar.around(self.next.start.midpoint(self.next.end))?.end;
         }
         Ok(())
     }
 
-    pub fn add(&mut self, piece: &Piece, calendar: &Calendar) -> Result<()> {
-        let mut from_ms = piece.from_ms;
-        while from_ms < piece.to_ms.min(self.fixed_ms)
-            && let Some((end_ms, Stated { start_ms, .. })) = self.stated.at_or_after(from_ms + 1)
-        {
-            piece.clip(from_ms..start_ms).map_or(Ok(()), |gap| calendar.book::<N>(&gap, &mut self.unstated))?;
-            if let Some(part) = piece.clip(from_ms.max(start_ms)..end_ms) {
-                let booked = self.unstated.entry(end_ms).or_insert(Booked { start_ms, ..Booked::default() });
-                part.add_to::<N>(&mut booked.amount);
-            }
-            from_ms = end_ms;
+    #[inline]
+    fn around(&self, time_ms: u64, calendar: &Calendar) -> Result<Range<u64>> {
+        let period = calendar.around(time_ms)?;
+        if time_ms >= self.fixed.end {
+            return Ok(period.start.max(self.fixed.end)..period.end);
         }
-        piece.clip(from_ms..u64::MAX).map_or(Ok(()), |rest| calendar.book::<N>(&rest, &mut self.unstated))
+        let stated = self.stated.at_or_after(time_ms + 1).map(|(end_ms, stated)| stated.start_ms..end_ms);
+        let later = stated.filter(|later| later.end <= self.fixed.end).unwrap_or(self.fixed.clone());
+        let grown_ms = self.unstated.get(&later.end).map_or(later.start, |it| it.start_ms.min(later.start));
+        let earlier_ms = self.stated.at_or_before(time_ms).map_or(0, |(end_ms, _)| end_ms);
+        // A period that was never closed fills no more than the gap between its neighbours.
+        Ok(match later.start <= time_ms {
+            true => grown_ms.max(earlier_ms)..later.end,
+            false if later.end == period.end => period.start.max(earlier_ms)..period.end,
+            false => period.start.max(earlier_ms)..period.end.min(later.start),
+        })
     }
 
+    fn add(&mut self, piece: &Piece, calendar: &Calendar) -> Result<()> {
+        if self.fixed.is_empty() {
+            return book::<N>(piece, &mut self.unstated, |time_ms| calendar.around(time_ms));
+        }
+        let mut parts = BTreeMap::new();
+        book::<N>(piece, &mut parts, |time_ms| self.around(time_ms, calendar))?;
+        merge::<N>(&mut self.unstated, &parts);
+        Ok(())
+    }
+
+    fn start_anew(&mut self, from_ms: u64) {
+        if from_ms < self.fixed.end {
+            self.fixed = self.stated.at_or_before(from_ms).map_or(0..0, |(end_ms, stated)| stated.start_ms..end_ms);
+        }
+    }
+
+    fn amounts(&self) -> BTreeMap<u64, Booked<N::Sum>> {
+        let stated =
+            self.stated.iter().map(|(end_ms, Stated { start_ms, amount, .. })| (end_ms, Booked { start_ms, amount }));
+        let mut amounts = stated.collect();
+        merge::<N>(&mut amounts, &self.unstated);
+        amounts
+    }
+}
+
+fn merge<N: Number>(periods: &mut BTreeMap<u64, Booked<N::Sum>>, more: &BTreeMap<u64, Booked<N::Sum>>) {
+    for (&end_ms, Booked { start_ms, amount }) in more {
+        let booked = periods.entry(end_ms).or_default();
+        booked.start_ms = *start_ms;
+        booked.amount.add_sum(amount);
+    }
+}
+
+impl<N: Number> Statements<N> {
     /// Closes at most one period, since a signal has one value a wave. Tells by the clocks when the next is due.
     pub fn close_one(&mut self, calendar: &Calendar, clock_ms: u64, settle_after_ms: u64) -> Result<u64> {
-        let (settled_ms, mut next) =
-            (clock_ms.saturating_sub(settle_after_ms), calendar.around(self.next_ms.unwrap_or(clock_ms))?);
-        if next.end <= settled_ms {
-            let Booked { amount, .. } = self.unstated.remove(&next.end).unwrap_or_default();
-            let start_ms = if next.contains(&self.fixed_ms) { self.fixed_ms } else { next.start };
-            self.state(next.end, Booked { start_ms, amount });
-            self.next_ms = Some(next.end);
-            next = calendar.around(next.end)?;
+        let settled_ms = clock_ms.saturating_sub(settle_after_ms);
+        self.next = self.around(self.next.start, calendar)?;
+        if self.next.end <= settled_ms {
+            let Booked { amount, .. } = self.unstated.remove(&self.next.end).unwrap_or_default();
+            self.state(self.next.end, Booked { start_ms: self.next.start, amount });
+            self.next = self.around(self.next.end, calendar)?;
         } else if let Some(end_ms) = self.next_changed(settled_ms)
             && let Some(growth) = self.unstated.remove(&end_ms)
         {
@@ -73,13 +111,13 @@ impl<N: Number> Statements<N> {
         if self.next_changed(settled_ms).is_some() {
             return Ok(0);
         }
-        let end_ms = self.unstated.keys().next().map_or(next.end, |&end_ms| end_ms.min(next.end));
+        let end_ms = self.unstated.keys().next().map_or(self.next.end, |&end_ms| end_ms.min(self.next.end));
         Ok(end_ms.saturating_add(settle_after_ms))
     }
 
     /// Periods take turns, so that none waits for ever behind older ones that keep changing.
     fn next_changed(&mut self, settled_ms: u64) -> Option<u64> {
-        let passed_ms = settled_ms.min(self.next_ms?);
+        let passed_ms = settled_ms.min(self.next.start);
         let until_ms = passed_ms.max(self.stated.last_key().unwrap_or(0)) + 1;
         let turn_ms = until_ms.min(self.last_ms + 1);
         loop {

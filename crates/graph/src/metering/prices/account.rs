@@ -5,7 +5,7 @@ use super::{Price, Stamp, Version, When};
 use crate::metering::piece::{Original, Phase, Piece, Scalar};
 use crate::metering::pile::Pile;
 use crate::store::Lost;
-use crate::{Error, ExactSum, Number, Result};
+use crate::{Error, Number, Result};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -47,7 +47,7 @@ pub(crate) struct Pricing<'a, N> {
 }
 
 /// Visits the amounts in some times, and tells which are forgotten.
-type Pull<'a> = &'a dyn Fn(Range<u64>, &mut dyn FnMut(Piece)) -> Lost;
+pub(crate) type Pull<'a> = &'a dyn Fn(Range<u64>, &mut dyn FnMut(Piece)) -> Lost;
 
 /// Cuts a piece wherever its cost changes by one of these versions.
 fn parts<const COUNT: usize>(
@@ -56,7 +56,7 @@ fn parts<const COUNT: usize>(
     versions: [Version; COUNT],
 ) -> impl Iterator<Item = (Piece, [UnitCost; COUNT])> {
     let first = piece.arrival.map_or(When::dated(piece.from_ms), When::undated);
-let first = When { is_point: piece.is_point(), ..first };
+    let first = When { is_point: piece.is_point(), ..first };
     let step_from = move |from_ms: u64| {
         let time_ms = first.stamp.time_ms + (from_ms - piece.from_ms);
         let when = if from_ms == piece.from_ms { first } else { first.moved_to(Stamp::end_of(time_ms)) };
@@ -117,7 +117,7 @@ impl<N: Number> Account<N> {
                 break;
             }
             let times = start.time_ms..end.time_ms;
-            let lost = match price.schedule.has_facts() {
+            let lost = match price.can_shift() {
                 true => pull(times.clone(), &mut |piece| self.price_anew(&piece, pricing)),
                 // The meters' series are then not held here.
                 false => Lost { dated: Some(0..self.dated_until_ms), undated: None },
@@ -147,11 +147,19 @@ impl<N: Number> Account<N> {
     }
 
     /// The bill is unknown if a forgotten amount may now cost something else.
-    fn check_lost(&mut self, lost: Option<Range<u64>>, times: &Range<u64>, price: Price, matters: fn(UnitCost) -> bool) {
+    fn check_lost(
+        &mut self,
+        lost: Option<Range<u64>>,
+        times: &Range<u64>,
+        price: Price,
+        matters: fn(UnitCost) -> bool,
+    ) {
         let lost = lost.filter(|lost| !lost.is_empty());
-let Some(lost) = lost.and_then(|lost| Piece::span(lost.start, lost.end, 0).clip(times.clone())) else { return };
+        let Some(lost) = lost.and_then(|lost| Piece::span(lost.start, lost.end, 0).clip(times.clone())) else { return };
         let mut parts = parts(&lost, price, [Version::Edited, Version::Present]);
-        if let Some((part, _)) = parts.find(|&(_, [old, new])| (old != new || new == UnitCost::Forgotten) && matters(old)) {
+        if let Some((part, _)) =
+            parts.find(|&(_, [old, new])| (old != new || new == UnitCost::Forgotten) && matters(old))
+        {
             self.make_unknown(part.from_ms);
         }
     }

@@ -3,14 +3,18 @@
 //! A price is worked out from its sources' series and the graph's dated definitions, or else read from the [`Record`] of
 //! its values. So all readers in an engine share one history, and none saves a part of it.
 
+mod account;
 mod formula;
+mod price;
 mod record;
 mod schedule;
 mod source;
 
+pub(crate) use account::{Account, Pricing, Pull};
 pub(crate) use formula::{Barred, Unworked, barring, run_afresh};
+pub(crate) use price::{Price, Version};
 pub(crate) use record::Record;
-pub(crate) use schedule::{Schedule, needs};
+pub(crate) use schedule::Schedule;
 
 use super::piece::Arrival;
 use crate::{Graph, SignalId, Value};
@@ -73,6 +77,10 @@ impl When {
         Self { stamp: arrival.into(), clock_ms: Some(arrival.clock_ms()), is_point: true }
     }
 
+    pub fn with_clock(self, clock_ms: u64) -> Self {
+        Self { clock_ms: Some(clock_ms).filter(|&clock_ms| clock_ms != self.stamp.time_ms), ..self }
+    }
+
     fn moved_to(self, stamp: Stamp) -> Self {
         let moved = |clock_ms: u64| clock_ms.saturating_add(stamp.time_ms).saturating_sub(self.stamp.time_ms);
         Self { stamp, clock_ms: self.clock_ms.map(moved), ..self }
@@ -85,10 +93,10 @@ pub(crate) struct Quote {
     /// `None` if it is forgotten.
     pub value: Option<Value>,
     /// The last and the next change of a fact or a definition that it rests on.
-    since: Stamp,
+    pub since: Stamp,
     pub next: Option<Stamp>,
     /// When time alone may change it.
-    wake_ms: u64,
+    pub wake_ms: u64,
 }
 
 impl Quote {
@@ -113,7 +121,7 @@ impl Quote {
 pub(crate) struct Prices {
     schedules: RefCell<schedule::Schedules>,
     /// What this wave has worked out so far.
-    worked: RefCell<Option<Box<()>>>,
+    worked: RefCell<Option<Box<price::Worked>>>,
 }
 
 impl Prices {

@@ -6,6 +6,7 @@ use super::source::{Undone, next_after};
 use super::{Quote, Stamp, When};
 use crate::engine::Facts;
 use crate::metering::piece::{Arrival, Scalar};
+use crate::past::history::InheritedPrice;
 use crate::standard::calendar::MINUTE_MS;
 use crate::store::Series;
 use crate::{SignalId, Value};
@@ -13,6 +14,9 @@ use std::cell::RefMut;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+
+/// In place of a schedule's number, for the results that the reader which runs shares with no other.
+const OWN: usize = usize::MAX;
 
 /// A wave takes a price through these in turn.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,11 +54,30 @@ pub(super) struct Worked {
 #[derive(Clone, Copy)]
 pub(crate) struct Price<'a> {
     pub facts: Facts<'a>,
-    pub schedule: &'a Schedule,
+    schedule: &'a Schedule,
     pub arrival: Arrival,
+    inherited: Option<&'a InheritedPrice<'a>>,
 }
 
 impl<'a> Price<'a> {
+    pub fn new(facts: Facts<'a>, schedule: &'a Schedule) -> Self {
+        Self { facts, schedule, arrival: facts.arrival(), inherited: None }
+    }
+
+    /// With what only this reader knows of the times before an upgrade.
+    pub fn inheriting(self, inherited: Option<&'a InheritedPrice<'a>>) -> Self {
+        if inherited.is_some() {
+            let mut worked = self.worked();
+            worked.shifts.remove(&OWN);
+            worked.errors.split_off(&(OWN, Version::Former, false));
+        }
+        Self { inherited, ..self }
+    }
+
+    fn number(&self) -> usize {
+        if self.inherited.is_some() { OWN } else { self.schedule.number }
+    }
+
     fn worked(&self) -> RefMut<'a, Worked> {
         RefMut::map(self.facts.prices().worked.borrow_mut(), |worked| {
             let barred = barred();
@@ -72,16 +95,21 @@ impl<'a> Price<'a> {
         self.worked().undone.entry(source).or_insert_with(new).clone()
     }
 
-    fn edited_ms(&self, is_undated: bool) -> Option<u64> {
+    /// From when this wave gives the signal another definition.
+    pub fn edited_ms(&self, is_undated: bool) -> Option<u64> {
         self.facts.is_edit_wave().then(|| self.schedule.edited_ms(is_undated))?
     }
 
     /// The signal's value, which may be an error.
     pub fn quote(&self, when: When, version: Version) -> Quote {
         let is_former = version == Version::Former && self.facts.is_edit_wave();
+        if let Some(quote) = self.inherited.and_then(|it| it.quote(when, is_former, version != Version::Present)) {
+            return quote;
+        }
         let (basis, times) = self.schedule.at(when.stamp.time_ms, when.clock_ms.is_some(), is_former);
         let mut quote = self.remembered(basis, when, version != Version::Present);
-        quote.narrow(Stamp::start_of(times.start), Some(Stamp::start_of(times.end)).filter(|&end| end < Stamp::NEVER));
+        let start_ms = times.start.max(self.inherited.map_or(0, |inherited| inherited.until_ms));
+        quote.narrow(Stamp::start_of(start_ms), Some(Stamp::start_of(times.end)).filter(|&end| end < Stamp::NEVER));
         quote
     }
 
@@ -91,8 +119,8 @@ impl<'a> Price<'a> {
             return self.work_out(basis, when, is_before);
         }
         let is_momentary = when.is_point && basis.formula.as_ref().is_some_and(Formula::has_authors);
-let place = |time_ms| (basis.number, is_before, is_momentary, time_ms);
-let places = place(if is_momentary { time_ms } else { 0 })..=place(time_ms);
+        let place = |time_ms| (basis.number, is_before, is_momentary, time_ms);
+        let places = place(if is_momentary { time_ms } else { 0 })..=place(time_ms);
         if let Some((_, quote)) = self.worked().quotes.range(places).next_back()
             && (quote.since..quote.next.unwrap_or(Stamp::NEVER)).contains(&when.stamp)
             && time_ms < quote.wake_ms
@@ -155,7 +183,7 @@ let places = place(if is_momentary { time_ms } else { 0 })..=place(time_ms);
 
     #[cold]
     fn next_good(&self, when: When, mut quote: Quote, version: Version) -> UnitCost {
-        let place = (self.schedule.number, version, when.clock_ms.is_some());
+        let place = (self.number(), version, when.clock_ms.is_some());
         if let Some(&(_, cost)) = self.worked().errors.get(&place).filter(|(run, _)| run.contains(&when.stamp)) {
             return cost;
         }
@@ -172,7 +200,7 @@ let places = place(if is_momentary { time_ms } else { 0 })..=place(time_ms);
 
     /// The times for which this wave's updates may have changed the signal's value, in any order.
     pub fn changed(&self) -> Vec<Range<Stamp>> {
-        let mut changed = Vec::new();
+        let mut changed = Vec::from_iter(self.inherited.and_then(InheritedPrice::changed));
         for (basis, times) in self.schedule.stretches() {
             let mut note = |from: Stamp, until: Option<Stamp>| {
                 let until = until.unwrap_or(Stamp::NEVER).min(Stamp::start_of(times.end));
@@ -191,6 +219,11 @@ let places = place(if is_momentary { time_ms } else { 0 })..=place(time_ms);
         changed
     }
 
+    /// Whether a later wave can change it for some time. Only then are the series behind its reader's meters held.
+    pub fn can_shift(&self) -> bool {
+        self.schedule.is_ever_by_waves() || self.facts.graph().is_repriceable(self.facts.reactor())
+    }
+
     /// Whether this wave has given the signal another definition.
     pub fn is_edited(&self) -> bool {
         self.edited_ms(false).is_some()
@@ -198,14 +231,16 @@ let places = place(if is_momentary { time_ms } else { 0 })..=place(time_ms);
 
     /// The times whose present cost may differ from the edited one, rising and apart. Each ends with a millisecond.
     pub(super) fn shifted(&self) -> Arc<[Range<Stamp>]> {
-        if let Some(shifted) = self.worked().shifts.get(&self.schedule.number) {
+        if let Some(shifted) = self.worked().shifts.get(&self.number()) {
             return shifted.clone();
         }
         let edited = self.edited_ms(false).map(Stamp::start_of).map(|from| from..from);
         let changed = joined(self.changed()).into_iter().filter(|times| !self.stays_an_error(times)).chain(edited);
-        let widen = |Range { start, end }: Range<Stamp>| self.borrowing_from(start)..Stamp::start_of(end.time_ms + u64::from(end.wave > 0));
-let shifted = Arc::<[_]>::from(joined(changed.map(widen).collect()));
-        self.worked().shifts.insert(self.schedule.number, shifted.clone());
+        let widen = |Range { start, end }: Range<Stamp>| {
+            self.borrowing_from(start)..Stamp::start_of(end.time_ms + u64::from(end.wave > 0))
+        };
+        let shifted = Arc::<[_]>::from(joined(changed.map(widen).collect()));
+        self.worked().shifts.insert(self.number(), shifted.clone());
         shifted
     }
 

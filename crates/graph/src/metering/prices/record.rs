@@ -42,7 +42,8 @@ impl Record {
     pub fn push(&mut self, stamp: Stamp, value: &Value, room: usize) {
         if let (Some((last, last_int)), &Value::Int(int)) = (self.last, value)
             && self.count < BLOCK_ENTRIES
-            && let Ok(gap_ms @ ..LONG) = u8::try_from(stamp.time_ms.wrapping_sub(last.time_ms))
+            && let Ok(gap_ms) = u8::try_from(stamp.time_ms.wrapping_sub(last.time_ms))
+            && gap_ms != LONG
             && let Ok(waves) = u8::try_from(stamp.wave.wrapping_sub(last.wave))
             && let Ok(step) = i8::try_from(int.wrapping_sub(last_int))
         {

@@ -56,13 +56,8 @@ impl Schedule {
         first.formula.is_none() && self.bases.iter().flatten().flatten().all(|(_, basis)| basis == first)
     }
 
-    /// Whether it rests on any source or recorded value.
-    pub fn has_facts(&self) -> bool {
-        self.has_sources() || self.stretches().any(|(basis, _)| basis.formula.is_none() && basis.recorded.is_some())
-    }
-
-    pub fn has_sources(&self) -> bool {
-        self.stretches().any(|(basis, _)| basis.formula.iter().flat_map(Formula::sources).next().is_some())
+    pub(super) fn is_ever_by_waves(&self) -> bool {
+        self.stretches().any(|(basis, _)| basis.formula.is_none() && basis.recorded.is_some())
     }
 }
 
@@ -118,22 +113,4 @@ impl Schedules {
         known.push((form.clone(), basis.clone()));
         basis
     }
-}
-
-/// The signals behind the inputs that a reactor reads over time, whose news it must hear. They may repeat.
-#[derive(Default)]
-pub(crate) struct PriceNeeds {
-    pub sources: Vec<SignalId>,
-    pub recorded: Vec<SignalId>,
-}
-
-pub(crate) fn needs(graph: &Graph, reader: SignalId) -> PriceNeeds {
-    let (mut needs, dated) = (PriceNeeds::default(), graph.dated());
-    for (_, price) in (0..graph.read_over_time(reader).count()).flat_map(|nth| dated.prices(reader, nth)) {
-        for (_, form) in dated.price_forms(price) {
-            needs.sources.extend(form.sources());
-            needs.recorded.extend((form == PriceForm::ByWaves).then_some(price));
-        }
-    }
-    needs
 }

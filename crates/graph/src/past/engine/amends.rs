@@ -1,9 +1,9 @@
 //! Sends a correction to the reactors that [counted](crate::past::counted) its reading, and takes it back from the others.
 
 use super::{Engine, Owned};
-use crate::formula::name_hash;
 use crate::limits::DUE_LEAD_MS;
 use crate::past::counted::{Counted, End};
+use crate::past::formula::name_hash;
 use crate::{Amend, Amending, Change, Graph, SignalId, Tenure, Value};
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -2,16 +2,16 @@
 
 use super::source::Restored;
 use super::{Alarm, Amends, Engine, Inlet, Marks, Owned, SignalState, Source, on_reactor};
-use crate::author::history::Recalled;
 use crate::author::ports::Port;
 use crate::author::reactor::Moment;
 use crate::chunk::{scoped, set_chunk_bytes};
-use crate::formula::{Formula, Leaf};
 use crate::graph::partition::{Classes, Partition};
 use crate::graph::tables::Lists;
 use crate::live::{Board, Live, Role, Tallied};
+use crate::past::formula::{Formula, Leaf};
 use crate::past::graph::uses::Wants;
 use crate::past::graph::{Wirings, has_lookalike, shows_other_inputs};
+use crate::past::history::Recalled;
 use crate::runner::Runner;
 use crate::{Change, Graph, GraphError, Result, RuleSet, SignalId, Value};
 use indexmap::IndexSet;

@@ -2,8 +2,8 @@
 
 use super::build::{Saved, recall};
 use super::{Engine, SignalState};
-use crate::author::history::Earlier;
-use crate::formula::Definition;
+use crate::past::formula::Definition;
+use crate::past::history::Earlier;
 use crate::{GraphError, RuleSet, SignalId};
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;

@@ -1,6 +1,6 @@
 //! The sources that have left a reader's price. Their late readings and corrections still hold for the times before that.
 
-use crate::formula::{Formula, Leaf};
+use crate::past::formula::{Formula, Leaf};
 use crate::{Change, Graph, Merge, RuleSet, SignalId, Value};
 use std::collections::{BTreeMap, BTreeSet};
 

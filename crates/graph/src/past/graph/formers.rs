@@ -2,8 +2,8 @@
 //!
 //! An edit's time is that of its first wave, so it is in the [state](crate::Outputs::redefined) of each signal that it changed.
 
-use crate::formula::{Definition, Leaf, SavedTerm};
 use crate::limits::{FORMER_BYTES_MAX, FORMERS_MAX, FORMULA_SIGNALS_MAX};
+use crate::past::formula::{Definition, Leaf, SavedTerm};
 use crate::{ChangePlan, Graph, Merge, RuleSet, SignalId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};

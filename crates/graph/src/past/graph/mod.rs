@@ -14,10 +14,10 @@ pub(crate) use passing::Passing;
 pub(crate) use wiring::{Wirings, has_lookalike, shows_other_inputs};
 
 use super::memory::Rules;
-use crate::formula::{Formula, Tuner};
 use crate::graph::Setup;
 use crate::graph::dates::Dates;
 use crate::graph::lineage::Lineage;
+use crate::past::formula::{Formula, Tuner};
 use crate::{Graph, GraphError, Merge, RuleSet, SignalId, Use};
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};

@@ -14,7 +14,7 @@ const STATEFUL: u8 = u8::MAX;
 pub(crate) struct Passing {
     /// What it gives to [`Wave::pass_on`](crate::Wave::pass_on).
     pub own: bool,
-    /// The changes of the sources upstream, since it is part of a [`Formula`](crate::formula::Formula).
+    /// The changes of the sources upstream, since it is part of a [`Formula`](crate::past::formula::Formula).
     pub sources: bool,
     /// Its own reach an author's kind. The standard ones need only the quarter hour of each term of growth.
     pub dates: bool,

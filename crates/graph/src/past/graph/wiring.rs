@@ -1,6 +1,6 @@
 //! Hashes of reactors' kinds, params and inputs. They mean the same in another graph, and so tell who must run in it.
 
-use crate::formula::Formula;
+use crate::past::formula::Formula;
 use crate::{Graph, RuleSet, SignalId, Value};
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};

@@ -15,9 +15,10 @@ pub(crate) mod spans;
 pub(crate) mod stale;
 pub(crate) mod window;
 
+use crate::standard::FallbackPrice;
 use crate::{Kinds, Result};
 use accumulate::{Count, Total};
-use bill::{Bill, FallbackPrice};
+use bill::Bill;
 use by_key::TotalByKey;
 use combine::{Linear, Sum};
 use energy::{Energy, LenientEnergy};
@@ -56,4 +57,9 @@ fn saved_as<T: DeserializeOwned, R>(
     new: impl FnOnce(T) -> R,
 ) -> Option<Result<R>> {
     (version == then).then(|| Ok(new(postcard::from_bytes(state)?)))
+}
+
+/// Reads what one of these kinds saved under any of its versions.
+fn read<R: crate::Reactor>(version: u32, state: &[u8]) -> Option<Result<R>> {
+    saved_as(R::VERSION, version, state, |state| state).or_else(|| R::upgrade(version, state))
 }

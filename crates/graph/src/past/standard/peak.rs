@@ -1,7 +1,7 @@
 //! The highest reading, wherever in its wave it came.
 
 use super::spans::Span;
-use crate::formula::name_hash;
+use crate::past::formula::name_hash;
 use crate::{Change, Error, Number, Reactor, Result, RuleSet, Table, Updates, Value, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};

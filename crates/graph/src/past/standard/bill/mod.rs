@@ -1,18 +1,20 @@
 //! Amounts at the price of their own time.
 
+mod legacy;
 mod pools;
 mod rule_set_two;
 
 use super::growing::Growing;
 use crate::author::change::join_by_date as combine;
 use crate::exact::parts;
+use crate::standard::Fallback;
 use crate::standard::calendar::{MINUTE_MS, QUARTER_HOUR_MS};
 use crate::{
     Amount, Error, ExactSum, Growth, History, Number, Reactor, Result, RuleSet, Shift, Table, Tally, Timeline, View,
     Wave,
 };
+pub(crate) use legacy::Legacy;
 use pools::Pools;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
@@ -32,30 +34,6 @@ pub struct Bill<N: Number = i64, P = ()> {
     by_rule_set_two: Option<rule_set_two::Charged>,
     #[serde(skip)]
     params: PhantomData<fn(P)>,
-}
-
-/// The params of a [`Bill`]: `()` or a [`FallbackPrice`].
-pub trait Fallback<N>: Default + DeserializeOwned + Send + Sync + 'static {
-    fn price(&self) -> Option<N>;
-}
-
-/// Lets a bill estimate where it has forgotten what it needs. Without it, the bill then shows an error.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct FallbackPrice<N = i64> {
-    pub fallback_price: N,
-}
-
-impl<N> Fallback<N> for () {
-    fn price(&self) -> Option<N> {
-        None
-    }
-}
-
-impl<N: Number> Fallback<N> for FallbackPrice<N> {
-    fn price(&self) -> Option<N> {
-        Some(self.fallback_price)
-    }
 }
 
 /// The amounts whose price can still change.
@@ -250,7 +228,7 @@ impl<N: Number> Pricing<'_, N> {
 
     /// With its time.
     fn next_good_price(&mut self, mut failed_ms: u64) -> (u64, Option<Result<N>>) {
-        while let Some(next_ms) = self.prices.next_change(failed_ms) {
+        while let Some(next_ms) = self.prices.own_next_change(failed_ms) {
             match self.prices.at(self.price, next_ms) {
                 Some(Err(_)) => failed_ms = next_ms,
                 price => return (next_ms, price),

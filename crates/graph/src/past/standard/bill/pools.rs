@@ -55,13 +55,18 @@ impl<N: Number> Pools<N> {
             let mut at_ms = place.0;
             while at_ms < end_ms {
                 let next_minute_ms = at_ms + MINUTE_MS - entry.date_ms(at_ms) % MINUTE_MS;
-                at_ms = pricing.prices.next_change(at_ms).unwrap_or(end_ms).min(next_minute_ms).min(end_ms);
+                at_ms = pricing.prices.own_next_change(at_ms).unwrap_or(end_ms).min(next_minute_ms).min(end_ms);
                 if pricing.price_at(at_ms, entry.date_ms(at_ms)).map(Result::ok) != Some(entry.price) {
                     ledger.unknown_ms.get_or_insert(at_ms);
                     return;
                 }
             }
         }
+    }
+
+    /// The time of the last amount of this entry, if it is a pool.
+    pub fn end_ms(&self, place: (u64, u32)) -> Option<u64> {
+        self.ends.get(&place).copied()
     }
 
     /// Lets go of those whose entries the ledger has dropped.

@@ -3,8 +3,8 @@
 use super::meter::{Marks, Meter, Place, Visit};
 use super::sample::{Origin, Sample, Tunings};
 use super::{Metered, Meters, Rule};
-use crate::formula::name_hash;
 use crate::past::engine::ANY_KEY;
+use crate::past::formula::name_hash;
 use crate::{Number, Updates, View};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

@@ -4,7 +4,7 @@
 use super::meter::{Increments, Marks, Meter, STRETCH, Visit, mark};
 use super::sample::{Origin, Sample, Tunings};
 use super::{Metered, Metering, Meters, Rule};
-use crate::formula::name_hash;
+use crate::past::formula::name_hash;
 use crate::past::series::stamp;
 use crate::{Change, Number, PerInput, SetAside, Table, Updates, View, Wave};
 use serde::Deserialize;

@@ -4,7 +4,7 @@
 //! the changes of the samples that they share, and each counts the increments of its own. So their sum is kept.
 
 use super::{Meter, Metered, Meters, PastOf, Round, Rule};
-use crate::formula::name_hash;
+use crate::past::formula::name_hash;
 use crate::past::series::stamp;
 use crate::{Amending, Change, InputView, Number, Updates, View, Wave};
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,6 +1,7 @@
 //! Statements of periods that have ended.
 
-use super::{Calendar, Closing, Growth, PeriodParams, Statement};
+use super::{Calendar, Closing, Growth, Opening, PeriodParams, Statement};
+use crate::metering::periods::{Booked, Stated, Statements};
 use crate::past::standard::saved_as;
 use crate::{Custom, Error, ExactSum, Input, Number, Reactor, Result, RuleSet, SetAside, Table, View, Wave};
 use serde::{Deserialize, Serialize};
@@ -171,5 +172,30 @@ impl<N: Number> Close<N> {
             self.past.pop_first();
             self.first_ms = oldest_ms;
         }
+    }
+}
+
+impl<N: Number> Opening<N>
+where
+    Statement<N>: Custom,
+{
+    pub fn of_close(version: u32, state: &[u8]) -> Option<Result<(Self, Statements<N>)>> {
+        Some(crate::past::standard::read(version, state)?.map(|old: Close<N>| {
+            let Close { growth, amounts, next, closed, past, mut pending, first_ms, aside, zone_updates, .. } = old;
+            let next = next.map_or(0..0, |(start_ms, end_ms)| start_ms..end_ms);
+            let (fixed, last_ms) = (next.clone(), closed.end_ms);
+            let mut new = Statements { next, fixed, last_ms, zone_updates, ..Statements::default() };
+            if last_ms > 0 {
+                new.stated.insert(last_ms, Stated { start_ms: closed.start_ms, amount: closed.amount, revision: 0 });
+            }
+            for (end_ms, Past { start_ms, amount, closings }) in past.iter() {
+                if let Some(revision) = closings.checked_sub(1) {
+                    new.stated.insert(end_ms, Stated { start_ms, amount, revision });
+                }
+                new.unstated.extend(pending.remove(&end_ms).map(|amount| (end_ms, Booked { start_ms, amount })));
+            }
+            let carried = amounts.into_iter().map(|(end_ms, amount)| (end_ms - 1, amount)).collect();
+            (Self { growth, carried, first_ms, aside, ..Self::default() }, new)
+        }))
     }
 }

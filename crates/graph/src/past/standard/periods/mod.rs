@@ -1,26 +1,22 @@
 //! Cuts a running total, such as a bill, into the periods of a local calendar.
 
 mod close;
+mod opening;
 
 use super::growing::ByDate;
 use super::saved_as;
 use crate::past::graph::totals::Followed;
 use crate::standard::calendar::{Period, QUARTER_HOUR_MS, Zone};
-use crate::{Custom, Error, ExactSum, Feeds, Input, Number, Reactor, Result, RuleSet, View, Wave};
+use crate::standard::{Closing, PeriodParams, Statement};
+use crate::{Error, ExactSum, Input, Number, Reactor, Result, RuleSet, View, Wave};
 pub use close::Close;
+pub(crate) use opening::Opening;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// `so_far` keeps this many other periods: those just ahead, and those that come back if the clocks were wrong.
 const OTHER_PERIODS_MAX: usize = 64;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct PeriodParams {
-    pub zone: Zone,
-    pub period: Period,
-}
 
 #[derive(Clone, Copy)]
 struct Calendar<'a> {
@@ -56,42 +52,6 @@ impl<'a> Calendar<'a> {
         if is_moved { self.end_of(start_ms.midpoint(end_ms)) } else { Ok(end_ms) }
     }
 }
-
-/// How much a running total grew from `start_ms` up to, but not including, `end_ms`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Statement<N = i64> {
-    pub start_ms: u64,
-    pub end_ms: u64,
-    pub amount: N,
-}
-
-/// A [`Statement`] with its revision. A reader may take either type.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Closing<N = i64> {
-    pub start_ms: u64,
-    pub end_ms: u64,
-    pub amount: N,
-    /// 0 when the period first closes. `None` before any has, and in waves of format 1.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub revision: Option<u64>,
-}
-
-impl Custom for Statement<i64> {
-    const NAME: &str = "statement";
-}
-
-impl Custom for Statement<f64> {
-    const NAME: &str = "float_statement";
-}
-
-impl<N: Number> Custom for Closing<N>
-where
-    Statement<N>: Custom,
-{
-    const NAME: &str = Statement::<N>::NAME;
-}
-
-impl<N> Feeds<Statement<N>> for Closing<N> {}
 
 /// Follows a running total through its errors: what it grows by meanwhile counts when it has a value again.
 #[derive(Default, Serialize, Deserialize)]

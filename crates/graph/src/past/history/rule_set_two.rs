@@ -2,7 +2,7 @@
 
 use super::{ERA_SIZE, History, Past};
 use crate::author::ports::reads::OverTime;
-use crate::formula::Formula;
+use crate::past::formula::Formula;
 use crate::past::series::time_of;
 use crate::{Data, InputView, Wave};
 

@@ -1,20 +1,23 @@
 //! The definitions that an input has had, so that a change of the graph does not reach into the past.
 
-use crate::formula::{Definition, Formula, Leaf, Tuner};
+use crate::past::formula::{Definition, Formula, Leaf, Tuner};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
 /// In each, `None` stands for an input that is no formula.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Eras {
     pub present: Option<Definition>,
     /// Oldest first.
     earlier: VecDeque<Era>,
     /// Those before this time are forgotten.
     first_ms: u64,
+    /// Of the present one, once that has ended with the upgrade.
+    #[serde(skip)]
+    last_formula: std::cell::OnceCell<Option<Formula>>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Era {
     pub end_ms: u64,
     pub definition: Option<Definition>,
@@ -52,6 +55,21 @@ impl Eras {
     pub fn end_last_by(&mut self, time_ms: u64) {
         let start_ms = self.earlier.iter().nth_back(1).map_or(self.first_ms, |era| era.end_ms);
         self.earlier.back_mut().into_iter().for_each(|era| era.end_ms = era.end_ms.min(time_ms.max(start_ms)));
+    }
+
+    pub fn first_ms(&self) -> u64 {
+        self.first_ms
+    }
+
+    /// `None` if it is not known, and `Some(None)` if the input was no formula then.
+    pub fn formula_at(&self, at_ms: u64, tuner: impl FnOnce() -> Tuner) -> Option<Option<&Formula>> {
+        let (definition, formula) =
+            self.at(at_ms).map_or((&self.present, &self.last_formula), |era| (&era.definition, &era.formula));
+        match definition {
+            _ if self.has_forgotten(at_ms) => None,
+            Some(definition) => formula.get_or_init(|| definition.formula(&tuner())).as_ref().map(Some),
+            None => Some(None),
+        }
     }
 
     pub fn has_forgotten(&self, at_ms: u64) -> bool {

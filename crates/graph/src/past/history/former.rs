@@ -1,7 +1,7 @@
 //! Sources that have left an input's definition. Each keeps its readings under another hash, apart from any later stay.
 
 use super::{History, Past, Shift};
-use crate::formula::{Definition, Leaf};
+use crate::past::formula::{Definition, Leaf};
 use crate::{Change, RuleSet, Value, Wave};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -23,7 +23,7 @@ impl End {
     }
 }
 
-fn stay_hash(source: u64, end: u64) -> u64 {
+pub(super) fn stay_hash(source: u64, end: u64) -> u64 {
     xxh3_64_with_seed(&end.to_le_bytes(), source)
 }
 

@@ -3,12 +3,10 @@
 use crate::graph::{Setup, SourceSetup};
 use crate::live::{Board, Live, Role, SlotNames};
 use crate::metering::prices::{self, run_afresh};
-pub(crate) use crate::metering::prices::{Barred, barring};
 use crate::zones::{Atlas, Zones};
 use crate::{Graph, Kinds, Merge, RuleSet, SignalId, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A signal and all upstream of it, each after its inputs.
@@ -73,10 +71,6 @@ impl Formula {
         Some(formula)
     }
 
-    pub fn of_source(name: &str, setup: &SourceSetup) -> Self {
-        Self(vec![(name.to_owned(), Term::Source(SignalId(0), Leaf::new(name, setup)))], RuleSet::NEWEST)
-    }
-
     fn add(&mut self, graph: &Graph, id: SignalId, places: &mut BTreeMap<SignalId, u32>) -> Option<u32> {
         // By rule set two, a signal has a place for each path to it.
         if let Some(&place) = places.get(&id).filter(|_| self.1 > RuleSet::Two) {
@@ -122,6 +116,12 @@ impl Formula {
     /// Whether it has only standard kinds. Of those, only a `tariff` goes by the time, and that by the minute.
     pub fn is_standard(&self, kinds: &Kinds) -> bool {
         self.0.iter().all(|(_, term)| !matches!(term, Term::Reactor(setup, _) if !kinds.is_standard(&setup.kind.name)))
+    }
+
+    /// Whether it has a calendar, which has no inputs, or a user's kind.
+    pub fn may_go_by_time(&self) -> bool {
+        let may = |setup: &Setup, inputs: &[u32]| inputs.is_empty() || setup.kind.codec.is_authors();
+        self.0.iter().any(|(_, term)| matches!(term, Term::Reactor(setup, inputs) if may(setup, inputs)))
     }
 
     /// Whether it may turn out that only the waves can tell its value.

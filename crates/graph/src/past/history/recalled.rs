@@ -1,7 +1,7 @@
 //! What a source remembers, in the form that a history keeps. It is made once, since thousands of bills may need it.
 
 use super::{History, Past};
-use crate::formula::{Formula, Leaf};
+use crate::past::formula::{Formula, Leaf};
 use crate::past::series::{Series, stamp};
 use crate::{Change, Merge, Value};
 use std::collections::BTreeSet;

@@ -2,7 +2,7 @@
 
 use super::{End, History};
 use crate::author::ports::reads::OverTime;
-use crate::formula::{Definition, Formula};
+use crate::past::formula::{Definition, Formula};
 use crate::{Data, InputView};
 
 /// What the graph and the states tell a new reader of an input's past.

@@ -1,0 +1,109 @@
+//! Amounts at the price of their own time.
+
+use crate::metering::piece::Piece;
+use crate::metering::prices::{Account, Price, Pricing};
+use crate::past::standard::bill::Legacy;
+use crate::traits::{OfCombined, Sort, Traits};
+use crate::{ExactSum, Number, Reactor, Result, Tally, Timeline, View, Wave};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::marker::PhantomData;
+
+/// `bill`: the running sum of each amount of the other inputs × the first input's value at that amount's time.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct Bill<N: Number = i64, P = ()> {
+    account: Account<N>,
+    legacy: Option<Box<Legacy<N>>>,
+    /// Its price is known to go by the waves, for all times.
+    #[serde(skip)]
+    is_by_waves: bool,
+    #[serde(skip)]
+    params: PhantomData<fn(P)>,
+}
+
+/// The params of a [`Bill`]: `()` or a [`FallbackPrice`].
+pub trait Fallback<N>: Default + DeserializeOwned + Send + Sync + 'static {
+    fn price(&self) -> Option<N>;
+}
+
+/// Lets a bill estimate where what it needs is forgotten. Without it, the bill then shows an error.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FallbackPrice<N = i64> {
+    pub fallback_price: N,
+}
+
+impl<N> Fallback<N> for () {
+    fn price(&self) -> Option<N> {
+        None
+    }
+}
+
+impl<N: Number> Fallback<N> for FallbackPrice<N> {
+    fn price(&self) -> Option<N> {
+        Some(self.fallback_price)
+    }
+}
+
+impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
+    type Inputs = (Timeline<N>, Tally<N>);
+    type Output = N;
+    type Params = P;
+    const VERSION: u32 = 3;
+    const TRAITS: Traits = Traits { of_combined: OfCombined::RefusedInEdits, ..Traits::of(Sort::Adding) };
+
+    #[inline]
+    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<P>) -> Result<N> {
+        let (price, meters) = &inputs;
+        let undated = N::sum_of_tally(|| meters.tallied().sum).unwrap_or_default();
+        // Undated amounts at the price of their own wave need no history.
+        if self.is_by_waves
+            && meters.pieces().is_empty()
+            && self.account.is_settled(wave.time_ms())
+            && let Ok(price) = price.value()
+        {
+            let mut cost = N::Sum::default();
+            cost.add_scaled(&undated, price);
+            self.account.owed.add_sum(&cost);
+            wave.emit_undated::<N>(&cost);
+        } else if !wave.is_start() {
+            self.price_by_date(&inputs, &undated, wave);
+            self.account.check()?;
+        }
+        price.check()?;
+        meters.check()?;
+        self.account.owed.get()
+    }
+
+    fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
+        Some(Legacy::read(version, state)?.map(|legacy| Self { legacy: Some(legacy), ..Self::default() }))
+    }
+}
+
+impl<N: Number, P: Fallback<N>> Bill<N, P> {
+    #[inline(never)]
+    fn price_by_date(&mut self, (shown, meters): &View<(Timeline<N>, Tally<N>)>, undated: &N::Sum, wave: &mut Wave<P>) {
+        let (facts, arrival, account) = (shown.facts().unwrap_or(meters.facts()), wave.arrival(), &mut self.account);
+        let schedule = facts.prices().schedule(facts.graph(), facts.reactor(), 0);
+        self.is_by_waves = schedule.is_by_waves();
+        let (price, pull) =
+            (Price::new(facts, &schedule), |times, each: &mut dyn FnMut(Piece)| meters.amounts(times, each));
+        let (old_price, old_amounts) = self.legacy.as_mut().map(|legacy| legacy.follow(price, &pull, account)).unzip();
+        let price = price.inheriting(old_price.as_ref().and_then(Option::as_ref));
+        let pricing = &mut Pricing {
+            price,
+            now: shown.value().ok().filter(|_| price.is_as_shown()),
+            fallback: wave.params().price(),
+            restated_ms: facts.is_edit_wave().then(|| facts.graph().restates_from(facts.reactor())).flatten(),
+            emit: &mut |cost| wave.emit(cost),
+        };
+        meters.pieces().iter().for_each(|piece| account.take(piece, pricing));
+        Piece::of_sum::<N>(&Piece::undated(arrival, 0), undated, |piece| account.take(&piece, pricing));
+        match old_amounts {
+            Some(old) => account.settle(&|times, each| old.complete(pull(times.clone(), each), times, each), pricing),
+            None => account.settle(&pull, pricing),
+        }
+        self.legacy.take_if(|legacy| legacy.is_spent());
+    }
+}

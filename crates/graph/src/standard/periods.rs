@@ -1,0 +1,241 @@
+//! The kinds that divide a running total, such as a bill, into the periods of a local calendar.
+
+use super::calendar::{Period, Zone};
+use crate::engine::Facts;
+use crate::metering::periods::{Calendar, Periods, RecentPeriods, Stated, Statements};
+use crate::metering::piece::{Phase, Piece};
+use crate::past::standard::periods::Opening;
+use crate::traits::{Sort, Traits};
+use crate::{Custom, Dated, Error, ExactSum, Feeds, Input, Number, Reactor, Result, SetAside, View, Wave};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::marker::PhantomData;
+use std::ops::Range;
+
+const TRAITS: Traits = Traits { dated_params: &["zone", "period"], ..Traits::of(Sort::Following) };
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PeriodParams {
+    pub zone: Zone,
+    pub period: Period,
+}
+
+/// For a [`Close`] that waits for late readings.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SettlingParams {
+    pub zone: Zone,
+    pub period: Period,
+    /// A period first closes this long after its end.
+    pub settle_after_ms: u64,
+}
+
+/// The params of a [`Close`]: [`PeriodParams`] or [`SettlingParams`].
+pub trait Settling: DeserializeOwned + Send + Sync + 'static {
+    fn settle_after_ms(&self) -> u64;
+}
+
+impl Settling for PeriodParams {
+    fn settle_after_ms(&self) -> u64 {
+        0
+    }
+}
+
+impl Settling for SettlingParams {
+    fn settle_after_ms(&self) -> u64 {
+        self.settle_after_ms
+    }
+}
+
+/// How much a running total grew from `start_ms` up to, but not including, `end_ms`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Statement<N = i64> {
+    pub start_ms: u64,
+    pub end_ms: u64,
+    pub amount: N,
+}
+
+/// A [`Statement`] with its revision. A reader may take either type.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Closing<N = i64> {
+    pub start_ms: u64,
+    pub end_ms: u64,
+    pub amount: N,
+    /// 0 when the period first closes. `None` before any has, and in waves of format 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u64>,
+}
+
+impl Custom for Statement<i64> {
+    const NAME: &str = "statement";
+}
+
+impl Custom for Statement<f64> {
+    const NAME: &str = "float_statement";
+}
+
+impl<N: Number> Custom for Closing<N>
+where
+    Statement<N>: Custom,
+{
+    const NAME: &str = Statement::<N>::NAME;
+}
+
+impl<N> Feeds<Statement<N>> for Closing<N> {}
+
+/// What both kinds keep to follow their input.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+struct Follower<N: Number> {
+    /// Of a level. What it grows by during an error counts when it has a value again.
+    last_good: Option<N>,
+    opening: Option<Box<Opening<N>>>,
+    #[serde(skip)]
+    calendar: Option<Box<Calendar>>,
+}
+
+fn calendar_of(facts: Facts, dated: Dated) -> Result<Calendar> {
+    let (graph, id) = (facts.graph(), facts.reactor());
+    let params = dated.params(id).into_iter().map(|(from_ms, json)| Ok((from_ms, graph.read_params(&json)?)));
+    let wires = dated.wires(id).into_iter().filter(|wire| wire.from_ms < wire.until_ms);
+    let first_ms = wires.map(|wire| wire.from_ms).min().filter(|_| dated.removed_until_ms(id) == 0);
+    Calendar::new(params.collect::<Result<Vec<_>>>()?, first_ms.unwrap_or(0))
+}
+
+impl<N: Number> Follower<N> {
+    fn after(opening: Opening<N>) -> Self {
+        Self { last_good: opening.last_good(), opening: Some(opening.into()), calendar: None }
+    }
+
+    /// Books the wave's growth.
+    fn follow<P>(
+        &mut self,
+        input: &View<Input<N>>,
+        wave: &Wave<P>,
+        periods: &mut impl Periods<N>,
+    ) -> Result<&Calendar> {
+        let (facts, step) = (input.facts().expect("only the present engine runs it"), self.step(input, wave));
+        let calendar = match &mut self.calendar {
+            Some(calendar) => calendar,
+            none => none.insert(calendar_of(facts, facts.graph().dated())?.into()),
+        };
+        periods.begin(calendar, wave.clock_ms())?;
+        let first_ms = self.opening.as_mut().map_or(0, |opening| opening.set_aside(input.pieces(), wave));
+        let pieces = || input.pieces().iter().chain(step.iter().flatten()).filter_map(|it| it.clip(first_ms..u64::MAX));
+        if facts.is_edit_wave() {
+            let former = calendar_of(facts, facts.graph().dated_before())?;
+            pieces().filter(|piece| piece.phase == Phase::Former).try_for_each(|piece| periods.add(&piece, &former))?;
+            calendar.differs_from(&former).into_iter().for_each(|from_ms| periods.start_anew(from_ms));
+        }
+        pieces().filter(|piece| piece.phase != Phase::Former).try_for_each(|piece| periods.add(&piece, calendar))?;
+        if let Some(opening) = &mut self.opening {
+            opening.follow(input.pieces(), facts, input.is_level(), periods, calendar)?;
+        }
+        Ok(calendar)
+    }
+
+    /// By how much a level has moved, other than by an edit.
+    fn step<P>(&mut self, level: &View<Input<N>>, wave: &Wave<P>) -> Option<[Piece; 2]> {
+        let before = level.rebased().map_or(level.previous().ok().or(self.last_good), Result::ok);
+        self.last_good = level.value().ok().or(before).filter(|_| level.is_level());
+        let (before, now) = (before?, self.last_good?);
+        Some([Piece::undated(wave.arrival(), before).undone(), Piece::undated(wave.arrival(), now)])
+    }
+
+    fn amount_of(&self, period: Range<u64>, amount: &N::Sum) -> Result<N> {
+        self.opening.as_ref().map_or_else(|| amount.get(), |opening| opening.amount_of(period, amount))
+    }
+}
+
+/// `so_far`: how much its input has grown in the present period.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct SoFar<N: Number = i64> {
+    follower: Follower<N>,
+    periods: RecentPeriods<N>,
+}
+
+impl<N: Number> Reactor for SoFar<N> {
+    type Inputs = Input<N>;
+    type Output = N;
+    type Params = PeriodParams;
+    const VERSION: u32 = 3;
+    const TRAITS: Traits = TRAITS;
+
+    fn react(&mut self, total: View<Self::Inputs>, wave: &mut Wave<PeriodParams>) -> Result<N> {
+        if wave.is_start() {
+            wave.wake_at_clock(0);
+            return total.check().map(|()| N::default());
+        }
+        let present = self.follower.follow(&total, wave, &mut self.periods)?.around(wave.clock_ms())?;
+        wave.wake_at_clock(present.end);
+        let amount = self.periods.amount(&present);
+        total.check()?;
+        self.follower.amount_of(present, &amount?)
+    }
+
+    fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
+        let new = |(opening, periods)| Self { follower: Follower::after(opening), periods };
+        Some(Opening::of_so_far(version, state)?.map(new))
+    }
+}
+
+/// `close`: the statement of the period that it closed last. Each closes when it is due, and again whenever it changes.
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct Close<N: Number = i64, P = PeriodParams> {
+    follower: Follower<N>,
+    statements: Statements<N>,
+    #[serde(skip)]
+    params: PhantomData<fn(P)>,
+}
+
+impl<N: Number, P> Default for Close<N, P> {
+    fn default() -> Self {
+        Self { follower: Follower::default(), statements: Statements::default(), params: PhantomData }
+    }
+}
+
+impl<N: Number, P: Settling> Reactor for Close<N, P>
+where
+    Statement<N>: Custom,
+{
+    type Inputs = Input<N>;
+    type Output = Closing<N>;
+    type Params = P;
+    const VERSION: u32 = 3;
+    const TRAITS: Traits = TRAITS;
+
+    fn react(&mut self, total: View<Self::Inputs>, wave: &mut Wave<P>) -> Result<Closing<N>> {
+        if wave.is_start() {
+            wave.wake_at_clock(0);
+            return Ok(Closing::default());
+        }
+        let calendar = self.follower.follow(&total, wave, &mut self.statements)?;
+        // A statement would lack an amount that nobody knows, so periods wait until the input is known again.
+        if let Some(error) = total.check().err().filter(Error::is_unknown) {
+            return Err(error);
+        }
+        wave.wake_at_clock(self.statements.close_one(calendar, wave.clock_ms(), wave.params().settle_after_ms())?);
+        let end_ms = self.statements.last_ms;
+        let Some(Stated { start_ms, amount, revision }) = self.statements.stated.get(end_ms) else {
+            return Ok(Closing::default());
+        };
+        Ok(Closing {
+            start_ms,
+            end_ms,
+            amount: self.follower.amount_of(start_ms..end_ms, &amount)?,
+            revision: Some(revision),
+        })
+    }
+
+    fn set_aside(&self) -> Option<&SetAside> {
+        self.follower.opening.as_ref().map(|opening| &opening.aside)
+    }
+
+    fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
+        let new = |(opening, statements)| Self { follower: Follower::after(opening), statements, params: PhantomData };
+        Some(Opening::of_close(version, state)?.map(new))
+    }
+}
