@@ -1,5 +1,7 @@
 # Importing files
 
+How rows count once has [changed since](imports-from-a-note.md).
+
 ## Rows that must count once
 
 An import gets killed, and its file gets appended to, edited, renamed or saved again by a spreadsheet before the next
