@@ -114,6 +114,8 @@ pub use past::graph::handovers::Handover;
 pub use past::graph::tenures::Tenure;
 pub use past::instance::{Instance, Seen};
 pub use past::memory::Provenance;
+#[doc(hidden)]
+pub use past::upgrade::FormerWiring;
 pub use spec::{GraphSpec, Merge, Origin, ReactorSpec, SourceOptions, SourceSpec};
 #[doc(hidden)]
 pub use store::{fuzz_page, sample_page};

@@ -18,6 +18,10 @@ impl Circuit {
     /// `owned` is rising.
     pub fn new(graph: Arc<Graph>, owned: &[SignalId], saved: Saved) -> Result<Self, GraphError> {
         set_chunk_bytes(graph.kinds().chunk_bytes());
+        crate::past::upgrade::converting(&graph, saved, |saved| Self::start(graph.clone(), owned, saved))
+    }
+
+    fn start(graph: Arc<Graph>, owned: &[SignalId], saved: Saved) -> Result<Self, GraphError> {
         let (mut circuit, uses) = Self::lay_out(graph.clone(), owned);
         let mut states = Vec::from_iter(circuit.held.ids.iter().map(|&id| saved(id)));
         evaluate_unsaved_imports(&graph, &circuit.held.ids, owned, &mut states, saved)?;

@@ -218,3 +218,13 @@ impl Counted {
         amends
     }
 }
+
+impl Counted {
+    /// How often the input was listed from each time on.
+    pub fn listings(&self, input: u64) -> Option<Vec<(u64, u32)>> {
+        let Spells { ended, times } = self.inputs.get(input)?;
+        // The clocks may have been set back between two edits.
+        let starts = (0..ended.len()).filter_map(|spell| ended[spell..].iter().map(|(end, _)| end.clock_ms).min());
+        Some([0].into_iter().chain(starts).zip(ended.iter().map(|&(_, times)| times).chain([times])).collect())
+    }
+}

@@ -8,6 +8,6 @@ pub(crate) mod history;
 pub(crate) mod instance;
 pub(crate) mod memory;
 pub(crate) mod series;
-pub(crate) mod source_upgrade;
 pub(crate) mod standard;
 pub(crate) mod trial;
+pub(crate) mod upgrade;

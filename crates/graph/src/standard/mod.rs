@@ -6,9 +6,17 @@
 pub(crate) mod calendar;
 mod combine;
 mod digest;
+mod energy;
+pub(crate) mod fresh;
 mod known;
+pub(crate) mod metered;
+pub(crate) mod peak;
+pub(crate) mod recency;
+mod register;
 mod tariff;
 mod threshold;
+mod total;
+mod window;
 
 use crate::Kinds;
 pub use calendar::{Day, DayOfMonth, Period, TimeOfDay, Zone};
@@ -18,15 +26,13 @@ pub use known::{CountKnown, SumKnown};
 pub use tariff::{Rate, Tariff, TariffParams};
 pub use threshold::{Limits, LowerLimit, Threshold, ThresholdParams};
 
-pub use crate::past::standard::accumulate::{Count, Total};
-pub use crate::past::standard::by_key::TotalByKey;
-pub use crate::past::standard::energy::{Energy, EnergyParams, LenientEnergy};
-pub use crate::past::standard::fresh::{Fresh, FreshParams};
-pub use crate::past::standard::meters::Metering;
-pub use crate::past::standard::peak::{Peak, PeakParams};
-pub use crate::past::standard::register::{LenientRegister, Register, RegisterParams};
-pub use crate::past::standard::stale::{FreshKeys, FreshSum, Stale, StaleKeys};
-pub use crate::past::standard::window::{Extent, SteppedWindow, Window, WindowParams};
+pub use energy::{Energy, EnergyParams, LenientEnergy};
+pub use fresh::{Fresh, FreshKeys, FreshParams, FreshSum, Stale, StaleKeys};
+pub use metered::Metering;
+pub use peak::{Peak, PeakParams};
+pub use register::{LenientRegister, NetRegister, Register, RegisterParams};
+pub use total::{Count, Total, TotalByKey};
+pub use window::{Extent, SteppedWindow, Window, WindowParams};
 
 mod bill;
 mod periods;
@@ -69,6 +75,8 @@ fn with_meters(kinds: Kinds) -> Kinds {
     .overload::<Energy<LenientEnergy>>("energy")
     .overload::<Register<i64, LenientRegister>>("register")
     .overload::<Register<f64, LenientRegister>>("register")
+    .overload::<Register<i64, NetRegister>>("register")
+    .overload::<Register<f64, NetRegister>>("register")
 }
 
 fn with_billing(kinds: Kinds) -> Kinds {

@@ -146,6 +146,12 @@ impl Tracks {
         if let Notes::Newest(newest) = self.notes(Tracking::Newest) { Some(newest) } else { None }
     }
 
+    pub fn newest_mut(&mut self) -> Option<&mut Newest> {
+        self.0
+            .iter_mut()
+            .find_map(|track| if let Notes::Newest(newest) = &mut track.notes { Some(newest) } else { None })
+    }
+
     /// The parts of what the key's last sample has added.
     pub fn last_amount(&self, of: Tracking, series: &Series, key: u64) -> Vec<Piece> {
         let Some(last) = series.newest(key) else { return Vec::new() };

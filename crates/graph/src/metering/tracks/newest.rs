@@ -5,9 +5,13 @@ use crate::store::{Sample, Series};
 use crate::{Change, Table, Value};
 use serde::{Deserialize, Serialize};
 
-/// By key, what a series does not tell of that. Times are wave times.
+/// What a series does not tell of that. Times are wave times.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Newest(Table<u64, Heard>);
+pub(crate) struct Newest {
+    by_key: Table<u64, Heard>,
+    /// The last report from before the track began whose key is not known.
+    pub unkeyed_ms: Option<u64>,
+}
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Heard {
@@ -23,14 +27,15 @@ fn taken_ms(reading: Sample) -> u64 {
 impl Newest {
     pub(super) fn of(series: &Series, standing: Vec<Sample>) -> Self {
         let dated = |key| (key, Heard { dated_ms: series.newest_dated(key).map(taken_ms), undated: None });
-        let mut newest = Self(series.keys().map(dated).collect());
-        let kept = series.keys().filter_map(|key| series.newest(key)).filter(|last| last.arrival.is_some());
+        let mut newest = Self { by_key: series.keys().map(dated).collect(), unkeyed_ms: None };
+        let kept = series.keys().filter_map(|key| series.newest(key));
+        let kept = kept.filter(|last| last.arrival.is_some() && !last.value.is_error());
         kept.chain(standing).for_each(|last| newest.hear_undated(last.key, last.time_ms, last.value));
         newest
     }
 
     fn hear_undated(&mut self, key: u64, time_ms: u64, value: Value) {
-        self.0.update(key, |heard| heard.undated = Some((time_ms, value)));
+        self.by_key.update(key, |heard| heard.undated = Some((time_ms, value)));
     }
 
     pub(super) fn take(&mut self, change: &Change<Value>, series: &Series, arrival: Arrival) {
@@ -38,11 +43,11 @@ impl Newest {
         match (change.until_ms.or(change.at_ms), &change.old, &change.new) {
             (None, _, Some(new)) => self.hear_undated(change.key, arrival.time_ms, new.clone()),
             (Some(at_ms), None, Some(_)) => {
-                self.0.update(change.key, |heard| heard.dated_ms = heard.dated_ms.max(Some(by_waves(at_ms))));
+                self.by_key.update(change.key, |heard| heard.dated_ms = heard.dated_ms.max(Some(by_waves(at_ms))));
             }
             (Some(_), Some(_), None) => {
                 let left_ms = series.newest_dated(change.key).map(taken_ms).map(by_waves);
-                self.0.update(change.key, |heard| heard.dated_ms = heard.dated_ms.min(left_ms));
+                self.by_key.update(change.key, |heard| heard.dated_ms = heard.dated_ms.min(left_ms));
             }
             // A revision is no sign of life.
             _ => {}
@@ -51,16 +56,20 @@ impl Newest {
 
     /// Rising. A key may have had all its readings withdrawn.
     pub fn keys(&self) -> impl Iterator<Item = u64> {
-        self.0.iter().map(|(key, _)| key)
+        self.by_key.iter().map(|(key, _)| key)
     }
 
     pub fn heard_ms(&self, key: u64) -> Option<u64> {
-        let Heard { dated_ms, undated } = self.0.get(key)?;
+        let Heard { dated_ms, undated } = self.by_key.get(key)?;
         dated_ms.max(undated.map(|(time_ms, _)| time_ms))
     }
 
     pub fn value(&self, key: u64, series: &Series) -> Option<Value> {
         let dated = series.newest_dated(key).map(|reading| (reading.time_ms, reading.value));
-        dated.into_iter().chain(self.0.get(key)?.undated).max_by_key(|&(time_ms, _)| time_ms).map(|(_, value)| value)
+        dated
+            .into_iter()
+            .chain(self.by_key.get(key)?.undated)
+            .max_by_key(|&(time_ms, _)| time_ms)
+            .map(|(_, value)| value)
     }
 }

@@ -115,7 +115,7 @@ impl<R: Rule> Landmarks<R> {
             self.follow_stretch(series, &mut entries, out);
         }
         let final_ms = floor.map_or(0, |floor| self.forget_before(&floor));
-        _ = (start, final_ms);
+        out[start..].iter_mut().for_each(|piece| piece.final_ms = final_ms);
     }
 
     /// Goes on from the first entry until the entries make no more difference, and takes those that it passes.

@@ -1,7 +1,9 @@
 //! Energy from samples of power.
 
-use super::meters::{Increment, Metering, Meters, Rule, Step, read_pasts, write_pasts};
-use crate::{Error, Reactor, Result, SetAside, Updates, View, Wave};
+use super::meters::{Increment, Meters, Rule, Step, read_pasts, write_pasts};
+use crate::past::upgrade::meters::Bequest;
+use crate::standard::{EnergyParams, Metering};
+use crate::{Reactor, Result, SetAside, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
 
@@ -12,48 +14,6 @@ const HOUR_MS: u64 = 3_600_000;
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub struct Energy<P = EnergyParams>(Meters<f64, Power>, PhantomData<fn(P)>);
-
-/// At most one is given.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct EnergyParams {
-    /// Each sample is the mean of an interval this long, and counts at once.
-    pub interval_ms: Option<u64>,
-    /// Each sample holds until the next, but no longer than this: an hour, unless given.
-    pub gap_ms: Option<u64>,
-}
-
-/// Lets an energy go on without a sample that is older than all it remembers. Without it, it then shows an error.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct LenientEnergy {
-    pub interval_ms: Option<u64>,
-    pub gap_ms: Option<u64>,
-    pub leave_out_forgotten: bool,
-}
-
-impl EnergyParams {
-    /// For how long a sample holds at most, if it waits for the next.
-    fn hold_ms(self) -> Option<u64> {
-        self.interval_ms.is_none().then(|| self.gap_ms.unwrap_or(HOUR_MS))
-    }
-}
-
-impl Metering<Self> for EnergyParams {
-    fn tuning(&self) -> Self {
-        *self
-    }
-}
-
-impl Metering<EnergyParams> for LenientEnergy {
-    fn tuning(&self) -> EnergyParams {
-        EnergyParams { interval_ms: self.interval_ms, gap_ms: self.gap_ms }
-    }
-
-    fn leaves_out_forgotten(&self) -> bool {
-        self.leave_out_forgotten
-    }
-}
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Power {
@@ -125,16 +85,17 @@ impl<P: Metering<EnergyParams>> Reactor for Energy<P> {
         self.0.retune_by_rule_set_two(params.tuning());
     }
 
-    fn check(params: &P, _: usize) -> Result<()> {
-        let params = params.tuning();
-        match (params.interval_ms, params.gap_ms) {
-            (Some(_), Some(_)) => Err(Error::new("give interval_ms or gap_ms, not both")),
-            (Some(0), _) | (_, Some(0)) => Err(Error::new("a sample must hold for at least 1 ms")),
-            _ => Ok(()),
-        }
+    fn check(params: &P, inputs: usize) -> Result<()> {
+        crate::standard::Energy::check(params, inputs)
     }
 
     fn set_aside(&self) -> Option<&SetAside> {
         Some(&self.0.aside)
+    }
+}
+
+impl Energy {
+    pub(crate) fn bequeath(self) -> Bequest<f64> {
+        self.0.bequeath(|power| Some(power.held?.1), |params| crate::standard::Energy::tracking(&params))
     }
 }

@@ -1,5 +1,7 @@
 //! Tells missing from zero.
 
+use crate::past::upgrade::meters::Testimony;
+use crate::standard::FreshParams;
 use crate::time::GAP_MS_MAX;
 use crate::{Data, PerInput, Reactor, Result, RuleSet, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
@@ -24,19 +26,13 @@ pub struct Fresh<T: Data = f64> {
     inputs: PhantomData<fn(T)>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct FreshParams {
-    pub ms: u64,
-}
-
 /// Wave time less the cluster's outages.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Uptime {
+pub(crate) struct Uptime {
     now_ms: u64,
     last_run_ms: u64,
     /// Oldest first: when each ended, and how long it was.
-    outages: VecDeque<(u64, u64)>,
+    pub outages: VecDeque<(u64, u64)>,
     /// What was heard before this uptime was stale in the last run.
     stale_before_ms: u64,
 }
@@ -151,5 +147,18 @@ impl<T: Data> Reactor for Fresh<T> {
             cache: None,
             inputs: PhantomData,
         })
+    }
+}
+
+impl Fresh {
+    pub(crate) fn testify(self) -> Testimony {
+        let Uptime { now_ms, last_run_ms, outages, .. } = self.uptime;
+        let wave_time = |heard_ms: u64| {
+            let back =
+                |time_ms: u64, &(end_ms, gap_ms)| time_ms.saturating_sub(if time_ms < end_ms { gap_ms } else { 0 });
+            outages.iter().rev().fold(last_run_ms.saturating_sub(now_ms - heard_ms), back)
+        };
+        let heard = self.heard_ms.first_states().into_iter().filter_map(|(name, it)| Some((name, wave_time((*it)?))));
+        Testimony { heard_ms: heard.collect(), ..Testimony::default() }
     }
 }

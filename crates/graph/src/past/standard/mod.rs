@@ -15,20 +15,20 @@ pub(crate) mod spans;
 pub(crate) mod stale;
 pub(crate) mod window;
 
-use crate::standard::FallbackPrice;
+use crate::standard::{FallbackPrice, LenientEnergy, LenientRegister, SteppedWindow};
 use crate::{Kinds, Result};
 use accumulate::{Count, Total};
 use bill::Bill;
 use by_key::TotalByKey;
 use combine::{Linear, Sum};
-use energy::{Energy, LenientEnergy};
+use energy::Energy;
 use fresh::Fresh;
 use peak::Peak;
 use periods::{Close, SoFar};
-use register::{LenientRegister, Register};
+use register::Register;
 use serde::de::DeserializeOwned;
 use stale::{FreshKeys, FreshSum, StaleKeys};
-use window::{SteppedWindow, Window};
+use window::Window;
 
 pub(crate) fn register(kinds: Kinds) -> Kinds {
     crate::standard::with_both_forms!(

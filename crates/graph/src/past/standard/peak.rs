@@ -1,14 +1,14 @@
 //! The highest reading, wherever in its wave it came.
 
-use super::spans::Span;
+use super::spans;
 use crate::past::formula::name_hash;
-use crate::{Change, Error, Number, Reactor, Result, RuleSet, Table, Updates, Value, View, Wave};
+use crate::standard::PeakParams;
+use crate::standard::peak::candidates::Candidates;
+use crate::standard::peak::revisable::{Revisable, count_in, count_out, rank};
+use crate::{Change, Error, Number, Reactor, Result, RuleSet, Table, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
-
-/// A peak for ever keeps this many candidates, in case it is given an `ms`.
-const SPARE_MAX: usize = 1024;
 
 /// `peak`: the greatest update of any input, so far or in the last `ms`.
 #[derive(Default, Serialize, Deserialize)]
@@ -31,25 +31,6 @@ pub struct Peak<N: Number = i64> {
     too_wide: BTreeMap<(u64, u64, u64), i64>,
 }
 
-/// The updates that no later one has matched.
-#[derive(Default, Serialize, Deserialize)]
-#[serde(bound = "")]
-struct Candidates<N: Number> {
-    /// With their times: oldest and highest first.
-    list: VecDeque<(u64, N)>,
-    /// The latest time and the greatest value of those that were dropped for lack of room.
-    dropped: Option<(u64, N)>,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields, bound = "N: Number")]
-pub struct PeakParams<N: Number = i64> {
-    /// For ever, unless given.
-    pub ms: Option<u64>,
-    /// The output while there is no update to show.
-    pub empty: N,
-}
-
 impl<N: Number> Reactor for Peak<N> {
     type Inputs = Updates<N>;
     type Output = N;
@@ -58,7 +39,7 @@ impl<N: Number> Reactor for Peak<N> {
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<Self::Params>) -> Result<N> {
         let (params, is_old) = (wave.params(), wave.rule_set() == RuleSet::Two);
-        let span = Span::new(params.ms.unwrap_or(u64::MAX), wave);
+        let span = spans::last(params.ms.unwrap_or(u64::MAX), wave);
         if !is_old && self.clock_ms == 0 && params.ms.is_none() {
             // Earlier rules kept only the highest, so any lower update up to now may be missing.
             self.undated.dropped = self.undated.list.front().map(|&(at_ms, it)| (at_ms.max(wave.time_ms()), it));
@@ -164,34 +145,6 @@ impl<N: Number> Reactor for Peak<N> {
     }
 }
 
-impl<N: Number> Candidates<N> {
-    /// Takes an update that will not change.
-    fn settle(&mut self, at_ms: u64, value: N) {
-        let place = self.list.partition_point(|&(time_ms, _)| time_ms <= at_ms);
-        let later = self.list.range(place.saturating_sub(1)..).find(|&&(time_ms, _)| time_ms >= at_ms);
-        if later.is_none_or(|&(_, later)| later.compare(value).is_lt()) {
-            let higher = self.list.partition_point(|&(_, older)| older.compare(value).is_gt());
-            self.list.drain(higher..place);
-            self.list.insert(higher, (at_ms, value));
-        }
-    }
-
-    fn expire(&mut self, from_ms: u64) {
-        while self.list.pop_front_if(|&mut (at_ms, _)| at_ms < from_ms).is_some() {}
-        self.dropped.take_if(|&mut (at_ms, _)| at_ms < from_ms);
-    }
-
-    /// Keeps the highest and the newest.
-    fn drop_spares(&mut self) {
-        while self.list.len() > SPARE_MAX
-            && let Some((at_ms, value)) = self.list.remove(1)
-        {
-            let (latest_ms, greatest) = self.dropped.unwrap_or((at_ms, value));
-            self.dropped = Some((latest_ms.max(at_ms), std::cmp::max_by(greatest, value, |a, b| a.compare(*b))));
-        }
-    }
-}
-
 impl<N: Number> Peak<N> {
     /// Drops the open readings that had expired before the clocks fell, as the final ones have been.
     fn forget_before(&mut self, from_ms: u64) {
@@ -248,24 +201,12 @@ impl<N: Number> Peak<N> {
     }
 }
 
-/// The highest comes first, and of those the newest.
-fn rank<N: Number>(at_ms: u64, value: N) -> (u64, u64) {
-    let rising = match value.into_value() {
-        Ok(Value::Int(int)) => int,
-        _ => {
-            let bits = value.to_float().to_bits() as i64;
-            if bits < 0 { bits ^ i64::MAX } else { bits }
-        }
-    };
-    (i64::MAX.abs_diff(rising), !at_ms)
-}
-
-fn count_in<N: Number>(ranks: &mut Table<(u64, u64), (u32, N)>, at_ms: u64, value: N) {
-    ranks.update(rank(at_ms, value), |counted| *counted = (counted.0 + 1, value));
-}
-
-fn count_out<N: Number>(ranks: &mut Table<(u64, u64), (u32, N)>, at_ms: u64, value: N) {
-    if let Some((count @ 2.., _)) = ranks.remove(rank(at_ms, value)) {
-        ranks.insert(rank(at_ms, value), (count - 1, value));
+impl<N: Number> From<Peak<N>> for crate::standard::Peak<N> {
+    fn from(Peak { undated, dated, open, ranks, ranked_ms, expiring, clock_ms, too_wide }: Peak<N>) -> Self {
+        let meters = open.into_iter().map(|((input, meter), updates)| (input ^ meter, updates)).collect();
+        let revisable = Revisable { meters, ranks, ranked_ms: ranked_ms.unwrap_or(u64::MAX), expiring };
+        let mut peak = Self { undated, dated, revisable, clock_ms, too_wide: BTreeMap::new() };
+        too_wide.into_iter().for_each(|((at_ms, ..), parts)| *peak.too_wide.entry(at_ms).or_default() += parts);
+        peak
     }
 }

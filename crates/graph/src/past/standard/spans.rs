@@ -1,42 +1,13 @@
-//! The last so many milliseconds, as `window` and `peak` see them.
+//! The last so many milliseconds, as `window` and `peak` saw them.
 
+use crate::standard::recency::Recency;
 use crate::{RuleSet, Wave};
 
-/// An undated update ages by wave time, and a reading by the clocks. They differ after most clocks were set back.
-#[derive(Clone, Copy)]
-pub(super) struct Span {
-    ms: u64,
-    time_ms: u64,
-    /// The time from which readings' ages count.
-    pub date_ms: u64,
-}
-
-impl Span {
-    #[inline]
-    pub fn new<P>(ms: u64, wave: &Wave<P>) -> Self {
-        let date_ms = if wave.rule_set() == RuleSet::Two { wave.time_ms() } else { wave.clock_ms() };
-        Self { ms, time_ms: wave.time_ms(), date_ms }
+/// By rule set two, readings too age by wave time.
+pub(super) fn last<P>(ms: u64, wave: &Wave<P>) -> Recency {
+    let mut recency = Recency::new(ms, wave);
+    if wave.rule_set() == RuleSet::Two {
+        recency.date_ms = wave.time_ms();
     }
-
-    /// These two give the earliest time that has not expired.
-    #[inline]
-    pub fn undated_from_ms(self) -> u64 {
-        (self.time_ms + 1).saturating_sub(self.ms)
-    }
-
-    #[inline]
-    pub fn dated_from_ms(self) -> u64 {
-        (self.date_ms + 1).saturating_sub(self.ms)
-    }
-
-    /// Asks for a run when an update of either time expires.
-    #[inline]
-    pub fn wake<P>(self, undated_ms: Option<u64>, dated_ms: Option<u64>, wave: &mut Wave<P>) {
-        // Nobody knows at which wave time the clocks will show a given time, while the two differ.
-        if dated_ms.is_some() && self.date_ms != self.time_ms {
-            wave.wake_at(self.time_ms);
-        } else if let Some(oldest_ms) = undated_ms.into_iter().chain(dated_ms).min() {
-            wave.wake_at(oldest_ms.saturating_add(self.ms));
-        }
-    }
+    recency
 }

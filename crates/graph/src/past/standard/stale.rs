@@ -1,9 +1,11 @@
 //! Tells the meters that still report from those that have gone silent. A meter is one key of one input.
 
-use super::fresh::{FreshParams, Uptime};
+use super::fresh::Uptime;
 use crate::author::change::REPORT;
 use crate::past::series::stamp;
-use crate::{Change, Custom, Error, ExactSum, Number, PerInput, Reactor, Result, RuleSet, Table, Updates, View, Wave};
+use crate::past::upgrade::meters::Testimony;
+use crate::standard::{FreshParams, Stale};
+use crate::{Change, Error, ExactSum, Number, PerInput, Reactor, Result, RuleSet, Table, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -212,17 +214,6 @@ impl Reactor for FreshKeys {
 #[derive(Default, Serialize, Deserialize)]
 pub struct StaleKeys(Keys<f64>);
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stale {
-    pub count: usize,
-    /// The first hundred, each as its input's name and its key.
-    pub meters: Vec<(String, u64)>,
-}
-
-impl Custom for Stale {
-    const NAME: &str = "stale_keys";
-}
-
 impl Reactor for StaleKeys {
     type Inputs = Updates<f64>;
     type Output = Stale;
@@ -237,5 +228,18 @@ impl Reactor for StaleKeys {
         let stale = &self.0.follow(&inputs, wave).stale;
         let meters = stale.iter().take(LISTED_MAX).map(|&(input, key, _)| (inputs.get(input).name().to_owned(), key));
         Ok(Stale { count: stale.len(), meters: meters.collect() })
+    }
+}
+
+impl<N: Number> FreshSum<N> {
+    /// The other two save the same as that of floats.
+    pub(crate) fn testify(self) -> Testimony {
+        let reports = self.0.inputs.first_states().into_iter().flat_map(|(name, heard)| {
+            let report = move |(id, it): (u64, Newest<N>)| {
+                Some(((name, heard.meter(0, id).1), (it.stamp, it.value.into_value().ok()?)))
+            };
+            heard.newest.iter().filter_map(report)
+        });
+        Testimony { reports: reports.collect(), ..Testimony::default() }
     }
 }

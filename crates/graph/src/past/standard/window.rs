@@ -1,9 +1,9 @@
 //! A sum over a sliding stretch of wave time.
 
-use super::spans::Span;
+use super::spans;
+use crate::standard::{Extent, WindowParams};
 use crate::{Error, ExactSum, Number, Reactor, Result, RuleSet, Tally, TimeSeries, View, Wave};
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
 
@@ -36,46 +36,6 @@ impl<N: Number, P> Default for Window<N, P> {
     }
 }
 
-/// The params of a [`Window`]: [`WindowParams`] or [`SteppedWindow`].
-pub trait Extent: DeserializeOwned + Send + Sync + 'static {
-    fn ms(&self) -> u64;
-    fn step_ms(&self) -> u64;
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct WindowParams {
-    pub ms: u64,
-}
-
-impl Extent for WindowParams {
-    fn ms(&self) -> u64 {
-        self.ms
-    }
-
-    fn step_ms(&self) -> u64 {
-        1
-    }
-}
-
-/// Dates each update at the last millisecond of its step, so a long window keeps one sum for a step, not for each wave.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct SteppedWindow {
-    pub ms: u64,
-    pub step_ms: u64,
-}
-
-impl Extent for SteppedWindow {
-    fn ms(&self) -> u64 {
-        self.ms
-    }
-
-    fn step_ms(&self) -> u64 {
-        self.step_ms
-    }
-}
-
 impl<N: Number, P: Extent> Reactor for Window<N, P> {
     type Inputs = Tally<N>;
     type Output = N;
@@ -86,7 +46,7 @@ impl<N: Number, P: Extent> Reactor for Window<N, P> {
         let Self { total, undated, dated, left_by_ms, doubted_ms, unknown_ms, .. } = self;
         let (ms, step_ms) = (wave.params().ms(), wave.params().step_ms());
         let end_of_step = |time_ms: u64| time_ms - time_ms % step_ms + (step_ms - 1);
-        let span = Span::new(ms, wave);
+        let span = spans::last(ms, wave);
         let sum = inputs.split_sum(|amount| {
             // Only when a reading comes, so that it does not matter in which other waves it runs.
             let left_ms = dated.forgotten_before();
@@ -124,9 +84,8 @@ impl<N: Number, P: Extent> Reactor for Window<N, P> {
         if unknown_ms.is_some() { Err(Error::new(DOUBTED)) } else { total.get() }
     }
 
-    fn check(params: &P, _: usize) -> Result<()> {
-        let fits = (1..=params.ms().max(1)).contains(&params.step_ms());
-        if fits { Ok(()) } else { Err(Error::new("step_ms must be at least 1 and at most ms")) }
+    fn check(params: &P, inputs: usize) -> Result<()> {
+        crate::standard::Window::<N, P>::check(params, inputs)
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::past::engine::Engine;
-use crate::past::source_upgrade::upgrade;
+use crate::past::upgrade::sources::upgrade;
 use crate::{Graph, GraphSpec, Kinds, RuleSet, SignalId};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};

@@ -6,8 +6,10 @@ mod past;
 mod rule_set_two;
 mod sample;
 mod stays;
+mod upgrade;
 
 use crate::past::series::stamp;
+use crate::standard::Metering;
 use crate::{Change, Error, ExactSum, Number, PerInput, Result, RuleSet, SetAside, Updates, View, Wave};
 pub(super) use increment::Increment;
 pub(super) use meter::Meter;
@@ -60,16 +62,6 @@ pub(super) trait Rule<N>: Clone + Default + PartialEq + Serialize + DeserializeO
     /// same increments.
     fn skip(&self, _was: &Self, _end: &Self) -> Option<Self> {
         None
-    }
-}
-
-/// The params of a `register` or an `energy`, whose increments follow a `T`.
-pub trait Metering<T>: Default + DeserializeOwned + Send + Sync + 'static {
-    fn tuning(&self) -> T;
-
-    /// Whether it goes on without a reading that is older than all it remembers.
-    fn leaves_out_forgotten(&self) -> bool {
-        false
     }
 }
 

@@ -5,8 +5,10 @@ mod handover;
 #[cfg(test)]
 mod tests;
 
-use super::meters::{Meter, Metering, Meters};
-use crate::{Error, ExactSum, Number, PerInput, Reactor, Result, SetAside, Updates, View, Wave};
+use super::meters::{Meter, Meters};
+use crate::past::upgrade::meters::Bequest;
+use crate::standard::{Metering, RegisterParams};
+use crate::{ExactSum, Number, PerInput, Reactor, Result, SetAside, Updates, View, Wave};
 use dial::Dial;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -17,37 +19,6 @@ use std::marker::PhantomData;
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub struct Register<N: Number = i64, P = RegisterParams>(Meters<N, Dial<N>>, PhantomData<fn(P)>);
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct RegisterParams {
-    /// The reading at which a meter shows 0 again, such as 100000 for five digits.
-    pub rollover: Option<i64>,
-}
-
-/// Lets a register go on without a reading that is older than all it remembers. Without it, it then shows an error.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct LenientRegister {
-    pub rollover: Option<i64>,
-    pub leave_out_forgotten: bool,
-}
-
-impl Metering<Option<i64>> for RegisterParams {
-    fn tuning(&self) -> Option<i64> {
-        self.rollover
-    }
-}
-
-impl Metering<Option<i64>> for LenientRegister {
-    fn tuning(&self) -> Option<i64> {
-        self.rollover
-    }
-
-    fn leaves_out_forgotten(&self) -> bool {
-        self.leave_out_forgotten
-    }
-}
 
 impl<N: Number, P: Metering<Option<i64>>> Reactor for Register<N, P> {
     type Inputs = Updates<N>;
@@ -68,12 +39,8 @@ impl<N: Number, P: Metering<Option<i64>>> Reactor for Register<N, P> {
         self.0.pasts(inputs).map(handover::write).collect()
     }
 
-    fn check(params: &P, _: usize) -> Result<()> {
-        if params.tuning().is_some_and(|dial| dial < 2) {
-            Err(Error::new("rollover must be at least 2"))
-        } else {
-            Ok(())
-        }
+    fn check(params: &P, inputs: usize) -> Result<()> {
+        crate::standard::Register::<N, P>::check(params, inputs)
     }
 
     fn set_aside(&self) -> Option<&SetAside> {
@@ -123,5 +90,14 @@ impl<N: Number, P: Metering<Option<i64>>> Register<N, P> {
         }
         inputs.check()?;
         self.0.total.get()
+    }
+}
+
+impl<N: Number> Register<N> {
+    pub(crate) fn bequeath(self) -> Bequest<N> {
+        self.0.bequeath(
+            |dial| dial.high,
+            |rollover| crate::standard::Register::<N>::tracking(&RegisterParams { rollover }),
+        )
     }
 }

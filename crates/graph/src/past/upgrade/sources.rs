@@ -2,10 +2,10 @@
 //!
 //! Its value stays. What the old state did not record becomes a horizon, before which the source refuses to guess.
 
-use super::engine::source::{Restored, Source};
-use super::memory::Memory;
 use crate::chunk::scoped;
 use crate::limits::{CLOCK_LEAD_MS_MAX, DUE_LEAD_MS};
+use crate::past::engine::source::{Restored, Source};
+use crate::past::memory::Memory;
 use crate::source::dates::{Dates, stamp};
 use crate::source::logbook::Logbook;
 use crate::source::merged::{FIRST_UNDATED, KEYED, Merged, UNKNOWN_KEY};

@@ -1,0 +1,170 @@
+//! Sorts the meters behind a reactor into those that still report and those that have gone silent.
+//!
+//! When a meter last reported is a fact of its own signal, so a reader that is added or rewired is right at once.
+
+use super::FreshParams;
+use super::outages::Outages;
+use crate::engine::Facts;
+use crate::store::Series;
+use crate::time::GAP_MS_MAX;
+use crate::{ExactSum, Number, SignalId, Tracking, Wave};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(crate) struct Census<N: Number> {
+    pub outages: Outages,
+    #[serde(skip)]
+    pub roll: Option<Box<Roll<N>>>,
+}
+
+/// How much a reactor tells of its meters.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Detail {
+    Inputs,
+    Keys,
+    Values,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct LastReport<N> {
+    heard_ms: u64,
+    /// `None` if it fits no value.
+    value: Option<N>,
+}
+
+/// An input's place, a key, and the place of its feeder.
+type MeterId = (usize, u64, usize);
+
+/// A signal whose keys are meters of an input: the input itself, or one of those whose tracks it adds up.
+#[derive(Clone, Copy, PartialEq)]
+struct Feeder {
+    id: SignalId,
+    input: usize,
+    behind: Option<Tracking>,
+}
+
+#[derive(Default)]
+pub(crate) struct Roll<N: Number> {
+    /// By id.
+    feeders: Vec<Feeder>,
+    pub(super) fresh: BTreeMap<MeterId, LastReport<N>>,
+    /// The same, each after its `heard_ms`.
+    ageing: BTreeSet<(u64, MeterId)>,
+    pub(super) stale: BTreeSet<MeterId>,
+    /// These three are of the fresh ones.
+    pub(super) inputs: usize,
+    pub(super) sum: N::Sum,
+    pub(super) too_wide: usize,
+}
+
+impl<N: Number> Census<N> {
+    pub(super) fn take(&mut self, facts: Facts, detail: Detail, wave: &mut Wave<FreshParams>) -> &Roll<N> {
+        let Self { outages, roll } = self;
+        let (now_ms, ms) = (wave.time_ms(), wave.params().ms);
+        outages.note(wave.moment.time, ms);
+        // A start has no time by which to tell an age.
+        if wave.is_start() {
+            wave.wake_at(0);
+            return roll.insert(Box::default());
+        }
+        let is_anew = roll.as_ref().is_none_or(|roll| roll.feeders.is_empty());
+        let roll = roll.get_or_insert_default();
+        let due = if is_anew { roll.list(facts) } else { roll.news(facts) };
+        for meter @ (_, key, place) in due {
+            roll.enter(meter, roll.feeders[place].report(facts, key, detail));
+        }
+        // It must hear of outages in which nothing is fresh too, since a reading from within one may come later.
+        wave.wake_after_outage();
+        while let Some(&(heard_ms, meter)) = roll.ageing.first() {
+            let left_ms = ms.saturating_sub(outages.age_ms(heard_ms, now_ms));
+            if left_ms > 0 {
+                wave.wake_at(now_ms + left_ms.min(GAP_MS_MAX));
+                break;
+            }
+            roll.remove_fresh(meter);
+            roll.stale.insert(meter);
+        }
+        roll
+    }
+}
+
+impl Feeder {
+    fn all(facts: Facts) -> Vec<Self> {
+        let (graph, mut all) = (facts.graph(), Vec::new());
+        for (input, &id) in graph.inputs(facts.reactor()).iter().enumerate() {
+            match (!graph.is_source(id)).then(|| graph.setup(id).recipe.tracking()).flatten() {
+                None => all.push(Self { id, input, behind: None }),
+                behind => all.extend(graph.inputs(id).iter().map(|&id| Self { id, input, behind })),
+            }
+        }
+        all.sort_by_key(|feeder| feeder.id);
+        all
+    }
+
+    fn report<N: Number>(self, facts: Facts, key: u64, detail: Detail) -> Option<LastReport<N>> {
+        let (tracks, series) = (facts.tracks(self.id)?, facts.series(self.id).unwrap_or(Series::empty()));
+        let newest = tracks.newest()?;
+        let heard_ms = newest.heard_ms(key).max(newest.unkeyed_ms.filter(|_| detail == Detail::Inputs))?;
+        let value = match self.behind {
+            _ if detail != Detail::Values => Some(N::default()),
+            None => N::from_value(&newest.value(key, series)?).ok(),
+            Some(of) => {
+                let mut sum = N::Sum::default();
+                tracks.last_amount(of, series, key).iter().for_each(|part| part.add_to::<N>(&mut sum));
+                sum.get().ok()
+            }
+        };
+        Some(LastReport { heard_ms, value })
+    }
+}
+
+impl<N: Number> Roll<N> {
+    /// Finds its feeders, and gives all that may be meters of theirs.
+    fn list(&mut self, facts: Facts) -> BTreeSet<MeterId> {
+        self.feeders = Feeder::all(facts);
+        let meters = self.feeders.iter().enumerate().flat_map(|(place, &Feeder { id, input, .. })| {
+            let keys = facts.tracks(id).and_then(|tracks| tracks.newest()).into_iter().flat_map(|it| it.keys());
+            keys.chain([0]).map(move |key| (input, key, place))
+        });
+        meters.collect()
+    }
+
+    /// The meters that have a change in this wave.
+    fn news(&self, facts: Facts) -> BTreeSet<MeterId> {
+        let meters = facts.news().flat_map(|id| {
+            let first = self.feeders.partition_point(|feeder| feeder.id < id);
+            let feeders = (first..).zip(&self.feeders[first..]).take_while(move |(_, feeder)| feeder.id == id);
+            // A level has no changes but those of its value, which is key 0.
+            let level = facts.changes(id).next().is_none().then_some(0);
+            let keys = move || facts.changes(id).map(|change| change.key).chain(level);
+            feeders.flat_map(move |(place, feeder)| keys().map(move |key| (feeder.input, key, place)))
+        });
+        meters.collect()
+    }
+
+    fn has_fresh(&self, input: usize) -> bool {
+        self.fresh.range((input, 0, 0)..(input + 1, 0, 0)).next().is_some()
+    }
+
+    /// As fresh, until its age is looked at.
+    fn enter(&mut self, meter: MeterId, report: Option<LastReport<N>>) {
+        self.remove_fresh(meter);
+        self.stale.remove(&meter);
+        let Some(report) = report else { return };
+        self.inputs += usize::from(!self.has_fresh(meter.0));
+        self.too_wide += usize::from(report.value.is_none());
+        self.sum.add(report.value.unwrap_or_default());
+        self.ageing.insert((report.heard_ms, meter));
+        self.fresh.insert(meter, report);
+    }
+
+    fn remove_fresh(&mut self, meter: MeterId) {
+        let Some(report) = self.fresh.remove(&meter) else { return };
+        self.inputs -= usize::from(!self.has_fresh(meter.0));
+        self.too_wide -= usize::from(report.value.is_none());
+        self.sum.remove(report.value.unwrap_or_default());
+        self.ageing.remove(&(report.heard_ms, meter));
+    }
+}

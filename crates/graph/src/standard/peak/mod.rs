@@ -1,0 +1,119 @@
+//! The highest update, wherever in its wave it came.
+
+pub(crate) mod candidates;
+pub(crate) mod revisable;
+
+use super::recency::{Recency, update_ms};
+use crate::metering::piece::Piece;
+use crate::{Error, ExactSum, Number, Reactor, Result, Sort, Traits, Updates, View, Wave};
+use candidates::Candidates;
+use revisable::{Revisable, rank};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// `peak`: the greatest update of any input, so far or in the last `ms`.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct Peak<N: Number = i64> {
+    /// Of the final updates, those that go by wave time and those that go by the clocks.
+    pub(crate) undated: Candidates<N>,
+    pub(crate) dated: Candidates<N>,
+    pub(crate) revisable: Revisable<N>,
+    /// What the clocks showed in the last run.
+    pub(crate) clock_ms: u64,
+    /// By date, how many pieces tell of an update that fits no value.
+    pub(crate) too_wide: BTreeMap<u64, i64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields, bound = "N: Number")]
+pub struct PeakParams<N: Number = i64> {
+    /// For ever, unless given.
+    pub ms: Option<u64>,
+    /// The output while there is no update to show.
+    pub empty: N,
+}
+
+impl<N: Number> Reactor for Peak<N> {
+    type Inputs = Updates<N>;
+    type Output = N;
+    type Params = PeakParams<N>;
+    const VERSION: u32 = 3;
+    const TRAITS: Traits = Traits::of(Sort::Counting);
+
+    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<Self::Params>) -> Result<N> {
+        let &PeakParams { ms, empty } = wave.params();
+        let recency = Recency::new(ms.unwrap_or(u64::MAX), wave);
+        if std::mem::replace(&mut self.clock_ms, recency.date_ms) > recency.date_ms {
+            self.too_wide = self.too_wide.split_off(&self.revisable.ranked_ms);
+            self.revisable.drop_expired();
+        }
+        self.revisable.count_from(recency.dated_from_ms(), ms.is_some());
+        self.take(inputs.pieces(), recency, ms.is_some());
+        // Nothing was dropped after now, though an upgrade may not know when it was.
+        self.undated.dropped.iter_mut().for_each(|(at_ms, _)| *at_ms = wave.time_ms().min(*at_ms));
+        self.undated.expire(recency.undated_from_ms());
+        self.dated.expire(recency.dated_from_ms());
+        if ms.is_none() {
+            [&mut self.undated, &mut self.dated].into_iter().for_each(Candidates::drop_spares);
+        }
+        let [undated, dated] = [&self.undated, &self.dated].map(|candidates| candidates.list.front().copied());
+        let all = [undated, dated, self.revisable.highest()].into_iter().flatten();
+        let peak = all.min_by_key(|&(at_ms, value)| rank(at_ms, value));
+        let is_higher = |&(_, dropped): &(u64, N)| peak.is_none_or(|(_, peak)| dropped.compare(peak).is_gt());
+        if ms.is_some() {
+            let first = |updates: [Option<(u64, N)>; 2]| updates.into_iter().flatten().map(|(at_ms, _)| at_ms).min();
+            let undated_ms = first([undated.filter(|_| undated == peak), self.undated.dropped.filter(is_higher)]);
+            // Also for a reading that is not the peak: once the clocks have fallen, nothing tells that it had expired.
+            let dated_ms = first([dated, self.dated.dropped]).into_iter().chain(self.revisable.expiring.first_key());
+            recency.wake(undated_ms, dated_ms.min(), wave);
+        }
+        inputs.check()?;
+        if self.too_wide.last_key_value().is_some_and(|(&at_ms, _)| at_ms >= recency.dated_from_ms()) {
+            return Err(Error::overflow());
+        }
+        if self.undated.dropped.iter().chain(&self.dated.dropped).any(is_higher) {
+            return Err(Error::new("unknown, until the updates that it forgot while it had no ms have expired"));
+        }
+        Ok(peak.map_or(empty, |(_, peak)| peak))
+    }
+
+    fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
+        crate::past::upgrade::meters::peak(version, state)
+    }
+
+    fn complete_upgrade(&mut self, params: &Self::Params) {
+        crate::past::upgrade::meters::complete_peak(self, params);
+    }
+}
+
+impl<N: Number> Peak<N> {
+    fn take(&mut self, pieces: &[Piece], recency: Recency, do_expire: bool) {
+        let mut finals = BTreeMap::<u64, u64>::new();
+        // What a wave takes back may be among what it adds.
+        let [added, taken_back] = [false, true].map(|is| pieces.iter().filter(move |it| it.is_taken_back == is));
+        for piece in added.chain(taken_back) {
+            let (meter, at_ms) = (piece.key ^ piece.via, update_ms(piece));
+            let value = Piece { is_taken_back: false, ..piece.clone() }.sum::<N>().get().ok();
+            match (value.filter(|_| !piece.is_rest), piece.arrival.filter(|_| piece.final_ms == u64::MAX)) {
+                (None, _) => {
+                    let count = self.too_wide.remove(&at_ms).unwrap_or(0) + if piece.is_taken_back { -1 } else { 1 };
+                    self.too_wide.extend((count > 0).then_some((at_ms, count)));
+                }
+                (Some(value), _) if piece.is_taken_back => self.revisable.take_back(meter, at_ms, value),
+                (Some(value), Some(arrival)) => self.undated.settle(arrival.time_ms, value),
+                (Some(value), None) => {
+                    self.revisable.add(meter, at_ms, value);
+                    if do_expire {
+                        self.revisable.expiring.insert(at_ms, ());
+                    }
+                    // An edit takes back what is dated ahead of it.
+                    finals.insert(meter, piece.final_ms.min(recency.date_ms));
+                }
+            }
+        }
+        for (meter, final_ms) in finals {
+            self.revisable.settle(meter, final_ms.max(recency.dated_from_ms()), &mut self.dated);
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! A sum over a sliding stretch of time.
+
+use super::recency::{Recency, update_ms};
+use crate::metering::piece::Piece;
+use crate::{Error, ExactSum, Number, Reactor, Result, Sort, Tally, TimeSeries, Traits, View, Wave};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::marker::PhantomData;
+
+const DOUBTED: &str =
+    "unknown, until a corrected reading has expired that may have left before the clocks were set back";
+
+/// `window`: the sum of the inputs' updates whose time is after now − `ms`.
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct Window<N: Number = i64, P = WindowParams> {
+    total: N::Sum,
+    /// The sum of the undated updates of each time in the window.
+    undated: TimeSeries<N::Sum>,
+    /// The same for readings. Those that are older than one that has left stay out if the window is made longer.
+    dated: TimeSeries<N::Sum>,
+    /// The `ms` by which the last of those left. If it is younger than that now, the clocks have been set back.
+    left_by_ms: u64,
+    /// A reading from before this time may have left before the clocks were set back.
+    doubted_ms: u64,
+    /// The latest such time that was corrected. Until it leaves, nobody knows whether the correction counts.
+    unknown_ms: Option<u64>,
+    #[serde(skip)]
+    params: PhantomData<fn(P)>,
+}
+
+impl<N: Number, P> Default for Window<N, P> {
+    fn default() -> Self {
+        let (total, undated, dated, left_by_ms, doubted_ms, unknown_ms, params) = Default::default();
+        Self { total, undated, dated, left_by_ms, doubted_ms, unknown_ms, params }
+    }
+}
+
+/// The params of a [`Window`]: [`WindowParams`] or [`SteppedWindow`].
+pub trait Extent: DeserializeOwned + Send + Sync + 'static {
+    fn ms(&self) -> u64;
+    fn step_ms(&self) -> u64;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WindowParams {
+    pub ms: u64,
+}
+
+impl Extent for WindowParams {
+    fn ms(&self) -> u64 {
+        self.ms
+    }
+
+    fn step_ms(&self) -> u64 {
+        1
+    }
+}
+
+/// Dates each update at the last millisecond of its step, so a long window keeps one sum for a step, not for each wave.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SteppedWindow {
+    pub ms: u64,
+    pub step_ms: u64,
+}
+
+impl Extent for SteppedWindow {
+    fn ms(&self) -> u64 {
+        self.ms
+    }
+
+    fn step_ms(&self) -> u64 {
+        self.step_ms
+    }
+}
+
+impl<N: Number, P: Extent> Reactor for Window<N, P> {
+    type Inputs = Tally<N>;
+    type Output = N;
+    type Params = P;
+    const VERSION: u32 = 2;
+    const TRAITS: Traits = Traits::of(Sort::Counting);
+
+    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<P>) -> Result<N> {
+        let (extent, recency) = (wave.params(), Recency::new(wave.params().ms(), wave));
+        let sum = inputs.take::<N>(|piece| self.take(piece, extent, recency));
+        let Self { total, undated, dated, left_by_ms, unknown_ms, .. } = self;
+        unknown_ms.take_if(|at_ms| *at_ms < recency.dated_from_ms());
+        if sum != N::Sum::default() {
+            undated.update(end_of_step(wave.time_ms(), extent), |earlier| earlier.add_sum(&sum));
+            total.add_sum(&sum);
+        }
+        if dated.oldest().is_some_and(|at_ms| at_ms < recency.dated_from_ms()) {
+            *left_by_ms = extent.ms();
+        }
+        let starts = [(undated, recency.undated_from_ms()), (dated, recency.dated_from_ms())];
+        let [undated_ms, dated_ms] = starts.map(|(series, start_ms)| {
+            while let Some((_, sum)) = series.pop_before(start_ms) {
+                total.remove_sum(&sum);
+            }
+            series.oldest()
+        });
+        recency.wake(undated_ms, dated_ms, wave);
+        inputs.check()?;
+        if unknown_ms.is_some() { Err(Error::new(DOUBTED)) } else { total.get() }
+    }
+
+    fn check(params: &P, _: usize) -> Result<()> {
+        let fits = (1..=params.ms().max(1)).contains(&params.step_ms());
+        if fits { Ok(()) } else { Err(Error::new("step_ms must be at least 1 and at most ms")) }
+    }
+}
+
+fn end_of_step(time_ms: u64, extent: &impl Extent) -> u64 {
+    (time_ms - time_ms % extent.step_ms()).saturating_add(extent.step_ms() - 1)
+}
+
+impl<N: Number, P: Extent> Window<N, P> {
+    fn take(&mut self, piece: &Piece, extent: &P, recency: Recency) {
+        let at_ms = end_of_step(piece.arrival.map_or(update_ms(piece), |arrival| arrival.time_ms), extent);
+        if piece.arrival.is_none() {
+            self.follow_clocks(extent, recency);
+        }
+        let series = if piece.arrival.is_some() { &mut self.undated } else { &mut self.dated };
+        if at_ms < series.forgotten_before() {
+            return;
+        }
+        series.update(at_ms, |sum| piece.add_to::<N>(sum));
+        piece.add_to::<N>(&mut self.total);
+        let is_doubted = piece.arrival.is_none() && (recency.dated_from_ms()..self.doubted_ms).contains(&at_ms);
+        if piece.is_taken_back && is_doubted {
+            self.unknown_ms = self.unknown_ms.max(Some(at_ms));
+        }
+    }
+
+    /// Only when a reading comes, so that it does not matter in which other waves it runs.
+    fn follow_clocks(&mut self, extent: &P, recency: Recency) {
+        let left_ms = self.dated.forgotten_before();
+        if left_ms.saturating_add(self.left_by_ms) > recency.date_ms + 1 {
+            self.dated.note_forgotten_only(left_ms.min(recency.dated_from_ms()));
+            (self.left_by_ms, self.doubted_ms) = (extent.ms(), left_ms.max(self.doubted_ms));
+        }
+    }
+}
