@@ -3,7 +3,7 @@
 //! It takes in all that the latest edit's date could call for, so it does not depend on that date.
 
 use super::Setup;
-use crate::{Feed, Graph, PriceForm, SignalId, Sort, Tracking};
+use crate::{Data, Feed, Graph, PriceForm, SignalId, Sort, Tracking};
 use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +13,7 @@ struct Demand {
     wants_pieces: bool,
     is_priced: bool,
     wants_marks: bool,
+    wants_each_amount: bool,
     /// A late price may need its amounts again.
     is_pulled: bool,
     /// Its undated updates or its values are facts.
@@ -58,6 +59,12 @@ impl Graph {
         self.demand(id).wants_marks
     }
 
+    /// Whether some reader can tell its amounts from their sum over a short time.
+    #[doc(hidden)]
+    pub fn wants_each_amount(&self, id: SignalId) -> bool {
+        self.demand(id).wants_each_amount
+    }
+
     /// What its present, former and removed readers make of its samples. Sorted.
     #[doc(hidden)]
     pub fn tracks(&self, id: SignalId) -> &[Tracking] {
@@ -99,6 +106,7 @@ impl Graph {
     #[doc(hidden)]
     pub fn is_repriceable(&self, reactor: SignalId) -> bool {
         self.price_uses(reactor).any(|(_, price)| !price.sources.is_empty())
+            || self.inherited_price_sources(reactor).next().is_some()
     }
 
     /// Whether it takes amounts from its present and former inputs.
@@ -204,6 +212,14 @@ impl Demands {
         // A user's kind may pass on the growth of an input of which it reads only the value.
         for input in inputs.iter().take_while(|_| setup.has_own_kind() && own.wants_pieces) {
             self.by_signal[input.index()].wants_pieces |= natures[input.index()].is_total;
+        }
+        let rounds_each = setup.kind.traits.weights.is_some() && setup.kind.output == f64::TYPE;
+        if setup.has_own_kind() || rounds_each || (sort == Sort::Relaying && own.wants_each_amount) {
+            let all = inputs.iter().copied().chain(graph.reseated(id));
+            all.for_each(|input| self.by_signal[input.index()].wants_each_amount = true);
+        }
+        for source in graph.inherited_price_sources(id) {
+            (self.by_signal[source.index()].is_price_source, pulls) = (true, pulls || sort == Sort::Adding);
         }
         if !setup.has_dated_wiring(natures[id.index()]) || (sort == Sort::Relaying && !own.wants_pieces && !divides) {
             return;

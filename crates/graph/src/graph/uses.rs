@@ -101,10 +101,11 @@ impl Graph {
         let (setup, with_facts) = (self.setup(id), |held| (held, self.use_of_facts(held)));
         let ports = setup.kind.ports.iter().filter(|port| setup.takes_amounts(port));
         let formers = ports.flat_map(|port| self.reseated(id).map(move |input| (input, self.use_at(id, input, port))));
-        let (mut uses, mut may_reprice) = (Vec::from_iter(formers), false);
+        let (mut uses, mut may_reprice) = (Vec::from_iter(formers), self.is_repriceable(id));
+        uses.extend(self.inherited_price_sources(id).map(with_facts));
         for (price, used) in self.price_uses(id) {
             uses.extend(used.sources.iter().copied().chain(used.is_ever_by_waves.then_some(price)).map(with_facts));
-            may_reprice |= used.is_ever_by_waves || !used.sources.is_empty();
+            may_reprice |= used.is_ever_by_waves;
         }
         if may_reprice && setup.kind.traits.sort == Sort::Adding {
             let needs_only_readings = |held| self.is_source(held) && !self.keeps_undated(held);

@@ -15,6 +15,9 @@ pub(crate) struct Naming {
 
 pub(crate) type Namings = BTreeMap<SignalId, Naming>;
 
+/// Stands for a price that nothing tells, among the old graph's ids. Once retired, it has no name.
+const UNKNOWN: SignalId = SignalId(u32::MAX);
+
 struct Amending<'a> {
     old: &'a Graph,
     new: &'a Graph,
@@ -129,8 +132,10 @@ impl<'a> Amending<'a> {
         if let Some(was) = was.filter(|&was| !self.new.converts(id, self.old, was)) {
             (before.definition, amendment.definition) = self.redefine(id, was, naming);
         }
+        if !self.new.is_source(id) {
+            (before.prices, amendment.prices) = self.reprice(id, naming);
+        }
         if let Some(was) = was.filter(|_| !self.new.is_source(id)) {
-            (before.prices, amendment.prices) = self.reprice(id, was, naming);
             let (measures, now) = (self.old.dated().measures(was), self.new.present_measure(id));
             let is_repeated = !naming.params.is_empty() && self.old.params(was) == self.new.params(id);
             let is_set = is_repeated || self.old.present_measure(was) != now;
@@ -183,11 +188,23 @@ impl<'a> Amending<'a> {
         }
     }
 
-    fn reprice(&mut self, id: SignalId, was: SignalId, naming: &Naming) -> Pair<Vec<SignalId>> {
+    fn reprice(&mut self, id: SignalId, naming: &Naming) -> Pair<Vec<SignalId>> {
+        let now = Vec::from_iter(self.new.read_over_time(id));
+        let Some(was) = self.predecessors[id.index()] else {
+            let vouched_ms = self.annals.upgrade.and_then(|upgrade| upgrade.mended_from_ms).unwrap_or(u64::MAX);
+            let known_ms = self.new.prices_known_from_ms().min(vouched_ms);
+            let unknown = (known_ms > 0 && !now.is_empty()).then(|| vec![self.part_id(UNKNOWN); now.len()]);
+            return (unknown.map(|unknown| Succession::of([(0, unknown), (known_ms, now)])), None);
+        };
         let before = self.old.dated().all_prices(was).map(|it| Vec::from_iter(it.iter().map(|&it| self.part_id(it))));
-        let (then, now) = (before.latest(), Vec::from_iter(self.new.read_over_time(id)));
-        let amended = before.map(|own| by_place(own, then, &now, naming).unwrap_or_else(|| now.clone()));
-        self.if_changed(before, amended)
+        let amended = before.map(|own| by_place(own, before.latest(), &now, naming).unwrap_or_else(|| now.clone()));
+        let is_known = |own: &&Vec<SignalId>| {
+            let retired = own.first().and_then(|price| price.index().checked_sub(self.new.len()));
+            self.annals.latest != Latest::Mending || retired.is_none_or(|it| !self.annals.retired[it].is_empty())
+        };
+        let vouched =
+            amended.map(|own| [own].into_iter().chain(amended.values()).find(is_known).unwrap_or(own).clone());
+        self.if_changed(before, vouched)
     }
 
     fn redefine(&mut self, id: SignalId, was: SignalId, naming: &Naming) -> Pair<PricePart> {
@@ -234,7 +251,7 @@ impl<'a> Amending<'a> {
         let next = SignalId((self.new.len() + self.retired.len()) as u32);
         self.heir(was).filter(|&id| !self.new.converts(id, self.old, was)).unwrap_or_else(|| {
             *self.retired.entry(was).or_insert_with(|| {
-                self.annals.retired.push(self.old.part_name(was).to_owned());
+                self.annals.retired.push(if was == UNKNOWN { "" } else { self.old.part_name(was) }.to_owned());
                 self.uncarried.push(was);
                 next
             })
@@ -242,6 +259,9 @@ impl<'a> Amending<'a> {
     }
 
     fn carried_parts(&mut self, was: SignalId) -> Succession<PricePart> {
+        if was == UNKNOWN {
+            return Succession::always(PricePart::Gone);
+        }
         self.old.dated().parts(was).map(|part| {
             let mut part = part.clone();
             if let PricePart::Reactor { inputs, .. } = &mut part {

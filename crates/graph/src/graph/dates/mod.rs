@@ -66,6 +66,8 @@ pub(crate) struct Annals {
     /// The tracks of readers that were removed or retuned.
     left_tracks: BTreeSet<(SignalId, Tracking)>,
     upgrade: Option<Upgrade>,
+    /// Readers, each with a source that left its price before the upgrade.
+    inherited_prices: BTreeSet<(SignalId, SignalId)>,
     /// Whether an earlier edit was made while wave time and the clocks were apart.
     has_two_times: bool,
 }
@@ -93,6 +95,7 @@ pub(crate) struct Dates {
 struct Amended {
     chronicles: BTreeMap<SignalId, Chronicle>,
     restating: OnceLock<restating::Restating>,
+    cuts: OnceLock<Vec<u64>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -127,10 +130,17 @@ impl Dates {
     }
 
     /// Of a graph that is about to come under the present rules.
-    pub fn of_upgrade(edited_ms: Option<u64>) -> Self {
+    pub fn of_upgrade(
+        edited_ms: Option<u64>,
+        chronicles: BTreeMap<SignalId, Chronicle>,
+        inherited_prices: BTreeSet<(SignalId, SignalId)>,
+    ) -> Self {
         let Settlement { wave, clock_ms, .. } = Settlement::FAR_AHEAD;
         let upgrade = Some(Upgrade { wave, at_ms: clock_ms, edited_ms, mended_from_ms: None });
-        Self::new(Annals { latest: Latest::Upgrade, upgrade, ..Annals::default() }.into(), None)
+        Self::new(
+            Annals { latest: Latest::Upgrade, upgrade, chronicles, inherited_prices, ..Annals::default() }.into(),
+            None,
+        )
     }
 }
 
@@ -167,6 +177,7 @@ impl Annals {
                 && it.seats.iter().all(|reseating| is_edge(&reseating.input, id))
         }) && (graph.len()..graph.len() + self.retired.len()).all(is_defined)
             && self.lost.iter().chain(self.left_tracks.iter().map(|(id, _)| id)).all(exists)
+            && self.inherited_prices.iter().all(|(reader, source)| is_edge(source, reader) && graph.is_source(*source))
     }
 }
 
@@ -255,6 +266,30 @@ impl Graph {
         prices.into_iter().flat_map(Succession::values).flatten().copied()
     }
 
+    /// The sources that left a reactor's price before the upgrade. Only its own state tells which times they price.
+    #[doc(hidden)]
+    pub fn inherited_price_sources(&self, reactor: SignalId) -> impl Iterator<Item = SignalId> {
+        self.dates.annals.inherited_prices.range((reactor, SignalId(0))..(reactor, reactor)).map(|&(_, source)| source)
+    }
+
+    /// Every time at which some wire begins or ends, before or after the latest edit, or from which amounts are restated. Rising.
+    #[doc(hidden)]
+    pub fn cuts(&self) -> &[u64] {
+        let (dated, mut cuts) = (self.dated(), BTreeSet::new());
+        let amended = dated.amended().expect("it is after the edit");
+        amended.cuts.get_or_init(|| {
+            for Chronicle { seats, measure, .. } in
+                self.dates.annals.chronicles.values().chain(amended.chronicles.values())
+            {
+                cuts.extend(
+                    seats.values().flat_map(Succession::times).chain(measure.iter().flat_map(Succession::times)),
+                );
+            }
+            cuts.extend(dated.restating().restated.values().flatten().map(|&(_, from_ms)| from_ms));
+            cuts.into_iter().collect()
+        })
+    }
+
     /// The measures that a reactor has had, if they have changed.
     pub(super) fn changed_measures(&self, id: SignalId) -> impl Iterator<Item = &Measure> {
         let measure = self.dates.annals.chronicles.get(&id).and_then(|chronicle| chronicle.measure.as_ref());
@@ -300,7 +335,11 @@ impl<'a> Dated<'a> {
             let apply = |(id, amendment): (&SignalId, &Amendment)| {
                 (*id, amendment.applied_to(annals.chronicles.get(id).unwrap_or(&blank), from_ms, settlement))
             };
-            Amended { chronicles: annals.amendments.iter().map(apply).collect(), restating: OnceLock::new() }
+            Amended {
+                chronicles: annals.amendments.iter().map(apply).collect(),
+                restating: OnceLock::new(),
+                cuts: OnceLock::new(),
+            }
         }))
     }
 }

@@ -74,6 +74,11 @@ impl<T: Clone + PartialEq> Succession<T> {
         Self { dated: Steps(vec![(0, value)]), undated: None }
     }
 
+    /// As [`Steps::of`].
+    pub fn of(steps: impl IntoIterator<Item = (u64, T)>) -> Self {
+        Self { dated: Steps::of(steps), undated: None }
+    }
+
     fn new(dated: Steps<T>, undated: Option<Steps<T>>) -> Self {
         Self { undated: undated.filter(|undated| *undated != dated), dated }
     }
@@ -88,6 +93,11 @@ impl<T: Clone + PartialEq> Succession<T> {
 
     pub fn values(&self) -> impl Iterator<Item = &T> {
         self.both().flat_map(Steps::values)
+    }
+
+    /// When it changes.
+    pub fn times(&self) -> impl Iterator<Item = u64> {
+        self.both().flat_map(|steps| &steps.0[1..]).map(|step| step.0)
     }
 
     pub fn latest(&self) -> &T {

@@ -60,7 +60,11 @@ impl Graph {
             return self.raised_without_a_wave(stopped_ms);
         }
         let Traces { changed_ms, untraced, .. } = std::mem::take(&mut self.past);
-        self.dates = Dates::of_upgrade(changed_ms.filter(|_| self.edits() > 0).or(untraced.map(|it| it.until_ms)));
+        self.dates = Dates::of_upgrade(
+            changed_ms.filter(|_| self.edits() > 0).or(untraced.map(|it| it.until_ms)),
+            [].into(),
+            [].into(),
+        );
         self.under(RuleSet::Four)
     }
 
@@ -81,8 +85,10 @@ impl Graph {
             return graph.with_former_prices_after(old, &namesakes).with_untraced_after(old, &namesakes);
         }
         if self.rule_set().is_past() {
-            (self.past, self.dates) =
-                (Traces::default(), Dates::of_upgrade(real.upgrade().and_then(|it| it.edited_ms)));
+            (self.past, self.dates) = (
+                Traces::default(),
+                Dates::of_upgrade(real.upgrade().and_then(|it| it.edited_ms), [].into(), [].into()),
+            );
             real.settlement().into_iter().for_each(|settlement| self.settle(settlement.clone()));
         }
         self.with_lineage(lineage)
@@ -97,6 +103,12 @@ impl Graph {
         self.lineage.edits += u64::from(!plan.is_empty());
         let graph = self.with_tenures_after(old, namesakes).with_formers_after(old, &plan);
         Ok(graph.with_former_prices_after(old, namesakes).with_untraced_after(old, namesakes))
+    }
+
+    /// Releases before rule set three kept neither all of a price's updates nor its definitions. So a reader that is
+    /// added now knows no price before this time, unless an edit's date says that those which are kept hold.
+    pub(crate) fn prices_known_from_ms(&self) -> u64 {
+        self.lineage.stopped_ms.unwrap_or(0)
     }
 
     /// With those of the decoded traces that fit it.
