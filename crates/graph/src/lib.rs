@@ -111,6 +111,8 @@ pub use past::counted::{Amend, Amending};
 #[doc(hidden)]
 pub use past::graph::handovers::Handover;
 #[doc(hidden)]
+pub use past::graph::recollection::{Recollection, Recollections};
+#[doc(hidden)]
 pub use past::graph::tenures::Tenure;
 pub use past::instance::{Instance, Seen};
 pub use past::memory::Provenance;

@@ -34,7 +34,7 @@ use rand::Rng;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
-use wavefront_graph::{RuleSet, Settlement, SignalId, WaveTime};
+use wavefront_graph::{Recollections, RuleSet, Settlement, SignalId, WaveTime};
 
 /// Waves go on under the old program if a hold gets no further in this time, besides what its work is known to take.
 /// Later holds get twice as long, in which a writer can find out which members it reaches.
@@ -189,6 +189,12 @@ impl Leader {
         self.changes.stage_wave = self.sequencer.last;
     }
 
+    fn raise_rules(&mut self, cx: &mut Context, recollections: Recollections) {
+        let stopped_ms = self.clock.inherited_ms;
+        let edited_ms = self.checkpoints.latest.last_change_ms(stopped_ms);
+        self.prepare(cx, Goal::NewestRules { stopped_ms, edited_ms, recollections });
+    }
+
     /// With many writers it is one at least. A shard's table is saved like a cell, and no new leader has to read it.
     fn shards_for(&self, cx: &Context, program: &Program) -> usize {
         sharding::shard_count(&cx.settings, program.graph(), program.nodes).max(self.needs_a_shard(cx).into())
@@ -336,6 +342,10 @@ impl Leader {
         let Some(next) = self.changes.next_for(job) else { return };
         (next.late_job, next.work_us) = (None, next.work_us + took_us);
         match (carried, &mut self.changes.stage) {
+            (Ok(carried), _) if !carried.recollections.is_empty() => {
+                self.peers.excuse_hold(cx, self.changes.since_us);
+                self.raise_rules(cx, carried.recollections);
+            }
             (Ok(carried), Stage::Holding(_, hold)) => {
                 if !hold.on_carried(carried, &mut self.checkpoints.allowance) {
                     self.on_hold_too_large(cx);
@@ -458,9 +468,7 @@ impl Leader {
         let has_earlier_rules = !self.has_newest_rules();
         match &mut self.changes.stage {
             Stage::Idle if has_earlier_rules && cx.mono_us() >= self.changes.rules_due_us => {
-                let stopped_ms = self.clock.inherited_ms;
-                let edited_ms = self.checkpoints.latest.last_change_ms(stopped_ms);
-                self.prepare(cx, Goal::NewestRules { stopped_ms, edited_ms })
+                self.raise_rules(cx, [].into())
             }
             Stage::Idle if lacks_a_shard && cx.mono_us() >= self.changes.size.1 => {
                 self.prepare(cx, Goal::Split([].into(), 1))

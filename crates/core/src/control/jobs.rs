@@ -14,7 +14,7 @@ use bytes::Bytes;
 use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
 use std::sync::Arc;
-use wavefront_graph::SignalId;
+use wavefront_graph::{Recollections, SignalId};
 
 const PREPARE_NS_PER_SIGNAL: u64 = 300;
 /// A migration gets one more `reactor_timeout_ms` for each so many bytes of state.
@@ -43,6 +43,8 @@ pub struct Carried {
     /// For the [settlement](wavefront_graph::Settlement::unused).
     pub unused: Vec<SignalId>,
     pub patches: Vec<StateWrite>,
+    /// See [`Bridge::recollections`].
+    pub recollections: Recollections,
 }
 
 impl Task for Pack {
@@ -92,7 +94,7 @@ impl Task for CarryOver {
         (draft.program, draft.since) = (bridge.packed.clone(), draft.wave);
         draft.dedup_table = dedup_table.encode();
         *work_ns += draft.log_bytes() as u64;
-        Ok(Carried { checkpoint: draft, unused, patches })
+        Ok(Carried { checkpoint: draft, unused, patches, recollections: bridge.recollections(&contents)? })
     }
 }
 

@@ -185,8 +185,9 @@ impl<'a> Rival<'a> {
 /// Goes on from that evaluator's states, by the rules that the scene's waves have.
 fn start(graph: &Graph, from: &Evaluator, scene: &Scene) -> Result<Evaluator, String> {
     let copy = graph.fold().open(graph.kinds()).map_err(|error| error.to_string())?;
-    let graph = Arc::new(copy.continuing(from.graph(), scene.program.graph()));
-    Evaluator::new(&graph, &Vec::from_iter(graph.ids()), &from.states(), &scene.program)
+    let states = from.states();
+    let graph = Arc::new(copy.continuing(from.graph(), scene.program.graph(), |id| states.get(graph, id).cloned()));
+    Evaluator::new(&graph, &Vec::from_iter(graph.ids()), &states, &scene.program)
 }
 
 impl Divergence {

@@ -6,9 +6,10 @@
 use super::change::Bridge;
 use super::plan::CellId;
 use super::{Program, cell_state};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use wavefront_graph::{Engine, Graph, IdRuns, Kept, SavedState, SignalId, SignalState, Use, Value};
+use wavefront_graph::{Engine, Graph, IdRuns, Kept, Recollections, SavedState, SignalId, SignalState, Use, Value};
 
 const WORK_NS_PER_SIGNAL: u64 = 300;
 
@@ -38,6 +39,8 @@ pub enum Purpose {
     Starting,
     /// The leader judges the edit by it. It has only what is [`Kept`] of each signal.
     Judging,
+    /// The leader raises the rules by it. It has only each signal's [`Recollection`](wavefront_graph::Recollection).
+    Recollecting,
 }
 
 #[derive(Default)]
@@ -59,9 +62,10 @@ impl Transfer {
     pub fn fill(&self, graph: &Graph, cell: &SavedState) -> Result<SavedState, String> {
         let (whole, values) = (self.whole.to_vec(), self.values.to_vec());
         let mut states = cell_state::open_some(cell, &[&whole[..], &values].concat())?;
-        if self.purpose == Purpose::Judging {
-            let kept = Vec::from_iter(states.iter().map(|(signal, state)| (*signal, graph.kept(*signal, state))));
-            return Ok(SavedState { root: crate::types::encode(&kept).into(), chunks: vec![] });
+        match self.purpose {
+            Purpose::Judging => return Ok(answers(&states, |signal, state| graph.kept(signal, state))),
+            Purpose::Recollecting => return Ok(answers(&states, |signal, state| graph.recollect(signal, state))),
+            Purpose::Moving | Purpose::Starting => {}
         }
         for (_, state) in states.iter_mut().filter(|(signal, _)| values.binary_search(signal).is_ok()) {
             let outputs =
@@ -70,6 +74,12 @@ impl Transfer {
         }
         Ok(cell_state::flat(&states, &[]))
     }
+}
+
+/// The content of a transfer that only answers a question about each signal.
+fn answers<T: Serialize>(states: &[(SignalId, SignalState)], ask: impl Fn(SignalId, &SignalState) -> T) -> SavedState {
+    let answers = Vec::from_iter(states.iter().map(|(signal, state)| (*signal, ask(*signal, state))));
+    SavedState { root: crate::types::encode(&answers).into(), chunks: vec![] }
 }
 
 /// Calls `each` for all that the cell holds, with what it does with them. A signal may come several times.
@@ -97,8 +107,8 @@ impl Moves {
         }
         bridge.doubted.signals(&new.graph).for_each(|signal| order(signal, false, Purpose::Starting));
         let mut recalled = vec![BTreeSet::new(); new.cells.len()];
-        for (reactor, source) in new.graph.recalled_after(&old.graph) {
-            recalled[new.cell_of(reactor) as usize].insert(source);
+        for (reactor, signal) in new.graph.recalled_after(&old.graph) {
+            recalled[new.cell_of(reactor) as usize].insert(signal);
         }
         let (mut had, mut lacking) = (vec![Use::NONE; old.graph.len()], vec![]);
         for (cell, recalled) in (0..).zip(recalled) {
@@ -117,15 +127,17 @@ impl Moves {
                 }
             };
             each_use(new, cell, &mut need);
-            recalled.into_iter().for_each(|source| need(source, Use::VALUE));
+            recalled
+                .into_iter()
+                .for_each(|signal| need(signal, if new.graph.is_source(signal) { Use::VALUE } else { Use::OWN }));
             held.into_iter().for_each(|signal| had[signal.index()] = Use::NONE);
             lacks.iter().for_each(|(&signal, &is_whole)| order(signal, is_whole, Purpose::Moving));
             lacking.push(lacks.into_iter().collect());
         }
         let asked = bridge.is_edit().then(|| new.graph.asked(&old.graph)).into_iter().flatten();
-        for (was, purpose) in
-            bridge.ended().map(|it| (it, Purpose::Starting)).chain(asked.map(|it| (it, Purpose::Judging)))
-        {
+        let recollected = (!bridge.raises_rules()).then(|| old.graph.to_recollect()).into_iter().flatten();
+        let asked = asked.map(|it| (it, Purpose::Judging)).chain(recollected.map(|it| (it, Purpose::Recollecting)));
+        for (was, purpose) in bridge.ended().map(|it| (it, Purpose::Starting)).chain(asked) {
             wanted.entry((old.cell_of(was), purpose)).or_default().entry(was).or_default();
         }
         let transfer = |((cell, purpose), signals): (_, BTreeMap<SignalId, bool>)| {
@@ -150,12 +162,26 @@ impl Bridge {
         if !self.is_edit() {
             return Ok(vec![]);
         }
-        let mut kept = BTreeMap::new();
-        let answers = self.moves.transfers.iter().zip(contents).filter(|(it, _)| it.purpose == Purpose::Judging);
-        for answer in answers.filter_map(|(_, content)| content.as_ref()) {
-            kept.extend(postcard::from_bytes::<Vec<(SignalId, Kept)>>(&answer.root).map_err(|it| it.to_string())?);
-        }
+        let kept: BTreeMap<_, Kept> = self.answers(Purpose::Judging, contents)?;
         self.new.graph.judge(&self.old.graph, clock_ms, |was| kept[&was]).map_err(|error| error.to_string())
+    }
+
+    /// With any, the hold was only for these.
+    pub fn recollections(&self, contents: &[Option<SavedState>]) -> Result<Recollections, String> {
+        self.answers(Purpose::Recollecting, contents)
+    }
+
+    fn answers<T: DeserializeOwned>(
+        &self,
+        purpose: Purpose,
+        contents: &[Option<SavedState>],
+    ) -> Result<BTreeMap<SignalId, T>, String> {
+        let mut answers = BTreeMap::new();
+        let own = self.moves.transfers.iter().zip(contents).filter(|(transfer, _)| transfer.purpose == purpose);
+        for content in own.filter_map(|(_, content)| content.as_ref()) {
+            answers.extend(postcard::from_bytes::<Vec<(SignalId, T)>>(&content.root).map_err(|it| it.to_string())?);
+        }
+        Ok(answers)
     }
 
     /// The old graph's reactors of authors' kinds whose outputs do not go on, rising.
@@ -192,7 +218,7 @@ impl Bridge {
             let taken = match transfer.purpose {
                 Purpose::Moving => &mut known,
                 Purpose::Starting => &mut for_starting,
-                Purpose::Judging => continue,
+                Purpose::Judging | Purpose::Recollecting => continue,
             };
             let states = cell_state::open(content)?.states;
             taken.extend(states.into_iter().filter_map(|(was, state)| Some((self.heirs[was.index()]?, state))));

@@ -6,7 +6,7 @@ use super::plan::{self, CellId, Kept};
 use super::{Apply, Program};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use wavefront_graph::{Doubted, Edited, PatternSet, SignalId};
+use wavefront_graph::{Doubted, Edited, PatternSet, Recollections, SignalId};
 
 /// An edit that adds and removes more than this part of the signals would leave the cells uneven.
 const LARGE_EDIT_PART: usize = 4;
@@ -33,6 +33,8 @@ pub enum Goal {
         stopped_ms: u64,
         /// If the graph may have been edited, a time by which that was over.
         edited_ms: Option<u64>,
+        /// If those are needed and missing, the program stays as it is, and its hold only gathers them.
+        recollections: Recollections,
     },
     /// Cells that suit the cluster's size.
     Resize,
@@ -46,9 +48,12 @@ impl Prepare {
         let namesakes = || Vec::from_iter(old.graph.ids().map(Some));
         let (cut, origins, nodes) = match &self.goal {
             Goal::Edit(apply) => return self.edit(apply),
-            &Goal::NewestRules { stopped_ms, edited_ms } => {
-                let copy = graph.fold().open(graph.kinds()).map_err(|error| error.to_string())?;
-                graph = Arc::new(copy.last_edited_by(edited_ms).raised(stopped_ms));
+            &Goal::NewestRules { stopped_ms, edited_ms, ref recollections } => {
+                if !recollections.is_empty() || graph.to_recollect().is_empty() {
+                    let copy = graph.fold().open(graph.kinds()).map_err(|error| error.to_string())?;
+                    graph =
+                        Arc::new(copy.last_edited_by(edited_ms).recollecting(recollections.clone()).raised(stopped_ms));
+                }
                 let kept = self.present_cut();
                 (kept.cut, kept.origins, old.nodes)
             }

@@ -17,7 +17,7 @@ pub(crate) struct Former {
     /// The number of the edit that ended it.
     pub edit: u64,
     /// Its inputs are signals of this graph. `None` if it was no part of a formula, or is forgotten.
-    term: Option<SavedTerm>,
+    pub(super) term: Option<SavedTerm>,
 }
 
 /// A formula as it was until an edit changed this signal.

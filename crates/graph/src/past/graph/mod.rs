@@ -4,6 +4,7 @@ pub(crate) mod former_prices;
 pub(crate) mod formers;
 pub(crate) mod handovers;
 mod passing;
+pub(crate) mod recollection;
 pub(crate) mod tenures;
 pub(crate) mod totals;
 pub(crate) mod untraced;
@@ -15,10 +16,9 @@ pub(crate) use wiring::{Wirings, has_lookalike, shows_other_inputs};
 
 use super::memory::Rules;
 use crate::graph::Setup;
-use crate::graph::dates::Dates;
 use crate::graph::lineage::Lineage;
 use crate::past::formula::{Formula, Tuner};
-use crate::{Graph, GraphError, Merge, RuleSet, SignalId, Use};
+use crate::{Graph, GraphError, Merge, RuleSet, SignalId, SignalState, Use};
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
@@ -29,8 +29,9 @@ pub(crate) struct Traces {
     pub formers: Vec<formers::Former>,
     pub former_prices: former_prices::FormerPrices,
     pub untraced: Option<untraced::Untraced>,
-    /// A time by which the graph's last edit was in force. It is not stored.
+    /// A time by which the graph's last edit was in force. It and the rest are not stored.
     changed_ms: Option<u64>,
+    recollections: recollection::Recollections,
     passing: Arc<OnceLock<passing::Survey>>,
 }
 
@@ -55,17 +56,8 @@ impl Setup {
 impl Graph {
     /// The same signals by the next rules. The last wave of an earlier release was by this time.
     #[doc(hidden)]
-    pub fn raised(mut self, stopped_ms: u64) -> Self {
-        if self.rule_set() != RuleSet::Three || RuleSet::NEWEST.is_past() {
-            return self.raised_without_a_wave(stopped_ms);
-        }
-        let Traces { changed_ms, untraced, .. } = std::mem::take(&mut self.past);
-        self.dates = Dates::of_upgrade(
-            changed_ms.filter(|_| self.edits() > 0).or(untraced.map(|it| it.until_ms)),
-            [].into(),
-            [].into(),
-        );
-        self.under(RuleSet::Four)
+    pub fn raised(self, stopped_ms: u64) -> Self {
+        if self.rule_set() == RuleSet::Three { self.raised_to_four() } else { self.raised_without_a_wave(stopped_ms) }
     }
 
     /// As far as the rules can be raised when a backup is restored. The new cluster's leader does the rest.
@@ -77,7 +69,7 @@ impl Graph {
 
     /// This graph as one that goes on from the states of the `old` one, by the rules of the `real` one.
     #[doc(hidden)]
-    pub fn continuing(mut self, old: &Graph, real: &Graph) -> Self {
+    pub fn continuing(mut self, old: &Graph, real: &Graph, saved: impl FnMut(SignalId) -> Option<SignalState>) -> Self {
         let lineage = Lineage { edits: self.edits(), ..real.lineage };
         if real.rule_set().is_past() {
             let namesakes = self.namesakes(old);
@@ -85,10 +77,8 @@ impl Graph {
             return graph.with_former_prices_after(old, &namesakes).with_untraced_after(old, &namesakes);
         }
         if self.rule_set().is_past() {
-            (self.past, self.dates) = (
-                Traces::default(),
-                Dates::of_upgrade(real.upgrade().and_then(|it| it.edited_ms), [].into(), [].into()),
-            );
+            self.past.changed_ms = real.upgrade().and_then(|upgrade| upgrade.edited_ms);
+            self = self.recollecting_from(saved).raised_to_four();
             real.settlement().into_iter().for_each(|settlement| self.settle(settlement.clone()));
         }
         self.with_lineage(lineage)
@@ -130,9 +120,14 @@ impl Graph {
         self.rule_set().is_past().then(|| self.correcting_reactors(id).collect())
     }
 
-    /// For the step to rule set three: reactors, each with a source whose state its first engine must be given.
+    /// If the rules were raised: signals, each with one whose whole state its first engine must be given.
     #[doc(hidden)]
     pub fn recalled_after(&self, old: &Graph) -> Vec<(SignalId, SignalId)> {
+        if old.rule_set() == RuleSet::Three && self.rule_set() == RuleSet::Four {
+            let whole = |held| self.upgrade_witnesses(held).chain(self.is_source(held).then_some(held));
+            let held = |id| self.uses(id).map(|(held, _)| held).chain([id]);
+            return self.ids().flat_map(|id| held(id).flat_map(whole).map(move |it| (id, it))).collect();
+        }
         let kept = self.ids().take_while(|_| old.rule_set() == RuleSet::Two && self.rule_set() == RuleSet::Three);
         let sources = |id| self.formula_sources(id).into_iter().chain(self.meters_to_ask(id, old).iter().copied());
         let reactors = self.with_new_formulas(old, kept.map(|id| (id, id)));
