@@ -5,13 +5,13 @@ import tempfile
 import time
 from pathlib import Path
 
-from . import nem12, simbench
+from . import nem12, simbench, tenants
 from .site import Site
 
 
 def main(program: Path, packages: Path) -> int:
     failures = 0
-    for case in (nem12.month, nem12.revisions, simbench.year):
+    for case in (nem12.month, nem12.revisions, simbench.year, tenants.month):
         started = time.monotonic()
         with tempfile.TemporaryDirectory() as folder, Site(program, Path(folder)) as site:
             case(site, packages)

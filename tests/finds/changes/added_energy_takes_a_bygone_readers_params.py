@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Needs the standard program. Usage: SCRIPT PROGRAM [--control]
-# A meter moves from `quarters` to `hours`. Later `second` is added beside `hours`, with the same params. A reading then comes that is
+# A meter moves from `quarters` to `hours`. Later `second` is added beside `hours`, with the same params and an earlier date. A reading then comes that is
 # dated between the two edits, when only `hours` had the meter. In the control `quarters` never had it.
 from lib import *
 
@@ -20,7 +20,7 @@ def test() -> int:
     time.sleep(1)
     at_ms = now()
     time.sleep(1)
-    c.must_edit(reactors=[energy("second", 1, HOUR)])
+    c.must_edit(from_ms=at_ms, reactors=[energy("second", 1, HOUR)])
     c.write(("kw", 100, 0, at_ms))
     return judge("an hour at 100 kW", {"hours": 100, "quarters": 0, "second": 100}, c.read("hours,quarters,second"))
 

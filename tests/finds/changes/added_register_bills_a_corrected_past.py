@@ -15,7 +15,7 @@ def test() -> int:
     for hour in range(90):
         c.write(("dial", 1000 + 100 * hour, 0, start + hour * HOUR), ("kw", 100.0, 0, start + hour * HOUR))
     added = [reactor("used", "register", ["dial"]), reactor("bill", "bill", ["price", "used"])]
-    c.must_edit(reactors=[*added, reactor("kwh", "energy", ["kw"], interval_ms=HOUR), reactor("sum", "total", ["kw"])])
+    c.must_edit(from_ms=start + 90 * HOUR, reactors=[*added, reactor("kwh", "energy", ["kw"], interval_ms=HOUR), reactor("sum", "total", ["kw"])])
     for hour in range(90, 93):
         c.write(("dial", 1000 + 100 * hour, 0, start + hour * HOUR), ("kw", 100.0, 0, start + hour * HOUR))
     before, by = c.read("used,bill,kwh,sum"), 0 if CONTROL else 1

@@ -22,22 +22,21 @@ def test() -> int:
     def send(name: str, dials: list) -> None:
         nonlocal at_ms
         for dial in dials:
-            at_ms += 900_000
+            at_ms += 900_000 * (name == "dated")
             c.write(*[(it, dial, 0, *[at_ms] * (name == "dated")) for it in (name, f"twin_{name}")])
 
     for name in meters:
         send(name, range(500_000, 500_091, 10))
-    c.must_edit(reactors=of("a", 0))
+    c.must_edit_at(at_ms, ["dated"], of("a", 0))
     for name, (between, _) in meters.items():
         send(name, between)
-    c.must_edit(reactors=of("b", 1))
+    c.must_edit_at(at_ms, ["dated"], of("b", 1))
     before = c.read("all_*")
     for name, (_, after) in meters.items():
         send(name, after)
     shown = c.read("b_*,all_*")
     expected = {name: shown[f"all_{name}"] - before[f"all_{name}"] for name in meters}
-    # It may leave out the rise across the connect.
-    got = {name: it if shown[f"b_{name}"] == it - 10 else shown[f"b_{name}"] for name, it in expected.items()}
+    got = {name: shown[f"b_{name}"] for name in meters}
     return judge("what the new registers count", expected, got)
 
 

@@ -25,14 +25,13 @@ def test() -> int:
         send(dial)
     if CONTROL:
         send_bad()
-    c.must_edit(reactors=of("a", 0))
+    c.must_edit_at(at_ms, ["dated"], of("a", 0))
     if not CONTROL:
         send_bad()
-    c.must_edit(reactors=of("b", 1))
+    c.must_edit_at(at_ms, ["dated"], of("b", 1))
     for dial in (500_030, 500_040, 500_050, 500_060):
         send(dial)
-    # It may leave out the rise across the vacancy.
-    got = {name: 40 if value == 30 else value for name, value in c.read("b_*").items()}
+    got = c.read("b_*")
     return judge("what the new registers count", {f"b_{name}": 40 for name in bad}, got)
 
 

@@ -29,17 +29,18 @@ def test() -> int:
 
     for name in meters:
         send(name, good(500_000, 10))
-    c.must_edit(reactors=of("a", 0))
+    c.must_edit(from_ms=at_ms, reactors=of("a", 0))
+    vacant_ms = at_ms
     for name, (between, _) in meters.items():
+        at_ms = vacant_ms
         send(name, between)
-    c.must_edit(reactors=of("b", 1))
+    c.must_edit(from_ms=at_ms, reactors=of("b", 1))
     before = c.read("all_*")
     for name, (_, after) in meters.items():
         send(name, after)
     shown = c.read("b_*,all_*")
     expected = {name: shown[f"all_{name}"] - before[f"all_{name}"] for name in meters}
-    # It may leave out the rise across the vacancy.
-    got = {name: it if shown[f"b_{name}"] == it - 10 else shown[f"b_{name}"] for name, it in expected.items()}
+    got = {name: shown[f"b_{name}"] for name in meters}
     return judge("what the new registers count", expected, got)
 
 

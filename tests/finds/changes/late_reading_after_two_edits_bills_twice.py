@@ -17,8 +17,8 @@ def test() -> int:
         if hour != 2:
             send(hour)
     c.write(*[(it, 0, 9, *[now] * CONTROL) for it in KINDS])
-    c.must_edit(reactors=of("a", 0))
-    c.must_edit(reactors=of("b", 1))
+    c.must_edit(from_ms=at(20), reactors=of("a", 0))
+    c.must_edit(from_ms=at(20), reactors=of("b", 1))
     for hour in (21, 22, 2):
         send(hour)
     shown = c.read("a_*,b_*")

@@ -14,7 +14,7 @@ def test() -> int:
     at_ms = int(time.time() * 1000) - 3_600_000
     c.write(("meter", 0, 0, at_ms))
     if not CONTROL:
-        c.must_edit(reactors=bills)
+        c.must_edit(from_ms=0, reactors=bills)
     c.read("bill/*")
     c.write(*(("meter", 1, i % 50, at_ms - 1000 * (READINGS // 50 - i // 50)) for i in range(READINGS)))
     start = time.monotonic()

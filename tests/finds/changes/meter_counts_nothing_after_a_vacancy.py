@@ -22,9 +22,9 @@ def test() -> int:
             c.write(("turned", one), ("swapped", other, 0, at_ms))
 
     send([60_000, 61_000, 62_000], [1000, 1010, 1020])
-    c.must_edit(reactors=of("a", 0))
+    c.must_edit_at(at_ms, ["swapped"], of("a", 0))
     send([(62_000 + 4000 * n) % 100_000 for n in range(1, 21)], [40 * n for n in range(1, 21)])
-    c.must_edit(reactors=of("b", 1))
+    c.must_edit_at(at_ms, ["swapped"], of("b", 1))
     send([42_000 + 1000 * n for n in range(1, 16)], [800 + 10 * n for n in range(1, 16)])
     return judge("what the new registers count", {"b_turned": 15_000, "b_swapped": 150}, c.read("b_*"))
 

@@ -13,7 +13,7 @@ def test() -> int:
     start = int(time.time() * 1000) - 100 * HOUR
     send = lambda *hours: c.write(*[("dial", 100_000 + 100 * hour, 0, start + hour * HOUR) for hour in hours])
     send(0, 1, *range(3, 90))
-    c.must_edit(reactors=[of("a"), of("b", "dial")])
+    c.must_edit(from_ms=start + 89 * HOUR, reactors=[of("a"), of("b", "dial")])
     send(90, 91)
     right = {"a": 8900, "all": 9100, "b": 200}
     wrong = judge("after the move", right, c.read("a,b,all"))

@@ -19,7 +19,7 @@ def test() -> int:
             c.write(("dial", dial, 0, at_ms))
 
     send(0, 11_000, 11_000, *[5] * (5 if CONTROL else 8), 11_000)
-    c.must_edit(reactors=[of("a", 0), of("b", 1)])
+    c.must_edit(from_ms=at_ms, reactors=[of("a", 0), of("b", 1)])
     send(11_000, 11_000, 5, 5)
     print(shown := c.read())
     return judge("a + b", shown["all"], shown["a"] + shown["b"])

@@ -8,7 +8,7 @@ HOUR, METERS = 3_600_000, ("undated", "dated")
 
 
 def test() -> int:
-    of = lambda name, has: [reactor(f"{it}/{name}", "register", ["other", *[it] * has]) for it in METERS]
+    of = lambda name, has: [reactor(f"{name}/{it}", "register", ["other", *[it] * has]) for it in METERS]
     c = Cluster([source(it) for it in (*METERS, "other")], [*of("a", 1), *of("all", 1), *of("b", 0)])
     start = int(time.time() * 1000) - 100 * HOUR
 
@@ -19,10 +19,10 @@ def test() -> int:
             c.write(("undated", undated), ("dated", dated, 0, start + hour * HOUR))
 
     send(range(28))
-    c.must_edit(reactors=[*of("a", 0), *of("b", 1)])
+    c.must_edit_at(start + 27 * HOUR, ["dated"], [*of("a", 0), *of("b", 1)])
     send(range(28, 60))
     shown = c.read()
-    return sum(judge(f"{it}: a + b", shown[f"{it}/all"], shown[f"{it}/a"] + shown[f"{it}/b"]) for it in METERS)
+    return sum(judge(f"{it}: a + b", shown[f"all/{it}"], shown[f"a/{it}"] + shown[f"b/{it}"]) for it in METERS)
 
 
 main(test)

@@ -31,14 +31,13 @@ def test() -> int:
     send("code", [500_000, 500_010, 999_999, *range(500_030, 500_081, 10)], True)
     if CONTROL:
         report()
-    c.must_edit(reactors=of("a", 0))
+    c.must_edit_at(at_ms, ["code"], of("a", 0))
     if not CONTROL:
         report()
-    c.must_edit(reactors=of("b", 1))
+    c.must_edit_at(at_ms, ["code"], of("b", 1))
     for name, dial in (("zero", 500_000), ("turned", 42_000), ("code", 500_090)):
         send(name, range(dial + 10, dial + 41, 10), name == "code")
-    # It may leave out the first rise.
-    got = {name: 40 if value == 30 else value for name, value in c.read("b_*").items()}
+    got = c.read("b_*")
     return judge("what the new registers count", {f"b_{name}": 40 for name in params}, got)
 
 

@@ -183,7 +183,7 @@ impl<'a> Rival<'a> {
 }
 
 /// Goes on from that evaluator's states, by the rules that the scene's waves have.
-fn start(graph: &Graph, from: &Evaluator, scene: &Scene) -> Result<Evaluator, String> {
+fn start(graph: &Arc<Graph>, from: &Evaluator, scene: &Scene) -> Result<Evaluator, String> {
     let copy = graph.fold().open(graph.kinds()).map_err(|error| error.to_string())?;
     let states = from.states();
     let graph = Arc::new(copy.continuing(from.graph(), scene.program.graph(), |id| states.get(graph, id).cloned()));

@@ -1,12 +1,14 @@
 //! The crate as its users see it.
 
 mod alone;
+mod annals;
 mod authoring;
 mod bills;
 mod calendar;
 mod cases;
 mod changes;
 mod contract;
+mod dated_edits;
 mod edits;
 mod exact;
 mod files;

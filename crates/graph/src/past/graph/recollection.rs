@@ -1,10 +1,10 @@
 //! Makes a graph's first annals of what rule set three knew. The dates of its edits are only in the signals' states.
 
 use super::Traces;
-use crate::past::formula::SavedTerm;
 use crate::graph::dates::Dates;
 use crate::graph::dates::chronicle::{Chronicle, Measure, PricePart, Seat};
 use crate::graph::dates::steps::Succession;
+use crate::past::formula::SavedTerm;
 use crate::past::upgrade::FormerWiring;
 use crate::{Graph, RuleSet, SignalId, SignalState, Value};
 use serde::{Deserialize, Serialize};
