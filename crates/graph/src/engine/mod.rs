@@ -11,6 +11,7 @@ mod marks;
 mod outputs;
 mod passing;
 mod pieces;
+mod quarters;
 mod save;
 mod start;
 mod state;

@@ -1,15 +1,16 @@
 //! What a reactor tells its readers beside its value, in its own engine and in others.
 
 use super::circuit::{Circuit, Owned};
+use super::quarters::Quarters;
 use super::{Slot, pieces};
 use crate::live::Role;
 use crate::metering::piece::{Phase, Piece};
-use crate::{Change, Data, ExactSum, Number, SignalId, Value};
+use crate::{Change, Data, ExactSum, Number, SignalId, Sort, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 /// Up to this many pieces are passed on as they were made.
-const LOOSE_MAX: usize = 64;
+const LOOSE_MAX: usize = 8;
 
 /// News of a reactor, which its engine gives to the engines that read it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,6 +21,7 @@ pub(crate) enum Tidings {
     /// With its `until_ms`, which serde leaves out.
     Change(Change<Value>, Option<u64>),
     Piece(Piece),
+    Quarters(Quarters),
     /// What a dividing reactor is about to divide, for the engines that keep its quotient too.
     Numerator(Piece),
     /// A dated reading has reached it.
@@ -39,7 +41,7 @@ impl Passed {
         match &self.0 {
             Tidings::Change(change, _) => change.at_ms.is_some(),
             Tidings::Piece(piece) => piece.arrival.is_none_or(|arrival| arrival.wave < wave),
-            _ => false,
+            other => matches!(other, Tidings::Quarters(_)),
         }
     }
 }
@@ -68,11 +70,12 @@ impl Circuit {
 
     pub fn import_passed(&mut self, Slot(slot): Slot, Passed(tidings): Passed) {
         let signal = &mut self.board.signals[slot as usize];
-        let is_amount = matches!(tidings, Tidings::Change(..) | Tidings::Piece(_));
+        let is_amount = matches!(tidings, Tidings::Change(..) | Tidings::Piece(_) | Tidings::Quarters(_));
         let is_first = !is_amount || !std::mem::replace(&mut signal.has_passed, true);
         match tidings {
             Tidings::Change(change, until_ms) => self.board.log_passed(slot, Change { until_ms, ..change }),
             Tidings::Piece(piece) => self.held.pieces.entry(slot).or_default().push(piece),
+            Tidings::Quarters(sums) => self.held.pieces.entry(slot).or_default().extend(sums.into_pieces()),
             Tidings::Numerator(piece) => return self.held.numerators.entry(slot).or_default().push(piece),
             Tidings::Moved => signal.is_moved = true,
             Tidings::Rebased(value) => _ = self.held.rebased.insert(slot, value),
@@ -125,7 +128,7 @@ impl Circuit {
             duties.marks && edges.chain(self.board.intake.hidden.iter().copied()).any(|it| self.is_moved(it));
         let marks =
             is_moved.then_some(Tidings::Moved).into_iter().chain(self.board.new_base.take().map(Tidings::Rebased));
-        let tidings = self.shorten(id, pieces).into_iter().map(Tidings::Piece).chain(marks).map(Passed);
+        let tidings = self.shorten(id, pieces).chain(marks).map(Passed);
         for passed in std::mem::take(&mut self.changes).into_iter().map(Passed::from).chain(tidings) {
             self.import_passed(Slot(slot), passed.clone());
             self.passed_on.push((id, passed));
@@ -136,16 +139,22 @@ impl Circuit {
         }
     }
 
-    fn shorten(&self, id: SignalId, mut pieces: Vec<Piece>) -> Vec<Piece> {
-        let graph = &self.held.graph;
-        if self.held.is_edit_wave {
+    fn shorten(&self, id: SignalId, mut pieces: Vec<Piece>) -> impl Iterator<Item = Tidings> + use<> {
+        let (graph, is_edit_wave) = (&self.held.graph, self.held.is_edit_wave);
+        if is_edit_wave {
             let restates = graph.restates_from(id).is_some();
             pieces.retain(|piece| !piece.is_unknown() || (restates && piece.phase == Phase::Restated));
             pieces.iter_mut().filter(|it| !restates || it.phase == Phase::Former).for_each(|it| it.phase = Phase::Now);
-        } else if pieces.len() <= LOOSE_MAX || graph.setup(id).kind.traits.sort != crate::Sort::Relaying {
-            return pieces;
         }
-        pieces::condense(pieces, graph.has_increments(id) && graph.wants_pieces(id))
+        let quarters = match pieces.len() > LOOSE_MAX && !graph.has_increments(id) && !graph.wants_each_amount(id) {
+            true if graph.value_type(id) == f64::TYPE => Quarters::take::<f64>(&mut pieces, graph.cuts()),
+            true => Quarters::take::<i64>(&mut pieces, graph.cuts()),
+            false => Vec::new(),
+        };
+        if is_edit_wave || (pieces.len() > LOOSE_MAX && graph.setup(id).kind.traits.sort == Sort::Relaying) {
+            pieces = pieces::condense(pieces, graph.has_increments(id) && graph.wants_pieces(id));
+        }
+        pieces.into_iter().map(Tidings::Piece).chain(quarters.into_iter().map(Tidings::Quarters))
     }
 
     /// Gives the amounts of a dividing reactor, if its quotient is kept here.
