@@ -3,14 +3,15 @@
 use crate::Error;
 use crate::random::Random;
 use crate::scenario::GraphChange;
+use crate::time::unix_ms;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use serde_json::json;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use wavefront_core::Apply;
-use wavefront_graph::{Graph, GraphSpec, Merge, ReactorSpec, SignalId, SourceSpec};
-use wavefront_workload::{adds_a_forgetful_price, mixes_registers};
+use wavefront_graph::{Edit, Graph, GraphSpec, Merge, ReactorSpec, SignalId, SourceSpec};
+use wavefront_workload::Accounts;
 
 /// A source that drawn changes add and remove in turn. The last graph has it.
 const SPARE_NAME: &str = "sim/spare";
@@ -22,6 +23,8 @@ pub(crate) struct Editions {
     pub graphs: Vec<(Arc<Graph>, u64)>,
     /// The request for each but the first. It drops all state that it must.
     pub applies: Vec<Apply>,
+    /// The edit and the `from_ms` of each of those.
+    pub edits: Vec<(Edit, Option<u64>)>,
     /// The names that only later graphs have. Every sink asks for them too.
     pub later_names: BTreeSet<String>,
     has_keyed: bool,
@@ -31,37 +34,41 @@ impl Editions {
     pub fn new(
         first: &Arc<Graph>,
         changes: &[GraphChange],
-        has_dates: bool,
+        (has_dates, accounts): (bool, Option<Accounts>),
         random: &mut Random,
     ) -> Result<Self, Error> {
         let identify = |graph: Arc<Graph>| (graph.clone(), Apply::id_of(&graph));
-        let mut applies = vec![];
+        let (mut applies, mut edits) = (vec![], vec![]);
         let (mut graphs, mut later_names) = (vec![identify(first.clone())], BTreeSet::new());
         for (number, change) in changes.iter().enumerate() {
+            let (old, base) = &graphs[number];
+            let from_ms = change.from.map(|from| unix_ms(0).saturating_add_signed((from * 1e3) as i64));
             let graph = match &change.file {
                 Some(file) => Graph::new(&GraphSpec::load(file)?, first.kinds())?,
                 None => {
-                    let (old, has_spare) = (&graphs[number].0, (changes.len() - number) % 2 == 1);
-                    let mut drawn = std::iter::repeat_with(|| draw(old, number, has_spare, random));
-                    let is_beyond =
-                        |new: &Graph| (has_dates && adds_a_forgetful_price(old, new)) || mixes_registers(old, new);
-                    drawn.find(|new| !is_beyond(new)).expect("the draws never end")
+                    let has_spare = (changes.len() - number) % 2 == 1;
+                    let mut drawn = std::iter::repeat_with(|| draw(old, number, has_spare, accounts, random));
+                    let is_fair = |new: &Graph| {
+                        !(has_dates && adds_a_forgetful_price(old, new))
+                            && old.edited_from(&old.edit_to(new), from_ms).is_ok()
+                    };
+                    drawn.find(is_fair).expect("the draws never end")
                 }
             };
             let names = graph.ids().map(|id| graph.name(id).to_string());
             later_names.extend(names.filter(|name| first.find(name).is_none()));
-            let (old, base) = &graphs[number];
             let edit = old.edit_to(&graph);
-            let edited = old.edited(&edit)?;
+            let edited = old.edited_from(&edit, from_ms)?;
             if edited.plan.is_empty() {
                 return Err(Error::Scenario(format!("change {} leaves the graph as it is", number + 1)));
             }
             assert!(edited.graph.plan_change(&graph).is_empty(), "the edit leads to the graph that it was made for");
             applies.push(Apply::new(*base, &edit, &edited, edited.plan.drops_state.clone()));
+            edits.push((edit, from_ms));
             graphs.push(identify(Arc::new(edited.graph)));
         }
         let has_keyed = graphs.iter().any(|(graph, _)| graph.ids().any(|id| graph.value_type(id).is_keyed()));
-        Ok(Self { graphs, applies, later_names, has_keyed })
+        Ok(Self { graphs, applies, edits, later_names, has_keyed })
     }
 
     pub fn name(&self, signal: SignalId) -> &str {
@@ -80,12 +87,37 @@ impl Editions {
     }
 }
 
-fn draw(graph: &Graph, number: usize, has_spare: bool, random: &mut Random) -> Graph {
+/// Whether the price of a bill that stays gains a source with a short memory, which would mostly leave that bill unknown.
+fn adds_a_forgetful_price(old: &Graph, new: &Graph) -> bool {
+    /// `None` if the price is no formula.
+    fn sources(graph: &Graph, price: SignalId) -> Option<BTreeSet<SignalId>> {
+        let (mut found, mut unvisited) = (BTreeSet::new(), vec![price]);
+        while let Some(id) = unvisited.pop() {
+            let is_part = if graph.is_source(id) { graph.merge(id) != Merge::Sum } else { graph.is_stateless(id) };
+            unvisited.extend(if found.insert(is_part.then_some(id)?) { graph.inputs(id) } else { &[] });
+        }
+        Some(found.into_iter().filter(|&id| graph.is_source(id)).collect())
+    }
+    let of_bill = |graph: &Graph, bill| sources(graph, graph.inputs(bill)[0]).unwrap_or_default();
+    new.ids().filter(|&id| new.kind(id) == "bill" && !new.has_own_kind(id)).any(|id| {
+        let Some(kept) = new.predecessor(id, old).map(|was| of_bill(old, was)) else { return false };
+        let is_added = |source| new.predecessor(source, old).is_some_and(|was| !kept.contains(&was));
+        of_bill(new, id).into_iter().any(|source| is_added(source) && new.options(source).remember.is_some())
+    })
+}
+
+fn draw(graph: &Graph, number: usize, has_spare: bool, accounts: Option<Accounts>, random: &mut Random) -> Graph {
     loop {
         let mut spec = graph.to_spec();
+        let aside =
+            Vec::from_iter(spec.reactors.extract_if(.., |it| accounts.is_some() && it.name.starts_with("sim/")));
         for step in 0..random.random_range(1..=6) {
-            mutate(graph, &mut spec, format!("sim/added/{number}/{step}"), random);
+            match accounts {
+                Some(accounts) => accounts.change(&mut spec, &format!("{number}/{step}"), random),
+                None => mutate(graph, &mut spec, format!("sim/added/{number}/{step}"), random),
+            }
         }
+        spec.reactors.extend(aside);
         spec.sources.retain(|source| source.name != SPARE_NAME);
         spec.reactors.retain(|reactor| !reactor.name.starts_with(SPARE_NAME));
         if has_spare {

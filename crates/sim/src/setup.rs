@@ -9,7 +9,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::sync::Arc;
 use wavefront_graph::{Graph, GraphSpec, Kinds, ReactorSpec, SignalId, Update, Value};
-use wavefront_workload::{Dater, Draw, Schedule, Size, Traffic, Workload};
+use wavefront_workload::{Accounts, Dater, Draw, Schedule, Size, Traffic, Workload};
 
 /// The first sink of generated traffic follows at most this many signals.
 const SINK_SIGNALS_MAX: usize = 1_000;
@@ -52,9 +52,18 @@ fn generate(plan: &GraphPlan, seed: u64, seconds: f64) -> Workload {
     match plan.shape {
         Shape::Mesh => wavefront_workload::mesh(plan.reactors.div_ceil(3), plan.reactors, size),
         Shape::Metering => wavefront_workload::metering(plan.reactors, size),
+        Shape::Accounts => accounts(plan, seed).workload(plan.reactors, size),
         Shape::Chain => wavefront_workload::chain(plan.reactors, size),
         Shape::Halvard => wavefront_workload::halvard(Size { scale: plan.reactors as f64 / HALVARD_REACTORS, ..size }),
     }
+}
+
+/// A change with a date could be refused if anything were forgotten, or if a price went by the waves.
+fn accounts(plan: &GraphPlan, seed: u64) -> Accounts {
+    let [floats, divisors, missing_prices, by_waves, forgets] = stream(seed, "accounts", 1).random::<[bool; 5]>();
+    let may_forget = plan.changes.iter().all(|change| change.from.is_none());
+    let (prices_by_waves, short_memories) = (by_waves && may_forget, forgets && may_forget);
+    Accounts { floats, divisors, missing_prices, prices_by_waves, short_memories, removals: false }
 }
 
 impl<'a> Setup<'a> {
@@ -96,7 +105,9 @@ impl<'a> Setup<'a> {
             }
         };
         let has_dates = scenario.traffic.odd + scenario.traffic.dated > 0.0;
-        let editions = Editions::new(&graph, &scenario.graph.changes, has_dates, &mut random)?;
+        let accounts =
+            (is_generated && scenario.graph.shape == Shape::Accounts).then(|| accounts(&scenario.graph, seed));
+        let editions = Editions::new(&graph, &scenario.graph.changes, (has_dates, accounts), &mut random)?;
         Ok(Self { kinds, graph, editions, sink_signals: sink_signals.into(), writers, seed, load })
     }
 
@@ -130,7 +141,7 @@ impl<'a> Setup<'a> {
     /// The gaps are uneven, so that some batches share a wave even when the load is light.
     fn even(&self, plan: &TrafficPlan, sources: &[SignalId], reader: Option<&Reader>) -> impl Iterator<Item = Batch> {
         let (mut random, mut at_s) = (stream(self.seed, "traffic", 0), 0.0);
-        let mut dater = Dater::default();
+        let mut dater = Dater::new(plan.intervals);
         std::iter::from_fn(move || {
             let storm = plan.storm.filter(|storm| (storm.at..storm.at + storm.lasts).contains(&at_s));
             let rate = Some(plan.updates_per_s * storm.map_or(1.0, |storm| storm.times)).filter(|&rate| rate > 0.0)?;

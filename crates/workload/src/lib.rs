@@ -7,6 +7,6 @@ mod oracle;
 mod shapes;
 mod traffic;
 
-pub use oracle::{Carried, Oracle, adds_a_forgetful_price, mixes_registers};
-pub use shapes::{Shape, Size, Workload, chain, halvard, mesh, metering, scramble};
+pub use oracle::{Oracle, edited_engine, whole_engine};
+pub use shapes::{Accounts, Shape, Size, Workload, chain, halvard, mesh, metering, scramble};
 pub use traffic::{Dater, Draw, Phase, Schedule, Stream, StreamSchedule, Targets, Traffic, TrafficError};

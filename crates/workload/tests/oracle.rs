@@ -3,32 +3,32 @@
 use rand::seq::{IndexedMutRandom, IndexedRandom};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use wavefront_graph::{Engine, Graph, GraphSpec, Kinds, Merge, SignalId, Update, Value, WaveTime};
-use wavefront_workload::{Dater, Draw, Oracle, Schedule, Shape, Size, adds_a_forgetful_price, mesh, metering};
+use wavefront_workload::{Dater, Draw, Oracle, Schedule, Shape, Size, edited_engine, mesh, metering, whole_engine};
 
 struct Pair {
     graph: Arc<Graph>,
     oracle: Oracle,
     engine: Engine,
+    /// The wave that comes next.
+    next: (u64, WaveTime),
 }
 
 impl Pair {
     fn new(spec: &GraphSpec) -> Self {
         let graph = Arc::new(Graph::new(spec, &Kinds::standard()).unwrap());
-        let engine = Engine::new(graph.clone(), &graph.ids().collect::<Vec<_>>(), &mut |_| None).unwrap();
-        Self { oracle: Oracle::new(graph.clone()), engine, graph }
+        Self { oracle: Oracle::new(graph.clone()), engine: whole_engine(&graph), graph, next: Default::default() }
     }
 
+    /// Unless it is refused.
     fn change(&mut self, new: Graph) {
-        let new = self.graph.edited(&self.graph.edit_to(&new)).unwrap().graph;
-        let (new, saved) = (Arc::new(new), BTreeMap::from_iter(self.engine.save()));
-        let mut carry = |id| saved.get(&new.predecessor(id, &self.graph)?).cloned();
-        self.engine = Engine::new(new.clone(), &new.ids().collect::<Vec<_>>(), &mut carry).unwrap();
-        self.engine.take_over(&self.graph, |id| saved.get(&id)).unwrap();
-        self.oracle.change(new.clone()).unwrap();
-        self.graph = new;
+        let (edit, (wave, time)) = (self.graph.edit_to(&new), self.next);
+        if self.graph.edited(&edit).is_ok_and(|edited| !edited.plan.is_empty()) {
+            self.engine = edited_engine(&self.engine, &edit, None, wave, time).unwrap();
+            self.oracle.edit(&edit, None, wave, time).unwrap();
+            self.graph = self.engine.graph().clone();
+        }
     }
 
     /// Gives how many signals changed.
@@ -49,7 +49,7 @@ impl Pair {
         }
         for source in self.graph.ids().take(self.graph.source_count()) {
             let count = self.engine.set_aside(source).map_or(0, |aside| aside.count);
-            assert_eq!(count, self.oracle.set_aside(source), "{case}, wave {wave}: set aside by {source:?}");
+            assert_eq!(Some(count), self.oracle.set_aside(source), "{case}, wave {wave}: set aside by {source:?}");
         }
         assert_eq!(changed, expected, "{case}, wave {wave}");
         changed.len()
@@ -62,9 +62,14 @@ fn they_agree_on_every_shape_under_its_own_traffic() {
         let workload = shape.generate(Size { scale: 0.05, ..Size::default() });
         let mut pair = Pair::new(&workload.graph);
         let schedule = Schedule::new(&workload.day, &pair.graph).unwrap();
+        let mut fixed = [false, true].map(|has_dates| Oracle::of_fixed_graph(pair.graph.clone(), has_dates));
         for wave in 1..50 {
             let updates: Vec<_> = schedule.streams.iter().flat_map(|stream| stream.updates(wave)).collect();
             assert!(pair.step(shape.name(), wave, wave * 400, &updates) > 0);
+            for oracle in &mut fixed {
+                oracle.step(wave, wave * 400, &updates);
+                assert!(pair.graph.ids().all(|id| oracle.value(id) == pair.oracle.value(id)), "{shape:?}, wave {wave}");
+            }
         }
         assert!(pair.graph.ids().all(|id| !pair.oracle.value(id).is_error()), "{shape:?}");
     }
@@ -74,14 +79,17 @@ fn they_agree_on_every_shape_under_its_own_traffic() {
 fn they_agree_on_waves_that_the_oracle_spreads_over_cores() {
     let workload = Shape::named("halvard").unwrap().generate(Size { scale: 0.5, ..Size::default() });
     let mut pair = Pair::new(&workload.graph);
-    let (mut many, schedule) = (Oracle::new(pair.graph.clone()), Schedule::new(&workload.day, &pair.graph).unwrap());
+    let (mut many, schedule) =
+        (Oracle::of_fixed_graph(pair.graph.clone(), false), Schedule::new(&workload.day, &pair.graph).unwrap());
     let meters = &schedule.streams[0];
     for (wave, count) in [(1, 3000), (2, 10), (3, 3000), (4, 0), (5, 3000)] {
         let (batches, time_ms): (Vec<u64>, _) = ((wave * 3000..wave * 3000 + count).rev().collect(), wave * 4000);
-        many.write_batches(&batches, |&batch| meters.reach(batch), |&batch| meters.updates(batch), time_ms);
+        let tallied = many
+            .step_batches(wave, WaveTime::from(time_ms), &batches, |&it| meters.reach(it), |&it| meters.updates(it))
+            .len();
         let updates: Vec<_> = batches.iter().flat_map(|&batch| meters.updates(batch)).collect();
         let changed = pair.step("wide", wave, time_ms, &updates);
-        assert!(many.finish(wave, time_ms).len() == changed && (count < 3000 || changed > 15_000));
+        assert!(tallied == changed && (count < 3000 || changed > 15_000));
         assert!(pair.graph.ids().all(|id| many.value(id) == pair.oracle.value(id)));
     }
 }
@@ -127,7 +135,6 @@ fn they_agree_on_readings_whose_price_is_redefined() {
     let redefine = |pair: &mut Pair, random: &mut Xoshiro256PlusPlus| {
         if random.random_ratio(1, 10)
             && let Ok(new) = Graph::new(&with_other_prices(&pair.graph, random), pair.graph.kinds())
-            && !adds_a_forgetful_price(&pair.graph, &new)
         {
             pair.change(new);
         }
@@ -302,6 +309,7 @@ fn an_input_of_a_peak_takes_back_only_its_own_updates() {
         read(&mut pair, 2, 2, 150);
         let mut spec = metered("b");
         spec.reactors.retain(|it| a_stays || ["b", "peak"].contains(&it.name.as_str()));
+        pair.next = (3, 100_003.into());
         pair.change(Graph::new(&spec, pair.graph.kinds()).unwrap());
         read(&mut pair, 3, 2, 110);
         assert_eq!(pair.oracle.value(pair.graph.find("peak").unwrap()), &Value::Int(peak));
@@ -347,8 +355,11 @@ fn play_readings_by(
         let mut time = WaveTime::from(1_800_000_000_000);
         let (share, gap_ms_max) = ([1.0, 0.9, 0.3][seed as usize % 3], [3, 300, 3_000, 100_000][seed as usize % 4]);
         for wave in 1..150 {
-            between_waves(&mut pair, random);
-            time = next_time(time, random.random_range(0..gap_ms_max), random);
+            pair.next = (wave, next_time(time, random.random_range(0..gap_ms_max), random));
+            // A leader gives an edit's wave a later time than the wave before.
+            if std::mem::replace(&mut time, pair.next.1).time_ms < time.time_ms {
+                between_waves(&mut pair, random);
+            }
             let mut updates = vec![];
             for _ in 0..random.random_range(0..6) {
                 let (source, key) = (SignalId(random.random_range(0..sources)), random.random_range(0..2));
@@ -358,7 +369,7 @@ fn play_readings_by(
             }
             changes += pair.step(&format!("seed {seed}"), wave, time, &updates);
         }
-        set_aside += (0..sources).map(|source| pair.oracle.set_aside(SignalId(source))).sum::<u64>();
+        set_aside += (0..sources).filter_map(|source| pair.oracle.set_aside(SignalId(source))).sum::<u64>();
     }
     assert!(set_aside > 1000 && changes > 100_000, "{set_aside} set aside and {changes} changes");
 }
@@ -389,20 +400,4 @@ fn a_bill_holds_updates_while_its_price_is_an_error() {
     assert_eq!(bill_after(1, 2, 10), Value::Int(20));
     assert!(bill_after(2, i64::MAX, 5).is_error());
     assert_eq!(bill_after(3, 1 - i64::MAX, 1), Value::Int(20 + 6 * 3));
-}
-
-#[test]
-fn it_tells_which_moves_between_registers_it_cannot_follow() {
-    use serde_json::json;
-    for params in [json!({}), json!({"leave_out_forgotten": true})] {
-        let spec = |input: &str| -> GraphSpec {
-            let a = json!({"name": "a", "kind": "register", "inputs": ["meter"], "params": params});
-            let b = json!({"name": "b", "kind": "register", "inputs": [input]});
-            serde_json::from_value(json!({"sources": [{"name": "meter"}, {"name": "other"}], "reactors": [a, b]}))
-                .unwrap()
-        };
-        let (mut pair, new) = (Pair::new(&spec("other")), Graph::new(&spec("meter"), &Kinds::standard()).unwrap());
-        let is_mixed = wavefront_workload::mixes_registers(&pair.graph, &new);
-        assert_eq!([is_mixed, pair.oracle.change(Arc::new(new)).is_err()], [params != json!({}); 2]);
-    }
 }

@@ -1,6 +1,6 @@
 //! Compares every value that a client saw with a sequential evaluation of the acknowledged batches.
 
-use super::determinism::{Shadows, differs};
+use super::determinism::{Shadows, differs, own_reactors};
 use super::ledger::{Ledger, Sighting};
 use super::withheld::Withheld;
 use crate::editions::Editions;
@@ -18,6 +18,9 @@ const CLOCK_MOVES_ON: Duration = Duration::from_millis(1_100);
 
 /// Copies that iterate over a small hash map may all agree by chance.
 const REPEATS: usize = 8;
+
+/// From this size on, the oracle keeps no updates unless the run has dates or edits.
+const LARGE_SIGNALS_MIN: usize = 2_000;
 
 pub(crate) struct Invariant {
     pub name: String,
@@ -125,10 +128,15 @@ impl Auditor<'_> {
         sightings.sort_by_key(|sighting| sighting.frame.wave);
         let (mut places, mut sightings) = (&places[..], &sightings[..]);
 
-        let mut oracle = Oracle::new(graph.clone());
-        let mut shadows = Shadows::new(graph);
-        shadows.start(graph.ids(), 0, &oracle).map_err(|message| violation(Promise::Deterministic, 0, message))?;
-        self.trail.extend(shadows.reactors().map(|reactor| (0, reactor, oracle.value(reactor).clone())));
+        let has_dates = || {
+            ledger.writers.iter().flat_map(|it| &it.batches).flat_map(|it| &*it.updates).any(|it| it.at_ms.is_some())
+        };
+        let is_large = graph.len() >= LARGE_SIGNALS_MIN && self.editions.edits.is_empty() && !has_dates();
+        let mut oracle =
+            if is_large { Oracle::of_fixed_graph(graph.clone(), false) } else { Oracle::new(graph.clone()) };
+        let (mut shadows, own) = (Shadows::new(self.editions), Vec::from_iter(own_reactors(graph)));
+        shadows.check_start(0, &oracle).map_err(|message| violation(Promise::Deterministic, 0, message))?;
+        self.trail.extend(own.iter().map(|&reactor| (0, reactor, oracle.value(reactor).clone())));
         let mut before = WaveTime::default();
         let mut at = 0;
         for wave in Wave::from(!ledger.times.contains_key(&0))..=ledger.heard.min(last_known).min(last_certain) {
@@ -148,19 +156,20 @@ impl Auditor<'_> {
             if firsts.get(self.edition + 1) == Some(&wave) {
                 (self.edition, self.graph) = (self.edition + 1, &self.editions.graphs[self.edition + 1].0);
                 self.changed_in = wave;
-                let carried = oracle.change(self.graph.clone());
-                let carried = carried.map_err(|message| violation(Promise::Running, at, message))?;
-                shadows.change(self.graph, &carried.untouched);
-                let started = shadows.start(carried.fresh.iter().copied(), wave, &oracle);
+                let (edit, from_ms) = &self.editions.edits[self.edition - 1];
+                fresh = oracle
+                    .edit(edit, *from_ms, wave, time)
+                    .map_err(|message| violation(Promise::Running, at, message))?;
+                let started =
+                    shadows.edit(edit, *from_ms, wave, time).and_then(|()| shadows.check_start(wave, &oracle));
                 started.map_err(|message| violation(Promise::Deterministic, at, message))?;
-                fresh = carried.fresh;
                 self.fresh.clone_from(&fresh);
             }
             for (reactor, (_, cause)) in ledger.quarantines.iter().filter(|(_, (from, _))| *from == wave) {
                 let Some(reactor) = self.graph.find(reactor) else { continue };
                 oracle.quarantine(reactor, cause);
                 shadows
-                    .on_quarantine(reactor, wave)
+                    .on_quarantine(self.graph, reactor, wave, cause)
                     .map_err(|message| violation(Promise::Deterministic, at, message))?;
             }
             let batches = take_while(&mut places, |place| place.wave == wave);
@@ -168,15 +177,15 @@ impl Auditor<'_> {
                 batches.iter().map(|place| self.updates(place)).collect::<Option<Vec<_>>>().ok_or_else(|| {
                     violation(Promise::ExactlyOnce, at, format!("wave {wave} saved a batch whose source was removed"))
                 })?;
-            let updates = || updates.iter().flat_map(|updates| &**updates);
+            let updates = updates.concat();
             let (graph, withheld) = (self.graph, Withheld::in_wave(ledger, self.graph, wave));
             let explanations = || ledger.explanations.iter().filter(|it| !withheld.is_about(graph, it));
             explanations().try_for_each(|explained| explained.check_before(wave, &oracle))?;
-            let changed = if wave == 0 { Vec::new() } else { oracle.step(wave, time, updates()).to_vec() };
-            let shadowed = shadows.step(wave, time, &oracle);
+            let changed = if wave == 0 { Vec::new() } else { oracle.step(wave, time, &updates).to_vec() };
+            let shadowed = if wave == 0 { Ok(()) } else { shadows.step(wave, time, &updates, &oracle) };
             shadowed.map_err(|message| violation(Promise::Deterministic, at, message))?;
             let own_changes =
-                shadows.reactors().filter(|reactor| self.edition == 0 && changed.binary_search(reactor).is_ok());
+                own.iter().copied().filter(|reactor| self.edition == 0 && changed.binary_search(reactor).is_ok());
             self.trail.extend(own_changes.map(|reactor| (wave, reactor, oracle.value(reactor).clone())));
 
             let mut shown = [&changed[..], &fresh].concat();

@@ -1,89 +1,76 @@
 //! Finds the user's reactors that are not deterministic, by running further copies beside the oracle's.
 
+use crate::editions::Editions;
 use crate::hostile::{PANICS, STOPPABLE};
-use rustc_hash::FxHashMap;
-use wavefront_graph::{Graph, Instance, SignalId, Value, WaveTime};
-use wavefront_workload::Oracle;
+use wavefront_graph::{Edit, Engine, Graph, SignalId, Update, Value, WaveTime};
+use wavefront_workload::{Oracle, edited_engine, whole_engine};
 
-/// Two copies of one reactor. They get what the oracle's copy gets, so they must give what it gives.
-struct Copies {
-    reactor: SignalId,
-    plain: Instance,
-    /// Made anew from its saved state before every wave.
-    restored: Instance,
-}
-
-pub(super) struct Shadows<'a> {
-    graph: &'a Graph,
-    /// In topological order, so that the first to differ is the cause.
-    copies: Vec<Copies>,
-}
+/// Two engines that get what the oracle's witness gets, so their reactors must give what its reactors give. In the second,
+/// the user's are made anew from their saved states before every wave. There are none if no graph has such a reactor.
+pub(super) struct Shadows(Option<[Engine; 2]>);
 
 const OTHER_OUTPUTS: &str = "look for a clock, entropy, a static, or a hash map";
 
-impl<'a> Shadows<'a> {
-    pub fn new(graph: &'a Graph) -> Self {
-        Self { graph, copies: Vec::new() }
+/// In topological order, so that the first to differ is the cause.
+pub(super) fn own_reactors(graph: &Graph) -> impl Iterator<Item = SignalId> {
+    let is_hostile = |kind| kind == PANICS || STOPPABLE.contains(&kind);
+    graph.ids().filter(move |&id| graph.has_own_kind(id) && !is_hostile(graph.kind(id)))
+}
+
+impl Shadows {
+    pub fn new(editions: &Editions) -> Self {
+        let are_needed = editions.graphs.iter().any(|(graph, _)| own_reactors(graph).next().is_some());
+        Self(are_needed.then(|| [(); 2].map(|()| whole_engine(&editions.graphs[0].0))))
     }
 
-    /// Goes on with those that a change of the graph leaves alone, each given by its new number and its old.
-    pub fn change(&mut self, graph: &'a Graph, untouched: &[(SignalId, SignalId)]) {
-        let mut old: FxHashMap<_, _> = self.copies.drain(..).map(|copies| (copies.reactor, copies)).collect();
-        let kept = untouched.iter().filter_map(|&(reactor, was)| Some(Copies { reactor, ..old.remove(&was)? }));
-        (self.graph, self.copies) = (graph, kept.collect());
-    }
-
-    pub fn reactors(&self) -> impl Iterator<Item = SignalId> {
-        self.copies.iter().map(|copies| copies.reactor)
+    pub fn edit(&mut self, edit: &Edit, from_ms: Option<u64>, wave: u64, time: WaveTime) -> Result<(), String> {
+        for engine in self.0.iter_mut().flatten() {
+            *engine = edited_engine(engine, edit, from_ms, wave, time).map_err(|error| error.to_string())?;
+        }
+        Ok(())
     }
 
     /// A real hang would have stopped the simulator, so any other reactor is there because its twins differed.
-    pub fn on_quarantine(&self, reactor: SignalId, wave: u64) -> Result<(), String> {
-        if STOPPABLE.contains(&self.graph.kind(reactor)) {
+    pub fn on_quarantine(&mut self, graph: &Graph, reactor: SignalId, wave: u64, cause: &str) -> Result<(), String> {
+        self.0.iter_mut().flatten().for_each(|engine| engine.quarantine(reactor, cause));
+        if STOPPABLE.contains(&graph.kind(reactor)) {
             return Ok(());
         }
-        let name = describe(self.graph, reactor);
+        let name = describe(graph, reactor);
         Err(format!(
             "{name} was quarantined in wave {wave}, as two copies gave different outputs or states: {OTHER_OUTPUTS}"
         ))
     }
 
-    /// Copies those of these signals that are the user's reactors. The oracle has just started them, for this wave.
-    pub fn start(&mut self, fresh: impl Iterator<Item = SignalId>, wave: u64, oracle: &Oracle) -> Result<(), String> {
-        let (graph, value) = (self.graph, |signal| oracle.value(signal).clone());
-        let is_hostile = |kind| kind == PANICS || STOPPABLE.contains(&kind);
-        for reactor in fresh.filter(|&id| graph.has_own_kind(id) && !is_hostile(graph.kind(id))) {
-            let inputs: Vec<Value> = graph.inputs(reactor).iter().map(|&input| value(input)).collect();
-            let (mut plain, mut restored) = (graph.instance(reactor), graph.instance(reactor));
-            for copy in [&mut plain, &mut restored] {
-                if *copy.start(&inputs) != value(reactor) {
-                    return Err(differs(graph, reactor, wave, &value(reactor), copy.value()));
-                }
-            }
-            self.copies.push(Copies { reactor, plain, restored });
-        }
-        self.copies.sort_by_key(|copies| copies.reactor);
-        Ok(())
+    /// The oracle has just started the reactors that are new in this wave.
+    pub fn check_start(&self, wave: u64, oracle: &Oracle) -> Result<(), String> {
+        self.0.iter().flatten().try_for_each(|engine| {
+            own_reactors(oracle.graph()).try_for_each(|reactor| compare(engine, reactor, wave, oracle))
+        })
     }
 
     /// The oracle has just finished this wave.
-    pub fn step(&mut self, wave: u64, time: WaveTime, oracle: &Oracle) -> Result<(), String> {
-        for Copies { reactor, plain, restored } in &mut self.copies {
-            let (inputs, expected) = (self.graph.inputs(*reactor), oracle.value(*reactor).clone());
-            let seen = || inputs.iter().map(|&input| oracle.seen(input));
-            if *plain.step(wave, time, seen()) != expected {
-                return Err(differs(self.graph, *reactor, wave, &expected, plain.value()));
-            }
-            let name = describe(self.graph, *reactor);
-            restored.restore(&restored.save()).map_err(|error| format!("{name} cannot read what it saved: {error}"))?;
-            if *restored.step(wave, time, seen()) != expected {
+    pub fn step(&mut self, wave: u64, time: WaveTime, updates: &[Update], oracle: &Oracle) -> Result<(), String> {
+        let (Some([plain, restored]), graph) = (&mut self.0, oracle.graph()) else { return Ok(()) };
+        for reactor in own_reactors(graph) {
+            let failure = |error| format!("{} cannot read what it saved: {error}", describe(graph, reactor));
+            restored.restore_reactor(reactor, &restored.save_reactor(reactor)).map_err(failure)?;
+        }
+        for engine in [&mut *plain, &mut *restored] {
+            engine.begin(wave, time);
+            updates.iter().for_each(|it| engine.write_update(engine.slot(it.source).expect("it has all"), it.clone()));
+            engine.run(&mut |_, _| {});
+        }
+        for reactor in own_reactors(graph) {
+            compare(plain, reactor, wave, oracle)?;
+            let (name, expected) = (describe(graph, reactor), oracle.value(reactor));
+            if let Some(value) = restored.value(reactor).filter(|&value| value != expected) {
                 return Err(format!(
-                    "{name} gives {:?} in wave {wave} after its state was saved and restored, but {expected:?} without \
-                     that: see that serde skips no field that matters, and that it does not iterate over a hash map",
-                    restored.value()
+                    "{name} gives {value:?} in wave {wave} after its state was saved and restored, but {expected:?} without \
+                     that: see that serde skips no field that matters, and that it does not iterate over a hash map"
                 ));
             }
-            if plain.save() != restored.save() {
+            if plain.save_reactor(reactor) != restored.save_reactor(reactor) {
                 return Err(format!(
                     "{name} saves two different states after the same inputs in wave {wave}, for which a cluster \
                      would quarantine it: {OTHER_OUTPUTS}"
@@ -92,6 +79,11 @@ impl<'a> Shadows<'a> {
         }
         Ok(())
     }
+}
+
+fn compare(engine: &Engine, reactor: SignalId, wave: u64, oracle: &Oracle) -> Result<(), String> {
+    let other = engine.value(reactor).filter(|&value| value != oracle.value(reactor));
+    other.map_or(Ok(()), |other| Err(differs(oracle.graph(), reactor, wave, oracle.value(reactor), other)))
 }
 
 fn describe(graph: &Graph, reactor: SignalId) -> String {

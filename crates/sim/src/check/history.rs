@@ -2,11 +2,10 @@
 
 use crate::report::{Promise, Violation};
 use crate::time::{Micros, seconds};
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use wavefront_core::Wave;
 use wavefront_core::history::{Account, Archive, Explanation, Written};
-use wavefront_graph::{Graph, Kinds, SignalId, Value};
+use wavefront_graph::{Engine, Kinds, SignalId, Value};
 use wavefront_workload::Oracle;
 
 pub(crate) struct Explained {
@@ -57,23 +56,15 @@ impl Explained {
         }
         let is_about_it = signals.first().is_some_and(|first| first.name == *signal);
         self.require(is_about_it && has_changed == self.found.changed, || "is wrong about the signal itself".into())?;
-        let updates = updates();
+        let (updates, backdated) = (updates(), oracle.witness().map(Engine::backdated).unwrap_or_default());
         let has_news = |id: &&SignalId| changed.contains(id) || updates.iter().any(|(source, _)| source == *id);
         for Account { name, value, causes, steady, updates: told, .. } in signals {
             self.check_value(oracle, name, value)?;
             steady.iter().try_for_each(|input| self.check_value(oracle, &input.name, &input.value))?;
             let id = graph.find(name).expect("its value was right");
-            let former = Vec::from_iter(
-                oracle
-                    .amends(id)
-                    .iter()
-                    .filter(|amend| amend.sort != wavefront_graph::Amending::Names)
-                    .filter_map(|amend| graph.find(&amend.input)),
-            );
-            let has_a_reading = |&source: &SignalId| oracle.seen(source).changes.iter().any(|it| it.at_ms.is_some());
-            let former = Vec::from_iter(former.into_iter().chain(graph.former_prices(id).filter(has_a_reading)));
+            let former = Vec::from_iter(oracle.witness().into_iter().flat_map(|witness| witness.amended_by(id)));
             let is_backdated = |&&input: &&SignalId| {
-                !graph.is_source(input) && (former.contains(&input) || tells_of_its_past(oracle, input, id))
+                backdated.contains(&(input, id)) || (!graph.is_source(input) && former.contains(&input))
             };
             let inputs = graph.inputs(id).iter().chain(&former);
             let mut owed: Vec<&str> =
@@ -127,27 +118,10 @@ impl Exported {
     }
 }
 
-/// Whether the input passed on a dated change in this wave that the reader reads: one of its own, or a reading of a
-/// source behind it.
-fn tells_of_its_past(oracle: &Oracle, input: SignalId, reader: SignalId) -> bool {
-    let graph = oracle.graph();
-    let dated = |id: SignalId| oracle.seen(id).changes.iter().filter(|it| it.at_ms.is_some());
-    dated(input).any(|change| graph.reads_passed(reader, input, change))
-        || (graph.reads_as_formula(reader, input)
-            && sources_behind(graph, input).any(|source| dated(source).next().is_some()))
-}
-
-fn sources_behind(graph: &Graph, reactor: SignalId) -> impl Iterator<Item = SignalId> {
-    let (mut unvisited, mut seen) = (vec![reactor], BTreeSet::new());
-    while let Some(id) = unvisited.pop() {
-        unvisited.extend(graph.inputs(id).iter().filter(|&&input| seen.insert(input) && !graph.is_source(input)));
-    }
-    seen.into_iter().filter(|&id| graph.is_source(id))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use wavefront_graph::Graph;
     use wavefront_graph::{GraphSpec, Update, WaveTime};
 
     /// `a` is above `b`, so that a late reading of `b` changes no value.

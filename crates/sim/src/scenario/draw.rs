@@ -72,6 +72,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("default time-outs where they run out", 100, reactors::with_the_default_timeout),
     ("few bookmarks", 30, history::few_bookmarks),
     ("readings", 25, readings::in_any_order),
+    ("intervals and dated changes", 15, readings::with_intervals_and_dated_changes),
     ("tiny chunks", 35, tables::in_tiny_chunks),
     ("crowd", 15, readers::in_a_crowd),
     ("keyed outputs", 25, tables::with_keyed_outputs),
@@ -185,7 +186,7 @@ impl Draw {
         let count = self.pick(&[0, 0, 0, 0, 1, 3]);
         let mut times: Vec<f64> = (0..count).map(|_| self.between(0.05 * seconds, 0.9 * seconds)).collect();
         times.sort_by(f64::total_cmp);
-        times.into_iter().map(|at| GraphChange { at, file: None }).collect()
+        times.into_iter().map(|at| GraphChange { at, file: None, from: None }).collect()
     }
 
     fn traffic(&mut self, nodes: usize, seconds: f64) -> TrafficPlan {
@@ -203,6 +204,7 @@ impl Draw {
             storm: self.percent(40).then_some(storm),
             odd: self.pick(&[0.0, 0.0, 0.0, 0.01, 0.2]),
             dated: 0.0,
+            intervals: 0.0,
         }
     }
 

@@ -44,6 +44,8 @@ impl Scenario {
         let hangs = hangs.chain(graph.differing_at.iter().map(|&at| ("graph.differing_at", at, 0.0, SECONDS_MAX)));
         let hangs = hangs.chain(graph.unsavable_at.iter().map(|&at| ("graph.unsavable_at", at, 0.0, SECONDS_MAX)));
         let times = hangs.chain(graph.changes.iter().map(|change| ("graph.changes.at", change.at, 0.0, self.seconds)));
+        let times =
+            times.chain(graph.changes.iter().filter_map(|it| Some(("graph.changes.from", it.from?, -1e8, 1e8))));
         let values = [
             ("nodes", self.nodes as f64, 1.0, NODES_MAX),
             ("zones", self.zones as f64, 1.0, ZONES_MAX as f64),
@@ -57,6 +59,7 @@ impl Scenario {
             ("traffic.keys", traffic.keys as f64, 1.0, 1e18),
             ("graph.chunk_bytes", graph.chunk_bytes.unwrap_or(32) as f64, 32.0, 1e6),
             ("traffic.odd", traffic.odd, 0.0, 1.0),
+            ("traffic.intervals", traffic.intervals, 0.0, 1.0),
             ("traffic.dated", traffic.dated, 0.0, 1.0),
             ("clients.sinks", clients.sinks as f64, 0.0, 1e4),
             ("clients.rewinding", clients.rewinding as f64, 0.0, 1e4),

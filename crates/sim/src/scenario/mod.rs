@@ -66,6 +66,8 @@ pub struct GraphChange {
     pub at: f64,
     /// The next graph. Without it, the seed adds, removes, replaces, rewires and retunes a few signals.
     pub file: Option<PathBuf>,
+    /// The second of the run from which it holds. One before the start is negative.
+    pub from: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -86,6 +88,8 @@ pub struct TrafficPlan {
     pub odd: f64,
     /// The share of updates that are readings: on time, late, early, repeated or revised.
     pub dated: f64,
+    /// The share of those that are intervals. If there are any, some readings are withdrawn too.
+    pub intervals: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,6 +100,8 @@ pub enum Shape {
     Chain,
     /// The kinds that go by the time of a reading, with all sorts of prices, wired at random.
     Metering,
+    /// Meters, prices and statements in which every wiring has a right answer, also after a drawn change.
+    Accounts,
     /// Halvard Grid, which has 6,000 reactors at its real size.
     Halvard,
 }
@@ -239,6 +245,7 @@ impl Default for TrafficPlan {
             storm: None,
             odd: 0.0,
             dated: 0.0,
+            intervals: 0.0,
         }
     }
 }

@@ -26,8 +26,8 @@ impl<'a> Verifier<'a> {
     pub fn new(plan: &'a Plan, first: &Frame, read_at: ReadAt<'a>) -> Result<Self> {
         let mut is_sink = vec![false; plan.graph.len()];
         plan.load.schedule.sinks.iter().for_each(|id| is_sink[id.index()] = true);
-        let verifier =
-            Self { plan, read_at, oracle: Oracle::new(plan.graph.clone()), is_sink, truth: Truth::default() };
+        let oracle = Oracle::of_fixed_graph(plan.graph.clone(), plan.load.schedule.has_dates());
+        let verifier = Self { plan, read_at, oracle, is_sink, truth: Truth::default() };
         if let Some(difference) = verifier.difference(first) {
             bail!(
                 "this cluster has had writes before ({difference}), so its outputs cannot be verified: \
@@ -38,7 +38,9 @@ impl<'a> Verifier<'a> {
     }
 
     pub fn check_snapshot(&mut self, snapshot: &Heard) -> Result<()> {
-        let is_right = snapshot.hash == self.hash(&self.plan.load.schedule.sinks);
+        let values =
+            Vec::from_iter(self.plan.load.schedule.sinks.iter().map(|&id| (id, self.oracle.snapshot(id, None))));
+        let is_right = snapshot.hash == Heard::hash(values.iter().map(|(id, value)| (*id, value)));
         ensure!(is_right, "the sink's snapshot is not the graph's initial values");
         self.truth.begin(self.plan, &self.oracle, snapshot)
     }
@@ -52,9 +54,9 @@ impl<'a> Verifier<'a> {
         }
         let stream = |batch: &Landed| &self.plan.load.schedule.streams[batch.stream as usize];
         let reach = |batch: &Landed| stream(batch).reach(batch.number);
-        self.oracle.write_batches(batches, reach, |batch| stream(batch).updates(batch.number), time_ms);
+        let updates = |batch: &Landed| stream(batch).updates(batch.number);
         let time = wavefront_graph::WaveTime::from(before.time_ms).then(time_ms, time_ms);
-        let mut changed = self.oracle.finish(wave, time).to_vec();
+        let mut changed = self.oracle.step_batches(wave, time, batches, reach, updates).to_vec();
         let due_us = batches.iter().map(|batch| stream(batch).due_us(batch.number)).min();
         self.truth.note(frame, due_us.map(|due_us| start + Duration::from_micros(due_us)), &changed, &self.oracle);
         changed.retain(|id| self.is_sink[id.index()]);
@@ -75,8 +77,9 @@ impl<'a> Verifier<'a> {
         Heard::hash(signals.iter().map(|&id| (id, self.oracle.value(id))))
     }
 
-    fn difference(&self, frame: &Frame) -> Option<String> {
-        let (id, found) = frame.by_number().iter().find(|(id, value)| value != self.oracle.value(*id))?;
-        Some(format!("{} is {found}, not {}", self.plan.graph.name(*id), self.oracle.value(*id)))
+    /// A read has all keys of a keyed output, where a frame has those that changed.
+    fn difference(&self, read: &Frame) -> Option<String> {
+        let (id, found) = read.by_number().iter().find(|(id, value)| *value != self.oracle.snapshot(*id, None))?;
+        Some(format!("{} is {found}, not {}", self.plan.graph.name(*id), self.oracle.snapshot(*id, None)))
     }
 }

@@ -1,44 +1,55 @@
 //! `total_by_key`, and the form of a keyed value.
 
-use super::Signals;
-use super::signals::amounts;
+use super::kinds::{Verdict, View};
+use super::number::Number;
+use super::rules::time::NEVER;
+use serde_json::Value as Json;
 use std::collections::BTreeMap;
-use wavefront_graph::{Error, Graph, SignalId, Value};
+use wavefront_graph::{Error, Value};
 
 #[derive(Default)]
-pub struct TotalByKey {
-    totals: BTreeMap<u64, i128>,
-    /// As JSON, as of the last output that was no error.
-    shown: BTreeMap<u64, String>,
+pub struct KeyTotals {
+    totals: BTreeMap<u64, Number>,
+    reach_ms: u64,
+    /// As of the last output that was no error.
+    shown: BTreeMap<u64, Value>,
     value: Option<Value>,
 }
 
-fn object<'a>(values: impl Iterator<Item = (&'a u64, &'a String)>) -> String {
-    format!("{{{}}}", values.map(|(key, json)| format!("\"{key}\":{json}")).collect::<Vec<_>>().join(","))
+fn object<'a>(values: impl Iterator<Item = (&'a u64, &'a Value)>) -> String {
+    format!("{{{}}}", values.map(|(key, value)| format!("\"{key}\":{value}")).collect::<Vec<_>>().join(","))
 }
 
-impl TotalByKey {
-    pub fn step(&mut self, graph: &Graph, id: SignalId, signals: &Signals, error: Option<&Value>) -> Value {
-        let listed = graph.inputs(id).iter().flat_map(|&input| signals.changes_of(graph, input));
-        for change in listed.chain(signals.amends_of(id).iter().map(|amend| amend.change.clone())) {
-            let total = self.totals.entry(change.key).or_default();
-            *total +=
-                amounts(change).map(|it| i128::from(it.value) * if it.is_taken_back { -1 } else { 1 }).sum::<i128>();
+impl KeyTotals {
+    pub fn judge(&mut self, view: &View) -> Verdict {
+        self.totals.values_mut().filter(|_| view.books().is_afresh).for_each(|total| *total = Number::ZERO);
+        if !view.is_start {
+            let add = |part: super::rules::growth::Part| *self.totals.entry(part.key).or_default() += part.value;
+            view.books().new_growth(view.id, &mut self.reach_ms, &|_| NEVER, add);
         }
-        if let Some(error) = error {
-            return self.value.insert(error.clone()).clone();
+        if let Some(error) = view.input_error(0) {
+            return Verdict::Is(self.value.insert(error).clone());
         }
-        let overflow = |_| Value::Error(Error::overflow().to_string().into());
-        let json =
-            |(&key, &total): (_, &i128)| (key, i64::try_from(total).map_or_else(overflow, Value::Int).to_string());
-        let old = std::mem::replace(&mut self.shown, self.totals.iter().map(json).collect());
-        let changed = object(self.shown.iter().filter(|&(key, json)| old.get(key) != Some(json)));
+        // The witness tells how floats are rounded, and whether a key is there whose readings came and went in one wave.
+        let told: Json =
+            view.witnessed.and_then(|value| serde_json::to_value(value.as_json()).ok()).unwrap_or_default();
+        for key in told["changed"].as_object().into_iter().flatten().filter_map(|(key, _)| key.parse().ok()) {
+            self.totals.entry(key).or_default();
+        }
+        let old = std::mem::take(&mut self.shown);
+        for (&key, total) in &self.totals {
+            let told = told["changed"].get(key.to_string()).map(Value::from_json).or_else(|| old.get(&key).cloned());
+            let value =
+                told.filter(|it| Number::of(it).is_some_and(|it| it.agrees_with(*total))).or_else(|| total.to_value());
+            self.shown.insert(key, value.unwrap_or_else(|| Value::Error(Error::overflow().to_string().into())));
+        }
+        let changed = object(self.shown.iter().filter(|&(key, value)| old.get(key) != Some(value)));
         let json = match &self.value {
             Some(Value::Error(_)) => format!(r#"{{"error":null,"changed":{changed}}}"#),
-            Some(value) if old == self.shown => return value.clone(),
+            Some(value) if old == self.shown => return Verdict::Is(value.clone()),
             _ => format!(r#"{{"changed":{changed}}}"#),
         };
-        self.value.insert(Value::Json(json.into())).clone()
+        Verdict::Is(self.value.insert(Value::Json(json.into())).clone())
     }
 
     pub fn snapshot(&self, keys: Option<&[u64]>) -> Value {

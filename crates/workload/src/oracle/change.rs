@@ -1,122 +1,129 @@
-//! What a change of the graph must do to every signal.
+//! Carries the oracle across an edit of the graph.
 
-use super::identity::Known;
-use super::kinds::Model;
-use super::merge::unwritten;
-use super::price::Price;
-use super::signals::has_increments;
-use super::{Oracle, Reactor, mark};
-use std::sync::Arc;
-use wavefront_graph::{Graph, GraphSpec, ReactorSpec, SignalId};
-
-/// Of the new graph's signals.
-pub struct Carried {
-    /// Those that started without a state, rising. The next frame has them, changed or not.
-    pub fresh: Vec<SignalId>,
-    /// Each reactor that goes on just as it was, with its number in the old graph.
-    pub untouched: Vec<(SignalId, SignalId)>,
-}
+use super::doubts::{self, Doubt};
+use super::kinds::{Model, is_unknown};
+use super::rules::Facts;
+use super::rules::definition::{Definition, Role};
+use super::rules::edits::EditDate;
+use super::rules::time::{Moment, Onset};
+use super::{Memory, Oracle, edited_engine};
+use wavefront_graph::{Edit, Graph, SignalId, WaveTime};
 
 impl Oracle {
-    /// Puts another graph in force from the next wave on. An error names a reactor that the oracle cannot follow.
-    pub fn change(&mut self, graph: Arc<Graph>) -> Result<Carried, String> {
-        let old = std::mem::replace(self, Self::with_sources(graph.clone()));
-        let (before, after) = (old.graph.to_spec(), graph.to_spec());
-        let mut mergers: Vec<_> = old.mergers.into_iter().map(Some).collect();
-        let (mut fresh, mut untouched, mut stirred) = (vec![], vec![], vec![]);
-        let keeps_shape =
-            |id| graph.predecessor(id, &old.graph).is_some_and(|was| old.graph.kind(was) == graph.kind(id));
-        let tenured = Vec::from_iter(old.counts.keys().copied());
-        let recounted = self.carry_counts(&old.graph, old.counts);
-        let mut gifts = self.gifts(&old.graph, &old.reactors, &tenured);
-        let mut reactors: Vec<_> = old.reactors.into_iter().map(Some).collect();
-        let mut models = self.plan(&after.reactors).into_iter();
-        for id in graph.ids() {
-            let was = graph.predecessor(id, &old.graph);
-            if was.is_some_and(|was| graph.converts(id, &old.graph, was)) {
-                return Err(format!("the oracle cannot follow the migration of the type of {:?}", graph.name(id)));
+    /// Puts an edit in force from this wave on, which is the next. Gives the signals that start without a state, rising.
+    /// After an error, such as the refusal that a cluster would give, nothing has changed.
+    pub fn edit(
+        &mut self,
+        edit: &Edit,
+        from_ms: Option<u64>,
+        wave: u64,
+        time: WaveTime,
+    ) -> Result<Vec<SignalId>, String> {
+        let (Some(witness), Memory::Facts(books)) = (&mut self.witness, &mut self.state.memory) else {
+            return Err("the oracle was made for a fixed graph".into());
+        };
+        let edited = edited_engine(witness, edit, from_ms, wave, time).map_err(|error| error.to_string())?;
+        let (old, new) = (self.state.graph.clone(), edited.graph().clone());
+        let mut heirs = vec![None; old.len()];
+        for (id, was) in new.ids().filter_map(|id| Some((id, new.predecessor(id, &old)?))) {
+            if new.converts(id, &old, was) {
+                return Err(format!("the oracle cannot follow the migration of the type of {:?}", new.name(id)));
             }
-            fresh.extend(was.is_none().then_some(id));
-            if graph.is_source(id) {
-                let Some(was) = was else { continue };
-                let mut merger = mergers[was.index()].take().expect("a source has one heir");
-                if old.graph.initial(was) != graph.initial(id) || unwritten(&old.graph, was) != unwritten(&graph, id) {
-                    merger.retune(old.graph.initial(was), graph.initial(id));
-                    self.written.push(id);
-                }
-                self.holders.extend(merger.known().is_some_and(Known::is_holding).then_some(id));
-                merger.is_watched = self.signals.is_watched(id);
-                self.mergers[id.index()] = merger;
-                self.set(id, old.signals.values[was.index()].clone());
-                continue;
-            }
-            let spec = spec_of(&after, &graph, id);
-            self.add_reactor(id, models.next().and_then(|(_, model)| model));
-            let gifts = gifts.remove(&id).unwrap_or_default();
-            let Some(was) = was else {
-                self.give(id, gifts, true)?;
-                continue;
-            };
-            let inputs_keep_shape = graph.inputs(id).iter().all(|&input| keeps_shape(input));
-            let price =
-                |graph: &Graph, spec: &GraphSpec, bill| Price::definition(graph, &spec.reactors, graph.inputs(bill)[0]);
-            let keeps_price = super::standard_kind(&graph, id) != "bill"
-                || price(&graph, &after, id) == price(&old.graph, &before, was);
-            let is_untouched = spec == spec_of(&before, &old.graph, was)
-                && inputs_keep_shape
-                && keeps_price
-                && !(has_increments(&graph, id) && recounted.contains(&id));
-            let earlier = reactors[was.index() - old.graph.source_count()].take().expect("a reactor has one heir");
-            match (self.reactors.last_mut().expect("it was added above"), earlier) {
-                (slot, earlier @ Reactor::Quarantined(_)) => *slot = earlier,
-                (Reactor::Foreign(instance), Reactor::Modelled(Model::Stateless(_))) if keeps_shape(id) => {
-                    // There is no state, but it tells the instance whether its inputs are new.
-                    instance.restore(&old.graph.instance(was).save()).map_err(|error| error.to_string())?;
-                }
-                (Reactor::Modelled(Model::Stateless(_)), _) | (_, Reactor::Modelled(Model::Stateless(_))) => {}
-                (Reactor::Modelled(model), Reactor::Modelled(earlier)) if keeps_shape(id) => model.inherit(earlier),
-                (slot @ Reactor::Foreign(_), earlier @ Reactor::Foreign(_)) if is_untouched => *slot = earlier,
-                (Reactor::Foreign(instance), Reactor::Foreign(earlier)) => {
-                    instance.restore(&earlier.save()).map_err(|error| error.to_string())?;
-                }
-                _ => return Err(format!("the oracle cannot carry the state of {:?} across", spec.name)),
-            }
-            let is_joined = |&(_, &input): &(usize, &SignalId)| {
-                let times = |spec: &ReactorSpec| spec.inputs.iter().filter(|&it| it == graph.name(input)).count();
-                graph.is_source(input) && times(spec) > times(spec_of(&before, &old.graph, was))
-            };
-            for (place, input) in graph.inputs(id).iter().enumerate().filter(|_| !is_untouched).filter(is_joined) {
-                let recent = || self.mergers[input.index()].recent();
-                match self.reactors.last_mut().expect("it was added above") {
-                    Reactor::Modelled(Model::Register { register, .. }) => register.join(graph.name(*input), recent()),
-                    Reactor::Foreign(instance) => instance.offer_recent(place, recent()),
-                    _ => {}
-                }
-            }
-            self.give(id, gifts, false)?;
-            self.set(id, old.signals.values[was.index()].clone());
-            if is_untouched { untouched.push((id, was)) } else { stirred.push(id) }
+            heirs[was.index()] = Some(id);
         }
-        mark(&mut self.signals.news, &stirred);
-        self.signals.stirred.extend(stirred);
-        Ok(Carried { fresh, untouched })
+        let before = books.facts.definitions[..old.len()].to_vec();
+        let date = EditDate { wave: Onset { date_ms: time.clock_ms(), time_ms: time.time_ms }, from_ms };
+        let numbers = books.edit(&old, &new, &heirs, date);
+        books.record_all();
+        books.is_afresh = true;
+
+        let mut doubts = vec![Doubt::default(); books.facts.definitions.len()];
+        for (doubt, id) in self.state.doubts.iter().zip(&numbers) {
+            doubts[id.index()] = if id.index() < new.len() { *doubt } else { doubt.of_removed() };
+        }
+        let mut earlier = vec![None; doubts.len()];
+        for ((mut definition, id), value) in before.into_iter().zip(&numbers).zip(&self.state.values) {
+            definition.renumber(|was| numbers[was.index()]);
+            doubts[id.index()].is_open |= is_unknown(value);
+            earlier[id.index()] = Some(definition);
+        }
+        doubt_the_past(&new, &mut books.facts, &earlier, &mut doubts, time);
+        doubts::survey(&new, &books.facts, &mut doubts);
+
+        *witness = edited;
+        (self.state.graph, self.state.doubts, self.state.error_count) = (new.clone(), doubts, 0);
+        self.state.hear(witness);
+        self.carry_models(&old, Moment::of_wave(wave, time));
+        Ok(new.ids().filter(|&id| new.predecessor(id, &old).is_none()).collect())
+    }
+
+    /// A cluster may refuse an edit that is dated before this time, as one that needs what it has forgotten.
+    pub fn kept_from_ms(&self) -> u64 {
+        let Memory::Facts(books) = &self.state.memory else { return u64::MAX };
+        let takes_values = |reader: &Definition| {
+            reader.price_parts.iter().any(|part| part.goes_by_waves) || reader.role == Role::Counts
+        };
+        let has_unkept = books.facts.written.iter().any(|it| it.undated_count > 0)
+            || books.facts.definitions.iter().any(takes_values);
+        self.state.doubts.iter().map(|doubt| doubt.kept_from_ms).fold(if has_unkept { u64::MAX } else { 0 }, u64::max)
+    }
+
+    fn carry_models(&mut self, old: &Graph, now: Moment) {
+        let (new, values) = (self.state.graph.clone(), std::mem::take(&mut self.state.values));
+        let mut models = std::mem::take(&mut self.models);
+        for id in new.ids() {
+            let Some(was) = new.predecessor(id, old) else {
+                self.models.extend(self.state.start(id));
+                continue;
+            };
+            self.state.push(values[was.index()].clone());
+            if !new.is_source(id) {
+                let mut model = Model::new(&new, id, &self.state.memory);
+                model.inherit(std::mem::replace(&mut models[was.index() - old.source_count()], Model::Witnessed), now);
+                self.models.push(model);
+            }
+        }
+        self.mark_timed();
     }
 }
 
-fn spec_of<'a>(spec: &'a GraphSpec, graph: &Graph, reactor: SignalId) -> &'a ReactorSpec {
-    &spec.reactors[reactor.index() - graph.source_count()]
-}
-
-/// Whether the price of a bill that stays gains a source with a short memory. The bill may then need what that has
-/// forgotten, and the oracle does not know when a bill is unknown.
-pub fn adds_a_forgetful_price(old: &Graph, new: &Graph) -> bool {
-    let (before, after) = (old.to_spec().reactors, new.to_spec().reactors);
-    let sources =
-        |graph: &Graph, specs, bill| Price::new(graph, specs, graph.inputs(bill)[0]).map_or(vec![], |it| it.sources());
-    new.ids().filter(|&id| super::standard_kind(new, id) == "bill").any(|id| {
-        let Some(was) = new.predecessor(id, old) else { return false };
-        let kept = sources(old, &before, was);
-        let is_added = |source| new.predecessor(source, old).is_some_and(|was| !kept.contains(&was));
-        sources(new, &after, id).into_iter().any(|source| is_added(source) && new.options(source).remember.is_some())
-    })
+/// A cluster keeps undated updates and the values of levels only where its graph needs them, and a track starts from what
+/// is kept. So a new wiring may lack what came before it.
+fn doubt_the_past(
+    graph: &Graph,
+    facts: &mut Facts,
+    earlier: &[Option<Definition>],
+    doubts: &mut [Doubt],
+    time: WaveTime,
+) {
+    for id in graph.ids() {
+        let was_price = earlier.iter().flatten().flat_map(|it| &it.price_parts).filter(|part| part.signal == id);
+        let was_price = [false, true].map(|by_waves| was_price.clone().any(|part| part.goes_by_waves == by_waves));
+        for (updates, was_price) in
+            [&mut facts.written[id.index()], &mut facts.shown[id.index()]].into_iter().zip(was_price)
+        {
+            if updates.undated_count > 0 && !was_price {
+                updates.kept_from_ms = updates.kept_from_ms.max(time.time_ms);
+            }
+        }
+    }
+    for (id, reader) in graph.ids().zip(&facts.definitions) {
+        let is_open = &mut doubts[id.index()].is_open;
+        let is_partial = |input: SignalId| facts.updates(input).kept_from_ms > 0;
+        for listing in &reader.listings {
+            let (input, was) = (&facts.definitions[listing.input.index()], &earlier[listing.input.index()]);
+            let was_tracked = |metering| {
+                let mut readers =
+                    earlier.iter().flatten().filter(|it| it.listings.iter().any(|it| it.input == listing.input));
+                readers.any(|it| it.form.newest().metering() == Some(metering))
+            };
+            *is_open |= is_partial(listing.input) && !reader.meterings().flatten().all(was_tracked);
+            *is_open |= was.as_ref().is_some_and(|was| reader.takes_growth_of(was) != reader.takes_growth_of(input));
+            *is_open |= reader.role == Role::Follows && !input.is_total;
+        }
+        if graph.kind(id).contains("fresh") || graph.kind(id) == "stale_keys" {
+            let leaves = graph.inputs(id).iter().flat_map(|input| graph.inputs(*input).iter().chain([input]));
+            *is_open |= leaves.filter(|&&leaf| graph.is_source(leaf)).any(|&leaf| is_partial(leaf));
+        }
+    }
 }

@@ -1,305 +1,242 @@
-//! The standard kinds on ints, in the plainest form that is exact.
+//! What each signal must show in a wave.
 
-use super::bill::Bill;
-use super::by_key::TotalByKey;
-use super::periods::{Calendar, Periods};
-use super::price::Price;
-use super::register::Register;
-use super::spans::{Peak, Window};
-use super::{Growth, Signals, Specs, has_increments, overflow};
-use serde_json::Value as Json;
-use wavefront_graph::{Change, Graph, SignalId, Value};
+use super::books::Books;
+use super::by_key::KeyTotals;
+use super::doubts::Doubt;
+use super::fresh::Freshness;
+use super::number::Number;
+use super::periods::PeriodSums;
+use super::recent::Recent;
+use super::revised::Scope;
+use super::rules::calendar::Tariff;
+use super::rules::definition::Rule;
+use super::rules::stateless::Stateless;
+use super::rules::time::{Moment, NEVER};
+use super::tallies::{Tallier, int};
+use super::{Memory, is_float, params, standard_kind};
+use wavefront_graph::{Graph, SignalId, Value, WaveTime};
+
+pub enum Verdict {
+    Is(Value),
+    /// This, or an overflow. A float may differ by its roundings.
+    Comes(Number),
+    /// An error of any wording.
+    Fails,
+    /// The oracle does not know.
+    Open,
+}
+
+/// A signal in a wave. Its inputs have their values.
+pub struct View<'a> {
+    pub graph: &'a Graph,
+    pub id: SignalId,
+    pub now: Moment,
+    pub time: WaveTime,
+    /// It is being started, between two waves, and has no updates.
+    pub is_start: bool,
+    pub values: &'a [Value],
+    pub has_errors: bool,
+    pub memory: &'a Memory,
+    pub doubt: Doubt,
+    /// What the witness shows for it.
+    pub witnessed: Option<&'a Value>,
+}
+
+pub fn is_unknown(value: &Value) -> bool {
+    matches!(value, Value::Error(cause) if cause.contains("since something dated"))
+}
+
+impl View<'_> {
+    pub fn inputs(&self) -> &[SignalId] {
+        self.graph.inputs(self.id)
+    }
+
+    pub fn books(&self) -> &Books {
+        let Memory::Facts(books) = self.memory else { unreachable!("the kind is judged only from facts") };
+        books
+    }
+
+    pub fn error(&self, cause: impl std::fmt::Display) -> Value {
+        Value::Error(format!("{}: {cause}", self.graph.name(self.id)).into())
+    }
+
+    /// It needs the values of so many inputs, and the updates of the others, which a source's error does not spoil.
+    pub fn input_error(&self, values_needed: usize) -> Option<Value> {
+        let inputs = if self.has_errors { self.inputs() } else { &[] };
+        let exposed =
+            inputs.iter().enumerate().filter(|&(place, &id)| place < values_needed || !self.graph.is_source(id));
+        let mut errors = exposed.map(|(_, id)| &self.values[id.index()]).filter(|value| value.is_error());
+        errors.clone().find(|error| is_unknown(error)).or_else(|| errors.next()).cloned()
+    }
+
+    pub fn unless_failed(&self, values_needed: usize, result: Number) -> Verdict {
+        self.input_error(values_needed).map_or(Verdict::Comes(result), Verdict::Is)
+    }
+
+    /// The witness's value if the verdict allows that, and else the one that it asks for.
+    pub fn settle(&self, verdict: Verdict) -> Value {
+        let allowed = self.witnessed.filter(|&shown| match &verdict {
+            _ if self.doubt.may_be_unknown && is_unknown(shown) => true,
+            Verdict::Comes(right) => match Number::of(shown) {
+                Some(shown) => right.agrees_with(shown),
+                None => !right.as_f64().is_finite(),
+            },
+            Verdict::Is(_) => false,
+            Verdict::Fails => shown.is_error(),
+            Verdict::Open => true,
+        });
+        allowed.cloned().unwrap_or_else(|| match verdict {
+            Verdict::Is(value) => value,
+            Verdict::Comes(right) => {
+                let right = right.to_float_if(self.witnessed.is_some() && is_float(self.graph, self.id));
+                right.to_value().unwrap_or_else(|| self.error(wavefront_graph::Error::overflow()))
+            }
+            Verdict::Fails | Verdict::Open => self.error("no value is right for this wiring"),
+        })
+    }
+}
 
 pub enum Model {
     Stateless(Stateless),
-    Threshold { on_above: i64, off_below: i64, is_on: bool },
-    Total(i128),
-    TotalByKey(Box<TotalByKey>),
-    Count(i64),
-    Window { ms: u64, window: Box<Window> },
-    Peak { ms: u64, empty: i64, peak: Box<Peak> },
-    Bill(Box<Bill>),
-    Register { dial: Option<i64>, register: Box<Register> },
-    SoFar(Box<Calendar>, Box<Periods>),
-    Digest { rounds: i64, hash: u64 },
-}
-
-#[derive(PartialEq)]
-pub enum Stateless {
-    Sum,
-    Min,
-    Max,
-    Linear { weights: Vec<i64>, offset: i64, divisor: i64 },
-}
-
-/// A bool counts as 0 or 1. An error adds nothing to a sum of updates.
-#[inline]
-pub fn number(value: &Value) -> i64 {
-    match *value {
-        Value::Int(int) => int,
-        Value::Bool(flag) => flag.into(),
-        _ => 0,
-    }
-}
-
-fn int_or(params: &Json, name: &str, default: i64) -> Option<i64> {
-    params.get(name).map_or(Some(default), Json::as_i64)
-}
-
-impl Stateless {
-    pub fn new(kind: &str, params: &Json) -> Option<Self> {
-        Some(match kind {
-            "sum" => Self::Sum,
-            "min" => Self::Min,
-            "max" => Self::Max,
-            "linear" => Self::Linear {
-                weights: params["weights"].as_array()?.iter().map(Json::as_i64).collect::<Option<_>>()?,
-                offset: int_or(params, "offset", 0)?,
-                divisor: int_or(params, "divisor", 1)?,
-            },
-            _ => return None,
-        })
-    }
-
-    fn tell_growth(&self, graph: &Graph, id: SignalId, signals: &Signals, growth: &mut Growth) {
-        let inputs = graph.inputs(id);
-        let has_jumped = signals.stirred.contains(&id) || inputs.iter().any(|&input| signals.has_jumped(input));
-        if has_jumped && !matches!(self, Self::Min | Self::Max) {
-            growth.note_jump();
-        }
-        let is_unsure = |input: &SignalId| {
-            signals.values[input.index()].is_error() || signals.previous.get(input).is_some_and(Value::is_error)
-        };
-        let tells = |&input: &SignalId| !graph.is_source(input) && signals.growth(graph, input).next().is_some();
-        match self {
-            Self::Sum if has_jumped || inputs.iter().any(|input| is_unsure(input) || tells(input)) => {
-                let terms = inputs.iter().flat_map(|&input| signals.growth_of_level(graph, input));
-                terms.for_each(|(at_ms, amount, factor)| growth.add_product(at_ms, amount, factor));
-            }
-            Self::Linear { weights, offset, divisor } if has_jumped || inputs.iter().any(is_unsure) => {
-                let [mut before, mut now] = [(); 2].map(|()| Wide::default());
-                for (&input, &weight) in inputs.iter().zip(weights) {
-                    let value = i128::from(number(&signals.values[input.index()]));
-                    let grown = signals.growth_of_level(graph, input).into_iter();
-                    let grown = grown.fold(0, |sum: i128, (_, a, b)| sum.wrapping_add(a.wrapping_mul(b.into())));
-                    before.add_product(value.wrapping_sub(grown), weight);
-                    now.add_product(value, weight);
-                }
-                let result = |mut sum: Wide| {
-                    sum.add_product((*offset).into(), 1);
-                    i64::try_from(sum.get()?.checked_div((*divisor).into())?).ok().map(i128::from)
-                };
-                if let (Some(before), Some(now)) = (result(before), result(now)) {
-                    growth.add(None, now - before);
-                }
-            }
-            _ => {}
-        }
-    }
-
-    pub fn of(&self, numbers: impl Iterator<Item = i64>) -> Option<i128> {
-        match self {
-            Self::Sum => Some(numbers.map(i128::from).sum()),
-            Self::Min => numbers.min().map(i128::from),
-            Self::Max => numbers.max().map(i128::from),
-            Self::Linear { weights, offset, divisor } => {
-                let mut sum = Wide::default();
-                sum.add_product((*offset).into(), 1);
-                numbers.zip(weights).for_each(|(value, weight)| sum.add_product(value.into(), *weight));
-                sum.get().and_then(|sum| sum.checked_div((*divisor).into()))
-            }
-        }
-    }
+    Tariff(Box<Tariff>),
+    Threshold {
+        on_above: i64,
+        off_below: i64,
+        is_on: bool,
+    },
+    Digest {
+        rounds: i64,
+        hash: u64,
+    },
+    Tallier(Box<Tallier>),
+    /// A `total`, `register`, `energy` or `bill`.
+    Total {
+        total: Box<Number>,
+        reach_ms: u64,
+        has_dated: bool,
+    },
+    ByKey(Box<KeyTotals>),
+    Recent(Box<Recent>),
+    Periods(Box<PeriodSums>),
+    Fresh(Box<Freshness>),
+    Quarantined(String),
+    /// A user's kind, a threshold with delays or floats, and any other that is not written here.
+    Witnessed,
 }
 
 impl Model {
-    pub fn is_whole(graph: &Graph, id: SignalId) -> bool {
-        graph
-            .inputs(id)
-            .iter()
-            .chain([&id])
-            .all(|&signal| matches!(graph.value_type(signal).name(), "int" | "bool" | "keyed"))
-    }
-
-    /// `None` for floats, for a threshold with delays or a lower limit, and for the kinds that are not written here.
-    pub fn new(graph: &Graph, specs: &Specs, id: SignalId) -> Option<Self> {
-        let params = Self::is_whole(graph, id).then(|| super::params(graph, specs, id))?;
-        let int_or = |name, default| int_or(params, name, default);
-        let has_delays = || int_or("on_delay_ms", 0) != Some(0) || int_or("off_delay_ms", 0) != Some(0);
-        Some(match super::standard_kind(graph, id) {
-            "threshold" if !has_delays() && params.get("on_below").is_none() => Self::Threshold {
-                on_above: params["on_above"].as_i64()?,
-                off_below: params["off_below"].as_i64()?,
+    pub fn new(graph: &Graph, id: SignalId, memory: &Memory) -> Self {
+        let (kind, params) = (standard_kind(graph, id), params(graph, id));
+        let is_whole = |id: &SignalId| matches!(graph.value_type(*id).name(), "int" | "bool");
+        let is_whole = || is_whole(&id) && graph.inputs(id).iter().all(is_whole);
+        let has_increments = |&input: &SignalId| !graph.is_source(input) && graph.has_increments(input);
+        let has_plain_updates = || is_whole() && !graph.inputs(id).iter().any(has_increments);
+        let threshold = || {
+            let others = ["on_below", "on_delay_ms", "off_delay_ms"];
+            let (on_above, off_below) = (params["on_above"].as_i64()?, params["off_below"].as_i64()?);
+            (is_whole() && others.iter().all(|name| params[name].is_null())).then_some(Self::Threshold {
+                on_above,
+                off_below,
                 is_on: false,
-            },
-            "total" => Self::Total(0),
-            "total_by_key" => Self::TotalByKey(Box::default()),
-            "count" => Self::Count(0),
-            "window" if params.get("step_ms").is_none() => {
-                Self::Window { ms: params["ms"].as_u64()?, window: Box::default() }
+            })
+        };
+        let model = match (kind, Rule::new(kind, &params, is_float(graph, id)), memory) {
+            (_, Rule::Stateless(kind), _) => Some(Self::Stateless(kind)),
+            (_, Rule::Tariff(tariff), _) => Some(Self::Tariff(tariff)),
+            ("threshold", ..) => threshold(),
+            ("digest", ..) => {
+                has_plain_updates().then(|| Self::Digest { rounds: params["rounds"].as_i64().unwrap_or(1), hash: 0 })
             }
-            "peak" => {
-                let ms = params["ms"].as_u64().unwrap_or(u64::MAX);
-                Self::Peak { ms, empty: int_or("empty", 0)?, peak: Box::default() }
+            (.., Memory::Tallies(_)) => {
+                Tallier::new(kind, &params).filter(|_| has_plain_updates()).map(Box::new).map(Self::Tallier)
             }
-            "bill" => Self::Bill(Box::new(Bill::new(graph, specs, id)?)),
-            "register" if params.get("leave_out_forgotten").is_some() => return None,
-            "register" if graph.inputs(id).iter().any(|&input| has_increments(graph, input)) => return None,
-            "register" => Self::Register { dial: params["rollover"].as_i64(), register: Box::default() },
-            "so_far" => {
-                Self::SoFar(Box::new(Calendar::new(params)?), Box::new(Periods::of(graph, graph.inputs(id)[0])))
+            ("total" | "register" | "energy" | "bill", ..) => {
+                Some(Self::Total { total: Box::default(), reach_ms: 0, has_dated: false })
             }
-            "digest" => Self::Digest { rounds: int_or("rounds", 1)?, hash: 0 },
-            kind => Self::Stateless(Stateless::new(kind, params)?),
-        })
+            ("total_by_key", ..) => Some(Self::ByKey(Box::default())),
+            ("window" | "peak" | "count", ..) => Some(Self::Recent(Box::new(Recent::new(kind, &params)))),
+            (_, Rule::Periods(_), _) => Some(Self::Periods(Box::new(PeriodSums::new(kind, &params)))),
+            _ => Freshness::new(kind, &params).map(Box::new).map(Self::Fresh),
+        };
+        model.unwrap_or(Self::Witnessed)
     }
 
-    /// Takes the state of a model of the same kind, and keeps its own params.
-    pub fn inherit(&mut self, earlier: Self) {
+    /// Takes the state of the model that it replaces, and keeps its own params.
+    pub fn inherit(&mut self, earlier: Self, now: Moment) {
         match (self, earlier) {
+            (model, earlier @ Self::Quarantined(_)) => *model = earlier,
+            (Self::Stateless(_) | Self::Tariff(_), _) => {}
             (Self::Threshold { is_on, .. }, Self::Threshold { is_on: was_on, .. }) => *is_on = was_on,
-            (Self::Window { window, .. }, Self::Window { window: kept, .. }) => *window = kept,
-            (Self::Peak { peak, .. }, Self::Peak { peak: kept, .. }) => *peak = kept,
-            (Self::Bill(bill), Self::Bill(kept)) => bill.inherit(*kept),
-            (Self::Register { register, .. }, Self::Register { register: kept, .. }) => *register = kept,
-            (Self::SoFar(_, periods), Self::SoFar(_, kept)) => periods.inherit(*kept),
             (Self::Digest { hash, .. }, Self::Digest { hash: kept, .. }) => *hash = kept,
-            (Self::Stateless(_), _) => {}
-            (without_params, earlier) => *without_params = earlier,
+            (Self::Recent(recent), Self::Recent(kept)) => recent.inherit(*kept, now),
+            (Self::Periods(periods), Self::Periods(kept)) => periods.inherit(*kept),
+            (Self::Fresh(fresh), Self::Fresh(kept)) => fresh.inherit(*kept),
+            (model @ Self::ByKey(_), earlier @ Self::ByKey(_)) => *model = earlier,
+            (Self::Total { .. }, Self::Total { .. }) => {}
+            (model, _) => *model = Self::Witnessed,
         }
     }
 
-    /// Whether it can change though no input has news.
+    /// Whether it can change though the updates and values of its inputs do not.
     pub fn is_timed(&self) -> bool {
         match self {
-            Self::Bill(bill) => matches!(bill.price.present, Price::Stateless(..)),
-            _ => matches!(self, Self::Window { .. } | Self::Peak { .. } | Self::SoFar(..) | Self::Register { .. }),
+            Self::Stateless(_) | Self::Threshold { .. } | Self::Digest { .. } => false,
+            Self::Tallier(tallier) => tallier.is_timed(),
+            _ => true,
         }
     }
 
-    /// The signals whose changes it needs one by one, if it `passes_on` its own or not.
-    pub fn watches(&self, graph: &Graph, id: SignalId, passes_on: bool) -> Vec<SignalId> {
-        let inputs = graph.inputs(id).iter().copied();
-        match self {
-            Self::Bill(bill) => bill.price.present.sources(),
-            Self::Peak { .. } | Self::Register { .. } | Self::SoFar(..) | Self::TotalByKey(_) => inputs.collect(),
-            Self::Stateless(Stateless::Sum | Stateless::Linear { .. }) if passes_on => inputs.collect(),
-            _ => vec![],
+    pub fn judge(&mut self, view: &View) -> Verdict {
+        let mut values = view.inputs().iter().map(|input| &view.values[input.index()]);
+        match (self, view.memory) {
+            (Self::Quarantined(cause), _) => Verdict::Is(view.error(cause)),
+            (Self::Stateless(kind), _) => match kind.of(values.map(Number::of)) {
+                Some(number) => Verdict::Comes(number),
+                None if *kind == Stateless::SumKnown => Verdict::Fails,
+                None => view.unless_failed(usize::MAX, Number::ZERO),
+            },
+            _ if view.doubt.must_fail => Verdict::Fails,
+            (Self::Total { total, reach_ms, has_dated }, Memory::Facts(books)) => {
+                **total = if books.is_afresh { Number::ZERO } else { **total };
+                if !view.is_start && (!view.doubt.is_open || view.doubt.is_circular && !*has_dated) {
+                    books.new_growth(view.id, reach_ms, &|_| NEVER, |part| {
+                        **total += part.value;
+                        *has_dated |=
+                            view.doubt.is_circular && view.doubt.is_open && part.at.is_dated() && !part.value.is_zero();
+                    });
+                }
+                match view.doubt.is_open {
+                    true if *has_dated => Verdict::Fails,
+                    true => Verdict::Open,
+                    false => view.unless_failed(books.facts.definitions[view.id.index()].price.iter().len(), **total),
+                }
+            }
+            _ if view.doubt.is_open => Verdict::Open,
+            (Self::Tariff(tariff), _) => {
+                Verdict::Comes(if view.is_start { tariff.price } else { tariff.at(view.now.date_ms) })
+            }
+            (Self::Threshold { on_above, off_below, is_on }, _) => match values.next().expect("it has an input") {
+                error @ Value::Error(_) => Verdict::Is(error.clone()),
+                value => {
+                    *is_on = int(value) > *on_above || (*is_on && int(value) >= *off_below);
+                    Verdict::Is(Value::Bool(*is_on))
+                }
+            },
+            (Self::Digest { rounds, hash }, memory) => {
+                if !view.is_start && memory.has_updates(view.inputs()) {
+                    *hash = digest(*hash, values.map(int), *rounds);
+                }
+                view.unless_failed(usize::MAX, i128::from(*hash >> 33).into())
+            }
+            (Self::Tallier(tallier), Memory::Tallies(tallies)) => tallier.judge(view, tallies),
+            (Self::ByKey(totals), _) => totals.judge(view),
+            (Self::Recent(recent), _) => {
+                recent.judge(view, if view.books().is_afresh { Scope::All } else { Scope::News })
+            }
+            (Self::Periods(periods), _) => periods.judge(view),
+            (Self::Fresh(fresh), _) => fresh.judge(view),
+            _ => Verdict::Open,
         }
-    }
-
-    /// A source's overflow does not spoil its updates, so it does not reach a reactor that needs only those.
-    fn first_error<'a>(&self, graph: &Graph, inputs: &[SignalId], signals: &'a Signals) -> Option<&'a Value> {
-        let values_needed = match self {
-            Self::Total(_) | Self::TotalByKey(_) | Self::Window { .. } | Self::Peak { .. } | Self::Register { .. } => 0,
-            Self::Bill(_) => 1,
-            _ => inputs.len(),
-        };
-        let exposed = inputs.iter().enumerate().filter(|&(place, &id)| place < values_needed || !graph.is_source(id));
-        let mut errors = exposed.map(|(_, id)| &signals.values[id.index()]).filter(|value| value.is_error());
-        let is_unknown = |value: &&Value| matches!(value, Value::Error(it) if it.contains("since something dated"));
-        errors.clone().find(is_unknown).or_else(|| errors.next())
-    }
-
-    /// The first input that is an error shows in place of the result, though accumulators go on beneath it.
-    pub fn evaluate(
-        &mut self,
-        graph: &Graph,
-        id: SignalId,
-        signals: &Signals,
-        passed: &mut Vec<Change<Value>>,
-    ) -> Value {
-        let inputs = graph.inputs(id);
-        let values = inputs.iter().map(|input| &signals.values[input.index()]);
-        let error = if signals.error_count == 0 { None } else { self.first_error(graph, inputs, signals) };
-        let numbers = values.map(number);
-        let first = || &signals.values[inputs[0].index()];
-        let update_count = || inputs.iter().map(|input| signals.counts[input.index()]).sum::<u64>();
-        let update_sum = |inputs: &[SignalId]| {
-            let amends = signals.amended(id).map(|(_, amount)| amount);
-            inputs.iter().map(|input| signals.sums[input.index()]).chain(amends).sum::<i128>()
-        };
-        let dated = |inputs| signals.dated_and_amended(graph, id, inputs).into_iter();
-        let mut growth = Growth(signals.is_watched(id).then_some(&mut *passed));
-        let exact = match self {
-            Self::Stateless(kind) => {
-                if growth.0.is_some() {
-                    kind.tell_growth(graph, id, signals, &mut growth);
-                }
-                kind.of(numbers)
-            }
-            Self::Threshold { .. } if first().is_error() => None,
-            Self::Threshold { on_above, off_below, is_on } => {
-                if number(first()) > *on_above {
-                    *is_on = true;
-                } else if number(first()) < *off_below {
-                    *is_on = false;
-                }
-                return Value::Bool(*is_on);
-            }
-            Self::Total(total) => {
-                *total += update_sum(inputs);
-                if growth.0.is_some() {
-                    let mut undated = update_sum(inputs);
-                    for (at_ms, amount) in dated(inputs) {
-                        growth.add(Some(at_ms), amount);
-                        undated -= amount;
-                    }
-                    growth.add(None, undated);
-                }
-                Some(*total)
-            }
-            Self::TotalByKey(totals) => return totals.step(graph, id, signals, error),
-            Self::Count(count) => {
-                let meters = inputs.iter().filter(|&&input| signals.has_dates && has_increments(graph, input));
-                let taken_back =
-                    meters.flat_map(|&input| signals.changes_of(graph, input)).filter(|it| it.new.is_none());
-                let spare: i64 = inputs.iter().flat_map(|&input| signals.spare_parts(input)).map(|it| it.1).sum();
-                // One that was added later may be told to take back what it never counted.
-                *count = (*count + update_count() as i64 - taken_back.count() as i64 - spare).max(0);
-                return Value::Int(*count);
-            }
-            Self::Window { ms, window } => {
-                let inputs = if signals.has_news(id) { inputs } else { &[] };
-                let dated_inputs = inputs.iter().filter(|input| !signals.changes[input.index()].is_empty());
-                let amends = signals.amends_of(id).iter().map(|amend| amend.change.clone());
-                let changes = dated_inputs.flat_map(|&input| signals.changes_of(graph, input)).chain(amends);
-                let corrected = changes.filter_map(|change| change.old.and(change.at_ms));
-                let total = window.step(*ms, signals.time, update_sum(inputs), dated(inputs), corrected);
-                if total.is_none() && error.is_none() {
-                    let cause = "a corrected reading has expired that may have left before the clocks were set back";
-                    return Value::Error(format!("{}: unknown, until {cause}", graph.name(id)).into());
-                }
-                total
-            }
-            Self::Peak { ms, empty, peak } => Some(peak.step(*ms, graph, id, signals).unwrap_or((*empty).into())),
-            Self::Bill(bill) => bill.step(signals, update_sum(&inputs[1..]), dated(&inputs[1..]), &mut growth),
-            Self::Register { dial, register } => {
-                let total = register.step(dial.map(i128::from), graph, id, signals, passed);
-                if let Some(at_ms) = register.left_out_ms {
-                    let (name, time) =
-                        (graph.name(id), jiff::Timestamp::from_millisecond(at_ms as i64).unwrap_or_default());
-                    let cause = format!("unknown, since something dated {time} came after it had forgotten that time");
-                    return Value::Error(
-                        format!("{name}: {cause}; give it leave_out_forgotten to go on without that").into(),
-                    );
-                }
-                Some(total)
-            }
-            Self::SoFar(calendar, periods) => {
-                let value = (!first().is_error()).then(|| number(first()));
-                let seen = (value, signals.has_jumped(inputs[0]));
-                periods.step(calendar, signals.time.clock_ms(), seen, signals.growth(graph, inputs[0]))
-            }
-            Self::Digest { rounds, hash } => {
-                if update_count() > 0 {
-                    *hash = digest(*hash, numbers, *rounds);
-                }
-                Some((*hash >> 33).into())
-            }
-        };
-        let fitted = || exact.and_then(|exact| i64::try_from(exact).ok()).map(Value::Int);
-        error.cloned().or_else(fitted).unwrap_or_else(|| overflow(graph, id))
     }
 }
 
@@ -311,29 +248,4 @@ fn digest(mut hash: u64, numbers: impl Iterator<Item = i64>, rounds: i64) -> u64
         hash = (hash ^ (hash >> 29)).wrapping_mul(0xBF58_476D_1CE4_E5B9).wrapping_add(1);
     }
     hash
-}
-
-/// `high` × 2^64 + `low`: a sum of products can pass 128 bits on its way to a result that fits.
-#[derive(Default)]
-pub struct Wide {
-    high: i128,
-    low: u64,
-}
-
-impl Wide {
-    pub fn add_product(&mut self, a: i128, b: i64) {
-        let low = i128::from(a as u64) * i128::from(b);
-        let (sum, carry) = self.low.overflowing_add(low as u64);
-        self.high += (a >> 64) * i128::from(b) + (low >> 64) + i128::from(carry);
-        self.low = sum;
-    }
-
-    pub fn subtract(&mut self, other: &Self) {
-        let (low, borrow) = self.low.overflowing_sub(other.low);
-        (self.high, self.low) = (self.high - other.high - i128::from(borrow), low);
-    }
-
-    pub fn get(&self) -> Option<i128> {
-        self.high.checked_mul(1 << 64)?.checked_add(self.low.into())
-    }
 }

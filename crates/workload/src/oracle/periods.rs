@@ -1,137 +1,144 @@
-//! `so_far`: a running total's growth, cut into the periods of a calendar.
+//! `so_far` and `close`: growth, cut into the periods of a calendar.
 
-use super::kinds::Wide;
-use jiff::civil::Date;
-use jiff::tz::TimeZone;
-use jiff::{Timestamp, ToSpan};
+use super::kinds::{Verdict, View, is_unknown};
+use super::number::Number;
+use super::rules::definition::Definition;
+use super::rules::growth::Part;
+use serde::Deserialize;
 use serde_json::Value as Json;
+use std::cell::Cell;
 use std::collections::BTreeMap;
-use wavefront_graph::{Graph, SignalId};
-
-pub struct Calendar {
-    zone: TimeZone,
-    period: Json,
-}
-
-impl Calendar {
-    pub fn new(params: &Json) -> Option<Self> {
-        Some(Self { zone: TimeZone::get(params["zone"].as_str()?).ok()?, period: params["period"].clone() })
-    }
-
-    /// The start and the end of the period that has this time.
-    fn around(&self, ms: u64) -> Option<(u64, u64)> {
-        let local = Timestamp::from_millisecond(ms as i64).ok()?.to_zoned_datetime(self.zone.clone());
-        let date = local.date();
-        let minutes = |length: u64| {
-            let into_ms = ms.checked_add_signed(i64::from(local.offset().seconds()) * 1000)? % (length * 60_000);
-            Some((ms.saturating_sub(into_ms), ms + length * 60_000 - into_ms))
-        };
-        // A change of the clocks by half an hour ends an hour early, or begins one late.
-        let hour = || {
-            let quarter_ms = ms - ms % 900_000;
-            let minute = |ms: u64| Some(self.zone.to_datetime(Timestamp::from_millisecond(ms as i64).ok()?).minute());
-            let goes_on = |ms: &u64| minute(*ms) == minute(ms.wrapping_sub(900_000)).map(|before| before + 15);
-            let start_ms = (0..4).map(|back| quarter_ms.saturating_sub(back * 900_000)).find(|ms| !goes_on(ms))?;
-            Some((start_ms, (1..5).map(|on| quarter_ms + on * 900_000).find(|ms| !goes_on(ms))?))
-        };
-        let (first, length) = match self.period.as_str() {
-            Some("quarter_hour") => return minutes(15),
-            Some("half_hour") => return minutes(30),
-            Some("hour") => return hour(),
-            Some("day") => (date, 1.day()),
-            Some("week") => (date - date.weekday().to_monday_zero_offset().days(), 1.week()),
-            Some("month") => (date.first_of_month(), 1.month()),
-            Some(_) => (date.first_of_year(), 1.year()),
-            None => {
-                let day = self.period["month_from"].as_i64()? as i8;
-                let month = if date.day() < day { date - 1.month() } else { date };
-                (month.with().day(day).build().ok()?, 1.month())
-            }
-        };
-        let start_of = |date: Date| {
-            Some(date.to_zoned_datetime(self.zone.clone()).ok()?.timestamp().as_millisecond().max(0) as u64)
-        };
-        Some((start_of(first)?, start_of(first + length)?))
-    }
-}
+use wavefront_graph::Value;
 
 #[derive(Default)]
-pub struct Periods {
-    /// By their start.
-    periods: BTreeMap<u64, Period>,
-    /// The input's last good value, and the growth that has been counted since.
-    seen: Option<i64>,
-    counted: Wide,
-    /// The undated growth that it was told of since, which counts if that value turns out to be of no use.
-    uncounted: Vec<(i128, i64)>,
-    input: (String, u64),
-    /// What was uncounted when it got another input.
-    owed: Vec<(i128, i64)>,
+pub struct PeriodSums {
+    /// `None` for a `so_far`.
+    settle_after_ms: Option<u64>,
+    /// By the period's end.
+    amounts: BTreeMap<u64, Number>,
+    reach_ms: u64,
+    /// If its input is a level: the last good value, and the growth by the period's end.
+    level: (Option<Number>, BTreeMap<u64, Number>),
+    /// By the period's end, the amount and the revision of its last statement.
+    stated: BTreeMap<u64, (Number, u64)>,
+    /// From this time on, every period must be closed, even if it is 0. Those since its first wave have been.
+    unstated_ms: Option<u64>,
+    shown: Option<Value>,
+    has_overflowed: bool,
 }
 
-#[derive(Default)]
-struct Period {
+#[derive(Deserialize)]
+struct Stated {
+    start_ms: u64,
     end_ms: u64,
-    amount: Wide,
+    amount: Json,
+    revision: u64,
 }
 
-impl Periods {
-    pub fn of(graph: &Graph, input: SignalId) -> Self {
-        Self { input: (graph.name(input).into(), graph.shape(input)), ..Self::default() }
+impl PeriodSums {
+    pub fn new(kind: &str, params: &Json) -> Self {
+        Self {
+            settle_after_ms: (kind == "close").then(|| params["settle_after_ms"].as_u64().unwrap_or(0)),
+            ..Self::default()
+        }
     }
 
-    /// Gives the growth of the present period. `value` is `None` for an error.
-    pub fn step(
-        &mut self,
-        calendar: &Calendar,
-        clock_ms: u64,
-        (value, has_jumped): (Option<i64>, bool),
-        told: impl Iterator<Item = (Option<u64>, i128, i64)>,
-    ) -> Option<i128> {
-        for (amount, factor) in std::mem::take(&mut self.owed) {
-            self.period(calendar, clock_ms).amount.add_product(amount, factor);
-        }
-        // Growth without a date shows in the value, once there is one to compare with.
-        self.seen.take_if(|_| has_jumped);
-        let earlier: Vec<_> = self.uncounted.extract_if(.., |_| has_jumped).collect();
-        for (at_ms, amount, factor) in told.chain(earlier.into_iter().map(|(amount, factor)| (None, amount, factor))) {
-            if at_ms.is_none() && self.seen.is_some() {
-                self.uncounted.push((amount, factor));
-                continue;
-            }
-            self.period(calendar, at_ms.unwrap_or(clock_ms)).amount.add_product(amount, factor);
-            self.counted.add_product(amount, factor);
-        }
-        if let Some(value) = value {
-            self.uncounted.clear();
-            let counted = std::mem::take(&mut self.counted);
-            if let Some(seen) = self.seen.replace(value) {
-                let amount = &mut self.period(calendar, clock_ms).amount;
-                amount.add_product(i128::from(value) - i128::from(seen), 1);
-                amount.subtract(&counted);
-            }
-        }
-        self.period(calendar, clock_ms).amount.get()
-    }
-
-    /// Growth counts from the value that its input has now, as that may be another signal.
     pub fn inherit(&mut self, earlier: Self) {
-        if self.input == earlier.input {
-            *self = Self { seen: self.seen.or(earlier.seen), ..earlier };
-        } else {
-            (self.periods, self.owed) = (earlier.periods, earlier.uncounted);
+        *self = Self { settle_after_ms: self.settle_after_ms, ..earlier };
+    }
+
+    fn amount(&self, end_ms: u64) -> Number {
+        self.amounts.get(&end_ms).copied().unwrap_or_default()
+    }
+
+    pub fn judge(&mut self, view: &View) -> Verdict {
+        let (books, input) = (view.books(), view.inputs()[0]);
+        let (definition, last) = (&books.facts.definitions[view.id.index()], Cell::new((0, 0)));
+        let end_of = |ms| {
+            last.update(|(start_ms, end_ms)| {
+                if (start_ms..end_ms).contains(&ms) { (start_ms, end_ms) } else { definition.period_around(ms) }
+            });
+            last.get().1
+        };
+        if books.is_afresh {
+            self.amounts.clone_from(&self.level.1);
+        }
+        if let Some(value) =
+            Number::of(&view.values[input.index()]).filter(|_| !books.facts.definitions[input.index()].is_total)
+        {
+            let growth = value - self.level.0.replace(value).unwrap_or(value);
+            *self.level.1.entry(end_of(view.now.date_ms)).or_default() += growth;
+            *self.amounts.entry(end_of(view.now.date_ms)).or_default() += growth;
+        }
+        if !view.is_start {
+            let add = |part: Part| *self.amounts.entry(end_of(part.at.date_ms)).or_default() += part.value;
+            books.new_growth(view.id, &mut self.reach_ms, &end_of, add);
+        }
+        match (self.settle_after_ms, view.witnessed) {
+            (Some(settle_after_ms), Some(shown)) => match self.check(view, definition, settle_after_ms, shown) {
+                Ok(()) => Verdict::Is(shown.clone()),
+                Err(fault) => Verdict::Is(view.error(fault)),
+            },
+            _ => view.unless_failed(1, self.amount(end_of(view.now.date_ms))),
         }
     }
 
-    /// One that has begun keeps its bounds, even under another calendar.
-    fn period(&mut self, calendar: &Calendar, ms: u64) -> &mut Period {
-        let (start_ms, end_ms) = match self.periods.range(..=ms).next_back() {
-            Some((&start_ms, period)) if ms < period.end_ms => (start_ms, period.end_ms),
-            before => {
-                let (start_ms, end_ms) = calendar.around(ms).unwrap_or((ms, ms + 1));
-                (start_ms.max(before.map_or(0, |(_, before)| before.end_ms)), end_ms)
-            }
+    /// Which statement a `close` shows is its own choice. But each must be right, and it must go on while any is owed.
+    fn check(
+        &mut self,
+        view: &View,
+        definition: &Definition,
+        settle_after_ms: u64,
+        shown: &Value,
+    ) -> Result<(), String> {
+        if view.is_start {
+            self.shown = Some(shown.clone());
+            return Ok(());
+        }
+        let mut unstated_ms = *self.unstated_ms.get_or_insert(view.now.date_ms);
+        self.has_overflowed |= self.amounts.values().any(|amount| amount.to_value().is_none());
+        let (input, due_ms) =
+            (&view.values[view.inputs()[0].index()], view.now.date_ms.saturating_sub(settle_after_ms));
+        if self.has_overflowed || is_unknown(input) {
+            return if self.has_overflowed || shown == input { Ok(()) } else { Err("its input is unknown".into()) };
+        }
+        if self.shown.replace(shown.clone()).as_ref() != Some(shown) {
+            return self.check_statement(definition, due_ms, shown);
+        }
+        while let end_ms = definition.period_around(unstated_ms).1
+            && self.stated.contains_key(&end_ms)
+        {
+            (unstated_ms, self.unstated_ms) = (end_ms, Some(end_ms));
+        }
+        let is_owed = |end_ms: &u64| match self.stated.get(end_ms) {
+            Some((stated, _)) => !self.amount(*end_ms).agrees_with(*stated),
+            None => *end_ms <= due_ms && !self.amount(*end_ms).agrees_with(Number::ZERO),
         };
-        self.periods.entry(start_ms).or_insert(Period { end_ms, amount: Wide::default() })
+        let ended = Some(definition.period_around(unstated_ms).1).filter(|&end_ms| end_ms <= due_ms);
+        let owed = self.amounts.keys().chain(self.stated.keys()).copied().find(is_owed).or(ended);
+        owed.map_or(Ok(()), |end_ms| Err(format!("it owes a statement of {} up to {end_ms}", self.amount(end_ms))))
+    }
+
+    fn check_statement(&mut self, definition: &Definition, due_ms: u64, shown: &Value) -> Result<(), String> {
+        let Stated { start_ms, end_ms, amount, revision } =
+            serde_json::from_str(&shown.to_string()).or(Err("it has a statement"))?;
+        let (amount, right) = (Number::of_json(&amount).ok_or("an amount is a number")?, self.amount(end_ms));
+        let (before, period) = (self.stated.insert(end_ms, (amount, revision)), definition.period_around(end_ms - 1));
+        // A period that a later calendar has done away with is stated as 0, and the first may begin with the wiring.
+        let is_gone = before.is_some() && period.1 != end_ms;
+        let wired_ms = definition.listings.iter().map(|listing| listing.weights.next_step(0)).min();
+        let faults = [
+            (
+                !is_gone && period != (start_ms, end_ms) && (period.1, wired_ms) != (end_ms, Some(start_ms)),
+                format!("is {period:?}"),
+            ),
+            (!right.agrees_with(amount), format!("has {right}")),
+            (before.is_none() && end_ms > due_ms, "is not due".into()),
+            (revision != before.map_or(0, |(_, revision)| revision + 1), "has another revision".into()),
+        ];
+        faults
+            .into_iter()
+            .find(|fault| fault.0)
+            .map_or(Ok(()), |(_, fault)| Err(format!("the period up to {end_ms} {fault}")))
     }
 }

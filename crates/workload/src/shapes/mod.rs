@@ -1,5 +1,6 @@
 //! Graphs of several shapes, each with traffic to match.
 
+mod accounts;
 mod halvard;
 mod mesh;
 mod metering;
@@ -7,6 +8,7 @@ mod scramble;
 mod simple;
 
 use crate::{Phase, Stream, Traffic};
+pub use accounts::Accounts;
 pub use halvard::halvard;
 pub use mesh::mesh;
 pub use metering::metering;

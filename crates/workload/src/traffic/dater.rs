@@ -3,7 +3,7 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use wavefront_graph::limits::DUE_LEAD_MS;
-use wavefront_graph::{Graph, Update, Value};
+use wavefront_graph::{Graph, Merge, Update, Value};
 
 const MINUTE_MS: u64 = 60_000;
 /// Half of all resends and revisions are of the latest so many readings.
@@ -12,9 +12,15 @@ const RECENT: usize = 20;
 #[derive(Default)]
 pub struct Dater {
     sent: Vec<Update>,
+    intervals: f64,
 }
 
 impl Dater {
+    /// This share of its readings are intervals. If there are any, some corrections are withdrawals.
+    pub fn new(intervals: f64) -> Self {
+        Self { sent: Vec::new(), intervals }
+    }
+
     /// Makes this `share` of updates readings that are on time, late, early, repeated or revised. A source whose name
     /// has `/dial/` in it gets the values of a meter that counts up, and sometimes fails.
     pub fn date(&mut self, graph: &Graph, update: &mut Update, share: f64, now_ms: u64, random: &mut impl Rng) {
@@ -33,6 +39,12 @@ impl Dater {
             *value = dial(update.at_ms.unwrap_or(now_ms), random);
         }
         self.sent.extend(update.at_ms.map(|_| update.clone()));
+        if let Some(at_ms) = update.at_ms.filter(|_| self.intervals > 0.0) {
+            let length_ms =
+                [1, 100, 100, 700, 4_000, MINUTE_MS, 15 * MINUTE_MS].choose(random).expect("there are some");
+            update.until_ms = random.random_bool(self.intervals).then_some(at_ms + length_ms);
+            update.value.take_if(|_| graph.merge(update.source) != Merge::Sum && random.random_ratio(1, 12));
+        }
     }
 }
 

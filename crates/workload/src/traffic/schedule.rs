@@ -83,6 +83,10 @@ impl Schedule {
         self.streams.iter().flat_map(|stream| &stream.start_ms).for_each(|start| _ = start.set(start_ms));
     }
 
+    pub fn has_dates(&self) -> bool {
+        self.streams.iter().any(|stream| stream.start_ms.is_some())
+    }
+
     pub fn update_count(&self) -> u64 {
         self.streams.iter().map(|stream| stream.batch_count() * stream.batch_len as u64).sum()
     }

@@ -1,7 +1,7 @@
 //! Readings that come late, early, twice, or with another value.
 
 use super::Draw;
-use crate::scenario::{Scenario, Shape};
+use crate::scenario::{GraphChange, Scenario, Shape};
 use wavefront_graph::limits::DUE_LEAD_MS;
 
 const STATE_KB: u64 = 2_000;
@@ -16,5 +16,26 @@ pub(super) fn in_any_order(draw: &mut Draw, scenario: &mut Scenario) {
     // Only a run this long reaches the time of a reading that was held through its faults.
     if draw.percent(10) {
         scenario.seconds += DUE_LEAD_MS as f64 / 1e3;
+    }
+}
+
+/// A change can be dated back only as far as updates are kept, and undated ones may not be.
+pub(super) fn with_intervals_and_dated_changes(draw: &mut Draw, scenario: &mut Scenario) {
+    if scenario.graph.shape == Shape::Halvard {
+        return;
+    }
+    if scenario.traffic.dated == 0.0 {
+        in_any_order(draw, scenario);
+    }
+    (scenario.graph.shape, scenario.traffic.intervals) = (Shape::Accounts, draw.pick(&[0.1, 0.5, 0.9]));
+    for _ in 0..draw.pick(&[0, 1, 3]) {
+        let at = draw.moment(scenario);
+        scenario.graph.changes.push(GraphChange { at, file: None, from: None });
+    }
+    scenario.graph.changes.sort_by(|a, b| a.at.total_cmp(&b.at));
+    for change in scenario.graph.changes.iter_mut().filter(|_| scenario.traffic.dated == 1.0) {
+        let dates =
+            [None, Some(draw.between(0.0, change.at + 5.0)), Some(-draw.between(0.0, 7_200.0)), Some(-259_200.0)];
+        change.from = draw.pick(&dates);
     }
 }

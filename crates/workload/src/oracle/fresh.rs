@@ -1,0 +1,90 @@
+//! `fresh`, `fresh_sum`, `fresh_keys` and `stale_keys`: the meters that have been heard of lately.
+
+use super::kinds::{Verdict, View};
+use super::number::Number;
+use super::rules::readings::Entry;
+use serde_json::{Value as Json, json};
+use wavefront_graph::Value;
+
+const STALE_LISTED_MAX: usize = 100;
+
+pub struct Freshness {
+    kind: String,
+    ms: u64,
+    /// When each that it has lived through began and ended.
+    outages: Vec<(u64, u64)>,
+    /// The oracle does not follow ages across clocks that differ from wave time, or across very many outages.
+    is_open: bool,
+}
+
+struct Heard {
+    input: usize,
+    key: u64,
+    is_fresh: bool,
+    value: Number,
+}
+
+impl Freshness {
+    pub fn new(kind: &str, params: &Json) -> Option<Self> {
+        let ms =
+            params["ms"].as_u64().filter(|_| matches!(kind, "fresh" | "fresh_sum" | "fresh_keys" | "stale_keys"))?;
+        Some(Self { kind: kind.into(), ms, outages: Vec::new(), is_open: false })
+    }
+
+    pub fn inherit(&mut self, earlier: Self) {
+        (self.outages, self.is_open) = (earlier.outages, earlier.is_open);
+    }
+
+    fn is_fresh(&self, entry: &Entry, now_ms: u64) -> bool {
+        let heard_ms = entry.end_ms().min(entry.due_ms);
+        let outages_ms: u64 =
+            self.outages.iter().map(|&(from_ms, to_ms)| to_ms.saturating_sub(from_ms.max(heard_ms))).sum();
+        now_ms - heard_ms - outages_ms < self.ms
+    }
+
+    /// Behind a `register` or an `energy`, they are those of its present inputs. `None` if any is no source's.
+    fn meters(&self, view: &View) -> Option<Vec<Heard>> {
+        let (facts, mut meters) = (&view.books().facts, Vec::new());
+        for (input, id) in view.inputs().iter().enumerate() {
+            let metering = facts.definitions[id.index()].form.newest().metering();
+            for &leaf in if metering.is_some() { view.graph.inputs(*id) } else { std::slice::from_ref(id) } {
+                let written =
+                    Some(&facts.written[leaf.index()]).filter(|it| view.graph.is_source(leaf) && !it.has_straggler)?;
+                for (&key, meter) in &written.meters {
+                    let mut counting = meter.entries.items().iter().filter(|entry| entry.counts);
+                    let Some(last) = counting.clone().next_back() else { continue };
+                    let value =
+                        metering.and_then(|it| meter.track(it)).map_or(last.number(), |track| Some(track.newest));
+                    let is_fresh = counting.rfind(|entry| self.is_fresh(entry, view.now.time_ms)).is_some();
+                    meters.push(Heard { input, key, is_fresh, value: value.unwrap_or_default() });
+                }
+            }
+        }
+        meters.sort_by_key(|meter| (meter.input, meter.key));
+        Some(meters)
+    }
+
+    pub fn judge(&mut self, view: &View) -> Verdict {
+        let (now_ms, outage_ms) = (view.now.time_ms, if view.is_start { 0 } else { view.time.outage_ms });
+        self.outages.extend((outage_ms > 0).then(|| (now_ms - outage_ms, now_ms)));
+        self.is_open |= view.now.date_ms != now_ms || self.outages.len() > 64;
+        let Some(meters) = (!self.is_open && !view.is_start).then(|| self.meters(view)).flatten() else {
+            return Verdict::Open;
+        };
+        let (fresh, stale): (Vec<_>, Vec<_>) = meters.into_iter().partition(|meter| meter.is_fresh);
+        let count = |count: usize| Verdict::Is(Value::Int(count as i64));
+        match self.kind.as_str() {
+            "fresh" => count(fresh.chunk_by(|one, next| one.input == next.input).count()),
+            "fresh_keys" => count(fresh.len()),
+            "fresh_sum" if fresh.is_empty() => Verdict::Is(view.error(wavefront_graph::Error::missing())),
+            "fresh_sum" => Verdict::Comes(fresh.iter().map(|meter| meter.value).sum()),
+            _ => {
+                let listed =
+                    stale.iter().take(STALE_LISTED_MAX).map(|it| (view.graph.name(view.inputs()[it.input]), it.key));
+                Verdict::Is(Value::Json(
+                    json!({"count": stale.len(), "meters": Vec::from_iter(listed)}).to_string().into(),
+                ))
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! The periods of `so_far` and `close`, and the rates of a `tariff`.
+
+use crate::oracle::number::Number;
+use jiff::civil::{Date, DateTime};
+use jiff::tz::TimeZone;
+use jiff::{Timestamp, ToSpan};
+use serde_json::Value as Json;
+
+const MINUTE_MS: u64 = 60_000;
+pub const QUARTER_MS: u64 = 15 * MINUTE_MS;
+const DAYS: [&str; 7] = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"];
+
+fn zone(params: &Json) -> Option<TimeZone> {
+    TimeZone::get(params["zone"].as_str()?).ok()
+}
+
+fn local(zone: &TimeZone, ms: u64) -> DateTime {
+    zone.to_datetime(Timestamp::from_millisecond(ms as i64).expect("no clock is thousands of years off"))
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Calendar {
+    zone: TimeZone,
+    period: Json,
+}
+
+impl Calendar {
+    pub fn new(params: &Json) -> Option<Self> {
+        Some(Self { zone: zone(params)?, period: params["period"].clone() })
+    }
+
+    /// The start and the end of the period that has this time.
+    pub fn around(&self, ms: u64) -> (u64, u64) {
+        let date = local(&self.zone, ms).date();
+        let (first, next) = match self.period.as_str() {
+            Some("quarter_hour") => return self.minutes_around(15, ms),
+            Some("half_hour") => return self.minutes_around(30, ms),
+            Some("hour") => return self.minutes_around(60, ms),
+            Some("day") => (date, date + 1.day()),
+            Some("week") => {
+                let monday = date - date.weekday().to_monday_zero_offset().days();
+                (monday, monday + 1.week())
+            }
+            Some("month") => (date.first_of_month(), date.first_of_month() + 1.month()),
+            Some(_) => (date.first_of_year(), date.first_of_year() + 1.year()),
+            None => {
+                let bound = |months: i32| {
+                    let (month, day) = (date.first_of_month() + months.months(), self.period["month_from"].as_i64());
+                    month + (day.unwrap_or(1).min(month.days_in_month().into()) - 1).days()
+                };
+                if date < bound(0) { (bound(-1), bound(0)) } else { (bound(0), bound(1)) }
+            }
+        };
+        let start_of = |date: Date| self.zone.to_timestamp(date.into()).map_or(0, |it| it.as_millisecond().max(0));
+        (start_of(first) as u64, start_of(next) as u64)
+    }
+
+    /// A change of the clocks by half an hour ends an hour early, or begins one late.
+    fn minutes_around(&self, length: i8, ms: u64) -> (u64, u64) {
+        let minute = |ms: u64| local(&self.zone, ms).minute() % length;
+        let goes_on = |ms: u64| ms > 0 && minute(ms) == minute(ms - QUARTER_MS) + 15;
+        let (mut start_ms, mut end_ms) = (ms - ms % QUARTER_MS, (ms + 1).next_multiple_of(QUARTER_MS));
+        while goes_on(start_ms) {
+            start_ms -= QUARTER_MS;
+        }
+        while goes_on(end_ms) {
+            end_ms += QUARTER_MS;
+        }
+        (start_ms, end_ms)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Tariff {
+    zone: TimeZone,
+    pub price: Number,
+    rates: Vec<Rate>,
+    /// By minute of a quarter hour, whether the price can change then. Zones are whole quarter hours apart.
+    may_change: [bool; 15],
+}
+
+/// Its times are minutes of the day.
+#[derive(Clone, Debug, PartialEq)]
+struct Rate {
+    price: Number,
+    from: usize,
+    to: usize,
+    days: Vec<Json>,
+    months: Vec<Json>,
+}
+
+impl Tariff {
+    pub fn new(params: &Json) -> Option<Self> {
+        let list = |json: &Json| json.as_array().cloned().unwrap_or_default();
+        let minute = |json: &Json| {
+            let (hour, minute) = json.as_str().unwrap_or("0:0").split_once(':')?;
+            Some(hour.parse::<usize>().ok()? * 60 + minute.parse::<usize>().ok()?)
+        };
+        let rate = |rate: &Json| {
+            let (from, to, price) = (minute(&rate["from"])?, minute(&rate["to"])?, Number::of_json(&rate["price"])?);
+            Some(Rate { price, from, to, days: list(&rate["days"]), months: list(&rate["months"]) })
+        };
+        let rates: Vec<Rate> = list(&params["rates"]).iter().map(rate).collect::<Option<_>>()?;
+        let may_change =
+            std::array::from_fn(|at| at == 0 || rates.iter().any(|rate| rate.from % 15 == at || rate.to % 15 == at));
+        Some(Self { zone: zone(params)?, price: Number::of_json(&params["price"])?, rates, may_change })
+    }
+
+    pub fn at(&self, ms: u64) -> Number {
+        let time = local(&self.zone, ms);
+        let (minute, day) =
+            (time.hour() as usize * 60 + time.minute() as usize, time.weekday().to_monday_zero_offset());
+        let holds = |Rate { from, to, days, months, .. }: &&Rate| {
+            (if from < to { (*from..*to).contains(&minute) } else { !(*to..*from).contains(&minute) })
+                && (days.is_empty() || days.iter().any(|it| it == DAYS[day as usize]))
+                && (months.is_empty() || months.iter().any(|it| it == time.month()))
+        };
+        self.rates.iter().find(holds).map_or(self.price, |rate| rate.price)
+    }
+
+    /// The next time at which the price may be another.
+    pub fn next_change(&self, after_ms: u64) -> u64 {
+        let minute = (after_ms / MINUTE_MS + 1..).find(|minute| self.may_change[(minute % 15) as usize]);
+        minute.expect("a quarter hour begins soon") * MINUTE_MS
+    }
+}

@@ -1,0 +1,195 @@
+//! Which readings of a cumulative meter are believed, and the rises between them.
+
+use super::calendar::QUARTER_MS;
+use super::tracks::Quantity;
+use crate::oracle::number::Number;
+use crate::oracle::revised::Revised;
+
+/// Of a new meter that turns out to be none, so many rises are deleted. More are offset by one amount.
+const DELETED_MAX: usize = 16;
+
+type Rises = Revised<Quantity>;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Face {
+    pub rollover: Option<Number>,
+    pub is_net: bool,
+    pub is_float: bool,
+}
+
+impl Face {
+    /// How far it turns forward from one value to the other.
+    fn turn(self, from: Number, to: Number) -> Option<Number> {
+        if from.exceeds(to) { Some(to - from + self.rollover?) } else { Some(to - from) }
+    }
+
+    /// The same, if that is within the limit and this part of the dial.
+    fn turn_within(self, from: Number, to: Number, limit: f64, part: f64) -> Option<Number> {
+        let limit = limit.min(self.rollover.map_or(f64::INFINITY, |all| all.as_f64() / part));
+        self.turn(from, to).filter(|turn| turn.as_f64() <= limit)
+    }
+
+    /// The shorter way round.
+    fn swing(self, from: Number, to: Number) -> Number {
+        match (self.rollover, (to - from).as_f64()) {
+            (Some(all), plain) if 2.0 * plain > all.as_f64() => to - from - all,
+            (Some(all), plain) if 2.0 * plain <= -all.as_f64() => to - from + all,
+            _ => to - from,
+        }
+    }
+}
+
+/// The last reading that was believed, the fastest rise in a quarter hour, and the fewest quarter hours between two.
+#[derive(Clone, Copy)]
+struct Belief {
+    high: Quantity,
+    pace: f64,
+    step: f64,
+}
+
+impl Belief {
+    /// So many times the largest rise.
+    fn rises(&self, times: f64) -> f64 {
+        if self.pace > 0.0 { self.pace * (times * self.step) } else { 0.0 }
+    }
+
+    fn near(&self) -> f64 {
+        self.reach(&self.high)
+    }
+
+    fn reach(&self, to: &Quantity) -> f64 {
+        let quarters = quarters(&self.high, to);
+        match self.pace > 0.0 {
+            true => self.pace * (100.0 * self.step).max(10.0 * quarters),
+            false => (10_000.0 * (quarters / 96.0).floor().max(1.0)).max(size(self.high.value) / 2.0),
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Dial {
+    belief: Option<Belief>,
+    /// The first and the last reading that have shown a doubted value.
+    doubt: Option<[Quantity; 2]>,
+    /// The meter before this one, this one's start, and how many rises there were then.
+    former: Option<Box<(Belief, Quantity, usize)>>,
+}
+
+fn quarters(from: &Quantity, to: &Quantity) -> f64 {
+    (to.at.date_ms.saturating_sub(from.at.date_ms) / QUARTER_MS).max(1) as f64
+}
+
+fn size(number: Number) -> f64 {
+    number.as_f64().abs()
+}
+
+fn add_rise(rises: &mut Rises, value: Number, from: &Quantity, to: &Quantity) {
+    let at = if from.at.is_dated() && to.at.is_dated() { from.at } else { to.at };
+    if !value.is_zero() {
+        rises.push(Quantity { at, length_ms: to.at.time_ms - at.time_ms, value, is_rise: true });
+    }
+}
+
+impl Dial {
+    pub fn new() -> Self {
+        Self { belief: None, doubt: None, former: None }
+    }
+
+    /// Gives how far this reading has advanced it.
+    pub fn read(&mut self, face: Face, reading: Quantity, rises: &mut Rises) -> Number {
+        let new = Quantity { value: reading.value.to_float_if(face.is_float), ..reading };
+        let is_outside = |all: Number| Number::ZERO.exceeds(new.value) || !all.exceeds(new.value);
+        match (self.belief, &mut self.doubt) {
+            _ if face.rollover.is_some_and(is_outside) => {}
+            (None, _) => self.belief = Some(Belief { high: new, pace: 0.0, step: f64::INFINITY }),
+            (_, Some([_, last])) if (last.value - new.value).is_zero() => *last = new,
+            (Some(belief), _) => {
+                let judge = if face.is_net { Self::judge_both_ways } else { Self::judge };
+                if let Some((from, rise)) = judge(self, face, belief, new, rises) {
+                    self.advance(from, new, rise, rises);
+                    return rise;
+                }
+            }
+        }
+        Number::ZERO
+    }
+
+    fn advance(&mut self, from: Quantity, high: Quantity, rise: Number, rises: &mut Rises) {
+        add_rise(rises, rise, &from, &high);
+        let quarters = quarters(&from, &high);
+        let learn =
+            |old: Belief| Belief { high, pace: old.pace.max(size(rise) / quarters), step: old.step.min(quarters) };
+        self.belief = self.belief.map(learn);
+        self.former.take_if(|former| !former.0.high.value.exceeds(high.value));
+    }
+
+    /// If the reading is believed, gives the one that it rises from, and by how much.
+    fn judge(&mut self, face: Face, belief: Belief, new: Quantity, rises: &mut Rises) -> Option<(Quantity, Number)> {
+        let (doubt, high, value) = (self.doubt.take(), belief.high.value, new.value);
+        let is_lower = high.exceeds(value);
+        let rise = face.turn_within(high, value, belief.reach(&new), 2.0).filter(|_| !(is_lower && value.is_zero()));
+        let former = self.former.as_deref().copied();
+        let near_former = former.filter(|(old, ..)| value.exceeds(high) && size(value - old.high.value) <= old.near());
+        let is_return = near_former.is_some_and(|(old, start, _)| {
+            (high - start.value).as_f64() <= belief.rises(3.0)
+                && size(value - high) > size(value - old.high.value).max(old.rises(10.0))
+        });
+        let is_dip = match is_lower {
+            true => size(high - value) <= belief.near().max(size(high) / 10.0) && size(high - value) < size(high) / 2.0,
+            false => face.turn_within(value, high, belief.near(), 10.0).is_some(),
+        };
+        match rise {
+            Some(rise) if !is_return => return Some((belief.high, rise)),
+            None if is_dip => return None,
+            _ => {}
+        }
+        if let Some((old, start, count)) = near_former {
+            match rises.items().len() - count {
+                ..=DELETED_MAX => rises.truncate(count),
+                _ if start.at.is_dated() && belief.high.at.is_dated() => {
+                    add_rise(rises, start.value - high, &start, &belief.high)
+                }
+                _ => add_rise(rises, start.value - high, &new, &new),
+            }
+            (self.belief, self.former) = (Some(old), None);
+            return self.judge(face, old, new, rises);
+        }
+        let is_confirmed = |[Quantity { value: doubted, .. }, _]: &[Quantity; 2]| {
+            let is_like_a_jump = size(value - *doubted) <= 100.0 * size(*doubted - high);
+            value.exceeds(*doubted) && if doubted.exceeds(high) { is_like_a_jump } else { is_lower }
+        };
+        let Some([first, last]) = doubt.filter(is_confirmed) else {
+            self.doubt = Some([new; 2]);
+            return None;
+        };
+        let rollover = || face.turn_within(high, first.value, belief.reach(&first), 2.0);
+        match first.value.exceeds(high).then(|| first.value - high).or_else(rollover) {
+            Some(jump) => add_rise(rises, jump, &belief.high, &first),
+            None => self.former = Some(Box::new((belief, last, rises.items().len()))),
+        }
+        Some((last, value - last.value))
+    }
+
+    fn judge_both_ways(
+        &mut self,
+        face: Face,
+        belief: Belief,
+        new: Quantity,
+        rises: &mut Rises,
+    ) -> Option<(Quantity, Number)> {
+        let (doubt, swing) = (self.doubt.take(), face.swing(belief.high.value, new.value));
+        if size(swing) <= belief.reach(&new) && !(new.value.is_zero() && size(swing) > belief.rises(10.0)) {
+            return Some((belief.high, swing));
+        }
+        let Some([first, last]) = doubt.filter(|[first, _]| size(face.swing(first.value, new.value)) < size(swing))
+        else {
+            self.doubt = Some([new; 2]);
+            return None;
+        };
+        let jump = face.swing(belief.high.value, first.value);
+        if jump.exceeds(Number::ZERO) {
+            add_rise(rises, jump, &belief.high, &first);
+        }
+        Some((last, face.swing(last.value, new.value)))
+    }
+}

@@ -1,0 +1,145 @@
+//! From when each part of an edit holds.
+
+use super::Facts;
+use super::definition::{Definition, Form, Listing, PricePart, Role, Rule};
+use super::stateless::Stateless;
+use super::time::{Onset, Steps};
+use crate::oracle::number::Number;
+use crate::oracle::{is_float, params, standard_kind};
+use std::collections::BTreeMap;
+use wavefront_graph::{Graph, Merge, SignalId};
+
+const ONCE: &[Number] = &[Number::ONE];
+
+/// When an edit was made, and the date that it was given.
+#[derive(Clone, Copy)]
+pub struct EditDate {
+    pub wave: Onset,
+    pub from_ms: Option<u64>,
+}
+
+impl EditDate {
+    pub const FOUNDING: Self = Self { wave: Onset::ALWAYS, from_ms: None };
+
+    pub fn onset(self) -> Onset {
+        self.from_ms.map_or(self.wave, |ms| Onset { date_ms: ms, time_ms: ms })
+    }
+}
+
+impl Facts {
+    /// Adds what this graph says of the signal to what earlier ones have said. Its inputs have had their turn.
+    pub fn define(&mut self, graph: &Graph, id: SignalId, date: EditDate, is_added: bool) {
+        let (new, kind) = (self.timeless(graph, id), standard_kind(graph, id));
+        let (form, old) = (new.form.newest().clone(), &mut self.definitions[id.index()]);
+        if is_added {
+            *old = new;
+        } else {
+            let before = old.form.newest().clone();
+            if before != form {
+                old.form.amend(date.onset(), |then| patched(then, &before, &form, kind, new.is_float));
+            }
+            if let Some(price) = old.price.as_mut().filter(|price| *price.newest() != form.inputs[0]) {
+                price.set(date.onset(), form.inputs[0]);
+            }
+            old.listings.retain(|_| old.role == new.role);
+            (old.role, old.is_total, old.has_increments) = (new.role, new.is_total, new.has_increments);
+        }
+        self.rewire(graph, id, &form, date);
+    }
+
+    fn timeless(&self, graph: &Graph, id: SignalId) -> Definition {
+        let (kind, is_float) = (standard_kind(graph, id), is_float(graph, id));
+        let all = |test: fn(&Definition) -> bool| graph.inputs(id).iter().all(|it| test(&self.definitions[it.index()]));
+        let role = match kind {
+            _ if graph.is_source(id) => Role::Source(graph.merge(id)),
+            "total" | "total_by_key" | "register" | "energy" | "bill" => Role::Adds,
+            "window" | "peak" | "count" => Role::Counts,
+            "sum" | "linear" if all(|input| input.is_total) => Role::Relays,
+            "so_far" | "close" => Role::Follows,
+            _ => Role::Other,
+        };
+        let params = params(graph, id);
+        let rule = match graph.is_source(id) {
+            true => Rule::Source { initial: graph.initial(id).clone(), starts_empty: graph.options(id).starts_empty },
+            false => Rule::new(kind, &params, is_float),
+        };
+        Definition {
+            role,
+            is_total: matches!(role, Role::Source(Merge::Sum) | Role::Adds | Role::Relays),
+            has_increments: matches!(rule, Rule::Meters(_))
+                || (role == Role::Relays && all(|input| input.has_increments)),
+            is_float,
+            form: Steps::new(Form { params, inputs: graph.inputs(id).to_vec(), rule }),
+            price: (kind == "bill").then(|| Steps::new(graph.inputs(id)[0])),
+            ..Definition::default()
+        }
+    }
+
+    /// Each input's listing has its own dates. What a removed input has given stays.
+    fn rewire(&mut self, graph: &Graph, id: SignalId, form: &Form, date: EditDate) {
+        let mut listings = std::mem::take(&mut self.definitions[id.index()].listings);
+        let reader = &self.definitions[id.index()];
+        let mut wanted = BTreeMap::<SignalId, Vec<Number>>::new();
+        for (place, &input) in
+            form.inputs.iter().enumerate().skip(reader.price.iter().len()).filter(|_| reader.role != Role::Other)
+        {
+            let weight = if let Rule::Stateless(Stateless::Linear(line)) = &form.rule {
+                line.weights[place]
+            } else {
+                Number::ONE
+            };
+            wanted.entry(input).or_default().push(weight);
+        }
+        let onset = |input: SignalId| match self.updates(input).meters.is_empty()
+            && !self.definitions[input.index()].was_lost
+        {
+            true if date.from_ms.is_none() => Onset::ALWAYS,
+            _ if reader.role == Role::Counts => date.wave,
+            _ => date.onset(),
+        };
+        for listing in listings.iter_mut().filter(|listing| listing.input.index() < graph.len()) {
+            let weights = wanted.remove(&listing.input).unwrap_or_default();
+            if *listing.weights.newest() != weights {
+                listing.weights.set(onset(listing.input), weights.into());
+            }
+        }
+        for (input, new) in wanted {
+            let mut weights = Steps::default();
+            weights.set(onset(input), if new == ONCE { ONCE.into() } else { new.into() });
+            listings.push(Listing { input, takes_growth: false, weights });
+        }
+        listings
+            .iter_mut()
+            .for_each(|it| it.takes_growth = reader.takes_growth_of(&self.definitions[it.input.index()]));
+        self.definitions[id.index()].listings = listings;
+    }
+
+    /// Once all signals are defined. The onsets are those of all edits so far.
+    pub fn find_price_parts(&mut self, bill: SignalId, onsets: &[Onset]) {
+        let Some(prices) = &self.definitions[bill.index()].price else { return };
+        let mut parts = Vec::new();
+        for at in onsets.iter().flat_map(|onset| onset.moments()) {
+            let (price, mut signals) = (*prices.at(at), Vec::new());
+            let goes_by_waves = !self.is_formula(price, at, &mut signals);
+            let signals = if goes_by_waves { vec![price] } else { signals };
+            parts.extend(signals.into_iter().map(|signal| PricePart { signal, goes_by_waves }));
+        }
+        parts.sort_by_key(|part| (part.signal, part.goes_by_waves));
+        parts.dedup();
+        self.definitions[bill.index()].price_parts = parts;
+    }
+}
+
+/// What held `then`, with the params and inputs in which `after` differs from `before`.
+fn patched(then: &Form, before: &Form, after: &Form, kind: &str, is_float: bool) -> Form {
+    let (Some(old), Some(new)) = (before.params.as_object(), after.params.as_object()) else { return after.clone() };
+    let mut params = then.params.as_object().cloned().unwrap_or_default();
+    params.retain(|name, _| new.contains_key(name) || !old.contains_key(name));
+    params.extend(new.clone().into_iter().filter(|(name, value)| old.get(name) != Some(value)));
+    let inputs = if before.inputs == after.inputs { &then.inputs } else { &after.inputs };
+    if params.get("weights").and_then(|weights| weights.as_array()).is_some_and(|it| it.len() != inputs.len()) {
+        return after.clone();
+    }
+    let params = params.into();
+    Form { rule: Rule::new(kind, &params, is_float), params, inputs: inputs.clone() }
+}

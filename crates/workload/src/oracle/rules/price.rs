@@ -1,0 +1,104 @@
+//! What a bill's price is at any moment.
+
+use super::Facts;
+use super::definition::{PricePart, Role, Rule};
+use super::readings::Updates;
+use super::time::{Moment, NEVER, Steps};
+use crate::oracle::number::Number;
+use crate::oracle::revised::Scope;
+use wavefront_graph::limits::FORMULA_SIGNALS_MAX;
+use wavefront_graph::{Merge, SignalId};
+
+impl Facts {
+    fn price_signals(&self, bill: SignalId) -> &Steps<SignalId> {
+        self.definitions[bill.index()].price.as_ref().expect("it is a bill")
+    }
+
+    /// The price of this moment, or else the next good one. Until there is one, an amount costs nothing.
+    pub fn good_price(&self, bill: SignalId, mut at: Moment, scope: Scope) -> Number {
+        loop {
+            if let Some(price) = self.price(bill, at, scope) {
+                return price;
+            }
+            let update = self.next_update(bill, scope, |update| at.sees(update));
+            let edit = Some(self.next_definition(bill, at.time_ms)).filter(|&ms| ms != NEVER).map(Moment::dated);
+            let Some(next) = update.into_iter().chain(edit).min() else { return Number::ZERO };
+            at = next;
+        }
+    }
+
+    /// `None` for an error.
+    pub fn price(&self, bill: SignalId, at: Moment, scope: Scope) -> Option<Number> {
+        let price = *self.price_signals(bill).at(at);
+        let has_formula = self.definitions[bill.index()].price_parts.iter().any(|part| !part.goes_by_waves);
+        if has_formula && self.is_formula(price, at, &mut Vec::new()) {
+            return self.as_of(price, at, scope);
+        }
+        Number::of(self.shown[price.index()].last(at, scope).unwrap_or(&self.first_values[price.index()]))
+    }
+
+    /// Whether it is a function of a few sources and tariffs at that moment. Lists the signals that it is made of.
+    pub fn is_formula(&self, id: SignalId, at: Moment, signals: &mut Vec<SignalId>) -> bool {
+        if signals.contains(&id) {
+            return true;
+        }
+        let definition = &self.definitions[id.index()];
+        let form = definition.form.at(at);
+        let is_formula = match form.rule {
+            Rule::Source { .. } => definition.role != Role::Source(Merge::Sum),
+            Rule::Stateless(_) | Rule::Tariff(_) => {
+                form.inputs.iter().all(|&input| self.is_formula(input, at, signals))
+            }
+            _ => false,
+        };
+        signals.extend(is_formula.then_some(id));
+        is_formula && signals.len() <= FORMULA_SIGNALS_MAX
+    }
+
+    fn as_of(&self, id: SignalId, at: Moment, scope: Scope) -> Option<Number> {
+        let (definition, written) = (&self.definitions[id.index()], &self.written[id.index()]);
+        let form = definition.form.at(at);
+        let number = match &form.rule {
+            Rule::Source { initial, starts_empty } => {
+                let initial = Number::of(initial)?;
+                let updated = match definition.role {
+                    Role::Source(Merge::Last) => written.last(at, scope).and_then(Number::of),
+                    _ => written.sum_by_key(at, scope).map(|sum| initial + sum),
+                };
+                updated.or((!starts_empty).then_some(initial))?
+            }
+            Rule::Tariff(tariff) => tariff.at(at.date_ms),
+            Rule::Stateless(kind) => kind.of(form.inputs.iter().map(|&input| self.as_of(input, at, scope)))?,
+            _ => unreachable!("it is part of a formula"),
+        };
+        Some(number.to_float_if(definition.is_float)).filter(|number| number.to_value().is_some())
+    }
+
+    /// The first later time at which the price may be another.
+    pub fn next_price_change(&self, bill: SignalId, after_ms: u64, scope: Scope) -> u64 {
+        let parts = self.definitions[bill.index()].price_parts.iter();
+        let rules = parts.map(|part| &self.definitions[part.signal.index()].form.at(Moment::dated(after_ms)).rule);
+        let rates =
+            rules.filter_map(|rule| if let Rule::Tariff(it) = rule { Some(it.next_change(after_ms)) } else { None });
+        let update = self.next_update(bill, scope, |update| update.time_ms <= after_ms);
+        rates.chain(update.map(|at| at.time_ms)).fold(self.next_definition(bill, after_ms), u64::min)
+    }
+
+    pub fn updates_of_part(&self, part: &PricePart) -> &Updates {
+        if part.goes_by_waves { &self.shown[part.signal.index()] } else { &self.written[part.signal.index()] }
+    }
+
+    fn next_update(&self, bill: SignalId, scope: Scope, is_past: impl Fn(Moment) -> bool) -> Option<Moment> {
+        let parts = self.definitions[bill.index()].price_parts.iter();
+        parts
+            .flat_map(|part| self.updates_of_part(part).meters.values())
+            .filter_map(|meter| meter.next(scope, &is_past))
+            .min()
+    }
+
+    fn next_definition(&self, bill: SignalId, after_ms: u64) -> u64 {
+        let parts = self.definitions[bill.index()].price_parts.iter();
+        let steps = parts.map(|part| self.definitions[part.signal.index()].form.next_step(after_ms));
+        steps.fold(self.price_signals(bill).next_step(after_ms), u64::min)
+    }
+}

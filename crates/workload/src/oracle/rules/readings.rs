@@ -1,0 +1,300 @@
+//! Every update that a signal has had, as last revised, and which of them count.
+
+use super::time::{Moment, NEVER};
+use super::tracks::Track;
+use crate::oracle::number::Number;
+use crate::oracle::revised::{Revised, Scope, count_early};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use wavefront_graph::limits::DUE_LEAD_MS;
+use wavefront_graph::{Fact, Merge, Value};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Entry {
+    pub at: Moment,
+    /// 0 unless it is an interval.
+    pub length_ms: u64,
+    /// `None` if it is withdrawn.
+    pub value: Option<Value>,
+    /// Of an undated update, its place among the source's.
+    revision: u64,
+    /// The clock at which it became due, or `NEVER`.
+    pub due_ms: u64,
+    pub counts: bool,
+}
+
+/// The updates of one key, in order of time. Those that a cluster lets expire stay here.
+#[derive(Clone, Default)]
+pub struct Meter {
+    pub entries: Revised<Entry>,
+    pub tracks: Vec<Track>,
+    pub longest_ms: u64,
+    /// Readings that begin before the first have expired, and none of those lasts beyond the second.
+    expired_ms: (u64, u64),
+    /// How many due readings have not expired.
+    remembered: usize,
+    /// How many undated updates and events it has had.
+    nameless: usize,
+    /// The sum of those two at the end of the last wave.
+    checked: usize,
+    is_touched: bool,
+}
+
+#[derive(Clone, Default)]
+pub struct Updates {
+    pub meters: BTreeMap<u64, Meter>,
+    /// The keys that this wave has written to.
+    pub touched: Vec<u64>,
+    /// The end, the key and the start of each that is not due.
+    held: BTreeSet<(u64, u64, u64)>,
+    pub undated_count: u64,
+    pub has_dates: bool,
+    /// Whether a reading has begun to count in this wave, and whether any update has.
+    pub has_new_reading: bool,
+    pub has_new_update: bool,
+    /// A cluster may have let go of updates before this time.
+    pub kept_from_ms: u64,
+    /// A dated update has come after a cluster may have let go of a later one without identity.
+    pub has_straggler: bool,
+    /// How many it has set aside as too far ahead or forgotten.
+    pub set_aside: u64,
+    pub has_intervals: bool,
+}
+
+impl Entry {
+    pub fn end_ms(&self) -> u64 {
+        self.at.time_ms + self.length_ms
+    }
+
+    pub fn number(&self) -> Option<Number> {
+        Number::of(self.value.as_ref()?)
+    }
+
+    fn is_due_interval(&self) -> bool {
+        self.length_ms > 0 && self.due_ms != NEVER
+    }
+
+    fn overlaps(&self, other: &Self) -> bool {
+        self.length_ms > 0 && self.at.time_ms < other.end_ms() && other.at.time_ms < self.end_ms()
+    }
+
+    /// A reading without an end stands for the intervals of its time. Of two that overlap, the highest revision counts,
+    /// then the shorter, then the later.
+    fn gives_way_to(&self, other: &Self) -> bool {
+        let rank = |it: &Self| (it.revision, Reverse(it.length_ms), it.at);
+        let is_beaten = || self.overlaps(other) && other.value.is_some() && rank(other) > rank(self);
+        other.is_due_interval() && if self.length_ms == 0 { other.at == self.at } else { is_beaten() }
+    }
+}
+
+impl Meter {
+    /// The place of the first entry from this time on.
+    fn place(&self, ms: u64) -> usize {
+        count_early(self.entries.items(), |entry| entry.at.time_ms < ms)
+    }
+
+    fn insert(&mut self, new: Entry) {
+        let order = |it: &Entry| (it.at, it.number().map(Number::as_f64), it.length_ms);
+        let first = self.place(new.at.time_ms);
+        let place = first + self.entries.items()[first..].partition_point(|it| order(it) <= order(&new));
+        self.longest_ms = self.longest_ms.max(new.length_ms);
+        self.entries.edit_from(place).insert(place, new);
+    }
+
+    /// One without an end revises every reading of its time, and also those that come later.
+    fn revise(&mut self, mut new: Entry) {
+        let (first, mut is_known, sent) = (self.place(new.at.time_ms), false, new.clone());
+        for old in self.entries.edit_from(first)[first..].iter_mut().take_while(|old| old.at == sent.at) {
+            if (sent.length_ms == 0 || sent.length_ms == old.length_ms) && sent.revision >= old.revision {
+                (old.value, old.revision) = (sent.value.clone(), sent.revision);
+            } else if old.length_ms == 0 && old.revision > sent.revision {
+                (new.value, new.revision) = (old.value.clone(), old.revision);
+            }
+            if old.length_ms == sent.length_ms {
+                self.remembered += usize::from(old.due_ms == NEVER && sent.due_ms != NEVER);
+                (is_known, old.due_ms) = (true, old.due_ms.min(sent.due_ms));
+            }
+        }
+        if !is_known {
+            self.remembered += usize::from(new.due_ms != NEVER);
+            self.insert(new);
+        }
+    }
+
+    /// Decides again which count, of all that a change at this time can concern. Tells whether one has begun to.
+    fn recount(&mut self, ms: u64, merge: Merge) -> bool {
+        let near = |reach_ms: u64| self.place(ms.saturating_sub(reach_ms))..self.place(ms + reach_ms + 1);
+        let (concerned, rivals, mut has_begun) = (near(self.longest_ms), near(2 * self.longest_ms), false);
+        for place in concerned {
+            let (entry, rivals) = (&self.entries.items()[place], &self.entries.items()[rivals.clone()]);
+            let gives_way = || merge != Merge::Sum && rivals.iter().any(|rival| entry.gives_way_to(rival));
+            let counts = entry.due_ms != NEVER && entry.value.is_some() && !gives_way();
+            if counts != entry.counts {
+                self.entries.edit_from(place)[place].counts = counts;
+                has_begun |= counts;
+            }
+        }
+        has_begun
+    }
+
+    /// Whether it could change what a reading that has expired counts for.
+    fn is_forgotten(&self, new: &Entry) -> bool {
+        let ((kept_ms, horizon_ms), entries) = (self.expired_ms, self.entries.items());
+        if new.at.time_ms < horizon_ms || kept_ms == horizon_ms {
+            return new.at.time_ms < horizon_ms;
+        }
+        let addressed =
+            entries[self.place(new.at.time_ms)..].iter().take_while(|it| new.length_ms == 0 && it.at == new.at);
+        let borderers = &entries[self.place(kept_ms)..self.place(horizon_ms)];
+        addressed.chain([new]).any(|it| borderers.iter().any(|old| old.is_due_interval() && it.overlaps(old)))
+    }
+
+    /// In a wave in which it gains an update, the oldest readings beyond `remember` expire if they are over.
+    fn expire(&mut self, remember: usize, clock_ms: u64) {
+        let has_gained = self.remembered + self.nameless > self.checked;
+        while has_gained && self.remembered > remember {
+            let kept = self.entries.items()[self.place(self.expired_ms.0)..].iter();
+            let mut due = kept.filter(|it| it.at.is_dated() && it.due_ms != NEVER).peekable();
+            let oldest = due.peek().expect("some are remembered").at;
+            let expiring = due.take_while(|it| it.at == oldest);
+            let end_ms = expiring.clone().map(Entry::end_ms).fold(oldest.time_ms + 1, u64::max);
+            if end_ms > clock_ms {
+                break;
+            }
+            (self.expired_ms, self.remembered) =
+                ((oldest.time_ms + 1, end_ms.max(self.expired_ms.1)), self.remembered - expiring.count());
+        }
+        self.checked = self.remembered + self.nameless;
+    }
+
+    /// The last that counts and that this moment sees.
+    #[inline]
+    pub fn as_of(&self, moment: Moment, scope: Scope) -> Option<&Entry> {
+        let seen = self.entries.runs(scope).map(|run| &run[..count_early(run, |entry| moment.sees(entry.at))]);
+        seen.into_iter().flatten().rfind(|entry| entry.counts)
+    }
+
+    /// The first that counts and that is not `is_past`.
+    pub fn next(&self, scope: Scope, is_past: impl Fn(Moment) -> bool) -> Option<Moment> {
+        let later = self.entries.runs(scope).map(|run| &run[count_early(run, |entry| is_past(entry.at))..]);
+        later.into_iter().flatten().find(|entry| entry.counts).map(|entry| entry.at)
+    }
+}
+
+impl Updates {
+    fn touch(&mut self, key: u64) -> &mut Meter {
+        let meter = self.meters.entry(key).or_default();
+        self.touched.extend((!std::mem::replace(&mut meter.is_touched, true)).then_some(key));
+        meter
+    }
+
+    pub fn write_undated(&mut self, key: u64, value: Value, now: Moment) {
+        (self.undated_count, self.has_new_update) = (self.undated_count + 1, true);
+        let (revision, meter) = (self.undated_count, self.touch(key));
+        meter.nameless += 1;
+        meter.entries.push(Entry {
+            at: now,
+            length_ms: 0,
+            value: Some(value),
+            revision,
+            due_ms: now.date_ms,
+            counts: true,
+        });
+    }
+
+    pub fn write(&mut self, fact: Fact, merge: Merge, (ahead_ms, remember): (u64, usize), clock_ms: u64) {
+        let Fact { key, at_ms, until_ms, value, revision, .. } = fact;
+        let end_ms = until_ms.unwrap_or(at_ms);
+        let due_ms = if end_ms <= clock_ms + DUE_LEAD_MS { clock_ms } else { NEVER };
+        let new = Entry { at: Moment::dated(at_ms), length_ms: end_ms - at_ms, value, revision, due_ms, counts: false };
+        let is_forgotten = || self.meters.get(&key).is_some_and(|meter| meter.is_forgotten(&new));
+        if at_ms > clock_ms + ahead_ms.max(DUE_LEAD_MS) || is_forgotten() {
+            self.set_aside += 1;
+            return;
+        }
+        (self.has_dates, self.has_intervals) = (true, self.has_intervals || until_ms.is_some());
+        self.held.extend((due_ms == NEVER).then_some((end_ms, key, at_ms)));
+        let meter = self.touch(key);
+        meter.nameless += usize::from(merge == Merge::Sum);
+        if merge == Merge::Sum {
+            meter.insert(new)
+        } else {
+            meter.revise(new)
+        }
+        self.recount(key, at_ms, merge, remember);
+    }
+
+    /// Those that were held become due at their end.
+    pub fn release(&mut self, merge: Merge, remember: usize, clock_ms: u64) {
+        let later = self.held.split_off(&(clock_ms + 1, 0, 0));
+        for (end_ms, key, at_ms) in std::mem::replace(&mut self.held, later) {
+            let meter = self.touch(key);
+            let mut forgotten = 0;
+            for place in (meter.place(at_ms)..meter.place(at_ms + 1)).rev() {
+                match &meter.entries.items()[place] {
+                    held if held.due_ms != NEVER || held.end_ms() != end_ms => {}
+                    held if meter.is_forgotten(held) => {
+                        meter.entries.edit_from(place).remove(place);
+                        forgotten += 1;
+                    }
+                    _ => {
+                        meter.entries.edit_from(place)[place].due_ms = clock_ms;
+                        meter.remembered += usize::from(merge != Merge::Sum);
+                    }
+                }
+            }
+            self.set_aside += forgotten;
+            self.recount(key, at_ms, merge, remember);
+        }
+    }
+
+    fn recount(&mut self, key: u64, at_ms: u64, merge: Merge, remember: usize) {
+        let meter = self.touch(key);
+        let has_begun = meter.recount(at_ms, merge);
+        let later = || meter.entries.items()[meter.place(at_ms.saturating_sub(meter.longest_ms))..].iter();
+        let is_straggler = meter.nameless > remember
+            && later().filter(|it| merge == Merge::Sum || !it.at.is_dated()).count() > remember;
+        self.has_straggler |= is_straggler;
+        self.has_new_reading |= has_begun;
+        self.has_new_update |= has_begun;
+    }
+
+    pub fn is_holding(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    pub fn end_wave(&mut self, remember: usize, clock_ms: u64) {
+        (self.has_new_reading, self.has_new_update) = (false, false);
+        for key in self.touched.drain(..) {
+            let meter = self.meters.get_mut(&key).expect("it was touched");
+            meter.expire(remember, clock_ms);
+            let entries = meter.entries.items();
+            let dropped = (meter.nameless > remember).then(|| entries[entries.len() - remember - 1].at.time_ms);
+            let dropped_ms = dropped.map_or(0, |ms| ms + meter.longest_ms + 1);
+            self.kept_from_ms = self.kept_from_ms.max(meter.expired_ms.1).max(dropped_ms);
+            meter.is_touched = false;
+            meter.entries.end_wave();
+            meter.tracks.iter_mut().for_each(|track| track.amounts.end_wave());
+        }
+    }
+
+    /// The keys that can have anything in this scope.
+    #[inline]
+    pub fn each_meter(&self, scope: Scope, mut each: impl FnMut(u64, &Meter)) {
+        match scope {
+            Scope::News => self.touched.iter().for_each(|key| each(*key, &self.meters[key])),
+            _ => self.meters.iter().for_each(|(key, meter)| each(*key, meter)),
+        }
+    }
+
+    /// What a `last` source shows as of this moment, if it has had an update by then.
+    pub fn last(&self, moment: Moment, scope: Scope) -> Option<&Value> {
+        let newest = self.meters.iter().filter_map(|(&key, meter)| Some((key, meter.as_of(moment, scope)?)));
+        newest.max_by_key(|&(key, it)| (it.at, if it.at.is_dated() { key } else { it.revision }))?.1.value.as_ref()
+    }
+
+    /// The same for a `sum_by_key` source, without its `initial`.
+    pub fn sum_by_key(&self, moment: Moment, scope: Scope) -> Option<Number> {
+        self.meters.values().filter_map(|meter| meter.as_of(moment, scope)?.number()).reduce(|a, b| a + b)
+    }
+}

@@ -1,0 +1,119 @@
+//! The amounts that a `register` or an `energy` makes of one meter's updates.
+
+use super::dial::{Dial, Face};
+use super::readings::{Entry, Meter};
+use super::time::Moment;
+use crate::oracle::number::Number;
+use crate::oracle::revised::Revised;
+use serde_json::Value as Json;
+
+const HOUR_MS: u64 = 3_600_000;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Quantity {
+    pub at: Moment,
+    /// 0 if it lies at one time.
+    pub length_ms: u64,
+    pub value: Number,
+    /// As an update, a rise is dated at its end.
+    pub is_rise: bool,
+}
+
+impl Quantity {
+    pub fn of(entry: &Entry) -> Option<Self> {
+        let value = entry.number().unwrap_or(Number::NONE);
+        entry.counts.then_some(Self { at: entry.at, length_ms: entry.length_ms, value, is_rise: false })
+    }
+
+    pub fn end_ms(&self) -> u64 {
+        self.at.time_ms + self.length_ms
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Metering {
+    Dial(Face),
+    Mean { interval_ms: u64 },
+    Held { gap_ms: u64 },
+}
+
+impl Metering {
+    pub fn new(kind: &str, params: &Json, is_float: bool) -> Self {
+        match params["interval_ms"].as_u64() {
+            _ if kind == "register" => Self::Dial(Face {
+                rollover: Number::of_json(&params["rollover"]),
+                is_net: params["net"] == true,
+                is_float,
+            }),
+            Some(interval_ms) => Self::Mean { interval_ms },
+            None => Self::Held { gap_ms: params["gap_ms"].as_u64().unwrap_or(HOUR_MS) },
+        }
+    }
+}
+
+/// A walk through all of a meter's updates, in order of time.
+#[derive(Clone)]
+pub struct Track {
+    pub metering: Metering,
+    pub amounts: Revised<Quantity>,
+    /// What the last update has added.
+    pub newest: Number,
+    walked: usize,
+    dial: Dial,
+    held: Option<Quantity>,
+}
+
+impl Meter {
+    pub fn track(&self, metering: &Metering) -> Option<&Track> {
+        self.tracks.iter().find(|track| track.metering == *metering)
+    }
+
+    /// It starts from the first update again, unless the new ones all come last.
+    pub fn walk(&mut self, metering: &Metering, is_afresh: bool) {
+        let start = |amounts| Track {
+            metering: *metering,
+            amounts,
+            newest: Number::ZERO,
+            walked: 0,
+            dial: Dial::new(),
+            held: None,
+        };
+        let place = self.tracks.iter().position(|track| track.metering == *metering).unwrap_or(self.tracks.len());
+        self.tracks.extend((place == self.tracks.len()).then(|| start(Revised::default())));
+        let track = &mut self.tracks[place];
+        if is_afresh || self.entries.untouched() < track.walked {
+            track.amounts.truncate(0);
+            *track = start(std::mem::take(&mut track.amounts));
+        }
+        let samples = self.entries.items()[track.walked..].iter().filter_map(Quantity::of);
+        samples.filter(|sample| !sample.value.is_none()).for_each(|sample| track.take(sample));
+        track.walked = self.entries.items().len();
+    }
+}
+
+impl Track {
+    fn take(&mut self, sample: Quantity) {
+        self.newest = Number::ZERO;
+        if let (Metering::Held { gap_ms }, Some(held)) = (self.metering, self.held.take()) {
+            self.add_energy(
+                held,
+                Moment::dated(held.at.date_ms),
+                sample.at.date_ms.saturating_sub(held.at.date_ms).min(gap_ms),
+            );
+        }
+        match self.metering {
+            Metering::Dial(face) => self.newest = self.dial.read(face, sample, &mut self.amounts),
+            _ if sample.length_ms > 0 => self.add_energy(sample, sample.at, sample.length_ms),
+            Metering::Mean { interval_ms } => self.add_energy(sample, sample.at, interval_ms),
+            Metering::Held { .. } => self.held = Some(sample),
+        }
+    }
+
+    fn add_energy(&mut self, power: Quantity, at: Moment, ms: u64) {
+        self.newest = (power.value.as_f64() * (ms as f64 / HOUR_MS as f64)).into();
+        if !self.newest.is_zero() {
+            let length_ms = if at.is_dated() { ms } else { 0 };
+            self.amounts.push(Quantity { at, length_ms, value: self.newest, is_rise: false });
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! One plain engine with the whole graph. The oracle takes from it what the contract leaves open.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use wavefront_graph::{Edit, Engine, Graph, GraphError, WaveTime};
+
+/// An engine that owns every signal, before the first wave.
+pub fn whole_engine(graph: &Arc<Graph>) -> Engine {
+    Engine::new(graph.clone(), &Vec::from_iter(graph.ids()), &mut |_| None).expect("there is no state to restore")
+}
+
+/// What becomes of such an engine at an edit whose first wave is this one.
+pub fn edited_engine(
+    engine: &Engine,
+    edit: &Edit,
+    from_ms: Option<u64>,
+    wave: u64,
+    time: WaveTime,
+) -> Result<Engine, GraphError> {
+    let (old, saved) = (engine.graph(), BTreeMap::from_iter(engine.save()));
+    let new = Arc::new(old.edited_from(edit, from_ms)?.graph);
+    new.settle_by(wave, time, old, |id| saved.get(&id).cloned())?;
+    let carry = |id| {
+        let was = new.predecessor(id, old)?;
+        Some(new.carry_state(id, old, was, saved.get(&was)?.clone()).map(|state| (id, state)))
+    };
+    let carried = new.ids().filter_map(carry).collect::<Result<BTreeMap<_, _>, _>>()?;
+    Engine::new(new.clone(), &Vec::from_iter(new.ids()), &mut |id| carried.get(&id).cloned())
+}

@@ -1,0 +1,77 @@
+//! A dated result is a function of the facts, whatever their order and batching.
+//!
+//! Each seed draws a graph, its edits and its facts. Each *case* is one order of those. Every wave of it is compared with
+//! the oracle's, in one engine, in a twin that is restored from its saves, and in the graph cut over several engines.
+//!
+//! `SEEDS=5000..9000` chooses the seeds, `ORDERS=8` the cases of each, and `SHOWN=5` how many failures are shrunk and
+//! printed. `WITHOUT=floats,edits` leaves features out, and `WITH=…` puts them in every seed.
+
+mod case;
+mod draw;
+mod play;
+mod shrink;
+
+use play::{Failure, Figures};
+use rayon::prelude::*;
+use std::collections::BTreeMap;
+
+fn setting(name: &str) -> Option<String> {
+    std::env::var(name).ok()
+}
+
+fn count(name: &str, default: usize) -> usize {
+    setting(name).map_or(default, |text| text.parse().expect("it is a number"))
+}
+
+fn check(seed: u64, orders: usize) -> Result<Figures, Box<(u64, case::Case, Failure)>> {
+    let (drawn, mut figures, mut first) = (draw::Drawn::new(seed), Figures::default(), None);
+    for order in 0..orders {
+        let case = drawn.in_order(order);
+        let (more, totals) = match play::play(&case) {
+            Ok(played) => played,
+            Err(failure) => return Err(Box::new((seed, case, failure))),
+        };
+        // The oracle lets floats differ by their roundings, but the order must not even change those.
+        let differing =
+            first.get_or_insert_with(|| totals.clone()).iter().zip(&totals).find(|(one, other)| one != other);
+        if let Some((one, other)) = differing.filter(|_| drawn.has_one_result()) {
+            let failure =
+                Failure { sort: "order".into(), detail: format!("it ends with {other:?}, and in order with {one:?}") };
+            return Err(Box::new((seed, case, failure)));
+        }
+        figures = figures.plus(more);
+    }
+    Ok(figures)
+}
+
+#[test]
+fn every_wave_is_what_its_facts_give_in_any_order() {
+    let seeds = setting("SEEDS").unwrap_or("0..400".into());
+    let (first, end) = seeds.split_once("..").expect("seeds are given as 0..400");
+    let (seeds, orders) = (first.parse::<u64>().unwrap()..end.parse().unwrap(), count("ORDERS", 4));
+    // A panic is a failure like any other, and is printed with its case.
+    std::panic::set_hook(Box::new(play::note_panic));
+    let (passed, failed): (Vec<_>, Vec<_>) = seeds.into_par_iter().partition_map(|seed| match check(seed, orders) {
+        Ok(figures) => rayon::iter::Either::Left(figures),
+        Err(failure) => rayon::iter::Either::Right(failure),
+    });
+    let mut by_sort = BTreeMap::<_, Vec<_>>::new();
+    failed.iter().for_each(|failed| by_sort.entry(&failed.2.sort).or_default().push(failed));
+    let in_turn = (0..failed.len()).flat_map(|turn| by_sort.values().filter_map(move |all| all.get(turn)));
+    let report = |(seed, case, failure): &(u64, _, _)| {
+        let (case, failure) = shrink::shrunk(case, failure);
+        format!("SEEDS={seed}..{}: {}: {}\n{case}", seed + 1, failure.sort, failure.detail)
+    };
+    let reports: Vec<_> = Vec::from_iter(in_turn.take(count("SHOWN", 3))).par_iter().map(|it| report(it)).collect();
+    drop(std::panic::take_hook());
+    reports.iter().for_each(|report| println!("{report}"));
+    let figures = passed.into_iter().fold(Figures::default(), Figures::plus);
+    println!("passed: {figures:?}");
+    assert!(
+        failed.is_empty(),
+        "seeds that fail: {:?}",
+        Vec::from_iter(by_sort.iter().map(|(sort, all)| (sort, all.len())))
+    );
+    let Figures { cases, judged, open, errors, edits, .. } = figures;
+    assert!(cases < 1000 || (open + errors < judged / 4 && (edits > cases / 10 || setting("WITHOUT").is_some())));
+}

@@ -1,0 +1,206 @@
+//! Plays a case, and compares every wave.
+
+use crate::case::{Case, Step};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use wavefront_graph::{Engine, Graph, Kinds, SignalId, SignalState, Update, Value, WaveTime};
+use wavefront_workload::{Oracle, edited_engine, whole_engine};
+
+#[derive(Clone)]
+pub struct Failure {
+    /// Shrinking keeps this.
+    pub sort: String,
+    pub detail: String,
+}
+
+/// `judged`, `open` and `errors` count the values of reactors in waves.
+#[derive(Debug, Default)]
+pub struct Figures {
+    pub cases: u64,
+    pub judged: u64,
+    pub open: u64,
+    pub errors: u64,
+    pub edits: u64,
+    pub refused: u64,
+}
+
+impl Figures {
+    pub fn plus(self, other: Self) -> Self {
+        let Self { cases, judged, open, errors, edits, refused } = other;
+        Self {
+            cases: self.cases + cases,
+            judged: self.judged + judged,
+            open: self.open + open,
+            errors: self.errors + errors,
+            edits: self.edits + edits,
+            refused: self.refused + refused,
+        }
+    }
+}
+
+thread_local! {
+    static PANIC: RefCell<Failure> = const { RefCell::new(Failure { sort: String::new(), detail: String::new() }) };
+    static KINDS: Kinds = Kinds::standard();
+}
+
+pub fn note_panic(panic: &std::panic::PanicHookInfo) {
+    let place = panic.location().map(ToString::to_string).unwrap_or_default();
+    PANIC.set(Failure { sort: format!("panic at {place}"), detail: panic.payload_as_str().unwrap_or_default().into() });
+}
+
+fn require(holds: bool, sort: impl FnOnce() -> (String, String)) -> Result<(), Failure> {
+    (!holds).then(sort).map_or(Ok(()), |(sort, detail)| Err(Failure { sort, detail }))
+}
+
+/// The graph in engines that each own a run of its signals.
+struct Cut(Vec<(Vec<SignalId>, Engine)>);
+
+impl Cut {
+    fn new(graph: &Arc<Graph>, len: usize, mut saved: impl FnMut(SignalId) -> Option<SignalState>) -> Self {
+        let start = |owned: &[_]| (owned.to_vec(), Engine::new(graph.clone(), owned, &mut saved).unwrap());
+        Self(Vec::from_iter(graph.ids()).chunks(len).map(start).collect())
+    }
+
+    /// From the states that their owners save.
+    fn restore(&mut self, graph: &Arc<Graph>, len: usize) {
+        let owned = |(owned, engine): &(Vec<_>, Engine)| {
+            Vec::from_iter(engine.save().into_iter().filter(|(id, _)| owned.contains(id)))
+        };
+        let (old, saved) = (self.0[0].1.graph().clone(), BTreeMap::from_iter(self.0.iter().flat_map(owned)));
+        *self = Self::new(graph, len, |id| saved.get(&graph.predecessor(id, &old)?).cloned());
+    }
+
+    fn run(&mut self, wave: u64, time: WaveTime, updates: &[Update]) {
+        let (mut values, mut passed) = (Vec::<(SignalId, Value)>::new(), Vec::new());
+        for (owned, engine) in &mut self.0 {
+            write(engine, wave, time, updates);
+            for (id, value) in &values {
+                engine
+                    .slot(*id)
+                    .filter(|_| !engine.graph().is_source(*id))
+                    .into_iter()
+                    .for_each(|slot| engine.import(slot, value.clone()));
+            }
+            for (id, news) in passed.iter().cloned() {
+                if let Some(slot) = engine.slot(id) {
+                    engine.import_passed(slot, news);
+                }
+            }
+            engine.run(&mut |id, value| values.extend(owned.contains(&id).then(|| (id, value.clone()))));
+            passed.extend_from_slice(engine.passed_on());
+        }
+    }
+}
+
+fn write(engine: &mut Engine, wave: u64, time: WaveTime, updates: &[Update]) {
+    engine.begin(wave, time);
+    for update in updates {
+        engine.slot(update.source).into_iter().for_each(|slot| engine.write_update(slot, update.clone()));
+    }
+}
+
+struct Players {
+    oracle: Oracle,
+    plain_oracle: Oracle,
+    twin: Engine,
+    cut: Cut,
+    cut_len: usize,
+    figures: Figures,
+}
+
+/// Gives the last value of each running total too.
+pub fn play(case: &Case) -> Result<(Figures, Vec<(String, Value)>), Failure> {
+    let play = || {
+        let graph = KINDS.with(|kinds| Graph::new(&case.graph, kinds));
+        let graph = Arc::new(graph.map_err(|error| Failure { sort: "graph".into(), detail: error.to_string() })?);
+        let mut players = Players {
+            oracle: Oracle::new(graph.clone()),
+            plain_oracle: Oracle::new(graph.clone()).without_shortcuts(),
+            twin: whole_engine(&graph),
+            cut: Cut::new(&graph, case.cut_len, |_| None),
+            cut_len: case.cut_len,
+            figures: Figures::default(),
+        };
+        let mut time = WaveTime::default();
+        for (wave, step) in (1..).zip(&case.waves) {
+            time = time.then(step.time_ms, step.time_ms - step.behind_ms);
+            time.outage_ms *= u64::from(step.follows_outage);
+            players.prepare(wave, time, step)?;
+            players.run(wave, time, step)?;
+        }
+        let (oracle, graph) = (&players.oracle, players.oracle.graph());
+        let totals = graph.ids().filter(|&id| graph.is_total(id) || graph.kind(id) == "so_far");
+        let totals = totals
+            .filter(|&id| !graph.value_type(id).is_keyed())
+            .map(|id| (graph.name(id).into(), oracle.value(id).clone()));
+        let ([judged, open], has_all_edits) = (oracle.verdicts(), players.figures.refused == 0);
+        Ok((Figures { cases: 1, judged, open, ..players.figures }, totals.filter(|_| has_all_edits).collect()))
+    };
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(play))
+        .unwrap_or_else(|_| Err(PANIC.with_borrow(Failure::clone)))
+}
+
+impl Players {
+    fn prepare(&mut self, wave: u64, time: WaveTime, step: &Step) -> Result<(), Failure> {
+        let graph = self.oracle.graph().clone();
+        if step.restores {
+            let saved = BTreeMap::from_iter(self.twin.save());
+            for (id, state) in self.oracle.witness().unwrap().save() {
+                let detail = || format!("twins save {} differently before wave {wave}", graph.name(id));
+                require(saved.get(&id) == Some(&state), || (format!("state of {}", graph.kind(id)), detail()))?;
+            }
+            self.twin =
+                Engine::new(graph.clone(), &Vec::from_iter(graph.ids()), &mut |id| saved.get(&id).cloned()).unwrap();
+            self.cut.restore(&graph, self.cut_len);
+        }
+        let is_valid =
+            |(edit, from_ms): &&(_, _)| graph.edited_from(edit, *from_ms).is_ok_and(|edited| !edited.plan.is_empty());
+        let Some((edit, from_ms)) = step.edit.as_ref().filter(is_valid) else { return Ok(()) };
+        if let Err(refusal) = self.oracle.edit(edit, *from_ms, wave, time) {
+            self.figures.refused += 1;
+            let is_fair = from_ms.is_some_and(|from_ms| from_ms < time.time_ms && from_ms < self.oracle.kept_from_ms());
+            return require(is_fair, || {
+                ("refusal".into(), format!("nothing is forgotten, but in wave {wave}: {refusal}"))
+            });
+        }
+        self.plain_oracle.edit(edit, *from_ms, wave, time).unwrap();
+        self.twin = edited_engine(&self.twin, edit, *from_ms, wave, time).unwrap();
+        self.cut.restore(self.oracle.graph(), self.cut_len);
+        self.figures.edits += 1;
+        Ok(())
+    }
+
+    fn run(&mut self, wave: u64, time: WaveTime, step: &Step) -> Result<(), Failure> {
+        let graph = self.oracle.graph().clone();
+        let numbered =
+            |(source, update): &(String, Update)| Some(Update { source: graph.find(source)?, ..update.clone() });
+        let updates = Vec::from_iter(step.updates.iter().filter_map(numbered));
+        self.oracle.step(wave, time, &updates);
+        self.plain_oracle.step(wave, time, &updates);
+        write(&mut self.twin, wave, time, &updates);
+        self.twin.run(&mut |_, _| {});
+        self.cut.run(wave, time, &updates);
+        let whole = self.oracle.witness().unwrap();
+        for (id, part) in self.cut.0.iter().flat_map(|(owned, engine)| owned.iter().map(move |&id| (id, engine))) {
+            let right = self.plain_oracle.value(id);
+            let all = [
+                ("engine", whole.value(id)),
+                ("twin", self.twin.value(id)),
+                ("cut", part.value(id)),
+                ("shortcut", Some(self.oracle.value(id))),
+            ];
+            for (who, value) in all {
+                let detail = || format!("{} is {} in wave {wave}, not {right}", graph.name(id), value.unwrap());
+                require(value == Some(right), || (format!("{who}'s {}", graph.kind(id)), detail()))?;
+            }
+            self.figures.errors += u64::from(right.is_error() && !graph.is_source(id));
+            let (count, right) = (whole.set_aside(id).map_or(0, |aside| aside.count), self.oracle.set_aside(id));
+            let detail = || format!("{} has set {count} aside in wave {wave}, not {right:?}", graph.name(id));
+            require(!graph.is_source(id) || right.is_none_or(|right| right == count), || {
+                ("set aside".into(), detail())
+            })?;
+        }
+        Ok(())
+    }
+}
