@@ -29,6 +29,8 @@ pub struct Board {
     pub(crate) emitted: std::cell::RefCell<Vec<crate::metering::piece::Piece>>,
     pub(crate) new_base: std::cell::Cell<Option<Value>>,
     pub(crate) is_edit_wave: bool,
+    /// Whether an output must read back as it is.
+    pub(crate) checks_outputs: bool,
     /// False only if no date counts in this wave.
     pub has_dates: bool,
     /// By slot, for the inputs that are read over time.

@@ -229,6 +229,9 @@ impl<R: Reactor> Body for Typed<R> {
             Ok(match if wave.has_old_rules() { output.into_old_value() } else { output.into_value() }? {
                 value if value == *call.shown => Outcome::Same,
                 Value::Int(int) => Outcome::Int(int),
+                value if call.wires.board.checks_outputs => {
+                    call.give(R::Output::TYPE.check_output(&value).map(|()| value))
+                }
                 value => call.give(Ok(value)),
             })
         });

@@ -175,7 +175,11 @@ impl Circuit {
             return;
         }
         let own = signal.new_value().map(|value| crate::Reading::new(value.clone()).into());
-        let changes = Vec::from_iter(own.into_iter().chain(self.board.changes(signal).cloned()));
+        let mut changes = Vec::from_iter(own.into_iter().chain(self.board.changes(signal).cloned()));
+        if held.graph.tracks(held.ids[slot as usize]).iter().any(|tracking| tracking.needs_undated()) {
+            // Increments may have the same key and be of different meters, whose samples must not mix.
+            changes.iter_mut().for_each(|change| (change.key, change.via) = (change.meter(), 0));
+        }
         if let Some(series) = &mut facts.series {
             match signal.role {
                 Role::Increments => changes.iter().for_each(|change| series.record(change, arrival)),

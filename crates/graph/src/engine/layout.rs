@@ -334,6 +334,7 @@ impl Circuit {
                 tallies: vec![Tallied::default(); tallies],
                 amounts: vec![Vec::new(); tallies],
                 room: graph.room(),
+                checks_outputs: true,
                 rule_set: graph.rule_set(),
                 ..Board::default()
             },

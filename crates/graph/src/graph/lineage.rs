@@ -12,13 +12,13 @@ use serde::{Deserialize, Serialize};
 pub enum RuleSet {
     /// Of graphs that were stored in format 1 or 2.
     Two,
-    #[default]
     Three,
+    #[default]
     Four,
 }
 
 impl RuleSet {
-    pub const NEWEST: Self = Self::Three;
+    pub const NEWEST: Self = Self::Four;
 
     /// Whether the code in [`past`](crate::past) runs it.
     pub fn is_past(self) -> bool {

@@ -413,7 +413,7 @@ impl Source {
         match (setup.merge, source.is_int, saved) {
             (Merge::Last, _, Saved::Last { is_written: false }) => {}
             (Merge::Last, _, Saved::Last { is_written: true }) => {
-                let admit = || setup.value_type.admit(value.clone());
+                let admit = || setup.value_type.admit_stored(value.clone());
                 source.merge(0, &watched_if(setup.value_type.is_custom(), Activity::State, admit)?);
             }
             (Merge::Sum, true, Saved::IntSum(sum)) => {
