@@ -473,6 +473,10 @@ paths:
       x-role: ReadAll
       parameters:
         - $ref: "#/components/parameters/search"
+        - name: also
+          in: query
+          description: The numbers of alarms to list even if they are not among the first 200, with commas.
+          schema: {type: string, pattern: "^([0-9]{1,9}(,[0-9]{1,9})*)?$"}
       responses:
         "200":
           description: Counts, and the first 200 that match, errors first.
@@ -488,7 +492,9 @@ paths:
                   active: {$ref: "#/components/schemas/Count"}
                   failed: {$ref: "#/components/schemas/Count"}
                   matching: {$ref: "#/components/schemas/Count"}
-                  alarms: {type: array, items: {$ref: "#/components/schemas/NamedValue"}}
+                  alarms:
+                    type: array
+                    items: {$ref: "#/components/schemas/NamedValue", properties: {number: {type: integer}}}
         default: {$ref: "#/components/responses/Refused"}
 
   /v1/signals:
@@ -925,6 +931,8 @@ components:
               properties:
                 wave: {$ref: "#/components/schemas/Count"}
                 time_ms: {$ref: "#/components/schemas/Count"}
+            params_wave: {$ref: "#/components/schemas/Count", description: A wave in which it had `params`.}
+            present_params: {description: "Those in force, if they differ."}
             crossed:
               type: [object, "null"]
               required: [wave, time_ms, input, value]

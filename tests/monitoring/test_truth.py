@@ -81,3 +81,60 @@ def test_without_a_leader_no_node_is_said_to_run_nothing(page: Page, tmp_path: P
             os.kill(node.pid, signal.SIGKILL)
         expect(page.locator("[data-state=unknown]")).to_have_count(2)
         assert page.locator(".node .load").all_text_contents() == ["–"] * 3
+
+
+def test_an_alarm_that_is_on_stays_listed_however_many_come_before_it(page: Page, tmp_path: Path) -> None:
+    alarms = [alarm(f"{source}/{number}", source) for source in "ab" for number in range(150)]
+    with cluster(tmp_path, 1, {"sources": [{"name": "a"}, {"name": "b"}], "reactors": alarms}) as [node]:
+        node.write("first", {"b": 120})
+        page.goto(node.url)
+        expect(page.locator(".alarm")).to_have_count(150)
+        node.write("second", {"a": 120})
+        expect(page.locator("#active")).to_have_text("300of 300")
+        assert [page.locator(rows).count() for rows in [".alarm", ".alarm.over"]] == [300, 0]
+        node.write("third", {"b": 0})
+        expect(page.locator(".alarm")).to_have_count(150)
+
+
+def test_old_limits_are_not_given_as_the_present_ones(page: Page, tmp_path: Path) -> None:
+    with cluster(tmp_path, 1, SMALL) as [node]:
+        wave = node.write("gw", {"a": 120})
+        assert (
+            node.settled("/v1/graph", {"edit": {"retune": [{"name": "alarm", "params": {"on_above": 110}}]}})[0] == 200
+        )
+        page.goto(node.url)
+        page.locator(".alarm").click()
+        expect(page.locator("#causes p", has_text=f"Its limits in wave {wave:,}:")).to_contain_text("on_above 100")
+        expect(page.locator("#causes p", has_text="Its limits now:")).to_contain_text("on_above 110")
+
+
+def test_an_alarm_that_was_always_on_names_its_input(page: Page, tmp_path: Path) -> None:
+    with cluster(tmp_path, 1, {"sources": [{"name": "a", "initial": 120}], "reactors": [alarm("on", "a")]}) as [node]:
+        page.goto(node.url)
+        page.locator(".alarm").click()
+        expect(page.locator("#causes")).to_contain_text("Unchanged: a = 120")
+
+
+def test_a_keyed_signal_is_explained_by_the_keys_that_changed(tmp_path: Path) -> None:
+    graph = {"sources": [{"name": "a"}], "reactors": [{"name": "used", "kind": "total_by_key", "inputs": ["a"]}]}
+    with cluster(tmp_path, 1, graph) as [node]:
+        for seq, keys in enumerate([[1], [2], [1, 3]], 1):
+            updates = [{"source": "a", "key": key, "value": 5 * key} for key in keys]
+            assert node.settled("/v1/write", {"writer": "gw", "seq": seq, "updates": updates})[0] == 200
+        used = node.settled("/v1/explain?signal=used")[1]["signals"][0]
+        assert (used["before"], used["value"]) == ({"changed": {"1": 5, "3": None}}, {"changed": {"1": 10, "3": 15}})
+
+
+def test_a_silent_node_greys_all_at_once_and_offers_no_dead_one(page: Page, tmp_path: Path) -> None:
+    with cluster(tmp_path, 3, SMALL) as [dead, other, host]:
+        os.kill(dead.pid, signal.SIGKILL)
+        page.goto(host.url)
+        expect(page.locator("#trouble")).to_have_text("Down: n0.")
+        expect(page.locator("#alarms:not(.stale)")).to_be_visible()
+        os.kill(host.pid, signal.SIGSTOP)
+        try:
+            page.wait_for_function("() => document.title.startsWith('No answer')")
+            assert page.locator("#alarms.stale").count() == 1
+            assert page.locator("#trouble a").all_inner_texts() == [other.name]
+        finally:
+            os.kill(host.pid, signal.SIGCONT)

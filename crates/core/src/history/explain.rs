@@ -7,7 +7,9 @@ use crate::protocol::findings::{Account, Alarm, Crossing, Explanation, Steady, W
 use crate::types::{Moment, Wave};
 use indexmap::{IndexMap, IndexSet};
 use rustc_hash::FxBuildHasher;
-use wavefront_graph::{Graph, Rise, SignalId, Value};
+use serde_json::json;
+use std::collections::BTreeMap;
+use wavefront_graph::{Graph, KeyedParts, Rise, SignalId, Table, Value};
 
 const SIGNALS_MAX: usize = 10_000;
 const STEADY_MAX: usize = 16;
@@ -39,6 +41,7 @@ fn explain(name: &str, block: &Block, scene: &mut Scene, bench: &mut Bench) -> R
     let graph = scene.program.graph().clone();
     let target = graph.find(name).ok_or_else(|| format!("the graph had no signal {name:?} in wave {}", block.wave))?;
     let before: Vec<Option<Value>> = graph.ids().map(|signal| scene.evaluator.value(signal).cloned()).collect();
+    let keys_before = scene.evaluator.keys(target).cloned();
     let mut has_news = vec![false; graph.len()];
     scene.evaluator.step(block, bench, |signal| has_news[signal.index()] = true);
     let changed = has_news[target.index()];
@@ -84,6 +87,11 @@ fn explain(name: &str, block: &Block, scene: &mut Scene, bench: &mut Bench) -> R
         accounts.insert(signal, account);
     }
 
+    // No reactor reads a keyed signal, so only the one that is explained can be such.
+    if let Some(keys) = keys_before {
+        show_same_keys(&mut accounts[0], &keys, changed);
+    }
+
     let mut room = UPDATES_MAX;
     for (source, (writer, seq, index), update) in updates(block, scene) {
         match accounts.get_mut(&source) {
@@ -99,7 +107,7 @@ fn explain(name: &str, block: &Block, scene: &mut Scene, bench: &mut Bench) -> R
     let signals = accounts.into_values().collect();
     let outputs = scene.evaluator.outputs(target).expect(HELD);
     let (last_change, alarm) =
-        (Some(outputs.last_change).filter(|&wave| wave > 0), alarm(&graph, target, outputs.rise));
+        (Some(outputs.last_change).filter(|&wave| wave > 0), alarm(&graph, target, block.wave, outputs.rise));
     Ok(Explanation {
         signal: name.into(),
         wave: block.wave,
@@ -111,17 +119,33 @@ fn explain(name: &str, block: &Block, scene: &mut Scene, bench: &mut Bench) -> R
     })
 }
 
-fn alarm(graph: &Graph, signal: SignalId, rise: Option<Box<Rise>>) -> Option<Box<Alarm>> {
+/// A keyed signal's value is its last change, which in the wave before was of other keys.
+fn show_same_keys(account: &mut Account, before: &Table<u64, Value>, has_changed: bool) {
+    let as_change = |keys: Vec<u64>| {
+        let keys =
+            BTreeMap::from_iter(keys.into_iter().map(|key| (key, before.get(key).map(|it| json!(it.as_json())))));
+        Value::from_json(&json!({"changed": keys}))
+    };
+    if !has_changed && !account.value.is_error() {
+        account.value = as_change(Vec::new());
+    }
+    if !account.before.is_error() {
+        account.before = as_change(KeyedParts::of(&account.value).changed_keys().collect());
+    }
+}
+
+fn alarm(graph: &Graph, signal: SignalId, wave: Wave, rise: Option<Box<Rise>>) -> Option<Box<Alarm>> {
     if graph.is_source(signal) || graph.value_type(signal).name() != "bool" {
         return None;
     }
     let rose = rise.as_ref().and_then(|rise| rise.rose).map(|(wave, time_ms)| Moment { wave, time_ms });
     let crossing = rise.and_then(|rise| Some((rise.began, rise.crossing?)));
-    let params = crossing.as_ref().and_then(|(_, crossing)| crossing.params.as_deref());
-    let params = serde_json::from_str(params.unwrap_or(graph.params(signal))).unwrap_or_default();
+    let noted = crossing.as_ref().and_then(|((wave, _), crossing)| Some((*wave, crossing.params.as_deref()?)));
+    let (params_wave, params) = noted.unwrap_or((wave, graph.params(signal)));
+    let params = serde_json::from_str(params).unwrap_or_default();
     let crossed =
         crossing.map(|((wave, time_ms), it)| Crossing { wave, time_ms, input: it.input, value: it.value, why: None });
-    Some(Box::new(Alarm { params, rose, crossed }))
+    Some(Box::new(Alarm { params, params_wave, present_params: None, rose, crossed }))
 }
 
 /// Each update with its source, and its batch's writer, seq and index.

@@ -74,6 +74,11 @@ pub struct Explanation {
 pub struct Alarm {
     /// They hold its limits, and are those of the crossing if there is one.
     pub params: serde_json::Value,
+    /// A wave in which it had those.
+    pub params_wave: Wave,
+    /// Those in force, if they differ.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub present_params: Option<serde_json::Value>,
     /// If it is on.
     pub rose: Option<Moment>,
     /// If it is on or about to be, and watches one value.

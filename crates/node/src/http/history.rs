@@ -49,6 +49,13 @@ pub async fn explain(State(handle): State<Handle>, query: Result<Query<ExplainQu
     let Finding::Explanation(explanation) = handle.stand_by(&program, finding).await? else {
         unreachable!("the node answers each inquiry in kind")
     };
+    let mut explanation = std::sync::Arc::unwrap_or_clone(explanation);
+    if let Some((alarm, signal)) = explanation.alarm.as_mut().zip(program.graph().find(&explanation.signal))
+        && !program.graph().is_source(signal)
+    {
+        alarm.present_params =
+            serde_json::from_str(program.graph().params(signal)).ok().filter(|it| *it != alarm.params);
+    }
     Ok(json_response(aside_if(true, move || to_json(&explanation)).await))
 }
 

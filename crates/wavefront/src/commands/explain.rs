@@ -85,13 +85,16 @@ fn story(explanation: &Explanation, is_searched: bool, shown_max: usize) -> Resu
         }
         (None, true) => writeln!(out, "{signal} has no change on record; this is {when}")?,
     }
-    let Some(Alarm { params, rose, crossed }) = alarm.as_deref() else {
+    let Some(Alarm { params, params_wave, present_params, rose, crossed }) = alarm.as_deref() else {
         return tree(out, explanation, signal, shown_max);
     };
-    let limits = params.as_object().into_iter().flatten().map(|(name, value)| format!("{name} {value}"));
-    let limits = limits.collect::<Vec<_>>().join(", ");
-    if !limits.is_empty() {
-        writeln!(out, "its limits: {limits}")?;
+    let present = present_params.iter().map(|params| ("now".into(), params));
+    for (when, params) in [(format!("in wave {params_wave}"), params)].into_iter().chain(present) {
+        let limits = params.as_object().into_iter().flatten().map(|(name, value)| format!("{name} {value}"));
+        let limits = limits.collect::<Vec<_>>().join(", ");
+        if !limits.is_empty() {
+            writeln!(out, "its limits {when}: {limits}")?;
+        }
     }
     if let Some(rose) = rose.filter(|rose| rose.wave != wave) {
         writeln!(out, "it rose in {}", archive::describe(rose))?;

@@ -9,8 +9,9 @@ use axum::extract::{Query, State};
 use prometheus::core::Metric;
 use serde::Deserialize;
 use serde_json::json;
+use std::collections::BTreeSet;
 use std::time::Instant;
-use wavefront_core::Program;
+use wavefront_core::{Program, Refusal};
 use wavefront_graph::{SignalId, Value};
 
 #[derive(Deserialize)]
@@ -18,6 +19,9 @@ use wavefront_graph::{SignalId, Value};
 pub struct AlarmsQuery {
     #[serde(default)]
     search: Search,
+    /// The numbers of alarms to list even if they are not among the first, with commas.
+    #[serde(default)]
+    also: String,
 }
 
 /// Times a fresh read from every cell. It takes the path of an update: to the leader, into a wave, onto the disks,
@@ -55,7 +59,9 @@ fn one_signal_of_each_cell(program: &Program) -> Vec<SignalId> {
 
 /// An alarm is a reactor whose value is a bool.
 pub async fn alarms(State(handle): State<Handle>, query: Result<Query<AlarmsQuery>, QueryRejection>) -> ApiResult {
-    let Query(AlarmsQuery { search }) = query?;
+    let Query(AlarmsQuery { search, also }) = query?;
+    let also: Result<BTreeSet<u32>, _> = also.split_terminator(',').map(str::parse).collect();
+    let also = also.map_err(|error| Refusal::Invalid(format!("`also` takes alarms' numbers, with commas: {error}")))?;
     let program = handle.program()?;
     let alarms = scan(&program, |program| {
         let graph = program.graph();
@@ -70,10 +76,13 @@ pub async fn alarms(State(handle): State<Handle>, query: Result<Query<AlarmsQuer
         // An alarm that cannot be computed comes first, as it may hide any number of others.
         let failed = values().filter(|(_, value)| value.is_error());
         let active = values().filter(|(_, value)| *value == Value::Bool(true));
-        let named = failed.clone().chain(active.clone()).map(|(id, value)| (program.graph().name(*id), value));
-        let mut matching: Vec<_> = named.filter(|(name, _)| search.matches(name)).collect();
-        matching.sort_by_cached_key(|(name, _)| search.partial_words(name));
-        let listed = matching.iter().take(LISTED_MAX);
+        let named = failed.clone().chain(active.clone()).map(|(id, value)| (program.graph().name(*id), id.0, value));
+        let mut matching: Vec<_> = named.filter(|(name, ..)| search.matches(name)).collect();
+        matching.sort_by_cached_key(|(name, ..)| search.partial_words(name));
+        let listed =
+            matching.iter().enumerate().filter(|(place, (_, number, _))| *place < LISTED_MAX || also.contains(number));
+        let listed =
+            listed.map(|(_, (name, number, value))| json!({"name": name, "number": number, "value": value.as_json()}));
         to_json(&json!({
             "wave": frame.as_ref().map(|frame| frame.wave),
             "graph": program.edition(),
@@ -81,7 +90,7 @@ pub async fn alarms(State(handle): State<Handle>, query: Result<Query<AlarmsQuer
             "active": active.count(),
             "failed": failed.count(),
             "matching": matching.len(),
-            "alarms": listed.map(|(name, value)| json!({"name": name, "value": value.as_json()})).collect::<Vec<_>>(),
+            "alarms": listed.collect::<Vec<_>>(),
         }))
     });
     Ok(json_response(answer.await))

@@ -6,36 +6,34 @@ import { explain } from "./explain.js";
 
 /** A row outlasts its alarm by this long, since a finger or a pointer may be on its way there. */
 const LINGER_MS = 5000;
-const ROWS_MAX = 1000;
+const ROWS_MAX = 600;
 
 /** By name, in the order in which they came, each with the last wave that showed it. */
 const rows = new Map();
 
 /** No row moves while the pointer or the keyboard is in the list. */
-function update({ wave, graph, matching, alarms }) {
+function update({ wave, graph, alarms }) {
   const now = performance.now();
   if (!byId("alarm-list").matches(":hover, :has(:focus-visible)")) {
     const listed = new Set(alarms.map(({ name }) => name));
     const isOver = (row) => now - row.seenMs > LINGER_MS || rows.size > ROWS_MAX / 2 || row.graph !== graph;
     for (const [name, row] of rows) if (!listed.has(name) && isOver(row)) rows.delete(name);
   }
-  // A row may also have been crowded out of the answer, or its alarm removed.
-  const absence = alarms.length === matching ? "cleared" : "earlier";
-  for (const row of rows.values()) row.absence = row.graph === graph ? absence : "graph changed";
-  for (const { name, value: json } of alarms) {
-    if (rows.has(name) || rows.size < ROWS_MAX) rows.set(name, { json, wave, graph, seenMs: now });
+  for (const row of rows.values()) row.absence = row.graph === graph ? "cleared" : "graph changed";
+  for (const { name, number: id, value: json } of alarms) {
+    if (rows.has(name) || rows.size < ROWS_MAX) rows.set(name, { json, id, wave, graph, seenMs: now });
   }
 }
 
 function showAlarms(answer) {
-  const { total, active, failed, matching, alarms } = answer;
+  const { total, active, failed, matching } = answer;
   const unknown = failed > 0 && h("small.warn", {}, `${number(failed)} failed`);
   show(byId("active"), h(active ? "span.bad" : "span", {}, number(active)), h("small", {}, `of ${number(total)}`), unknown);
   update(answer);
   show(byId("alarm-list"), [...rows].map(([name, { json, absence }]) =>
     h(`a.alarm.${absence ? "over" : json === true ? "" : "failed"}`, { href: linkTo(name), "data-alarm": name, title: name },
       h("b", {}, name), json !== true && value(json), h("span.quiet", {}, absence ?? "why?"))));
-  show(byId("alarm-note"), note(total, active + failed, matching, alarms.length));
+  show(byId("alarm-note"), note(total, active + failed, matching, [...rows.values()].filter((row) => !row.absence).length));
 }
 
 function note(total, raised, matching, listed) {
@@ -49,7 +47,8 @@ export function watchAlarms() {
   const refresh = poll({
     panel: "#alarms, #active",
     everyMs: 1000,
-    load: () => getAnew("alarms", { search: byId("sift").value }),
+    // It asks after every row, so one that the answer lacks has cleared, however many are on.
+    load: () => getAnew("alarms", { search: byId("sift").value, also: [...rows.values()].map(({ id }) => id) }),
     show: showAlarms,
     fail: (error) => show(byId("alarm-note"), `Out of date: ${causeOf(error)}`),
   });

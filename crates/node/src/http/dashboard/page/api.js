@@ -63,12 +63,20 @@ async function askForToken(cause) {
   [input.value, asking] = ["", null];
 }
 
+const panels = [];
+
+/** Each is marked until its own next answer. */
+export function markAllStale() {
+  for (const element of document.querySelectorAll(panels.join())) element.classList.add("stale");
+}
+
 /**
  * Loads and shows, again and again, while the page is visible. While an answer is late or has failed,
  * and while the page is hidden, `panel` is marked as stale and `fail` has been called.
  * Returns a function that starts the next round at once, and drops the answer to one that is under way.
  */
 export function poll({ panel, everyMs, lateMs = LATE_MS, load, show, fail }) {
+  panels.push(panel);
   let [latest, timer] = [0, 0];
   function settle({ status, value, reason }) {
     const isFresh = status === "fulfilled";

@@ -33,19 +33,24 @@ byId("dismiss").addEventListener("click", () => (byId("explanation").hidden = tr
 
 const moment = ({ wave, time_ms }) => `in wave ${number(wave)}, at ${when(time_ms)}`;
 
+function limits(title, params) {
+  const parts = Object.entries(params).flatMap(([name, json], place) => [place ? ", " : title, `${name} `, value(json)]);
+  return parts.length > 0 && h("p", {}, parts);
+}
+
 function story(explanation) {
   const { signal, wave, changed, last_change, alarm } = explanation;
-  const { params, rose, crossed } = alarm ?? {};
-  const limits = Object.entries(params ?? {}).flatMap(([name, json], place) => [place ? ", " : "Its limits: ", `${name} `, value(json)]);
+  const { params, params_wave, present_params, rose, crossed } = alarm ?? {};
   const unchanged = last_change === null
     ? "It has no change on record."
     : `It last changed in wave ${number(last_change)}. The writes of that wave cannot be had.`;
   return [
     h("p.quiet", {}, changed ? `It changed ${moment(explanation)}.` : unchanged),
-    limits.length > 0 && h("p", {}, limits),
+    params && limits(`Its limits in wave ${number(params_wave)}: `, params),
+    present_params && limits("Its limits now: ", present_params),
     rose && rose.wave !== wave && h("p", {}, `It rose ${moment(rose)}.`),
     crossed && h("p", {}, link(crossed.input), " crossed the limit with ", value(crossed.value), ` ${moment(crossed)}.`),
-    changed && tree(explanation, signal),
+    tree(explanation, signal),
     crossed?.why && h("p.quiet", {}, `In wave ${number(crossed.wave)}:`),
     crossed?.why && tree(crossed.why, crossed.input),
   ];
@@ -57,7 +62,8 @@ function tree({ signals }, root) {
 
   /** Many paths may lead to one signal, so a branch is built only when it is opened. */
   function branch(step, depth) {
-    const change = h("span.change", {}, value(step.before), " → ", value(step.value));
+    const [before, after] = [value(step.before), value(step.value)];
+    const change = h("span.change", {}, before.isEqualNode(after) ? "stays " : [before, " → "], after);
     const details = h("details", {}, h("summary", {}, link(step.name), h("span.quiet", {}, step.kind), change));
     const build = () => {
       if (details.children.length > 1) return;

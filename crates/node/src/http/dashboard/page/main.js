@@ -1,7 +1,7 @@
 // Starts the panels, and keeps the headline and the figures.
 
 import { watchAlarms } from "./alarms.js";
-import { get, needsToken, poll } from "./api.js";
+import { get, markAllStale, needsToken, poll } from "./api.js";
 import { byId, count, h, number, show } from "./dom.js";
 import { watchGraph } from "./graph.js";
 import { markCell, pageOf, showNodes } from "./nodes.js";
@@ -17,6 +17,8 @@ const VERDICTS = {
   cut_off: ["bad", "Not serving"],
 };
 let last = null;
+/** The names of the nodes that were down when a leader was last heard. A node that is cut off knows of none. */
+let down = new Set();
 
 function announce([level, verdict], ...trouble) {
   byId("verdict").className = level;
@@ -27,14 +29,18 @@ function announce([level, verdict], ...trouble) {
   byId("trouble").hidden = !byId("trouble").hasChildNodes();
 }
 
+/** A zone tends to fail as one, so those on offer are spread over all. */
 function otherPages() {
-  const others = (last?.nodes ?? []).filter((node) => node.id !== last.id).sort((a, b) => b.up - a.up);
-  const links = others.slice(0, OTHER_PAGES_MAX).map((node) => h("a", { href: pageOf(node) }, node.name));
+  const others = (last?.nodes ?? []).filter((node) => node.id !== last.id && !down.has(node.name));
+  const step = Math.ceil(others.length / OTHER_PAGES_MAX);
+  const offered = others.sort((a, b) => a.zone.localeCompare(b.zone)).filter((_, place) => place % step === 0);
+  const links = offered.map((node) => h("a", { href: pageOf(node) }, node.name));
   return links.length > 0 && [" Look from another node:", ...links];
 }
 
 function showStatus(status) {
   const { name, leader, nodes, evicted, can_lose, output_age_ms } = (last = status);
+  if (status.health !== "cut_off") down = new Set(nodes.filter((node) => !node.up).map((node) => node.name));
   const stopped = status.quarantined.slice(0, QUARANTINES_MAX).map(({ reactor, from_wave, cause }) =>
     h("span", {}, `${reactor} is quarantined since wave ${number(from_wave)}: ${cause}`));
   const problems = status.problems.map((problem) => h("span", {}, `${problem}.`));
@@ -53,6 +59,7 @@ function showStatus(status) {
 
 /** A verdict holds only while it is renewed. The tab's title shows it too. */
 function showSilence() {
+  markAllStale();
   if (document.hidden) announce(["quiet", "Paused"]);
   else if (needsToken()) announce(["bad", "Needs a token"]);
   else announce(["bad", "No answer"], `${last?.name ?? "This node"} does not answer.`, otherPages());
