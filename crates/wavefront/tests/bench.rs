@@ -180,3 +180,17 @@ fn an_interrupted_demo_cleans_up() {
     assert!(running.wait().unwrap().success() && !dir.exists());
     assert!(nodes.iter().all(|node| !std::path::Path::new(&format!("/proc/{}", node.pid)).exists()));
 }
+
+#[test]
+fn keyed_totals_are_verified_with_and_without_dates() {
+    for is_dated in [false, true] {
+        let graph = serde_json::json!({"sources": [{"name": "meter"}], "reactors": [
+            {"name": "used", "kind": "total_by_key", "inputs": ["meter"]}]});
+        let traffic = serde_json::json!({"seed": 1, "sinks": ["used"], "streams": [{"sources": "meter", "keys": 20,
+            "values": [0, 9], "batch": 2, "dated": is_dated, "phases": [{"seconds": 1, "rate": 200}]}]});
+        let files = tempfile::tempdir().unwrap();
+        std::fs::write(files.path().join("calm.json"), traffic.to_string()).unwrap();
+        let bench = Bench { cluster: Cluster::of(WAVEFRONT.into(), 1, Some(&graph), &[]), files };
+        assert_eq!(bench.verified(&["--crowd", "4", "--readers", "2"])["updates"], 200);
+    }
+}
