@@ -2,10 +2,12 @@
 
 use crate::report::{Promise, Violation};
 use crate::time::{Micros, seconds};
+use serde_json::json;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use wavefront_core::Wave;
 use wavefront_core::history::{Account, Archive, Explanation, Written};
-use wavefront_graph::{Engine, Kinds, SignalId, Value};
+use wavefront_graph::{Engine, KeyedParts, Kinds, SignalId, Value};
 use wavefront_workload::Oracle;
 
 pub(crate) struct Explained {
@@ -28,7 +30,15 @@ impl Explained {
     /// The oracle is about to run this wave.
     pub fn check_before(&self, wave: Wave, oracle: &Oracle) -> Result<(), Violation> {
         let mut accounts = self.found.signals.iter().filter(|_| self.found.wave == wave);
-        accounts.try_for_each(|account| self.check_value(oracle, &account.name, &account.before))
+        accounts.try_for_each(|Account { name, before, value, .. }| match keyed(oracle, name) {
+            // It shows the earlier values of the keys that the wave has changed.
+            Some(signal) => {
+                let (keys, all) = (KeyedParts::of(value), json!(oracle.snapshot(signal, None).as_json()));
+                let earlier = BTreeMap::from_iter(keys.changed_keys().map(|key| (key, &all["keys"][key.to_string()])));
+                self.compare(name, Some(&Value::from_json(&json!({"changed": earlier}))), before)
+            }
+            None => self.check_value(oracle, name, before),
+        })
     }
 
     /// The oracle has run this wave. `updates` gives all of the wave's, in order, each with its source.
@@ -59,7 +69,10 @@ impl Explained {
         let (updates, backdated) = (updates(), oracle.witness().map(Engine::backdated).unwrap_or_default());
         let has_news = |id: &&SignalId| changed.contains(id) || updates.iter().any(|(source, _)| source == *id);
         for Account { name, value, causes, steady, updates: told, .. } in signals {
-            self.check_value(oracle, name, value)?;
+            match keyed(oracle, name).filter(|signal| !changed.contains(signal)) {
+                Some(_) => self.compare(name, Some(&Value::from_json(&json!({"changed": {}}))), value)?,
+                None => self.check_value(oracle, name, value)?,
+            }
             steady.iter().try_for_each(|input| self.check_value(oracle, &input.name, &input.value))?;
             let id = graph.find(name).expect("its value was right");
             let former = Vec::from_iter(oracle.witness().into_iter().flat_map(|witness| witness.amended_by(id)));
@@ -86,7 +99,10 @@ impl Explained {
     }
 
     fn check_value(&self, oracle: &Oracle, name: &str, value: &Value) -> Result<(), Violation> {
-        let right = oracle.graph().find(name).map(|signal| oracle.value(signal));
+        self.compare(name, oracle.graph().find(name).map(|signal| oracle.value(signal)), value)
+    }
+
+    fn compare(&self, name: &str, right: Option<&Value>, value: &Value) -> Result<(), Violation> {
         self.require(right == Some(value), || format!("has a wrong value; {name:?} is {right:?}, not {value:?}"))
     }
 
@@ -99,6 +115,11 @@ impl Explained {
             Err(Violation { promise: Promise::GlitchFree, at_s: seconds(*at), message: message() })
         }
     }
+}
+
+/// The signal of this name, if it is keyed and shows no error.
+fn keyed(oracle: &Oracle, name: &str) -> Option<SignalId> {
+    oracle.graph().find(name).filter(|&id| oracle.graph().value_type(id).is_keyed() && !oracle.value(id).is_error())
 }
 
 impl Exported {

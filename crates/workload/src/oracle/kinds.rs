@@ -192,7 +192,7 @@ impl Model {
             (Self::Quarantined(cause), _) => Verdict::Is(view.error(cause)),
             (Self::Stateless(kind), _) => match kind.of(values.map(Number::of)) {
                 Some(number) => Verdict::Comes(number),
-                None if *kind == Stateless::SumKnown => Verdict::Fails,
+
                 None => view.unless_failed(usize::MAX, Number::ZERO),
             },
             _ if view.doubt.must_fail => Verdict::Fails,

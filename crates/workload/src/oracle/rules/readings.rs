@@ -192,14 +192,11 @@ impl Updates {
         (self.undated_count, self.has_new_update) = (self.undated_count + 1, true);
         let (revision, meter) = (self.undated_count, self.touch(key));
         meter.nameless += 1;
-        meter.entries.push(Entry {
-            at: now,
-            length_ms: 0,
-            value: Some(value),
-            revision,
-            due_ms: now.date_ms,
-            counts: true,
-        });
+        let place = meter.place(now.time_ms + 1);
+        meter.entries.edit_from(place).insert(
+            place,
+            Entry { at: now, length_ms: 0, value: Some(value), revision, due_ms: now.date_ms, counts: true },
+        );
     }
 
     pub fn write(&mut self, fact: Fact, merge: Merge, (ahead_ms, remember): (u64, usize), clock_ms: u64) {

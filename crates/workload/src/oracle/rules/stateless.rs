@@ -43,7 +43,7 @@ impl Stateless {
     pub fn of(&self, mut values: impl Iterator<Item = Option<Number>>) -> Option<Number> {
         match self {
             Self::Sum => values.sum(),
-            Self::SumKnown => values.flatten().reduce(|a, b| a + b),
+            Self::SumKnown => Some(values.flatten().sum()),
             Self::CountKnown => Some((values.flatten().count() as i128).into()),
             Self::Min | Self::Max => {
                 let first = values.next()??;
