@@ -89,6 +89,8 @@ impl Books {
             reader.price_parts.iter().for_each(|part| self.is_recorded[part.signal.index()] |= part.goes_by_waves);
         }
         (0..len as u32).for_each(|id| self.walk(SignalId(id), true));
+        let meters = self.facts.written.iter_mut().chain(&mut self.facts.shown).flat_map(|it| it.meters.values_mut());
+        meters.flat_map(|meter| &mut meter.tracks).for_each(|track| track.amounts.end_wave());
     }
 
     /// `heirs` has the new number of each signal of the old graph that stays.

@@ -123,7 +123,11 @@ fn doubt_the_past(
         }
         if graph.kind(id).contains("fresh") || graph.kind(id) == "stale_keys" {
             let leaves = graph.inputs(id).iter().flat_map(|input| graph.inputs(*input).iter().chain([input]));
-            *is_open |= leaves.filter(|&&leaf| graph.is_source(leaf)).any(|&leaf| is_partial(leaf));
+            let came_early = |leaf: SignalId| {
+                let mut entries = facts.updates(leaf).meters.values().flat_map(|meter| meter.entries.items());
+                entries.any(|entry| entry.due_ms < entry.end_ms())
+            };
+            *is_open |= leaves.filter(|&&leaf| graph.is_source(leaf)).any(|&leaf| is_partial(leaf) || came_early(leaf));
         }
     }
 }

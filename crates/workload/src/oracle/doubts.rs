@@ -48,8 +48,9 @@ impl Doubt {
                 self.is_open |= doubt.has_dates;
                 self.kept_from_ms = self.kept_from_ms.max(updates.kept_from_ms);
             }
-            if reader.takes_growth_of(input) {
-                self.is_open |= doubt.is_open || is_metered || (reader.role == Role::Counts && rounds(facts, input));
+            if listing.takes_growth {
+                let needs_updates = reader.role == Role::Counts || graph.value_type(id).is_keyed();
+                self.is_open |= doubt.is_open || is_metered || (needs_updates && rounds(facts, input));
             }
             self.is_open |= (is_metered && updates.has_straggler) || (self.is_circular && doubt.has_dates);
             self.has_dates |= doubt.has_dates;
@@ -73,7 +74,7 @@ impl Doubt {
     }
 }
 
-/// Whether its increments pass through a division of ints, which leaves no whole updates.
+/// Whether its increments pass through a division of ints, which leaves no whole updates, and no keys.
 fn rounds(facts: &Facts, total: &Definition) -> bool {
     (total.divides() && !total.is_float)
         || total.listings.iter().any(|it| rounds(facts, &facts.definitions[it.input.index()]))
@@ -85,6 +86,19 @@ fn upstream(graph: &Graph, signals: &[SignalId]) -> BTreeSet<SignalId> {
         unvisited.extend(if found.insert(id) { graph.inputs(id) } else { &[] });
     }
     found
+}
+
+/// The running totals whose values this signal's rests on. A `window` that takes a total's updates does not read its value.
+fn totals_read(graph: &Graph, facts: &Facts, id: SignalId) -> Vec<SignalId> {
+    let (mut found, mut unvisited) = (BTreeSet::new(), vec![id]);
+    while let Some(id) = unvisited.pop() {
+        let reader = &facts.definitions[id.index()];
+        let is_read = |input: &&SignalId| {
+            reader.role != Role::Counts || reader.takes_values_of(&facts.definitions[input.index()])
+        };
+        unvisited.extend(if found.insert(id) { graph.inputs(id) } else { &[] }.iter().filter(is_read));
+    }
+    found.into_iter().filter(|id| facts.definitions[id.index()].is_total).collect()
 }
 
 /// Whether a graph that is never edited may come to show such an error.
@@ -113,12 +127,8 @@ pub fn survey(graph: &Graph, facts: &Facts, doubts: &mut [Doubt]) {
         doubt.must_fail = false;
         if definition.price.is_some() {
             let (has_total, is_own) = behind[inputs[0].index()];
-            let totals = || {
-                Vec::from_iter(
-                    upstream(graph, &inputs[..1]).into_iter().filter(|it| facts.definitions[it.index()].is_total),
-                )
-            };
-            doubt.is_circular = has_total && !upstream(graph, &totals()).is_disjoint(&upstream(graph, &inputs[1..]));
+            doubt.is_circular = has_total
+                && !upstream(graph, &totals_read(graph, facts, inputs[0])).is_disjoint(&upstream(graph, &inputs[1..]));
             doubt.is_open |= is_own;
         }
     }

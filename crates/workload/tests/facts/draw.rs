@@ -155,6 +155,9 @@ impl Drawn {
         let keys = *[&[0][..], &[0], &[0, 1], &[3, 9, u64::MAX]].choose(random).unwrap();
         let has_spans =
             self.has("spans") && random.random_ratio(if source.name.contains("/amount/") { 3 } else { 1 }, 4);
+        let adds_it = |wave: &Step| wave.edit.iter().flat_map(|it| &it.0.sources).any(|it| it.name == source.name);
+        let is_founded = self.graph.sources.iter().any(|it| it.name == source.name);
+        let added = self.waves.iter().position(adds_it).filter(|_| !is_founded).unwrap_or(0).min(self.waves.len() - 4);
         let mut revisions = BTreeMap::<_, u64>::new();
         for _ in 0..random.random_range(0..if self.has("long") { 300 } else { 14 }) {
             let (key, at_ms) = (*keys.choose(random).unwrap(), self.date_ms(random));
@@ -180,7 +183,7 @@ impl Drawn {
                     std::mem::replace(next, *next + 1)
                 };
                 let lead_ms = if self.has("early") { self.while_ms(2, random) + MINUTE_MS } else { 0 };
-                let first = self.waves.partition_point(|wave| wave.time_ms + lead_ms < at_ms);
+                let first = self.waves.partition_point(|wave| wave.time_ms + lead_ms < at_ms).max(added);
                 let update = Update { at_ms: Some(at_ms), until_ms, revision, ..Update::new(SignalId(0), key, value) };
                 self.facts.push((source.name.clone(), update, first));
             }

@@ -159,7 +159,11 @@ impl Players {
         let Some((edit, from_ms)) = step.edit.as_ref().filter(is_valid) else { return Ok(()) };
         if let Err(refusal) = self.oracle.edit(edit, *from_ms, wave, time) {
             self.figures.refused += 1;
-            let is_fair = from_ms.is_some_and(|from_ms| from_ms < time.time_ms && from_ms < self.oracle.kept_from_ms());
+            let plan = graph.edited_from(edit, *from_ms).unwrap().plan;
+            let drops_signals = !plan.removed.is_empty() || !plan.replaced.is_empty();
+            let is_fair = from_ms.is_some_and(|from_ms| {
+                from_ms < time.time_ms && (drops_signals || from_ms < self.oracle.kept_from_ms())
+            });
             return require(is_fair, || {
                 ("refusal".into(), format!("nothing is forgotten, but in wave {wave}: {refusal}"))
             });
