@@ -3,7 +3,6 @@
 use super::Setup;
 use crate::author::keyed::Keys;
 use crate::guard::{Activity, isolate_for_a_writer, name_subject, on_signal, watched};
-use crate::past::engine::convert_readings;
 use crate::{EditDate, Error, Graph, GraphError, SignalId, SignalState, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -123,7 +122,8 @@ impl Graph {
             && self.is_source(id)
         {
             crate::chunk::set_chunk_bytes(self.kinds.chunk_bytes());
-            let converted = || watched(Activity::State, || convert_readings(&state, &chunks, &**convert));
+            let converted =
+                || watched(Activity::State, || crate::past::graph::convert_source(&state, &chunks, &**convert));
             (state, chunks) = on_signal(id, converted).map_err(|error| self.failed_conversion(id, &error))?;
         }
         Ok(SignalState { value: self.carry_value(id, old, was, value)?, state, outputs, chunks })

@@ -3,7 +3,7 @@
 //! It takes in all that the latest edit's date could call for, so it does not depend on that date.
 
 use super::Setup;
-use crate::{Data, Feed, Graph, PriceForm, SignalId, Sort, Tracking};
+use crate::{Data, Feed, Graph, SignalId, Sort, Tracking};
 use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
 use std::collections::{BTreeMap, BTreeSet};
@@ -246,7 +246,7 @@ impl Demands {
             let mut price = PriceUse::default();
             for (_, form) in graph.dated_either_way().flat_map(|dated| dated.price_forms(id)) {
                 price.sources.extend(form.sources());
-                price.is_ever_by_waves |= form == PriceForm::ByWaves;
+                price.is_ever_by_waves |= id.index() < graph.len() && form.may_need_waves(&graph.kinds);
             }
             price.sources.iter().for_each(|source| self.by_signal[source.index()].is_price_source = true);
             self.prices_by_waves += usize::from(price.is_ever_by_waves);

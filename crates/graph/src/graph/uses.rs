@@ -55,10 +55,11 @@ impl Graph {
     /// For a reactor that watches meters: each input, with each signal whose keys are that input's meters.
     #[doc(hidden)]
     pub fn leaves(&self, reactor: SignalId) -> Vec<(SignalId, SignalId)> {
-        let inputs = self.inputs(reactor).iter();
-        let leaves =
-            inputs.map(|it| (*it, if self.is_tracking(*it) { self.inputs(*it) } else { std::slice::from_ref(it) }));
-        leaves.flat_map(|(input, leaves)| leaves.iter().map(move |&leaf| (input, leaf))).collect()
+        self.inputs(reactor).iter().flat_map(|input| self.leaves_of(input).iter().map(|&leaf| (*input, leaf))).collect()
+    }
+
+    pub(super) fn leaves_of<'a>(&'a self, input: &'a SignalId) -> &'a [SignalId] {
+        if self.is_tracking(*input) { self.inputs(*input) } else { std::slice::from_ref(input) }
     }
 
     /// The signals that must stay ahead of a reactor, whatever it lists after an edit.

@@ -142,7 +142,7 @@ fn a_rewired_reactor_runs_whatever_its_inputs_are_called() {
         missed
     };
     assert!(missed(RuleSet::Two) > 0, "the waves of earlier releases keep their values");
-    assert_eq!(missed(RuleSet::Three), 0);
+    assert_eq!([RuleSet::Three, RuleSet::NEWEST].map(missed), [0; 2]);
 }
 
 /// Counts its runs with new inputs or params.
@@ -165,12 +165,17 @@ fn newer_rules_rewire_nothing() {
     let kinds = Kinds::standard().kind::<Rebuilds>("rebuilds");
     let graph = || graph(&kinds, &[source("a", "last"), reactor("r", "rebuilds", &["a"], json!({}))]).unwrap();
     let mut rig = Rig::of(graph().under(RuleSet::Two));
-    assert_eq!(rig.wave(1).switch_to(graph().into()).write("a", 1).wave(2).get("r"), 1);
+    let raised = || graph().under(RuleSet::Two).raised(1);
+    assert_eq!(rig.wave(1).switch_to(raised().into()).write("a", 1).wave(2).get("r"), 1);
+    let newest = raised().raised(2);
+    newest.settle(Settlement { wave: 3, clock_ms: 3, time_ms: 3, unused: vec![] });
+    assert_eq!(rig.switch_to(newest.into()).write("a", 2).wave(3).get("r"), 1);
 }
 
 /// An engine from a source's state as format 1 saved a `sum`.
 fn upgraded(sum: i64) -> Rig {
-    let mut rig = Rig::new(&[json!({"name": "a", "merge": "sum", "starts_empty": true})]);
+    let graph = graph(&Kinds::standard(), &[json!({"name": "a", "merge": "sum", "starts_empty": true})]).unwrap();
+    let mut rig = Rig::of(graph.under(RuleSet::Three));
     let state = postcard::to_stdvec(&(1_u8, i128::from(sum), None::<()>, None::<()>)).unwrap();
     let saved = SignalState { state, ..SignalState::of_value(Value::Int(sum)) };
     rig.engine = Engine::new(rig.engine.graph().clone(), &[SignalId(0)], &mut |_| Some(saved.clone())).unwrap();

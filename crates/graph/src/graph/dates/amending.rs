@@ -3,7 +3,7 @@
 use super::chronicle::{Amendment, Chronicle, PricePart, Reseating, Timeless};
 use super::steps::Succession;
 use super::{Annals, Dates, Latest, Upgrade};
-use crate::{Graph, SignalId};
+use crate::{Graph, SignalId, Tracking};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What an edit's `rewire` and `retune` say of one reactor. With a date, that holds from then even if it is in force.
@@ -115,7 +115,12 @@ impl<'a> Amending<'a> {
                 old.inputs(was).iter().for_each(|&input| *times.entry(input).or_default() += 1);
                 let inputs = successor.into_iter().flat_map(|id| new.inputs(id));
                 inputs.filter_map(|it| self.predecessors[it.index()]).for_each(|it| *times.entry(it).or_default() -= 1);
-                lost.extend(times.into_iter().filter(|&(_, fewer)| fewer > 0).map(|(input, _)| input));
+                for (input, _) in times.into_iter().filter(|&(_, fewer)| fewer > 0) {
+                    let watched =
+                        old.leaves_of(&input).iter().filter(|&&it| old.tracks(it).contains(&Tracking::Newest));
+                    tracks.extend(watched.map(|&leaf| (leaf, Tracking::Newest)));
+                    lost.insert(input);
+                }
             }
         }
         self.annals.lost = lost.into_iter().filter_map(|was| self.heir(was)).collect();

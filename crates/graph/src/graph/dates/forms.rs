@@ -6,7 +6,7 @@ use super::steps::{Steps, Succession};
 use crate::graph::Setup;
 use crate::graph::limits::FORMULA_SIGNALS_MAX;
 use crate::zones::Atlas;
-use crate::{Graph, SignalId, Value};
+use crate::{Graph, Kinds, SignalId, Value};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -51,6 +51,12 @@ struct Gathering<'a> {
 }
 
 impl PriceForm {
+    /// A user's kind may turn out to look back at earlier waves.
+    pub(crate) fn may_need_waves(&self, kinds: &Kinds) -> bool {
+        let is_own = |term: &Term| matches!(term, Term::Reactor { kind, .. } if !kinds.is_standard(kind));
+        *self == Self::ByWaves || matches!(self, Self::Formula(terms) if terms.iter().any(is_own))
+    }
+
     pub fn sources(&self) -> impl Iterator<Item = SignalId> {
         let terms = if let Self::Formula(terms) = self { &terms[..] } else { &[] };
         terms.iter().filter_map(|term| if let Term::Source { id, .. } = term { Some(*id) } else { None })

@@ -76,15 +76,6 @@ impl Graph {
         Some((until_ms?, Definition(terms)))
     }
 
-    /// The signals whose states tell these new reactors the past of the inputs that they read over time.
-    #[doc(hidden)]
-    pub fn witnesses(&self, new: &[SignalId]) -> BTreeSet<SignalId> {
-        let reactors = new.iter().filter(|&&id| !self.is_source(id) && self.rule_set() > RuleSet::Two);
-        let inputs = BTreeSet::from_iter(reactors.flat_map(|&id| self.read_over_time(id)));
-        let formulas = inputs.iter().flat_map(|&input| self.former_formulas(input));
-        formulas.flat_map(|it| it.sources.into_iter().chain([it.signal])).chain(inputs.iter().copied()).collect()
-    }
-
     /// With the ids of its inputs in place of their places.
     fn term(&self, id: SignalId) -> Option<SavedTerm> {
         if self.is_source(id) {

@@ -18,7 +18,7 @@ use super::memory::Rules;
 use crate::graph::Setup;
 use crate::graph::lineage::Lineage;
 use crate::past::formula::{Formula, Tuner};
-use crate::{Graph, GraphError, Merge, RuleSet, SignalId, SignalState, Use};
+use crate::{Chunk, Graph, GraphError, Merge, RuleSet, SignalId, SignalState, Use, Value};
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
@@ -189,4 +189,15 @@ impl Graph {
         let (has_identity, ahead_ms) = (self.merge(source) != Merge::Sum, self.options(source).ahead_ms);
         Rules { remember: self.remember_as_a_meter(source), has_identity, ahead_ms, rule_set: self.rule_set() }
     }
+}
+
+/// Converts the values in a source's state of any format.
+pub(crate) fn convert_source(
+    state: &[u8],
+    chunks: &[Chunk],
+    convert: &dyn Fn(&Value) -> crate::Result<Value>,
+) -> crate::Result<(Vec<u8>, Vec<Chunk>)> {
+    let by_format =
+        if crate::source::is_present(state) { crate::source::convert } else { super::engine::convert_readings };
+    by_format(state, chunks, convert)
 }

@@ -93,22 +93,6 @@ impl Graph {
         self.rule_set() > RuleSet::Two && among.contains(&kind) && self.kinds.is_standard(kind)
     }
 
-    /// The sources that such a reactor lists more often than it did. The first engine that takes its state must be given theirs.
-    #[doc(hidden)]
-    pub fn joined_sources(&self, id: SignalId, old: &Graph, was: SignalId) -> Vec<SignalId> {
-        if !self.follows_meters(id) {
-            return Vec::new();
-        }
-        let mut before = std::collections::BTreeMap::<_, i64>::new();
-        old.inputs(was).iter().for_each(|&input| *before.entry(old.name(input)).or_default() += 1);
-        let is_new = |&input: &SignalId| {
-            let left = before.entry(self.name(input)).or_default();
-            *left -= 1;
-            *left == -1 && self.is_source(input)
-        };
-        self.inputs(id).iter().copied().filter(is_new).collect()
-    }
-
     /// The sources of the formulas that a signal reads over time.
     #[doc(hidden)]
     pub fn formula_sources(&self, id: SignalId) -> Vec<SignalId> {

@@ -1,9 +1,9 @@
 //! A correction goes to the reactors that counted its reading.
 
-use crate::rig::{Rig, graph, reactor};
+use super::past_rig;
+use crate::rig::{Rig, reactor};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use wavefront_graph::*;
 
@@ -18,7 +18,7 @@ fn move_meter(rig: &mut Rig, from: &str, to: &str) {
 
 fn two_bills(value_type: &str) -> Rig {
     let source = |name, initial| json!({"name": name, "type": value_type, "initial": initial});
-    Rig::new(&[
+    past_rig(&[
         source("price", 2),
         source("meter", 0),
         source("other", 0),
@@ -76,7 +76,7 @@ fn a_replaced_source_starts_with_no_former_readers() {
 
 #[test]
 fn a_registers_increments_stay_with_the_bill_that_counted_them() {
-    let mut rig = Rig::new(&[
+    let mut rig = past_rig(&[
         json!({"name": "price", "initial": 2}),
         json!({"name": "dial"}),
         json!({"name": "other"}),
@@ -100,7 +100,7 @@ fn a_registers_increments_stay_with_the_bill_that_counted_them() {
 #[test]
 fn a_later_stay_of_a_meter_calls_nothing_final_that_an_earlier_can_still_change() {
     for is_twice in [true, false] {
-        let mut rig = Rig::new(&[
+        let mut rig = past_rig(&[
             json!({"name": "dial"}),
             json!({"name": "other"}),
             reactor("meter", "register", &["other", "dial"], json!(null)),
@@ -130,7 +130,7 @@ fn a_later_stay_of_a_meter_calls_nothing_final_that_an_earlier_can_still_change(
 #[test]
 fn a_late_increment_goes_to_the_readers_of_its_time_or_else_to_the_present_ones() {
     let total = |name, inputs| reactor(name, "total", inputs, json!(null));
-    let mut rig = Rig::new(&[
+    let mut rig = past_rig(&[
         json!({"name": "dial"}),
         json!({"name": "other"}),
         reactor("meter", "register", &["dial"], json!(null)),
@@ -155,14 +155,7 @@ fn two_of(kind: &str) -> Rig {
         reactor("a", kind, &["other", "meter"], json!(null)),
         reactor("b", kind, &["other"], json!(null)),
     ];
-    let kinds = Kinds::standard()
-        .kind::<Apart>("apart")
-        .kind::<Together>("together")
-        .kind::<Weighted>("weighted")
-        .kind::<Paired<false>>("paired")
-        .kind::<Paired<true>>("keeping")
-        .kind::<Placed>("placed");
-    let mut rig = Rig::of(graph(&kinds, &signals).unwrap());
+    let mut rig = past_rig(&signals);
     rig.reading("meter", 0, 1000, Some(100)).reading("meter", 0, 1100, Some(200)).wave(1000);
     move_meter(&mut rig, "a", "b");
     rig
@@ -213,7 +206,7 @@ fn moves_keep_the_sum_over_all_readers() {
     for ((kind, params), seed) in kinds.iter().cycle().zip(0..120) {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let of = |name, inputs| reactor(name, kind, inputs, params.clone());
-        let mut rig = Rig::new(&[
+        let mut rig = past_rig(&[
             json!({"name": "meter", "merge": "sum_by_key"}),
             json!({"name": "other"}),
             of("a", &["other", "meter"]),
@@ -261,7 +254,7 @@ fn moves_among_zeros_dips_and_roll_overs_keep_the_sum() {
             0 => reactor("meter", "sum", &["dial"], json!(null)),
             _ => json!({"name": "meter"}),
         };
-        let mut rig = Rig::new(&[
+        let mut rig = past_rig(&[
             input,
             json!({"name": "dial"}),
             json!({"name": "other"}),
@@ -297,7 +290,7 @@ fn a_meter_that_nobody_had_for_a_while_bills_no_dial() {
     {
         let of = |name, inputs| reactor(name, "register", inputs, json!(null));
         let sources = ["meter", "other"].map(|name| json!({"name": name}));
-        let mut rig = Rig::new(&[&sources[..], &[of("a", &["other", "meter"]), of("b", &["other"])]].concat());
+        let mut rig = past_rig(&[&sources[..], &[of("a", &["other", "meter"]), of("b", &["other"])]].concat());
         rig.write("meter", 500_000).wave(1000).write("meter", 500_100).wave(2000);
         edit(&mut rig, json!({"rewire": [{"name": "a", "remove": ["meter"]}]}));
         rig.wave(3000).write("meter", meanwhile).wave(4000);
@@ -335,7 +328,7 @@ fn a_register_lets_go_of_a_former_meter_that_is_forgotten_or_removed() {
 
 #[test]
 fn a_former_meter_is_kept_until_the_time_of_its_last_sample() {
-    let mut rig = Rig::new(&[
+    let mut rig = past_rig(&[
         json!({"name": "meter", "remember": 1}),
         json!({"name": "other"}),
         reactor("a", "register", &["other", "meter"], json!(null)),
@@ -350,7 +343,7 @@ fn a_former_meter_is_kept_until_the_time_of_its_last_sample() {
 #[test]
 fn an_energy_follows_the_increments_that_it_counted_of_a_register() {
     let hourly = || json!({"interval_ms": 3_600_000});
-    let mut rig = Rig::new(&[
+    let mut rig = past_rig(&[
         json!({"name": "dial"}),
         json!({"name": "other"}),
         reactor("meter", "register", &["dial"], json!(null)),
@@ -373,209 +366,10 @@ fn only_a_correction_makes_a_former_input_a_cause() {
     assert_eq!(causes(rig.write("meter", 1).write("other", 1).wave_without_failover(3000)), []);
 }
 
-/// A total that goes through its inputs one by one.
-#[derive(Default, Serialize, Deserialize)]
-struct Apart(i64);
-
-impl Reactor for Apart {
-    type Inputs = Updates<i64>;
-    type Output = i64;
-    type Params = ();
-
-    fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
-        let changes = inputs.changed().flat_map(|input| input.changes());
-        self.0 += changes.map(|change| change.new.unwrap_or(0) - change.old.unwrap_or(0)).sum::<i64>();
-        Ok(self.0)
-    }
-}
-
-/// The same, by the changes of the whole list.
-#[derive(Default, Serialize, Deserialize)]
-struct Together(i64);
-
-impl Reactor for Together {
-    type Inputs = Updates<i64>;
-    type Output = i64;
-    type Params = ();
-
-    fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
-        self.0 += inputs.changes().map(|change| change.new.unwrap_or(0) - change.old.unwrap_or(0)).sum::<i64>();
-        Ok(self.0)
-    }
-}
-
-#[test]
-fn an_authors_kind_gets_corrections_with_its_lists_changes() {
-    assert_eq!(bills(two_of("together").reading("meter", 0, 100, Some(200)).wave(2000)), [1100.0, 0.0]);
-}
-
-#[test]
-fn an_authors_kind_gets_corrections_input_by_input() {
-    let totals = bills(two_of("apart").reading("meter", 0, 100, Some(200)).wave(2000));
-    assert_eq!(totals, [1100.0, 0.0], "it goes to the present reader");
-}
-
-/// Each input counts once more than the one before.
-#[derive(Default, Serialize, Deserialize)]
-struct Weighted(i64);
-
-fn added(input: &InputView<i64, reads::UpdatesOnly>) -> i64 {
-    input.changes().map(|change| change.new.unwrap_or(0) - change.old.unwrap_or(0)).sum()
-}
-
-impl Reactor for Weighted {
-    type Inputs = Updates<i64>;
-    type Output = i64;
-    type Params = ();
-
-    fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
-        self.0 += inputs.changed().map(|input| [1, 2][input.index()] * added(&input)).sum::<i64>();
-        Ok(self.0)
-    }
-}
-
-#[test]
-fn an_authors_kind_that_has_no_place_for_a_former_input_says_so() {
-    let mut rig = two_of("weighted");
-    assert_eq!(bills(rig.reading("meter", 0, 5, Some(1500)).wave(2000)), [4200.0, 10.0]);
-    rig.reading("meter", 0, 100, Some(200)).wave(3000).write("other", 1).wave(4000);
-    assert!(rig.error("a").contains("correction of its former input \"meter\""));
-    assert_eq!(rig.get("b"), 11);
-    edit(&mut rig, json!({"rewire": [{"name": "a", "add": ["meter"]}]}));
-    assert_eq!(rig.wave(5000).get("a"), 4201);
-}
-
-/// It keeps each input's total, weighted as above. With `true` it shows the total of all that it has had, and else that
-/// of its present inputs.
-#[derive(Default, Serialize, Deserialize)]
-struct Paired<const KEEPS: bool, const FIRST_WEIGHT: i64 = 1> {
-    by_input: PerInput<i64>,
-    total: i64,
-    last_news_ms: u64,
-}
-
-impl<const KEEPS: bool, const FIRST_WEIGHT: i64> Reactor for Paired<KEEPS, FIRST_WEIGHT> {
-    type Inputs = (Level<i64>, Updates<i64>);
-    type Output = i64;
-    type Params = ();
-
-    fn react(&mut self, (_, inputs): View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
-        let totals = self.by_input.of(&inputs, wave);
-        if wave.inputs_are_new() && !KEEPS {
-            self.total = totals.iter().sum();
-        }
-        for input in inputs.changed() {
-            let amount = [FIRST_WEIGHT, 2][input.index()] * added(&input);
-            totals[input.index()] += amount;
-            (self.total, self.last_news_ms) = (self.total + amount, wave.time_ms());
-        }
-        Ok(self.total)
-    }
-}
-
-/// With an empty list, and with one that has another input.
-fn corrected_after_a_move(kind: &str) -> [Rig; 2] {
-    [false, true].map(|has_other| {
-        let mut rig = two_of(kind);
-        if has_other {
-            edit(&mut rig, json!({"reactors": [reactor("a", kind, &["other", "other"], json!(null))]}));
-        }
-        rig.reading("meter", 0, 100, Some(200)).wave(2000);
-        rig
-    })
-}
-
-#[test]
-fn state_by_input_goes_with_its_input_and_takes_no_correction_of_anothers() {
-    assert_eq!(corrected_after_a_move("paired").each_ref().map(bills), [[0.0, 0.0]; 2]);
-}
-
-#[test]
-fn a_total_beside_state_by_input_says_that_it_missed_a_former_inputs_correction() {
-    for rig in corrected_after_a_move("keeping") {
-        assert!(rig.error("a").contains("correction of its former input \"meter\""));
-        assert_eq!(rig.get("b"), 0);
-    }
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn so_does_one_that_leaves_out_its_first_input() {
-    let kinds = Kinds::standard().kind::<Paired<true, 0>>("choosy");
-    let a = reactor("a", "choosy", &["other", "other", "meter"], json!(null));
-    let mut rig = Rig::of(graph(&kinds, &[json!({"name": "meter"}), json!({"name": "other"}), a]).unwrap());
-    rig.reading("meter", 0, 1000, Some(100)).wave(1000);
-    edit(&mut rig, json!({"rewire": [{"name": "a", "remove": ["meter"]}]}));
-    assert_ne!(rig.reading("meter", 0, 100, Some(100)).wave(2000).get("a"), 2000, "a known issue");
-}
-
-/// A total that passes on its input's changes as its increments.
-#[derive(Default, Serialize, Deserialize)]
-struct Relay(i64);
-
-impl Reactor for Relay {
-    type Inputs = Updates<i64>;
-    type Output = i64;
-    type Params = ();
-    const HAS_INCREMENTS: bool = true;
-
-    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
-        self.0 += inputs.changed().map(|input| added(&input)).sum::<i64>();
-        inputs.changes().for_each(|change| wave.pass_on(change));
-        Ok(self.0)
-    }
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn a_corrected_increment_of_a_users_kind_goes_to_whoever_counted_it() {
-    let signals = [
-        json!({"name": "dial"}),
-        json!({"name": "other"}),
-        reactor("meter", "relay", &["dial"], json!(null)),
-        reactor("a", "total", &["other", "meter"], json!(null)),
-        reactor("b", "total", &["other"], json!(null)),
-    ];
-    let mut rig = Rig::of(graph(&Kinds::standard().kind::<Relay>("relay"), &signals).unwrap());
-    assert_eq!(bills(rig.reading("dial", 0, 1000, Some(100)).wave(1000)), [1000.0, 0.0]);
-    move_meter(&mut rig, "a", "b");
-    assert_eq!(bills(rig.reading("dial", 0, 100, Some(100)).wave(2000)), [100.0, 0.0], "a known issue");
-}
-
-/// Each input's total, by its place.
-#[derive(Default, Serialize, Deserialize)]
-struct Placed([i64; 2]);
-
-impl Reactor for Placed {
-    type Inputs = Updates<i64>;
-    type Output = Keyed<i64>;
-    type Params = ();
-
-    fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<Keyed<i64>> {
-        let total = |input: InputView<_, _>| {
-            self.0[input.index()] += added(&input);
-            (input.index() as u64, self.0[input.index()])
-        };
-        Ok(inputs.changed().map(total).collect())
-    }
-}
-
-#[test]
-fn a_keyed_output_says_so_too_and_its_readers_miss_no_change() {
-    let mut rig = two_of("placed");
-    let keys = |rig: &Rig| Vec::from_iter(rig.engine.keys(rig.id("a")).unwrap().iter());
-    rig.reading("meter", 0, 100, Some(200)).write("other", 1).wave(2000).write("other", 2).wave(3000);
-    assert!(rig.error("a").contains("correction of its former input \"meter\""));
-    assert_eq!(keys(&rig), [(1, Value::Int(2100))]);
-    edit(&mut rig, json!({"rewire": [{"name": "a", "add": ["meter"]}]}));
-    assert_eq!(rig.wave(4000).get("a"), json!({"error": null, "changed": {"0": 3}}));
-    assert_eq!(keys(&rig), [(0, Value::Int(3)), (1, Value::Int(2100))]);
-}
-
 #[test]
 fn a_period_that_is_rewired_in_an_error_counts_only_growth() {
     for new_input_fails in [false, true] {
-        let mut rig = Rig::new(&[
+        let mut rig = past_rig(&[
             json!({"name": "x", "initial": 0}),
             json!({"name": "y", "initial": 0}),
             json!({"name": "spike", "initial": 0}),

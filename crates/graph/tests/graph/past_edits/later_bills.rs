@@ -1,5 +1,6 @@
 //! Bills that are added after their price has had other definitions or values.
 
+use super::past_rig;
 use crate::growth::plain;
 use crate::rig::{Rig, reactor, source};
 use rand::{Rng, SeedableRng};
@@ -17,7 +18,7 @@ fn weighted(weight: usize, has_bill: bool) -> Vec<Json> {
 
 #[test]
 fn a_bill_that_is_added_after_a_retune_prices_by_the_params_of_the_time() {
-    let mut rig = Rig::new(&weighted(1, false));
+    let mut rig = past_rig(&weighted(1, false));
     rig.wave(NOW).edit_to(&weighted(2, false)).wave(NOW + HOUR).edit_to(&weighted(2, true));
     assert_eq!(rig.reading("m", 0, 5, Some(NOW)).wave(NOW + 2 * HOUR).get("bill"), 50);
     assert_eq!(rig.reading("m", 0, 1, Some(NOW + HOUR)).wave(NOW + 2 * HOUR).get("bill"), 70);
@@ -42,7 +43,7 @@ fn a_later_bill_charges_what_one_does_that_was_there_all_the_time() {
             signals.extend(has_later.then(|| plain("later", "bill", &["price", "m"])));
             signals
         };
-        let mut rig = Rig::new(&signals(choices, false));
+        let mut rig = past_rig(&signals(choices, false));
         for hour in 0..12 {
             if hour > 0 {
                 choices[random.random_range(0..4)] = random.random_range(0..9);
@@ -67,9 +68,9 @@ fn a_later_bill_charges_what_one_does_that_was_there_all_the_time() {
 
 #[test]
 fn a_later_bill_is_unknown_for_a_time_whose_definition_is_gone() {
-    let mut removed = Rig::new(&[source("old", "last"), source("m", "last"), plain("price", "sum", &["old"])]);
+    let mut removed = past_rig(&[source("old", "last"), source("m", "last"), plain("price", "sum", &["old"])]);
     removed.wave(NOW).edit_to(&weighted(1, false)).wave(NOW + HOUR).edit_to(&weighted(1, true));
-    let mut many = Rig::new(&weighted(1, false));
+    let mut many = past_rig(&weighted(1, false));
     many.wave(NOW);
     (0..FORMERS_MAX).for_each(|step| _ = many.edit_to(&weighted(2 + step, false)).wave(NOW + HOUR));
     many.edit_to(&weighted(1, false)).wave(NOW + HOUR).edit_to(&weighted(1, true));
@@ -84,7 +85,7 @@ fn a_later_bill_does_not_take_the_present_value_of_a_price_with_state_for_its_pa
     for has_changed in [false, true] {
         let mut signals = vec![source("p", "sum"), source("m", "last"), plain("count", "total", &["p"])];
         signals.push(reactor("price", "linear", &["count"], json!({"weights": [1], "offset": 10})));
-        let mut rig = Rig::new(&signals);
+        let mut rig = past_rig(&signals);
         signals.push(plain("bill", "bill", &["price", "m"]));
         rig.wave(NOW).write("p", u8::from(has_changed)).wave(NOW + HOUR).edit_to(&signals).wave(NOW + 2 * HOUR);
         rig.reading("m", 0, 1, Some(NOW + 2 * HOUR)).wave(NOW + 3 * HOUR);
@@ -96,7 +97,7 @@ fn a_later_bill_does_not_take_the_present_value_of_a_price_with_state_for_its_pa
 
 #[test]
 fn a_later_bill_knows_of_an_undated_price_between_two_dated_ones() {
-    let mut rig = Rig::new(&weighted(1, false));
+    let mut rig = past_rig(&weighted(1, false));
     rig.reading("spot", 0, 10, Some(NOW - HOUR)).write("spot", 20).wave(NOW);
     rig.reading("spot", 0, 30, Some(NOW + HOUR)).wave(NOW + HOUR).edit_to(&weighted(1, true));
     assert_eq!(rig.reading("m", 0, 1, Some(NOW + 1)).wave(NOW + HOUR).get("bill"), 20);
@@ -109,7 +110,7 @@ fn a_later_bill_is_right_or_unknown_however_dated_and_undated_prices_mix() {
         let (merge, sort) = (["last", "sum_by_key"][seed as usize % 2], ["int", "float"][seed as usize / 2 % 2]);
         let mut signals = vec![json!({"name": "spot", "merge": merge, "type": sort}), source("m", "last")];
         signals.push(plain("first", "bill", &["spot", "m"]));
-        let (mut rig, mut undated) = (Rig::new(&signals), 0..0);
+        let (mut rig, mut undated) = (past_rig(&signals), 0..0);
         for now_ms in (NOW..).step_by(10_000).take(12) {
             let at_ms = random.random_ratio(3, 4).then(|| now_ms + random.random_range(0..60_000) - 30_000);
             let value = [0, 7, 20, 1_i64 << 40][random.random_range(0..4)];
@@ -142,7 +143,7 @@ fn a_later_bill_is_right_or_unknown_where_its_source_has_forgotten_prices() {
         let (merge, remember) = (["last", "sum_by_key"][seed as usize % 2], random.random_range(1..4));
         let mut signals = vec![json!({"name": "spot", "merge": merge, "remember": remember}), source("m", "last")];
         signals.push(plain("first", "bill", &["spot", "m"]));
-        let mut rig = Rig::new(&signals);
+        let mut rig = past_rig(&signals);
         for (price, now_ms) in (1..=10).zip((NOW..).step_by(10_000)) {
             let at_ms = random.random_ratio(2, 3).then(|| now_ms - random.random_range(0..30_000));
             rig.reading("spot", [0, 0, 0, 99][random.random_range(0..4)], price, at_ms).wave(now_ms);
@@ -166,7 +167,7 @@ fn an_estimate_gives_way_to_a_late_price_and_is_taken_back_at_what_it_cost() {
     for (first, has_price) in
         [(json!({}), true), (json!({"fallback_price": 30}), true), (json!({"fallback_price": 30}), false)]
     {
-        let mut rig = Rig::new(&signals(None));
+        let mut rig = past_rig(&signals(None));
         [0, 1, 10, 11].into_iter().for_each(|hour| _ = rig.reading("spot", 0, 20, Some(NOW + hour * HOUR)));
         rig.wave(now_ms).edit_to(&signals(Some(first))).reading("m", 0, 100, Some(at_ms)).wave(now_ms);
         if has_price {
@@ -180,7 +181,7 @@ fn an_estimate_gives_way_to_a_late_price_and_is_taken_back_at_what_it_cost() {
 
 #[test]
 fn a_later_bill_knows_of_an_undated_price_before_the_first_dated_one() {
-    let mut rig = Rig::new(&weighted(1, false));
+    let mut rig = past_rig(&weighted(1, false));
     rig.write("spot", 20).wave(NOW).reading("spot", 0, 30, Some(NOW + HOUR)).wave(NOW + HOUR);
     rig.edit_to(&weighted(1, true));
     assert_eq!(rig.reading("m", 0, 1, Some(NOW + 1)).wave(NOW + HOUR).get("bill"), 20);
@@ -188,7 +189,7 @@ fn a_later_bill_knows_of_an_undated_price_before_the_first_dated_one() {
 
 #[test]
 fn many_later_bills_take_few_definitions_each() {
-    let mut rig = Rig::new(&weighted(1, false));
+    let mut rig = past_rig(&weighted(1, false));
     (1..100).for_each(|weight| _ = rig.edit_to(&weighted(weight, false)).wave(NOW + weight as u64));
     let mut signals = weighted(99, true);
     signals.extend((0..8000).map(|number| plain(&format!("b{number}"), "bill", &["price", "m"])));
@@ -204,7 +205,7 @@ fn a_sources_past_is_put_together_once_for_all_bills() {
         Vec::from_iter(["fixed", "spot", "m"].map(|name| source(name, "last")).into_iter().chain(bills))
     };
     for before in [0, 20] {
-        let mut rig = Rig::new(&signals("fixed", before));
+        let mut rig = past_rig(&signals("fixed", before));
         (0..4000).for_each(|step| _ = rig.reading("spot", 0, step, Some(NOW - step * HOUR)));
         let saved = rig.wave(NOW).edit_to(&signals("spot", 20)).engine.save();
         let places = Vec::from_iter(saved[3..].iter().map(|(_, state)| state.chunks[0].pieces()[0].as_ptr()));

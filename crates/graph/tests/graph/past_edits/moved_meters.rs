@@ -1,5 +1,6 @@
 //! A reactor that gets a meter goes on from what the meter last sent, by the params of that time.
 
+use super::past_rig;
 use crate::rig::{Rig, reactor, source};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
@@ -32,7 +33,7 @@ fn nothing_goes_on_from_a_reading_that_an_undated_update_has_followed() {
         ("fresh_sum", &fresh, 0, [json!(5000), json!(5100)]),
         ("fresh", &json!({"ms": 2 * HOUR}), 5, [json!(1), json!(1)]),
     ] {
-        let mut rig = Rig::new(&signals(kind, &[("b", params, false)]));
+        let mut rig = past_rig(&signals(kind, &[("b", params, false)]));
         rig.reading("meter", key, 1000, Some(HOUR)).wave(HOUR).reading("meter", key, 5000, None).wave(2 * HOUR);
         rig.reading("meter", 9, 0, Some(2 * HOUR + 1)).wave(2 * HOUR + 1);
         let first = rig.edit_to(&signals(kind, &[("b", params, true)])).wave(2 * HOUR + 2).get("b");
@@ -44,7 +45,7 @@ fn nothing_goes_on_from_a_reading_that_an_undated_update_has_followed() {
 #[test]
 fn an_added_register_bills_no_vacancy_from_a_reading_before_it() {
     let (params, a) = (json!({}), |has_meter| ("a", &Json::Null, has_meter));
-    let mut rig = Rig::new(&signals("register", &[a(true)]));
+    let mut rig = past_rig(&signals("register", &[a(true)]));
     rig.reading("meter", 5, 1000, Some(HOUR)).wave(HOUR).edit_to(&signals("register", &[a(false)])).wave(HOUR + 1);
     rig.reading("meter", 5, 5000, None).wave(2 * HOUR);
     rig.edit_to(&signals("register", &[a(false), ("b", &params, true)]));
@@ -59,7 +60,7 @@ fn energy_params() -> [Json; 4] {
 #[test]
 fn an_energy_that_is_added_after_a_retune_counts_the_past_by_its_params() {
     for [old, new] in (0..16).map(|case| [case / 4, case % 4].map(|it| energy_params()[it].clone())) {
-        let mut rig = Rig::new(&signals("energy", &[("a", &old, true), ("all", &old, true)]));
+        let mut rig = past_rig(&signals("energy", &[("a", &old, true), ("all", &old, true)]));
         rig.reading("meter", 0, 8, Some(2 * HOUR)).reading("meter", 0, 16, Some(4 * HOUR)).wave(4 * HOUR);
         rig.edit_to(&signals("energy", &[("a", &new, true), ("all", &new, true)])).wave(6 * HOUR);
         rig.edit_to(&signals("energy", &[("a", &new, false), ("b", &new, true), ("all", &new, true)])).wave(7 * HOUR);
@@ -74,7 +75,7 @@ fn an_energy_that_is_added_after_a_retune_counts_the_past_by_its_params() {
 fn energies_that_lose_a_meter_together_hand_it_to_their_likes() {
     let [held, _, mean, _] = energy_params();
     let after = |moved: bool| [("a", &held, !moved), ("b", &mean, !moved), ("c", &held, moved), ("d", &mean, moved)];
-    let mut rig = Rig::new(&signals("energy", &after(false)));
+    let mut rig = past_rig(&signals("energy", &after(false)));
     rig.reading("meter", 0, 8, Some(HOUR)).wave(HOUR).edit_to(&signals("energy", &after(true)));
     rig.reading("meter", 0, 16, Some(2 * HOUR)).wave(2 * HOUR);
     assert_eq!([sum(&rig, &["a", "c"]), sum(&rig, &["b", "d"])], [8.0, 24.0]);
@@ -91,7 +92,7 @@ fn moves_and_retunes_keep_the_sum_of_energies() {
             let each = (0..3).map(|it| (NAMES[it], params[it], it == reader));
             signals("energy", &Vec::from_iter(each.chain([("all", params[reader], true)])))
         };
-        let mut rig = Rig::new(&now(params, reader));
+        let mut rig = past_rig(&now(params, reader));
         (0..2).for_each(|key| _ = rig.reading("meter", key, 4, Some(5 * HOUR)));
         rig.wave(9 * HOUR);
         for hour in 10..70 {
@@ -115,7 +116,7 @@ fn a_bad_reading_between_two_edits_bills_nothing_twice_and_holds_nothing_up() {
     let bad: [&[i64]; 8] = [&[-1], &[-1; 8], &[-1, 0], &[0], &[999_999], &[540_000], &[499_000], &[499_900]];
     for (meanwhile, is_dated) in bad.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let having = |a, b| signals("register", &[("a", &Json::Null, a), ("b", &Json::Null, b)]);
-        let mut rig = Rig::new(&having(true, false));
+        let mut rig = past_rig(&having(true, false));
         let after = [500_030, 500_040, 500_050, 500_060];
         for (a, b, dials) in
             [(true, false, &[500_000, 500_010, 500_020][..]), (false, false, meanwhile), (false, true, &after)]
@@ -134,7 +135,7 @@ fn a_bad_reading_between_two_edits_bills_nothing_twice_and_holds_nothing_up() {
 /// What `b` counts of a meter that `a` has left at 500,090, and that sends the first list while neither has it.
 fn after_vacancy(params: &Json, is_dated: bool, meanwhile: &[i64], after: &[i64]) -> f64 {
     let having = |a, b| signals("register", &[("a", params, a), ("b", params, b)]);
-    let (mut rig, before) = (Rig::new(&having(true, false)), Vec::from_iter((500_000..=500_090).step_by(10)));
+    let (mut rig, before) = (past_rig(&having(true, false)), Vec::from_iter((500_000..=500_090).step_by(10)));
     for (a, b, dials) in [(true, false, &before[..]), (false, false, meanwhile), (false, true, after)] {
         rig.edit_to(&having(a, b));
         for &dial in dials {
@@ -189,7 +190,7 @@ fn a_late_reading_from_before_two_edits_counts_once_whatever_the_keys_have_sent(
     for (kind, params) in [("register", json!({})), ("energy", json!({"gap_ms": 24 * HOUR}))] {
         for (key, is_in_vacancy) in [(9, false), (9, true), (1, false), (1, true)] {
             let having = |a, b| signals(kind, &[("a", &params, a), ("b", &params, b)]);
-            let mut rig = Rig::new(&having(true, false));
+            let mut rig = past_rig(&having(true, false));
             let value = |hour: u64| if kind == "energy" { 10 } else { 5000 + 100 * hour as i64 };
             for hour in (1..20).filter(|&hour| hour != 3) {
                 rig.reading("meter", 1, value(hour), Some(hour * HOUR)).wave(hour * HOUR);
@@ -211,7 +212,7 @@ fn a_late_reading_from_before_two_edits_counts_once_whatever_the_keys_have_sent(
 fn an_undated_update_holds_back_only_the_meters_that_may_have_sent_it() {
     let params = json!({"ms": 10 * HOUR});
     for key in [0, 1, 20] {
-        let mut rig = Rig::new(&signals("fresh_sum", &[("b", &params, false)]));
+        let mut rig = past_rig(&signals("fresh_sum", &[("b", &params, false)]));
         rig.reading("meter", key, 1, Some(HOUR)).reading("meter", 2, 20, Some(HOUR)).wave(HOUR);
         rig.reading("meter", 2, 0, None).reading("meter", 3, 0, None).wave(2 * HOUR);
         // Key 3's first reading is older than its undated update.
