@@ -27,6 +27,8 @@ pub(crate) struct Unusual {
     pub aside: SetAside,
     /// The values that readings have had at their revisions.
     pub replaced: Option<Box<KeyedStore>>,
+    /// The keys, times and spans of long intervals.
+    pub long_spans: Option<Box<KeyedStore>>,
     pub imported: Option<Box<Imported>>,
     /// Nobody can tell whether a fact before this time has counted.
     pub forgotten_before_ms: u64,
@@ -109,8 +111,9 @@ impl Logbook {
     /// Ends a wave that wrote to it.
     pub fn expire(&mut self, remember: u32, time: WaveTime) {
         self.series.expire(remember, time);
-        if let Some(Unusual { replaced, imported, .. }) = self.unusual.as_deref_mut() {
+        if let Some(Unusual { replaced, long_spans, imported, .. }) = self.unusual.as_deref_mut() {
             replaced.iter_mut().for_each(|replaced| replaced.expire(remember.into(), u64::MAX));
+            long_spans.iter_mut().for_each(|spans| spans.expire(remember.into(), time.clock_ms()));
             imported.iter_mut().for_each(|imported| imported.end_wave());
         }
     }

@@ -4,39 +4,76 @@
 //! only its neighbours, and never runs along a chain into what has expired.
 
 use super::logbook::{Intake, Logbook};
-use crate::store::{Datum, Direction, KeyHead};
+use crate::store::{Datum, Direction};
 use crate::{Cause, Value};
-use itertools::Itertools;
 use std::cmp::Reverse;
 
+/// Longer intervals have an index. Else, after one estimate for a year, each late reading would look through a year.
+const SHORT_SPAN_MS_MAX: u64 = 3_600_000;
+
 impl Logbook {
+    /// Adds a reading whose place is free.
+    pub(super) fn insert_reading(&mut self, reading: Datum) {
+        if let Datum { key, time_ms, span_ms, .. } = reading
+            && span_ms > SHORT_SPAN_MS_MAX
+        {
+            let long_spans = self.unusual().long_spans.get_or_insert_default();
+            long_spans.insert(Datum { key, time_ms, span_ms, ..Datum::default() });
+        }
+        self.series.dated.insert(reading);
+    }
+
+    /// The key's kept intervals that share some time with this reading.
+    pub(super) fn overlapping(&self, reading: &Datum) -> impl Iterator<Item = Datum> {
+        let (&Datum { key, time_ms, .. }, last_ms) = (reading, reading.end_ms() - 1);
+        let (store, long_spans) = (&self.series.dated, self.unusual.iter().flat_map(|it| &it.long_spans));
+        let (head, times) = (store.head(key), move |span_ms| time_ms.saturating_sub(span_ms)..=last_ms);
+        let short = store.range((key, head), times(head.span_ms_max.min(SHORT_SPAN_MS_MAX)), Direction::Rising);
+        let long =
+            long_spans.flat_map(move |it| it.range((key, it.head(key)), times(head.span_ms_max), Direction::Rising));
+        let reaches = move |other: &Datum| other.until_ms() > Some(time_ms);
+        let long = long.filter(reaches).filter_map(|it| store.get(it.place()));
+        short.filter(reaches).filter(|it| it.span_ms <= SHORT_SPAN_MS_MAX).chain(long)
+    }
+
     /// Stores due readings of one key and time, and makes the changes that follow. What stops counting comes first.
-    pub(super) fn recount(&mut self, mut changed: Vec<Datum>, head: KeyHead, intake: &mut Intake) {
-        changed.sort_by_key(|reading| reading.span_ms);
-        let Some(&Datum { key, time_ms, span_ms, .. }) = changed.last() else { return };
-        let reach_ms = if span_ms == 0 { 0 } else { head.span_ms_max.saturating_sub(1) };
-        let last_ms = time_ms + span_ms.saturating_sub(1);
-        // All that overlap a reading which overlaps these.
-        let times = time_ms.saturating_sub(2 * reach_ms)..=last_ms + reach_ms;
-        let stored = self.series.dated.range((key, head), times, Direction::Rising);
-        let both = stored.merge_join_by(changed, |old, new| old.place().cmp(&new.place()));
-        let (olds, mut news): (Vec<_>, Vec<_>) = both.map(|it| (it.clone().left(), it.into_right())).unzip();
-        judge(&mut news);
+    pub(super) fn recount(&mut self, changed: Vec<Datum>, final_ms: u64, intake: &mut Intake) {
+        let Some(longest) = changed.iter().max_by_key(|reading| reading.span_ms) else { return };
+        let olds: Vec<_> = changed.iter().map(|reading| self.series.dated.get(reading.place())).collect();
+        let point = (longest.span_ms > 0).then(|| Datum { span_ms: 0, ..longest.clone() }.place());
+        let neighbours =
+            point.into_iter().flat_map(|point| self.overlapping(longest).chain(self.series.dated.get(point)));
+        let neighbours: Vec<_> = neighbours.filter(|it| changed.iter().all(|new| new.place() != it.place())).collect();
+        for (old, new) in olds.iter().zip(changed.clone()) {
+            if old.is_some() { self.series.dated.replace(new) } else { self.insert_reading(new) }
+        }
         let first_change = intake.changes.len();
-        for (old, new) in olds.into_iter().zip(news) {
-            let is_reached = new.time_ms <= last_ms && new.end_ms() > time_ms && (span_ms > 0 || new.span_ms == 0);
-            if !is_reached || old.as_ref() == Some(&new) {
-                continue;
+        for (old, new) in olds.iter().zip(&changed) {
+            self.set_count(old.as_ref(), new, self.counts(new), final_ms, intake);
+        }
+        for neighbour in &neighbours {
+            let is_beaten = changed.iter().any(|new| beats(new, neighbour));
+            if is_beaten || olds.iter().flatten().any(|old| beats(old, neighbour)) {
+                self.set_count(Some(neighbour), neighbour, !is_beaten && self.counts(neighbour), final_ms, intake);
             }
-            let (was, is) = (old.as_ref().and_then(counted), counted(&new));
-            let is_news = was.is_some() || old.as_ref().is_none_or(|old| old.value != new.value);
-            if is_news && is.is_none() && new.span_ms > 0 && new.value.is_some() {
-                self.set_aside(&new, Cause::Overlap, intake);
-            }
-            intake.change(&new, was, is, head.horizon_ms());
-            if old.is_some() { self.series.dated.replace(new) } else { self.series.dated.insert(new) }
         }
         intake.changes[first_change..].sort_by_key(|change| change.new.is_some());
+    }
+
+    fn counts(&self, reading: &Datum) -> bool {
+        reading.value.is_some() && !self.overlapping(reading).any(|other| beats(&other, reading))
+    }
+
+    fn set_count(&mut self, old: Option<&Datum>, stored: &Datum, counts: bool, final_ms: u64, intake: &mut Intake) {
+        let new = Datum { count: counts.into(), ..stored.clone() };
+        let is_news = old.is_none_or(|old| old.count > 0 || old.value != new.value);
+        if is_news && !counts && new.span_ms > 0 && new.value.is_some() {
+            self.set_aside(&new, Cause::Overlap, intake);
+        }
+        intake.change(&new, old.and_then(counted), counted(&new), final_ms);
+        if new.count != stored.count {
+            self.series.dated.replace(new);
+        }
     }
 }
 
@@ -44,21 +81,12 @@ fn counted(reading: &Datum) -> Option<Value> {
     reading.value.clone().filter(|_| reading.count > 0)
 }
 
-/// Sets the counts of readings in order of time and span.
-fn judge(readings: &mut [Datum]) {
-    let rank = |reading: &Datum| (reading.tag, Reverse(reading.span_ms), reading.time_ms);
-    let competes = |reading: &Datum| reading.span_ms > 0 && reading.value.is_some();
-    readings.iter_mut().for_each(|reading| reading.count = reading.value.is_some().into());
-    let mut rest = readings;
-    while let Some((one, later)) = rest.split_first_mut() {
-        let end_ms = one.end_ms();
-        for other in later.iter_mut().take_while(|other| other.time_ms < end_ms) {
-            if one.span_ms == 0 || (competes(other) && rank(one) < rank(other)) {
-                one.count = 0;
-            } else if competes(one) && competes(other) {
-                other.count = 0;
-            }
-        }
-        rest = later;
+/// Whether the one keeps the other from counting. A reading without a span gives way to any interval of its time.
+fn beats(one: &Datum, other: &Datum) -> bool {
+    if other.span_ms == 0 {
+        return one.span_ms > 0 && one.time_ms == other.time_ms;
     }
+    let rank = |reading: &Datum| (reading.tag, Reverse(reading.span_ms), reading.time_ms);
+    let overlap = one.until_ms() > Some(other.time_ms) && other.until_ms() > Some(one.time_ms);
+    overlap && one.value.is_some() && rank(one) > rank(other)
 }

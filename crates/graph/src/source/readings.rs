@@ -25,7 +25,7 @@ impl Logbook {
         let is_held = self.unusual.as_ref().is_some_and(|it| it.held.at(fact.key, fact.time_ms).next().is_some());
         if fact.time_ms >= head.end_ms().max(head.horizon_ms()) && intake.is_due(fact) && !is_held && !is_replaced {
             intake.change(fact, None, fact.value.clone(), head.horizon_ms());
-            self.series.dated.insert(Datum { count: fact.value.is_some().into(), ..fact.clone() });
+            self.insert_reading(Datum { count: fact.value.is_some().into(), ..fact.clone() });
             return Ok(());
         }
         let addressed = self.addressed(fact, head);
@@ -65,14 +65,14 @@ impl Logbook {
                 self.unusual().held.insert(reading);
             }
         }
-        self.recount(changed, head, intake);
+        self.recount(changed, head.horizon_ms(), intake);
         Ok(())
     }
 
     pub(super) fn release_reading(&mut self, reading: &Datum, intake: &mut Intake) -> Result<(), Cause> {
         let head = self.series.dated.head(reading.key);
         self.check_remembered(reading, reading.span_ms > 0, head)?;
-        self.recount(vec![reading.clone()], head, intake);
+        self.recount(vec![reading.clone()], head.horizon_ms(), intake);
         Ok(())
     }
 
@@ -93,9 +93,9 @@ impl Logbook {
 
     /// An interval needs its neighbours' neighbours too, since those decide whether a neighbour counts without it.
     fn check_remembered(&self, fact: &Datum, has_span: bool, head: KeyHead) -> Result<(), Cause> {
-        let Some(last_ms) = head.horizon_ms().checked_sub(1) else { return Ok(()) };
-        let mut beside_expired = self.series.dated.range((fact.key, head), 0..=last_ms, Direction::Falling);
-        let is_forgotten = fact.time_ms <= last_ms || (has_span && beside_expired.any(|it| it.end_ms() > fact.time_ms));
+        let (horizon_ms, start) = (head.horizon_ms(), Datum { span_ms: 0, ..fact.clone() });
+        let is_beside_expired = || horizon_ms > 0 && self.overlapping(&start).any(|it| it.time_ms < horizon_ms);
+        let is_forgotten = fact.time_ms < horizon_ms || (has_span && is_beside_expired());
         if is_forgotten { Err(Cause::Forgotten) } else { Ok(()) }
     }
 

@@ -25,6 +25,7 @@ mod readings;
 mod rig;
 mod sections;
 mod shuffled;
+mod sources;
 mod spans;
 mod tables;
 mod upgrades;

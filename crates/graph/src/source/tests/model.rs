@@ -117,9 +117,9 @@ fn int(value: &Value) -> i64 {
     }
 }
 
-fn any_fact(random: &mut Random, now_ms: u64, spans: f64, number: fn(i64) -> Value) -> Fact {
-    let at_ms = now_ms / MINUTE_MS * MINUTE_MS + 4 * MINUTE_MS - random.random_range(0..14) * MINUTE_MS;
-    let until_ms = random.random_bool(spans).then(|| at_ms + MINUTE_MS * [1, 1, 2, 5].choose(random).unwrap());
+fn any_fact(random: &mut Random, now_ms: u64, (spans, step_ms): (f64, u64), number: fn(i64) -> Value) -> Fact {
+    let at_ms = (now_ms / step_ms + 4 - random.random_range(0..14)) * step_ms;
+    let until_ms = random.random_bool(spans).then(|| at_ms + step_ms * [1, 1, 2, 5].choose(random).unwrap());
     let value = random.random_ratio(4, 5).then(|| number(*[-2, 0, 1, 7, 1 << 40].choose(random).unwrap()));
     let (key, revision) = (*[0, 0, 3, 1 << 50].choose(random).unwrap(), random.random_range(0..5) / 2);
     Fact { key, at_ms, until_ms, value, revision, is_replaced: false }
@@ -158,17 +158,19 @@ fn play(seed: u64) {
     set_chunk_bytes(1 << random.random_range(6..12));
     let merge = *[Merge::Last, Merge::SumByKey, Merge::Sum].choose(random).unwrap();
     let number = if random.random() { Value::Int } else { |int| Value::Float(int as f64) };
-    let (remember, ahead_ms) = (*[1, 3, 8, 999].choose(random).unwrap(), random.random_range(0..2) * 3 * MINUTE_MS);
+    let step_ms = *[MINUTE_MS, 30 * MINUTE_MS].choose(random).unwrap();
+    let (remember, ahead_ms) = (*[1, 3, 8, 999].choose(random).unwrap(), random.random_range(0..2) * 3 * step_ms);
     let rules = Rules { remember, ahead_ms, keeps_undated: random.random_ratio(2, 3), ..RULES };
     let [spans, undated] = [(); 2].map(|()| *[0.0, 0.1, 0.5, 0.9].choose(random).unwrap());
     let mut twins = [(); 2].map(|()| Driven::new(merge, number(100), rules));
     let (mut model, mut followed) = (Model { has_events: merge == Merge::Sum, ..Model::default() }, BTreeMap::new());
     let mut time = WaveTime::from(NOON_MS);
     for _ in 0..30 {
-        let time_ms = time.time_ms + random.random_range(0..4) * MINUTE_MS / 2;
-        time = time.then(time_ms, time_ms - u64::from(random.random_ratio(1, 9)) * 3 * MINUTE_MS);
+        let time_ms = time.time_ms + random.random_range(0..4) * step_ms / 2;
+        time = time.then(time_ms, time_ms - u64::from(random.random_ratio(1, 9)) * 3 * step_ms);
         let (due, count) = (model.due.clone(), random.random_range(0..5));
-        let updates = (0..count).map(|_| (any_fact(random, time_ms, spans, number), random.random_bool(undated)));
+        let updates =
+            (0..count).map(|_| (any_fact(random, time_ms, (spans, step_ms), number), random.random_bool(undated)));
         let updates = updates.map(|(fact, is_undated)| (fact.value.clone().filter(|_| is_undated), fact)).collect_vec();
         model.begin(time.clock_ms());
         for (undated, fact) in &updates {
@@ -209,7 +211,7 @@ fn changes_values_and_series_follow_from_the_facts_and_a_restored_twin_saves_the
 fn what_counts_does_not_depend_on_the_order_of_arrival() {
     for seed in 0..500 {
         let random = &mut Random::seed_from_u64(seed);
-        let facts = (0..25).map(|_| any_fact(random, NOON_MS, 0.6, Value::Int));
+        let facts = (0..25).map(|_| any_fact(random, NOON_MS, (0.6, MINUTE_MS << (seed % 8)), Value::Int));
         // Arrival decides only between two values of one time and revision.
         let value = |fact: &Fact| Some((fact.at_ms / MINUTE_MS + fact.revision * seed) as i64 % 5).filter(|&it| it > 0);
         let mut facts = facts.map(|fact| Fact { value: value(&fact).map(Value::Int), ..fact }).collect_vec();
