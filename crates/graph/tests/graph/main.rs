@@ -28,5 +28,8 @@ mod shuffled;
 mod sources;
 mod spans;
 mod tables;
+mod tenures;
+mod tracks;
+mod upgraded_meters;
 mod upgrades;
 mod values;

@@ -12,17 +12,32 @@ const HOUR: u64 = 4 * QUARTER;
 /// A noon in UTC.
 const NOW: u64 = 1_799_236_800_000;
 
-/// Gives what a case ends with by the rules of format 2, which its waves keep, and by the present ones.
+/// Gives what a case ends with by the rules of formats 2 and 3, which their waves keep, and by the present ones.
+pub fn by_all_rules<T>(signals: &[Json], case: impl Fn(&mut Rig) -> T) -> [T; 3] {
+    [RuleSet::Two, RuleSet::Three, RuleSet::NEWEST].map(|rules| case(&mut under(rules, signals)))
+}
+
+/// The first and the last of those.
 pub fn by_both_rules<T>(signals: &[Json], case: impl Fn(&mut Rig) -> T) -> [T; 2] {
-    let under = |rules| Rig::of(graph(&Kinds::standard(), signals).unwrap().under(rules));
-    [RuleSet::Two, RuleSet::NEWEST].map(|rules| case(&mut under(rules)))
+    [RuleSet::Two, RuleSet::NEWEST].map(|rules| case(&mut under(rules, signals)))
+}
+
+pub fn under(rules: RuleSet, signals: &[Json]) -> Rig {
+    Rig::of(graph(&Kinds::standard(), signals).unwrap().under(rules))
 }
 
 pub fn retune<'a>(rig: &'a mut Rig, name: &str, params: Json) -> &'a mut Rig {
-    let mut spec = rig.engine.graph().to_spec();
-    spec.reactors.iter_mut().find(|reactor| reactor.name == name).unwrap().params = params;
-    let new = rig.engine.graph().successor(&spec).unwrap();
-    rig.switch_to(new.into())
+    amend(rig, "params", &[(name, params)])
+}
+
+/// One edit that sets this field of some reactors.
+pub fn amend<'a>(rig: &'a mut Rig, field: &str, values: &[(&str, Json)]) -> &'a mut Rig {
+    let spec = serde_json::to_value(rig.engine.graph().to_spec()).unwrap();
+    let mut signals = ["sources", "reactors"].map(|list| spec[list].as_array().unwrap().clone()).concat();
+    for (name, value) in values {
+        signals.iter_mut().find(|signal| signal["name"] == *name).unwrap()[field] = value.clone();
+    }
+    rig.edit_to(&signals)
 }
 
 fn used_by(dial: &[i64]) -> [Json; 2] {
@@ -116,15 +131,12 @@ fn late_events_count_as_a_sources_readings_would() {
 #[test]
 fn a_reading_that_a_register_cannot_count_makes_it_unknown_until_that_is_accepted() {
     let over = |name, kind, params| reactor(name, kind, &["m"], params);
-    let mut signals = vec![
-        source("m", "sum_by_key"),
+    let signals = [
+        json!({"name": "m", "merge": "sum_by_key", "remember": 1024}),
         over("used", "register", json!({})),
         over("means", "energy", json!({"interval_ms": HOUR})),
         reactor("close", "close", &["used"], json!({"zone": "UTC", "period": "hour"})),
     ];
-    // With so many reactors, each has room for 1,024 updates.
-    signals.push(source("other", "last"));
-    signals.extend((0..8000).map(|number| reactor(&format!("r{number}"), "max", &["other"], json!({}))));
     let mut rig = Rig::new(&signals);
     (0..1000).for_each(|step| _ = rig.write("m", 100 + step).wave_without_failover(NOW + step));
     assert_eq!(rig.reading("m", 0, 99, Some(NOW - 1)).wave_without_failover(NOW + 1000).get("used"), 1000);
@@ -141,18 +153,31 @@ fn a_reading_that_a_register_cannot_count_makes_it_unknown_until_that_is_accepte
 
 #[test]
 fn no_other_error_hides_an_unknown_register_from_a_close() {
-    let mut signals = vec![source("m", "last"), source("spot", "sum"), reactor("used", "register", &["m"], json!({}))];
+    let mut signals = vec![
+        json!({"name": "m", "remember": 1024}),
+        source("spot", "sum"),
+        reactor("used", "register", &["m"], json!({})),
+    ];
     signals.push(reactor("failed", "max", &["spot"], json!({})));
     let kinds = ["bill", "total", "max", "sum_known", "sum"];
     for kind in kinds {
         signals.push(reactor(kind, kind, &["failed", "used"], json!({})));
         signals.push(reactor(&format!("{kind}/close"), "close", &[kind], json!({"zone": "UTC", "period": "hour"})));
     }
-    signals.extend((0..8000).map(|number| reactor(&format!("r{number}"), "max", &["spot"], json!({}))));
     let mut rig = Rig::new(&signals);
     (0..1100).for_each(|step| _ = rig.write("m", step));
-    rig.write("spot", i64::MAX).write("spot", 1).wave(NOW).reading("m", 0, 7, Some(NOW - 1)).wave(NOW + HOUR);
-    kinds.iter().for_each(|kind| assert_eq!(rig.get(&format!("{kind}/close")), rig.get("used"), "{kind}"));
+    rig.write("spot", i64::MAX)
+        .write("spot", 1)
+        .wave(NOW)
+        .write("m", 1100)
+        .wave(NOW + 1)
+        .reading("m", 0, 7, Some(NOW - 1))
+        .wave(NOW + HOUR);
+    assert!(rig.error("used").contains("leave_out_forgotten"));
+    kinds.iter().for_each(|kind| assert_eq!(rig.get(kind), rig.get("used"), "{kind}"));
+    let (totals, levels) = kinds.split_at(2);
+    totals.iter().for_each(|kind| assert_eq!(rig.get(&format!("{kind}/close")), rig.get("used"), "{kind}"));
+    levels.iter().for_each(|kind| assert!(rig.error(&format!("{kind}/close")).contains("no right value"), "{kind}"));
 }
 
 #[test]
@@ -193,9 +218,14 @@ fn a_reading_that_came_before_a_retune_counts_by_the_params_of_its_date() {
         ]);
         rig.reading("m", 0, 990, Some(NOW + 999)).reading("m", 0, 1000, Some(NOW + 1000));
         rig.reading("m", 0, 1020, Some(NOW + 50_000)).wave(NOW);
-        retune(&mut rig, "kwh", json!({"interval_ms": QUARTER}));
-        retune(&mut rig, "used", json!({"rollover": 10_000})).wave(NOW + 1000);
-        assert_eq!([rig.get("kwh"), rig.get("used"), rig.get("all")], [json!(1495.0), json!(30), json!(30)], "{merge}");
+        let retunes = [("kwh", json!({"interval_ms": QUARTER})), ("used", json!({"rollover": 10_000}))];
+        amend(&mut rig, "params", &retunes).wave(NOW + 1000);
+        assert_eq!(
+            [rig.get("used"), rig.get("all")],
+            [20, 20],
+            "the first rise lies before the edit, off the old dial"
+        );
+        assert_eq!(rig.get("kwh"), 1495.0, "{merge}");
     }
 }
 
@@ -236,7 +266,8 @@ fn watching(input: &str) -> Vec<Json> {
 fn an_outage_is_no_part_of_the_age_of_a_reading_that_waited_for_its_end() {
     let ends = by_both_rules(&watching("tx"), |rig| {
         rig.reading("tx", 1, 500, Some(NOW)).reading("tx", 2, 500, Some(NOW)).wave(NOW).wave(NOW + 250);
-        rig.wave(NOW + HOUR).wave(NOW + HOUR + 250).wave(NOW + 2 * HOUR);
+        let after = |last_ms: u64, time_ms| WaveTime::from(last_ms).then(time_ms, time_ms);
+        rig.wave(after(NOW + 250, NOW + HOUR)).wave(NOW + HOUR + 250).wave(after(NOW + HOUR + 250, NOW + 2 * HOUR));
         let resent = rig.reading("tx", 2, 600, Some(NOW + 300)).wave(NOW + 2 * HOUR).get("fresh_sum");
         (1..=10).for_each(|step| _ = rig.wave(NOW + 2 * HOUR + step * 250));
         let later = [rig.get("fresh"), rig.get("stale_keys")["count"].clone()];
@@ -345,7 +376,7 @@ fn a_longer_ms_makes_a_stale_meter_fresh() {
     let ends = by_both_rules(&watching("tx"), |rig| {
         rig.write("tx", 7).wave(NOW);
         (1..=4).for_each(|second| _ = rig.wave(NOW + second * 1000));
-        ["fresh", "fresh_sum", "stale_keys"].iter().for_each(|name| _ = retune(rig, name, json!({"ms": 10_000})));
+        amend(rig, "params", &["fresh", "fresh_sum", "stale_keys"].map(|name| (name, json!({"ms": 10_000}))));
         // Nothing was fresh, so the gap before the first of these is no outage.
         [8000, 9000, 10_000].map(|after_ms| watched(rig.wave(NOW + after_ms)))
     });
@@ -377,7 +408,7 @@ fn a_meter_that_is_moved_goes_on_where_it_was() {
         for step in 0..40 {
             if random.random_ratio(1, 5) {
                 is_moved = !is_moved;
-                moving.switch_to(graph(&Kinds::standard(), &signals(is_moved)).unwrap().into());
+                moving.edit_to(&signals(is_moved));
             }
             let (now_ms, key) = (NOW + step * 250, random.random_range(0..3) * (seed % 2) * 5);
             for rig in [&mut moving, &mut still] {
@@ -392,13 +423,14 @@ fn a_meter_that_is_moved_goes_on_where_it_was() {
 }
 
 #[test]
-fn a_moved_source_that_cannot_tell_its_keys_apart_starts_afresh() {
+fn a_moved_last_source_keeps_the_key_of_its_undated_update() {
     let signals = |input| {
         [source("tx", "last"), source("other", "last"), reactor("load", "fresh_sum", &[input], json!({"ms": HOUR}))]
     };
     let mut rig = Rig::new(&signals("other"));
-    rig.reading("tx", 5, 900, None).wave(NOW).switch_to(graph(&Kinds::standard(), &signals("tx")).unwrap().into());
-    assert_eq!(rig.reading("tx", 5, 800, None).wave(NOW).get("load"), 800);
+    rig.reading("tx", 5, 900, None).wave(NOW);
+    assert_eq!(rig.edit_to(&signals("tx")).wave(NOW + 1).get("load"), 900);
+    assert_eq!(rig.reading("tx", 5, 800, None).wave(NOW + 1).get("load"), 800);
 }
 
 #[test]
@@ -425,9 +457,11 @@ fn no_part_of_such_a_rise_passes_for_the_whole() {
         ["count", "peak", "newest"].map(shown)
     };
     // A new meter starts at the least value, and jumps.
-    _ = after(&[(9, 1 << 62), (8, (1 << 62) + 1), (7, i64::MIN), (6, i64::MIN + 1), (5, 1 << 61), (4, (1 << 61) + 1)]);
-    // The old one is back and takes all that back, so the register has a value.
-    assert_eq!(after(&[(3, (1 << 62) + 3)]), [Ok(6), Err(true), Ok(2)]);
+    let jumped =
+        after(&[(9, 1 << 62), (8, (1 << 62) + 1), (7, i64::MIN), (6, i64::MIN + 1), (5, 1 << 61), (4, (1 << 61) + 1)]);
+    assert_eq!(jumped, [Ok(4), Err(true), Ok(1)]);
+    // The old one is back, so none of that was an update.
+    assert_eq!(after(&[(3, (1 << 62) + 3)]), [Ok(2), Ok(2), Ok(2)]);
     let corrected = [(9, 1), (8, 2), (7, 3), (6, 4), (5, 5), (4, 6), (3, 11)];
     assert_eq!(after(&corrected), [Ok(6), Ok(5), Ok(5)]);
     // A rise that large widens the reach for one that does not fit.
@@ -438,26 +472,27 @@ fn no_part_of_such_a_rise_passes_for_the_whole() {
 }
 
 #[test]
-fn a_retune_holds_from_its_wave_on_whichever_way_the_clocks_were_wrong() {
+fn a_retune_holds_from_its_waves_clock_which_only_rule_set_three_mended() {
     const HOUR_MS: u64 = 3_600_000;
-    for were_ahead in [true, false] {
+    for (rules, were_ahead) in [RuleSet::Three, RuleSet::NEWEST].into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let (first, all) = if were_ahead && rules == RuleSet::NEWEST { (11.0, 1111.0) } else { (21.0, 1221.0) };
         let signals = |hours: u64| {
             [json!({"name": "kw"}), reactor("kwh", "energy", &["kw"], json!({"interval_ms": hours * HOUR_MS}))]
         };
-        let (mut rig, mut time) = (Rig::new(&signals(1)), wavefront_graph::WaveTime::default());
+        let (mut rig, mut time) = (under(rules, &signals(1)), wavefront_graph::WaveTime::default());
         let mut wave = |rig: &mut Rig, hour: u64, clock_hour: u64| {
             time = time.then(hour * HOUR_MS, clock_hour * HOUR_MS);
             rig.wave(time).get("kwh")
         };
         let lead = if were_ahead { 20 } else { 0 };
         wave(rig.reading("kw", 0, 1, Some(99 * HOUR_MS)), 99, 99 + lead);
-        rig.switch_to(crate::rig::graph(&wavefront_graph::Kinds::standard(), &signals(2)).unwrap().into());
+        rig.edit_to(&signals(2));
         wave(&mut rig, 100, 100 + lead);
         wave(rig.reading("kw", 0, 10, Some(101 * HOUR_MS)), 101, 101 + lead);
         wave(&mut rig, 102, 82 + lead);
-        assert_eq!(wave(&mut rig, 103, 103), 21.0);
+        assert_eq!(wave(&mut rig, 103, 103), first);
         rig.reading("kw", 0, 100, Some(104 * HOUR_MS)).reading("kw", 0, 1000, Some(98 * HOUR_MS));
-        assert_eq!(wave(&mut rig, 104, 104), 1221.0);
-        assert_eq!(wave(&mut rig, 130, 130), 1221.0);
+        assert_eq!(wave(&mut rig, 104, 104), all);
+        assert_eq!(wave(&mut rig, 130, 130), all);
     }
 }

@@ -37,7 +37,7 @@ pub struct Rig {
     pub provenance: Provenance,
     pub sender: Sender,
     /// An edit that has had no wave, and the inputs that had had no update before it.
-    unsettled: Option<(Graph, Vec<SignalId>)>,
+    pub unsettled: Option<(Graph, Vec<SignalId>)>,
 }
 
 impl Rig {

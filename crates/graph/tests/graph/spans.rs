@@ -24,7 +24,7 @@ fn an_edit_of_a_peak_rewrites_none_of_its_readings() {
     let state = |rig: &mut Rig| (rig.get("peak"), rig.engine.save().pop().unwrap().1.chunks);
     let before = state(&mut rig);
     for (inputs, ms) in [(&["a", "b"][..], 60_000), (&["a"], 30_000), (&["a"], 90_000)] {
-        rig.switch_to(graph(&Kinds::standard(), &signals(inputs, ms)).unwrap().into()).wave(NOW);
+        rig.edit_to(&signals(inputs, ms)).wave(NOW);
         assert!(state(&mut rig) == before, "{inputs:?} over {ms} ms");
     }
 }

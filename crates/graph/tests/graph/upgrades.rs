@@ -5,7 +5,7 @@ use crate::rig::{Rig, graph, reactor, source};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
 use wavefront_graph::standard::ThresholdParams;
-use wavefront_graph::{Graph, Kinds, Level, Reactor, Result, RuleSet, View, Wave};
+use wavefront_graph::{Edit, Graph, Kinds, Level, Reactor, Result, RuleSet, View, Wave};
 
 const HOUR: u64 = 3_600_000;
 const NOW: u64 = 1_799_236_800_000;
@@ -42,16 +42,22 @@ fn old_graph(signals: &[Json]) -> Graph {
     graph(&Kinds::standard().kind::<Alarm>("alarm").kind::<Counting>("counting"), signals).unwrap().under(RuleSet::Two)
 }
 
-/// Saves and restores once more before the next wave, as a restore from a backup does.
-fn raise(rig: &mut Rig) -> &mut Rig {
+pub fn raise(rig: &mut Rig) -> &mut Rig {
     raise_after_edits(rig, None)
 }
 
-fn raise_after_edits(rig: &mut Rig, edited_ms: Option<u64>) -> &mut Rig {
-    let old = rig.engine.graph();
-    let copy = Graph::decode(&old.encode(), old.kinds()).unwrap();
-    let new = std::sync::Arc::new(copy.last_edited_by(edited_ms).raised(rig.time_ms));
-    rig.switch_to(new.clone()).switch_to(new)
+/// As a leader does it, with a wave by rule set three. The newest rules begin with the next wave.
+pub fn raise_after_edits(rig: &mut Rig, edited_ms: Option<u64>) -> &mut Rig {
+    let copy = |graph: &Graph| Graph::decode(&graph.encode(), graph.kinds()).unwrap().last_edited_by(edited_ms);
+    let stopped_ms = rig.time_ms;
+    if rig.engine.graph().rule_set() == RuleSet::Two {
+        let new = std::sync::Arc::new(copy(rig.engine.graph()).raised(stopped_ms));
+        rig.switch_to(new.clone()).switch_to(new).wave(stopped_ms);
+    }
+    let saved = std::collections::BTreeMap::from_iter(rig.engine.save());
+    let new = copy(rig.engine.graph()).recollecting_from(|id| saved.get(&id).cloned()).raised(stopped_ms);
+    rig.unsettled = Some((new, Vec::new()));
+    rig
 }
 
 /// How many alarms are wrong after the rules are raised, of those that were rewired from one source to another.
@@ -91,9 +97,8 @@ fn an_authors_reactor_whose_old_source_is_gone_runs_too() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
 fn so_does_one_with_state() {
-    assert_eq!(wrong_alarms("counting", true), 0, "a known issue");
+    assert_eq!(wrong_alarms("counting", true), 0);
 }
 
 #[test]
@@ -236,40 +241,32 @@ fn a_period_of_a_graph_that_was_never_edited_goes_on_through_an_error_at_the_upg
 }
 
 #[test]
-fn a_later_bill_is_unknown_only_where_an_edit_by_rule_set_two_may_have_changed_its_price() {
+fn a_later_bill_is_unknown_for_the_time_of_rule_set_two_until_an_edit_vouches_for_that() {
     let rate = |name| reactor(name, "tariff", &[], json!({"zone": "UTC", "price": 30}));
     let old = [source("spot", "last"), json!({"name": "fee", "initial": 30}), source("m", "last"), rate("rate")];
-    let added = [rate("copy"), source("other", "last"), reactor("twice", "sum", &["spot", "spot"], json!({}))];
-    let cases = [("rate", None), ("fee", None), ("spot", Some(10)), ("twice", Some(20)), ("copy", Some(30))];
-    for (price, before) in cases.into_iter().chain([("other", Some(10))]) {
+    for (price, each) in [("rate", 30), ("fee", 30), ("spot", 10), ("twice", 20)] {
         for edited_ms in [None, Some(NOW)] {
             let mut rig = Rig::of(old_graph(&old));
-            let mut signals = [&old[..], &added].concat();
-            raise_after_edits(rig.wave(NOW + HOUR), edited_ms).wave(NOW + HOUR).edit_to(&signals).wave(NOW + HOUR);
-            signals.push(reactor("bill", "bill", &[price, "m"], json!({})));
-            rig.edit_to(&signals).reading("spot", 0, 10, Some(NOW - HOUR)).reading("other", 0, 10, Some(NOW - HOUR));
-            let each = rig.reading("m", 0, 1, Some(NOW)).wave(NOW + HOUR).get("bill").as_i64().unwrap();
-            let both = rig.reading("m", 0, 1, Some(NOW - 1)).wave(NOW + HOUR).get("bill").as_i64();
-            assert_eq!(both, before.or(edited_ms.is_none().then_some(30)).map(|it| it + each), "{price}");
+            let added = [
+                reactor("twice", "sum", &["spot", "spot"], json!({})),
+                reactor("bill", "bill", &[price, "m"], json!({})),
+            ];
+            raise_after_edits(rig.wave(NOW + HOUR), edited_ms).wave(NOW + HOUR).edit_to(&[&old[..], &added].concat());
+            rig.reading("spot", 0, 10, Some(NOW - HOUR)).reading("m", 0, 1, Some(NOW + 2 * HOUR));
+            assert_eq!(rig.wave(NOW + 2 * HOUR).get("bill"), each, "{price}");
+            assert!(rig.reading("m", 0, 1, Some(NOW - 1)).wave(NOW + 2 * HOUR).error("bill").contains("unknown"));
+            rig.try_edit(&Edit::default(), Some(NOW - HOUR), NOW + 3 * HOUR).unwrap();
+            assert_eq!(rig.wave(NOW + 3 * HOUR).get("bill"), 2 * each, "{price}");
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
-fn a_later_bill_knows_of_an_undated_price_that_rule_set_two_replaced() {
+fn a_later_bill_takes_no_reading_for_an_undated_price_that_rule_set_two_replaced() {
     let mut signals = vec![source("spot", "last"), source("m", "last")];
     let mut rig = Rig::of(old_graph(&signals));
     signals.push(reactor("bill", "bill", &["spot", "m"], json!({})));
     rig.reading("spot", 0, 10, Some(NOW - HOUR)).write("spot", 20).wave(NOW);
     raise(rig.reading("spot", 0, 30, Some(NOW + HOUR)).wave(NOW + HOUR)).wave(NOW + HOUR).edit_to(&signals);
-    assert_ne!(rig.reading("m", 0, 1, Some(NOW + 1)).wave(NOW + HOUR).get("bill"), 10, "a known issue");
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn a_late_price_of_a_diamond_reaches_the_amounts_from_before_the_upgrade() {
-    let mut rig = diamond();
-    raise(price(&mut rig, 10, Some(NOW)).wave(NOW).write("meter", 5).wave(NOW + 2000)).wave(NOW + HOUR);
-    assert_eq!(price(&mut rig, 40, Some(NOW + 1000)).wave(NOW + HOUR).get("bill"), 200, "a known issue");
+    assert!(rig.reading("m", 0, 1, Some(NOW + 1)).wave(NOW + HOUR).error("bill").contains("unknown"));
 }

@@ -127,8 +127,7 @@ impl Tracks {
             }
         };
         if matches!(of, Tracking::Mean { .. } | Tracking::Held { .. }) {
-            let from_ms = times.start.saturating_sub(power::lead_ms(of));
-            series.kept(from_ms..times.end, &mut |sample| power::mean(of, &sample).into_iter().for_each(&mut give));
+            series.kept(times.clone(), &mut |sample| power::mean(of, &sample).into_iter().for_each(&mut give));
         }
         if_ordered!(self.notes(of), |marks| {
             series.keys().flat_map(|key| marks.amounts(series, key, times.clone())).for_each(give);
@@ -137,9 +136,8 @@ impl Tracks {
 
     /// From this time on, [`amounts`](Self::amounts) has all.
     pub fn known_from_ms(&self, of: Tracking, series: &Series) -> u64 {
-        let lost = series.lost();
-        let dated_ms = lost.dated.map(|lost| lost.end.saturating_add(power::lead_ms(of)));
-        dated_ms.max(lost.undated.map(|lost| lost.end)).unwrap_or(0)
+        _ = of;
+        series.kept_from_ms()
     }
 
     pub fn newest(&self) -> Option<&Newest> {

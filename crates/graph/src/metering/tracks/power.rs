@@ -21,13 +21,9 @@ pub(super) fn mean(of: Tracking, sample: &Sample) -> Option<Piece> {
         _ => return None,
     };
     let energy = energy(f64::from_value(&sample.value).ok()?, ms)?;
-    let dated = || Piece::span(sample.time_ms, sample.time_ms.saturating_add(ms), energy);
+    // `interval_ms` gives no span, or samples from before a retune would count again by the new params.
+    let dated = || Piece::dated(sample.time_ms, sample.until_ms, energy);
     Some(sample.arrival.map_or_else(dated, |arrival| Piece::undated(arrival, energy)).of_key(sample.key))
-}
-
-/// How far a sample's amount may reach beyond its own millisecond.
-pub(super) fn lead_ms(of: Tracking) -> u64 {
-    if let Tracking::Mean { interval_ms } = of { interval_ms.saturating_sub(1) } else { 0 }
 }
 
 /// The sample that waits for the next, with its date.

@@ -61,11 +61,13 @@ impl Entry {
 pub(super) struct Landmarks<R: Rule> {
     params: R::Params,
     marks: Table<(u64, u64), R>,
+    /// The most by which an undated sample's date has been before its place in the order.
+    lag_ms: u64,
 }
 
 impl<R: Rule> Landmarks<R> {
     pub fn new(params: R::Params) -> Self {
-        Self { params, marks: Table::default() }
+        Self { params, marks: Table::default(), lag_ms: 0 }
     }
 
     /// Marks all that the series has.
@@ -108,6 +110,8 @@ impl<R: Rule> Landmarks<R> {
     /// Gives what one key's entries add and take back.
     pub fn follow(&mut self, series: &Series, entries: &[Entry], out: &mut Vec<Piece>) {
         let (key, start) = (entries[0].sample.key, out.len());
+        let lags = entries.iter().map(|Entry { sample, .. }| sample.time_ms.saturating_sub(sample.at_ms()));
+        self.lag_ms = lags.fold(self.lag_ms, u64::max);
         let (floor, whole_from_ms) = (series.floor(key), series.whole_from_ms(key));
         let first = floor.as_ref().map_or(whole_from_ms << 1, |floor| stamp(floor) + 1);
         let mut entries = &entries[entries.partition_point(|entry| stamp(&entry.sample) < first)..];
@@ -148,7 +152,7 @@ impl<R: Rule> Landmarks<R> {
         let spare = Vec::from_iter(self.marks.range((floor.key, 0)..(floor.key, needed)).map(|(place, _)| place));
         spare.into_iter().for_each(|place| self.marks.remove_held(place));
         state.coast(floor);
-        state.final_ms().min(floor.at_ms())
+        state.final_ms().min(floor.at_ms()).saturating_sub(self.lag_ms)
     }
 
     /// The key's amounts that stand in these times, and maybe some more.

@@ -22,9 +22,17 @@ impl FormerWiring {
     }
 }
 
-/// Both are for a graph of rule set three.
 impl Graph {
-    /// The reactors that may have any.
+    /// Rule set two told wirings apart by a weak hash. So the upgrade's wave runs such a reactor as if it were rewired.
+    pub(crate) fn may_have_missed_a_rewiring(&self, reactor: SignalId) -> bool {
+        let is_upgrade = self.upgrade().is_some_and(|upgrade| Some(upgrade.wave) == self.edit_wave());
+        is_upgrade
+            && self.has_own_kind(reactor)
+            && !self.setup(reactor).is_pure()
+            && self.untraced_until_ms(reactor).is_some()
+    }
+
+    /// The reactors of a graph of rule set three that may have any.
     #[doc(hidden)]
     pub fn with_former_wiring(&self) -> Vec<SignalId> {
         let reactors = self.ids().skip(self.source_count()).take_while(|_| self.edits() > 0);
