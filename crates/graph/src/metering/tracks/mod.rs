@@ -135,8 +135,7 @@ impl Tracks {
     }
 
     /// From this time on, [`amounts`](Self::amounts) has all.
-    pub fn known_from_ms(&self, of: Tracking, series: &Series) -> u64 {
-        _ = of;
+    pub fn known_from_ms(&self, _: Tracking, series: &Series) -> u64 {
         series.kept_from_ms()
     }
 

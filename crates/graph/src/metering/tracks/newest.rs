@@ -20,13 +20,16 @@ struct Heard {
     undated: Option<(u64, Value)>,
 }
 
-fn taken_ms(reading: Sample) -> u64 {
-    reading.until_ms.unwrap_or(reading.time_ms)
+/// The latest end of the key's readings, which need not be that of the one that began last.
+fn taken_ms(series: &Series, key: u64) -> Option<u64> {
+    let newest = series.newest_dated(key)?;
+    let near = series.since(key, newest.time_ms.saturating_sub(series.dated.head(key).span_ms_max));
+    near.filter_map(|sample| sample.until_ms).chain([newest.until_ms.unwrap_or(newest.time_ms)]).max()
 }
 
 impl Newest {
     pub(super) fn of(series: &Series, standing: Vec<Sample>) -> Self {
-        let dated = |key| (key, Heard { dated_ms: series.newest_dated(key).map(taken_ms), undated: None });
+        let dated = |key| (key, Heard { dated_ms: taken_ms(series, key), undated: None });
         let mut newest = Self { by_key: series.keys().map(dated).collect(), unkeyed_ms: None };
         let kept = series.keys().filter_map(|key| series.newest(key));
         let kept = kept.filter(|last| last.arrival.is_some() && !last.value.is_error());
@@ -46,7 +49,7 @@ impl Newest {
                 self.by_key.update(change.key, |heard| heard.dated_ms = heard.dated_ms.max(Some(by_waves(at_ms))));
             }
             (Some(_), Some(_), None) => {
-                let left_ms = series.newest_dated(change.key).map(taken_ms).map(by_waves);
+                let left_ms = taken_ms(series, change.key).map(by_waves);
                 self.by_key.update(change.key, |heard| heard.dated_ms = heard.dated_ms.min(left_ms));
             }
             // A revision is no sign of life.
