@@ -138,7 +138,10 @@ def test_two_outputs_behind_a_pooler_keep_to_their_own_tables(lab: Lab) -> None:
     firsts = {"north": 1000, "south": 2000}
     server, cluster = Postgres(lab), Cluster(lab, {"sources": [{"name": it, "initial": n} for it, n in firsts.items()]})
     set_up = head(PgBouncer(lab, server)) + '[out]\nsignals = ["grid"]\nhistory = true\n'
-    connectors = {name: cluster.connect("postgres", set_up.replace("grid", name), name=name) for name in firsts}
+    connectors = {}
+    for name in firsts:
+        connectors[name] = cluster.connect("postgres", set_up.replace("grid", name), name=name)
+        connectors[name].says("connected")
 
     def history(name: str) -> list[tuple[object, ...]]:
         is_there = server.query(f"SELECT to_regclass('{name}.history')") != [(None,)]

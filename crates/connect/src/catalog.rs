@@ -28,7 +28,8 @@ impl Catalog {
             is_source: true,
             merge: Some(merge),
         });
-        Self::of(signals.collect(), graph, Kinds::standard())
+        static KINDS: std::sync::LazyLock<Kinds> = std::sync::LazyLock::new(Kinds::standard);
+        Self::of(signals.collect(), graph, KINDS.clone())
     }
 
     pub async fn load(client: &Client, patterns: &[String], kinds: &Kinds) -> Result<Self> {

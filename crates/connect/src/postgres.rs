@@ -112,42 +112,64 @@ impl Patience {
 pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
     let (config, mut must_forget, mut patience) = (&connector.config, connector.from_snapshot, Patience(PATIENCE_MIN));
     let open = async || tokio::time::timeout(PATIENCE_MIN, connect(config)).await.context("no answer came")?;
+    let mut was_refused = false;
     reconnecting(&config.server, open, async |database| {
-        let (database, feed) = (&database.client, Feed::new(connector, out));
+        let database = &database.client;
         if must_forget {
             patience.within(config, database, prepare(config, database, "UPDATE progress SET wave = NULL")).await?;
             must_forget = false;
         }
-        let mut stored = patience.within(config, database, progress(connector, out, database)).await?;
-        if stored.is_none() && feed.has_position().await? {
-            // Another connector may have written the first wave meanwhile.
-            stored = patience.within(config, database, progress(connector, out, database)).await?;
-            ensure!(
-                stored.is_some(),
-                "this connector has written waves, but the database has none: restore it, or run once with --from-snapshot"
-            );
-        } else if stored.is_none() {
-            patience.within(config, database, prepare(config, database, "")).await?;
+        let Err(error) = follow(connector, out, database, &mut patience, &mut was_refused).await else { return Ok(()) };
+        // A new connection looks at the tables afresh, which may mend a refusal. One that comes again is final.
+        let is_refusal = error.is::<tokio_postgres::Error>() && !error.is::<Lost>();
+        Err(if is_refusal && !std::mem::replace(&mut was_refused, true) { error.context(Lost) } else { error })
+    })
+    .await
+}
+
+/// Writes waves over one connection.
+async fn follow(
+    connector: &Connector,
+    out: &Out,
+    database: &Client,
+    patience: &mut Patience,
+    was_refused: &mut bool,
+) -> Result<()> {
+    let (config, feed) = (&connector.config, Feed::new(connector, out));
+    let mut stored = patience.within(config, database, progress(connector, out, database)).await?;
+    if stored.is_none() && feed.has_position().await? {
+        // Another connector may have written the first wave meanwhile.
+        stored = patience.within(config, database, progress(connector, out, database)).await?;
+        ensure!(
+            stored.is_some(),
+            "this connector has written waves, but the database has none: restore it, or run once with --from-snapshot"
+        );
+    } else if stored.is_none() {
+        patience.within(config, database, prepare(config, database, "")).await?;
+    }
+    patience.within(config, database, database.batch_execute(past::tables::ADD_KEYS).map_err(judge)).await?;
+    let start = stored.map_or(Start::Snapshot, |wave| Start::After(wave as u64));
+    feed.run(start, async |frames, changes| {
+        let Frame { wave, time_ms, .. } = frames[frames.len() - 1];
+        let (wave, time_ms, cluster) = (wave as i64, time_ms as i64, connector.client.cluster_id());
+        patience.begin(config, database).await?;
+        let (texts, number) = (Type::TEXT_ARRAY, || Type::INT8);
+        let values: Parameters = &[
+            (&stored, number()),
+            (&wave, number()),
+            (&time_ms, number()),
+            (&cluster, Type::TEXT),
+            (&out.signals, texts),
+        ];
+        if patience.ask(database.execute_typed(ADVANCE, values)).await? == 0 {
+            return Err(anyhow!("another connector with this `name` has written meanwhile").context(Lost));
         }
-        patience.within(config, database, database.batch_execute(past::tables::ADD_KEYS).map_err(judge)).await?;
-        let start = stored.map_or(Start::Snapshot, |wave| Start::After(wave as u64));
-        feed.run(start, async |frames, changes| {
-            let Frame { wave, time_ms, .. } = frames[frames.len() - 1];
-            let (wave, time_ms, cluster) = (wave as i64, time_ms as i64, connector.client.cluster_id());
-            patience.begin(config, database).await?;
-            let (texts, number) = (Type::TEXT_ARRAY, || Type::INT8);
-            let values: Parameters =
-                &[(&stored, number()), (&wave, number()), (&time_ms, number()), (&cluster, Type::TEXT), (&out.signals, texts)];
-            if patience.ask(database.execute_typed(ADVANCE, values)).await? == 0 {
-                return Err(anyhow!("another connector with this `name` has written meanwhile").context(Lost));
-            }
-            write(database, &mut patience, out, frames[0].snapshot, &changes).await?;
-            patience.ask(database.batch_execute("COMMIT")).await?;
-            patience.relax();
-            stored = Some(wave);
-            Ok(())
-        })
-        .await
+        write(database, patience, out, frames[0].snapshot, &changes).await?;
+        patience.ask(database.batch_execute("COMMIT")).await?;
+        patience.relax();
+        *was_refused = false;
+        stored = Some(wave);
+        Ok(())
     })
     .await
 }
