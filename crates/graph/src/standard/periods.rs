@@ -33,16 +33,25 @@ pub struct SettlingParams {
 
 /// The params of a [`Close`]: [`PeriodParams`] or [`SettlingParams`].
 pub trait Settling: DeserializeOwned + Send + Sync + 'static {
+    fn calendar(&self) -> PeriodParams;
     fn settle_after_ms(&self) -> u64;
 }
 
 impl Settling for PeriodParams {
+    fn calendar(&self) -> PeriodParams {
+        self.clone()
+    }
+
     fn settle_after_ms(&self) -> u64 {
         0
     }
 }
 
 impl Settling for SettlingParams {
+    fn calendar(&self) -> PeriodParams {
+        PeriodParams { zone: self.zone.clone(), period: self.period }
+    }
+
     fn settle_after_ms(&self) -> u64 {
         self.settle_after_ms
     }
@@ -95,9 +104,12 @@ struct Follower<N: Number> {
     calendar: Option<Box<Calendar>>,
 }
 
-fn calendar_of(facts: Facts, dated: Dated) -> Result<Calendar> {
+fn calendar_of(facts: Facts, dated: Dated, present: &impl Settling) -> Result<Calendar> {
     let (graph, id) = (facts.graph(), facts.reactor());
-    let params = dated.params(id).into_iter().map(|(from_ms, json)| Ok((from_ms, graph.read_params(&json)?)));
+    // Reading params anew would give each reactor its own copy of the zone's rules.
+    let newest = graph.dated().params(id).pop().map(|(_, json)| json);
+    let read = |json| if Some(&json) == newest.as_ref() { Ok(present.calendar()) } else { graph.read_params(&json) };
+    let params = dated.params(id).into_iter().map(|(from_ms, json)| Ok((from_ms, read(json)?)));
     let wires = dated.wires(id).into_iter().filter(|wire| wire.from_ms < wire.until_ms);
     let first_ms = wires.map(|wire| wire.from_ms).min().filter(|_| dated.removed_until_ms(id) == 0);
     Calendar::new(params.collect::<Result<Vec<_>>>()?, first_ms.unwrap_or(0))
@@ -109,7 +121,7 @@ impl<N: Number> Follower<N> {
     }
 
     /// Books the wave's growth.
-    fn follow<P>(
+    fn follow<P: Settling>(
         &mut self,
         input: &View<Input<N>>,
         wave: &Wave<P>,
@@ -118,13 +130,13 @@ impl<N: Number> Follower<N> {
         let (facts, step) = (input.facts().expect("only the present engine runs it"), self.step(input, wave));
         let calendar = match &mut self.calendar {
             Some(calendar) => calendar,
-            none => none.insert(calendar_of(facts, facts.graph().dated())?.into()),
+            none => none.insert(calendar_of(facts, facts.graph().dated(), wave.params())?.into()),
         };
         periods.begin(calendar, wave.clock_ms())?;
         let first_ms = self.opening.as_mut().map_or(0, |opening| opening.set_aside(input.pieces(), wave));
         let pieces = || input.pieces().iter().chain(step.iter().flatten()).filter_map(|it| it.clip(first_ms..u64::MAX));
         if facts.is_edit_wave() {
-            let former = calendar_of(facts, facts.graph().dated_before())?;
+            let former = calendar_of(facts, facts.graph().dated_before(), wave.params())?;
             pieces().filter(|piece| piece.phase == Phase::Former).try_for_each(|piece| periods.add(&piece, &former))?;
             calendar.differs_from(&former).into_iter().for_each(|from_ms| periods.start_anew(from_ms));
         }

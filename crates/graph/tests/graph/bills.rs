@@ -1,7 +1,6 @@
 //! Bills at the edges of their room and of their formulas.
 
-use crate::growth::plain;
-use crate::meters::by_both_rules;
+use crate::growth::{by_all_rules, plain};
 use crate::rig::{Rig, graph, reactor, source};
 use serde_json::json;
 use std::cell::Cell;
@@ -12,8 +11,8 @@ const HOUR: u64 = 60 * MINUTE;
 /// A noon in UTC.
 const NOW: u64 = 1_799_236_800_000;
 
-/// The bill has room for 1,024 amounts, and waits for its first price through 2,000 waves.
-fn after_a_long_wait<T>(case: impl Fn(&mut Rig) -> T) -> [T; 2] {
+/// The bill waits for its first price through 2,000 waves. By past rules it has room for 1,024 amounts.
+fn after_a_long_wait<T>(case: impl Fn(&mut Rig) -> T) -> [T; 3] {
     let mut signals = vec![
         json!({"name": "spot", "starts_empty": true}),
         json!({"name": "fee", "starts_empty": true}),
@@ -25,7 +24,7 @@ fn after_a_long_wait<T>(case: impl Fn(&mut Rig) -> T) -> [T; 2] {
         reactor("close", "close", &["both"], json!({"zone": "UTC", "period": "hour"})),
     ];
     signals.extend((0..8000).map(|number| plain(&format!("r{number}"), "bill", &["other", "other"])));
-    by_both_rules(&signals, |rig| {
+    by_all_rules(&signals, |rig| {
         (0..2000).for_each(|second| _ = rig.write("m", 1).wave_without_failover(NOW + second * 1000));
         case(rig.wave(NOW + HOUR))
     })
@@ -38,26 +37,71 @@ fn amounts_beyond_a_bills_room_get_the_price_of_their_time() {
         prices.into_iter().for_each(|(price, at_ms)| _ = rig.reading("spot", 0, price, Some(at_ms)));
         rig.wave(NOW + HOUR).get("bill")
     });
-    assert_eq!(ends, [1024 * 10 + 976 * 40, 1800 * 10 + 200 * 20]);
+    assert_eq!(ends, [1024 * 10 + 976 * 40, 1800 * 10 + 200 * 20, 1800 * 10 + 200 * 20]);
 }
 
 #[test]
 fn a_price_that_parts_pooled_amounts_makes_a_bill_unknown_behind_any_other_error() {
-    let [_, close] = after_a_long_wait(|rig| {
+    let [_, [close, _], [_, bill]] = after_a_long_wait(|rig| {
         rig.reading("spot", 0, 10, Some(NOW - HOUR)).reading("spot", 0, 20, Some(NOW + 25 * MINUTE));
-        rig.wave(NOW + 2 * HOUR).get("close")
+        [rig.wave(NOW + 2 * HOUR).get("close"), rig.get("bill")]
     });
     assert!(close["error"].as_str().unwrap().starts_with("bill: unknown"), "{close}");
+    assert_eq!(bill, 1500 * 10 + 500 * 20, "the source has them all");
+}
+
+#[test]
+fn amounts_that_wait_longer_than_their_source_keeps_them_are_priced_or_make_the_bill_unknown() {
+    for (minute, owed) in [(25, Some(1500 * 10 + 4500 * 20)), (90, Some(5400 * 10 + 600 * 20)), (85, None)] {
+        let mut rig = Rig::new(&[
+            json!({"name": "spot", "starts_empty": true}),
+            json!({"name": "fee", "starts_empty": true}),
+            json!({"name": "m", "merge": "sum", "remember": 10}),
+            plain("bill", "bill", &["spot", "m"]),
+            plain("waiting", "bill", &["fee", "m"]),
+            plain("both", "sum", &["waiting", "bill"]),
+            reactor("close", "close", &["both"], json!({"zone": "UTC", "period": "hour"})),
+        ]);
+        (0..6000).for_each(|second| _ = rig.write("m", 1).wave_without_failover(NOW + second * 1000));
+        rig.wave(NOW + 2 * HOUR).reading("spot", 0, 10, Some(NOW - HOUR));
+        rig.reading("spot", 0, 20, Some(NOW + minute * MINUTE)).wave(NOW + 2 * HOUR);
+        assert_eq!(rig.get("bill").as_i64(), owed);
+        assert!(owed.is_some() || rig.error("close").starts_with("bill: unknown"));
+    }
+}
+
+#[test]
+fn waves_of_one_millisecond_keep_their_own_prices_when_an_earlier_one_is_corrected() {
+    let price = plain("price", "sum", &["spot", "fee"]);
+    let signals = [source("spot", "last"), source("fee", "last"), source("m", "last"), price];
+    let mut rig = Rig::new(&[&signals[..], &[plain("bill", "bill", &["price", "m"])]].concat());
+    (1..=3).for_each(|nth| _ = rig.write("spot", nth).write("m", 10_i64.pow(nth)).wave(NOW));
+    assert_eq!(rig.get("bill"), 3210);
+    assert_eq!(rig.reading("fee", 0, 1, Some(NOW - 1)).wave(NOW).get("bill"), 4320);
+}
+
+#[test]
+fn an_interval_that_lies_ahead_follows_a_price_by_the_waves() {
+    let mut rig = Rig::new(&[
+        json!({"name": "price", "merge": "sum", "initial": 1}),
+        source("kw", "last"),
+        reactor("used", "energy", &["kw"], json!({"interval_ms": HOUR})),
+        plain("bill", "bill", &["price", "used"]),
+    ]);
+    assert_eq!(rig.reading("kw", 0, 4, Some(NOW)).wave(NOW).get("bill"), 4.0);
+    assert_eq!(rig.write("price", 9).wave_without_failover(NOW + 15 * MINUTE).get("bill"), 31.0);
+    assert_eq!(rig.write("price", 90).wave_without_failover(NOW + 45 * MINUTE).get("bill"), 121.0);
+    assert_eq!(rig.write("price", 900).wave(NOW + HOUR).get("bill"), 121.0);
 }
 
 #[test]
 fn an_amount_that_had_a_price_from_ahead_takes_one_that_comes_sooner() {
     let spot = json!({"name": "spot", "starts_empty": true});
-    let ends = by_both_rules(&[spot, source("m", "last"), plain("bill", "bill", &["spot", "m"])], |rig| {
+    let ends = by_all_rules(&[spot, source("m", "last"), plain("bill", "bill", &["spot", "m"])], |rig| {
         rig.write("m", 5).wave(NOW).reading("spot", 0, 10, Some(NOW + 3000)).wave(NOW + 1);
         rig.write("m", 1).wave(NOW + 2).write("spot", 20).wave(NOW + 1000).get("bill")
     });
-    assert_eq!(ends, [60, 120]);
+    assert_eq!(ends, [60, 120, 120]);
 }
 
 #[test]
@@ -68,12 +112,12 @@ fn a_formula_counts_each_signal_once_and_passes_each_change_once() {
         let [a, b] = ["a", "b"].map(|side| format!("{side}{}", layer - 1));
         signals.extend(["a", "b"].map(|side| plain(&format!("{side}{layer}"), "max", &[&a, &b])));
     }
-    let ends = by_both_rules(&signals, |rig| {
+    let ends = by_all_rules(&signals, |rig| {
         rig.reading("spot", 0, 10, Some(NOW - 2 * HOUR)).reading("spot", 0, 40, Some(NOW - HOUR));
         assert!(rig.wave_without_failover(NOW).engine.passed_on().len() <= 2 * signals.len());
         rig.reading("m", 0, 5, Some(NOW - HOUR - 1)).reading("m", 0, 1, Some(NOW - HOUR)).wave(NOW).get("bill")
     });
-    assert_eq!(ends, [0, 90]);
+    assert_eq!(ends, [0, 90, 90]);
 }
 
 thread_local!(static RUNS: Cell<u64> = const { Cell::new(0) });
@@ -109,7 +153,7 @@ fn a_corrected_price_is_worked_out_once_for_the_amounts_that_share_a_time() {
     RUNS.set(0);
     rig.reading("fee", 0, 100, Some(NOW + 5000)).reading("fee", 0, 1, Some(NOW)).wave(NOW + HOUR);
     assert_eq!([rig.get("bill"), rig.get("standard")], [4500.0 + 50_500.0, 101_000.0]);
-    assert!(RUNS.get() < 20);
+    assert!(RUNS.get() <= 2 * 10 + 5, "{} runs for ten times, each as it was and as it is", RUNS.get());
 }
 
 #[test]
@@ -134,7 +178,7 @@ fn a_bill_from_format_1_learns_its_prices_when_the_rules_are_raised() {
         if has_run_between {
             rig.write("spot", 30).write("parts", 30).wave(NOW + MINUTE);
         }
-        rig.switch_to(under(RuleSet::NEWEST).into()).wave(NOW + 3 * HOUR).reading("m", 0, 1000, Some(NOW + 2 * HOUR));
+        rig.switch_to(under(RuleSet::Three).into()).wave(NOW + 3 * HOUR).reading("m", 0, 1000, Some(NOW + 2 * HOUR));
         for price in [98, 68] {
             ["spot", "parts"].into_iter().for_each(|name| _ = rig.reading(name, 0, price, Some(NOW + HOUR)));
             rig.wave(NOW + 3 * HOUR);
@@ -166,12 +210,12 @@ fn reactors_without_a_history_take_no_room_from_a_bill_with_dated_readings() {
     signals.extend([plain("price", "total", &["p"]), plain("bill", "bill", &["price", "m"])]);
     signals.extend((0..5600).map(|number| plain(&format!("r{number}"), "max", &["other"])));
     signals.extend((0..400).map(|number| plain(&format!("b{number}"), "bill", &["other", "other"])));
-    let ends = by_both_rules(&signals, |rig| {
+    let ends = by_all_rules(&signals, |rig| {
         rig.reading("m", 0, 1, Some(NOW - 1));
         (0..18_000).for_each(|step| _ = rig.write("p", 1).wave_without_failover(NOW + step * 10));
         rig.reading("m", 0, 5, Some(NOW + 10)).wave(NOW + 3 * MINUTE).get("bill").as_i64()
     });
-    assert_eq!(ends, [None, Some(10)]);
+    assert_eq!(ends, [None, Some(10), Some(10)]);
 }
 
 #[test]
@@ -185,14 +229,13 @@ fn a_reading_that_is_seconds_late_finds_its_price_on_a_large_graph() {
 }
 
 #[test]
-#[should_panic(expected = "a known issue")]
 fn a_reading_that_is_seconds_late_finds_its_price_among_thousands_of_bills() {
     let mut signals = vec![source("p", "sum"), source("m", "last"), source("other", "last")];
     signals.extend([plain("price", "total", &["p"]), plain("bill", "bill", &["price", "m"])]);
     signals.extend((0..6000).map(|number| plain(&format!("r{number}"), "bill", &["other", "other"])));
     let mut rig = Rig::new(&signals);
     (0..1000).for_each(|step| _ = rig.write("p", 1).wave_without_failover(NOW + step * 10));
-    assert_eq!(rig.reading("m", 0, 5, Some(NOW + 10)).wave(NOW + 10_000).get("bill"), 10, "a known issue");
+    assert_eq!(rig.reading("m", 0, 5, Some(NOW + 10)).wave(NOW + 10_000).get("bill"), 10);
 }
 
 #[test]
@@ -244,12 +287,15 @@ fn a_float_bill_needs_no_price_for_the_correction_of_a_reading_that_it_never_cou
 }
 
 #[test]
-fn an_undated_amount_does_not_take_a_price_from_ahead_for_one_that_is_forgotten() {
+fn an_undated_amount_does_not_take_a_price_from_ahead() {
     let signals = |price| {
         let spot = json!({"name": "spot", "remember": 1});
         [spot, source("fixed", "last"), source("m", "last"), plain("bill", "bill", &[price, "m"])]
     };
-    let mut rig = Rig::new(&signals("fixed"));
-    rig.reading("spot", 0, 10, Some(NOW)).reading("spot", 0, 90, Some(NOW + 30_000)).wave(NOW);
-    assert!(rig.edit_to(&signals("spot")).write("m", 1).wave(NOW + 1).error("bill").contains("fallback_price"));
+    let [_, forgotten, kept] = by_all_rules(&signals("fixed"), |rig| {
+        rig.reading("spot", 0, 10, Some(NOW)).reading("spot", 0, 90, Some(NOW + 30_000)).wave(NOW);
+        rig.edit_to(&signals("spot")).write("m", 1).wave(NOW + 1).get("bill")
+    });
+    assert!(forgotten["error"].as_str().unwrap().contains("fallback_price"));
+    assert_eq!(kept, 10, "a source keeps its last reading that has expired");
 }

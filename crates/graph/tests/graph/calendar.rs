@@ -113,3 +113,26 @@ fn new_rules_move_the_end_of_the_open_period() {
         );
     }
 }
+
+#[test]
+fn a_span_pays_each_minute_what_the_tariff_showed_in_it() {
+    let rates = json!([
+        {"days": ["sun"], "from": "02:20", "to": "02:40", "price": 1000},
+        {"months": [4, 11], "from": "23:59", "to": "03:01", "price": 30},
+    ]);
+    // Each has a change of the clocks and of the month.
+    for (zone, start) in [
+        ("Europe/Oslo", "2027-03-27T00:00"),
+        ("Europe/Oslo", "2027-10-30T00:00"),
+        ("Australia/Lord_Howe", "2027-03-31T00:00"),
+    ] {
+        let price = reactor("price", "tariff", &[], json!({"zone": zone, "price": 1, "rates": rates}));
+        let signals = [source("m", "last"), price, reactor("bill", "bill", &["price", "m"], json!({}))];
+        let (mut rig, start_ms, minutes) = (Rig::new(&signals), utc(start), 6 * 24 * 60);
+        let graph = rig.engine.graph().clone();
+        let shown = |minute| Rig::of(graph.clone()).wave_without_failover(start_ms + minute * 60_000).get("price");
+        let owed: u64 = (0..minutes).map(|minute| shown(minute).as_u64().unwrap()).sum();
+        rig.reading("m", 0, minutes, Some(start_ms)).updates[0].until_ms = Some(start_ms + minutes * 60_000);
+        assert_eq!(rig.wave(start_ms + minutes * 60_000).get("bill"), owed, "{zone}");
+    }
+}

@@ -1,12 +1,11 @@
 //! How the growth of running totals reaches `so_far` and `close`, and which period it is put in.
 
-use crate::meters::{by_both_rules, retune};
-use crate::rig::{Rig, reactor, source};
+use crate::rig::{Rig, graph, reactor, source};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
-use wavefront_graph::{ExactSum, Number, Value};
+use wavefront_graph::{ExactSum, Kinds, Number, RuleSet, Value};
 
 const MINUTE: u64 = 60_000;
 const QUARTER: u64 = 15 * MINUTE;
@@ -18,12 +17,18 @@ pub fn plain(name: &str, kind: &str, inputs: &[&str]) -> Json {
     reactor(name, kind, inputs, json!({}))
 }
 
-fn by(period: &str, kind: &str, input: &str) -> Json {
+/// What a case gives by rule sets two, three and four.
+pub fn by_all_rules<T>(signals: &[Json], case: impl Fn(&mut Rig) -> T) -> [T; 3] {
+    let under = |rules| Rig::of(graph(&Kinds::standard(), signals).unwrap().under(rules));
+    [RuleSet::Two, RuleSet::Three, RuleSet::Four].map(|rules| case(&mut under(rules)))
+}
+
+pub fn by(period: &str, kind: &str, input: &str) -> Json {
     reactor(kind, kind, &[input], json!({"zone": "UTC", "period": period}))
 }
 
 /// Runs waves until `close` is still, and gives each statement as its start, end and amount.
-fn statements(rig: &mut Rig, now_ms: u64) -> Vec<[i64; 3]> {
+pub fn statements(rig: &mut Rig, now_ms: u64) -> Vec<[i64; 3]> {
     let mut all = Vec::new();
     while rig.wave_without_failover(now_ms).changed.iter().any(|name| name == "close") {
         all.push(["start_ms", "end_ms", "amount"].map(|field| rig.get("close")[field].as_i64().unwrap()));
@@ -103,46 +108,47 @@ fn growth_counts_that_came_before_a_totals_first_value() {
             shown,
             by("day", "so_far", "shown"),
         ];
-        by_both_rules(&signals, |rig| {
+        by_all_rules(&signals, |rig| {
             for (name, value) in [("a", 100), ("b", 2), ("spot", 20), ("c", 7), ("a", 1)] {
                 rig.write(name, value).wave(NOW);
             }
             rig.get("so_far").as_f64().unwrap()
         })
     };
-    assert_eq!(ends("float", plain("shown", "sum", &["bill/a", "bill/b"])), [50.0, 1050.0]);
-    assert_eq!(ends("float", plain("shown", "bill", &["fixed", "scaled"]))[1], 80_400.0);
+    assert_eq!(ends("float", plain("shown", "sum", &["bill/a", "bill/b"])), [50.0, 1050.0, 1050.0]);
+    assert_eq!(ends("float", plain("shown", "bill", &["fixed", "scaled"]))[1..], [80_400.0; 2]);
     for value_type in ["int", "float"] {
-        assert_eq!(ends(value_type, plain("shown", "sum", &["a", "b", "c"])), [1.0, 110.0]);
+        assert_eq!(ends(value_type, plain("shown", "sum", &["a", "b", "c"])), [1.0, 110.0, 110.0]);
         let taxed = reactor("shown", "linear", &["bill/a", "bill/b"], json!({"weights": [3, 3], "divisor": 2}));
-        assert_eq!(ends(value_type, taxed), [15.0, 1575.0]);
+        assert_eq!(ends(value_type, taxed), [15.0, 1575.0, 1575.0]);
     }
 }
 
 #[test]
 fn a_total_that_jumps_with_an_edit_has_not_grown() {
-    let signals = [
-        source("a", "sum"),
-        source("b", "sum"),
-        plain("total/a", "total", &["a"]),
-        plain("total/b", "total", &["b"]),
-        plain("feeder", "sum", &["total/a"]),
-        reactor("taxed", "linear", &["feeder"], json!({"weights": [2]})),
-        by("day", "so_far", "taxed"),
-    ];
-    let ends = by_both_rules(&signals, |rig| {
-        let mut spec = rig.write("a", 1).write("b", 1000).wave(NOW).engine.graph().to_spec();
-        spec.reactors.iter_mut().find(|it| it.name == "feeder").unwrap().inputs.push("total/b".into());
-        let rewired = rig.engine.graph().successor(&spec).unwrap();
-        let first = rig.switch_to(rewired.into()).write("a", 2).write("b", 4).wave(NOW).get("so_far");
-        [first, retune(rig, "taxed", json!({"weights": [3]})).wave(NOW).write("b", 10).wave(NOW).get("so_far")]
+    let signals = |totals: &[&str], weight| {
+        [
+            source("a", "sum"),
+            source("b", "sum"),
+            plain("total/a", "total", &["a"]),
+            plain("total/b", "total", &["b"]),
+            plain("feeder", "sum", totals),
+            reactor("taxed", "linear", &["feeder"], json!({"weights": [weight]})),
+            by("day", "so_far", "taxed"),
+        ]
+    };
+    let ends = by_all_rules(&signals(&["total/a"], 2), |rig| {
+        rig.write("a", 1).write("b", 1000).wave(NOW).edit_to(&signals(&["total/a", "total/b"], 2));
+        let first = rig.write("a", 2).write("b", 4).wave(NOW + 1).get("so_far");
+        rig.edit_to(&signals(&["total/a", "total/b"], 3)).wave(NOW + 2);
+        [first, rig.write("b", 10).wave(NOW + 2).get("so_far")]
     });
-    assert_eq!(ends, [[2014, 3051], [14, 44]]);
+    assert_eq!(ends, [[2014, 3051], [14, 44], [14, 44]]);
 }
 
 #[test]
 fn no_period_waits_behind_a_trickle_of_late_readings() {
-    let [old, new] = by_both_rules(&[source("m", "sum"), by("hour", "close", "m")], |rig| {
+    let [old, new @ ..] = by_all_rules(&[source("m", "sum"), by("hour", "close", "m")], |rig| {
         rig.write("m", 1)
             .reading("m", 0, 1, Some(NOW - 2 * HOUR))
             .reading("m", 0, 1, Some(NOW - 9 * HOUR))
@@ -153,7 +159,7 @@ fn no_period_waits_behind_a_trickle_of_late_readings() {
         };
         (0..6).map(wave).collect::<Vec<_>>()
     });
-    assert_eq!((old, new), (vec![6; 6], vec![0, 6, 5, 4, 1, 6]));
+    assert_eq!((old, new), (vec![6; 6], [[0, 6, 5, 4, 1, 6]; 2].map(Vec::from)));
 }
 
 #[test]
@@ -163,9 +169,14 @@ fn a_period_does_not_take_a_replaced_input_for_the_old_one() {
         let site = plain("site", kind, &["used", "silent"]);
         [source("m", "last"), silent, plain("used", "total", &["m"]), site, by("day", "so_far", "site")]
     };
-    let mut rig = Rig::new(&signals("sum"));
-    rig.reading("m", 0, 150, Some(NOW - HOUR)).wave(NOW).edit_to(&signals("sum_known")).wave(NOW);
-    assert_eq!(rig.write("m", 1).wave(NOW).get("so_far"), 151);
+    let [undated, dated] = [None, Some(NOW - HOUR)].map(|at_ms| {
+        by_all_rules(&signals("sum"), |rig| {
+            rig.reading("m", 0, 150, at_ms).wave(NOW).edit_to(&signals("sum_known")).wave(NOW + 1);
+            rig.write("m", 1).wave(NOW + 1).get("so_far")
+        })
+    });
+    assert_eq!([&undated[1], &undated[2], &dated[1]], [151; 3].map(Json::from).each_ref());
+    assert!(dated[2]["error"].as_str().unwrap().contains("give it a running total"));
 }
 
 #[test]
@@ -198,12 +209,12 @@ fn close_forgets_no_period() {
     let mut signals = vec![source("m", "sum"), source("other", "last"), by("quarter_hour", "close", "m")];
     // With so many reactors, each has room for 1,024.
     signals.extend((0..8000).map(|number| plain(&format!("r{number}"), "max", &["other"])));
-    let ends = by_both_rules(&signals, |rig| {
+    let ends = by_all_rules(&signals, |rig| {
         (1..=1100).for_each(|ago| _ = rig.reading("m", 0, 1, Some(NOW - ago * QUARTER)));
         assert_eq!(statements(rig, NOW).len(), 1100);
         statements(rig.wave(NOW).reading("m", 0, 5, Some(NOW - 1100 * QUARTER)), NOW).first().map(|it| it[2])
     });
-    assert_eq!(ends, [None, Some(6)]);
+    assert_eq!(ends, [None, Some(6), Some(6)]);
 }
 
 #[test]
@@ -213,9 +224,13 @@ fn periods_never_overlap_or_close_early_whatever_calendars_there_were() {
         let random = &mut Random::seed_from_u64(seed);
         let mut rig = Rig::new(&[source("m", "sum"), by("hour", "close", "m")]);
         let (mut now_ms, mut readings, mut closed) = (NOW + 7 * MINUTE, Vec::new(), BTreeMap::new());
+        let mut period = "hour";
         for _ in 0..30 {
             if random.random_ratio(1, 4) {
-                retune(&mut rig, "close", json!({"zone": "UTC", "period": periods[random.random_range(0..4)]}));
+                let drawn = periods[random.random_range(0..4)];
+                if std::mem::replace(&mut period, drawn) != drawn {
+                    rig.edit_to(&[source("m", "sum"), by(period, "close", "m")]);
+                }
             }
             now_ms += random.random_range(0..HOUR);
             readings.push((now_ms - random.random_range(0..30 * HOUR)) as i64);
@@ -236,11 +251,11 @@ fn an_hour_ends_where_the_clocks_change_by_half_an_hour() {
     let close = reactor("close", "close", &["m"], json!({"zone": "Australia/Lord_Howe", "period": "hour"}));
     // They go forward on 4 October 2026, and back on 5 April.
     for change_ms in [1_791_041_400_000, 1_775_314_800_000] {
-        let [_, periods] = by_both_rules(&[source("m", "sum"), close.clone()], |rig| {
+        let [_, periods @ ..] = by_all_rules(&[source("m", "sum"), close.clone()], |rig| {
             rig.reading("m", 0, 700, Some(change_ms + MINUTE)).reading("m", 0, 5, Some(change_ms - MINUTE));
             statements(rig, NOW)
         });
         let [before, at, after] = [change_ms - HOUR, change_ms, change_ms + 30 * MINUTE].map(|ms| ms as i64);
-        assert_eq!(periods, [[before, at, 5], [at, after, 700]]);
+        assert_eq!(periods, [[[before, at, 5], [at, after, 700]]; 2]);
     }
 }

@@ -14,6 +14,7 @@ mod exact;
 mod files;
 mod former_inputs;
 mod growth;
+mod invoices;
 mod keyed;
 mod meters;
 mod migrations;

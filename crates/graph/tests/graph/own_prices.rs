@@ -49,7 +49,7 @@ fn billed_by(kind: &str) -> Graph {
 #[test]
 fn a_price_with_state_or_a_previous_value_is_no_formula() {
     for (kind, by_rule_set_two, price) in [("ratchet", 2, 100), ("smoothed", 2, 51), ("same", 2, 2)] {
-        for (rule_set, price) in [(RuleSet::Two, by_rule_set_two), (RuleSet::Three, price)] {
+        for (rule_set, price) in [(RuleSet::Two, by_rule_set_two), (RuleSet::Three, price), (RuleSet::Four, price)] {
             let mut rig = Rig::of(billed_by(kind).under(rule_set));
             rig.write("spot", 100).wave(1000).write("spot", 2).wave(2000).write("spot", 900).wave(3000);
             assert_eq!(rig.reading("meter", 0, 10, Some(2500)).wave(4000).get("bill"), 10 * price, "{kind}");
@@ -90,4 +90,52 @@ fn the_fellows_of_a_reader_are_those_that_run_the_same_price() {
     let graph = graph(&kinds(), &signals).unwrap();
     let fellows = graph.fellow_readers(graph.find("a").unwrap(), "same");
     assert_eq!(Vec::from_iter(fellows.iter().map(|&id| graph.name(id))), ["a", "b"]);
+}
+
+/// A bill as a user may write it. It keeps its readings, and prices them all anew when the price's past has changed.
+#[derive(Default, Serialize, Deserialize)]
+pub struct OwnBill {
+    prices: History,
+    readings: Vec<(u64, i64)>,
+    owed: i64,
+}
+
+impl Reactor for OwnBill {
+    type Inputs = (Timeline<i64>, Updates<i64>);
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, (price, meters): View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
+        let (shift, count) = (self.prices.follow(&price, wave), self.readings.len());
+        self.readings.extend(meters.readings().filter_map(|it| Some((it.at_ms?, it.value))));
+        let is_shifted = |(at_ms, _): &(u64, i64)| shift.dated.as_ref().is_some_and(|times| times.contains(at_ms));
+        if self.readings.len() > count || self.readings.iter().any(is_shifted) {
+            let cost =
+                |&(at_ms, value): &(u64, i64)| Ok(value * self.prices.at(&price, at_ms).ok_or(Error::missing())??);
+            self.owed = self.readings.iter().map(cost).sum::<Result<_>>()?;
+        }
+        Ok(self.owed)
+    }
+}
+
+#[test]
+fn a_users_history_follows_late_prices_and_edits() {
+    let signals = |weight| {
+        let price = reactor("price", "linear", &["spot"], json!({"weights": [weight]}));
+        [source("spot", "last"), source("m", "last"), price, reactor("own", "own", &["price", "m"], json!({}))]
+    };
+    const NOON: u64 = 1_799_236_800_000;
+    let mut rig = Rig::of(graph(&kinds().kind::<OwnBill>("own"), &signals(2)).unwrap());
+    rig.write("spot", 3).wave(NOON).edit_to(&signals(5)).wave(NOON + 10);
+    rig.reading("m", 0, 1, Some(NOON + 9)).reading("m", 0, 100, Some(NOON + 10));
+    assert_eq!(rig.wave(NOON + 20).get("own"), 1506);
+    assert_eq!(rig.reading("spot", 0, 4, Some(NOON + 1)).wave(NOON + 30).get("own"), 2008);
+}
+
+#[test]
+fn a_users_price_holds_over_a_span_as_its_sources_change() {
+    let mut rig = Rig::of(billed_by("same"));
+    rig.reading("meter", 0, 300, Some(0)).updates[0].until_ms = Some(300_000);
+    rig.reading("spot", 0, 1, Some(0)).wave(400_000);
+    assert_eq!(rig.reading("spot", 0, 10, Some(100_000)).wave(400_001).get("bill"), 2100);
 }

@@ -2,7 +2,7 @@
 
 use crate::rig::{Rig, graph, reactor, source};
 use serde_json::{Value as Json, json};
-use wavefront_graph::{Kinds, WaveTime};
+use wavefront_graph::{Kinds, RuleSet, WaveTime};
 
 const HOUR: u64 = 3_600_000;
 const DAY: u64 = 24 * HOUR;
@@ -13,10 +13,6 @@ fn billed(price: &[Json], params: Json) -> Vec<Json> {
     let by_day = |kind| reactor(kind, kind, &["bill"], json!({"zone": "UTC", "period": "day"}));
     let bill = reactor("bill", "bill", &["price", "m"], params);
     [price, &[source("m", "last"), bill, by_day("so_far"), by_day("close")]].concat()
-}
-
-fn switch<'a>(rig: &'a mut Rig, signals: &[Json]) -> &'a mut Rig {
-    rig.switch_to(graph(&Kinds::standard(), signals).unwrap().into())
 }
 
 fn tariff(price: i64, at_night: i64) -> Vec<Json> {
@@ -33,8 +29,8 @@ fn marked_up(spot: &str, weight: i64) -> Vec<Json> {
 fn a_retuned_tariff_holds_from_its_first_wave_though_its_value_stays() {
     let mut rig = Rig::new(&tariff(10, 4));
     rig.wave(NOON);
-    switch(&mut rig, &tariff(10, 7)).wave(NOON + DAY);
-    switch(&mut rig, &tariff(20, 9)).wave(NOON + 2 * DAY);
+    rig.edit_to(&tariff(10, 7)).wave(NOON + DAY);
+    rig.edit_to(&tariff(20, 9)).wave(NOON + 2 * DAY);
     let night = NOON + 11 * HOUR;
     assert_eq!(rig.reading("m", 0, 1, Some(night)).wave(NOON + 3 * DAY).get("bill"), 4);
     assert_eq!(rig.reading("m", 0, 10, Some(night + DAY)).wave(NOON + 3 * DAY).get("bill"), 74);
@@ -46,14 +42,14 @@ fn a_retuned_tariff_holds_from_its_first_wave_though_its_value_stays() {
 fn a_reading_that_was_dated_ahead_gets_the_new_tariff() {
     let mut rig = Rig::new(&tariff(10, 4));
     rig.reading("m", 0, 1, Some(NOON + 5)).reading("m", 0, 100, Some(NOON + 50)).wave(NOON);
-    assert_eq!(switch(&mut rig, &tariff(20, 4)).wave(NOON + 10).get("bill"), 2010);
+    assert_eq!(rig.edit_to(&tariff(20, 4)).wave(NOON + 10).get("bill"), 2010);
 }
 
 #[test]
 fn a_tariff_from_before_an_upgrade_holds_until_it_is_retuned() {
-    let mut rig = Rig::new(&tariff(10, 4));
+    let mut rig = Rig::of(graph(&Kinds::standard(), &tariff(10, 4)).unwrap().under(RuleSet::Three));
     rig.wave(WaveTime { time_ms: NOON, clocks: None, outage_ms: 0 }).wave(NOON + HOUR);
-    switch(&mut rig, &tariff(20, 4)).reading("m", 0, 1, Some(NOON + HOUR));
+    rig.edit_to(&tariff(20, 4)).reading("m", 0, 1, Some(NOON + HOUR));
     assert_eq!(rig.wave(NOON + 2 * HOUR).get("bill"), 10);
 }
 
@@ -61,7 +57,7 @@ fn a_tariff_from_before_an_upgrade_holds_until_it_is_retuned() {
 fn a_late_price_goes_through_the_weights_of_its_time() {
     let mut rig = Rig::new(&marked_up("spot", 2));
     rig.reading("spot", 0, 3, Some(NOON)).wave(NOON);
-    switch(&mut rig, &marked_up("spot", 5)).wave(NOON + HOUR);
+    rig.edit_to(&marked_up("spot", 5)).wave(NOON + HOUR);
     rig.reading("m", 0, 1, Some(NOON + 1)).reading("m", 0, 100, Some(NOON + HOUR));
     assert_eq!(rig.wave(NOON + 2 * HOUR).get("bill"), 1506);
     assert_eq!(rig.reading("spot", 0, 4, Some(NOON)).wave(NOON + 3 * HOUR).get("bill"), 2008);
@@ -82,7 +78,7 @@ fn an_undated_amount_keeps_the_rate_and_the_day_that_the_clocks_showed() {
 fn a_rewired_price_goes_by_the_source_of_each_time() {
     let mut rig = Rig::new(&marked_up("spot", 1));
     rig.reading("spot", 0, 3, Some(NOON)).reading("other", 0, 7, Some(NOON)).wave(NOON);
-    switch(&mut rig, &marked_up("other", 1)).wave(NOON + HOUR);
+    rig.edit_to(&marked_up("other", 1)).wave(NOON + HOUR);
     rig.reading("m", 0, 1, Some(NOON + 1)).reading("m", 0, 100, Some(NOON + HOUR));
     assert_eq!(rig.reading("other", 0, 9, Some(NOON - 1)).wave(NOON + 2 * HOUR).get("bill"), 703);
     assert_eq!(rig.reading("other", 0, 8, Some(NOON)).wave(NOON + 3 * HOUR).get("bill"), 803);
@@ -92,7 +88,7 @@ fn a_rewired_price_goes_by_the_source_of_each_time() {
 fn a_bill_that_has_forgotten_a_price_is_unknown_until_it_may_estimate() {
     let price = [source("p", "last"), reactor("price", "total", &["p"], json!({}))];
     let mut rig = Rig::new(&billed(&price, json!({})));
-    let steps = rig.engine.graph().room() as u64 / 4;
+    let steps = rig.engine.graph().room() as u64 + 512;
     (0..=steps).for_each(|step| _ = rig.write("p", 1).wave_without_failover(NOON + step));
     rig.reading("m", 0, 2, Some(NOON)).wave(NOON + HOUR);
     rig.write("m", 1).wave(NOON + DAY);
@@ -100,7 +96,7 @@ fn a_bill_that_has_forgotten_a_price_is_unknown_until_it_may_estimate() {
         assert!(rig.error(name).starts_with("bill: unknown, since something dated 2027-01-06T12:00:00Z"), "{name}");
     }
     assert_eq!(rig.engine.set_aside(rig.id("bill")), None);
-    switch(&mut rig, &billed(&price, json!({"fallback_price": 30}))).wave(NOON + DAY);
+    rig.edit_to(&billed(&price, json!({"fallback_price": 30}))).wave(NOON + DAY);
     assert_eq!([rig.get("bill"), rig.get("so_far"), rig.get("close")["amount"].clone()], [steps + 61, steps + 1, 60]);
 }
 
