@@ -91,6 +91,12 @@ impl<N: Number> Growth<N> {
     }
 }
 
+impl Growth<f64> {
+    pub(crate) fn product_and_doublings(self) -> (Amount<f64>, u16) {
+        (Amount { value: self.amount.value * self.factor.unwrap_or(1.0), ..self.amount }, self.doublings)
+    }
+}
+
 fn json(value: &impl Serialize) -> Result<Value> {
     Ok(Value::Json(serde_json::to_string(value)?.into()))
 }

@@ -124,18 +124,19 @@ impl ExactSum<f64> for FloatSum {
     }
 
     fn add_term(&mut self, value: Scalar, factor: Factor, is_removal: bool) {
-        self.shift(float_term(value, factor), is_removal);
+        let Factor::Doublings(count) = factor else { return self.shift(float_term(value, factor), is_removal) };
+        Growth::from(Amount { is_taken_back: is_removal, ..Amount::undated(value.to_float()) })
+            .doubled(count)
+            .add_to(self);
     }
 
     fn products(&self, mut each: impl FnMut(Scalar, Factor, bool)) {
-        let infinity = (Scalar::Float(f64::MAX), Factor::Float(f64::MAX));
-        (0..self.overflows.unsigned_abs()).for_each(|_| each(infinity.0, infinity.1, self.overflows < 0));
-        let mut rest = Self { overflows: 0, ..*self };
-        while rest != Self::default() {
-            let value = rest.rounded().clamp(f64::MIN, f64::MAX);
-            each(Scalar::Float(value), Factor::ONE, false);
-            rest.remove(value);
-        }
+        let terms = |term: Growth<f64>| match term.product_and_doublings() {
+            (Amount { value: 0.0, .. }, _) => {}
+            (Amount { value, is_taken_back, .. }, 0) => each(value.into(), Factor::ONE, is_taken_back),
+            (Amount { value, is_taken_back, .. }, count) => each(value.into(), Factor::Doublings(count), is_taken_back),
+        };
+        self.terms(terms);
     }
 
     fn terms(&self, mut each: impl FnMut(Growth<f64>)) {

@@ -95,6 +95,8 @@ impl Divided {
 pub enum Factor {
     Int(IntSum),
     Float(f64),
+    /// A power of two, for a sum that is beyond all floats.
+    Doublings(u16),
 }
 
 impl Factor {
@@ -103,6 +105,7 @@ impl Factor {
     fn to_float(self) -> f64 {
         match self {
             Self::Int(int) => int.to_float(),
+            Self::Doublings(count) => (0..count).fold(1.0, |power, _| power * 2.0),
             Self::Float(float) => float,
         }
     }
@@ -265,7 +268,7 @@ impl Piece {
                 Original::Divided(divided) => {
                     let factor = match (divided.before(time_ms), self.factor) {
                         (part, Factor::Int(factor)) => Factor::Int(part.product(factor)),
-                        (part, Factor::Float(factor)) => Factor::Float(part.to_float() * factor),
+                        (part, factor) => Factor::Float(part.to_float() * factor.to_float()),
                     };
                     sum.add_term(Scalar::Int(1), factor, is_removal);
                 }
