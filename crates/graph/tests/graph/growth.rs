@@ -175,7 +175,8 @@ fn a_period_does_not_take_a_replaced_input_for_the_old_one() {
             rig.write("m", 1).wave(NOW + 1).get("so_far")
         })
     });
-    assert_eq!([&undated[1], &undated[2], &dated[1]], [151; 3].map(Json::from).each_ref());
+    assert!(undated[1] == 151 && dated[1] == 151);
+    assert_eq!(undated[2], 1, "a level that never had a value has not grown");
     assert!(dated[2]["error"].as_str().unwrap().contains("give it a running total"));
 }
 
