@@ -36,7 +36,7 @@ pub struct Books {
     /// In this wave, every result is worked out from all the facts.
     pub is_afresh: bool,
     /// Of the founding, and of each edit.
-    onsets: Vec<Onset>,
+    pub onsets: Vec<Onset>,
     /// The sources that hold readings, and the signals that this wave has touched.
     holders: BTreeSet<SignalId>,
     touched: Vec<SignalId>,
@@ -96,7 +96,7 @@ impl Books {
     /// `heirs` has the new number of each signal of the old graph that stays.
     pub fn edit(&mut self, old: &Graph, new: &Graph, heirs: &[Option<SignalId>], date: EditDate) -> Vec<SignalId> {
         for reader in old.ids() {
-            let stays = heirs[reader.index()].map_or(&[][..], |heir| new.inputs(heir));
+            let stays = new.find(old.name(reader)).map_or(&[][..], |namesake| new.inputs(namesake));
             for &input in old.inputs(reader) {
                 let times = |list: &[SignalId], input| list.iter().filter(|&&it| Some(it) == input).count();
                 self.facts.definitions[input.index()].was_lost |=

@@ -2,6 +2,7 @@
 
 use super::kinds::{Verdict, View, is_unknown};
 use super::number::Number;
+use super::rules::calendar::Calendar;
 use super::rules::definition::Definition;
 use super::rules::growth::Part;
 use serde::Deserialize;
@@ -14,6 +15,7 @@ use wavefront_graph::Value;
 pub struct PeriodSums {
     /// `None` for a `so_far`.
     settle_after_ms: Option<u64>,
+    calendar: Option<Calendar>,
     /// By the period's end.
     amounts: BTreeMap<u64, Number>,
     reach_ms: u64,
@@ -39,12 +41,14 @@ impl PeriodSums {
     pub fn new(kind: &str, params: &Json) -> Self {
         Self {
             settle_after_ms: (kind == "close").then(|| params["settle_after_ms"].as_u64().unwrap_or(0)),
+            calendar: Calendar::new(params),
             ..Self::default()
         }
     }
 
     pub fn inherit(&mut self, earlier: Self) {
-        *self = Self { settle_after_ms: self.settle_after_ms, ..earlier };
+        let unstated_ms = earlier.unstated_ms.filter(|_| self.calendar == earlier.calendar);
+        *self = Self { settle_after_ms: self.settle_after_ms, calendar: self.calendar.take(), unstated_ms, ..earlier };
     }
 
     fn amount(&self, end_ms: u64) -> Number {
@@ -103,7 +107,7 @@ impl PeriodSums {
             return if self.has_overflowed || shown == input { Ok(()) } else { Err("its input is unknown".into()) };
         }
         if self.shown.replace(shown.clone()).as_ref() != Some(shown) {
-            return self.check_statement(definition, due_ms, shown);
+            return self.check_statement(view, definition, due_ms, shown);
         }
         while let end_ms = definition.period_around(unstated_ms).1
             && self.stated.contains_key(&end_ms)
@@ -119,19 +123,22 @@ impl PeriodSums {
         owed.map_or(Ok(()), |end_ms| Err(format!("it owes a statement of {} up to {end_ms}", self.amount(end_ms))))
     }
 
-    fn check_statement(&mut self, definition: &Definition, due_ms: u64, shown: &Value) -> Result<(), String> {
+    fn check_statement(
+        &mut self,
+        view: &View,
+        definition: &Definition,
+        due_ms: u64,
+        shown: &Value,
+    ) -> Result<(), String> {
         let Stated { start_ms, end_ms, amount, revision } =
             serde_json::from_str(&shown.to_string()).or(Err("it has a statement"))?;
         let (amount, right) = (Number::of_json(&amount).ok_or("an amount is a number")?, self.amount(end_ms));
         let (before, period) = (self.stated.insert(end_ms, (amount, revision)), definition.period_around(end_ms - 1));
-        // A period that a later calendar has done away with is stated as 0, and the first may begin with the wiring.
+        // A period that a later calendar has done away with is stated as 0, and the first may begin with an edit.
         let is_gone = before.is_some() && period.1 != end_ms;
-        let wired_ms = definition.listings.iter().map(|listing| listing.weights.next_step(0)).min();
+        let is_first = start_ms > period.0 && view.books().onsets.iter().any(|onset| onset.date_ms == start_ms);
         let faults = [
-            (
-                !is_gone && period != (start_ms, end_ms) && (period.1, wired_ms) != (end_ms, Some(start_ms)),
-                format!("is {period:?}"),
-            ),
+            (!is_gone && period != (if is_first { period.0 } else { start_ms }, end_ms), format!("is {period:?}")),
             (!right.agrees_with(amount), format!("has {right}")),
             (before.is_none() && end_ms > due_ms, "is not due".into()),
             (revision != before.map_or(0, |(_, revision)| revision + 1), "has another revision".into()),

@@ -187,7 +187,7 @@ impl Dial {
             return None;
         };
         let jump = face.swing(belief.high.value, first.value);
-        if jump.exceeds(Number::ZERO) {
+        if jump.exceeds(Number::ZERO) || size(jump) <= belief.reach(&first) {
             add_rise(rises, jump, &belief.high, &first);
         }
         Some((last, face.swing(last.value, new.value)))

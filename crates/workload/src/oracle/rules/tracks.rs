@@ -112,7 +112,7 @@ impl Track {
     fn add_energy(&mut self, power: Quantity, at: Moment, ms: u64) {
         self.newest = (power.value.as_f64() * (ms as f64 / HOUR_MS as f64)).into();
         if !self.newest.is_zero() {
-            let length_ms = if at.is_dated() { ms } else { 0 };
+            let length_ms = if let Metering::Mean { .. } = self.metering { power.length_ms } else { ms };
             self.amounts.push(Quantity { at, length_ms, value: self.newest, is_rise: false });
         }
     }
