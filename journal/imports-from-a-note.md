@@ -33,7 +33,8 @@ Unless a number is given, the other option was reasoned through and not built.
 
 **A note has several records.** With one for each name, `--only north` and `--only south` overwrite each other's progress. Each night both are sent whole, and fail once they are longer than their sources' memory.
 The writer is also named by the file's first meter, so a thousand households' `export.csv` need no common note. That brought back an old fault: 400, 420, 400 found the first record still matching, and reported success.
-So a file that is sent whole makes the other records of its writer and its path owe those times.
+So a file that is sent whole makes the other records of its writer and its path owe those times. An old test then showed an edit that was mere growth to the part that imported it.
+So a record also learns that other bytes have stood at its path, and owes all its readings if its own come back. A copy in another folder, of which a part with another first meter is imported, is simply another file.
 
 **Growth.** The first version looked for the imported rows as the first ones in the file, or the first by time. The seeded test of plans failed at its second seed: a file had grown both ways since its last saved batch.
 Leaving out all rows after the record's newest time, and then taking the first ones, finds them in either case and in both. 9cf80ea sent such a file whole.

@@ -312,7 +312,7 @@ fn a_file_that_is_edited_renamed_or_cut_undoes_no_correction_and_says_so() {
     site.cluster.kill(0);
     site.cluster.restart(0).unwrap();
     site.cluster.wait_until_ready().unwrap();
-    import(&site, "a.csv", file(0..1200, 900, 3), "1000 rows were set aside, and up to 200 more", 10_803);
+    import(&site, "a.csv", file(0..1200, 900, 3), "3 rows were set aside, and up to 1197 more", 10_803);
     import(&site, "a.csv", file(1190..1200, 900, 3), "10 rows were set aside", 10_803);
     import(&site, "b.csv", file(1190..1200, 900, 2), "11 rows were set aside", 10_803);
     assert!(site.shell.ok("set-aside").contains("): conflict"));
@@ -642,26 +642,19 @@ fn an_unchanged_file_sends_no_rows_and_no_note() {
 }
 
 #[test]
-fn an_unchanged_file_says_so_if_a_part_of_a_copy_elsewhere_may_have_changed_its_readings() {
+fn a_part_of_a_copy_elsewhere_corrects_an_unchanged_file_as_any_other_file_does() {
     let site = Site::start(1);
     std::fs::create_dir(site.shell.0.join("copy")).unwrap();
     let file = |key: u32, value: u32| {
         format!("source,key,time,value\ntx/17,1,2021-01-05 12:00Z,1\ntx/17,{key},2021-01-05 12:30Z,{value}")
     };
     site.save("a.csv", file(2, 20)).ok("import a.csv");
-    // Neither the same bytes nor another meter is a reason.
     for (key, value) in [(2, 20), (3, 300)] {
         site.save("copy/a.csv", file(key, value)).ok(&format!("import copy/a.csv --only {key}"));
         site.shell.ok("import a.csv");
     }
     site.save("copy/a.csv", file(2, 50)).ok("import copy/a.csv --only 2");
-    site.shell.fails("import a.csv", "line 3: conflict");
-    for (command, energy) in [
-        ("import a.csv --same-events", 351),
-        ("import a.csv", 351),
-        ("import a.csv --all-new", 321),
-        ("import a.csv", 321),
-    ] {
+    for (command, energy) in [("import a.csv", 351), ("import a.csv --all-new", 321), ("import a.csv", 321)] {
         site.shell.ok(command);
         assert_eq!(site.values()["energy"], energy, "{command}");
     }

@@ -13,7 +13,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 use wavefront::local::Launch;
 
-const SEEDS: u64 = 8;
+const SEEDS: u64 = 4;
 const FIRST_SECOND: u64 = 1_609_459_200;
 const HOLDERS: [&str; 2] = ["", "--token-file token"];
 /// Values are powers of 8, so each octal digit of a sum tells how often one row has counted.

@@ -1,14 +1,13 @@
 //! `wavefront import`.
 
 use super::target::Target;
-use crate::import::{self, Answers, Import, LastLine, Options, Sheet};
+use crate::import::{self, Answers, Edition, Import, LastLine, Options, Sheet};
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use wavefront_client::Client;
-use xxhash_rust::xxh3::xxh3_64;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -44,15 +43,14 @@ pub fn run(Args { file, name, play, dry_run, target, options, answers }: Args) -
         let is_unfinished = is_being_written || !dry_run && last_line.is_unfinished(&client).await?;
         let sheet = import::read(&text, is_unfinished, &options, &signals).with_context(nothing)?;
         drop(text);
-        let content = xxh3_64(&bytes);
+        let edition = Edition::of(&file, &bytes);
         drop(bytes);
         if dry_run {
             let _ = writeln!(io::stderr(), "{} rows would be sent{}", sheet.update_count(), left_out(&sheet));
             return super::print::finish(print_updates(&sheet));
         }
         last_line.note(&client).await?;
-        let path = &file.canonicalize().unwrap_or_else(|_| file.clone());
-        let import = Import { client: &client, graph, sheet: &sheet, path, content, name, is_name_given, answers, is_played: play };
+        let import = Import { client: &client, graph, sheet: &sheet, edition, name, is_name_given, answers, is_played: play };
         let notify = |notice: &str| _ = writeln!(io::stderr(), "{}: {notice}", file.display());
         let tally =
             import.run(progress(sheet.update_count())?, notify).await.with_context(|| file.display().to_string())?;

@@ -1,34 +1,62 @@
-//! A file whose readings are sent whole may be an edit of another, which must not pass for unchanged if it is put back.
-//! So that one's record owes the readings of those times: its next run sends them again, and the sources judge them.
+//! A file that was edited and then put back must not pass for unchanged, or the edit would stand without a word.
+//! So its record owes the readings that the edit may have changed. They are sent again, and the sources judge them.
 
 use super::Import;
 use super::draft::RowKind;
-use super::marks::{hash, writer_of};
+use super::marks::{wide_hash, writer_of};
 use super::notes::{Notes, amend};
 use super::record::{Hull, Record};
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use std::path::Path;
+use xxhash_rust::xxh3::xxh3_64;
 
 const WRITERS_OF_A_PATH_MAX: usize = 64;
 
+/// Hashes of where a file was, and of its bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Edition {
+    path: u64,
+    content: u64,
+}
+
+impl Edition {
+    pub fn of(path: &Path, bytes: &[u8]) -> Self {
+        let path = path.canonicalize().unwrap_or_else(|_| path.into());
+        Self { path: wide_hash(&path.to_string_lossy()) as u64, content: xxh3_64(bytes) }
+    }
+}
+
 /// Comes before any row is saved.
-pub async fn tell_other_files(import: &Import<'_>, notes: &mut Notes<'_>) -> Result<()> {
-    let Import { client, sheet, name, path, content, .. } = *import;
-    let times = Hull::of(sheet, sheet.rows(RowKind::Reading));
-    let tell = |records: &mut Vec<Record>| {
-        for record in records.iter_mut().filter(|record| record.content != content) {
-            record.owed.times = record.owed.times.with(times);
+pub async fn note_edition(import: &Import<'_>, notes: &mut Notes<'_>, own: &mut Record) -> Result<()> {
+    let Import { client, sheet, name, edition, .. } = *import;
+    let (times, is_sent_whole) = (Hull::of(sheet, sheet.rows(RowKind::Reading)), own.rows(RowKind::Reading) == 0);
+    if times.is_empty() {
+        return Ok(());
+    }
+    if own.was_replaced && own.edition == edition {
+        own.owed.times = own.owed.times.with(times);
+    }
+    (own.edition, own.was_replaced) = (edition, false);
+    let tell = |others: &mut Vec<Record>| {
+        for other in others.iter_mut().filter(|other| other.edition.content != edition.content) {
+            other.was_replaced |= other.edition.path == edition.path;
+            if is_sent_whole {
+                other.owed.times = other.owed.times.with(times);
+            }
         }
     };
     tell(&mut notes.records);
     // The parts that flags take of one file may begin with different meters, and so have different writers.
     let mut others = Vec::new();
     let join = |writers: &mut Vec<String>| {
-        writers.retain(|writer| *writer != notes.writer);
-        others.clone_from(writers);
-        writers.insert(0, notes.writer.clone());
-        writers.truncate(WRITERS_OF_A_PATH_MAX);
+        others = Vec::from_iter(writers.iter().filter(|&writer| *writer != notes.writer).cloned());
+        if others.len() == writers.len() {
+            writers.insert(0, notes.writer.clone());
+            writers.truncate(WRITERS_OF_A_PATH_MAX);
+        }
     };
-    amend(client, &writer_of(name, &format!("path-{}", hash(&path.to_string_lossy()))), join).await?;
+    amend(client, &writer_of(name, &format!("path-{:016x}", edition.path)), join).await?;
     for writer in others {
         amend(client, &writer, tell).await?;
     }

@@ -32,6 +32,7 @@ mod unfinished;
 mod units;
 mod values;
 
+pub use edits::Edition;
 pub use options::Options;
 pub use run::{Answers, Import};
 pub use sheet::Sheet;

@@ -2,6 +2,7 @@
 
 use super::Sheet;
 use super::draft::RowKind;
+use super::edits::Edition;
 use super::progress::Progress;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -15,9 +16,12 @@ pub struct Record {
     pub origin: u64,
     /// Those who have sent events or undated rows of it.
     pub holders: BTreeSet<u64>,
-    /// Hashes of the meters that were read, and of the file's bytes.
+    /// A hash of the flags that chose its meters.
     pub selection: u64,
-    pub content: u64,
+    /// At its last run.
+    pub edition: Edition,
+    /// Another file has been imported from its path since then.
+    pub was_replaced: bool,
     /// By [`RowKind`].
     pub progress: [Progress; 3],
     /// Events up to this time were imported without their identity, so the sources would not know them again.

@@ -6,7 +6,7 @@
 use super::Sheet;
 use super::aside::{Findings, Listing};
 use super::draft::RowKind;
-use super::edits::tell_other_files;
+use super::edits::{Edition, note_edition};
 use super::likeness::{Likeness, leave_marks};
 use super::notes::Notes;
 use super::past;
@@ -15,7 +15,6 @@ use super::progress::{Progress, Unsent};
 use super::record::{Hull, Owed, Record, Unchecked};
 use super::trial::try_events;
 use anyhow::{Result, anyhow, bail};
-use std::path::Path;
 use wavefront_client::{Batch, Client, Error};
 use wavefront_graph::{OnConflict, Sender};
 
@@ -41,10 +40,7 @@ pub struct Import<'a> {
     pub client: &'a Client,
     pub graph: u64,
     pub sheet: &'a Sheet<'a>,
-    /// With its links followed.
-    pub path: &'a Path,
-    /// A hash of the file's bytes.
-    pub content: u64,
+    pub edition: Edition,
     /// Runs with the same name continue one another.
     pub name: &'a str,
     /// The user chose it, and so has said that this is an import of its own.
@@ -116,7 +112,6 @@ impl Import<'_> {
         if answers.all_new && is_first {
             record.progress[RowKind::Reading as usize] = Progress::default();
         }
-        record.content = self.content;
         Ok((place, planner.plan(record)?))
     }
 }
@@ -195,7 +190,7 @@ impl Pass<'_> {
         Ok(findings)
     }
 
-    /// Refuses new rows that may be another file's.
+    /// Refuses new rows that may be another file's, or else lets other files know of this one.
     async fn admit(&mut self, new: &[usize]) -> Result<()> {
         let Import { sheet, answers, is_name_given, .. } = *self.import;
         let of_kind = |kind| new.iter().copied().filter(move |&row| sheet.kind(row) == kind);
@@ -211,10 +206,7 @@ impl Pass<'_> {
             };
             leave_marks(self.import, self.record.origin, telling).await?;
         }
-        if self.record.rows(RowKind::Reading) == 0 && of_kind(RowKind::Reading).next().is_some() {
-            tell_other_files(self.import, &mut self.notes).await?;
-        }
-        Ok(())
+        note_edition(self.import, &mut self.notes, &mut self.record).await
     }
 
     /// Rows that are not `new` are sent again.
