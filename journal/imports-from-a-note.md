@@ -49,6 +49,10 @@ That leaves one hole as it was: a file from before the upgrade that grows into a
 **Ends are taken as written.** Rounding `08:14` up to `08:15` suits Green Button files. But a session from 08:00 to 08:14 would then overlap the next, and one of them would not count.
 An end without a zone beside a start with one needed care for the same reason: on the night when the clocks go forward, `01:45+01:00` to `03:00` covered four other rows.
 
+## On the old logic
+
+`import_histories.rs` draws repeats, kills, holders and orders. With 9cf80ea as the program, each of its three tests fails at the first seed: an event counts twice, a grown file is refused, and a row that does not count leaves the run successful.
+
 ## The import that stood at 500 rows
 
 Under faults, an import of 1,000 rows once made no progress for 90 s. No fault of the cluster is needed. Imports took turns, and the turn of a killed one was ended after 120 silent looks, 25 ms apart.

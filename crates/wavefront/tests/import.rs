@@ -313,8 +313,8 @@ fn a_file_that_is_edited_renamed_or_cut_undoes_no_correction_and_says_so() {
     site.cluster.restart(0).unwrap();
     site.cluster.wait_until_ready().unwrap();
     import(&site, "a.csv", file(0..1200, 900, 3), "3 rows were set aside, and up to 1197 more", 10_803);
-    import(&site, "a.csv", file(1190..1200, 900, 3), "10 rows were set aside", 10_803);
-    import(&site, "b.csv", file(1190..1200, 900, 2), "11 rows were set aside", 10_803);
+    import(&site, "a.csv", file(1190..1200, 900, 3), "3 rows were set aside, and up to 7 more", 10_803);
+    import(&site, "b.csv", file(1190..1200, 900, 2), "3 rows were set aside, and up to 8 more", 10_803);
     assert!(site.shell.ok("set-aside").contains("): conflict"));
     // A new value corrects, and a higher revision settles a conflict for good.
     import(&site, "a.csv", file(1190..1200, 10, 3), "", 10_813);

@@ -38,15 +38,18 @@ pub async fn note_edition(import: &Import<'_>, notes: &mut Notes<'_>, own: &mut 
         own.owed.times = own.owed.times.with(times);
     }
     (own.edition, own.was_replaced) = (edition, false);
-    let tell = |others: &mut Vec<Record>| {
-        for other in others.iter_mut().filter(|other| other.edition.content != edition.content) {
+    // Flags such as `--time-zone` make other readings of the same bytes and meters.
+    let tell = |others: &mut Vec<Record>, same_meters: Option<u64>| {
+        let differs =
+            |other: &&mut Record| other.edition.content != edition.content || Some(other.selection) == same_meters;
+        for other in others.iter_mut().filter(differs) {
             other.was_replaced |= other.edition.path == edition.path;
             if is_sent_whole {
                 other.owed.times = other.owed.times.with(times);
             }
         }
     };
-    tell(&mut notes.records);
+    tell(&mut notes.records, Some(own.selection));
     // The parts that flags take of one file may begin with different meters, and so have different writers.
     let mut others = Vec::new();
     let join = |writers: &mut Vec<String>| {
@@ -58,7 +61,7 @@ pub async fn note_edition(import: &Import<'_>, notes: &mut Notes<'_>, own: &mut 
     };
     amend(client, &writer_of(name, &format!("path-{:016x}", edition.path)), join).await?;
     for writer in others {
-        amend(client, &writer, tell).await?;
+        amend(client, &writer, |others| tell(others, None)).await?;
     }
     Ok(())
 }
