@@ -186,6 +186,8 @@ impl Dated<'_> {
                         _ if from_ms >= until_ms.min(end_ms) => {}
                         PriceForm::Formula(_) => form.sources().for_each(|id| need(from_ms, Needed::Kept(id))),
                         PriceForm::ByWaves => need(from_ms, Needed::Waves(price)),
+                        // Nothing was priced by a price that was never known.
+                        PriceForm::Forgotten if self.graph.part_name(price).is_empty() => {}
                         PriceForm::Forgotten => need(from_ms, Needed::Unknowable(REMOVED_PRICE)),
                     }
                 }
