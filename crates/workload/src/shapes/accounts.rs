@@ -163,7 +163,7 @@ impl Accounts {
         match (random.random_range(0..12), one_of(&before, class, random), reactor.inputs.get_mut(place)) {
             (0..3, Some(other), Some(input)) => *input = other,
             (3, Some(other), _) if is_list => reactor.inputs.push(other),
-            (4, ..) if is_list => _ = reactor.inputs.remove(place),
+            (4, _, Some(_)) if is_list => _ = reactor.inputs.remove(place),
             (5, _, Some(input)) if class[0].starts_with("in/") => {
                 *input = format!("{}{label}", class[0]);
                 spec.sources.push(self.source(input.clone(), random));

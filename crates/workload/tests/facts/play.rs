@@ -7,7 +7,7 @@ use std::sync::Arc;
 use wavefront_graph::{Engine, Graph, Kinds, SignalId, SignalState, Update, Value, WaveTime};
 use wavefront_workload::{Oracle, edited_engine, whole_engine};
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Failure {
     /// Shrinking keeps this.
     pub sort: String,
@@ -40,13 +40,16 @@ impl Figures {
 }
 
 thread_local! {
-    static PANIC: RefCell<Failure> = const { RefCell::new(Failure { sort: String::new(), detail: String::new() }) };
+    /// It is set while a case is played.
+    static PANIC: RefCell<Option<Failure>> = const { RefCell::new(None) };
     static KINDS: Kinds = Kinds::standard();
 }
 
 pub fn note_panic(panic: &std::panic::PanicHookInfo) {
     let place = panic.location().map(ToString::to_string).unwrap_or_default();
-    PANIC.set(Failure { sort: format!("panic at {place}"), detail: panic.payload_as_str().unwrap_or_default().into() });
+    let failure =
+        Failure { sort: format!("panic at {place}"), detail: panic.payload_as_str().unwrap_or_default().into() };
+    PANIC.with_borrow_mut(|noted| noted.as_mut().map_or_else(|| eprintln!("{panic}"), |noted| *noted = failure));
 }
 
 fn require(holds: bool, sort: impl FnOnce() -> (String, String)) -> Result<(), Failure> {
@@ -137,8 +140,8 @@ pub fn play(case: &Case) -> Result<(Figures, Vec<(String, Value)>), Failure> {
         let ([judged, open], has_all_edits) = (oracle.verdicts(), players.figures.refused == 0);
         Ok((Figures { cases: 1, judged, open, ..players.figures }, totals.filter(|_| has_all_edits).collect()))
     };
-    std::panic::catch_unwind(std::panic::AssertUnwindSafe(play))
-        .unwrap_or_else(|_| Err(PANIC.with_borrow(Failure::clone)))
+    PANIC.set(Some(Failure::default()));
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(play)).unwrap_or(Err(PANIC.take().unwrap_or_default()))
 }
 
 impl Players {
