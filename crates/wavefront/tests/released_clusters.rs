@@ -27,6 +27,24 @@ fn timeless(values: &Value) -> Map<String, Value> {
     values.as_object().unwrap().clone().into_iter().filter(|(name, _)| !name.starts_with("clock/")).collect()
 }
 
+/// Writes a correction, a late reading and a new price for the day before a flat was moved and its prices were edited.
+fn assert_yesterday_is_the_old_tenants(node: &Http) -> Value {
+    const MIDNIGHT_MS: u64 = 1_761_429_600_000;
+    let updates = [("flat/dial", 54_750, 1), ("flat/wh", 8, 12), ("flat/spot", 16, 20)];
+    let updates = updates.map(|(source, value, hours)| json!({"source": source, "value": value, "at_ms": MIDNIGHT_MS - hours * 3_600_000}));
+    let (batch, before) = (json!({"writer": "late", "seq": 1, "updates": updates}), node.values("flat/*/*"));
+    assert_eq!(node.call("POST", "/v1/write", &batch.to_string()).0, 200);
+    let growth = |(name, value): (String, Value)| {
+        let more = value.as_f64().zip(before[&name].as_f64()).map(|(after, before)| json!(after - before));
+        (name, more.unwrap_or(value))
+    };
+    let grown = Map::from_iter(timeless(&node.values("flat/*/*")).into_iter().map(growth).filter(|it| it.1 != 0.0));
+    let expected = json!({"flat/old/used": 50.0, "flat/old/bill": 200.0, "flat/old/total": 8.0, "flat/old/energy": 8.0,
+                          "flat/old/spot": 136.0, "flat/old/drawn": 8.0, "flat/old/drawn/bill": 136.0});
+    assert_eq!(Value::from(grown), expected);
+    json!({"batch": batch})
+}
+
 impl Fixture {
     fn named(format: u8, name: &str) -> Self {
         let dir = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/data/format-{format}/{name}"));
@@ -73,10 +91,11 @@ impl Fixture {
         let then = &self.expected["then"];
         assert_eq!(node.call("POST", "/v1/write", &then["batch"].to_string()).0, 200);
         assert_eq!(timeless(&node.values("*")), timeless(&then["values"]));
+        let late = then["values"].get("flat/dial").map(|_| assert_yesterday_is_the_old_tenants(node));
         self.assert_has_the_past(&nodes[6].1);
         let export = scratch.path().join("export.wfa");
         fs::write(&export, node.download("/v1/export")).unwrap();
-        self.assert_replays(&export, list(&self.expected["writes"]).iter().chain([then]));
+        self.assert_replays(&export, list(&self.expected["writes"]).iter().chain([then]).chain(&late));
     }
 
     fn assert_has_the_past(&self, node: &Http) {
@@ -122,7 +141,7 @@ fn main() -> ExitCode {
         return program::main();
     }
     std::thread::scope(|scope| {
-        for (format, name) in [(1, "coded"), (1, "sharded"), (2, "coded"), (2, "sharded")] {
+        for (format, name) in (1..=3).flat_map(|format| [(format, "coded"), (format, "sharded")]) {
             let test = move || {
                 let fixture = Fixture::named(format, name);
                 // Two nodes hold the data fragments, so one of these minorities leaves only recovery fragments.
