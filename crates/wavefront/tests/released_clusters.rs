@@ -31,7 +31,9 @@ fn timeless(values: &Value) -> Map<String, Value> {
 fn assert_yesterday_is_the_old_tenants(node: &Http) -> Value {
     const MIDNIGHT_MS: u64 = 1_761_429_600_000;
     let updates = [("flat/dial", 54_750, 1), ("flat/wh", 8, 12), ("flat/spot", 16, 20)];
-    let updates = updates.map(|(source, value, hours)| json!({"source": source, "value": value, "at_ms": MIDNIGHT_MS - hours * 3_600_000}));
+    let updates = updates.map(
+        |(source, value, hours)| json!({"source": source, "value": value, "at_ms": MIDNIGHT_MS - hours * 3_600_000}),
+    );
     let (batch, before) = (json!({"writer": "late", "seq": 1, "updates": updates}), node.values("flat/*/*"));
     assert_eq!(node.call("POST", "/v1/write", &batch.to_string()).0, 200);
     let growth = |(name, value): (String, Value)| {

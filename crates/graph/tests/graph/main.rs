@@ -29,7 +29,6 @@ mod shuffled;
 mod sources;
 mod spans;
 mod tables;
-mod tenures;
 mod tracks;
 mod upgraded_meters;
 mod upgrades;
