@@ -40,7 +40,7 @@ impl Calendar {
     fn find(&self, time_ms: u64) -> Result<Range<u64>> {
         let (PeriodParams { zone, period }, times) = step_at(&self.stretches, time_ms);
         let [start_ms, end_ms] = zone.around(*period, time_ms)?;
-        Ok(start_ms.max(times.start).max(if self.first_ms <= time_ms { self.first_ms } else { 0 })..end_ms)
+        Ok(start_ms.max(times.start).max(if self.first_ms < end_ms { self.first_ms } else { 0 })..end_ms)
     }
 
     /// From which bound of both on its periods are others.
