@@ -16,3 +16,5 @@ record that was counted.
 **Tests.** `test_a_compacted_topic_is_read_only_for_levels`, and `crates/connect/src/kafka/partition.rs`. No test runs a real compaction.
 
 **Expected to fail.** `connectors/kafka_unseen_compaction_loses_records`, against a stand-in that describes no configs: 2 for 50,002. No fix was tried.
+
+**Later.** [Sorted rounds](../kafka-rounds.md) replaced this code.

@@ -28,3 +28,5 @@ Tansu reports an end within its last batch, so a round now takes what the survey
 **Cost.** Where timestamps step back, records are parsed twice. A backlog that is surveyed is fetched and parsed up to three times, and nothing is saved during a survey.
 
 **Tests.** In `tests/finds/connectors`: `kafka_reading_times_as_timestamps_set_backlog_aside.py`, and `kafka_long_runs_set_backlog_aside.py` in four forms.
+
+**Later.** [Sorted rounds](../kafka-rounds.md) replaced this code.

@@ -30,3 +30,5 @@ The last two were undone. They gave wrong values unseen in plain use, where the 
 
 **Tests.** In `tests/finds/connectors`, `kafka_live_meters_hide_a_step` has the fix. `kafka_one_late_record_lets_a_correction_pass` and `kafka_reading_waits_for_its_correction` fail on f9a7ba50.
 Expected to fail are `kafka_mostly_live_records_hide_a_step`, `kafka_short_run_of_lists_is_set_aside`, the two stamped cases of `kafka_correction_overtakes_its_reading`, and `a_step_is_found_among_mostly_live_records`.
+
+**Later.** [Sorted rounds](../kafka-rounds.md) replaced this code.

@@ -26,3 +26,5 @@ restored cluster. A topic's id does not change in a restore. That markers move t
 scripts and two tests compared the source with an offset. They now compare its last 14 digits, and are otherwise the same.
 
 **Expected to fail.** `connectors/kafka_new_log_with_an_equal_fingerprint_skips_records` has such a pair of records, which a search found. No fix was tried.
+
+**Later.** [Sorted rounds](../kafka-rounds.md) replaced this code.

@@ -12,3 +12,5 @@
 
 **Tests.** `records_count_though_they_were_given_up_on_or_lie_past_the_reported_end` in `crates/connect/src/kafka/partition.rs`, and
 `tests/finds/connectors/kafka_slow_fetch_skips_records.py`.
+
+**Later.** [Sorted rounds](../kafka-rounds.md) replaced this code.

@@ -16,3 +16,5 @@
 The fix above was the attempt: it dropped new, equal events, which breaks "at least once". No rule on packets gives both, as that file shows.
 
 **Tests.** `tests/finds/connectors/mqtt_known_repeat_counts_again.py`, also with `--set-aside`. With `--sum` it shows what is open, and is expected to fail.
+
+**Later.** The hashes of packets are gone, and [sources judge repeats](../mqtt-repeats.md).

@@ -41,3 +41,5 @@ Sent once more, it counts. And a repeat without DUP that a mended file reads dif
 **Tests.** `what_yields_fills_gaps_and_corrects_only_itself_and_the_rest_is_listed`, `only_a_dated_packet_that_opens_a_connection_again_is_marked`, and in `tests/finds/connectors`:
 `mqtt_shared_set_aside_file_drops_a_backlog`, `mqtt_crash_drops_new_equal_events`, `mqtt_crash_drops_a_mending_replay`, `mqtt_set_aside_replay_is_not_spared`,
 `mqtt_unheard_new_session_drops_a_replay --counted` and `mqtt_spared_repeat_undoes_a_correction`.
+
+**Later.** The hashes of packets are gone, and [sources judge repeats](../mqtt-repeats.md).

@@ -18,3 +18,5 @@ A model tester of the fixes showed that (9000 for 17). `mqtt_old_retained_value_
 One field in gRPC's `Updates`, one bit in the log, and another layout of a source's corrections, which no release has written. A reading with many values keeps 16, where it kept none.
 
 **Tests.** `tests/finds/connectors/mqtt_new_retained_value_is_kept_out.py` and `after_many_corrections_a_devices_last_word_counts_unless_it_was_lately_replaced`.
+
+**Later.** The hashes of packets are gone, and [sources judge repeats](../mqtt-repeats.md).

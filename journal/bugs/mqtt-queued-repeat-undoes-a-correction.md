@@ -10,3 +10,5 @@
 See [why no packet proves that it is a repeat](mqtt-guessed-at-repeats.md). A `revision` settles it.
 
 **Test.** `tests/finds/connectors/mqtt_queued_repeat_undoes_a_correction.py`, also with `--set-aside`. Both are expected to fail.
+
+**Later.** The hashes of packets are gone, and [sources judge repeats](../mqtt-repeats.md).

@@ -17,3 +17,5 @@ further, still needs a `revision`.
 
 **Tests.** `crates/connect/src/mqtt/repeats.rs` and `received.rs`, and `tests/finds/connectors/mqtt_repeat_undoes_saved_correction.py`, also with
 `--restart` and `--queued`.
+
+**Later.** The hashes of packets are gone, and [sources judge repeats](../mqtt-repeats.md).

@@ -34,6 +34,10 @@ def test(lab):
         connector.stop()
         cluster.connect("mqtt", set_up + 'value = "wh"\n').says("subscribed")
         device.publish("meter", {"wh": 90, "kwh": 0, "at": AN_HOUR_AGO_MS})
+        if not is_aside:
+            # It could be a repeat from before the mending, so the operator must say that it stands.
+            need(lambda: cluster.conflicts() == 1, "the conflict")
+            cluster.write("operator", 1, [{"source": "wh", "value": 90, "at_ms": AN_HOUR_AGO_MS}])
         need(lambda: cluster.value("total") == 90, "the correction")
         time.sleep(0.5)
     broker.restart(signal.SIGTERM if lab.control else signal.SIGKILL)

@@ -169,7 +169,7 @@ fn while_a_source_comes_and_goes_each_event_counts_at_most_once_and_else_is_list
         let (mut draws, mut topics, mut graph) = (Draws::seed_from_u64(seed), Topics::default(), 0);
         for record in 0..20 {
             let list = (0..4).map(|number| reading("spare", 0, draws.random_range(0..9), 4 * record + number));
-            topics.produce(0, 0, list.collect());
+            topics.produce(0, 0, list.chain((record % 2 == 0).then(|| json!("bad"))).collect());
         }
         let drafts = topics.work_off(&mut draws, |draws| {
             graph += u64::from(draws.random_ratio(1, 4));
