@@ -46,3 +46,7 @@ An edit that brings it anew is refused, since that tells the user before any bil
 ## Removed signals
 A removed tariff's definition is kept under a number past the graph's signals, since changing a plan and deleting the old one is routine. Keeping a removed source's readings would need a
 hidden signal with a cell, which `--drop-state` says the user does not want. So what needs those is a named error.
+
+## Inputs whose place has a meaning
+Removing a bill's price and adding another used to make the meter the price. The first mend paired removed and added inputs in order. That guesses: a list of a meter and a price, given in the other order,
+again bills by the meter. So such a rewire is refused, and `replace` names both inputs.

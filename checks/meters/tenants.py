@@ -85,9 +85,9 @@ def graph(count: int) -> tuple[list[Json], list[Json]]:
 
 
 def edits() -> list[str]:
-    swaps = [f"--disconnect dial/{n} used/{n} --connect new/{n} used/{n} --from {SWAP_MS}" for n in SWAPPED]
+    swaps = [f"--replace dial/{n} new/{n} used/{n} --from {SWAP_MS}" for n in SWAPPED]
     moves = [f"--disconnect used/{n} first/{n} --connect used/{n} next/{n} --from {MOVE_MS}" for n in MOVED]
-    plans = [f"--disconnect plan/old first/{n} --connect plan/new first/{n} --from {PLAN_MS}" for n in REPLANNED]
+    plans = [f"--replace plan/old plan/new first/{n} --from {PLAN_MS}" for n in REPLANNED]
     return swaps + moves + plans
 
 

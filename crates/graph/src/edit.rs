@@ -4,6 +4,7 @@ use crate::spec::Text;
 use crate::{GraphError, ReactorSpec, SourceSpec};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
+use std::collections::BTreeMap;
 use std::path::Path;
 
 /// What [`Graph::edited`](crate::Graph::edited) does to a graph. New signals come after those that there are.
@@ -23,9 +24,8 @@ pub struct Edit {
     pub retune: Vec<Retune>,
 }
 
-/// Takes inputs out of a reactor's list, and adds others at its end. Where a place has a meaning, as a price's does,
-/// each added input takes the place of the removed one that comes in the same turn.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// Takes inputs out of a reactor's list, and adds others at its end.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Rewire {
     pub name: String,
@@ -33,6 +33,9 @@ pub struct Rewire {
     pub remove: Vec<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub add: Vec<String>,
+    /// Inputs, each with the one that takes its place.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub replace: BTreeMap<String, String>,
 }
 
 /// Sets some of a reactor's params, and leaves the others. Null takes one out.

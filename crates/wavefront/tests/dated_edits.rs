@@ -62,7 +62,7 @@ fn with_the_year(first: u64, last: u64) -> [Value; 3] {
 fn dates_outlast_the_leader_a_restart_a_replay_and_a_restore() {
     let mut cluster = billed_cluster();
     let shell = Shell::of(&cluster);
-    let plan = "edit --disconnect fixed bill/0 --connect floating bill/0 --from 2024-01-06 --time-zone UTC";
+    let plan = "edit --replace fixed floating bill/0 --from 2024-01-06 --time-zone UTC";
     assert!(shell.ok(plan).starts_with("rewire 1: bill/0\nfrom 2024-01-06T00:00:00Z: floating in bill/0\nin force"));
     assert!(shell.ok(plan).starts_with("no change\n"));
     assert_eq!(bills(&cluster.node(0)), with_the_year(5000 + 5000, 30_000));

@@ -45,5 +45,5 @@ fn rewire(old: &Graph, was: SignalId, new: &Graph, id: SignalId) -> Option<Rewir
     let add = after.strip_prefix(&kept[..]).filter(|_| had.len() == before.len() && has.len() == after.len())?;
     new.setup(id).kind.rewired(&before, &remove, add).ok().filter(|rewired| *rewired == after)?;
     let owned = |names: &[&str]| names.iter().map(|&name| name.to_owned()).collect();
-    Some(Rewire { name: new.name(id).to_owned(), remove: owned(&remove), add: owned(add) })
+    Some(Rewire { name: new.name(id).to_owned(), remove: owned(&remove), add: owned(add), ..Rewire::default() })
 }

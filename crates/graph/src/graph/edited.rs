@@ -157,8 +157,25 @@ impl<'a> Draft<'a> {
 
     /// Takes all that the edit has for one reactor.
     fn rewire(&mut self, name: &str, rewires: &[&Rewire]) -> Result<(), GraphError> {
-        let (inputs, kind) = self.reactor(name).map(|it| (std::mem::take(&mut it.inputs), it.kind))?;
+        let refusal = |problem: String| GraphError::about("reactor", name, problem);
+        let already = |input: &str| format!("it has the input {:?} already", excerpt(input));
+        let (mut inputs, kind) = self.reactor(name).map(|it| (std::mem::take(&mut it.inputs), it.kind))?;
         let (mut listed, mut idle): (BTreeSet<u32>, _) = (inputs.iter().copied().collect(), None);
+        let mut successors = BTreeMap::new();
+        for (old, new) in rewires.iter().flat_map(|rewire| &rewire.replace) {
+            let (new, missing) = (self.input(name, new)?, || format!("it has no input {:?} to replace", excerpt(old)));
+            self.has_unknown_name |= self.number(old).is_none();
+            match self.number(old).filter(|old| listed.contains(old)) {
+                // A repeat of the edit would undo an exchange of two places.
+                Some(_) if listed.contains(&new) => return Err(refusal(already(self.name(new)))),
+                Some(old) => _ = successors.insert(old, new),
+                None if listed.contains(&new) => _ = idle.get_or_insert_with(missing),
+                None => return Err(refusal(missing())),
+            }
+        }
+        inputs.iter_mut().for_each(|input| *input = *successors.get(input).unwrap_or(input));
+        listed.retain(|input| !successors.contains_key(input));
+        listed.extend(successors.values());
         let (mut removed, mut added) = (Vec::new(), Vec::new());
         for input in rewires.iter().flat_map(|rewire| &rewire.remove) {
             self.has_unknown_name |= self.number(input).is_none();
@@ -170,15 +187,16 @@ impl<'a> Draft<'a> {
         for input in rewires.iter().flat_map(|rewire| &rewire.add) {
             match self.input(name, input)? {
                 number if listed.insert(number) => added.push(number),
-                _ => _ = idle.get_or_insert_with(|| format!("it has the input {:?} already", excerpt(input))),
+                _ => _ = idle.get_or_insert_with(|| already(input)),
             }
         }
-        let refusal = |problem: String| GraphError::about("reactor", name, problem);
         self.idle = self.idle.take().or(idle.map(refusal));
         let forms = self.old.kinds.forms(kind).map_err(|unknown| refusal(unknown.to_string()))?;
         self.reactor(name)?.inputs = forms[0].rewired(&inputs, &removed, &added).map_err(|shifted| {
             let problem = format!("{:?} would move to a place with another meaning", excerpt(self.name(shifted)));
-            refusal(format!("{problem}: replace such an input by one other, or give the whole reactor"))
+            refusal(format!(
+                "{problem}: put one input in the place of another with `replace`, or give the whole reactor"
+            ))
         })?;
         Ok(())
     }
@@ -186,8 +204,9 @@ impl<'a> Draft<'a> {
     /// What the edit's `rewire` and `retune` say, in the ids of the new graph.
     fn namings(&self, new: &Graph) -> Namings {
         let (mut namings, id) = (Namings::new(), |name| new.find(name).expect("the edit is checked"));
-        for Rewire { name, remove, add } in &self.edit.rewire {
-            namings.entry(id(name)).or_default().inputs.extend(remove.iter().chain(add).filter_map(|it| new.find(it)));
+        for Rewire { name, remove, add, replace } in &self.edit.rewire {
+            let inputs = remove.iter().chain(add).chain(replace.keys()).chain(replace.values());
+            namings.entry(id(name)).or_default().inputs.extend(inputs.filter_map(|it| new.find(it)));
         }
         for Retune { name, params } in &self.edit.retune {
             namings.entry(id(name)).or_default().params.extend(params.keys().cloned());

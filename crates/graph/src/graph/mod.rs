@@ -418,6 +418,11 @@ impl Graph {
         ported.filter(|(_, port)| port.reads_past).map(|(input, _)| input)
     }
 
+    /// The other inputs.
+    fn meters(&self, reactor: SignalId) -> impl Iterator<Item = SignalId> {
+        self.ported(reactor).filter(|(_, port)| !port.reads_past).map(|(input, _)| input)
+    }
+
     /// A hash of a source's type and merge, or of a reactor's kind. State carries over only to the same shape.
     #[doc(hidden)]
     pub fn shape(&self, id: SignalId) -> u64 {

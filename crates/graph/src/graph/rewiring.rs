@@ -1,7 +1,7 @@
 //! Takes inputs out of a reactor's list and puts others in, so that none that stays gets another meaning.
 
 use crate::kinds::Kind;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 impl Kind {
@@ -15,16 +15,11 @@ impl Kind {
         else {
             return Ok([&rewired, added].concat());
         };
-        let free_count = vacated.iter().filter(|(place, _)| free.contains(place)).count();
-        if free_count == vacated.len() {
-            rewired.splice(free.end - free_count..free.end - free_count, added.iter().copied());
-            Ok(rewired)
-        } else if free_count == 0 && removed.len() == added.len() {
-            let successors = BTreeMap::from_iter(removed.iter().zip(added));
-            Ok(inputs.iter().map(|input| **successors.get(input).unwrap_or(&input)).collect())
-        } else {
-            Err(shifted)
+        if !vacated.iter().all(|(place, _)| free.contains(place)) {
+            return Err(shifted);
         }
+        rewired.splice(free.end - vacated.len()..free.end - vacated.len(), added.iter().copied());
+        Ok(rewired)
     }
 
     /// Among that many inputs, the places that all mean the same.

@@ -125,8 +125,7 @@ impl Graph {
     fn pulled(&self, reactor: SignalId) -> Vec<SignalId> {
         let (mut found, mut unvisited, mut pulled) = (BTreeSet::new(), vec![reactor], Vec::new());
         while let Some(id) = unvisited.pop() {
-            let meters = self.ported(id).filter(|(_, port)| !port.reads_past).map(|(input, _)| input);
-            for input in meters.chain(self.reseated(id)) {
+            for input in self.meters(id).chain(self.reseated(id)) {
                 let has_own_facts = self.is_source(input) || self.divides(input);
                 if !has_own_facts && self.feed(id, input) == Feed::Amounts && !self.has_own_kind(input) {
                     unvisited.extend(found.insert(input).then_some(input));

@@ -13,8 +13,12 @@ impl Graph {
     /// Whether the reactor's price rests on a running total of one of the sources behind its own meters.
     #[doc(hidden)]
     pub fn prices_own_meters(&self, reactor: SignalId) -> bool {
+        let reads_total = |id: SignalId, input: SignalId| {
+            let takes_only_updates = || self.is_wired_by_the_wave(id) && self.feed(id, input) != Feed::Values;
+            self.natures()[input.index()].rests_on_total && !takes_only_updates()
+        };
         let leads_on = |id: SignalId| self.natures()[id.index()].rests_on_total && !self.is_total(id);
-        let mut totals = self.upstream(self.read_over_time(reactor), leads_on);
+        let mut totals = self.upstream(self.read_over_time(reactor), leads_on, reads_total);
         totals.retain(|&id| self.is_total(id));
         let own = if totals.is_empty() { BTreeSet::new() } else { self.metered_sources(reactor) };
         let mut known = self.metered.lock().expect("no walk panics");
@@ -24,15 +28,23 @@ impl Graph {
     }
 
     fn metered_sources(&self, id: SignalId) -> BTreeSet<SignalId> {
-        self.upstream([id].into_iter(), |_| true).into_iter().take_while(|&it| self.is_source(it)).collect()
+        self.upstream([id].into_iter(), |_| true, |_, _| true)
+            .into_iter()
+            .take_while(|&it| self.is_source(it))
+            .collect()
     }
 
-    /// These signals, and for each that `leads_on`, the same of its inputs but for its prices.
-    fn upstream(&self, ids: impl Iterator<Item = SignalId>, leads_on: impl Fn(SignalId) -> bool) -> BTreeSet<SignalId> {
+    /// These signals, and for each that `leads_on`, the same of the inputs that it `follows`. No price is one.
+    fn upstream(
+        &self,
+        ids: impl Iterator<Item = SignalId>,
+        leads_on: impl Fn(SignalId) -> bool,
+        follows: impl Fn(SignalId, SignalId) -> bool,
+    ) -> BTreeSet<SignalId> {
         let (mut found, mut unvisited) = (BTreeSet::new(), Vec::from_iter(ids));
         while let Some(id) = unvisited.pop() {
             if found.insert(id) && !self.is_source(id) && leads_on(id) {
-                unvisited.extend(self.ported(id).filter(|(_, port)| !port.reads_past).map(|(input, _)| input));
+                unvisited.extend(self.meters(id).filter(|&input| follows(id, input)));
             }
         }
         found
@@ -63,7 +75,7 @@ impl Graph {
                 let levels = old.inputs(was).iter().filter(|&&input| old.feed(was, input) == Feed::Values);
                 Some(BTreeSet::from_iter(levels.map(|&input| old.name(input))))
             });
-            for (input, _) in self.ported(reactor).filter(|(input, port)| relays[input.index()] && !port.reads_past) {
+            for input in self.meters(reactor).filter(|input| relays[input.index()]) {
                 let is_new = had.as_ref().is_none_or(|had| !had.contains(self.name(input)));
                 if is_new && self.feed(reactor, input) == Feed::Values {
                     return Err(self.combination_refusal(reactor, input));

@@ -60,7 +60,7 @@ fn a_wiring_is_that_of_the_last_edit_that_holds_at_the_time() {
                 (true, true) => continue,
                 (true, false) => {
                     prices.push((date, input));
-                    json!({"name": "bill", "remove": [had[0]], "add": [input]})
+                    json!({"name": "bill", "replace": {(had[0]): input}})
                 }
                 (false, has) => {
                     let is_added = if from_ms.is_some() { random.random() } else { !has };
@@ -94,14 +94,15 @@ fn a_rewire_shifts_no_input_whose_place_has_a_meaning() {
         let edit = json!({"rewire": [{"name": name, "remove": remove}, {"name": name, "add": add}]});
         try_edit(&founded(), edit, None).map(|it| inputs_of(&it.graph, name).join(" ")).map_err(|it| it.to_string())
     };
-    assert_eq!(rewired("bill", &["plan/a"], &["plan/b"]).unwrap(), "plan/b other m0");
     assert_eq!(rewired("bill", &["other"], &["m1"]).unwrap(), "plan/a m0 m1");
-    assert_eq!(rewired("plan/c", &["spot"], &["m1"]).unwrap(), "m1 plan/a");
+    let replaced = |pairs| try_edit(&founded(), json!({"rewire": [{"name": "plan/c", "replace": pairs}]}), None);
+    assert_eq!(inputs_of(&replaced(json!({"spot": "m1"})).unwrap().graph, "plan/c"), ["m1", "plan/a"]);
+    assert!(replaced(json!({"m2": "m1"})).is_err() && replaced(json!({"spot": "plan/a", "plan/a": "spot"})).is_err());
     for (name, remove, add) in [
         ("bill", &["plan/a"][..], &[][..]),
-        ("bill", &["plan/a"], &["m1", "plan/b"]),
+        ("bill", &["plan/a"], &["plan/b"]),
         ("bill", &["plan/a", "m0"], &["m1", "plan/b"]),
-        ("plan/c", &["spot"], &[]),
+        ("plan/c", &["spot"], &["m1"]),
     ] {
         assert!(rewired(name, remove, add).unwrap_err().contains("would move to a place with another meaning"));
     }
@@ -163,8 +164,8 @@ fn a_wide_sum_keeps_only_what_its_edits_change_and_its_readers_open_no_section()
 fn no_damage_to_a_dated_graph_makes_its_answers_panic() {
     let mut graph = founded();
     let edits = [
-        json!({"rewire": [{"name": "bill", "remove": ["plan/a"], "add": ["plan/b"]}, {"name": "used", "add": ["m1"]}]}),
-        json!({"rewire": [{"name": "bill", "remove": ["plan/b"], "add": ["plan/c"]}], "remove": ["plan/b"]}),
+        json!({"rewire": [{"name": "bill", "replace": {"plan/a": "plan/b"}}, {"name": "used", "add": ["m1"]}]}),
+        json!({"rewire": [{"name": "bill", "replace": {"plan/b": "plan/c"}}], "remove": ["plan/b"]}),
         json!({"retune": [{"name": "plan/c", "params": {"offset": 4}}, {"name": "used", "params": {"rollover": 100}}],
                "rewire": [{"name": "bill", "remove": ["m0"], "add": ["used"]}]}),
     ];

@@ -37,7 +37,7 @@ fn moving(input: &str, from: &str, to: &str) -> Json {
 }
 
 fn swapping(name: &str, old: &str, new: &str) -> Json {
-    json!({"rewire": [{"name": name, "remove": [old], "add": [new]}]})
+    json!({"rewire": [{"name": name, "replace": {old: new}}]})
 }
 
 /// A total that passes its input's changes on as its increments.

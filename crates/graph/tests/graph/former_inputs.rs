@@ -126,6 +126,7 @@ impl<const KEEPS: bool, const FIRST_WEIGHT: i64> Reactor for Paired<KEEPS, FIRST
     type Inputs = (Level<i64>, Updates<i64>);
     type Output = i64;
     type Params = ();
+    const KEEPS_ONLY_PER_INPUT: bool = !KEEPS;
 
     fn react(&mut self, (_, inputs): View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
         let totals = self.by_input.of(&inputs, wave);

@@ -74,7 +74,9 @@ impl Change {
     pub fn send(&self, courier: &mut Courier, edit: &Edit, from_ms: Option<u64>, base: u64) -> Result<ChangeReport> {
         let request = json!({"edit": edit, "from_ms": from_ms, "base": base, "drop_state": self.drop_state});
         courier.ask("graph", &request).map_err(|error| {
-            let text = format!("{error:#}").replace("name them in drop_state", "name them with --drop-state");
+            let text = format!("{error:#}")
+                .replace("name them in drop_state", "name them with --drop-state")
+                .replace("with `replace`", "with --replace OLD NEW REACTOR");
             let doubt =
                 if courier.is_in_doubt { "\nAn earlier attempt had no answer, and may have taken effect." } else { "" };
             anyhow::anyhow!("{text}{doubt}")

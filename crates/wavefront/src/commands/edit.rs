@@ -22,12 +22,15 @@ pub struct Args {
     /// Remove these signals
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     remove: Vec<String>,
-    /// Add an input at the end of a reactor's list, or in the place of a price or a weighted input that is taken out
+    /// Add an input at the end of a reactor's list
     #[arg(long, num_args = 2, value_names = ["INPUT", "REACTOR"])]
     connect: Vec<String>,
     /// Take an input out of a reactor's list
     #[arg(long, num_args = 2, value_names = ["INPUT", "REACTOR"])]
     disconnect: Vec<String>,
+    /// Put a new input in the place of an old one, as for another price or a swapped meter
+    #[arg(long, num_args = 3, value_names = ["OLD", "NEW", "REACTOR"])]
+    replace: Vec<String>,
     /// Set one of a reactor's params to a value in JSON, or else to that text
     #[arg(long, num_args = 3, value_names = ["REACTOR", "PARAM", "VALUE"], allow_negative_numbers = true)]
     retune: Vec<String>,
@@ -35,7 +38,9 @@ pub struct Args {
     change: Change,
 }
 
-pub fn run(Args { file, source, reactor, remove, connect, disconnect, retune, change }: Args) -> Result<ExitCode> {
+pub fn run(
+    Args { file, source, reactor, remove, connect, disconnect, replace, retune, change }: Args,
+) -> Result<ExitCode> {
     let mut edit = file.map(|file| Edit::load(&file)).transpose()?.unwrap_or_default();
     edit.sources.extend(source.iter().map(|name| SourceSpec::new(name, "int", Merge::Last, Value::Null)));
     for [name, kind, inputs] in reactor.as_chunks().0.iter().cloned() {
@@ -44,10 +49,13 @@ pub fn run(Args { file, source, reactor, remove, connect, disconnect, retune, ch
     }
     edit.remove.extend(remove);
     for [input, name] in disconnect.as_chunks().0.iter().cloned() {
-        edit.rewire.push(Rewire { name, remove: vec![input], add: vec![] });
+        edit.rewire.push(Rewire { name, remove: vec![input], ..Rewire::default() });
     }
     for [input, name] in connect.as_chunks().0.iter().cloned() {
-        edit.rewire.push(Rewire { name, remove: vec![], add: vec![input] });
+        edit.rewire.push(Rewire { name, add: vec![input], ..Rewire::default() });
+    }
+    for [old, new, name] in replace.as_chunks().0.iter().cloned() {
+        edit.rewire.push(Rewire { name, replace: [(old, new)].into(), ..Rewire::default() });
     }
     for [name, param, value] in retune.as_chunks().0.iter().cloned() {
         let value = serde_json::from_str(&value).unwrap_or(Value::String(value));
