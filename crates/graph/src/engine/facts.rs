@@ -176,8 +176,7 @@ impl Circuit {
         }
         let own = signal.new_value().map(|value| crate::Reading::new(value.clone()).into());
         let mut changes = Vec::from_iter(own.into_iter().chain(self.board.changes(signal).cloned()));
-        if held.graph.tracks(held.ids[slot as usize]).iter().any(|tracking| tracking.needs_undated()) {
-            // Increments may have the same key and be of different meters, whose samples must not mix.
+        if goes_by_meter(&held.graph, held.ids[slot as usize]) {
             changes.iter_mut().for_each(|change| (change.key, change.via) = (change.meter(), 0));
         }
         if let Some(series) = &mut facts.series {
@@ -191,6 +190,11 @@ impl Circuit {
         }
         held.grown.push(slot);
     }
+}
+
+/// Increments may have the same key and be of different meters, whose samples must not mix.
+fn goes_by_meter(graph: &Graph, id: SignalId) -> bool {
+    graph.tracks(id).iter().any(|tracking| tracking.needs_undated())
 }
 
 /// What a standard kind may read beside its inputs: all that the graph says it [uses](Graph::uses).
@@ -266,6 +270,12 @@ impl<'a> Facts<'a> {
     /// Those of the open wave.
     pub fn changes(self, id: SignalId) -> impl Iterator<Item = &'a Change<Value>> {
         self.board.changes(self.signal(id))
+    }
+
+    /// The keys under which its series and its tracks have those changes.
+    pub fn changed_keys(self, id: SignalId) -> impl Iterator<Item = u64> {
+        let by_meter = goes_by_meter(self.graph(), id);
+        self.changes(id).map(move |change| if by_meter { change.meter() } else { change.key })
     }
 
     /// What a level's last value would have been by the definitions of this wave's edit, if those moved it.

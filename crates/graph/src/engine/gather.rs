@@ -203,7 +203,8 @@ impl Circuit {
             self.reactors[place].duties.gathers = true;
             self.marked.insert(self.reactors[place].wake_edge);
         }
-        for &Owned { id, wake_edge, .. } in &self.reactors {
+        for &mut Owned { id, wake_edge, ref mut runner, .. } in &mut self.reactors {
+if graph.may_have_missed_a_rewiring(id) { runner.outdate(); self.marked.insert(wake_edge); }
             let looks_behind = graph.read_over_time(id).next().is_some()
                 || graph.setup(id).recipe.tracking() == Some(crate::Tracking::Newest)
                 || graph.divides(id);

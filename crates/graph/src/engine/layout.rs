@@ -99,7 +99,10 @@ impl<'a> Wirer<'a> {
         let now_ms = graph.settlement().map_or(0, |settlement| settlement.time_ms);
         let is_ahead = |bound_ms: u64| now_ms < bound_ms && bound_ms < u64::MAX;
         let edge = |(signal, feeding): (SignalId, u32)| {
-            let turns = |tap: &Tap| is_ahead(tap.undated.start) || is_ahead(tap.undated.end);
+            // An undated sample may end a span of earlier times, or take one back.
+            let turns = |tap: &Tap| {
+                matches!(tap.supply, Supply::Track(_)) || is_ahead(tap.undated.start) || is_ahead(tap.undated.end)
+            };
             let is_reading = self.feedings.get(feeding as usize).is_none_or(|it| it.taps.iter().any(turns));
             let hears = Hears { value: false, amounts: true, marks: false };
             Edge { signal: Some(signal), hears, is_reading, feeding, is_tallied: false, needs_each_update: is_reading }

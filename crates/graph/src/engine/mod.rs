@@ -35,8 +35,8 @@ use crate::live::SlotNames;
 use crate::runner::Runner;
 use crate::time::{AFTER_OUTAGE, BY_CLOCKS};
 use crate::{
-    Fact, FrozenKeys, Graph, GraphError, SavedState, Sender, SetAside, SignalId, Table, Update, Value, WaveTime, past,
-    scoped,
+    Chunk, Fact, FrozenKeys, Graph, GraphError, SavedState, Sender, SetAside, SignalId, Table, Update, Value, WaveTime,
+    past, scoped,
 };
 use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
@@ -280,6 +280,21 @@ impl Engine {
 
     pub(crate) fn present(&mut self) -> Option<&mut circuit::Circuit> {
         if let ByRules::Present(circuit) = &mut self.0 { Some(circuit) } else { None }
+    }
+}
+
+/// A signal's saved bytes, with the values that the engine keeps of it converted to another `Custom` type.
+pub(crate) fn convert_state(
+    graph: &Graph,
+    id: SignalId,
+    root: &[u8],
+    chunks: &[Chunk],
+    convert: &dyn Fn(&Value) -> crate::Result<Value>,
+) -> crate::Result<(Vec<u8>, Vec<Chunk>)> {
+    match graph.rule_set().is_past() {
+        true if graph.is_source(id) => past::engine::convert_readings(root, chunks, convert),
+        true => Ok((root.to_vec(), chunks.to_vec())),
+        false => save::convert_facts(graph.is_source(id), root, chunks, convert),
     }
 }
 

@@ -7,7 +7,7 @@ use super::facts::SignalFacts;
 use super::{Borrowed, Outputs, SignalState, Unsaved, on_reactor, refusal};
 use crate::append::append;
 use crate::chunk::{scoped, set_chunk_bytes};
-use crate::{GraphError, Result, SavedState, SignalId};
+use crate::{Chunk, GraphError, Result, SavedState, SignalId, Value};
 
 /// Begins a signal's facts. No reactor's state begins so, as the version in its header fits 32 bits.
 const FACTS: [u8; 9] = [u8::MAX; 9];
@@ -20,6 +20,29 @@ pub(crate) fn put_facts(out: &mut Vec<u8>, facts: &SignalFacts) {
 pub(crate) fn split_facts(bytes: &[u8]) -> Result<(Option<SignalFacts>, &[u8])> {
     let Some(bytes) = bytes.strip_prefix(&FACTS) else { return Ok((None, bytes)) };
     Ok(postcard::take_from_bytes(bytes).map(|(facts, rest)| (Some(facts), rest))?)
+}
+
+/// A signal's saved bytes, with each value among its facts converted to another `Custom` type.
+pub(crate) fn convert_facts(
+    is_source: bool,
+    root: &[u8],
+    chunks: &[Chunk],
+    convert: &dyn Fn(&Value) -> Result<Value>,
+) -> Result<(Vec<u8>, Vec<Chunk>)> {
+    if is_source {
+        return crate::source::convert(root, chunks, convert);
+    }
+    // The reactor's own bytes name chunks by their places, so those stay.
+    let (root, chunks) = scoped(chunks, || {
+        let ((facts, own), mut root) = (split_facts(root)?, Vec::new());
+        if let Some(mut facts) = facts {
+            facts.series.iter_mut().try_for_each(|series| series.convert(convert))?;
+            facts.record.iter_mut().try_for_each(|record| record.convert(convert))?;
+            put_facts(&mut root, &SignalFacts { tracks: None, ..facts });
+        }
+        Result::<_>::Ok([&root, own].concat())
+    });
+    Ok((root?, chunks))
 }
 
 impl Circuit {

@@ -2,6 +2,7 @@
 
 use super::Setup;
 use crate::author::keyed::Keys;
+use crate::engine::convert_state;
 use crate::guard::{Activity, isolate_for_a_writer, name_subject, on_signal, watched};
 use crate::{EditDate, Error, Graph, GraphError, SignalId, SignalState, Value};
 use serde::{Deserialize, Serialize};
@@ -118,12 +119,11 @@ impl Graph {
         state: SignalState,
     ) -> Result<SignalState, GraphError> {
         let SignalState { value, mut state, outputs, mut chunks } = state;
-        if let Some(convert) = self.kinds.conversion(old.value_type(was), self.value_type(id))
-            && self.is_source(id)
+        if let Some(convert) =
+            self.kinds.conversion(old.value_type(was), self.value_type(id)).filter(|_| !state.is_empty())
         {
             crate::chunk::set_chunk_bytes(self.kinds.chunk_bytes());
-            let converted =
-                || watched(Activity::State, || crate::past::graph::convert_source(&state, &chunks, &**convert));
+            let converted = || watched(Activity::State, || convert_state(old, was, &state, &chunks, &**convert));
             (state, chunks) = on_signal(id, converted).map_err(|error| self.failed_conversion(id, &error))?;
         }
         Ok(SignalState { value: self.carry_value(id, old, was, value)?, state, outputs, chunks })

@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 const QUARTER: u64 = 15 * 60_000;
 const HOUR: u64 = 4 * QUARTER;
@@ -47,10 +48,13 @@ impl Plain {
         2 * spot + if (START + HOUR..START + 3 * HOUR).contains(&at_ms) { 4 } else { 10 }
     }
 
-    /// Each with its time. The dials rise, but for codes, none of which is a meter's first reading.
-    fn increments(&self) -> Vec<(u64, i64)> {
+    /// Each with its span. The dials rise, but for codes, none of which is a meter's first reading.
+    fn increments(&self) -> Vec<(Range<u64>, i64)> {
         let (mut last, good) = (BTreeMap::new(), self.of("dial").into_iter().filter(|it| !CODES.contains(&it.2)));
-        good.filter_map(|(at_ms, key, shows)| Some((at_ms, shows - last.insert(key, shows)?))).collect()
+        let rise = |(at_ms, key, shows)| {
+            last.insert(key, (at_ms, shows)).map(|(from_ms, showed)| (from_ms..at_ms, shows - showed))
+        };
+        good.filter_map(rise).collect()
     }
 
     fn values(&self, now_ms: u64) -> Vec<(&'static str, i64)> {
@@ -77,7 +81,11 @@ impl Plain {
 
     fn owed_by_hour(&self) -> BTreeMap<u64, i64> {
         let mut owed = BTreeMap::new();
-        for (at_ms, amount) in self.of("m").into_iter().map(|it| (it.0, it.2)).chain(self.increments()) {
+        let by_quarter = self.increments().into_iter().flat_map(|(Range { start, end }, rise)| {
+            let before = move |at_ms: u64| rise * (at_ms - start) as i64 / (end - start) as i64;
+            (start..end).step_by(QUARTER as usize).map(move |at_ms| (at_ms, before(at_ms + QUARTER) - before(at_ms)))
+        });
+        for (at_ms, amount) in self.of("m").into_iter().map(|it| (it.0, it.2)).chain(by_quarter) {
             *owed.entry(at_ms / HOUR * HOUR).or_default() += amount * self.price(at_ms);
         }
         owed
@@ -93,7 +101,7 @@ fn rig(value_type: &str) -> Rig {
     let tariff = json!({"zone": "UTC", "price": 10, "rates": [{"from": "01:00", "to": "03:00", "price": 4}]});
     Rig::new(&[
         typed("m", "sum_by_key"),
-        typed("dial", "last"),
+        source("dial", "last"),
         json!({"name": "spot", "initial": 7}),
         source("unused", "last"),
         reactor("total", "total", &["m"], none.clone()),

@@ -94,7 +94,7 @@ impl Feeder {
     fn all(facts: Facts) -> Vec<Self> {
         let (graph, mut all) = (facts.graph(), Vec::new());
         for (input, &id) in graph.inputs(facts.reactor()).iter().enumerate() {
-            match (!graph.is_source(id)).then(|| graph.setup(id).recipe.tracking()).flatten() {
+            match graph.is_tracking(id).then(|| graph.setup(id).recipe.tracking()).flatten() {
                 None => all.push(Self { id, input, behind: None }),
                 behind => all.extend(graph.inputs(id).iter().map(|&id| Self { id, input, behind })),
             }
@@ -138,7 +138,7 @@ impl<N: Number> Roll<N> {
             let feeders = (first..).zip(&self.feeders[first..]).take_while(move |(_, feeder)| feeder.id == id);
             // A level has no changes but those of its value, which is key 0.
             let level = facts.changes(id).next().is_none().then_some(0);
-            let keys = move || facts.changes(id).map(|change| change.key).chain(level);
+            let keys = move || facts.changed_keys(id).chain(level);
             feeders.flat_map(move |(place, feeder)| keys().map(move |key| (feeder.input, key, place)))
         });
         meters.collect()
