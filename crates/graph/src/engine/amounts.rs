@@ -52,16 +52,11 @@ impl Facts<'_> {
     /// The kept amounts that touch these times, uncut. `None` if the signal has no series.
     fn each_kept(self, slot: u32, supply: Supply, times: Range<u64>, each: &mut dyn FnMut(Piece)) -> Option<Lost> {
         let series = self.held.series(slot)?;
-        let Supply::Track(of) = supply else {
-            series.kept(times, &mut |sample| each(pieces::of_sample(sample)));
-            return Some(series.lost());
-        };
-        let tracks = self.tracks(self.id(slot))?;
-        tracks.amounts(of, series, times, each);
-        let Lost { dated, undated } = series.lost();
-        let until_ms = tracks.known_from_ms(of, series);
-        let widened = |lost: Range<u64>| Some(lost.start..until_ms).filter(|it| !it.is_empty());
-        Some(Lost { dated: dated.and_then(widened), undated: undated.and_then(widened) })
+        match supply {
+            Supply::Track(of) => self.tracks(self.id(slot))?.amounts(of, series, times, each),
+            _ => series.kept(times, &mut |sample| each(pieces::of_sample(sample))),
+        }
+        Some(series.lost())
     }
 
     /// All amounts that a reactor's inputs have in these times, as they are after the open wave, by its dated wiring.
@@ -76,7 +71,7 @@ impl Facts<'_> {
             }
             let slot = self.held.slot(wire.input);
             let mut give = |piece: Piece| {
-                let part = tap.part(&piece).and_then(|part| part.clip(times.clone()));
+                let part = tap.part(&piece).and_then(|part| part.wired_in(times.clone()));
                 part.into_iter().for_each(|part| deeper(|| each(part)));
             };
             let behind = match slot.and_then(|slot| self.held.facts.get(&slot)?.quotient.as_ref()) {

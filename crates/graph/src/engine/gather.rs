@@ -204,7 +204,10 @@ impl Circuit {
             self.marked.insert(self.reactors[place].wake_edge);
         }
         for &mut Owned { id, wake_edge, ref mut runner, .. } in &mut self.reactors {
-if graph.may_have_missed_a_rewiring(id) { runner.outdate(); self.marked.insert(wake_edge); }
+            if graph.may_have_missed_a_rewiring(id) {
+                runner.outdate();
+                self.marked.insert(wake_edge);
+            }
             let looks_behind = graph.read_over_time(id).next().is_some()
                 || graph.setup(id).recipe.tracking() == Some(crate::Tracking::Newest)
                 || graph.divides(id);

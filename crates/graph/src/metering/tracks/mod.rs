@@ -134,11 +134,6 @@ impl Tracks {
         });
     }
 
-    /// From this time on, [`amounts`](Self::amounts) has all.
-    pub fn known_from_ms(&self, _: Tracking, series: &Series) -> u64 {
-        series.kept_from_ms()
-    }
-
     pub fn newest(&self) -> Option<&Newest> {
         if let Notes::Newest(newest) = self.notes(Tracking::Newest) { Some(newest) } else { None }
     }
