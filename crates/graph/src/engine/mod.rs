@@ -292,9 +292,9 @@ pub(crate) fn convert_state(
     convert: &dyn Fn(&Value) -> crate::Result<Value>,
 ) -> crate::Result<(Vec<u8>, Vec<Chunk>)> {
     match graph.rule_set().is_past() {
-        true if graph.is_source(id) => past::engine::convert_readings(root, chunks, convert),
+        _ if graph.is_source(id) => past::graph::convert_source(root, chunks, convert),
         true => Ok((root.to_vec(), chunks.to_vec())),
-        false => save::convert_facts(graph.is_source(id), root, chunks, convert),
+        false => save::convert_facts(root, chunks, convert),
     }
 }
 

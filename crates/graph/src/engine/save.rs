@@ -24,14 +24,10 @@ pub(crate) fn split_facts(bytes: &[u8]) -> Result<(Option<SignalFacts>, &[u8])> 
 
 /// A signal's saved bytes, with each value among its facts converted to another `Custom` type.
 pub(crate) fn convert_facts(
-    is_source: bool,
     root: &[u8],
     chunks: &[Chunk],
     convert: &dyn Fn(&Value) -> Result<Value>,
 ) -> Result<(Vec<u8>, Vec<Chunk>)> {
-    if is_source {
-        return crate::source::convert(root, chunks, convert);
-    }
     // The reactor's own bytes name chunks by their places, so those stay.
     let (root, chunks) = scoped(chunks, || {
         let ((facts, own), mut root) = (split_facts(root)?, Vec::new());
