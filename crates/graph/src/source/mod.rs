@@ -12,7 +12,7 @@ pub(crate) mod standing;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use saved::{SourceSaver, convert, is_present};
+pub(crate) use saved::{convert, is_present};
 
 use crate::graph::SourceSetup;
 use crate::metering::piece::Arrival;

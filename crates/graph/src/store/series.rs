@@ -119,11 +119,6 @@ impl Series {
         self.start(key).0
     }
 
-    /// No reading of the key before this time will change.
-    pub fn horizon_ms(&self, key: u64) -> u64 {
-        self.dated.head(key).horizon_ms()
-    }
-
     fn start(&self, key: u64) -> (u64, Option<Sample>) {
         let floor = self.dated.floor(key).into_iter().chain(self.undated().floor(key)).max_by_key(|it| it.time_ms);
         match floor.filter(|floor| floor.time_ms + 1 >= self.gap_ms) {

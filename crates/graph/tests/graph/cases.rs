@@ -2,7 +2,7 @@
 
 use crate::rig::{Rig, graph, reactor, source};
 use serde_json::{Value as Json, json};
-use wavefront_graph::{Cause, Kinds, WaveTime};
+use wavefront_graph::{Cause, Kinds, RuleSet, WaveTime};
 
 const MINUTE: u64 = 60_000;
 const HOUR: u64 = 60 * MINUTE;
@@ -14,6 +14,11 @@ const YESTERDAY: u64 = MIDNIGHT - DAY;
 
 fn over(name: &str, inputs: &[&str]) -> Json {
     reactor(name, name, inputs, json!({}))
+}
+
+/// As stored waves are replayed.
+fn by_past_rules(signals: &[Json]) -> Rig {
+    Rig::of(graph(&Kinds::standard(), signals).unwrap().under(RuleSet::Three))
 }
 
 fn float(name: &str) -> Json {
@@ -179,7 +184,8 @@ fn a_dead_meter_is_seen_and_left_out() {
     (1..=8).for_each(|step| _ = rig.reading("tx", 2, 7, None).wave(NOON + step * 250));
     assert_eq!([rig.get("fresh_sum"), rig.get("fresh_keys")], [7, 1]);
     assert_eq!(rig.get("stale_keys"), json!({"count": 1, "meters": [["tx", 1]]}));
-    assert_eq!(rig.wave(NOON + HOUR).get("fresh_sum"), 7, "the cluster's own outage does not count");
+    let after_outage = WaveTime::from(rig.time_ms).then(NOON + HOUR, NOON + HOUR);
+    assert_eq!(rig.wave(after_outage).get("fresh_sum"), 7, "the cluster's own outage does not count");
     (1..=8).for_each(|step| _ = rig.wave(NOON + HOUR + step * 250));
     assert!(rig.error("fresh_sum").contains("no value"));
 }
@@ -200,10 +206,10 @@ fn a_sum_can_leave_out_what_has_no_value() {
 fn what_is_too_far_ahead_or_forgotten_is_set_aside_and_may_be_sent_again() {
     let mut rig = Rig::new(&[json!({"name": "m", "remember": 2}), over("total", &["m"])]);
     let ahead = NOON + MINUTE + 1;
-    for (value, at_ms) in [(1, NOON - 3), (2, NOON - 2), (4, NOON + MINUTE), (8, ahead), (16, NOON - 3)] {
+    for (value, at_ms) in [(1, NOON - 3), (2, NOON - 2), (4, NOON + MINUTE), (8, ahead)] {
         rig.reading("m", 0, value, Some(at_ms));
     }
-    assert_eq!(rig.wave(NOON).get("total"), 7);
+    assert_eq!(rig.wave(NOON).reading("m", 0, 16, Some(NOON - 3)).wave(NOON).get("total"), 7);
     assert_eq!(set_aside(&rig, "m"), [(ahead, Cause::TooFarAhead), (NOON - 3, Cause::Forgotten)]);
     assert_eq!(rig.reading("m", 0, 8, Some(ahead)).wave(NOON + 1).get("total"), 15);
 }
@@ -224,7 +230,7 @@ fn a_file_takes_back_no_correction_but_its_own_even_of_a_reading_that_waits() {
         (many().skip(1).chain([(a, 5, 0)]).collect(), 5),
     ];
     for ((steps, expected), at_ms) in cases.iter().flat_map(|case| [(case, NOON), (case, NOON + HOUR)]) {
-        let mut rig = Rig::new(&[json!({"name": "m", "ahead_ms": DAY}), over("total", &["m"])]);
+        let mut rig = by_past_rules(&[json!({"name": "m", "ahead_ms": DAY}), over("total", &["m"])]);
         for &(provenance, value, revision) in [(a, 900, 0)].iter().chain(steps) {
             rig.provenance = provenance;
             rig.reading("m", 0, value, Some(at_ms)).revision(revision).wave(NOON);
@@ -246,7 +252,7 @@ fn what_yields_fills_gaps_and_corrects_only_itself_and_the_rest_is_listed() {
         (&[(plain, 9, 0), (a, 900, 1)], 900, 0),
     ];
     for (&(steps, total, listed), at_ms) in cases.iter().flat_map(|case| [(case, NOON), (case, NOON + HOUR)]) {
-        let mut rig = Rig::new(&[json!({"name": "m", "ahead_ms": DAY}), over("sum", &["m"])]);
+        let mut rig = by_past_rules(&[json!({"name": "m", "ahead_ms": DAY}), over("sum", &["m"])]);
         rig.reading("m", 0, 0, Some(NOON - 1)).wave(NOON);
         for &(provenance, value, revision) in steps {
             rig.provenance = provenance;
@@ -262,7 +268,7 @@ fn after_many_corrections_a_devices_last_word_counts_unless_it_was_lately_replac
     for (is_latest, value, total) in
         [(true, 500, 500), (true, 39, 40), (true, 24, 40), (false, 500, 40), (false, 1, 40)]
     {
-        let mut rig = Rig::new(&[source("m", "last"), over("sum", &["m"])]);
+        let mut rig = by_past_rules(&[source("m", "last"), over("sum", &["m"])]);
         (1..=40).for_each(|value| _ = rig.reading("m", 0, value, Some(NOON)).wave(NOON));
         rig.provenance = wavefront_graph::Provenance { file: 1, is_latest, ..Default::default() };
         assert_eq!(rig.reading("m", 0, value, Some(NOON)).wave(NOON).get("sum"), total, "{value}");
@@ -350,7 +356,7 @@ fn energy_comes_from_power_samples() {
 #[test]
 fn readings_from_before_an_upgrade_count_as_forgotten() {
     let old = |time_ms| WaveTime { time_ms, clocks: None, outage_ms: 0 };
-    let mut rig = Rig::new(&[
+    let mut rig = by_past_rules(&[
         source("m", "last"),
         over("total", &["m"]),
         over("register", &["m"]),

@@ -149,7 +149,7 @@ fn check(source: &Driven, model: &Model, followed: &BTreeMap<(Id, i64), usize>, 
         let missing = own.strip_suffix(&sequence[..]).unwrap_or_else(|| panic!("seed {seed}: {sequence:?} of {own:?}"));
         assert!(!sequence.is_empty() && missing.iter().all(|it| it.0 < series.whole_from_ms(key)), "seed {seed}");
         assert!(series.before(key, u64::MAX).map(shown).eq(sequence.into_iter().rev()), "seed {seed}");
-        assert!(model.has_events || series.horizon_ms(key) == model.horizon_ms(key), "seed {seed}");
+        assert!(model.has_events || series.dated.head(key).horizon_ms() == model.horizon_ms(key), "seed {seed}");
     }
 }
 
