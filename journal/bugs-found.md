@@ -149,7 +149,7 @@ The README's [known issues](../README.md#known-issues) list what is open now. Th
 | 11779875, history lost after a drain and two wipes | [fixed](bugs/drain-beside-dead-nodes-lost-history.md) |
 | 11728793, history lost on a small disk | [the simulator was wrong](bugs/simulator-owed-history-that-had-rightly-gone.md) |
 | 11714273, a stuck election | [fixed](bugs/a-hopeless-bid-held-up-an-election.md) |
-| 11907845, a wave's time 3 s behind | [open](bugs/wave-time-was-behind-after-a-power-cut.md) |
+| 11907845, a wave's time 3 s behind | [a limit](bugs/wave-time-was-behind-after-a-power-cut.md) |
 | 11986529, 11770283 and probably 11949299, late; 11700252, rosters that starve the shards | [causes A and B](bugs/writes-and-outputs-were-late-after-faults.md), fixed. 11700252 itself was not played again |
 | 11705959, 11907761, 11952980, 11952983, `leader-crawls-and-goes-deaf`, `lossy-successors` | regressions that pass. No fix was aimed at them |
 | 11720920, 11902919, 11908935, 11912622, 11927672, 11929702, 11932263, 11934684, 11967413, `four-leaders` | [open](bugs/writes-and-outputs-were-late-after-faults.md), in `scenarios/open` |

@@ -9,4 +9,4 @@ the other it never finished. Both leave the same log and the same answers from e
 in both, and an error would contradict the sink in the first. The same holds for twins that disagree, when one of them is lost. Only saving each wave's
 outcome before it is shown tells the runs apart, which is a new protocol: see [quarantines and waves that were seen](../quarantines-and-seen-waves.md).
 
-**Not fixed.** No value is wrong, and no update is lost. `tests/finds/operator/hang_and_restart_withhold_waves.py` shows it.
+**A limit,** which the manual states. No value is wrong, and no update is lost. `tests/finds/operator/hang_and_restart_withhold_waves.py` checks that.

@@ -15,4 +15,4 @@ that reaches back to a state without blobs, in whole copies, which only a young 
 **No fix is possible in general.** On five nodes a fragment has half of a blob's bytes, and so has a fragment of a block, unless the node was its keeper. The script's values are random,
 so half of the bytes do not determine them, and the log before the floor may be deleted. Only whole copies on every node would outlive four of five disks, at twice the room and writes.
 
-**Test.** `operator/accept_loss_never_goes_on`. It takes either right values, or the cause and a restore that works. With `--strict` it asks for a cluster that goes on, and is expected to fail.
+**Test.** `operator/accept_loss_never_goes_on`. It takes either right values, or the cause and a restore that works.

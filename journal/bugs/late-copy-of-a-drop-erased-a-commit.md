@@ -21,4 +21,4 @@ command that waits through an election may get 503, and one that lay unread in a
 `control/fences.rs`, `test_late_copies_of_commits_and_drops_do_nothing` of the Python client, and `late_drop_erases_a_sinks_commit.py` and
 `late_commit_brings_a_dropped_sink_back.py` in `tests/finds/clients`.
 
-**Expected to fail.** `changes/late_request_without_a_guard_takes_effect --drop`, for a request without `as_of` that lay unread on an open connection.
+**A limit.** A request without `as_of` that lay unread on an open connection still takes effect, as the manual says. `changes/late_request_takes_effect --drop` sends one with it.

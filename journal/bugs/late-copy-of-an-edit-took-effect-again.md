@@ -17,4 +17,4 @@ to this, since nothing in it tells a late copy from a new request.
 **Tests.** `a_late_edit_does_not_undo_a_later_one` and `edits_that_are_made_at_once_all_take_effect` in `crates/wavefront/tests/late_copies.rs`, and
 `tests/finds/changes/edit_is_applied_twice.py`.
 
-**Expected to fail.** `changes/late_request_without_a_guard_takes_effect`, for a request without `base`. Its connection stays open. Where the client hung up on a node that had not read it, the copy did nothing in 3 runs of 3.
+**A limit.** The manual states that case, and `changes/late_request_takes_effect` sends a `base`. Without one, the copy took effect if its connection stayed open. Where the client hung up on a node that had not read it, the copy did nothing in 3 runs of 3.

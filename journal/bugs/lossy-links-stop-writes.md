@@ -11,4 +11,4 @@
 **What is left.** A kernel may refuse BBR to a process that is not root's. The cluster is then overloaded, and stays up: in 2 runs there was one election, and small writes were refused for 2.7 and 13.4 s.
 Only another transport, or several connections to each peer, could carry more with cubic. That was not tried.
 
-**Tests.** `record/lossy_links_stop_writes`. With `--no-bbr` it is expected to fail now and then.
+**Tests.** `record/lossy_links_stop_writes`. With `--no-bbr`, by hand, it shows the limit that the manual states.

@@ -14,5 +14,4 @@ Take two runs of one node that die just after they have shown a wave. In one the
 After the restart the node must treat all three alike: it either risks another value, or withholds those waves from every sink of an author's kind, which breaks the promise that sinks resume.
 To run each reactor twice on its one node would catch a random number, but not the process id of the test, a file or the hour. The second sync has not been tried.
 
-**Not fixed.** The reactor breaks its side of the contract, and the simulator and `replay` find it.
-`tests/finds/operator/one_copy_is_compared_with_nothing.py` shows it.
+**A limit,** which the manual states. The reactor breaks its side of the contract, and the simulator and `replay` find it.

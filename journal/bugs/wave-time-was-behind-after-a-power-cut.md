@@ -1,4 +1,4 @@
-# A wave's time was 3 s behind after a power cut (open: no fix is possible)
+# A wave's time was 3 s behind after a power cut (a limit: no fix is possible)
 
 **Found by** the simulator, seed 11907845 on 7880328. The scenario fails in 250 of 400 seeds.
 
@@ -23,4 +23,4 @@ Time that is ahead closes periods early, and cannot be undone.
 **Ideas that fail.** A node could store how wrong its clock was before the outage. But C may have been slow before it in both histories, and been set right by its boot in the second.
 The nodes' uptimes give a better lower bound (0.9 s behind in the seed), but none for the outage itself.
 
-**Test.** `scenarios/open/11907845.toml`.
+The manual states this limit. Its scenario is `scenarios/open/11907845.toml` of 9cf80ea.

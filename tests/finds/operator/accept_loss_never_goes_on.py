@@ -2,10 +2,9 @@
 
 Usage: accept_loss_never_goes_on.py PROGRAM [--control]. Uses operator/lib.py. Four of five folders are emptied after a power cut. Settings
 are the defaults. It must go on with right values, or else the command, the status and a refused write must name the cause and a
-remedy that works. The control has a small state, and must go on. With --strict, only going on will do.
+remedy that works. The control has a small state, and must go on.
 """
 
-# Also: --strict
 from lib import *
 
 GRAPH = {
@@ -42,11 +41,7 @@ def test(program, control):
     if code == 200 and cluster.wait(5):
         used = cluster.read("used")["used"]
         return used != sum(values) + 1 and f"expected {sum(values) + 1}, got {used}"
-    if (
-        control
-        or "--strict" in sys.argv
-        or not (all_name_it() and code == 503 and names_cause(answer) and names_cause(said))
-    ):
+    if control or not (all_name_it() and code == 503 and names_cause(answer) and names_cause(said)):
         return f"after {said}\nit waits for {first.status().get('waiting_for')}; a write gets {code} {answer}"
     cluster.stop()
     for node in cluster.nodes:

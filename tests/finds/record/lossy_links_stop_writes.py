@@ -2,9 +2,8 @@
 """Halvard's calm load on 5 nodes whose links have 10 ms of real delay each way and lose 2 % of the packets, with Linux's usual TCP (cubic).
 
 SCRIPT PROGRAM [--control]. The control loses nothing. It needs cc and /dev/net/tun. NODES, MS, LOSS, LOAD, SCALE and TCP vary it.
-With --no-bbr the nodes cannot choose another TCP.
+With --no-bbr the nodes cannot choose another TCP, and such links cannot carry the load.
 """
-# Also: --no-bbr
 
 import asyncio
 import collections

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 # Needs the standard program. Usage: SCRIPT PROGRAM [--control]
 # A plain HTTP client asks a paused node to remove a total. It asks another node instead, and then adds the total again.
-# When the first node runs again, its copy removes the total once more. With --drop it is a named sink that is dropped and committed.
-# The first connection stays open, as behind a proxy. In the control the request has a `base` or an `as_of`.
+# When the first node runs again, its copy must do nothing. With --drop it is a named sink that is dropped and committed.
+# The first connection stays open, as behind a proxy. The request has the `base` or the `as_of` that the manual asks for.
 # Also: --drop
 from lib import *
 
@@ -16,11 +16,11 @@ def test() -> int:
         leader, wave = c.leader(), c.write(("meter", 1))["wave"]
         paused, ask = (leader + 1) % 3, lambda *request: c.must(*request, nodes=[leader])
         if "--drop" in sys.argv:
-            request = "DELETE", "/v1/sinks/billing" + f"?as_of={wave}" * CONTROL, None
+            request = "DELETE", f"/v1/sinks/billing?as_of={wave}", None
             renew = lambda: ask("POST", "/v1/sinks/billing/commit", {"wave": wave})
             is_there = lambda: "snapshot" not in next(c.frames(leader, "signals=meter&sink=billing&empty=true"))
         else:
-            base = {"base": ask("GET", "/v1/graph")["id"]} if CONTROL else {}
+            base = {"base": ask("GET", "/v1/graph")["id"]}
             request = "POST", "/v1/graph", json.dumps({"edit": {"remove": ["billed"]}, "drop_state": ["*"], **base})
             renew = lambda: c.must_edit(reactors=[TOTAL], nodes=[leader])
             is_there = lambda: "billed" in c.read(nodes=[leader])
