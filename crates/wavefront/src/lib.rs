@@ -21,10 +21,6 @@ mod whole_file;
 mod clients_manual {}
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/readings.md")]
-mod readings_manual {}
-
-#[cfg(doctest)]
 #[doc = include_str!("../../../docs/reactors.md")]
 mod reactors_manual {}
 
