@@ -25,7 +25,9 @@ mod types;
 
 pub use context::bundle::describe_packet;
 pub use context::job::{Done, Job, JobId, PATIENCE};
-pub use context::{AnchorWrite, Chunk, DiskError, DiskFault, DiskOp, DiskRange, Event, Input, Level, Measure, Output};
+pub use context::{
+    AnchorWrite, DiskError, DiskFault, DiskOp, DiskRange, DiskRead, Event, Input, Level, Measure, Output,
+};
 pub use log::store::Stored;
 pub use node::Node;
 pub use node::invariant::LoggedWave;

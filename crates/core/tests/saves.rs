@@ -5,7 +5,7 @@ use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use wavefront_core::cell_state::{self, Opened, Saver};
+use wavefront_core::cell_state::{self, Opened, StateSaver};
 use wavefront_graph::{Chunk, Engine, Graph, Kinds, SavedState, SignalId, limits};
 use wavefront_workload::Size;
 
@@ -14,7 +14,7 @@ const QUARTER_HOUR_MS: u64 = 900_000;
 
 struct Twin {
     engine: Engine,
-    saver: Saver,
+    saver: StateSaver,
     stored: BTreeSet<u128>,
 }
 

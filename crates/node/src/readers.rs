@@ -104,7 +104,7 @@ impl Readers {
 
     fn serve(&self, node: &Mailbox) {
         let (hub, recipients, outputs) = (Hub::new(cores()), Recipients::default(), vec![]);
-        let mut desk = Desk { hub, recipients, outputs, node, started: Instant::now() };
+        let mut driver = HubDriver { hub, recipients, outputs, node, started: Instant::now() };
         let (mut letters, mut deadline) = (vec![], None);
         loop {
             self.take(&mut letters, deadline);
@@ -112,12 +112,12 @@ impl Readers {
             for letter in letters.drain(..) {
                 // A backlog of waves would otherwise pile up as frames for all readers.
                 let is_wave = matches!(letter, Letter::FromNode(_));
-                desk.handle(letter, now);
+                driver.handle(letter, now);
                 if is_wave {
-                    desk.flush(now);
+                    driver.flush(now);
                 }
             }
-            deadline = desk.flush(Instant::now());
+            deadline = driver.flush(Instant::now());
         }
     }
 
@@ -132,7 +132,7 @@ impl Readers {
     }
 }
 
-struct Desk<'a> {
+struct HubDriver<'a> {
     hub: Hub,
     recipients: Recipients,
     outputs: Vec<HubOutput>,
@@ -140,7 +140,7 @@ struct Desk<'a> {
     started: Instant,
 }
 
-impl Desk<'_> {
+impl HubDriver<'_> {
     fn handle(&mut self, letter: Letter, now: Instant) {
         self.hub.handle(match letter {
             Letter::Open(id, reading, holder, recipient) => {

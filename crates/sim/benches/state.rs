@@ -13,7 +13,7 @@ use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use wavefront_core::cell_state::{self, Saver};
+use wavefront_core::cell_state::{self, StateSaver};
 use wavefront_graph::{Chunk, Engine, Graph, GraphSpec, Kinds, Merge, SavedState, SignalId, SourceSpec};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -39,7 +39,7 @@ trait Store {
     fn restore(&mut self, saved: &SavedState);
 }
 
-struct Tables(Engine, Saver);
+struct Tables(Engine, StateSaver);
 
 impl Tables {
     fn new(graph: Arc<Graph>, saved: &SavedState) -> Self {

@@ -26,7 +26,7 @@ pub enum Input {
     /// The end of a [`DiskOp::Read`], with a chunk for each range.
     Read {
         token: u64,
-        chunks: Vec<Chunk>,
+        chunks: Vec<DiskRead>,
     },
     /// The end of a [`DiskOp::Measure`].
     Measured(Result<Measure, DiskError>),
@@ -107,7 +107,7 @@ pub struct Measure {
     pub segments: Vec<u64>,
 }
 
-pub struct Chunk {
+pub struct DiskRead {
     pub at: DiskRange,
     pub bytes: Result<Bytes, DiskFault>,
 }

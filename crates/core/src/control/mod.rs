@@ -1,51 +1,22 @@
 //! The node that orders waves. It also decides everything else that needs one mind: the roster, who runs which cell,
 //! and when to take a checkpoint.
 
-mod arrears;
-pub mod assembly;
 mod backfill;
-mod bookmarks;
+mod broadcast;
 mod changes;
 mod checkpoints;
-mod clock;
-mod collection;
-mod commands;
-mod desk;
-mod editors;
-mod enrolment;
-mod fences;
-mod fitness;
-pub mod foundation;
-mod gauges;
-mod heartbeats;
-mod hold;
-pub mod jobs;
-mod ledger;
-mod membership;
-mod memory;
-mod offers;
-mod pace;
-mod peers;
-mod placement;
-mod quarantine;
-pub mod recode;
-mod refill;
-mod renewal;
-mod resignation;
-mod retention;
-mod room;
-mod saver;
-mod scene;
-mod seeding;
-mod sequencer;
-mod space;
-mod states;
-mod tail;
-mod takeover;
-mod tree;
-mod turn;
-mod views;
-mod waves;
+mod disks;
+mod leadership;
+mod members;
+mod overview;
+mod runners;
+mod sequencing;
+
+pub use backfill::recode::Recode;
+pub use changes::jobs::CarryOver;
+pub use checkpoints::pack::Pack;
+pub use leadership::foundation::Foundation;
+pub use sequencing::assembly::Assemble;
 
 use crate::context::Context;
 use crate::context::job::JobId;
@@ -65,8 +36,8 @@ use crate::types::roster::Member;
 use crate::types::timeout::LAG;
 use crate::types::{Invariant, Micros, NodeId, Term, holds};
 use bytes::Bytes;
-use saver::{Saver, audience};
-use scene::scene;
+use overview::overview;
+use sequencing::replicator::{Replicator, audience};
 use std::sync::Arc;
 
 /// Nodes that fail together are dealt with together.
@@ -75,28 +46,28 @@ const REASSIGN_US: Micros = 5_000;
 pub struct Leader {
     pub term: Term,
     program: Arc<Program>,
-    sequencer: sequencer::Sequencer,
-    desk: desk::Desk,
-    fences: fences::Fences,
-    offers: offers::Offers,
+    sequencer: sequencing::sequencer::Sequencer,
+    questions: sequencing::questions::Questions,
+    fences: sequencing::fences::Fences,
+    offers: sequencing::offers::Offers,
     dedup_table: DedupTable,
-    saver: Saver,
-    pace: pace::Pace,
-    clock: clock::Clock,
+    replicator: Replicator,
+    pace: sequencing::pace::Pace,
+    clock: sequencing::clock::Clock,
     checkpoints: checkpoints::Checkpoints,
     changes: changes::Changes,
-    membership: membership::Membership,
-    peers: peers::Peers,
-    office: resignation::Office,
-    placement: placement::Placement,
-    seeding: seeding::Seeding,
-    inspector: quarantine::Inspector,
+    membership: members::membership::Membership,
+    peers: members::peers::Peers,
+    resignation: leadership::resignation::Resignation,
+    placement: runners::placement::Placement,
+    seeding: runners::seeding::Seeding,
+    inspector: runners::quarantine::Inspector,
     backfill: backfill::Backfill,
-    told: views::Told,
-    heartbeats: heartbeats::Heartbeats,
-    retention: retention::Retention,
-    room: room::Room,
-    ledger: ledger::Ledger,
+    announced: broadcast::views::Announced,
+    heartbeats: broadcast::heartbeats::Heartbeats,
+    retention: disks::retention::Retention,
+    room: disks::room::Room,
+    write_budget: disks::write_budget::WriteBudget,
 }
 
 impl Leader {
@@ -105,7 +76,7 @@ impl Leader {
     }
 
     pub fn course(&self) -> Course {
-        let rewinds = rewinds(self.dedup_table.quarantines_in_force(self.saver.saved));
+        let rewinds = rewinds(self.dedup_table.quarantines_in_force(self.replicator.saved));
         Course { term: self.term, generation: self.program.generation(), rewinds }
     }
 
@@ -118,12 +89,12 @@ impl Leader {
     }
 
     pub fn bytes(&self) -> usize {
-        self.sequencer.bytes() + self.saver.bytes() + self.desk.bytes
+        self.sequencer.bytes() + self.replicator.bytes() + self.questions.bytes
     }
 
     pub fn deadline_us(&self, cx: &Context) -> Micros {
         let reassign_us = self
-            .told
+            .announced
             .assigned_us
             .filter(|_| self.peers.has_changed)
             .map_or(Micros::MAX, |assigned_us| assigned_us + REASSIGN_US);
@@ -133,16 +104,16 @@ impl Leader {
     pub fn on_follower_message(&mut self, cx: &mut Context, from: NodeId, message: FollowerMessage) {
         match message {
             FollowerMessage::Report(report) => self.on_report(cx, from, report),
-            FollowerMessage::QuietSink { sink, span } => self.retention.arrears.on_quiet(cx, sink, span),
-            FollowerMessage::WantProgram => _ = self.told.lacking_program.insert(from),
+            FollowerMessage::QuietSink { sink, span } => self.retention.sink_backlog.on_quiet(cx, sink, span),
+            FollowerMessage::WantProgram => _ = self.announced.lacking_program.insert(from),
             FollowerMessage::WantSeed(cell, process) => {
-                self.seeding.on_want_seed(cx, scene!(self), &self.inspector, from, cell, process)
+                self.seeding.on_want_seed(cx, overview!(self), &self.inspector, from, cell, process)
             }
             // Gateways ask again under the program that raises the rules.
             FollowerMessage::Offer(_) if !self.has_newest_rules() => {}
             FollowerMessage::Offer(offer) => self.offers.push(from, offer, self.stamp()),
             // Unless the leader's own blocks are prompt, a primary that cannot save its blobs is not to blame.
-            FollowerMessage::Stranded if self.saver.waiting_us(cx) >= LAG.base_us => {}
+            FollowerMessage::Stranded if self.replicator.waiting_us(cx) >= LAG.base_us => {}
             FollowerMessage::Stranded => self.peers.mark_slow(cx, from, "head_stranded"),
             FollowerMessage::Fit(epoch, verdict) => self.on_fit(cx, from, epoch, verdict),
             FollowerMessage::Transfer { wave, number, news } => self.on_transfer(cx, from, wave, number, news),
@@ -157,7 +128,7 @@ impl Leader {
                     peer.ticket = ticket;
                     match question {
                         Question::Apply(apply) => self.on_apply(cx, from, ticket, apply),
-                        question => self.desk.push(cx, from, ticket, question, &self.saver.window),
+                        question => self.questions.push(cx, from, ticket, question, &self.replicator.window),
                     }
                 }
             }
@@ -169,10 +140,10 @@ impl Leader {
             report.runners.clear();
         }
         self.inspector.on_report(self.peers.get(from), &report);
-        let before = self.saver.saved;
+        let before = self.replicator.saved;
         self.membership.on_answer(from, report.incarnation);
         let pipeline_us = || 2 * self.peers.round_trip_max_us() + 6 * self.pace.cells_us;
-        self.saver.on_report(cx, pipeline_us, from, &report);
+        self.replicator.on_report(cx, pipeline_us, from, &report);
         self.retention.on_report(from, report.disk);
         self.retention.on_lost(report.lost_wave);
         self.backfill.on_unreadable(report.unreadable_wave);
@@ -182,14 +153,14 @@ impl Leader {
             peer.synced_attempt = peer.synced_attempt.max(attempt.unwrap_or(0));
         }
         self.tell_again(cx, from, (roster, view), is_new);
-        if self.saver.saved > before {
+        if self.replicator.saved > before {
             self.on_saved(cx, before);
         }
     }
 
     pub fn on_hello(&mut self, cx: &mut Context, hello: Hello) -> Result<(), String> {
         let id = NodeId::of(&hello.profile.address);
-        if self.membership.on_hello(cx, &self.peers, self.saver.saved, hello)? {
+        if self.membership.on_hello(cx, &self.peers, self.replicator.saved, hello)? {
             self.send_heartbeat(cx, [id].into_iter(), false);
         }
         Ok(())
@@ -197,7 +168,7 @@ impl Leader {
 
     pub fn on_pull(&mut self, cx: &mut Context, from: NodeId, stream: Stream, pull: Pull) {
         if let (Consumer::Cell(cell), Some(after)) = (stream.consumer, pull.after)
-            && self.seeding.admits_pull(cx, scene!(self), from, cell)
+            && self.seeding.admits_pull(cx, overview!(self), from, cell)
         {
             self.sequencer.shares.on_pull(cx, from, stream, Want::Part(cell as usize), after, &pull);
         }
@@ -218,38 +189,47 @@ impl Leader {
     }
 
     pub fn on_fetched(&mut self, from: NodeId, fragments: Vec<Fragment>) {
-        if let Some(view) = &self.told.view {
+        if let Some(view) = &self.announced.view {
             self.backfill.on_fetched(view, from, fragments);
         }
     }
 
-    pub fn on_recoded(&mut self, cx: &mut Context, job: JobId, recoded: recode::Recoded) {
+    pub fn on_recoded(&mut self, cx: &mut Context, job: JobId, recoded: backfill::recode::Recoded) {
         self.backfill.on_recoded(cx, job, recoded);
     }
 
     pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros, symptoms: Symptoms) {
-        self.peers.tick(cx, overslept_us, self.start_up_us(cx), self.saver.saved == 0);
+        self.peers.tick(cx, overslept_us, self.start_up_us(cx), self.replicator.saved == 0);
         self.clock.adjust(cx, &self.membership.roster, &self.peers, self.sequencer.last);
-        self.office.review_own_health(cx, scene!(self), symptoms);
-        scene!(self).slow_nodes(cx).into_iter().for_each(|(node, event)| self.peers.mark_slow(cx, node, event));
-        self.seeding.relieve_slow_runners(cx, scene!(self));
+        self.resignation.review_own_health(cx, overview!(self), symptoms);
+        overview!(self).slow_nodes(cx).into_iter().for_each(|(node, event)| self.peers.mark_slow(cx, node, event));
+        self.seeding.relieve_slow_runners(cx, overview!(self));
         self.mark_overrunning(cx);
         self.checkpoints.disk_waves = self.disk_waves(cx);
-        self.checkpoints.tick(cx, collection::Runners { peers: &self.peers, assignments: &self.placement.assignments });
+        self.checkpoints.tick(
+            cx,
+            checkpoints::collection::Runners { peers: &self.peers, assignments: &self.placement.assignments },
+        );
         self.order_writes(cx);
         self.review_change(cx);
         self.send_seeds(cx);
         self.retention.count(&self.membership.roster, self.checkpoints.history_ms());
         self.review_room(cx);
         self.review_space(cx);
-        self.retention.review(cx, &mut self.checkpoints, &self.dedup_table.sinks, &self.sequencer, self.saver.saved);
-        self.review_ledger(cx);
+        self.retention.review(
+            cx,
+            &mut self.checkpoints,
+            &self.dedup_table.sinks,
+            &self.sequencer,
+            self.replicator.saved,
+        );
+        self.review_write_budget(cx);
         self.sequencer.lineage.forget_before(self.checkpoints.kept());
         self.review_membership(cx);
         self.backfill.review(&self.membership.roster, &self.peers);
         self.peers.has_changed |= self.placement.is_due(cx);
         self.publish(cx);
-        self.saver.retry(cx, audience!(self));
+        self.replicator.retry(cx, audience!(self));
     }
 
     fn mark_overrunning(&mut self, cx: &mut Context) {
@@ -257,12 +237,12 @@ impl Leader {
     }
 
     fn send_seeds(&mut self, cx: &mut Context) {
-        self.seeding.send_seeds(cx, scene!(self), &self.inspector);
+        self.seeding.send_seeds(cx, overview!(self), &self.inspector);
     }
 
-    fn mend_history(&mut self, cx: &mut Context) {
-        if let Some(view) = &self.told.view {
-            let lost = self.backfill.flush(cx, audience!(self), &mut self.saver, view, self.checkpoints.kept());
+    fn repair_history(&mut self, cx: &mut Context) {
+        if let Some(view) = &self.announced.view {
+            let lost = self.backfill.flush(cx, audience!(self), &mut self.replicator, view, self.checkpoints.kept());
             self.retention.on_lost(lost.unwrap_or(0));
         }
     }
@@ -270,19 +250,19 @@ impl Leader {
     /// An error says why this node can no longer lead.
     pub fn flush(&mut self, cx: &mut Context) -> Result<(), &'static str> {
         if self.peers.has_changed
-            && self.told.assigned_us.is_none_or(|assigned_us| cx.since(assigned_us) >= REASSIGN_US)
+            && self.announced.assigned_us.is_none_or(|assigned_us| cx.since(assigned_us) >= REASSIGN_US)
         {
             self.publish(cx);
-            self.saver.retry(cx, audience!(self));
+            self.replicator.retry(cx, audience!(self));
         }
-        self.office.reason_to_resign.map_or(Ok(()), Err)?;
-        if !self.told.lacking_program.is_empty() && !cx.bus.net.is_bulk_queued() {
+        self.resignation.reason_to_resign.map_or(Ok(()), Err)?;
+        if !self.announced.lacking_program.is_empty() && !cx.bus.net.is_bulk_queued() {
             let program =
                 Message::FromLeader(self.term, LeaderMessage::Program(self.checkpoints.latest.program.clone()));
-            cx.bus.multicast(std::mem::take(&mut self.told.lacking_program), &program);
+            cx.bus.multicast(std::mem::take(&mut self.announced.lacking_program), &program);
         }
         self.advance_change(cx);
-        let (save_us, bytes) = (self.saver.latency_us, self.sequencer.tail.bytes());
+        let (save_us, bytes) = (self.replicator.latency_us, self.sequencer.tail.bytes());
         self.pace.review(cx, &self.peers, &self.placement.assignments, &self.program, save_us, bytes);
         if cx.mono_us() >= self.wave_due_us(cx) {
             self.close_wave(cx);
@@ -292,7 +272,7 @@ impl Leader {
             self.heartbeat(cx, false);
         }
         self.sequencer.shares.flush(cx);
-        self.mend_history(cx);
+        self.repair_history(cx);
         Ok(())
     }
 
@@ -324,7 +304,7 @@ impl Leader {
         holds!(
             [self.checkpoints.kept(), self.checkpoints.floor(), self.checkpoints.latest.floor, checkpoint].is_sorted()
         );
-        holds!(self.saver.saved <= self.sequencer.last);
+        holds!(self.replicator.saved <= self.sequencer.last);
         self.sequencer.invariant(checkpoint)?;
         holds!(self.membership.roster.version.0 == self.term);
         self.membership.roster.invariant()?;

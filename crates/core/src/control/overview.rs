@@ -1,21 +1,21 @@
 //! What one part of the leader may read of the others.
 
 use super::checkpoints::Checkpoints;
-use super::membership::Membership;
-use super::pace::Pace;
-use super::peers::Peers;
-use super::saver::Saver;
+use super::members::membership::Membership;
+use super::members::peers::Peers;
+use super::sequencing::pace::Pace;
+use super::sequencing::replicator::Replicator;
 use crate::program::Program;
 use crate::protocol::dedup_table::DedupTable;
 use crate::types::{NodeId, Term, Wave};
 
-pub struct Scene<'a> {
+pub struct Overview<'a> {
     pub term: Term,
     /// The last wave that was closed.
     pub last: Wave,
     pub program: &'a Program,
     pub dedup_table: &'a DedupTable,
-    pub saver: &'a Saver,
+    pub replicator: &'a Replicator,
     pub pace: &'a Pace,
     pub checkpoints: &'a Checkpoints,
     pub membership: &'a Membership,
@@ -25,14 +25,14 @@ pub struct Scene<'a> {
 }
 
 /// Unlike a method, this leaves the leader's other fields free to be changed.
-macro_rules! scene {
+macro_rules! overview {
     ($leader:expr) => {
-        &$crate::control::scene::Scene {
+        &$crate::control::overview::Overview {
             term: $leader.term,
             last: $leader.sequencer.last,
             program: &$leader.program,
             dedup_table: &$leader.dedup_table,
-            saver: &$leader.saver,
+            replicator: &$leader.replicator,
             pace: &$leader.pace,
             checkpoints: &$leader.checkpoints,
             membership: &$leader.membership,
@@ -41,4 +41,4 @@ macro_rules! scene {
         }
     };
 }
-pub(super) use scene;
+pub(super) use overview;

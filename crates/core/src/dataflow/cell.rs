@@ -1,7 +1,7 @@
 //! One cell's reactors: a wave's share and frames go in, and a record of what changed comes out.
 
 use super::record::Record;
-use crate::program::cell_state::{self, Opened, Saver, Sizes};
+use crate::program::cell_state::{self, Opened, Sizes, StateSaver};
 use crate::program::codec::{self, News};
 use crate::program::plan::CellId;
 use crate::program::{Contents, Program, batch};
@@ -19,7 +19,7 @@ const WORK_NS_PER_BYTE: u64 = 6;
 pub struct Cell {
     program: Arc<Program>,
     engine: Engine,
-    saver: Saver,
+    saver: StateSaver,
     /// As of the last save.
     pub sizes: Arc<Sizes>,
     upstream: usize,

@@ -24,7 +24,7 @@ use xxhash_rust::xxh3::xxh3_128;
 /// At this pace the runners of a large cluster take turns, since all states at once would hold up the waves.
 const BYTES_PER_US: usize = 4;
 
-pub struct Handover {
+pub struct CheckpointWriter {
     cell: CellId,
     /// The checkpoint that the runner started from, and the last that it came to.
     base: Wave,
@@ -56,7 +56,7 @@ fn limits(cx: &Context, cluster_state: &ClusterState) -> Limits {
     Limits::new(&cx.settings, cx.bus.net.members.len(), cluster_state.view.assignments.len())
 }
 
-impl Handover {
+impl CheckpointWriter {
     pub fn new(cell: CellId, base: Wave) -> Self {
         let (saved, known) = Default::default();
         Self { cell, base, last: base, saved, known, stage: Stage::Idle, ran_us: 0, allowed: 0, has_asked: false }

@@ -2,8 +2,8 @@
 //! latest checkpoint and let it pull the waves since.
 
 pub mod cell;
+mod checkpoint_writer;
 pub mod deduplicator;
-mod handover;
 pub mod inlet;
 pub mod outlet;
 pub mod record;
@@ -36,7 +36,7 @@ use deduplicator::Answers;
 
 use bytes::Bytes;
 use run::Ran;
-use runner::Runner;
+use runner::CellRunner;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use wavefront_graph::{SavedState, SignalId};
@@ -46,7 +46,7 @@ const PARKED_MAX: usize = 4096;
 
 #[derive(Default)]
 pub struct Cells {
-    runners: BTreeMap<CellId, Runner>,
+    runners: BTreeMap<CellId, CellRunner>,
     /// Cells whose state was asked for, and when.
     seeding: BTreeMap<CellId, Micros>,
     parked: VecDeque<(Micros, NodeId, Stream, Pull)>,
@@ -92,7 +92,7 @@ impl Cells {
                 cx.debug("runner_rolled_back", format!("cell {cell} from wave {}", runner.taken));
             }
             if old.is_none_or(|old| old.view.term != new.view.term) {
-                runner.handover.on_new_term();
+                runner.checkpoint_writer.on_new_term();
             }
             // It could not give a runner that starts from the new leader's checkpoint the frames since.
             let is_ahead =
@@ -122,7 +122,7 @@ impl Cells {
             let computed = self.computed.entry((runner.epoch, cell)).or_default();
             *computed = runner.computed().max(*computed);
             if !runner.is_seeding() {
-                self.spare.insert((runner.epoch, cell), runner.handover.saved.clone());
+                self.spare.insert((runner.epoch, cell), runner.checkpoint_writer.saved.clone());
             }
         }
     }
@@ -163,7 +163,7 @@ impl Cells {
             let computed_before = self.computed.get(&(cluster_state.view.epoch, cell)).copied().unwrap_or(0);
             let chunks = self.spare.values().flat_map(|saved| &saved.chunks).map(|it| (hash_of(it), it.clone()));
             let at_hand = Found { chunks: chunks.collect(), ..Found::default() };
-            let mut runner = Runner::new(cx, cluster_state, seed, at_hand, computed_before);
+            let mut runner = CellRunner::new(cx, cluster_state, seed, at_hand, computed_before);
             runner.twins.emitted = self.emitted.remove(&cell).unwrap_or_default();
             self.runners.insert(cell, runner);
             self.unpark(cx, cluster_state);
@@ -198,7 +198,7 @@ impl Cells {
         std::mem::take(&mut self.parked).into_iter().for_each(|pull| self.offer(cx, Some(cluster_state), pull));
     }
 
-    fn producer(&mut self, stream: Stream) -> Option<&mut Runner> {
+    fn producer(&mut self, stream: Stream) -> Option<&mut CellRunner> {
         let Producer::Cell(cell) = stream.producer else { return None };
         self.runners.get_mut(&cell)
     }
@@ -235,16 +235,19 @@ impl Cells {
     }
 
     pub fn on_order(&mut self, cx: &mut Context, cluster_state: &ClusterState, order: &WriteOrder) {
-        self.runners.get_mut(&order.cell).into_iter().for_each(|it| it.handover.on_order(cx, cluster_state, order));
+        self.runners
+            .get_mut(&order.cell)
+            .into_iter()
+            .for_each(|it| it.checkpoint_writer.on_order(cx, cluster_state, order));
     }
 
     pub fn on_root_wanted(&self, cx: &mut Context, cluster_state: &ClusterState, cell: CellId, wave: Wave) {
-        self.runners.get(&cell).into_iter().for_each(|it| it.handover.on_root_wanted(cx, cluster_state, wave));
+        self.runners.get(&cell).into_iter().for_each(|it| it.checkpoint_writer.on_root_wanted(cx, cluster_state, wave));
     }
 
     pub fn on_packed(&mut self, cx: &mut Context, job: JobId, packed: Packed) {
-        if let Some(runner) = self.runners.values_mut().find(|runner| runner.handover.is_packing(job)) {
-            runner.handover.on_packed(cx, packed);
+        if let Some(runner) = self.runners.values_mut().find(|runner| runner.checkpoint_writer.is_packing(job)) {
+            runner.checkpoint_writer.on_packed(cx, packed);
         }
     }
 
@@ -253,17 +256,22 @@ impl Cells {
     }
 
     pub fn on_kept(&mut self, cx: &mut Context, cluster_state: &ClusterState, from: NodeId, kept: Kept) {
-        self.runners.values_mut().for_each(|runner| runner.handover.on_kept(cx, cluster_state, from, kept));
+        self.runners.values_mut().for_each(|runner| runner.checkpoint_writer.on_kept(cx, cluster_state, from, kept));
         self.transfers.on_kept(cx, cluster_state, from, kept);
     }
 
     /// The runners share one window, so that the disks' syncs stay short.
     pub fn write_states(&mut self, cx: &mut Context, cluster_state: &ClusterState, roster: &Arc<Roster>) {
-        let under_way = self.runners.values().map(|runner| runner.handover.bytes_under_way()).sum::<usize>();
+        let under_way = self.runners.values().map(|runner| runner.checkpoint_writer.bytes_under_way()).sum::<usize>();
         let mut room = COPIED_BYTES_MAX.saturating_sub(under_way + self.transfers.bytes_under_way());
-        self.runners.values_mut().for_each(|runner| runner.handover.flush(cx, cluster_state, roster, &mut room));
+        self.runners
+            .values_mut()
+            .for_each(|runner| runner.checkpoint_writer.flush(cx, cluster_state, roster, &mut room));
         let held = |cell, wave| {
-            self.runners.get(&cell).filter(|it| it.handover.holds(wave)).map(|it| it.handover.saved.clone())
+            self.runners
+                .get(&cell)
+                .filter(|it| it.checkpoint_writer.holds(wave))
+                .map(|it| it.checkpoint_writer.saved.clone())
         };
         self.transfers.flush(cx, (cluster_state, roster), held, &mut room);
     }
@@ -329,8 +337,8 @@ impl Cells {
         let assigned: BTreeSet<CellId> = cluster_state.view.cells_on(me).collect();
         holds!(self.runners.keys().chain(self.seeding.keys()).all(|cell| assigned.contains(cell)));
         holds!(assigned.iter().all(|cell| self.runners.contains_key(cell) || self.seeding.contains_key(cell)));
-        holds!(self.seeding.keys().filter_map(|cell| self.runners.get(cell)).all(Runner::is_stopped));
+        holds!(self.seeding.keys().filter_map(|cell| self.runners.get(cell)).all(CellRunner::is_stopped));
         holds!(self.runners.values().all(|runner| runner.epoch == cluster_state.view.epoch));
-        self.runners.values().try_for_each(Runner::invariant)
+        self.runners.values().try_for_each(CellRunner::invariant)
     }
 }

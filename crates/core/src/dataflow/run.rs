@@ -20,7 +20,7 @@ use wavefront_graph::{SavedState, Unsaved};
 pub struct Run {
     pub program: Arc<Program>,
     pub id: CellId,
-    pub body: Body,
+    pub body: CellBody,
     pub first: Wave,
     /// For each wave, the share from the log, and the frames or else the blobs that the share names.
     pub waves: Vec<(Slice, Vec<Bytes>)>,
@@ -29,14 +29,14 @@ pub struct Run {
     pub snapshots: Vec<Signals>,
 }
 
-pub enum Body {
+pub enum CellBody {
     Saved(Box<(StoredCell, Found)>),
     Reactors(Box<Cell>),
     Deduplicator(Box<Deduplicator>),
 }
 
 pub struct Ran {
-    pub body: Body,
+    pub body: CellBody,
     /// The state that it began by reading.
     pub restored: Option<Basis>,
     pub records: Vec<Record>,
@@ -58,7 +58,7 @@ impl Task for Run {
     fn run(self, progress: &Progress, work_ns: &mut u64) -> Result<Ran, String> {
         let Self { program, id, mut body, first, waves, .. } = self;
         let mut restored = None;
-        if let Body::Saved(stored) = body {
+        if let CellBody::Saved(stored) = body {
             let (stored, found) = *stored;
             let basis = stored.basis(&found)?;
             *work_ns += found.blobs.values().map(|blob| blob.len() as u64).sum::<u64>();
@@ -66,9 +66,9 @@ impl Task for Run {
                 None => {
                     let opened = stored.open(&basis.saved, &found)?;
                     drop(found);
-                    Body::Reactors(Box::new(Cell::restore(&program, id, opened)?))
+                    CellBody::Reactors(Box::new(Cell::restore(&program, id, opened)?))
                 }
-                Some(shard) => Body::Deduplicator(Box::new(Deduplicator::restore(shard, &basis.saved)?)),
+                Some(shard) => CellBody::Deduplicator(Box::new(Deduplicator::restore(shard, &basis.saved)?)),
             };
             restored = Some(basis);
         }
@@ -77,14 +77,14 @@ impl Task for Run {
             Ran { body, restored, records, states: vec![], unsaved: vec![], answers: vec![], snapshots: vec![] };
         for (wave, (share, frames)) in (first..).zip(&waves) {
             match &mut ran.body {
-                Body::Reactors(cell) => {
+                CellBody::Reactors(cell) => {
                     ran.records.push(cell.step(wave, share, frames, progress, work_ns));
                     match share.checkpoint.then(|| cell.save()).transpose() {
                         Ok(saved) => ran.states.extend(saved.map(|saved| (wave, saved))),
                         Err(unsaved) => ran.unsaved = unsaved,
                     }
                 }
-                Body::Deduplicator(deduplicator) => {
+                CellBody::Deduplicator(deduplicator) => {
                     let mut admitted = vec![];
                     let answers =
                         deduplicator.step((wave, share.time, program.epoch()), frames, |_, entry| admitted.push(entry));
@@ -94,10 +94,10 @@ impl Task for Run {
                     ran.answers.extend(blob_refs.zip(answers).map(|(blob_ref, answers)| (wave, blob_ref.key, answers)));
                     ran.states.extend(share.checkpoint.then(|| (wave, deduplicator.save())));
                 }
-                Body::Saved(_) => unreachable!("it was restored above"),
+                CellBody::Saved(_) => unreachable!("it was restored above"),
             }
         }
-        if let Body::Reactors(cell) = &ran.body {
+        if let CellBody::Reactors(cell) = &ran.body {
             ran.snapshots = snapshots::pack(cell, self.snapshots);
         }
         Ok(ran)

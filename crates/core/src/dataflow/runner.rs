@@ -1,10 +1,10 @@
 //! One live copy of a cell. It starts from a checkpoint, and runs a wave once it holds a frame from every producer.
 
+use super::checkpoint_writer::CheckpointWriter;
 use super::deduplicator::Answers;
-use super::handover::Handover;
 use super::inlet::Inlet;
 use super::outlet::{Outlet, Want};
-use super::run::{Body, Ran, Run};
+use super::run::{CellBody, Ran, Run};
 use super::shares;
 use super::snapshots::Snapshots;
 use super::twins::{Computed, Twins};
@@ -33,7 +33,7 @@ const JOB_US_MAX: Micros = 4_000;
 const JOB_WAVES_MAX: usize = 512;
 const UNSAVED_REPORTED_MAX: usize = 16;
 
-pub struct Runner {
+pub struct CellRunner {
     id: CellId,
     pub epoch: u64,
     /// The checkpoint that it started from.
@@ -47,7 +47,7 @@ pub struct Runner {
     state: State,
     /// When it last began to fetch batches.
     sought_us: Micros,
-    pub handover: Handover,
+    pub checkpoint_writer: CheckpointWriter,
     /// They hold up checkpoints until the leader has put them in quarantine.
     unsaved: Unsaved,
     /// The log's first, then one for each cell upstream and for each deduplicator.
@@ -66,7 +66,7 @@ pub struct Runner {
 enum State {
     /// Fetches the state to start from.
     Seeding(StoredCell, Box<StateFetch>),
-    Idle(Body),
+    Idle(CellBody),
     /// A deduplicator fetches the blobs that the shares of its next job name.
     Loading(Run, BlobFetch),
     Busy {
@@ -86,7 +86,7 @@ fn is_hub(cluster_state: &ClusterState, producer: Producer) -> bool {
     cluster_state.program.cells.get(cell as usize).is_none_or(|part| 2 * part.downstream.len() > LINKS_MAX)
 }
 
-impl Runner {
+impl CellRunner {
     /// `at_hand` has chunks that need not be fetched.
     pub fn new(cx: &Context, cluster_state: &ClusterState, seed: Seed, at_hand: Found, computed_before: Wave) -> Self {
         let Seed { cell: id, wave: base, time_ms, stored, patient_through, .. } = seed;
@@ -99,7 +99,7 @@ impl Runner {
             computed_before,
             patient_through,
             time: WaveTime { time_ms, clocks: None, outage_ms: 0 },
-            handover: Handover::new(id, base),
+            checkpoint_writer: CheckpointWriter::new(id, base),
             unsaved: vec![],
             state: State::Seeding(stored, fetch.into()),
             sought_us: cx.mono_us(),
@@ -221,22 +221,22 @@ impl Runner {
             self.work_us = blend(self.work_us, took_us);
             self.turnaround_us = blend(self.turnaround_us, cx.since(since_us));
         }
-        if matches!(&body, Body::Reactors(cell) if cell.has_own_kinds || cx.settings.compare_standard_kinds) {
+        if matches!(&body, CellBody::Reactors(cell) if cell.has_own_kinds || cx.settings.compare_standard_kinds) {
             self.twins.compare_from_now_on(cx, cluster_state);
         }
-        if let Body::Reactors(cell) = &body {
+        if let CellBody::Reactors(cell) = &body {
             self.readings_set_aside = Some(cell.readings_set_aside);
             self.sizes = cell.sizes.clone();
         }
         self.state = State::Idle(body);
-        restored.into_iter().for_each(|basis| self.handover.on_restored(basis));
+        restored.into_iter().for_each(|basis| self.checkpoint_writer.on_restored(basis));
         if !unsaved.is_empty() {
             self.unsaved = unsaved;
         }
         let graph = cluster_state.program.graph();
         self.unsaved.retain(|(reactor, _)| !is_quarantined(&cluster_state.view.quarantines, graph.name(*reactor)));
         self.time = records.last().map_or(self.time, |record| record.time);
-        self.handover.send(cx, cluster_state, true);
+        self.checkpoint_writer.send(cx, cluster_state, true);
         let mut states = states.into_iter().peekable();
         for (wave, record) in (self.computed() + 1..).zip(records) {
             let state = states.next_if(|(saved_after, _)| *saved_after == wave).map(|(_, state)| state);
@@ -255,7 +255,7 @@ impl Runner {
             match released {
                 Ok(Computed { record, state }) => {
                     self.outlet.push(record);
-                    state.into_iter().for_each(|state| self.handover.push(cx, cluster_state, wave, state));
+                    state.into_iter().for_each(|state| self.checkpoint_writer.push(cx, cluster_state, wave, state));
                 }
                 Err(reactor) => {
                     cx.warn(
@@ -332,7 +332,7 @@ impl Runner {
     }
 
     pub fn tick(&mut self, cx: &mut Context, cluster_state: &ClusterState, history_bytes: usize) {
-        self.handover.send(cx, cluster_state, false);
+        self.checkpoint_writer.send(cx, cluster_state, false);
         // Deduplicators wait for nothing but the log, so one that is waves behind most others has failed.
         let is_deduplicator = |inlet: &Inlet| inlet.stream.producer >= Producer::Cell(cluster_state.deduplicator(0));
         let mut reached: Vec<_> =
@@ -359,7 +359,7 @@ impl Runner {
 
     pub fn flush(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
         self.release(cx, cluster_state);
-        if let State::Idle(Body::Reactors(cell)) = &self.state {
+        if let State::Idle(CellBody::Reactors(cell)) = &self.state {
             self.snapshots.take_if_few(cell, self.twins.computed(), self.time);
         }
         self.snapshots.send(cx, &cluster_state.program, &mut self.outlet);
@@ -384,12 +384,12 @@ impl Runner {
 
     fn dispatch(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
         let State::Idle(body) = &self.state else { return };
-        let is_live = !matches!(body, Body::Saved(_));
+        let is_live = !matches!(body, CellBody::Saved(_));
         let count = self.runnable(cx).min(JOB_WAVES_MAX).min(1 + (JOB_US_MAX / (self.work_us + 1)) as usize);
         // Until its cost is known, a restored cell runs one wave at a time.
         let count = if is_live && self.turnaround_us > 0 { count } else { count.min(usize::from(is_live)) };
         let snapshots = self.snapshots.wanted();
-        if count == 0 && is_live && (snapshots.is_empty() || !matches!(body, Body::Reactors(_))) {
+        if count == 0 && is_live && (snapshots.is_empty() || !matches!(body, CellBody::Reactors(_))) {
             return;
         }
         let Some((log, upstream)) = self.inlets.split_first_mut() else { return };
@@ -418,7 +418,7 @@ impl Runner {
         if let State::Seeding(state, fetch) = &mut self.state
             && let Ok(Some(found)) = fetch.poll(cx)
         {
-            self.state = State::Idle(Body::Saved((std::mem::take(state), found).into()));
+            self.state = State::Idle(CellBody::Saved((std::mem::take(state), found).into()));
         }
         let State::Loading(_, blob_fetch) = &mut self.state else { return };
         let Ok(Some(contents)) = blob_fetch.poll(&mut cx.blob_cache, cx.now.mono_us) else { return };
@@ -431,7 +431,7 @@ impl Runner {
     }
 
     fn start(&mut self, cx: &mut Context, run: Run) {
-        let is_typical = !matches!(run.body, Body::Saved(_))
+        let is_typical = !matches!(run.body, CellBody::Saved(_))
             && !run.waves.is_empty()
             && run.waves.iter().all(|(share, _)| !share.checkpoint);
         self.state = State::Busy { job: cx.work(run), since_us: cx.mono_us(), is_typical };

@@ -1,6 +1,6 @@
 //! The readings that signals have set aside. They are part of the signals' states, so a playback finds them.
 
-use super::playback::{Bench, Playback, Scene};
+use super::playback::{Bench, Playback, PlaybackState};
 use crate::protocol::Selection;
 use crate::protocol::block::Block;
 use crate::protocol::findings::{SetAsideBy, SetAsideReading, SetAsideReport};
@@ -18,12 +18,12 @@ impl Lister {
     pub fn run(&mut self, blocks: Vec<Block>, bench: &mut Bench) -> Result<Option<SetAsideReport>, String> {
         self.playback.feed(blocks)?;
         while bench.has_time()
-            && let Some((block, scene)) = self.playback.advance()?
+            && let Some((block, state)) = self.playback.advance()?
         {
-            scene.evaluator.step(&block, bench, |_| {});
+            state.evaluator.step(&block, bench, |_| {});
             if block.wave >= self.wave {
-                let signals = self.selection.on(&scene.program).signals;
-                let signals = signals.iter().filter_map(|&signal| set_aside_by(signal, scene)).collect();
+                let signals = self.selection.on(&state.program).signals;
+                let signals = signals.iter().filter_map(|&signal| set_aside_by(signal, state)).collect();
                 return Ok(Some(SetAsideReport { wave: block.wave, signals }));
             }
         }
@@ -31,13 +31,13 @@ impl Lister {
     }
 }
 
-fn set_aside_by(signal: SignalId, scene: &Scene) -> Option<SetAsideBy> {
-    let (aside, kept_out) = (scene.evaluator.set_aside(signal), scene.evaluator.kept_out(signal));
+fn set_aside_by(signal: SignalId, state: &PlaybackState) -> Option<SetAsideBy> {
+    let (aside, kept_out) = (state.evaluator.set_aside(signal), state.evaluator.kept_out(signal));
     aside.or(kept_out)?;
     let count = aside.map_or(0, |aside| aside.count);
     let mut readings: Vec<_> = aside.into_iter().chain(kept_out).flat_map(|list| list.readings.clone()).collect();
     readings.sort_by_key(|reading| reading.wave);
     let reading = |Aside { wave, key, at_ms, value, cause }| SetAsideReading { wave, key, at_ms, value, cause };
-    let name = scene.program.graph().name(signal).to_owned();
+    let name = state.program.graph().name(signal).to_owned();
     Some(SetAsideBy { name, count, readings: readings.into_iter().map(reading).collect() })
 }

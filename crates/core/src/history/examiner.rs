@@ -2,7 +2,7 @@
 //! for every reactor a running hash of all its outputs and their waves.
 
 use super::evaluator::States;
-use super::playback::Scene;
+use super::playback::PlaybackState;
 use crate::protocol::block::Block;
 use crate::types::{Wave, json};
 use indexmap::IndexMap;
@@ -38,19 +38,19 @@ impl Examiner {
         Self { compared: wave, ..Self::default() }
     }
 
-    /// The scene has run the block, in a playback that reads checkpoints.
+    /// The state has run the block, in a playback that reads checkpoints.
     pub fn on_block(
         &mut self,
         block: Block,
-        scene: &Scene,
+        state: &PlaybackState,
         is_wanted: impl Fn(SignalId) -> bool,
     ) -> Result<(), String> {
         if block.checkpoint {
-            self.pending = Some((block.wave, scene.evaluator.states()));
+            self.pending = Some((block.wave, state.evaluator.states()));
         }
         let (Some((wave, replayed)), Some(chunk)) = (&self.pending, &block.chunk) else { return Ok(()) };
         // At a change of the graph, the checkpoint holds what the next program took over.
-        let Some(recorded) = scene.recorded.as_ref().filter(|_| chunk.checkpoint == *wave) else { return Ok(()) };
+        let Some(recorded) = state.recorded.as_ref().filter(|_| chunk.checkpoint == *wave) else { return Ok(()) };
         let mut compare = |graph: &Arc<Graph>, signal, value: &Value, hash| {
             // A change of the graph may have brought it into the replay's scope.
             let Some(own) = replayed.get(graph, signal).filter(|own| (value, hash) != (&own.value, own.outputs.hash))
@@ -66,7 +66,7 @@ impl Examiner {
             });
         };
         recorded.parting.iter().for_each(|it| compare(&replayed.graph, it.reactor, &it.value, it.outputs_hash));
-        let graph = scene.program.graph();
+        let graph = state.program.graph();
         for signal in graph.ids().filter(|signal| is_wanted(*signal) && recorded.fresh.binary_search(signal).is_err()) {
             match (recorded.get(graph, signal), replayed.get(graph, signal)) {
                 (Some(theirs), _) => compare(graph, signal, &theirs.value, theirs.outputs.hash),

@@ -1,6 +1,6 @@
 //! Why a signal changed in a wave: the inputs that changed, down to the updates and their writers.
 
-use super::playback::{Bench, Playback, Scene};
+use super::playback::{Bench, Playback, PlaybackState};
 use crate::program::batch;
 use crate::protocol::block::Block;
 use crate::protocol::findings::{Account, Alarm, Crossing, Explanation, Steady, Written};
@@ -26,38 +26,38 @@ impl Explainer {
     pub fn run(&mut self, blocks: Vec<Block>, bench: &mut Bench) -> Result<Option<Explanation>, String> {
         self.playback.feed(blocks)?;
         while bench.has_time()
-            && let Some((block, scene)) = self.playback.advance()?
+            && let Some((block, state)) = self.playback.advance()?
         {
             if block.wave == self.wave {
-                return explain(&self.signal, &block, scene, bench).map(Some);
+                return explain(&self.signal, &block, state, bench).map(Some);
             }
-            scene.evaluator.step(&block, bench, |_| {});
+            state.evaluator.step(&block, bench, |_| {});
         }
         Ok(None)
     }
 }
 
-fn explain(name: &str, block: &Block, scene: &mut Scene, bench: &mut Bench) -> Result<Explanation, String> {
-    let graph = scene.program.graph().clone();
+fn explain(name: &str, block: &Block, state: &mut PlaybackState, bench: &mut Bench) -> Result<Explanation, String> {
+    let graph = state.program.graph().clone();
     let target = graph.find(name).ok_or_else(|| format!("the graph had no signal {name:?} in wave {}", block.wave))?;
-    let before: Vec<Option<Value>> = graph.ids().map(|signal| scene.evaluator.value(signal).cloned()).collect();
-    let keys_before = scene.evaluator.keys(target).cloned();
+    let before: Vec<Option<Value>> = graph.ids().map(|signal| state.evaluator.value(signal).cloned()).collect();
+    let keys_before = state.evaluator.keys(target).cloned();
     let mut has_news = vec![false; graph.len()];
-    scene.evaluator.step(block, bench, |signal| has_news[signal.index()] = true);
+    state.evaluator.step(block, bench, |signal| has_news[signal.index()] = true);
     let changed = has_news[target.index()];
-    updates(block, scene).for_each(|(source, ..)| has_news[source.index()] = true);
+    updates(block, state).for_each(|(source, ..)| has_news[source.index()] = true);
 
-    let backdated = scene.evaluator.backdated();
+    let backdated = state.evaluator.backdated();
 
     const HELD: &str = "the scope holds all upstream of the signal";
-    let value = |signal| scene.evaluator.value(signal).expect(HELD).clone();
+    let value = |signal| state.evaluator.value(signal).expect(HELD).clone();
     let mut accounts = IndexMap::<SignalId, Account, FxBuildHasher>::default();
     let mut listed = IndexSet::<SignalId, FxBuildHasher>::from_iter([target]);
     while let Some(&signal) = listed.get_index(accounts.len()) {
         let (mut causes, mut steady) = (vec![], vec![]);
         let mut inputs: IndexSet<SignalId, FxBuildHasher> = graph.inputs(signal).iter().copied().collect();
         // A former input may have had a correction.
-        let amending = IndexSet::<SignalId, FxBuildHasher>::from_iter(scene.evaluator.amended_by(signal));
+        let amending = IndexSet::<SignalId, FxBuildHasher>::from_iter(state.evaluator.amended_by(signal));
         // A reactor's past can change while its value stays.
         let is_cause = |input: SignalId| {
             has_news[input.index()]
@@ -93,7 +93,7 @@ fn explain(name: &str, block: &Block, scene: &mut Scene, bench: &mut Bench) -> R
     }
 
     let mut room = UPDATES_MAX;
-    for (source, (writer, seq, index), update) in updates(block, scene) {
+    for (source, (writer, seq, index), update) in updates(block, state) {
         match accounts.get_mut(&source) {
             Some(account) if room == 0 => account.left_out += 1,
             Some(account) => {
@@ -105,7 +105,7 @@ fn explain(name: &str, block: &Block, scene: &mut Scene, bench: &mut Bench) -> R
         }
     }
     let signals = accounts.into_values().collect();
-    let outputs = scene.evaluator.outputs(target).expect(HELD);
+    let outputs = state.evaluator.outputs(target).expect(HELD);
     let (last_change, alarm) =
         (Some(outputs.last_change).filter(|&wave| wave > 0), alarm(&graph, target, block.wave, outputs.rise));
     Ok(Explanation {
@@ -151,11 +151,11 @@ fn alarm(graph: &Graph, signal: SignalId, wave: Wave, rise: Option<Box<Rise>>) -
 /// Each update with its source, and its batch's writer, seq and index.
 fn updates<'a>(
     block: &'a Block,
-    scene: &'a Scene,
+    state: &'a PlaybackState,
 ) -> impl Iterator<Item = (SignalId, (&'a [u8], u64, u32), wavefront_graph::Update)> {
-    scene.indexes.iter().copied().chain(0..).zip(batch::entries(&block.batches)).flat_map(move |(index, entry)| {
+    state.indexes.iter().copied().chain(0..).zip(batch::entries(&block.batches)).flat_map(move |(index, entry)| {
         batch::runs(entry.runs).filter(|run| !batch::updates(run.updates).provenance.is_replaced).flat_map(move |run| {
-            let sources = scene.program.routes[run.route as usize].sources();
+            let sources = state.program.routes[run.route as usize].sources();
             batch::updates(run.updates)
                 .filter(|update| !update.is_replaced)
                 .map(move |update| (sources[update.source.index()], (entry.writer, entry.seq, index), update))

@@ -3,7 +3,7 @@
 //! A user's reactor may now give other values than it did. So its frames wait until the next checkpoint bears them out.
 
 use super::examiner::Examiner;
-use super::playback::{Bench, Playback, Scene, Scope};
+use super::playback::{Bench, Playback, PlaybackState, Scope};
 use super::replay::{Replay, Subject};
 use crate::protocol::block::Block;
 use crate::protocol::checkpoint::Bookmark;
@@ -68,12 +68,12 @@ impl FrameReplay {
         self.playback.feed(blocks).map_err(Refusal::Invalid)?;
         let mut frames = vec![];
         loop {
-            if let (Goal::SnapshotAt(wave), Some(scene)) = (self.goal, &self.playback.scene)
-                && scene.wave == wave
+            if let (Goal::SnapshotAt(wave), Some(state)) = (self.goal, &self.playback.state)
+                && state.wave == wave
                 && !std::mem::replace(&mut self.has_snapshot, true)
             {
-                let selection = self.wanted.selection.on(&scene.program);
-                self.hold(frame(&selection, scene, true, &selection.signals));
+                let selection = self.wanted.selection.on(&state.program);
+                self.hold(frame(&selection, state, true, &selection.signals));
             }
             while let Some((_, frame)) = self.waiting.pop_front_if(|(wave, _)| *wave <= self.examiner.compared) {
                 frames.push(frame);
@@ -91,22 +91,22 @@ impl FrameReplay {
     /// Runs the next wave, if it is here.
     fn step(&mut self, bench: &mut Bench) -> Result<bool, String> {
         self.playback.reads_checkpoints = !self.doubted.1.is_empty() || !self.waiting.is_empty();
-        let Some((block, scene)) = self.playback.advance()? else { return Ok(false) };
+        let Some((block, state)) = self.playback.advance()? else { return Ok(false) };
         let frame = match self.goal {
-            Goal::FramesAfter(wave) if block.wave > wave => Some(self.wanted.step(&block, scene, bench)),
+            Goal::FramesAfter(wave) if block.wave > wave => Some(self.wanted.step(&block, state, bench)),
             _ => {
-                scene.evaluator.step(&block, bench, |_| {});
+                state.evaluator.step(&block, bench, |_| {});
                 None
             }
         };
         let (epoch, doubted) = &mut self.doubted;
-        if self.evidence > 0 && epoch.replace(scene.program.epoch()) != Some(scene.program.epoch()) {
-            let (graph, own_kinds) = (scene.program.graph(), scene.program.graph().own_kinds());
-            let held = graph.ids().filter(|&signal| scene.evaluator.value(signal).is_some());
+        if self.evidence > 0 && epoch.replace(state.program.epoch()) != Some(state.program.epoch()) {
+            let (graph, own_kinds) = (state.program.graph(), state.program.graph().own_kinds());
+            let held = graph.ids().filter(|&signal| state.evaluator.value(signal).is_some());
             *doubted = held.filter(|&signal| own_kinds.contains(graph.kind(signal))).map(SignalId::index).collect();
         }
         if !doubted.is_empty() || !self.waiting.is_empty() {
-            self.examiner.on_block(block, scene, |signal| doubted.contains(signal.index()))?;
+            self.examiner.on_block(block, state, |signal| doubted.contains(signal.index()))?;
         }
         frame.into_iter().for_each(|frame| self.hold(frame));
         Ok(true)
@@ -123,32 +123,32 @@ impl Wanted {
         Self { set: selection.signals.iter().map(|signal| signal.index()).collect(), selection }
     }
 
-    fn step(&mut self, block: &Block, scene: &mut Scene, bench: &mut Bench) -> Frame {
-        if self.selection.program.epoch() != scene.program.epoch() {
-            *self = Self::new(self.selection.on(&scene.program));
+    fn step(&mut self, block: &Block, state: &mut PlaybackState, bench: &mut Bench) -> Frame {
+        if self.selection.program.epoch() != state.program.epoch() {
+            *self = Self::new(self.selection.on(&state.program));
         }
         let mut changed = vec![];
-        scene
+        state
             .evaluator
             .step(block, bench, |signal| changed.extend(self.set.contains(signal.index()).then_some(signal)));
-        if block.wave == scene.since + 1 {
-            changed.extend(scene.fresh.iter().filter(|signal| self.set.contains(signal.index())));
+        if block.wave == state.since + 1 {
+            changed.extend(state.fresh.iter().filter(|signal| self.set.contains(signal.index())));
             changed.sort_unstable();
             changed.dedup();
         }
-        frame(&self.selection, scene, false, &changed)
+        frame(&self.selection, state, false, &changed)
     }
 }
 
-fn frame(selection: &Selection, scene: &Scene, snapshot: bool, signals: &[SignalId]) -> Frame {
-    let is_fresh = |signal| scene.wave == scene.since + 1 && scene.fresh.binary_search(&signal).is_ok();
+fn frame(selection: &Selection, state: &PlaybackState, snapshot: bool, signals: &[SignalId]) -> Frame {
+    let is_fresh = |signal| state.wave == state.since + 1 && state.fresh.binary_search(&signal).is_ok();
     let value = |&signal| {
         let value = match snapshot || is_fresh(signal) {
             // Readers of other keys may join a replay.
-            true => scene.evaluator.snapshot(signal, selection.keys.as_deref().filter(|_| snapshot)),
-            false => scene.evaluator.value(signal).cloned(),
+            true => state.evaluator.snapshot(signal, selection.keys.as_deref().filter(|_| snapshot)),
+            false => state.evaluator.value(signal).cloned(),
         };
         (signal, value.expect("the scope holds the selection"))
     };
-    selection.frame(scene.wave, scene.time, snapshot, signals.iter().map(value).collect(), scene.since)
+    selection.frame(state.wave, state.time, snapshot, signals.iter().map(value).collect(), state.since)
 }

@@ -23,8 +23,8 @@ pub struct Playback {
     known: Option<Arc<Program>>,
     /// They wait for their turn, and at first for the checkpoint that lies in them.
     blocks: VecDeque<Block>,
-    pub scene: Option<Scene>,
-    /// Whether it reads each checkpoint that it passes, for [`Scene::recorded`].
+    pub state: Option<PlaybackState>,
+    /// Whether it reads each checkpoint that it passes, for [`PlaybackState::recorded`].
     pub reads_checkpoints: bool,
     /// The blocks that it has passed of the next checkpoint.
     parts: Vec<Block>,
@@ -44,12 +44,12 @@ pub enum Scope {
 }
 
 /// The state after one wave.
-pub struct Scene {
+pub struct PlaybackState {
     pub wave: Wave,
     pub time: WaveTime,
     pub program: Arc<Program>,
     pub evaluator: Evaluator,
-    /// The last wave before this program, and the signals that came with it if the scene began there.
+    /// The last wave before this program, and the signals that came with it if the state began there.
     pub since: Wave,
     pub fresh: Vec<SignalId>,
     deduplicators: Vec<Deduplicator>,
@@ -59,7 +59,7 @@ pub struct Scene {
     pub recorded: Option<States>,
 }
 
-impl Scene {
+impl PlaybackState {
     /// Puts the batches in the block that the shards let in from its blobs.
     fn take_in(&mut self, block: &mut Block) {
         let (mut batches, mut contents) = (vec![], &block.blobs.contents[..]);
@@ -106,14 +106,14 @@ fn cells_around(program: &Program, signals: &[SignalId]) -> Vec<CellId> {
 
 impl Playback {
     pub fn new(bookmark: Bookmark, kinds: Kinds, scope: Scope, known: Option<Arc<Program>>) -> Self {
-        let (blocks, scene, reads_checkpoints, parts, found, awaited) = Default::default();
+        let (blocks, state, reads_checkpoints, parts, found, awaited) = Default::default();
         Self {
             bookmark,
             kinds,
             scope,
             known,
             blocks,
-            scene,
+            state,
             reads_checkpoints,
             parts,
             found,
@@ -124,7 +124,7 @@ impl Playback {
 
     /// Whether it has run all that it can without more blocks.
     pub fn is_hungry(&self) -> bool {
-        self.blocks.back().is_none_or(|last| self.scene.is_none() && last.wave < self.bookmark.end)
+        self.blocks.back().is_none_or(|last| self.state.is_none() && last.wave < self.bookmark.end)
     }
 
     /// The states whose blobs it waits for, and those that it has. [`Self::supply`] takes them back.
@@ -144,7 +144,7 @@ impl Playback {
         }
         blocks.iter_mut().for_each(|block| self.found.take_from(block));
         self.blocks.extend(blocks.into_iter().filter(|block| block.wave > self.bookmark.wave));
-        if self.scene.is_none() && !self.is_hungry() {
+        if self.state.is_none() && !self.is_hungry() {
             self.enter(&Checkpoint::require(self.bookmark.wave, &self.blocks)?)?;
         }
         Ok(())
@@ -167,7 +167,7 @@ impl Playback {
 
     /// No wave up to `fed` is left out or comes twice.
     pub fn invariant(&self, fed: Wave) -> Invariant {
-        let run = self.scene.as_ref().map_or(self.bookmark.wave, |scene| scene.wave);
+        let run = self.state.as_ref().map_or(self.bookmark.wave, |state| state.wave);
         holds!(self.blocks.iter().map(|block| block.wave).eq(run + 1..=fed));
         Ok(())
     }
@@ -189,14 +189,15 @@ impl Playback {
         }
         let (time, fresh, indexes) = (time_ms.into(), states.fresh.clone(), vec![]);
         let recorded = (self.reads_checkpoints && wave > self.bookmark.wave).then_some(states);
-        self.scene = Some(Scene { wave, time, program, evaluator, since, fresh, deduplicators, indexes, recorded });
+        self.state =
+            Some(PlaybackState { wave, time, program, evaluator, since, fresh, deduplicators, indexes, recorded });
         Ok(())
     }
 
     /// Deals with the checkpoint that ends in the next block.
     fn pass_checkpoint(&mut self) -> Result<(), String> {
-        let (Some(scene), Some(block)) = (&mut self.scene, self.blocks.front()) else { return Ok(()) };
-        scene.recorded = None;
+        let (Some(state), Some(block)) = (&mut self.state, self.blocks.front()) else { return Ok(()) };
+        state.recorded = None;
         let Some(last) = block.chunk.as_ref().filter(|it| it.is_last && it.checkpoint > self.bookmark.wave) else {
             return Ok(());
         };
@@ -204,21 +205,21 @@ impl Playback {
             return Ok(());
         }
         let (checkpoint, program) =
-            (Checkpoint::require(last.checkpoint, self.parts.iter().chain([block]))?, scene.program.clone());
+            (Checkpoint::require(last.checkpoint, self.parts.iter().chain([block]))?, state.program.clone());
         self.found.forget_before(checkpoint.floor);
         if last.is_change {
             self.enter(&checkpoint)?;
         } else if self.reads_checkpoints {
             let recorded = self.read(&checkpoint, &program, &self.scope.owned(&program))?;
-            self.scene.as_mut().expect("it has begun").recorded = recorded;
+            self.state.as_mut().expect("it has begun").recorded = recorded;
         }
         Ok(())
     }
 
-    /// The next block, and the scene that the caller must run it in.
-    pub fn advance(&mut self) -> Result<Option<(Block, &mut Scene)>, String> {
+    /// The next block, and the state that the caller must run it in.
+    pub fn advance(&mut self) -> Result<Option<(Block, &mut PlaybackState)>, String> {
         self.pass_checkpoint()?;
-        let is_ready = self.scene.is_some() && self.awaited.is_empty();
+        let is_ready = self.state.is_some() && self.awaited.is_empty();
         let Some(mut block) = self.blocks.pop_front_if(|_| is_ready) else { return Ok(None) };
         match &block.chunk {
             Some(chunk) if chunk.is_last => self.parts.clear(),
@@ -227,10 +228,10 @@ impl Playback {
             }
             None => {}
         }
-        Ok(self.scene.as_mut().map(|scene| {
-            (scene.wave, scene.time) = (block.wave, block.time());
-            scene.take_in(&mut block);
-            (block, scene)
+        Ok(self.state.as_mut().map(|state| {
+            (state.wave, state.time) = (block.wave, block.time());
+            state.take_in(&mut block);
+            (block, state)
         }))
     }
 }

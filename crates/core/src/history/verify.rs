@@ -38,22 +38,22 @@ impl<R: Read> Archive<R> {
         let (mut updates, mut outputs, mut changed) = (0, 0, vec![]);
         while let Some(blocks) = self.next_blocks()? {
             playback.feed(blocks)?;
-            if let Some(scene) = &playback.scene
+            if let Some(state) = &playback.state
                 && let Some(what_if) = what_if.take()
             {
-                rival = Some(Rival::new(what_if, scene)?);
+                rival = Some(Rival::new(what_if, state)?);
             }
-            while let Some((block, scene)) = playback.advance()? {
+            while let Some((block, state)) = playback.advance()? {
                 if block.wave <= last.wave {
                     changed.clear();
-                    scene.evaluator.step(&block, &mut bench, |signal| changed.push(signal));
+                    state.evaluator.step(&block, &mut bench, |signal| changed.push(signal));
                     let runs = batch::entries(&block.batches).flat_map(|entry| batch::runs(entry.runs));
                     updates += runs.map(|run| batch::updates(run.updates).count() as u64).sum::<u64>();
                     outputs +=
-                        changed.iter().filter(|&&signal| !scene.program.graph().is_source(signal)).count() as u64;
-                    rival.as_mut().map(|rival| rival.step(&block, &bench, scene, &changed)).transpose()?;
+                        changed.iter().filter(|&&signal| !state.program.graph().is_source(signal)).count() as u64;
+                    rival.as_mut().map(|rival| rival.step(&block, &bench, state, &changed)).transpose()?;
                 }
-                examiner.on_block(block, scene, |_| true)?;
+                examiner.on_block(block, state, |_| true)?;
             }
         }
         if examiner.compared != last.wave {

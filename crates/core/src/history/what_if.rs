@@ -1,7 +1,7 @@
 //! Runs another graph beside the real one, from the same states and on the same updates.
 
 use super::evaluator::{Bench, Evaluator};
-use super::playback::Scene;
+use super::playback::PlaybackState;
 use crate::protocol::block::{Block, Quarantine};
 use crate::types::{Wave, json};
 use serde::Serialize;
@@ -66,18 +66,18 @@ pub struct Rival<'a> {
 }
 
 impl<'a> Rival<'a> {
-    pub fn new(mut what_if: WhatIf<'a>, scene: &Scene) -> Result<Self, String> {
+    pub fn new(mut what_if: WhatIf<'a>, state: &PlaybackState) -> Result<Self, String> {
         // It is what an edit just after this wave would have made of the real graph.
-        let (real, states) = (scene.program.graph(), scene.evaluator.states());
+        let (real, states) = (state.program.graph(), state.evaluator.states());
         let Edited { graph, .. } = real.edited(&real.edit_to(&what_if.graph)).map_err(|error| error.to_string())?;
-        let time = scene.time.then(scene.time.time_ms + 1, scene.time.clock_ms() + 1);
+        let time = state.time.then(state.time.time_ms + 1, state.time.clock_ms() + 1);
         let saved = |signal| states.get(real, signal).cloned();
-        graph.settle_by(scene.wave + 1, time, real, saved).map_err(|error| error.to_string())?;
+        graph.settle_by(state.wave + 1, time, real, saved).map_err(|error| error.to_string())?;
         let renumbered = |&signal: &SignalId| graph.find(what_if.graph.name(signal));
         what_if.signals = what_if.signals.iter().filter_map(renumbered).collect();
         what_if.graph = Arc::new(graph);
-        let evaluator = start(&what_if.graph, &scene.evaluator, scene)?;
-        let plan = scene.program.graph().plan_change(&what_if.graph);
+        let evaluator = start(&what_if.graph, &state.evaluator, state)?;
+        let plan = state.program.graph().plan_change(&what_if.graph);
         let (own, real, divergences, differing_keys, quarantines) = Default::default();
         Ok(Self {
             what_if,
@@ -89,15 +89,21 @@ impl<'a> Rival<'a> {
             divergences,
             differing_keys,
             quarantines,
-            wave: scene.wave,
+            wave: state.wave,
         })
     }
 
-    /// The scene has run this block already, and `changed` in it.
-    pub fn step(&mut self, block: &Block, bench: &Bench, scene: &Scene, changed: &[SignalId]) -> Result<(), String> {
+    /// The state has run this block already, and `changed` in it.
+    pub fn step(
+        &mut self,
+        block: &Block,
+        bench: &Bench,
+        state: &PlaybackState,
+        changed: &[SignalId],
+    ) -> Result<(), String> {
         let mut stirred = vec![];
-        if self.epoch.replace(scene.program.epoch()) != Some(scene.program.epoch()) {
-            self.follow(scene, bench.quarantines)?;
+        if self.epoch.replace(state.program.epoch()) != Some(state.program.epoch()) {
+            self.follow(state, bench.quarantines)?;
             stirred.clone_from(&self.what_if.signals);
         }
         stirred.extend(changed.iter().filter_map(|signal| self.own[signal.index()]));
@@ -105,15 +111,15 @@ impl<'a> Rival<'a> {
             .step(block, &mut Bench::unlimited(&self.quarantines, bench.progress), |signal| stirred.push(signal));
         stirred.sort_unstable();
         stirred.dedup();
-        stirred.into_iter().for_each(|signal| self.compare(signal, scene));
+        stirred.into_iter().for_each(|signal| self.compare(signal, state));
         self.wave = block.wave;
         Ok(())
     }
 
-    fn follow(&mut self, scene: &Scene, quarantines: &[Quarantine]) -> Result<(), String> {
-        let (own, real) = (&self.what_if.graph, scene.program.graph());
+    fn follow(&mut self, state: &PlaybackState, quarantines: &[Quarantine]) -> Result<(), String> {
+        let (own, real) = (&self.what_if.graph, state.program.graph());
         if self.evaluator.graph().rule_set() != real.rule_set() {
-            self.evaluator = start(own, &self.evaluator, scene)?;
+            self.evaluator = start(own, &self.evaluator, state)?;
         }
         let ChangePlan { replaced, migrated, rewired, retuned, .. } = real.plan_change(own);
         let mended = BTreeSet::from_iter([replaced, migrated, rewired, retuned].into_iter().flatten());
@@ -126,15 +132,15 @@ impl<'a> Rival<'a> {
             self.real[signal.index()] = Some(namesake);
             namesake.into_iter().for_each(|namesake| self.own[namesake.index()] = Some(signal));
         }
-        self.evaluator.listen_to(&scene.program)
+        self.evaluator.listen_to(&state.program)
     }
 
-    fn compare(&mut self, signal: SignalId, scene: &Scene) {
+    fn compare(&mut self, signal: SignalId, state: &PlaybackState) {
         let Some(namesake) = self.real[signal.index()] else { return };
-        let keys = self.compare_keys(signal, namesake, &scene.evaluator);
+        let keys = self.compare_keys(signal, namesake, &state.evaluator);
         let Some(would_be) = self.evaluator.snapshot(signal, Some(&keys)) else { return };
-        let was = namesake.and_then(|namesake| scene.evaluator.snapshot(namesake, Some(&keys)));
-        let now = Difference { wave: scene.wave, time_ms: scene.time.time_ms, was, would_be };
+        let was = namesake.and_then(|namesake| state.evaluator.snapshot(namesake, Some(&keys)));
+        let now = Difference { wave: state.wave, time_ms: state.time.time_ms, was, would_be };
         let name = self.what_if.graph.name(signal);
         let known = self.divergences.get_mut(&signal);
         if now.differs() || known.as_ref().is_some_and(|known| known.last.differs()) {
@@ -182,12 +188,12 @@ impl<'a> Rival<'a> {
     }
 }
 
-/// Goes on from that evaluator's states, by the rules that the scene's waves have.
-fn start(graph: &Arc<Graph>, from: &Evaluator, scene: &Scene) -> Result<Evaluator, String> {
+/// Goes on from that evaluator's states, by the rules that the state's waves have.
+fn start(graph: &Arc<Graph>, from: &Evaluator, state: &PlaybackState) -> Result<Evaluator, String> {
     let copy = graph.fold().open(graph.kinds()).map_err(|error| error.to_string())?;
     let states = from.states();
-    let graph = Arc::new(copy.continuing(from.graph(), scene.program.graph(), |id| states.get(graph, id).cloned()));
-    Evaluator::new(&graph, &Vec::from_iter(graph.ids()), &states, &scene.program)
+    let graph = Arc::new(copy.continuing(from.graph(), state.program.graph(), |id| states.get(graph, id).cloned()));
+    Evaluator::new(&graph, &Vec::from_iter(graph.ids()), &states, &state.program)
 }
 
 impl Divergence {

@@ -1,7 +1,7 @@
 //! Which waves a node has fragments of, and where on its disk.
 
 use crate::context::DiskRange;
-use crate::protocol::block::Lineage;
+use crate::protocol::block::TermLineage;
 use crate::protocol::fragment::Fragment;
 use crate::store::Inventory;
 use crate::types::roster::widest_k;
@@ -29,7 +29,7 @@ struct Standard {
     /// Those that need more nodes than this to rebuild their block are of no use.
     k_max: Option<usize>,
     /// Nor are those of a branch that was abandoned.
-    lineage: Option<Lineage>,
+    lineage: Option<TermLineage>,
 }
 
 impl Standard {
@@ -160,7 +160,7 @@ impl Index {
         }
     }
 
-    pub fn follow(&mut self, lineage: &Lineage) {
+    pub fn follow(&mut self, lineage: &TermLineage) {
         if self.standard.lineage.as_ref() != Some(lineage) {
             self.standard.lineage = Some(lineage.clone());
             self.recount();
@@ -337,7 +337,7 @@ mod tests {
 
     #[test]
     fn fragments_of_an_abandoned_branch_are_missing() {
-        let (mut index, mut lineage) = (Index::default(), Lineage::default());
+        let (mut index, mut lineage) = (Index::default(), TermLineage::default());
         index.add(DiskRange { segment: 0, offset: 0, len: 1 }, (1..=5).map(|wave| entry(wave, 1)).collect());
         lineage.extend(1, Term::default());
         lineage.extend(4, Term::default().next(0));

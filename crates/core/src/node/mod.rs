@@ -12,8 +12,7 @@ mod status;
 
 use crate::context::job::JobId;
 use crate::context::{Context, Input, Output};
-use crate::control::Leader;
-use crate::control::foundation::Foundation;
+use crate::control::{Foundation, Leader};
 use crate::dataflow::Cells;
 use crate::history::replay::Replayed;
 use crate::ingest::gateway::{Asker, Gateway};

@@ -8,7 +8,7 @@ mod saver;
 
 use crate::types::encode;
 use bytes::Bytes;
-pub use saver::Saver;
+pub use saver::StateSaver;
 use serde::{Deserialize, Serialize};
 use wavefront_graph::{SavedState, SignalId, SignalState};
 
@@ -35,7 +35,7 @@ pub struct Opened {
     /// The signals that a change of the graph has just brought.
     pub fresh: Vec<SignalId>,
     /// It goes on from this state.
-    pub saver: Saver,
+    pub saver: StateSaver,
     pub handed: Handed,
 }
 
@@ -95,7 +95,7 @@ pub fn handing(states: &[(SignalId, SignalState)], fresh: &[SignalId], handed: H
 
 pub fn open(saved: &SavedState) -> Result<Opened, String> {
     let (mut states, fresh, mut tail) = read_root(&saved.root)?;
-    let mut saver = Saver::default();
+    let mut saver = StateSaver::default();
     let handed = if let Some(Tail::Handing(_, handed)) = &mut tail { std::mem::take(handed) } else { vec![] };
     match tail {
         None => {}
@@ -106,7 +106,8 @@ pub fn open(saved: &SavedState) -> Result<Opened, String> {
             }
         }
         Some(Tail::Packed(layout)) => {
-            (saver, states) = Saver::open(layout, &saved.chunks).ok_or_else(|| unreadable("its packs do not fit"))?;
+            (saver, states) =
+                StateSaver::open(layout, &saved.chunks).ok_or_else(|| unreadable("its packs do not fit"))?;
         }
     }
     Ok(Opened { states, fresh, saver, handed })
@@ -116,7 +117,7 @@ pub fn open(saved: &SavedState) -> Result<Opened, String> {
 pub fn open_some(saved: &SavedState, signals: &[SignalId]) -> Result<States, String> {
     let wanted = std::collections::BTreeSet::from_iter(signals.iter().copied());
     let states = match read_root(&saved.root)? {
-        (.., Some(Tail::Packed(layout))) => Saver::read(layout, &saved.chunks, &wanted).unwrap_or_default(),
+        (.., Some(Tail::Packed(layout))) => StateSaver::read(layout, &saved.chunks, &wanted).unwrap_or_default(),
         _ => open(saved)?.states.into_iter().filter(|(signal, _)| wanted.contains(signal)).collect(),
     };
     if states.len() == wanted.len() { Ok(states) } else { Err(unreadable("it lacks a signal")) }

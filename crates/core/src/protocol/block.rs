@@ -25,7 +25,7 @@ pub struct Block {
     pub checkpoint: bool,
     pub batches: Bytes,
     pub log_commands: Vec<LogCommand>,
-    pub chunk: Option<Chunk>,
+    pub chunk: Option<CheckpointChunk>,
     pub blobs: Blobs,
 }
 
@@ -173,7 +173,7 @@ pub fn rewinds<'a>(quarantines: impl IntoIterator<Item = &'a Quarantine>) -> u32
 
 /// A part of a checkpoint. The parts come in order, in blocks of one origin.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Chunk {
+pub struct CheckpointChunk {
     pub checkpoint: Wave,
     pub is_last: bool,
     /// This is the whole first checkpoint of a new program, which is in force from this block on.
@@ -183,9 +183,9 @@ pub struct Chunk {
 
 /// The origin of every block of one history, as the first wave of each term. The last term has no end.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Lineage(Vec<(Wave, Term)>);
+pub struct TermLineage(Vec<(Wave, Term)>);
 
-impl Lineage {
+impl TermLineage {
     pub fn origin(&self, wave: Wave) -> Option<Term> {
         self.0.iter().rev().find(|(first, _)| *first <= wave).map(|&(_, term)| term)
     }
@@ -219,7 +219,7 @@ mod tests {
 
     #[test]
     fn histories_agree_up_to_their_fork() {
-        let (first, mut old) = (Term::default().next(7), Lineage::default());
+        let (first, mut old) = (Term::default().next(7), TermLineage::default());
         old.extend(1, first);
         let mut new = old.clone();
         new.extend(10, first.next(3));

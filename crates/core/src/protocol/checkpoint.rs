@@ -1,7 +1,7 @@
 //! All of a cluster's state after one wave. It is saved in chunks inside later blocks, and leads to blobs.
 
 use super::blob::BlobRef;
-use super::block::{Block, Lineage};
+use super::block::{Block, TermLineage};
 use super::carry::{Carry, StoredCell};
 use super::dedup_table::DedupTable;
 use super::state::{CellState, Found};
@@ -23,7 +23,7 @@ pub struct Checkpoint {
     /// name all those blobs, so the disks keep and repair the log from there.
     pub floor: Wave,
     pub time_ms: u64,
-    pub lineage: Lineage,
+    pub lineage: TermLineage,
     /// A bounded choice of the earlier checkpoints from which history can be computed again, oldest first.
     pub earlier: Vec<Bookmark>,
     pub program: PackedProgram,
@@ -214,7 +214,7 @@ impl From<Format1Bookmark> for Bookmark {
 struct Format1 {
     wave: Wave,
     time_ms: u64,
-    lineage: Lineage,
+    lineage: TermLineage,
     earlier: Vec<Format1Bookmark>,
     program: PackedProgram,
     since: Wave,

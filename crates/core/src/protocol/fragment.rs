@@ -1,7 +1,7 @@
 //! Blocks cut into fragments, and fragments put together again.
 
 use super::blob::Key;
-use super::block::{Block, Chunk};
+use super::block::{Block, CheckpointChunk};
 use super::erasure::{self, Shards};
 use crate::program::codec::put_varint;
 use crate::types::{Term, Wave};
@@ -147,7 +147,7 @@ fn decode(bytes: &Bytes) -> Option<Block> {
     let (head, batches, log_commands, chunk, blobs): (Head, &[u8], _, Option<(_, _, _, &[u8])>, _) =
         postcard::from_bytes(bytes).ok()?;
     let (wave, origin, parent, saved, time_ms, checkpoint) = head;
-    let chunk = chunk.map(|(checkpoint, is_last, is_change, part)| Chunk {
+    let chunk = chunk.map(|(checkpoint, is_last, is_change, part)| CheckpointChunk {
         checkpoint,
         is_last,
         is_change,

@@ -1,7 +1,7 @@
 //! What the leader tells every node about the cluster, and what a node knows as a result.
 
 use super::blob::Key;
-use super::block::{Lineage, Quarantine, rewinds};
+use super::block::{Quarantine, TermLineage, rewinds};
 use super::message::Producer;
 use super::sharding::Shard;
 use crate::net::Groups;
@@ -25,7 +25,7 @@ pub struct View {
     pub since: Wave,
     /// Nodes get a program before its edit has a date.
     pub settlement: Option<Settlement>,
-    pub lineage: Lineage,
+    pub lineage: TermLineage,
     /// In order of id.
     pub up: Vec<NodeId>,
     /// The nodes that get whole blocks, in the order in which they would succeed the leader.

@@ -25,6 +25,8 @@ pub const BEHIND: Timeout = Timeout::one_way(1_000_000);
 pub const REVIEW_US: Micros = 1_000_000;
 /// Outputs are promised within this time, so by then a failure has been dealt with.
 pub const PROMISE: Timeout = Timeout::round_trip(2_000_000);
+/// A node has missed a roster or a view if it answers what was sent this much later. Only relays let one pass the other.
+pub const OVERTAKING: Timeout = Timeout::round_trip(60_000);
 /// A request fails, and what was kept for it is let go.
 pub const GIVE_UP_US: Micros = 3_000_000;
 /// How long a fault counts against a node or a path, and a measurement holds.

@@ -17,7 +17,7 @@ use rustix::io::Errno;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
-use wavefront_core::{AnchorWrite, Chunk, DiskError, DiskFault, DiskOp, Input};
+use wavefront_core::{AnchorWrite, DiskError, DiskFault, DiskOp, DiskRead, Input};
 
 struct Append {
     segment: u64,
@@ -63,7 +63,7 @@ impl Disk {
                 self.run_errand(Box::new(move |folder| {
                     let read = |at| {
                         let bytes = folder.read(at).inspect_err(|error| tracing::warn!(?at, %error, "cannot read"));
-                        Chunk { at, bytes: bytes.map_err(|error| fault_of(&error)) }
+                        DiskRead { at, bytes: bytes.map_err(|error| fault_of(&error)) }
                     };
                     let chunks = ranges.into_iter().map(read).collect();
                     mailbox.send(Message::Input(Input::Read { token, chunks }));

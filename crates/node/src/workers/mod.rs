@@ -87,11 +87,11 @@ struct Queue<W> {
 
 struct Worker<P> {
     watchdog: Watchdog,
-    desk: Arc<Desk<P>>,
+    watched: Arc<Watched<P>>,
 }
 
 /// What a worker shares with the watchdog.
-struct Desk<P> {
+struct Watched<P> {
     /// Whoever takes it out reports it as done or as stuck.
     job: Mutex<Option<Running<P>>>,
     guard: Guard,
@@ -133,15 +133,15 @@ impl<W: Work> Workers<W> {
     }
 
     fn hire(&mut self) -> io::Result<()> {
-        let desk = Arc::new(Desk { job: Mutex::new(None), guard: Guard::new(Some(self.mailbox.clone())) });
-        let (own_desk, queue, mailbox) = (desk.clone(), self.queue.clone(), self.mailbox.clone());
+        let watched = Arc::new(Watched { job: Mutex::new(None), guard: Guard::new(Some(self.mailbox.clone())) });
+        let (own_watched, queue, mailbox) = (watched.clone(), self.queue.clone(), self.mailbox.clone());
         let (name, niceness) = (if self.niceness > 0 { "replays" } else { "reactors" }, self.niceness);
         let run = move || {
             lower_priority(niceness);
-            work(&own_desk, &queue, &mailbox)
+            work(&own_watched, &queue, &mailbox)
         };
         match spawn_vital(named(name).stack_size(STACK_BYTES), run) {
-            Ok(thread) => self.workers.push(Worker { watchdog: Watchdog::new(thread), desk }),
+            Ok(thread) => self.workers.push(Worker { watchdog: Watchdog::new(thread), watched }),
             Err(error) if self.workers.is_empty() => return Err(error),
             Err(error) => {
                 tracing::warn!(%error, workers = self.workers.len(), "cannot start another thread for reactors");
@@ -159,7 +159,7 @@ impl<W: Work> Workers<W> {
     /// Reports the reactors that crashed or ran out of time, and replaces their threads.
     pub fn watch(&mut self, now: Micros, inputs: &mut Vec<Input>) -> io::Result<()> {
         let is_due = self.watch_at <= now;
-        if !is_due && !self.workers.iter().any(|worker| worker.desk.guard.crash().is_some()) {
+        if !is_due && !self.workers.iter().any(|worker| worker.watched.guard.crash().is_some()) {
             return Ok(());
         }
         let (before, elapsed_us) = (inputs.len(), if is_due { WATCH_EVERY_US } else { 0 });
@@ -186,7 +186,7 @@ impl<W: Work> Workers<W> {
 impl<P: Probe> Worker<P> {
     /// Returns a report if this worker is lost.
     fn look(&mut self, elapsed_us: Micros, timeout_us: Micros) -> Option<Input> {
-        let mut job = self.desk.job.lock();
+        let mut job = self.watched.job.lock();
         let Some(Running { probe, watch, patience: (for_runs, beside_runs) }) = job.as_ref() else {
             self.watchdog.seen_for_us = 0;
             return None;
@@ -194,7 +194,7 @@ impl<P: Probe> Worker<P> {
         let beside_us = beside_runs.map(|patience| timeout_us.saturating_mul(patience));
         let limits = Limits { run_us: timeout_us.saturating_mul(*for_runs), state_us: beside_us, setup_us: beside_us };
         let was_held_up = self.is_held_up(timeout_us);
-        let Some((call, stop)) = self.watchdog.look((&self.desk.guard, watch), elapsed_us, limits) else {
+        let Some((call, stop)) = self.watchdog.look((&self.watched.guard, watch), elapsed_us, limits) else {
             if !was_held_up && self.is_held_up(timeout_us) && watch.look()?.activity == Some(Activity::State) {
                 tracing::warn!(event = %"state_slow", "the state of {} is slow to save or restore", watch.subject());
             }
@@ -215,13 +215,13 @@ impl<P: Probe> Worker<P> {
     }
 }
 
-fn work<W: Work>(desk: &Desk<W::Probe>, queue: &Mutex<Queue<W>>, mailbox: &Mailbox) {
+fn work<W: Work>(watched: &Watched<W::Probe>, queue: &Mutex<Queue<W>>, mailbox: &Mailbox) {
     let (mut next, watch) = (next_or_enlist(queue), Watch::supervise_this_thread());
     loop {
         let work = next.unwrap_or_else(|| wait_for_work(queue));
-        *desk.job.lock() = Some(Running { probe: work.probe(), watch: watch.clone(), patience: work.patience() });
-        let done = desk.guard.protect(&|| watch.look().is_some(), || work.run());
-        if desk.job.lock().take().is_none() {
+        *watched.job.lock() = Some(Running { probe: work.probe(), watch: watch.clone(), patience: work.patience() });
+        let done = watched.guard.protect(&|| watch.look().is_some(), || work.run());
+        if watched.job.lock().take().is_none() {
             return;
         }
         // Enlisting before reporting lets this thread take the job that its report causes.

@@ -4,7 +4,7 @@ use super::{Call, Clients, Purpose, Response, VISITOR};
 use crate::editions::SPARE;
 use crate::report::Promise;
 use crate::time::{MILLISECOND, Micros, SECOND, from_seconds};
-use crate::world::{Desk, Due};
+use crate::world::{ClientEnv, Due};
 use rand::Rng;
 use wavefront_core::{Refusal, Reply, RequestId};
 use wavefront_graph::{Update, Value};
@@ -39,67 +39,67 @@ pub(super) enum Step {
 }
 
 impl Clients<'_> {
-    pub(super) fn add_operator(&mut self, desk: &mut Desk) {
+    pub(super) fn add_operator(&mut self, env: &mut ClientEnv) {
         if !self.scenario.graph.changes.is_empty() {
             self.operator.writer = self.writers.len();
-            desk.ledger.add_writer(VISITOR);
-            desk.stage.after(0, Due::Operator);
+            env.ledger.add_writer(VISITOR);
+            env.stage.after(0, Due::Operator);
         }
     }
 
-    pub fn on_operator(&mut self, desk: &mut Desk) {
-        let (now, Operator { applied, call, .. }) = (desk.stage.now, &self.operator);
+    pub fn on_operator(&mut self, env: &mut ClientEnv) {
+        let (now, Operator { applied, call, .. }) = (env.stage.now, &self.operator);
         let is_due = self.scenario.graph.changes.get(*applied).is_some_and(|change| from_seconds(change.at) <= now);
         match *call {
             Some((id, at)) if now > at + PATIENCE => {
-                self.cancel(desk, id);
-                self.apply(desk);
+                self.cancel(env, id);
+                self.apply(env);
             }
-            None if is_due => self.apply(desk),
+            None if is_due => self.apply(env),
             _ => {}
         }
         if self.setup.editions.has_spare(self.scenario.graph.changes.len()) {
-            self.write_to_spare(desk);
+            self.write_to_spare(env);
         }
-        if !self.is_storm_over(desk) || self.unfinished_change().is_some() {
-            desk.stage.after(self.random.random_range(1..2 * TURN), Due::Operator);
+        if !self.is_storm_over(env) || self.unfinished_change().is_some() {
+            env.stage.after(self.random.random_range(1..2 * TURN), Due::Operator);
         }
     }
 
     /// The first try may leave out the permission to drop state.
-    fn apply(&mut self, desk: &mut Desk) {
+    fn apply(&mut self, env: &mut ClientEnv) {
         let next = self.operator.applied + 1;
         let mut apply = self.setup.editions.applies[next - 1].clone();
         let may_drop = self.operator.sent == next || self.random.random() || apply.drop_state.pop().is_none();
         self.operator.sent = if may_drop { next } else { next - 1 };
-        let (node, call) = (self.any_node(desk), Call::Apply(apply));
-        let id = self.call(desk, VISITOR, node, call, Purpose::Change(Step::Apply { may_drop }));
-        self.operator.call = Some((id, desk.stage.now));
+        let (node, call) = (self.any_node(env), Call::Apply(apply));
+        let id = self.call(env, VISITOR, node, call, Purpose::Change(Step::Apply { may_drop }));
+        self.operator.call = Some((id, env.stage.now));
     }
 
-    fn any_node(&mut self, desk: &Desk) -> usize {
-        let any = self.random.random_range(0..desk.health.node_count());
-        if self.random.random() { any } else { self.serving_node(desk) }
+    fn any_node(&mut self, env: &ClientEnv) -> usize {
+        let any = self.random.random_range(0..env.health.node_count());
+        if self.random.random() { any } else { self.serving_node(env) }
     }
 
     /// A batch is sent until its source is there to take it. Saved ones are sent again, be it there or not.
-    fn write_to_spare(&mut self, desk: &mut Desk) {
+    fn write_to_spare(&mut self, env: &mut ClientEnv) {
         let Operator { writer, made, saved, applied, .. } = self.operator;
         let seq = if saved > 0 && self.random.random_ratio(1, 3) { saved } else { saved + 1 };
         if seq > made {
-            if self.is_storm_over(desk) {
+            if self.is_storm_over(env) {
                 return;
             }
             let update = Update::new(SPARE, 0, Value::Int(seq as i64));
-            desk.ledger.on_batch(desk.stage.now, writer, [update].into());
+            env.ledger.on_batch(env.stage.now, writer, [update].into());
             self.operator.made = seq;
         }
-        let call = Call::Write { writer: format!("c{VISITOR}").into(), seq, updates: desk.ledger.updates(writer, seq) };
-        let (node, step) = (self.any_node(desk), Step::Write { seq, was_saved: seq <= saved, since: applied });
-        self.call(desk, VISITOR, node, call, Purpose::Change(step));
+        let call = Call::Write { writer: format!("c{VISITOR}").into(), seq, updates: env.ledger.updates(writer, seq) };
+        let (node, step) = (self.any_node(env), Step::Write { seq, was_saved: seq <= saved, since: applied });
+        self.call(env, VISITOR, node, call, Purpose::Change(step));
     }
 
-    pub(super) fn on_step_answered(&mut self, desk: &mut Desk, step: Step, node: usize, response: Response) {
+    pub(super) fn on_step_answered(&mut self, env: &mut ClientEnv, step: Step, node: usize, response: Response) {
         let (operator, editions) = (&mut self.operator, &self.setup.editions);
         operator.call.take_if(|_| matches!(step, Step::Apply { .. }));
         let reply = match &response {
@@ -115,30 +115,30 @@ impl Clients<'_> {
         match (step, reply) {
             (Step::Apply { may_drop: true }, &Reply::Applied(wave, _)) => {
                 operator.applied += 1;
-                desk.stage.counters.add("change_applied");
-                desk.ledger.on_applied(wave, operator.applied);
+                env.stage.counters.add("change_applied");
+                env.ledger.on_applied(wave, operator.applied);
             }
             (Step::Apply { may_drop: false }, Reply::Refused(Refusal::Invalid(cause))) if cause.contains("drop") => {
-                desk.stage.counters.add("change_would_drop_state");
+                env.stage.counters.add("change_would_drop_state");
             }
             (Step::Apply { .. }, _) => {
                 let message = format!("n{node} answered change {} with \"{response}\"", operator.applied + 1);
-                desk.stage.violate(Promise::Running, message);
+                env.stage.violate(Promise::Running, message);
             }
             (Step::Write { seq, was_saved, since }, &Reply::Saved(receipt)) => {
                 if was_saved && !editions.has_spare(since) {
-                    desk.stage.counters.add("batch_of_removed_source_resent");
+                    env.stage.counters.add("batch_of_removed_source_resent");
                 }
                 operator.saved = operator.saved.max(seq);
-                desk.ledger.on_receipt(desk.stage, desk.health, operator.writer, seq, receipt);
+                env.ledger.on_receipt(env.stage, env.health, operator.writer, seq, receipt);
             }
             (Step::Write { seq, .. }, Reply::Refused(Refusal::AlreadySaved))
-                if desk.ledger.may_be_forgotten(operator.writer, seq) => {}
+                if env.ledger.may_be_forgotten(operator.writer, seq) => {}
             (Step::Write { was_saved: false, since, .. }, Reply::Refused(Refusal::Invalid(_)))
                 if !(since..=operator.sent).all(|edition| editions.has_spare(edition)) => {}
             (Step::Write { seq, .. }, _) => {
                 let message = format!("n{node} answered batch {seq} for the spare source with \"{response}\"");
-                desk.stage.violate(Promise::ExactlyOnce, message);
+                env.stage.violate(Promise::ExactlyOnce, message);
             }
         }
     }

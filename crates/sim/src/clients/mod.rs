@@ -17,7 +17,7 @@ use crate::scenario::Scenario;
 use crate::setup::{Batches, Setup};
 use crate::time::{Micros, from_millis, from_seconds};
 use crate::trace::{Actor, Kind};
-use crate::world::{Desk, Due, Stage};
+use crate::world::{ClientEnv, Due, Stage};
 use rand::Rng;
 use std::collections::BTreeMap;
 use std::iter::Peekable;
@@ -91,21 +91,21 @@ impl<'a> Clients<'a> {
         }
     }
 
-    pub fn start(&mut self, desk: &mut Desk) {
-        self.traffic_span[0] = desk.stage.now;
-        self.add_seat(desk, false);
-        self.add_sinks(desk);
-        self.add_writers(desk);
-        self.add_operator(desk);
-        self.plan_visit(desk);
+    pub fn start(&mut self, env: &mut ClientEnv) {
+        self.traffic_span[0] = env.stage.now;
+        self.add_seat(env, false);
+        self.add_sinks(env);
+        self.add_writers(env);
+        self.add_operator(env);
+        self.plan_visit(env);
     }
 
-    fn add_seat(&mut self, desk: &Desk, guided: bool) -> usize {
-        let mut routes = Routes::new(if guided { 1 } else { desk.health.node_count() }, self.random.random());
+    fn add_seat(&mut self, env: &ClientEnv, guided: bool) -> usize {
+        let mut routes = Routes::new(if guided { 1 } else { env.health.node_count() }, self.random.random());
         if !guided && self.random.random_bool(self.scenario.clients.at_leader) {
-            routes.set_leader(desk.health.leader());
+            routes.set_leader(env.health.leader());
         }
-        let guided_to = guided.then(|| self.serving_node(desk));
+        let guided_to = guided.then(|| self.serving_node(env));
         self.seats.push(Seat { routes, timer: Micros::MAX, guided_to });
         self.seats.len() - 1
     }
@@ -116,24 +116,24 @@ impl<'a> Clients<'a> {
         }
     }
 
-    fn is_storm_over(&self, desk: &Desk) -> bool {
-        desk.stage.now >= self.traffic_span[1]
+    fn is_storm_over(&self, env: &ClientEnv) -> bool {
+        env.stage.now >= self.traffic_span[1]
     }
 
-    fn call(&mut self, desk: &mut Desk, client: usize, node: usize, call: Call, purpose: Purpose) -> RequestId {
+    fn call(&mut self, env: &mut ClientEnv, client: usize, node: usize, call: Call, purpose: Purpose) -> RequestId {
         self.calls_made += 1;
         let id = self.calls_made;
-        desk.stage
+        env.stage
             .record(Actor::Client(client), Kind::Request, [id, node as u64], || format!("{call} (#{id} to n{node})"));
-        desk.stage.after(self.delay, Due::Call { node, id, call });
+        env.stage.after(self.delay, Due::Call { node, id, call });
         self.calls.insert(id, OpenCall { client, node, purpose });
         id
     }
 
-    fn cancel(&mut self, desk: &mut Desk, id: RequestId) {
+    fn cancel(&mut self, env: &mut ClientEnv, id: RequestId) {
         if let Some(OpenCall { client, node, .. }) = self.calls.remove(&id) {
-            desk.stage.record(Actor::Client(client), Kind::Request, [id, u64::MAX], || format!("cancel: #{id}"));
-            desk.stage.after(self.delay, Due::Call { node, id, call: Call::Cancel });
+            env.stage.record(Actor::Client(client), Kind::Request, [id, u64::MAX], || format!("cancel: #{id}"));
+            env.stage.after(self.delay, Due::Call { node, id, call: Call::Cancel });
         }
     }
 
@@ -145,10 +145,10 @@ impl<'a> Clients<'a> {
         }
     }
 
-    pub fn on_response(&mut self, desk: &mut Desk, id: RequestId, response: Response) {
+    pub fn on_response(&mut self, env: &mut ClientEnv, id: RequestId, response: Response) {
         let Some(OpenCall { client, node, purpose }) = self.calls.get(&id) else { return };
         let (client, node, purpose) = (*client, *node, purpose.clone());
-        desk.stage.record(Actor::Client(client), Kind::Reply, [id, response.digest()], || {
+        env.stage.record(Actor::Client(client), Kind::Reply, [id, response.digest()], || {
             format!("{response} (#{id} from n{node})")
         });
         if !matches!((&purpose, &response), (Purpose::Stream { .. }, Response::Frame(_) | Response::Working)) {
@@ -156,40 +156,40 @@ impl<'a> Clients<'a> {
         }
         if let Response::Reply(Reply::Refused(Refusal::SinkBehind(name))) = &response {
             let is_drain = matches!(purpose, Purpose::Visit(visits::Visit::Drain(_)));
-            self.on_sink_blamed(desk, name, node, is_drain);
+            self.on_sink_blamed(env, name, node, is_drain);
         }
         match purpose {
-            Purpose::Write { writer, ticket } => self.on_write_answered(desk, writer, ticket, node, response),
-            Purpose::Stream { sink, round } => self.on_stream(desk, sink, round, response),
-            Purpose::Change(step) => self.on_step_answered(desk, step, node, response),
-            Purpose::Visit(visit) => self.on_visit_answered(desk, visit, node, response),
+            Purpose::Write { writer, ticket } => self.on_write_answered(env, writer, ticket, node, response),
+            Purpose::Stream { sink, round } => self.on_stream(env, sink, round, response),
+            Purpose::Change(step) => self.on_step_answered(env, step, node, response),
+            Purpose::Visit(visit) => self.on_visit_answered(env, visit, node, response),
         }
     }
 
-    fn set_timer(&mut self, desk: &mut Desk, client: usize, deadline: Micros) {
-        let (timer, deadline) = (&mut self.seats[client].timer, deadline.max(desk.stage.now));
+    fn set_timer(&mut self, env: &mut ClientEnv, client: usize, deadline: Micros) {
+        let (timer, deadline) = (&mut self.seats[client].timer, deadline.max(env.stage.now));
         if deadline < *timer {
             *timer = deadline;
-            desk.stage.agenda.add(deadline, Due::ClientTimer(client));
+            env.stage.agenda.add(deadline, Due::ClientTimer(client));
         }
     }
 
-    pub fn on_timer(&mut self, desk: &mut Desk, client: usize) {
-        if self.seats[client].timer != desk.stage.now {
+    pub fn on_timer(&mut self, env: &mut ClientEnv, client: usize) {
+        if self.seats[client].timer != env.stage.now {
             return;
         }
         self.seats[client].timer = Micros::MAX;
         match (client - 1).checked_sub(self.sinks.len()) {
-            None => self.poll_sink(desk, client - 1),
-            Some(writer) => self.poll_writer(desk, writer),
+            None => self.poll_sink(env, client - 1),
+            Some(writer) => self.poll_writer(env, writer),
         }
     }
 
     /// The two promises that have a time limit.
-    pub fn check_progress(&mut self, desk: &mut Desk) {
-        self.guide(desk);
-        (0..self.sinks.len()).for_each(|sink| self.check_sink_lag(desk, sink));
-        (0..self.writers.len()).for_each(|writer| self.check_acknowledgements(desk, writer));
+    pub fn check_progress(&mut self, env: &mut ClientEnv) {
+        self.guide(env);
+        (0..self.sinks.len()).for_each(|sink| self.check_sink_lag(env, sink));
+        (0..self.writers.len()).for_each(|writer| self.check_acknowledgements(env, writer));
     }
 
     pub fn final_wave(&self) -> Option<wavefront_core::Wave> {
@@ -197,7 +197,7 @@ impl<'a> Clients<'a> {
     }
 
     /// What some client still waits for, once the traffic has ended.
-    pub fn unfinished_business(&mut self, desk: &mut Desk) -> Option<String> {
+    pub fn unfinished_business(&mut self, env: &mut ClientEnv) -> Option<String> {
         if let Some(writer) = self.writers.iter().find(|writer| writer.logic.unsettled() > 0) {
             let seq = writer.logic.next_seq() - writer.logic.unsettled() as u64;
             return Some(format!("batch {seq} of c{} is still not acknowledged", writer.client));
@@ -205,7 +205,7 @@ impl<'a> Clients<'a> {
         if let Some(change) = self.unfinished_change() {
             return Some(change);
         }
-        if !self.read_everything(desk) {
+        if !self.read_everything(env) {
             return Some("no node has answered a read of all signals".into());
         }
         let goal = self.final_read.wave();

@@ -7,7 +7,7 @@ use crate::hostile;
 use crate::report::Promise;
 use crate::time::{Micros, SECOND, seconds};
 use crate::world::history::Blame;
-use crate::world::{Desk, Due};
+use crate::world::{ClientEnv, Due};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::sync::Arc;
@@ -121,17 +121,17 @@ impl Sink {
 
 impl Clients<'_> {
     /// The first sink follows the traffic's own sinks from the first wave on, which tells the oracle each wave's time.
-    pub(super) fn add_sinks(&mut self, desk: &mut Desk) {
+    pub(super) fn add_sinks(&mut self, env: &mut ClientEnv) {
         let plan = &self.scenario.clients;
         let counts = [(Habit::Steady, 1 + plan.sinks), (Habit::Rewinding, plan.rewinding), (Habit::Named, plan.named)];
         let loners: Vec<_> = counts.into_iter().flat_map(|(habit, count)| std::iter::repeat_n(habit, count)).collect();
         for sink in 0..loners.len() + plan.crowd {
-            let client = self.add_seat(desk, sink == 0);
+            let client = self.add_seat(env, sink == 0);
             let (habit, signals, quiet_ms) = match loners.get(sink) {
                 Some(&habit) if sink == 0 => (habit, self.setup.sink_signals.clone(), 0),
                 Some(&habit) => (habit, self.draw_signals(), 0),
                 None => {
-                    self.seats[client].routes.set_leader(desk.health.leader());
+                    self.seats[client].routes.set_leader(env.health.leader());
                     self.draw_one_of_a_crowd()
                 }
             };
@@ -145,7 +145,7 @@ impl Clients<'_> {
                 call: 0,
                 node: 0,
                 expected: Expected::after(0),
-                owed_since: desk.stage.now,
+                owed_since: env.stage.now,
                 hung_until: 0,
                 wait: Wait::None,
                 commits: vec![],
@@ -153,10 +153,10 @@ impl Clients<'_> {
                 offered: None,
                 pins_history: false,
             });
-            self.poll_sink(desk, sink);
+            self.poll_sink(env, sink);
             if habit != Habit::Steady {
                 let pause = self.draw_pause(habit);
-                desk.stage.after(pause, Due::Chore(sink));
+                env.stage.after(pause, Due::Chore(sink));
             }
         }
     }
@@ -182,60 +182,60 @@ impl Clients<'_> {
         signals.into()
     }
 
-    pub(super) fn poll_sink(&mut self, desk: &mut Desk, index: usize) {
-        let (now, sink) = (desk.stage.now, &mut self.sinks[index]);
+    pub(super) fn poll_sink(&mut self, env: &mut ClientEnv, index: usize) {
+        let (now, sink) = (env.stage.now, &mut self.sinks[index]);
         let client = sink.client;
         if let Some(subscription) = sink.logic.poll_subscribe(now, &mut self.seats[client].routes) {
-            self.check_sink_lag(desk, index);
-            self.cancel(desk, self.sinks[index].call);
+            self.check_sink_lag(env, index);
+            self.cancel(env, self.sinks[index].call);
             let node = self.seats[client].guided_to.unwrap_or(subscription.node);
             let sink = &mut self.sinks[index];
-            let (start, expected) = sink.start(subscription.after, desk.ledger.heard);
+            let (start, expected) = sink.start(subscription.after, env.ledger.heard);
             (sink.node, sink.expected) = (node, expected);
             let call = Call::Subscribe { signals: sink.signals.clone(), start, quiet_ms: sink.quiet_ms };
             let purpose = Purpose::Stream { sink: index, round: subscription.round };
-            self.sinks[index].call = self.call(desk, client, node, call, purpose);
+            self.sinks[index].call = self.call(env, client, node, call, purpose);
         }
-        self.set_timer(desk, client, self.sinks[index].logic.deadline());
+        self.set_timer(env, client, self.sinks[index].logic.deadline());
     }
 
-    pub(super) fn on_stream(&mut self, desk: &mut Desk, index: usize, round: u32, response: Response) {
-        self.check_sink_lag(desk, index);
-        let (now, sink) = (desk.stage.now, &mut self.sinks[index]);
+    pub(super) fn on_stream(&mut self, env: &mut ClientEnv, index: usize, round: u32, response: Response) {
+        self.check_sink_lag(env, index);
+        let (now, sink) = (env.stage.now, &mut self.sinks[index]);
         let (client, node) = (sink.client, sink.node);
         let routes = &mut self.seats[client].routes;
         match response {
             Response::Frame(frame) if sink.expected.admits(&frame) => {
                 if let Some((before, _)) = sink.expected.after.filter(|_| sink.expected.may_skip) {
-                    desk.ledger.on_skipped(desk.stage, client, node, &sink.signals, before, &frame);
+                    env.ledger.on_skipped(env.stage, client, node, &sink.signals, before, &frame);
                 }
                 sink.expected = Expected { may_skip: sink.quiet_ms > 0, ..Expected::after(frame.wave) };
                 if sink.logic.handle_frame(now, routes, round, frame.wave) {
-                    let is_behind = frame.wave < desk.ledger.heard;
+                    let is_behind = frame.wave < env.ledger.heard;
                     if sink.is_catching_up() {
                         (sink.wait, sink.owed_since) = (Wait::Over, now);
                     }
                     if !is_behind {
                         sink.wait = Wait::None;
                     }
-                    desk.ledger.on_frame(desk.stage, client, node, sink.signals.clone(), frame);
+                    env.ledger.on_frame(env.stage, client, node, sink.signals.clone(), frame);
                 }
             }
             Response::Reply(Reply::Refused(Refusal::HistoryGone { oldest })) => {
                 let wanted = sink.expected.after.map(|(first, _)| first);
                 let pinned = sink.pins_history;
-                desk.ledger.on_history_gone(desk.stage, desk.health, node, wanted, pinned, oldest);
+                env.ledger.on_history_gone(env.stage, env.health, node, wanted, pinned, oldest);
                 if sink.habit == Habit::Named {
                     sink.habit = Habit::Steady;
                 }
-                self.restart_sink(desk, index, None);
+                self.restart_sink(env, index, None);
             }
             Response::Reply(Reply::Refused(refusal @ (Refusal::Unavailable(_) | Refusal::Overloaded))) => {
                 let lacks_history =
                     matches!(refusal, Refusal::Unavailable(cause) if cause.contains("nodes that hold wave"));
-                if lacks_history && desk.health.may_lack_history() {
+                if lacks_history && env.health.may_lack_history() {
                     sink.wait = Wait::Excused;
-                    desk.stage.counters.add("sink_awaited_history");
+                    env.stage.counters.add("sink_awaited_history");
                 }
                 sink.logic.handle_refused(now, routes, round);
             }
@@ -244,18 +244,18 @@ impl Clients<'_> {
             other => {
                 let message =
                     format!("n{node} sent the sink c{client} \"{other}\", where it was owed {:?}", sink.expected);
-                return desk.stage.violate(Promise::InOrder, message);
+                return env.stage.violate(Promise::InOrder, message);
             }
         }
-        self.poll_sink(desk, index);
+        self.poll_sink(env, index);
     }
 
-    fn restart_sink(&mut self, desk: &mut Desk, index: usize, after: Option<Wave>) {
-        self.cancel(desk, self.sinks[index].call);
+    fn restart_sink(&mut self, env: &mut ClientEnv, index: usize, after: Option<Wave>) {
+        self.cancel(env, self.sinks[index].call);
         let sink = &mut self.sinks[index];
         sink.logic = SinkLogic::new(self.random.random(), after);
         let replays = after.is_some() || sink.habit == Habit::Named;
-        (sink.wait, sink.owed_since) = (if replays { Wait::Over } else { Wait::None }, desk.stage.now);
+        (sink.wait, sink.owed_since) = (if replays { Wait::Over } else { Wait::None }, env.stage.now);
     }
 
     fn draw_pause(&mut self, habit: Habit) -> Micros {
@@ -263,70 +263,70 @@ impl Clients<'_> {
         self.random.random_range(1..if habit == Habit::Named { commit } else { CHORE_INTERVAL_MAX })
     }
 
-    pub fn on_chore(&mut self, desk: &mut Desk, index: usize) {
-        if self.is_storm_over(desk) {
+    pub fn on_chore(&mut self, env: &mut ClientEnv, index: usize) {
+        if self.is_storm_over(env) {
             return;
         }
         let mut pause = self.draw_pause(self.sinks[index].habit);
         let sink = &mut self.sinks[index];
         match (sink.habit, sink.logic.position()) {
             (Habit::Rewinding, _) => {
-                desk.stage.counters.add("sink_rewound");
-                let after = self.random.random_ratio(3, 4).then(|| self.draw_old_wave(desk));
-                self.restart_sink(desk, index, after);
+                env.stage.counters.add("sink_rewound");
+                let after = self.random.random_ratio(3, 4).then(|| self.draw_old_wave(env));
+                self.restart_sink(env, index, after);
                 pause += CHORE_INTERVAL_MAX / 2;
             }
             (Habit::Named, Some(wave)) if self.random.random_ratio(2, 3) => {
                 let node = sink.node;
-                self.commit(desk, index, wave, node);
+                self.commit(env, index, wave, node);
             }
             (Habit::Named, _) => {
-                desk.stage.counters.add("named_sink_restarted");
-                self.restart_sink(desk, index, None);
+                env.stage.counters.add("named_sink_restarted");
+                self.restart_sink(env, index, None);
             }
             (Habit::Steady, _) => return,
         }
-        self.poll_sink(desk, index);
-        desk.stage.after(pause, Due::Chore(index));
+        self.poll_sink(env, index);
+        env.stage.after(pause, Due::Chore(index));
     }
 
-    fn commit(&mut self, desk: &mut Desk, index: usize, wave: Wave, node: usize) {
+    fn commit(&mut self, env: &mut ClientEnv, index: usize, wave: Wave, node: usize) {
         let sink = &mut self.sinks[index];
         sink.offered = sink.offered.max(Some(wave));
         let (client, call) =
             (sink.client, Call::Command(Command::CommitSink { sink: sink.name(), wave, holder: None }));
-        self.call(desk, client, node, call, Purpose::Visit(Visit::Commit { sink: index, wave }));
+        self.call(env, client, node, call, Purpose::Visit(Visit::Commit { sink: index, wave }));
     }
 
     /// Writes or a drain are refused for this sink. If that is right, the sink commits what it has got. One that has
     /// nothing to commit for as long as a frame may take is dropped, and goes on without a name.
-    pub(super) fn on_sink_blamed(&mut self, desk: &mut Desk, name: &str, node: usize, is_drain: bool) {
-        let now = desk.stage.now;
+    pub(super) fn on_sink_blamed(&mut self, env: &mut ClientEnv, name: &str, node: usize, is_drain: bool) {
+        let now = env.stage.now;
         let (blame, request) = if is_drain { (Blame::DrainRefusal, "drain") } else { (Blame::Refusal, "write") };
-        let index = match self.check_blame(desk, blame, name, node) {
+        let index = match self.check_blame(env, blame, name, node) {
             Ok(index) => index,
             Err(flaw) => {
                 let message = format!("n{node} refused a {request} for the sink {name:?}, though {flaw}");
-                return desk.stage.violate(Promise::Timely, message);
+                return env.stage.violate(Promise::Timely, message);
             }
         };
-        desk.stage.counters.add("write_refused_for_a_sink");
+        env.stage.counters.add("write_refused_for_a_sink");
         let sink = &mut self.sinks[index];
         let first = sink.blamed.filter(|&(_, last)| now < last + LAG_MAX).map_or(now, |(first, _)| first);
         sink.blamed = Some((first, now));
         match (sink.habit, sink.logic.position()) {
             (Habit::Named, Some(wave)) if Some(wave) > sink.committed() => {
                 sink.blamed = None;
-                self.commit(desk, index, wave, node);
+                self.commit(env, index, wave, node);
             }
             (Habit::Named, _) if now < first + LAG_MAX => {}
             (habit, position) => {
                 (sink.habit, sink.pins_history) = (Habit::Steady, false);
                 let call = Call::Command(Command::DropSink { sink: sink.name() });
-                self.call(desk, VISITOR, node, call, Purpose::Visit(Visit::Drop));
+                self.call(env, VISITOR, node, call, Purpose::Visit(Visit::Drop));
                 if habit == Habit::Named {
-                    self.restart_sink(desk, index, position);
-                    self.poll_sink(desk, index);
+                    self.restart_sink(env, index, position);
+                    self.poll_sink(env, index);
                 }
             }
         }
@@ -334,15 +334,15 @@ impl Clients<'_> {
 
     /// Gives the sink, if it was behind a checkpoint and the disks were short of room. A node that owes service knows
     /// how things stood 2 s ago. What any other says may be of any age.
-    fn check_blame(&self, desk: &Desk, blame: Blame, name: &str, node: usize) -> Result<usize, &'static str> {
-        let lately = desk.stage.now.saturating_sub(LAG_MAX);
-        let since = if desk.health.duty.owed_by(node).is_some_and(|since| since <= lately) { lately } else { 0 };
+    fn check_blame(&self, env: &ClientEnv, blame: Blame, name: &str, node: usize) -> Result<usize, &'static str> {
+        let lately = env.stage.now.saturating_sub(LAG_MAX);
+        let since = if env.health.duty.owed_by(node).is_some_and(|since| since <= lately) { lately } else { 0 };
         let index = self.sinks.iter().position(|sink| sink.name() == name && sink.offered.is_some());
         let index = index.ok_or("none of that name has ever committed")?;
         let committed = self.sinks[index].commits.iter().rfind(|&&(at, _)| at < since);
-        if committed.is_some_and(|&(_, wave)| wave >= desk.health.view.checkpoint_wave) {
+        if committed.is_some_and(|&(_, wave)| wave >= env.health.view.checkpoint_wave) {
             Err("that is past the last checkpoint")
-        } else if !desk.health.were_disks_short(blame, since) {
+        } else if !env.health.were_disks_short(blame, since) {
             Err("most disks have room")
         } else {
             Ok(index)
@@ -350,29 +350,29 @@ impl Clients<'_> {
     }
 
     /// Sinks commit no more once the traffic has ended, but for those of which the status rightly warns.
-    pub fn commit_sinks_at_risk(&mut self, desk: &mut Desk) {
-        let Some(leader) = desk.health.leader() else { return };
+    pub fn commit_sinks_at_risk(&mut self, env: &mut ClientEnv) {
+        let Some(leader) = env.health.leader() else { return };
         for index in 0..self.sinks.len() {
             let sink = &self.sinks[index];
             if let Some(wave) = sink.logic.position().filter(|_| sink.habit == Habit::Named)
-                && desk.health.view.sinks_at_risk.contains(&sink.name())
-                && self.check_blame(desk, Blame::Warning, &sink.name(), leader).is_ok()
+                && env.health.view.sinks_at_risk.contains(&sink.name())
+                && self.check_blame(env, Blame::Warning, &sink.name(), leader).is_ok()
             {
-                self.commit(desk, index, wave, sink.node);
+                self.commit(env, index, wave, sink.node);
             }
         }
     }
 
-    pub(super) fn on_committed(&mut self, desk: &Desk, index: usize, wave: Wave) {
+    pub(super) fn on_committed(&mut self, env: &ClientEnv, index: usize, wave: Wave) {
         let sink = &mut self.sinks[index];
-        sink.commits.extend((Some(wave) > sink.committed()).then_some((desk.stage.now, wave)));
-        sink.pins_history |= sink.habit == Habit::Named && desk.health.view.history_wave <= wave;
+        sink.commits.extend((Some(wave) > sink.committed()).then_some((env.stage.now, wave)));
+        sink.pins_history |= sink.habit == Habit::Named && env.health.view.history_wave <= wave;
     }
 
     /// Any wave that a client has heard of, recent ones more often.
-    pub(super) fn draw_old_wave(&mut self, desk: &Desk) -> Wave {
-        let reach = desk.ledger.heard >> self.random.random_range(0..5);
-        desk.ledger.heard - self.random.random_range(0..=reach)
+    pub(super) fn draw_old_wave(&mut self, env: &ClientEnv) -> Wave {
+        let reach = env.ledger.heard >> self.random.random_range(0..5);
+        env.ledger.heard - self.random.random_range(0..=reach)
     }
 
     /// Since when the first sink has been owed its frames, as of the last check.
@@ -382,36 +382,36 @@ impl Clients<'_> {
 
     /// A sink is owed nothing while its node is not, while it waits for history on an absent member, or while a
     /// reactor that its own signals depend on is given longer than the default time-out.
-    pub(super) fn check_sink_lag(&mut self, desk: &mut Desk, index: usize) {
-        let (now, sink) = (desk.stage.now, &mut self.sinks[index]);
+    pub(super) fn check_sink_lag(&mut self, env: &mut ClientEnv, index: usize) {
+        let (now, sink) = (env.stage.now, &mut self.sinks[index]);
         // No time that a guided sink spends on a failed node is excused, since its guide knows better.
         let guided_to = self.seats[sink.client].guided_to;
-        let since = desk.health.duty.owed_by(guided_to.unwrap_or(sink.node));
-        let since = since.or(desk.health.duty.owed_since().filter(|_| guided_to.is_some()));
+        let since = env.health.duty.owed_by(guided_to.unwrap_or(sink.node));
+        let since = since.or(env.health.duty.owed_since().filter(|_| guided_to.is_some()));
         let since = since.filter(|_| sink.wait != Wait::Excused);
         sink.owed_since = sink.owed_since.max(since.unwrap_or(now));
         if sink.reads_a_hanging_reactor {
-            sink.hung_until = desk.ledger.hang_ends_at.min(now);
+            sink.hung_until = env.ledger.hang_ends_at.min(now);
         }
-        if sink.wait == Wait::Excused && !desk.health.may_lack_history() {
+        if sink.wait == Wait::Excused && !env.health.may_lack_history() {
             sink.wait = Wait::Over;
         }
-        let Some((wave, acknowledged_at)) = desk.ledger.first_receipt_after(sink.logic.position()) else { return };
+        let Some((wave, acknowledged_at)) = env.ledger.first_receipt_after(sink.logic.position()) else { return };
         let waited = now - acknowledged_at.max(sink.owed_since);
         let lag = waited.min(now - sink.hung_until);
         if waited > LAG_MAX && lag <= LAG_MAX {
-            desk.stage.counters.add("sink_late_behind_a_hang");
+            env.stage.counters.add("sink_late_behind_a_hang");
         }
-        desk.ledger.sink_lag_max = desk.ledger.sink_lag_max.max((lag, now));
-        if lag > LAG_MAX && desk.stage.violations.is_empty() {
+        env.ledger.sink_lag_max = env.ledger.sink_lag_max.max((lag, now));
+        if lag > LAG_MAX && env.stage.violations.is_empty() {
             let message = format!(
                 "wave {wave} has been owed since {:.3} s and did not reach the sink c{} on n{} within 2 s, though {}",
                 seconds(now - lag),
                 sink.client,
                 sink.node,
-                desk.health.duty.describe()
+                env.health.duty.describe()
             );
-            desk.stage.violate(Promise::Timely, message);
+            env.stage.violate(Promise::Timely, message);
         }
     }
 }

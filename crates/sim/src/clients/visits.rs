@@ -5,7 +5,7 @@ use super::{Call, Clients, Purpose, Response, VISITOR};
 use crate::report::Promise;
 use crate::scenario::node_name;
 use crate::time::{Micros, SECOND, from_seconds};
-use crate::world::{Desk, Due};
+use crate::world::{ClientEnv, Due};
 use rand::Rng;
 use std::sync::Arc;
 use wavefront_core::{Command, Refusal, Reply, RequestId, Wave};
@@ -63,43 +63,43 @@ impl FinalRead {
 }
 
 impl Clients<'_> {
-    pub(super) fn plan_visit(&mut self, desk: &mut Desk) {
+    pub(super) fn plan_visit(&mut self, env: &mut ClientEnv) {
         let rate = self.scenario.clients.visits_per_s;
-        if rate > 0.0 && !self.is_storm_over(desk) {
-            desk.stage.after(self.random.random_range(0..=from_seconds(2.0 / rate)), Due::Visit);
+        if rate > 0.0 && !self.is_storm_over(env) {
+            env.stage.after(self.random.random_range(0..=from_seconds(2.0 / rate)), Due::Visit);
         }
     }
 
-    pub fn on_visit(&mut self, desk: &mut Desk) {
-        self.plan_visit(desk);
-        let node = self.random.random_range(0..desk.health.node_count());
+    pub fn on_visit(&mut self, env: &mut ClientEnv) {
+        self.plan_visit(env);
+        let node = self.random.random_range(0..env.health.node_count());
         let visit = match self.random.random_range(0..10) {
-            0..3 => Some(self.draw_read(desk, None)),
-            3 => Some(self.draw_old_wave(desk)).filter(|&wave| wave > 0).map(|wave| self.draw_read(desk, Some(wave))),
-            4..6 => self.draw_inquiry(desk),
-            _ => self.draw_write(desk),
+            0..3 => Some(self.draw_read(env, None)),
+            3 => Some(self.draw_old_wave(env)).filter(|&wave| wave > 0).map(|wave| self.draw_read(env, Some(wave))),
+            4..6 => self.draw_inquiry(env),
+            _ => self.draw_write(env),
         };
         // A crowd reads at once, and more than the hub's budget allows one by one.
         let crowd = if self.scenario.clients.crowd > 0 && self.random.random_ratio(1, 4) { CROWD_READS } else { 0 };
-        let reads: Vec<_> = (0..crowd).map(|_| self.draw_read(desk, None)).collect();
+        let reads: Vec<_> = (0..crowd).map(|_| self.draw_read(env, None)).collect();
         for (call, visit) in visit.into_iter().chain(reads) {
-            self.call(desk, VISITOR, node, call, Purpose::Visit(visit));
+            self.call(env, VISITOR, node, call, Purpose::Visit(visit));
         }
     }
 
-    fn draw_read(&mut self, desk: &Desk, at: Option<Wave>) -> (Call, Visit) {
+    fn draw_read(&mut self, env: &ClientEnv, at: Option<Wave>) -> (Call, Visit) {
         let signals = self.draw_signals();
-        let waves = at.map_or((desk.ledger.heard, Wave::MAX), |wave| (wave, wave));
+        let waves = at.map_or((env.ledger.heard, Wave::MAX), |wave| (wave, wave));
         (Call::Read { signals: signals.clone(), at }, Visit::Read { signals, waves, is_final: false })
     }
 
-    fn draw_write(&mut self, desk: &Desk) -> Option<(Call, Visit)> {
+    fn draw_write(&mut self, env: &ClientEnv) -> Option<(Call, Visit)> {
         let writer = self.random.random_range(0..self.writers.len().max(1));
         let logic = &self.writers.get(writer)?.logic;
         let saved = (logic.next_seq() - logic.unsettled() as u64).checked_sub(1).filter(|&saved| saved > 0)?;
         let reach = 1 << self.random.random_range(0..8);
         let seq = saved - self.random.random_range(0..saved.min(reach));
-        let updates = desk.ledger.updates(writer, seq);
+        let updates = env.ledger.updates(writer, seq);
         let (seq, updates, visit) = match self.random.random_range(0..4) {
             0 => (seq, [&updates[..], updates.get(..1)?].concat().into(), Visit::ReuseSeq { writer, seq }),
             1 => (SEQ_OUT_OF_REACH, updates, Visit::SkipSeq { writer, saved }),
@@ -108,9 +108,9 @@ impl Clients<'_> {
         Some((Call::Write { writer: self.writers[writer].name.clone(), seq, updates }, visit))
     }
 
-    pub(super) fn on_visit_answered(&mut self, desk: &mut Desk, visit: Visit, node: usize, response: Response) {
+    pub(super) fn on_visit_answered(&mut self, env: &mut ClientEnv, visit: Visit, node: usize, response: Response) {
         if let Visit::Inquire(errand) = visit {
-            return self.on_inquiry_answered(desk, *errand, node, response);
+            return self.on_inquiry_answered(env, *errand, node, response);
         }
         if let (Visit::Read { signals, waves, is_final }, Response::Frame(frame)) = (&visit, &response)
             && frame.snapshot
@@ -119,7 +119,7 @@ impl Clients<'_> {
             if *is_final {
                 self.final_read = FinalRead::Answered(frame.wave);
             }
-            return desk.ledger.on_frame(desk.stage, VISITOR, node, signals.clone(), frame.clone());
+            return env.ledger.on_frame(env.stage, VISITOR, node, signals.clone(), frame.clone());
         }
         let reply = match &response {
             Response::Lost
@@ -129,44 +129,44 @@ impl Clients<'_> {
                 return;
             }
             Response::Reply(reply) => reply.clone(),
-            Response::Frame(_) | Response::Working => return self.on_wrong_answer(desk, &visit, node, &response),
+            Response::Frame(_) | Response::Working => return self.on_wrong_answer(env, &visit, node, &response),
         };
         match (visit, reply) {
             (Visit::Read { waves, .. }, Reply::Refused(Refusal::HistoryGone { oldest })) if waves.0 == waves.1 => {
-                desk.ledger.on_history_gone(desk.stage, desk.health, node, Some(waves.0), false, oldest);
+                env.ledger.on_history_gone(env.stage, env.health, node, Some(waves.0), false, oldest);
             }
             (Visit::Resend { writer, seq }, Reply::Saved(receipt)) => {
-                desk.stage.counters.add("old_batch_resent");
-                desk.ledger.on_receipt(desk.stage, desk.health, writer, seq, receipt);
+                env.stage.counters.add("old_batch_resent");
+                env.ledger.on_receipt(env.stage, env.health, writer, seq, receipt);
             }
             (
                 Visit::Resend { writer, seq } | Visit::ReuseSeq { writer, seq },
                 Reply::Refused(Refusal::AlreadySaved),
-            ) if desk.ledger.may_be_forgotten(writer, seq) => {}
+            ) if env.ledger.may_be_forgotten(writer, seq) => {}
             (Visit::ReuseSeq { .. }, Reply::Refused(Refusal::SequenceReused)) => {}
             (Visit::SkipSeq { saved, .. }, Reply::Refused(Refusal::SequenceGap { expected })) if expected > saved => {}
-            (Visit::Commit { sink, wave }, Reply::Done) => self.on_committed(desk, sink, wave),
-            (Visit::Drop, Reply::Done) => desk.stage.counters.add("sink_dropped_by_operator"),
+            (Visit::Commit { sink, wave }, Reply::Done) => self.on_committed(env, sink, wave),
+            (Visit::Drop, Reply::Done) => env.stage.counters.add("sink_dropped_by_operator"),
             (Visit::Drain(_), Reply::Done) => {}
-            (Visit::Drain(drained), Reply::Refused(Refusal::Invalid(_))) if !desk.health.is_listed(drained) => {}
+            (Visit::Drain(drained), Reply::Refused(Refusal::Invalid(_))) if !env.health.is_listed(drained) => {}
             (Visit::Drain(drained), Reply::Refused(Refusal::Invalid(_))) => {
-                desk.stage.counters.add("drain_refused");
-                desk.health.set_draining(drained, false);
+                env.stage.counters.add("drain_refused");
+                env.health.set_draining(drained, false);
             }
             (Visit::Commit { .. }, Reply::Refused(Refusal::HistoryGone { .. })) => {}
-            (Visit::Vouch { .. }, Reply::Done) => desk.health.duty.on_vouched(node),
+            (Visit::Vouch { .. }, Reply::Done) => env.health.duty.on_vouched(node),
             (Visit::Vouch { may_be_refused }, Reply::Refused(Refusal::Invalid(_)))
-                if may_be_refused || desk.health.may_refuse_vouch(node) =>
+                if may_be_refused || env.health.may_refuse_vouch(node) =>
             {
-                desk.stage.counters.add("vouch_refused");
+                env.stage.counters.add("vouch_refused");
             }
-            (visit, _) => self.on_wrong_answer(desk, &visit, node, &response),
+            (visit, _) => self.on_wrong_answer(env, &visit, node, &response),
         }
     }
 
-    fn on_wrong_answer(&self, desk: &mut Desk, visit: &Visit, node: usize, response: &Response) {
+    fn on_wrong_answer(&self, env: &mut ClientEnv, visit: &Visit, node: usize, response: &Response) {
         let (promise, request) = self.describe(visit);
-        desk.stage.violate(promise, format!("n{node} answered {request} with \"{response}\""));
+        env.stage.violate(promise, format!("n{node} answered {request} with \"{response}\""));
     }
 
     fn describe(&self, visit: &Visit) -> (Promise, String) {
@@ -184,31 +184,31 @@ impl Clients<'_> {
         }
     }
 
-    pub fn vouch(&mut self, desk: &mut Desk, node: usize) {
+    pub fn vouch(&mut self, env: &mut ClientEnv, node: usize) {
         let call = Call::Command(Command::Vouch { accepts_loss: false });
-        let visit = Visit::Vouch { may_be_refused: desk.health.may_refuse_vouch(node) };
-        self.call(desk, VISITOR, node, call, Purpose::Visit(visit));
+        let visit = Visit::Vouch { may_be_refused: env.health.may_refuse_vouch(node) };
+        self.call(env, VISITOR, node, call, Purpose::Visit(visit));
     }
 
-    pub fn drain(&mut self, desk: &mut Desk, node: usize) {
-        let via = self.serving_node(desk);
+    pub fn drain(&mut self, env: &mut ClientEnv, node: usize) {
+        let via = self.serving_node(env);
         let call = Call::Command(Command::Drain { node: node_name(node), id: None });
-        self.call(desk, VISITOR, via, call, Purpose::Visit(Visit::Drain(node)));
+        self.call(env, VISITOR, via, call, Purpose::Visit(Visit::Drain(node)));
     }
 
     /// Whether the final read has been answered. Sees to it that it will be.
-    pub(super) fn read_everything(&mut self, desk: &mut Desk) -> bool {
+    pub(super) fn read_everything(&mut self, env: &mut ClientEnv) -> bool {
         match self.final_read {
             FinalRead::Answered(_) => return true,
-            FinalRead::Asked { at, .. } if desk.stage.now < at + RETRY_INTERVAL => return false,
-            FinalRead::Asked { call, .. } => self.cancel(desk, call),
+            FinalRead::Asked { at, .. } if env.stage.now < at + RETRY_INTERVAL => return false,
+            FinalRead::Asked { call, .. } => self.cancel(env, call),
             FinalRead::NotAsked => {}
         }
         let signals: Arc<[SignalId]> = (0..self.setup.graph.len() as u32).map(SignalId).collect();
-        let visit = Visit::Read { signals: signals.clone(), waves: (desk.ledger.heard, Wave::MAX), is_final: true };
-        let node = self.serving_node(desk);
-        let call = self.call(desk, VISITOR, node, Call::Read { signals, at: None }, Purpose::Visit(visit));
-        self.final_read = FinalRead::Asked { call, at: desk.stage.now };
+        let visit = Visit::Read { signals: signals.clone(), waves: (env.ledger.heard, Wave::MAX), is_final: true };
+        let node = self.serving_node(env);
+        let call = self.call(env, VISITOR, node, Call::Read { signals, at: None }, Purpose::Visit(visit));
+        self.final_read = FinalRead::Asked { call, at: env.stage.now };
         false
     }
 }

@@ -148,7 +148,7 @@ impl World<'_> {
             Action::Destroy | Action::Replace => self.machines[node].retired = true,
             Action::Reset => self.reset_connections(cut, node),
             Action::Join => self.add_machine(),
-            Action::Drain => self.with_clients(|clients, desk| clients.drain(desk, node)),
+            Action::Drain => self.with_clients(|clients, env| clients.drain(env, node)),
             Action::Vouch => self.vouch(node),
             _ => {}
         }
@@ -184,7 +184,7 @@ impl World<'_> {
     }
 
     pub(super) fn vouch(&mut self, node: usize) {
-        self.with_clients(|clients, desk| clients.vouch(desk, node));
+        self.with_clients(|clients, env| clients.vouch(env, node));
     }
 
     fn reset_connections(&mut self, cut: &Cut, node: usize) {

@@ -219,12 +219,10 @@ impl<'a> World<'a> {
             Due::Input { .. } | Due::Step { .. } | Due::Synced { .. } => {}
             Due::TimedOut { .. } | Due::Redialled { .. } => {}
             Due::Call { node, id, call } => self.on_call(node, id, call),
-            Due::Response { id, response } => {
-                self.with_clients(|clients, desk| clients.on_response(desk, id, response))
-            }
+            Due::Response { id, response } => self.with_clients(|clients, env| clients.on_response(env, id, response)),
             Due::Batch => self.with_clients(Clients::on_batch),
-            Due::ClientTimer(client) => self.with_clients(|clients, desk| clients.on_timer(desk, client)),
-            Due::Chore(client) => self.with_clients(|clients, desk| clients.on_chore(desk, client)),
+            Due::ClientTimer(client) => self.with_clients(|clients, env| clients.on_timer(env, client)),
+            Due::Chore(client) => self.with_clients(|clients, env| clients.on_chore(env, client)),
             Due::Operator => self.with_clients(Clients::on_operator),
             Due::Visit => self.with_clients(Clients::on_visit),
             Due::Fault { index, trigger } => self.on_fault(index, trigger),
@@ -233,13 +231,16 @@ impl<'a> World<'a> {
         }
     }
 
-    fn with_clients<T>(&mut self, act: impl FnOnce(&mut Clients<'a>, &mut Desk<'_, 'a>) -> T) -> T {
-        act(&mut self.clients, &mut Desk { stage: &mut self.stage, ledger: &mut self.ledger, health: &mut self.health })
+    fn with_clients<T>(&mut self, act: impl FnOnce(&mut Clients<'a>, &mut ClientEnv<'_, 'a>) -> T) -> T {
+        act(
+            &mut self.clients,
+            &mut ClientEnv { stage: &mut self.stage, ledger: &mut self.ledger, health: &mut self.health },
+        )
     }
 }
 
 /// What clients are lent while they act.
-pub(crate) struct Desk<'d, 'a> {
+pub(crate) struct ClientEnv<'d, 'a> {
     pub stage: &'d mut Stage<'a>,
     pub ledger: &'d mut Ledger,
     pub health: &'d mut Health,

@@ -65,7 +65,7 @@ impl World<'_> {
         }
         self.keep_rot_fair(false);
         self.vouch_if_needed();
-        self.with_clients(|clients, desk| clients.check_progress(desk));
+        self.with_clients(|clients, env| clients.check_progress(env));
         self.samples.push(Sample {
             at: now,
             is_under_fault: !self.faults.active.is_empty(),
@@ -79,7 +79,7 @@ impl World<'_> {
             self.stage.note("cluster_formed", || format!("{} nodes", self.machines.len()));
             self.phase = Phase::Storm;
             self.schedule_faults();
-            self.with_clients(|clients, desk| clients.start(desk));
+            self.with_clients(|clients, env| clients.start(env));
         } else if self.stage.now > RECOVERY_TIME_MAX {
             self.stage.violate(Promise::Recovers, format!("the cluster did not form: {}", self.health.duty.describe()));
         }
@@ -88,7 +88,7 @@ impl World<'_> {
     fn while_calm(&mut self, since: Micros) {
         let waited = self.stage.now - since;
         if waited > 0 && self.stage.now.is_multiple_of(OPERATOR_INTERVAL) {
-            self.with_clients(|clients, desk| clients.commit_sinks_at_risk(desk));
+            self.with_clients(|clients, env| clients.commit_sinks_at_risk(env));
         }
         if self.health.doomed {
             if waited >= DOOMED_WATCH {
@@ -128,7 +128,7 @@ impl World<'_> {
                 return Some(format!("n{node} is still not a replica"));
             }
         }
-        self.with_clients(|clients, desk| clients.unfinished_business(desk)).or_else(|| {
+        self.with_clients(|clients, env| clients.unfinished_business(env)).or_else(|| {
             in_touch.into_iter().find_map(|node| {
                 let status = self.status(node)?;
                 let is_replica = status.nodes.iter().any(|entry| entry.replica && entry.name == status.name);
@@ -147,7 +147,7 @@ impl World<'_> {
     fn repeat_drains(&mut self) {
         for node in 0..self.machines.len() {
             if self.health.is_draining(node) && !self.machines[node].retired {
-                self.with_clients(|clients, desk| clients.drain(desk, node));
+                self.with_clients(|clients, env| clients.drain(env, node));
             }
         }
     }

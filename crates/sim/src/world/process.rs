@@ -12,7 +12,7 @@ use crate::trace::{Actor, Kind};
 use rand::Rng;
 use std::sync::Arc;
 use wavefront_core::{
-    Chunk, DiskError, DiskFault, DiskOp, Event, HubInput, Input, Job, Level, Measure, Node, NodeId, Output, Program,
+    DiskError, DiskFault, DiskOp, DiskRead, Event, HubInput, Input, Job, Level, Measure, Node, NodeId, Output, Program,
     Refusal, Reply, RequestId, Settings, describe_packet,
 };
 use xxhash_rust::xxh3::xxh3_64;
@@ -357,7 +357,7 @@ impl World<'_> {
                     true => Ok(machine.disk.read(&at)),
                     false => Err(DiskFault::Missing),
                 };
-                let chunks: Vec<_> = ranges.into_iter().map(|at| Chunk { at, bytes: read(at) }).collect();
+                let chunks: Vec<_> = ranges.into_iter().map(|at| DiskRead { at, bytes: read(at) }).collect();
                 let size = chunks.iter().flat_map(|chunk| &chunk.bytes).map(|bytes| bytes.len() as u64).sum();
                 self.stage.record(actor, Kind::Disk, [token, size], || format!("read: {size} bytes"));
                 let transfer = size / self.scenario.machines.disk_mb_s;

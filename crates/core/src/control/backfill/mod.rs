@@ -4,13 +4,14 @@
 //!
 //! A sweep goes through the nodes' gaps a stretch at a time. While one stretch is sent, the next is read.
 
-use super::peers::{Peer, Peers};
-use super::recode::{Plan, Rebuilt, Recode, Recoded, Taker};
-use super::refill::Refill;
-use super::saver::{Audience, Saver};
+pub mod recode;
+mod refill;
+
 use crate::context::Context;
 use crate::context::blob_cache::{BlobFetch, Lost};
 use crate::context::job::JobId;
+use crate::control::members::peers::{Peer, Peers};
+use crate::control::sequencing::replicator::{Audience, Replicator};
 use crate::log::block_fetch::{BlockFetch, FetchState};
 use crate::protocol::fragment::{Code, Fragment};
 use crate::protocol::view::{Recut, View};
@@ -18,6 +19,8 @@ use crate::types::roster::{Member, Role, Roster, minority};
 use crate::types::rules::holders_needed;
 use crate::types::timeout::{BEHIND, RETRY, TICK_US};
 use crate::types::{Micros, NodeId, Wave};
+use recode::{Plan, Rebuilt, Recode, Recoded, Taker};
+use refill::Refill;
 use std::collections::BTreeMap;
 
 /// A stretch has as many waves as are likely to come to this, with their blobs.
@@ -123,11 +126,11 @@ impl Backfill {
         &mut self,
         cx: &mut Context,
         audience: Audience,
-        saver: &mut Saver,
+        replicator: &mut Replicator,
         view: &View,
         kept: Wave,
     ) -> Option<Wave> {
-        self.refill.flush(cx, audience, saver);
+        self.refill.flush(cx, audience, replicator);
         // Sinks may be waiting to learn whether the node that is back has what the others lack.
         if std::mem::replace(&mut self.nodes_up, view.up.len()) < view.up.len() {
             (self.failures, self.resume_us) = (0, self.resume_us.min(cx.mono_us() + RETRY.base_us));

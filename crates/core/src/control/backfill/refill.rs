@@ -1,10 +1,10 @@
 //! Sends nodes what a backfill has cut for them, a burst at a time, as fast as their links and disks take it beside
 //! the live waves.
 
-use super::peers::Peers;
 use super::recode::Portion;
-use super::saver::{Audience, Saver};
 use crate::context::Context;
+use crate::control::members::peers::Peers;
+use crate::control::sequencing::replicator::{Audience, Replicator};
 use crate::protocol::blob::BlobFragment;
 use crate::protocol::fragment::Fragment;
 use crate::protocol::message::{LeaderMessage, Message};
@@ -70,11 +70,11 @@ impl Refill {
         if self.queue.is_empty() || self.burst.is_some() { Micros::MAX } else { self.resume_us }
     }
 
-    pub fn flush(&mut self, cx: &mut Context, audience: Audience, saver: &mut Saver) {
+    pub fn flush(&mut self, cx: &mut Context, audience: Audience, replicator: &mut Replicator) {
         if self.is_done() {
             return;
         }
-        let usual_us = saver.latency_us.max(audience.peers.round_trip_max_us());
+        let usual_us = replicator.latency_us.max(audience.peers.round_trip_max_us());
         if let Some(Burst { attempt, is_full, .. }) = self.burst.take_if(|burst| burst.is_over(cx, audience)) {
             let delay_us = cx.since(attempt).saturating_sub(usual_us);
             if delay_us > 2 * span_us(audience.peers) {
@@ -86,9 +86,9 @@ impl Refill {
             self.resume_us = cx.mono_us() + delay_us;
         }
         if cx.mono_us() >= self.deadline_us() {
-            match saver.waiting_us(cx) > 2 * usual_us + BURST_US {
+            match replicator.waiting_us(cx) > 2 * usual_us + BURST_US {
                 true => self.resume_us = cx.mono_us() + BURST_US,
-                false => self.send(cx, audience, saver.next_attempt(cx)),
+                false => self.send(cx, audience, replicator.next_attempt(cx)),
             }
         }
     }

@@ -1,9 +1,9 @@
 //! The leader's sign of life, which also says how far the log is saved.
 
-use super::Leader;
-use super::saver::audience;
-use super::scene::scene;
 use crate::context::Context;
+use crate::control::Leader;
+use crate::control::overview::overview;
+use crate::control::sequencing::replicator::audience;
 use crate::protocol::message::{Heartbeat, IDLE_WAVE_US, LeaderMessage, Message, Tempo};
 use crate::protocol::view::{Marks, Owed};
 use crate::types::roster::bolder_k;
@@ -77,14 +77,14 @@ impl Heartbeats {
 
 impl Leader {
     /// How late it may be while a large cluster gets its first block and its program.
-    pub(super) fn start_up_us(&self, cx: &Context) -> Micros {
-        let is_starting = self.saver.saved == 0 || self.peers.are_loading(cx);
+    pub(in crate::control) fn start_up_us(&self, cx: &Context) -> Micros {
+        let is_starting = self.replicator.saved == 0 || self.peers.are_loading(cx);
         if is_starting { cx.allow(START_UP) } else { 0 }
     }
 
     /// Whether a large cluster is getting its first roster or its program. The queues then delay and break connections.
-    pub(super) fn is_crowded_by_start(&self, cx: &Context) -> bool {
-        cx.bus.net.slack.is_large_cluster() && (self.saver.saved == 0 || self.peers.are_loading(cx))
+    pub(in crate::control) fn is_crowded_by_start(&self, cx: &Context) -> bool {
+        cx.bus.net.slack.is_large_cluster() && (self.replicator.saved == 0 || self.peers.are_loading(cx))
     }
 
     fn tempo(&self, cx: &Context) -> Tempo {
@@ -93,33 +93,33 @@ impl Leader {
         }
         let k = usize::from(audience!(self).code(cx, usize::MAX).k);
         let k = if cx.bus.net.slack.is_large_cluster() { bolder_k(k).min(self.membership.roster.k_max()) } else { k };
-        let has_room = self.pace.has_room && self.ledger.admits(0);
+        let has_room = self.pace.has_room && self.write_budget.admits(0);
         Tempo { gap_us: self.pace.gap_us, has_room, k, disk_waves: self.checkpoints.disk_waves }
     }
 
     /// How many waves the smallest disk holds that a quorum needs.
-    pub(super) fn disk_waves(&self, cx: &Context) -> Wave {
+    pub(in crate::control) fn disk_waves(&self, cx: &Context) -> Wave {
         let mut disks: Vec<_> = self.peers.up().filter_map(|(_, peer)| peer.disk_waves).collect();
         disks.sort_unstable();
         disks.into_iter().rev().take(self.membership.roster.holders_needed(1)).min().unwrap_or(cx.disk_waves)
     }
 
     fn next_heartbeat(&self, cx: &Context) -> Heartbeat {
-        let is_scarce = self.ledger.is_scarce || self.changes.is_holding();
+        let is_scarce = self.write_budget.is_scarce || self.changes.is_holding();
         let marks = Marks {
             history: self.checkpoints.history(),
             checkpoint: self.checkpoints.saved(),
             kept: self.checkpoints.kept(),
             floor: self.checkpoints.floor(),
-            released: self.seeding.released(scene!(self)),
-            saved: self.saver.saved,
+            released: self.seeding.released(overview!(self)),
+            saved: self.replicator.saved,
             quarantines: self
                 .dedup_table
                 .quarantines
-                .partition_point(|quarantine| quarantine.logged <= self.saver.saved),
+                .partition_point(|quarantine| quarantine.logged <= self.replicator.saved),
             given_up: self.given_up(),
             recut: self.backfill.recut,
-            owed: self.retention.arrears.owed_after.map(|after| Owed { after, is_scarce }),
+            owed: self.retention.sink_backlog.owed_after.map(|after| Owed { after, is_scarce }),
         };
         let marks = match crate::types::planted!(cx, FloorIgnored) {
             true => Marks { kept: marks.history, floor: marks.checkpoint, ..marks },
@@ -132,7 +132,7 @@ impl Leader {
             is_to_all: false,
             down_in: None,
             marks,
-            output: self.pace.output(cx, self.saver.saved),
+            output: self.pace.output(cx, self.replicator.saved),
             serial: self.heartbeats.serial,
             clock,
             ahead_ms: self.clock.ahead_ms(),
@@ -144,7 +144,7 @@ impl Leader {
     }
 
     /// Tells everyone how far the log is saved, or only the nodes whose sinks wait to hear.
-    pub(super) fn heartbeat(&mut self, cx: &mut Context, to_all: bool) {
+    pub(in crate::control) fn heartbeat(&mut self, cx: &mut Context, to_all: bool) {
         let wave_gap_us = (self.shards() > 0).then_some(self.pace.gap_us);
         let calls_the_absent = self.heartbeats.on_sending(cx, to_all, wave_gap_us);
         if to_all {
@@ -155,8 +155,13 @@ impl Leader {
         self.send_heartbeat(cx, called.map(|(node, _)| node), to_all);
     }
 
-    pub(super) fn send_heartbeat(&self, cx: &mut Context, nodes: impl Iterator<Item = NodeId>, is_to_all: bool) {
-        let (heartbeat, view) = (Heartbeat { is_to_all, ..self.next_heartbeat(cx) }, self.told.view.as_ref());
+    pub(in crate::control) fn send_heartbeat(
+        &self,
+        cx: &mut Context,
+        nodes: impl Iterator<Item = NodeId>,
+        is_to_all: bool,
+    ) {
+        let (heartbeat, view) = (Heartbeat { is_to_all, ..self.next_heartbeat(cx) }, self.announced.view.as_ref());
         let (up, down): (Vec<_>, _) = nodes.partition(|&node| view.is_some_and(|view| view.is_up(node)));
         for (nodes, down_in) in [(up, None), (down, view.map(|view| view.version))] {
             if !nodes.is_empty() {

@@ -1,8 +1,8 @@
 //! The tree down which the leader reaches its nodes: one root in each group, and the root's neighbours.
 
-use super::Leader;
-use super::saver::Spreads;
 use crate::context::Context;
+use crate::control::Leader;
+use crate::control::sequencing::replicator::Spreads;
 use crate::health::Verdict;
 use crate::net::{Duty, LINKS_MAX};
 use crate::protocol::message::LeaderMessage;
@@ -11,7 +11,7 @@ use crate::types::Wave;
 impl Leader {
     /// Relays cost a hop within a zone, and spare each hub a packet to and from every node. Once they are in use, the
     /// leader no longer measures its neighbours, so they stay.
-    pub(super) fn wants_relays(&self, cx: &Context) -> bool {
+    pub(in crate::control) fn wants_relays(&self, cx: &Context) -> bool {
         let members = &self.membership.roster.members;
         let is_worth_it = || {
             let round_trips = |zone: Option<&str>| {
@@ -29,7 +29,7 @@ impl Leader {
     }
 
     /// A node that is late is called directly, since its root may be at fault.
-    pub(super) fn grow_tree(&self, cx: &mut Context) {
+    pub(in crate::control) fn grow_tree(&self, cx: &mut Context) {
         let is_prompt = |node| {
             let health = self.peers.get(node).map(|peer| &peer.health).filter(|_| node != cx.me);
             health.is_some_and(|health| health.verdict() < Verdict::Suspect && !health.is_unheard)
@@ -41,7 +41,7 @@ impl Leader {
     }
 
     /// Roots deal the shares of a wave that has just been dealt here, unless a quarantine has added to them.
-    pub(super) fn send_to_roots(&mut self, cx: &mut Context, wave: Wave, mut spreads: Spreads) {
+    pub(in crate::control) fn send_to_roots(&mut self, cx: &mut Context, wave: Wave, mut spreads: Spreads) {
         if !spreads.is_empty()
             && self.sequencer.shares.last() == wave
             && self.dedup_table.quarantines.iter().all(|it| !it.strikes_in(wave))

@@ -1,24 +1,23 @@
 //! Tells the nodes the roster and the view, whenever those change.
 
-use super::placement::FrameReplay;
-use super::scene::scene;
-use super::{Leader, quarantine};
 use crate::context::Context;
+use crate::control::Leader;
+use crate::control::overview::overview;
+use crate::control::runners::placement::FrameReplay;
+use crate::control::runners::quarantine;
 use crate::protocol::message::{Consumer, LeaderMessage, Message};
 use crate::protocol::view::{View, Warnings};
 use crate::types::roster::{Member, RosterVersion};
-use crate::types::timeout::{RETRY, Timeout};
+use crate::types::timeout::{OVERTAKING, RETRY, Timeout};
 use crate::types::{Micros, NodeId};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 const TELL_AGAIN_AT_START: Timeout = Timeout::with_slack_percent(250_000, 800);
-/// A node has missed a roster or a view if it answers what was sent this much later. Only relays let one pass the other.
-pub const OVERTAKING: Timeout = Timeout::round_trip(60_000);
 
 /// What the nodes were last sent.
 #[derive(Default)]
-pub struct Told {
+pub struct Announced {
     pub roster: RosterVersion,
     pub view: Option<Arc<View>>,
     pub assigned_us: Option<Micros>,
@@ -28,9 +27,9 @@ pub struct Told {
 
 impl Leader {
     /// A roster must reach the nodes before any block that is sent under it.
-    pub(super) fn publish_roster(&mut self, cx: &mut Context) {
+    pub(in crate::control) fn publish_roster(&mut self, cx: &mut Context) {
         let roster = self.membership.roster.clone();
-        if std::mem::replace(&mut self.told.roster, roster.version) != roster.version {
+        if std::mem::replace(&mut self.announced.roster, roster.version) != roster.version {
             cx.debug("roster_changed", format!("{} members", roster.members.len()));
             cx.bus.learn_roster(&roster);
             self.peers.follow_roster(cx, &roster);
@@ -39,23 +38,23 @@ impl Leader {
     }
 
     /// Brings the assignments up to date with the nodes that are up, and tells the nodes what has changed.
-    pub(super) fn publish(&mut self, cx: &mut Context) {
+    pub(in crate::control) fn publish(&mut self, cx: &mut Context) {
         self.publish_roster(cx);
-        self.office.review(cx, scene!(self));
+        self.resignation.review(cx, overview!(self));
         let roster = &self.membership.roster;
         if std::mem::take(&mut self.peers.has_changed) {
             let replay = FrameReplay {
-                is_paired: self.seeding.wants_pairs(cx, scene!(self)),
+                is_paired: self.seeding.wants_pairs(cx, overview!(self)),
                 span_us: self.sequencer.time_ms.saturating_sub(self.checkpoints.latest.time_ms).saturating_mul(1000),
                 overran: self.seeding.overran(&self.peers),
             };
             self.placement.weigh(&self.checkpoints.latest);
             self.placement.review(cx, roster, &self.peers, &self.pace, &replay);
             self.seeding.is_stale = true;
-            self.told.assigned_us = Some(cx.mono_us());
+            self.announced.assigned_us = Some(cx.mono_us());
         }
 
-        let told = self.told.view.as_deref();
+        let told = self.announced.view.as_deref();
         let disagreement = quarantine::last_disagreement(&self.dedup_table.quarantines);
         let has_relays = self.wants_relays(cx);
         self.grow_tree(cx);
@@ -77,22 +76,29 @@ impl Leader {
                 .filter(|&node| has_relays && self.peers.is_slow(node))
                 .collect(),
             assignments: self.placement.assignments.clone(),
-            is_paired: self.seeding.is_paired(cx, scene!(self)),
-            quarantines: self.dedup_table.quarantines_in_force(self.saver.saved).to_vec(),
+            is_paired: self.seeding.is_paired(cx, overview!(self)),
+            quarantines: self.dedup_table.quarantines_in_force(self.replicator.saved).to_vec(),
             resync: if self.checkpoints.latest.wave >= disagreement { disagreement } else { 0 },
             first_checkpoint: told.map_or(self.checkpoints.latest.wave, |view| view.first_checkpoint),
             awaits_absent: self.peers.all().any(|(_, peer)| !peer.is_up()),
-            history_k: super::backfill::history_k(roster, &self.peers),
+            history_k: crate::control::backfill::history_k(roster, &self.peers),
             reserve_bytes: self.room.reserve_bytes,
             warnings: Warnings {
                 footings: self.peers.footings(cx),
                 wrong_clocks: self.clock.wrong.clone(),
                 failing_disks: self.retention.failing_disks.clone(),
                 has_full_disk: self.retention.has_full_disk,
-                short_of_memory: super::memory::shortages(&self.peers),
-                refuses_writes: super::memory::refuses_writes(&self.peers, &self.placement.assignments),
-                lacks_room: self.room.refuses_writes || self.ledger.is_full,
-                blocking_sink: self.retention.arrears.blocker().or_else(|| self.ledger.blocking_sink.clone()),
+                short_of_memory: crate::control::runners::memory::shortages(&self.peers),
+                refuses_writes: crate::control::runners::memory::refuses_writes(
+                    &self.peers,
+                    &self.placement.assignments,
+                ),
+                lacks_room: self.room.refuses_writes || self.write_budget.is_full,
+                blocking_sink: self
+                    .retention
+                    .sink_backlog
+                    .blocker()
+                    .or_else(|| self.write_budget.blocking_sink.clone()),
                 is_state_lost: self.is_state_lost(),
                 sinks_at_risk: self.retention.sinks_at_risk.clone(),
                 sinks_without_history: self.retention.sinks_without_history.clone(),
@@ -107,7 +113,7 @@ impl Leader {
         self.sequencer.shares.retain_pullers(
             |node, stream| matches!(stream.consumer, Consumer::Cell(cell) if view.assignments[cell as usize].contains(&node)),
         );
-        self.told.view = Some(Arc::new(view));
+        self.announced.view = Some(Arc::new(view));
         self.tell_all(cx, false, true);
     }
 
@@ -127,7 +133,7 @@ impl Leader {
         let (checkpoint, floor) = (self.checkpoints.saved(), self.checkpoints.floor());
         let roster =
             roster.then(|| LeaderMessage::Roster { roster: self.membership.roster.clone(), checkpoint, floor });
-        for message in roster.into_iter().chain(self.told.view.clone().filter(|_| view).map(LeaderMessage::View)) {
+        for message in roster.into_iter().chain(self.announced.view.clone().filter(|_| view).map(LeaderMessage::View)) {
             for &node in nodes {
                 match (self.peers.get_mut(node), &message) {
                     (Some(peer), LeaderMessage::Roster { .. }) => peer.roster_told_us = cx.mono_us(),
@@ -140,15 +146,21 @@ impl Leader {
     }
 
     /// Makes up for a roster or a view that a report shows to be missing. A node that is newly up gets the next view.
-    pub(super) fn tell_again(&mut self, cx: &mut Context, node: NodeId, has: (RosterVersion, u64), is_new: bool) {
+    pub(in crate::control) fn tell_again(
+        &mut self,
+        cx: &mut Context,
+        node: NodeId,
+        has: (RosterVersion, u64),
+        is_new: bool,
+    ) {
         let Some(peer) = self.peers.get(node) else { return };
         let patience = if self.is_crowded_by_start(cx) { TELL_AGAIN_AT_START } else { RETRY };
         let is_lost = |told_us: Micros, answered_us: Micros| {
             answered_us > told_us + cx.allow(OVERTAKING)
                 || cx.since(told_us) > cx.allow(patience) + peer.health.round_trip_us.unwrap_or(0)
         };
-        let roster = has.0 < self.told.roster && (is_new || is_lost(peer.roster_told_us, peer.synced_attempt));
-        let lacks_view = self.told.view.as_ref().is_some_and(|told| has.1 < told.version);
+        let roster = has.0 < self.announced.roster && (is_new || is_lost(peer.roster_told_us, peer.synced_attempt));
+        let lacks_view = self.announced.view.as_ref().is_some_and(|told| has.1 < told.version);
         let view = lacks_view && !is_new && is_lost(peer.view_told_us, peer.echo_us);
         self.tell(cx, &[node], roster, view);
     }

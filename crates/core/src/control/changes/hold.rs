@@ -3,10 +3,11 @@
 //! The cells' states go into an ordinary checkpoint, and their runners make the transfers. The leader reads only the small
 //! transfers and those that it starts signals from, and makes each new cell's patch.
 
-use super::jobs::{Carried, CarryOver, Pack};
-use super::space::Allowance;
+use super::jobs::{Carried, CarryOver};
 use crate::context::Context;
 use crate::context::job::JobId;
+use crate::control::checkpoints::pack::Pack;
+use crate::control::disks::space::Allowance;
 use crate::program::change::Bridge;
 use crate::program::moves::{Purpose, Transfer};
 use crate::protocol::blob::{BlobRef, Kept};

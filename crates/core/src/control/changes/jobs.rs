@@ -1,16 +1,15 @@
-//! The leader's jobs that make a checkpoint's bytes, or prepare a change of the graph.
+//! The leader's jobs that prepare a change of the graph, and carry the state over.
 
 use crate::context::job::{PATIENCE, Task};
+use crate::control::checkpoints::pack::Pack;
 use crate::program::change::Bridge;
 use crate::program::moves::Patch;
 use crate::program::prepare::Prepare;
 use crate::protocol::carry::Carry;
 use crate::protocol::checkpoint::Checkpoint;
-use crate::protocol::dedup_table::DedupTable;
 use crate::protocol::state::{CellState, Found};
 use crate::store::state_write::{StatePacker, StateWrite};
 use crate::types::Progress;
-use bytes::Bytes;
 use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
 use std::sync::Arc;
@@ -19,11 +18,6 @@ use wavefront_graph::{Recollections, SignalId};
 const PREPARE_NS_PER_SIGNAL: u64 = 300;
 /// A migration gets one more `reactor_timeout_ms` for each so many bytes of state.
 const MIGRATED_BYTES_PER_TIMEOUT: usize = 128 << 10;
-
-pub struct Pack {
-    pub draft: Box<Checkpoint>,
-    pub dedup_table: DedupTable,
-}
 
 /// Turns the old program's last checkpoint into the new one's first, with this many ingest shards.
 pub struct CarryOver {
@@ -45,17 +39,6 @@ pub struct Carried {
     pub patches: Vec<StateWrite>,
     /// See [`Bridge::recollections`].
     pub recollections: Recollections,
-}
-
-impl Task for Pack {
-    type Outcome = (Box<Checkpoint>, Bytes);
-
-    fn run(mut self, _: &Progress, work_ns: &mut u64) -> Self::Outcome {
-        self.draft.dedup_table = self.dedup_table.encode();
-        let bytes = self.draft.encode();
-        *work_ns += bytes.len() as u64;
-        (self.draft, bytes)
-    }
 }
 
 impl Task for CarryOver {

@@ -4,18 +4,20 @@
 //! closes no wave until it has the new program's first checkpoint. That goes into the next block, whole, so a log has
 //! either the old program or the new one. It is small, since it only leads to the states.
 
-use super::Leader;
-use super::checkpoints::Checkpoints;
-use super::editors::Editors;
-use super::hold::Hold;
-use super::jobs::{Carried, Pack};
-use super::placement::Placement;
-use super::quarantine::Inspector;
-use super::seeding::Seeding;
-use super::space::Allowance;
-use super::turn::Turn;
+mod editors;
+mod hold;
+pub mod jobs;
+
 use crate::context::Context;
 use crate::context::job::JobId;
+use crate::control::Leader;
+use crate::control::checkpoints::Checkpoints;
+use crate::control::checkpoints::pack::Pack;
+use crate::control::disks::space::Allowance;
+use crate::control::runners::placement::Placement;
+use crate::control::runners::quarantine::Inspector;
+use crate::control::runners::seeding::Seeding;
+use crate::control::sequencing::writers_turn::WritersTurn;
 use crate::dataflow::outlet::Outlet;
 use crate::program::change::Bridge;
 use crate::program::plan::CellId;
@@ -30,6 +32,9 @@ use crate::protocol::state::{CellState, Found, Reach};
 use crate::store::StateFetch;
 use crate::types::timeout::{BEHIND, MEMORY_US, OPERATION_US, PROMISE};
 use crate::types::{Micros, NodeId, Refusal, Wave};
+use editors::Editors;
+use hold::Hold;
+use jobs::Carried;
 use rand::Rng;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
@@ -65,7 +70,7 @@ pub struct Changes {
     /// When a graph of an earlier release may next be put under the newest rules.
     rules_due_us: Micros,
     /// The one that began with the last change, if there are shards.
-    writers_turn: Option<Turn>,
+    writers_turn: Option<WritersTurn>,
     /// The size of each cell's state when it was last found to be of one piece.
     unsplit: BTreeMap<CellId, usize>,
 }
@@ -145,12 +150,12 @@ impl Changes {
 
 impl Leader {
     /// Until it has, batches and edits wait, so that none meets the bugs of an earlier release.
-    pub(super) fn has_newest_rules(&self) -> bool {
+    pub(in crate::control) fn has_newest_rules(&self) -> bool {
         self.program.graph().rule_set() == RuleSet::NEWEST
     }
 
     /// A node asks again and again until it has the outcome. Those whose changes must wait take turns.
-    pub(super) fn on_apply(&mut self, cx: &mut Context, from: NodeId, ticket: u64, apply: Apply) {
+    pub(in crate::control) fn on_apply(&mut self, cx: &mut Context, from: NodeId, ticket: u64, apply: Apply) {
         self.send(cx, from, LeaderMessage::Working { ticket });
         let is_busy = !matches!(self.changes.stage, Stage::Idle) || !self.has_newest_rules();
         let (changes, is_in_force) = (&mut self.changes, apply.is_in_force(&self.program));
@@ -249,7 +254,13 @@ impl Leader {
     }
 
     /// A node's word on whether it can run the program that it was sent.
-    pub(super) fn on_fit(&mut self, cx: &mut Context, from: NodeId, epoch: u64, verdict: Result<(), String>) {
+    pub(in crate::control) fn on_fit(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        epoch: u64,
+        verdict: Result<(), String>,
+    ) {
         let Stage::Offering(next) = &mut self.changes.stage else { return };
         match (verdict, self.membership.roster.member(from)) {
             _ if epoch != next.bridge.new.epoch() => {}
@@ -262,7 +273,7 @@ impl Leader {
     }
 
     /// Whether the next wave is to be the old program's last.
-    pub(super) fn is_change_due(&self, cx: &Context) -> bool {
+    pub(in crate::control) fn is_change_due(&self, cx: &Context) -> bool {
         let Stage::Offering(next) = &self.changes.stage else { return false };
         let waited_us = cx.since(self.changes.since_us);
         let is_passed_over = |node| waited_us > MEMORY_US + next.work_us && self.peers.is_slow(node);
@@ -277,7 +288,7 @@ impl Leader {
             && self.peers.up().all(|(node, _)| next.offers.get(&node) == Some(&None) || is_passed_over(node))
     }
 
-    pub(super) fn hold_waves(&mut self, cx: &mut Context) {
+    pub(in crate::control) fn hold_waves(&mut self, cx: &mut Context) {
         let Stage::Offering(next) = take(&mut self.changes.stage) else { return };
         let (Bridge { new, moves, .. }, wave) = (&*next.bridge, self.sequencer.last + 1);
         cx.debug("change_started", format!("after wave {wave}"));
@@ -299,7 +310,7 @@ impl Leader {
         self.send(cx, runner, LeaderMessage::Transfer(order.into()));
     }
 
-    pub(super) fn on_transfer(
+    pub(in crate::control) fn on_transfer(
         &mut self,
         cx: &mut Context,
         from: NodeId,
@@ -320,7 +331,7 @@ impl Leader {
     }
 
     /// The change is tried once more after a whole checkpoint, if that would free anything.
-    pub(super) fn on_hold_too_large(&mut self, cx: &mut Context) {
+    pub(in crate::control) fn on_hold_too_large(&mut self, cx: &mut Context) {
         let Stage::Holding(next, _) = take(&mut self.changes.stage) else { return };
         self.peers.excuse_hold(cx, self.changes.since_us);
         if next.has_made_room || !self.space().has_garbage() {
@@ -331,7 +342,12 @@ impl Leader {
     }
 
     /// Every cell's state has come, for an ordinary checkpoint or for the change.
-    pub(super) fn on_collected(&mut self, cx: &mut Context, draft: Box<Checkpoint>, dedup_table: DedupTable) {
+    pub(in crate::control) fn on_collected(
+        &mut self,
+        cx: &mut Context,
+        draft: Box<Checkpoint>,
+        dedup_table: DedupTable,
+    ) {
         match &mut self.changes.stage {
             Stage::Holding(_, hold) => hold.on_collected(Pack { draft, dedup_table }),
             _ => self.checkpoints.pack(cx, draft, dedup_table),
@@ -363,7 +379,7 @@ impl Leader {
     }
 
     /// Takes the steps that must not wait for a tick.
-    pub(super) fn advance_change(&mut self, cx: &mut Context) {
+    pub(in crate::control) fn advance_change(&mut self, cx: &mut Context) {
         match &mut self.changes.stage {
             Stage::Weighing(cells, fetch) => match fetch.poll(cx) {
                 Ok(Some(found)) => {
@@ -375,17 +391,18 @@ impl Leader {
                 Err(_) => self.changes.stage = Stage::Idle,
             },
             Stage::Holding(_, hold) => {
-                let is_ready = self.told.view.as_ref().is_some_and(|it| hold.advance(cx, it, &self.membership.roster));
+                let is_ready =
+                    self.announced.view.as_ref().is_some_and(|it| hold.advance(cx, it, &self.membership.roster));
                 // With the old program's waves all saved, no later leader needs to run that program again.
                 // Undated updates go by the wiring of their wave's time, so no old wave may have that of the edit.
                 if is_ready
-                    && self.saver.saved == self.sequencer.last
+                    && self.replicator.saved == self.sequencer.last
                     && let Some(time) = self.clock.later_time(cx)
                 {
                     self.switch(cx, time);
                 }
             }
-            Stage::Announcing if self.saver.saved > self.checkpoints.latest.since => {
+            Stage::Announcing if self.replicator.saved > self.checkpoints.latest.since => {
                 let is_known = self.peers.up().all(|(_, peer)| peer.generation == Some(self.program.generation()));
                 if is_known || cx.since(self.changes.since_us) > PROMISE.base_us {
                     let settlement = self.program.graph().settlement().cloned();
@@ -428,7 +445,7 @@ impl Leader {
         let bytes = checkpoint.encode();
         self.checkpoints.switch(checkpoint, bytes, blob_refs);
         self.changes.unsplit.clear();
-        self.changes.writers_turn = (shards > 0).then(|| Turn::new(cx, &self.peers, self.saver.latency_us));
+        self.changes.writers_turn = (shards > 0).then(|| WritersTurn::new(cx, &self.peers, self.replicator.latency_us));
         self.dedup_table.lift_quarantines(&bridge);
         (self.sequencer.tail, self.sequencer.shares) = (Default::default(), Outlet::new(self.sequencer.last, true));
         self.placement = Placement::new(cx, &program, shards, assignments, take(&mut self.placement.keepers));
@@ -444,7 +461,7 @@ impl Leader {
     }
 
     /// Looks at time-outs, and at the cluster's size.
-    pub(super) fn review_change(&mut self, cx: &mut Context) {
+    pub(in crate::control) fn review_change(&mut self, cx: &mut Context) {
         let (size, waited_us) = (self.membership.cluster_size(), cx.since(self.changes.since_us));
         if size != self.changes.size.0 {
             // The graph is cut anew only for a size that stands.
@@ -561,7 +578,7 @@ impl Leader {
     fn end_change(&mut self, answer: Answer) {
         (self.changes.stage, self.changes.apply) = (Stage::Idle, None);
         for (node, ticket) in take(&mut self.changes.askers) {
-            self.desk.answer_after(self.sequencer.last + 1, node, ticket, vec![answer.clone()]);
+            self.questions.answer_after(self.sequencer.last + 1, node, ticket, vec![answer.clone()]);
         }
     }
 }

@@ -1,9 +1,9 @@
 //! Collects one checkpoint's states, and chooses the runner that writes each into blobs.
 
-use super::peers::Peers;
 use super::renewal::Quota;
-use super::space::Allowance;
 use crate::context::Context;
+use crate::control::disks::space::Allowance;
+use crate::control::members::peers::Peers;
 use crate::program::plan::CellId;
 use crate::protocol::blob::BlobRef;
 use crate::protocol::checkpoint::Checkpoint;

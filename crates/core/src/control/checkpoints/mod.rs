@@ -1,16 +1,18 @@
 //! Takes checkpoints without pausing waves: every cell saves its state after the same wave, and the tops of the
 //! states go into the log a chunk at a time.
 
-use super::bookmarks::{self, Bookmarks};
-use super::collection::{Collection, Runners};
-use super::jobs::Pack;
-use super::renewal::Renewer;
-use super::space::{Allowance, Space};
+mod bookmarks;
+pub mod collection;
+pub mod pack;
+pub mod renewal;
+mod states;
+
 use crate::context::Context;
 use crate::context::job::JobId;
+use crate::control::disks::space::{Allowance, Space};
 use crate::program::plan::CellId;
 use crate::protocol::blob::BlobRef;
-use crate::protocol::block::{Block, Chunk, Lineage};
+use crate::protocol::block::{Block, CheckpointChunk, TermLineage};
 use crate::protocol::carry::StoredCell;
 use crate::protocol::checkpoint::{Bookmark, Checkpoint};
 use crate::protocol::dedup_table::DedupTable;
@@ -20,7 +22,11 @@ use crate::store::quorum::{COPIED_BYTES_MAX, COPIES_MAX};
 use crate::types::roster::RosterVersion;
 use crate::types::timeout::Timeout;
 use crate::types::{Micros, NodeId, Wave};
+use bookmarks::{self, Bookmarks};
 use bytes::Bytes;
+use collection::{Collection, Runners};
+use pack::Pack;
+use renewal::Renewer;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::replace;
 
@@ -228,7 +234,7 @@ impl Checkpoints {
         &mut self,
         cx: &mut Context,
         block: &Block,
-        lineage: &Lineage,
+        lineage: &TermLineage,
         dedup_table: &DedupTable,
         (roster, space): (RosterVersion, Space),
         holds_waves: bool,
@@ -350,9 +356,10 @@ impl Checkpoints {
         gap_us: Micros,
         batch_bytes: usize,
         copies: usize,
-    ) -> Option<Chunk> {
+    ) -> Option<CheckpointChunk> {
         if let Stage::Switching(bytes) = &self.stage {
-            let chunk = Chunk { checkpoint: self.latest.wave, is_last: true, is_change: true, bytes: bytes.clone() };
+            let chunk =
+                CheckpointChunk { checkpoint: self.latest.wave, is_last: true, is_change: true, bytes: bytes.clone() };
             self.stage = Stage::InForce(wave);
             return Some(chunk);
         }
@@ -371,7 +378,7 @@ impl Checkpoints {
         }
         self.chunk_wave = wave;
         let bytes = rest.split_to(len);
-        let chunk = Chunk { checkpoint: draft.wave, is_last: rest.is_empty(), is_change: false, bytes };
+        let chunk = CheckpointChunk { checkpoint: draft.wave, is_last: rest.is_empty(), is_change: false, bytes };
         if chunk.is_last
             && let Stage::Writing { draft, .. } = replace(&mut self.stage, Stage::Idle)
         {

@@ -4,8 +4,8 @@
 //! written again bit by bit, oldest first, in step with all else that is written. That frees the disks, and it is also
 //! how a new roster gets its fragments.
 
-use super::space::{Allowance, Space};
 use crate::context::Context;
+use crate::control::disks::space::{Allowance, Space};
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::message::Renewal;
 use crate::protocol::state::CellState;
@@ -122,7 +122,8 @@ impl Renewer {
             (if holds_waves || self.is_put_off { 0 } else { self.wanted }, blob_bytes.saturating_mul(URGENT_BLOBS));
         let share = (due * 1_000_000).div_ceil(bytes.max(1));
         let allowed = if holds_waves { space.for_change() } else { space.slack().min(space.for_checkpoint()) };
-        let allowance = Allowance::new(if self.is_in_vain { allowed.min(space.beside_arrears()) } else { allowed });
+        let allowance =
+            Allowance::new(if self.is_in_vain { allowed.min(space.beside_sink_backlog()) } else { allowed });
         let quota = Quota { floor_min: self.floor_min, wanted, urgent_bytes, share, allowance };
         self.renewed_bytes = in_blobs().map(|it| quota.for_cell(std::slice::from_ref(it)).bytes.min(it.bytes)).sum();
         quota

@@ -1,9 +1,10 @@
 //! What runners say of their states at a checkpoint, and the leader's answers.
 
 use super::collection::Runners;
-use super::{Leader, quarantine};
 use crate::context::Context;
 use crate::context::bus::Route;
+use crate::control::Leader;
+use crate::control::runners::quarantine;
 use crate::program::plan::CellId;
 use crate::protocol::message::{LeaderMessage, Message, Saving};
 use crate::protocol::state::{Found, Top};
@@ -13,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 impl Leader {
     /// `base` is the checkpoint that the runner started from.
-    pub(super) fn on_saving(
+    pub(in crate::control) fn on_saving(
         &mut self,
         cx: &mut Context,
         runner: (NodeId, CellId),
@@ -59,7 +60,7 @@ impl Leader {
         }
     }
 
-    pub(super) fn order_writes(&mut self, cx: &mut Context) {
+    pub(in crate::control) fn order_writes(&mut self, cx: &mut Context) {
         (0..self.placement.assignments.len() as CellId).for_each(|cell| self.order_write(cx, cell));
     }
 

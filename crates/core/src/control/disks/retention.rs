@@ -1,9 +1,9 @@
 //! Decides how much history the cluster offers, by its age, the named sinks and what the nodes say of their disks.
 
-use super::arrears::Arrears;
-use super::checkpoints::Checkpoints;
-use super::sequencer::Sequencer;
+use super::sink_backlog::SinkBacklog;
 use crate::context::Context;
+use crate::control::checkpoints::Checkpoints;
+use crate::control::sequencing::sequencer::Sequencer;
 use crate::protocol::message::DiskReport;
 use crate::types::roster::{Roster, RosterVersion, minority};
 use crate::types::{NodeId, Wave};
@@ -27,7 +27,7 @@ pub struct Retention {
     blocked: (Wave, Wave),
     /// The waves that go for lack of room even if a named sink needs them.
     forfeit_through: Wave,
-    pub arrears: Arrears,
+    pub sink_backlog: SinkBacklog,
     /// The last wave that no member had enough of, and the last that an earlier leader let go of.
     lost_through: Wave,
     expired_through: Wave,
@@ -112,8 +112,8 @@ impl Retention {
         }
         checkpoints.renewer.is_crowded = self.wants_renewal || crowded.max(too_many) > checkpoints.floor();
 
-        self.arrears.review(cx, checkpoints, sinks, self.blocked);
-        checkpoints.renewer.is_in_vain = self.arrears.has_any();
+        self.sink_backlog.review(cx, checkpoints, sinks, self.blocked);
+        checkpoints.renewer.is_in_vain = self.sink_backlog.has_any();
 
         let history = checkpoints.history();
         let latest = checkpoints.latest.wave;
@@ -124,7 +124,7 @@ impl Retention {
         {
             checkpoints.seal(last);
         }
-        let crowded = if self.arrears.has_any() { crowded.max(self.blocked.0) } else { crowded };
+        let crowded = if self.sink_backlog.has_any() { crowded.max(self.blocked.0) } else { crowded };
         let safe =
             if crowded > checkpoints.kept() { checkpoints.first_from(crowded).unwrap_or(latest) } else { history };
         let named = |waves: std::ops::Range<Wave>| {

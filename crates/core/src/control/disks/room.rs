@@ -4,8 +4,8 @@
 //! copy. Disks are sized for the usual share. If they lack room for the larger one, old state is not written again
 //! until more members are back, and each disk keeps room for that.
 
-use super::Leader;
 use crate::context::Context;
+use crate::control::Leader;
 use crate::types::Micros;
 use crate::types::roster::Role;
 use crate::types::timeout::{BEHIND, LASTING_US};
@@ -28,8 +28,8 @@ pub struct Room {
 }
 
 impl Leader {
-    pub(super) fn review_room(&mut self, cx: &mut Context) {
-        let (Some(view), roster) = (&self.told.view, &self.membership.roster) else { return };
+    pub(in crate::control) fn review_room(&mut self, cx: &mut Context) {
+        let (Some(view), roster) = (&self.announced.view, &self.membership.roster) else { return };
         if self.room.up.0 != view.up.len() {
             self.room.has_seen_moves |= 2 * self.room.up.0 > roster.members.len();
             self.room.up = (view.up.len(), cx.mono_us());
@@ -47,9 +47,9 @@ impl Leader {
         let keeps_reserve = k < usual_k && present().flatten().any(|disk| disk.room < state * percent / 100 / k as u64);
         self.checkpoints.renewer.is_put_off = keeps_reserve || (k < usual_k && present().any(|disk| disk.is_none()));
         // Waves are written in whole copies until the nodes that return count again.
-        let is_mending = keeps_reserve || self.membership.wants_checkpoint || !cx.is_past(self.room.up.1, BEHIND);
+        let awaits_resync = keeps_reserve || self.membership.wants_checkpoint || !cx.is_past(self.room.up.1, BEHIND);
         self.room.refuses_writes =
-            present().flatten().any(|disk| disk.nears_reserve) || (self.room.refuses_writes && is_mending);
+            present().flatten().any(|disk| disk.nears_reserve) || (self.room.refuses_writes && awaits_resync);
         if keeps_reserve && self.room.reserve_bytes == 0 {
             let text = "the disks lack room for the share of the state that they would have without the absent nodes: \
                         until more are back, no node joins, leaves or becomes a replica, and the log only grows";

@@ -1,28 +1,28 @@
 //! Stops writes before the disks would have to delete history that a named sink is owed.
 //!
-//! A sink is *in arrears* if the disks lack the room to write all state again beside its history. Large checkpoints then
+//! A sink is *overdue* if the disks lack the room to write all state again beside its history. Large checkpoints then
 //! wait, and writes are refused unless the sink soon commits.
 
-use super::checkpoints::Checkpoints;
 use crate::context::Context;
+use crate::control::checkpoints::Checkpoints;
 use crate::types::timeout::{BEHIND, PROMISE};
 use crate::types::{Micros, Wave};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
-pub struct Arrears {
+pub struct SinkBacklog {
     /// By sink: a node has found nothing for it after the first wave, up to the second. And when it said so,
     /// which it does again and again while the sink is connected.
     quiet: BTreeMap<String, ((Wave, Wave), Micros)>,
     /// Named sinks need the log after this wave.
     pub owed_after: Option<Wave>,
-    /// The sink that is furthest behind, unless writes go first. And since when any has been in arrears.
+    /// The sink that is furthest behind, unless writes go first. And since when any has been overdue.
     pub furthest: Option<String>,
     since_us: Option<Micros>,
     refuses_writes: bool,
 }
 
-impl Arrears {
+impl SinkBacklog {
     pub fn on_quiet(&mut self, cx: &Context, sink: String, span: (Wave, Wave)) {
         self.quiet.insert(sink, (span, cx.mono_us()));
     }

@@ -3,9 +3,9 @@
 //! A node cannot tell the blobs of a checkpoint that is under way from other bytes. So until that is reported as saved,
 //! the leader goes by the room at its start, less the log since.
 
-use super::Leader;
 use super::space::Space;
 use crate::context::Context;
+use crate::control::Leader;
 use crate::types::roster::minority;
 use crate::types::timeout::BEHIND;
 
@@ -14,7 +14,7 @@ const SCARCE_PART: u64 = 4;
 
 /// All is in bytes of one disk.
 #[derive(Default)]
-pub struct Ledger {
+pub struct WriteBudget {
     /// What this leader has put into the log, and up to where it takes writes.
     logged: usize,
     logged_max: Option<usize>,
@@ -33,7 +33,7 @@ struct Start {
     spare: Option<usize>,
 }
 
-impl Ledger {
+impl WriteBudget {
     pub fn count(&mut self, bytes: usize) {
         self.logged += bytes;
     }
@@ -60,16 +60,16 @@ impl Ledger {
 }
 
 impl Leader {
-    pub(super) fn review_ledger(&mut self, cx: &mut Context) {
+    pub(in crate::control) fn review_write_budget(&mut self, cx: &mut Context) {
         let is_reported = || {
             cx.is_past(self.checkpoints.saved_us, BEHIND)
                 || self.disks().all(|disk| disk.checkpoint >= self.checkpoints.saved())
         };
         if self.checkpoints.is_idle() && !self.changes.is_holding() && is_reported() {
-            self.ledger.start = None;
+            self.write_budget.start = None;
         }
-        let space = self.ledger.correct(self.space());
-        let drawn = if self.ledger.start.is_some() { self.checkpoints.allowance.drawn } else { 0 };
+        let space = self.write_budget.correct(self.space());
+        let drawn = if self.write_budget.start.is_some() { self.checkpoints.allowance.drawn } else { 0 };
         // Members have gone, so that each of the rest gets more of it.
         if self.checkpoints.is_collecting() && !self.changes.is_holding() && drawn > space.for_checkpoint() {
             self.checkpoints.give_up(cx);
@@ -81,10 +81,11 @@ impl Leader {
             false => space.for_log(drawn, renewer.is_whole),
         };
         let (left, is_full) = (for_log(space) / space.k, for_log(space.without_sinks()) == 0);
-        let unreported = self.saver.bytes() + self.sequencer.assembly.bytes;
-        self.ledger.logged_max = Some(self.ledger.logged.saturating_add(left).saturating_sub(unreported));
-        self.ledger.blocking_sink = self.retention.arrears.furthest.clone().filter(|_| left == 0 && !is_full);
-        self.ledger.is_full = is_full;
+        let unreported = self.replicator.bytes() + self.sequencer.assembly.bytes;
+        self.write_budget.logged_max = Some(self.write_budget.logged.saturating_add(left).saturating_sub(unreported));
+        self.write_budget.blocking_sink =
+            self.retention.sink_backlog.furthest.clone().filter(|_| left == 0 && !is_full);
+        self.write_budget.is_full = is_full;
         let coming = (space.state.max(drawn) / space.k) as u64;
         let crowded = self.disks().filter(|disk| disk.spare() < disk.usable() / SCARCE_PART + coming).count();
         // A new leader has yet to hear of most.
@@ -92,7 +93,7 @@ impl Leader {
         // A refill can fill the disks between two reports.
         let refilled = self.peers.up().filter(|(_, peer)| peer.gap.is_some()).count();
         let is_scarce = (crowded + unheard).max(refilled) > minority(self.membership.roster.members.len());
-        if !std::mem::replace(&mut self.ledger.is_scarce, is_scarce) && is_scarce {
+        if !std::mem::replace(&mut self.write_budget.is_scarce, is_scarce) && is_scarce {
             self.heartbeats.hasten();
         }
     }

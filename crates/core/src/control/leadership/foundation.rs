@@ -1,13 +1,13 @@
 //! A cluster's first checkpoint. A restored one may be of any size, so its states go into blobs before anyone leads.
 
-use super::clock::Clock;
 use crate::context::Context;
 use crate::context::job::Task;
+use crate::control::sequencing::clock::Clock;
 use crate::log::election::campaign::Clocks;
 use crate::log::store::Store;
 use crate::program::{Genesis, Past, Program};
 use crate::protocol::blob::{BlobRef, Kept, Key};
-use crate::protocol::block::{Blobs, Block, Chunk, Lineage, LogCommand};
+use crate::protocol::block::{Blobs, Block, CheckpointChunk, LogCommand, TermLineage};
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
 use crate::protocol::fragment::Fragment;
@@ -27,9 +27,9 @@ use std::sync::Arc;
 use wavefront_graph::{SavedState, WaveTime};
 
 pub struct Foundation {
-    pub(super) program: Arc<Program>,
-    pub(super) roster: Arc<Roster>,
-    pub(super) clocks: Clocks,
+    pub(in crate::control) program: Arc<Program>,
+    pub(in crate::control) roster: Arc<Roster>,
+    pub(in crate::control) clocks: Clocks,
     past: Option<Past>,
     checkpoint: Checkpoint,
     blobs: Vec<(BlobRef, Vec<Bytes>)>,
@@ -38,14 +38,14 @@ pub struct Foundation {
     /// With every member up.
     view: View,
     /// The log's first blocks, once the blobs are saved.
-    pub(super) blocks: Vec<Block>,
+    pub(in crate::control) blocks: Vec<Block>,
 }
 
 impl Foundation {
     pub fn new(cx: &mut Context, (genesis, roster, clocks): (Genesis, Roster, Clocks)) -> Self {
         let Genesis { nodes, program, cells, past } = genesis;
         let (term, mut lineage, mut dedup_table, mut wave) =
-            (roster.version.0, Lineage::default(), DedupTable::new(cx.settings.busy_writers), 0);
+            (roster.version.0, TermLineage::default(), DedupTable::new(cx.settings.busy_writers), 0);
         if let Some(past) = &past {
             wave = past.restart(Clock::first_ms(cx, &clocks, &roster)).wave;
             lineage.extend(wave, term);
@@ -134,8 +134,9 @@ impl Foundation {
         while blocks.last().is_none_or(|last| last.chunk.is_none()) {
             let backup = self.past.as_ref().filter(|_| blocks.is_empty());
             let outage_ms = backup.map_or(0, |past| WaveTime::from(past.end.time_ms).then(time_ms, clock_ms).outage_ms);
-            let states = super::checkpoints::take_names(&mut self.unnamed, 0);
-            let chunk = || Chunk { checkpoint: first, is_last: true, is_change: false, bytes: checkpoint.encode() };
+            let states = crate::control::checkpoints::take_names(&mut self.unnamed, 0);
+            let chunk =
+                || CheckpointChunk { checkpoint: first, is_last: true, is_change: false, bytes: checkpoint.encode() };
             blocks.push(Block {
                 wave: first + 1 + blocks.len() as u64,
                 origin,

@@ -1,6 +1,6 @@
 //! Figures that change with every wave and that only the leader has. They go into its own status, and cost nothing else.
 
-use super::Leader;
+use crate::control::Leader;
 use crate::types::{Moment, SinkStatus, Status};
 
 const SINKS_LISTED_MAX: usize = 100;

@@ -1,19 +1,19 @@
 //! How a term begins: from a genesis, or from the log that an election has found.
 
-use super::Leader;
-use super::changes::Changes;
-use super::checkpoints::Checkpoints;
-use super::clock::Clock;
 use super::foundation::Foundation;
-use super::heartbeats::Heartbeats;
-use super::membership::Membership;
-use super::peers::Peers;
-use super::placement::Placement;
-use super::quarantine::Inspector;
-use super::saver::Saver;
-use super::seeding::Seeding;
-use super::sequencer::Sequencer;
 use crate::context::Context;
+use crate::control::Leader;
+use crate::control::broadcast::heartbeats::Heartbeats;
+use crate::control::changes::Changes;
+use crate::control::checkpoints::Checkpoints;
+use crate::control::members::membership::Membership;
+use crate::control::members::peers::Peers;
+use crate::control::runners::placement::Placement;
+use crate::control::runners::quarantine::Inspector;
+use crate::control::runners::seeding::Seeding;
+use crate::control::sequencing::clock::Clock;
+use crate::control::sequencing::replicator::Replicator;
+use crate::control::sequencing::sequencer::Sequencer;
 use crate::log::election::campaign::{Campaign, Clocks};
 use crate::log::follower::Follower;
 use crate::log::recovery::{Recovered, recover};
@@ -33,7 +33,7 @@ use std::sync::Arc;
 const STRAGGLING: Timeout = Timeout::one_way(30_000);
 
 /// What a leader starts from.
-struct Estate {
+struct TermStart {
     roster: Roster,
     peers: Peers,
     checkpoint: Wave,
@@ -52,8 +52,8 @@ impl Leader {
         let (roster, wave, programs, mut peers) =
             (Roster::clone(&roster), blocks[0].saved, vec![program], Peers::default());
         roster.members.iter().for_each(|member| peers.insert(member.id, member.incarnation, true, cx.mono_us()));
-        let estate = Estate { roster, peers, checkpoint: wave, blocks, saved: wave, clocks, programs, view: None };
-        Self::new(cx, estate).expect("the checkpoint was made just now")
+        let start = TermStart { roster, peers, checkpoint: wave, blocks, saved: wave, clocks, programs, view: None };
+        Self::new(cx, start).expect("the checkpoint was made just now")
     }
 
     pub fn take_over(
@@ -106,7 +106,7 @@ impl Leader {
         }
         let clocks = tally.clocks.clone();
         let programs = follower.programs().cloned().collect();
-        let leader = Self::new(cx, Estate { roster, peers, checkpoint, blocks, saved, clocks, programs, view })?;
+        let leader = Self::new(cx, TermStart { roster, peers, checkpoint, blocks, saved, clocks, programs, view })?;
         cx.info(
             "elected",
             format!("round {}, from wave {next_wave}, saved {saved}, checkpoint {checkpoint}", term.round()),
@@ -121,8 +121,8 @@ impl Leader {
         self.peers.get_mut(from).into_iter().for_each(|peer| peer.health.on_promise(cx.mono_us()));
     }
 
-    fn new(cx: &mut Context, estate: Estate) -> Result<Self, String> {
-        let Estate { roster, mut peers, checkpoint: known, mut blocks, saved, clocks, programs, view } = estate;
+    fn new(cx: &mut Context, start: TermStart) -> Result<Self, String> {
+        let TermStart { roster, mut peers, checkpoint: known, mut blocks, saved, clocks, programs, view } = start;
         // A change of program is in force if its block is in the log. All before that block was saved first.
         let changes = blocks.iter().filter_map(|block| block.chunk.as_ref()).filter(|chunk| chunk.is_change);
         let checkpoint = changes.map(|chunk| chunk.checkpoint).fold(known, Wave::max);
@@ -164,11 +164,11 @@ impl Leader {
         let mut leader = Self {
             term,
             sequencer: Sequencer::new(checkpoint, time.time_ms, lineage),
-            desk: Default::default(),
-            fences: super::fences::Fences::new(last),
+            questions: Default::default(),
+            fences: crate::control::sequencing::fences::Fences::new(last),
             offers: Default::default(),
             dedup_table,
-            saver: Saver::new(saved),
+            replicator: Replicator::new(saved),
             pace: Default::default(),
             clock: Clock::new(cx, (last, time), &clocks, &roster),
             checkpoints: Checkpoints::new(cx, latest, bookmark, known, &blocks),
@@ -179,13 +179,13 @@ impl Leader {
             seeding: Seeding::new(cx, &program, &blocks),
             inspector: Inspector::new(&program, &blocks),
             backfill: Default::default(),
-            office: Default::default(),
+            resignation: Default::default(),
             program,
-            told: Default::default(),
+            announced: Default::default(),
             heartbeats: Heartbeats::new(cx),
             retention: Default::default(),
             room: Default::default(),
-            ledger: Default::default(),
+            write_budget: Default::default(),
         };
         leader.publish(cx);
         blocks.into_iter().for_each(|block| leader.append(cx, block.clone(), vec![block.batches]));

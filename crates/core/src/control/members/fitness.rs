@@ -1,22 +1,15 @@
 //! Finds the nodes that are up but slow: their links stall, or they get little time on a processor.
 
 use super::peers::Peer;
-use super::placement::MEASURABLE_US;
-use super::scene::Scene;
 use crate::context::Context;
+use crate::control::overview::Overview;
+use crate::control::runners::placement::MEASURABLE_US;
 use crate::health::CRAWLING_RATIO;
 use crate::program::plan::CellId;
 use crate::types::NodeId;
 use crate::types::timeout::LAG;
 
-/// 0 for a node without symptoms. Its own word weighs most, since a bad link with the leader may be the leader's fault.
-pub fn severity(cx: &Context, node: NodeId, peer: &Peer) -> u8 {
-    let (net, now_us) = (&cx.bus.net, cx.mono_us());
-    let is_flaky = net.is_flaky(node, now_us);
-    2 * u8::from(peer.symptoms.is_any()) + u8::from(is_flaky) + u8::from(is_flaky && net.is_poor(node, now_us))
-}
-
-impl Scene<'_> {
+impl Overview<'_> {
     pub fn lags(&self, cx: &Context, peer: &Peer) -> bool {
         peer.runners.iter().any(|runner| self.pace.own_lag_us(cx, runner.cell, runner.wave) > cx.allow(LAG))
     }

@@ -2,8 +2,8 @@
 //! that is still needed rests on how things were before.
 
 use super::peers::{Peer, Peers};
-use super::turn;
 use crate::context::Context;
+use crate::control::sequencing::writers_turn;
 use crate::protocol::message::{Hello, Message};
 use crate::types::evicted::{CALLED_MAX, Evicted};
 use crate::types::roster::{Incarnation, MEMBERS_MAX, Member, Role, Roster, Standing, minority};
@@ -168,7 +168,7 @@ impl Membership {
     /// Whether the roster has changed so often that it must now stand for a while. With shards, each change makes the
     /// batches that are under way start again, so a run of them would let none through.
     pub fn needs_pause(&self, cx: &Context, peers: &Peers) -> bool {
-        self.changed_us - self.restless_us > cx.allow(BEHIND) && !turn::has_stood(cx, peers, self.changed_us)
+        self.changed_us - self.restless_us > cx.allow(BEHIND) && !writers_turn::has_stood(cx, peers, self.changed_us)
     }
 
     /// Makes every change that is now safe. `is_needed` tells whether a draining node still has cells or history to pass on.
@@ -209,7 +209,7 @@ impl Membership {
         }
         self.wants_checkpoint = draft.is_waiting && !self.is_put_off;
         if let Cow::Owned(members) = draft.members {
-            if self.changed_us == 0 || turn::has_stood(cx, peers, self.changed_us) {
+            if self.changed_us == 0 || writers_turn::has_stood(cx, peers, self.changed_us) {
                 self.restless_us = cx.mono_us();
             }
             self.changed_us = cx.mono_us();
@@ -221,10 +221,10 @@ impl Membership {
     }
 }
 
-impl super::Leader {
+impl crate::control::Leader {
     /// Its roster, and whether a wave is saved under the present sides. Until then an election may go by earlier ones.
     pub fn roster_in_force(&self) -> (&Roster, bool) {
-        (&self.membership.roster, self.saver.saved >= self.membership.sides_since)
+        (&self.membership.roster, self.replicator.saved >= self.membership.sides_since)
     }
 }
 

@@ -1,6 +1,5 @@
 //! What the leader knows of each member, itself included.
 
-use super::fitness::severity;
 use crate::context::Context;
 use crate::health::{Detector, Symptoms, Verdict};
 use crate::net::{LINKS_MAX, least_of_late};
@@ -59,6 +58,13 @@ pub struct Peer {
     pub disk_waves: Option<Wave>,
     /// Whether its disk has taken anything in this run.
     pub has_synced: bool,
+}
+
+/// 0 for a node without symptoms. Its own word weighs most, since a bad link with the leader may be the leader's fault.
+pub fn severity(cx: &Context, node: NodeId, peer: &Peer) -> u8 {
+    let (net, now_us) = (&cx.bus.net, cx.mono_us());
+    let is_flaky = net.is_flaky(node, now_us);
+    2 * u8::from(peer.symptoms.is_any()) + u8::from(is_flaky) + u8::from(is_flaky && net.is_poor(node, now_us))
 }
 
 impl Peer {

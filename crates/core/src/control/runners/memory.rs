@@ -1,6 +1,6 @@
 //! What the cluster does when nodes run out of memory.
 
-use super::peers::Peers;
+use crate::control::members::peers::Peers;
 use crate::types::{Memory, NodeId};
 use std::collections::BTreeMap;
 

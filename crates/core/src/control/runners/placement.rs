@@ -1,9 +1,9 @@
 //! Decides who runs each cell and who keeps whole blocks.
 
 use super::memory;
-use super::pace::{Pace, is_held};
-use super::peers::Peers;
 use crate::context::Context;
+use crate::control::members::peers::Peers;
+use crate::control::sequencing::pace::{Pace, is_held};
 use crate::health::Verdict;
 use crate::net::{Groups, LINKS_MAX};
 use crate::program::Program;

@@ -4,10 +4,10 @@
 //! seen only if no runner has ever released the wave. Where this cannot be shown, the runners try again for longer. If
 //! they still fail, the waves up to the present are withheld from all who depend on the reactor.
 
-use super::peers::Peer;
-use super::scene::Scene;
 use super::seeding::Seeding;
 use crate::context::Context;
+use crate::control::members::peers::Peer;
+use crate::control::overview::Overview;
 use crate::health::Verdict;
 use crate::program::Program;
 use crate::program::cell_state::differing;
@@ -110,18 +110,20 @@ impl Inspector {
     pub fn verdict(
         &mut self,
         cx: &mut Context,
-        scene: &Scene,
+        overview: &Overview,
         seeding: &mut Seeding,
         wave: Wave,
     ) -> Option<Quarantine> {
         self.has_news = false;
-        if scene.dedup_table.pending_rewind(scene.saver.saved).is_some() {
+        if overview.dedup_table.pending_rewind(overview.replicator.saved).is_some() {
             return None;
         }
-        for cell in 0..scene.program.cells.len() as CellId {
-            match self.rule(cx, scene, seeding, cell) {
+        for cell in 0..overview.program.cells.len() as CellId {
+            match self.rule(cx, overview, seeding, cell) {
                 Ruling::Wait => {}
-                Ruling::Retry(nodes) => nodes.into_iter().for_each(|node| seeding.give_longer(cx, scene, node, cell)),
+                Ruling::Retry(nodes) => {
+                    nodes.into_iter().for_each(|node| seeding.give_longer(cx, overview, node, cell))
+                }
                 Ruling::Quarantine { stuck, is_withheld } => {
                     if is_withheld {
                         cx.warn("waves_withheld", format!("{} to {wave}", stuck.wave));
@@ -130,63 +132,65 @@ impl Inspector {
                         Failure::Unfinished { cause, .. } => cause,
                         Failure::Disagreed => DISAGREED.into(),
                     };
-                    let reactor = scene.program.graph().name(stuck.reactor).into();
+                    let reactor = overview.program.graph().name(stuck.reactor).into();
                     return Some(Quarantine::new(reactor, stuck.wave, wave, cause, is_withheld));
                 }
             }
         }
         // These have given good outputs so far, which replay from the last checkpoint.
         let runners = (0..)
-            .zip(scene.assignments)
+            .zip(overview.assignments)
             .flat_map(|(cell, assignments)| assignments.iter().map(move |&node| (node, cell)));
         let unsaved =
-            runners.filter_map(|(node, cell)| scene.peers.runner(node, cell)).flat_map(|runner| &runner.unsaved);
+            runners.filter_map(|(node, cell)| overview.peers.runner(node, cell)).flat_map(|runner| &runner.unsaved);
         let suspect = &mut self.suspect;
         // All downstream of such a reactor differ too, so there must be time to hear of the first.
         let differing = std::iter::from_fn(|| suspect.take_if(|(_, since_us)| cx.since(*since_us) > LAG.base_us));
         let (reactor, cause) = (unsaved.map(|(reactor, cause)| (*reactor, &**cause)))
             .chain(differing.map(|(reactor, _)| (reactor, DISAGREED)))
-            .map(|(reactor, cause)| (scene.program.graph().name(reactor), cause))
-            .find(|(reactor, _)| !is_quarantined(&scene.dedup_table.quarantines, reactor))?;
+            .map(|(reactor, cause)| (overview.program.graph().name(reactor), cause))
+            .find(|(reactor, _)| !is_quarantined(&overview.dedup_table.quarantines, reactor))?;
         Some(Quarantine::new(reactor.into(), wave, wave, cause.into(), false))
     }
 
     /// Whether a coming wave will quarantine a reactor of the cell.
-    pub fn is_verdict_due(&self, cx: &Context, scene: &Scene, seeding: &Seeding, cell: CellId) -> bool {
-        matches!(self.rule(cx, scene, seeding, cell), Ruling::Quarantine { .. })
+    pub fn is_verdict_due(&self, cx: &Context, overview: &Overview, seeding: &Seeding, cell: CellId) -> bool {
+        matches!(self.rule(cx, overview, seeding, cell), Ruling::Quarantine { .. })
     }
 
-    fn rule(&self, cx: &Context, scene: &Scene, seeding: &Seeding, cell: CellId) -> Ruling {
-        let assignments = &scene.assignments[cell as usize];
-        let oaths = assignments.iter().filter_map(|&node| self.oath(scene, seeding, node, cell));
-        let Some(stuck) = oaths.min_by_key(|stuck| (stuck.wave, stuck.is_worth_retrying())) else {
+    fn rule(&self, cx: &Context, overview: &Overview, seeding: &Seeding, cell: CellId) -> Ruling {
+        let assignments = &overview.assignments[cell as usize];
+        let failures = assignments.iter().filter_map(|&node| self.reported_failure(overview, seeding, node, cell));
+        let Some(stuck) = failures.min_by_key(|stuck| (stuck.wave, stuck.is_worth_retrying())) else {
             return Ruling::Wait;
         };
         let wave = stuck.wave;
-        let sworn = |node: NodeId| self.oath(scene, seeding, node, cell).filter(|oath| oath.wave == wave);
+        let reported =
+            |node: NodeId| self.reported_failure(overview, seeding, node, cell).filter(|failure| failure.wave == wave);
         let retry = |test: fn(&Stuck) -> bool| {
-            Ruling::Retry(assignments.iter().copied().filter(|&node| sworn(node).is_some_and(test)).collect())
+            Ruling::Retry(assignments.iter().copied().filter(|&node| reported(node).is_some_and(test)).collect())
         };
         // Some runner has finished the wave and no quarantine can reach it, so there is nothing to wait for.
-        if wave <= scene.checkpoints.collected().max(self.inherited_checkpoint) {
+        if wave <= overview.checkpoints.collected().max(self.inherited_checkpoint) {
             return retry(Stuck::may_retry);
         }
-        let is_unsworn = |node: &NodeId| sworn(*node).is_none() && seeding.may_run(scene, *node, cell, wave);
+        let has_not_reported =
+            |node: &NodeId| reported(*node).is_none() && seeding.may_run(overview, *node, cell, wave);
         let has_passed = |runner: &RunnerReport| match stuck.failure {
             Failure::Unfinished { .. } => runner.wave >= wave,
             Failure::Disagreed => runner.released >= wave,
         };
         let is_on_its_way =
-            |node: &NodeId| is_unsworn(node) && !scene.peers.runner(*node, cell).is_some_and(has_passed);
-        let is_unseen = self.is_unseen(cx, scene, seeding, cell, stuck, |_| false);
+            |node: &NodeId| has_not_reported(node) && !overview.peers.runner(*node, cell).is_some_and(has_passed);
+        let is_unseen = self.is_unseen(cx, overview, seeding, cell, stuck, |_| false);
         // A twin that ails is waited for only if the proof needs its word.
         let is_awaited =
-            |node: &NodeId| is_on_its_way(node) && !(is_unseen && scene.peers.verdict(*node) != Verdict::Up);
-        if assignments.iter().any(is_awaited) && self.is_unseen(cx, scene, seeding, cell, stuck, is_on_its_way) {
+            |node: &NodeId| is_on_its_way(node) && !(is_unseen && overview.peers.verdict(*node) != Verdict::Up);
+        if assignments.iter().any(is_awaited) && self.is_unseen(cx, overview, seeding, cell, stuck, is_on_its_way) {
             return Ruling::Wait;
         }
         // A twin that got past a time-out shows that the fault may be the other's machine.
-        let is_disputed = assignments.iter().any(|node| is_unsworn(node) && !is_on_its_way(node));
+        let is_disputed = assignments.iter().any(|node| has_not_reported(node) && !is_on_its_way(node));
         match stuck.is_worth_retrying() && (!is_unseen || is_disputed) {
             true => retry(Stuck::is_worth_retrying),
             false => Ruling::Quarantine { stuck: stuck.clone(), is_withheld: !is_unseen },
@@ -194,43 +198,50 @@ impl Inspector {
     }
 
     /// The word of a runner that has given up, unless it may have started again since.
-    fn oath<'a>(&self, scene: &Scene<'a>, seeding: &Seeding, node: NodeId, cell: CellId) -> Option<&'a Stuck> {
-        let runner = scene.peers.runner(node, cell)?;
-        let stuck = runner.stuck.as_ref().filter(|_| seeding.has_reported_since_served(scene, node, cell))?;
-        let name = scene.program.graph().name(stuck.reactor);
+    fn reported_failure<'a>(
+        &self,
+        overview: &Overview<'a>,
+        seeding: &Seeding,
+        node: NodeId,
+        cell: CellId,
+    ) -> Option<&'a Stuck> {
+        let runner = overview.peers.runner(node, cell)?;
+        let stuck = runner.stuck.as_ref().filter(|_| seeding.has_reported_since_served(overview, node, cell))?;
+        let name = overview.program.graph().name(stuck.reactor);
         let price = if let Failure::Unfinished { cause, .. } = &stuck.failure { faulty_price(cause) } else { None };
         let is_remedy = |known: &Quarantine| known.stands() || (!known.is_lifted() && known.faulty_price() == price);
         let is_answered = |known: &Quarantine| known.reactor == name && known.from <= stuck.wave && is_remedy(known);
-        (!scene.dedup_table.quarantines.iter().any(is_answered)).then_some(stuck)
+        (!overview.dedup_table.quarantines.iter().any(is_answered)).then_some(stuck)
     }
 
-    /// Whether no process can have released the wave, now or under an earlier leader, if the nodes in `granted` swear too.
+    /// Whether no process can have released the wave, now or under an earlier leader, if the nodes in `granted` report it too.
     fn is_unseen(
         &self,
         cx: &Context,
-        scene: &Scene,
+        overview: &Overview,
         seeding: &Seeding,
         cell: CellId,
         stuck: &Stuck,
         granted: impl Fn(&NodeId) -> bool,
     ) -> bool {
-        let Some(candidates) = seeding.candidates(scene, cell, stuck.wave) else { return false };
-        let assignments = &scene.assignments[cell as usize];
+        let Some(candidates) = seeding.candidates(overview, cell, stuck.wave) else { return false };
+        let assignments = &overview.assignments[cell as usize];
         // Those that may have released it, and those that may have given a twin the outputs to do so.
         let (mut unknown, mut seconders) = (0, 0);
         for (process, _) in candidates.processes {
-            let node =
-                assignments.iter().find(|&&node| scene.peers.get(node).is_some_and(|peer| peer.incarnation == process));
-            let oath = node
-                .and_then(|&node| self.oath(scene, seeding, node, cell))
+            let node = assignments
+                .iter()
+                .find(|&&node| overview.peers.get(node).is_some_and(|peer| peer.incarnation == process));
+            let reported = node
+                .and_then(|&node| self.reported_failure(overview, seeding, node, cell))
                 .filter(|it| it.wave == stuck.wave && it.is_first);
-            match oath.or(node.filter(|node| granted(node)).and(Some(stuck))) {
-                Some(oath) => seconders += usize::from(oath.failure == Failure::Disagreed),
+            match reported.or(node.filter(|node| granted(node)).and(Some(stuck))) {
+                Some(reported) => seconders += usize::from(reported.failure == Failure::Disagreed),
                 None => unknown += 1,
             }
         }
         let is_paired = candidates.are_paired
-            && assignments.iter().any(|&node| scene.peers.runner(node, cell).is_some_and(|it| it.is_paired));
+            && assignments.iter().any(|&node| overview.peers.runner(node, cell).is_some_and(|it| it.is_paired));
         unknown == 0 || (is_paired && unknown + seconders == 1) || crate::types::planted!(cx, EarlierRunnersForgotten)
     }
 }

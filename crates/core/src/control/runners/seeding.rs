@@ -1,11 +1,11 @@
 //! Starts runners from the latest checkpoint, once the log names them.
 
 use super::enrolment::{Candidates, Enrolment};
-use super::peers::Peers;
 use super::placement::Overrun;
 use super::quarantine::Inspector;
-use super::scene::Scene;
 use crate::context::Context;
+use crate::control::members::peers::Peers;
+use crate::control::overview::Overview;
 use crate::health::Verdict;
 use crate::program::Program;
 use crate::program::plan::CellId;
@@ -80,32 +80,33 @@ impl Seeding {
     }
 
     /// Whether compared cells are to have two runners at least.
-    pub fn wants_pairs(&self, cx: &Context, scene: &Scene) -> bool {
-        self.enrolment.is_some() && cx.settings.runners > 1 && scene.membership.cluster_size() > 1
+    pub fn wants_pairs(&self, cx: &Context, overview: &Overview) -> bool {
+        self.enrolment.is_some() && cx.settings.runners > 1 && overview.membership.cluster_size() > 1
     }
 
     /// Runners go on alone only once the log says that they may.
-    pub fn is_paired(&self, cx: &Context, scene: &Scene) -> bool {
-        self.wants_pairs(cx, scene) || self.enrolment.as_ref().is_some_and(|it| it.counts_on_pairs(scene.saver.saved))
+    pub fn is_paired(&self, cx: &Context, overview: &Overview) -> bool {
+        self.wants_pairs(cx, overview)
+            || self.enrolment.as_ref().is_some_and(|it| it.counts_on_pairs(overview.replicator.saved))
     }
 
     /// A replay must not be the first to give the values of a wave that a quarantine may yet take for unseen.
-    pub fn released(&self, scene: &Scene) -> Wave {
-        let released = self.enrolment.as_ref().map_or(Wave::MAX, |_| scene.pace.released());
-        released.clamp(scene.checkpoints.saved().min(scene.saver.saved), scene.saver.saved)
+    pub fn released(&self, overview: &Overview) -> Wave {
+        let released = self.enrolment.as_ref().map_or(Wave::MAX, |_| overview.pace.released());
+        released.clamp(overview.checkpoints.saved().min(overview.replicator.saved), overview.replicator.saved)
     }
 
     /// The entries for the block of this wave. The block after a checkpoint has all, as a new leader reads no earlier one.
-    pub fn enrol(&mut self, cx: &Context, scene: &Scene, wave: Wave) -> Vec<LogCommand> {
-        let (wants_pairs, Seeding { enrolment, enrolled, is_stale, .. }) = (self.wants_pairs(cx, scene), &mut *self);
-        let is_first = *enrolled <= scene.checkpoints.started();
+    pub fn enrol(&mut self, cx: &Context, overview: &Overview, wave: Wave) -> Vec<LogCommand> {
+        let (wants_pairs, Seeding { enrolment, enrolled, is_stale, .. }) = (self.wants_pairs(cx, overview), &mut *self);
+        let is_first = *enrolled <= overview.checkpoints.started();
         let Some(enrolment) = enrolment.as_mut().filter(|_| std::mem::take(is_stale) || is_first) else {
             return vec![];
         };
         *enrolled = if is_first { wave } else { *enrolled };
         let mut log_commands = vec![];
-        for (cell, assignments) in (0..).zip(scene.assignments).take(scene.program.cells.len()) {
-            let (latest, peers) = (enrolment.latest(cell), scene.peers);
+        for (cell, assignments) in (0..).zip(overview.assignments).take(overview.program.cells.len()) {
+            let (latest, peers) = (enrolment.latest(cell), overview.peers);
             let processes = assignments.iter().filter_map(|&node| Some(peers.get(node)?.incarnation)).collect();
             // A runner that was alone goes on so until it has the view.
             let have_paired =
@@ -120,97 +121,97 @@ impl Seeding {
         log_commands
     }
 
-    fn enrolment_of(&self, scene: &Scene, cell: CellId) -> Option<&Enrolment> {
-        self.enrolment.as_ref().filter(|_| (cell as usize) < scene.program.cells.len())
+    fn enrolment_of(&self, overview: &Overview, cell: CellId) -> Option<&Enrolment> {
+        self.enrolment.as_ref().filter(|_| (cell as usize) < overview.program.cells.len())
     }
 
     /// Whether the process may run the cell now. While a quarantine is being saved, no runner may start without it.
-    fn admits(&self, scene: &Scene, node: NodeId, cell: CellId, process: Incarnation) -> bool {
-        let saved = scene.saver.saved;
-        self.enrolment_of(scene, cell).is_none_or(|enrolment| {
-            scene.assignments[cell as usize].contains(&node)
+    fn admits(&self, overview: &Overview, node: NodeId, cell: CellId, process: Incarnation) -> bool {
+        let saved = overview.replicator.saved;
+        self.enrolment_of(overview, cell).is_none_or(|enrolment| {
+            overview.assignments[cell as usize].contains(&node)
                 && enrolment.admits(cell, process, saved)
-                && scene.dedup_table.pending_rewind(saved).is_none()
+                && overview.dedup_table.pending_rewind(saved).is_none()
         })
     }
 
-    pub fn admits_pull(&mut self, cx: &Context, scene: &Scene, node: NodeId, cell: CellId) -> bool {
-        let process = scene.peers.get(node).map_or(0, |peer| peer.incarnation);
-        let is_admitted = self.admits(scene, node, cell, process);
-        if is_admitted && self.enrolment_of(scene, cell).is_some() {
+    pub fn admits_pull(&mut self, cx: &Context, overview: &Overview, node: NodeId, cell: CellId) -> bool {
+        let process = overview.peers.get(node).map_or(0, |peer| peer.incarnation);
+        let is_admitted = self.admits(overview, node, cell, process);
+        if is_admitted && self.enrolment_of(overview, cell).is_some() {
             self.served.insert((cell, process), cx.mono_us());
         }
         is_admitted
     }
 
-    fn served_us(&self, scene: &Scene, node: NodeId, cell: CellId) -> Option<Micros> {
-        self.served.get(&(cell, scene.peers.get(node)?.incarnation)).copied()
+    fn served_us(&self, overview: &Overview, node: NodeId, cell: CellId) -> Option<Micros> {
+        self.served.get(&(cell, overview.peers.get(node)?.incarnation)).copied()
     }
 
-    pub fn has_reported_since_served(&self, scene: &Scene, node: NodeId, cell: CellId) -> bool {
-        scene.peers.get(node).map(|peer| peer.echo_us) > self.served_us(scene, node, cell)
+    pub fn has_reported_since_served(&self, overview: &Overview, node: NodeId, cell: CellId) -> bool {
+        overview.peers.get(node).map(|peer| peer.echo_us) > self.served_us(overview, node, cell)
     }
 
     /// The processes that may have run this wave of the cell. `None` if the log does not tell.
-    pub fn candidates(&self, scene: &Scene, cell: CellId, wave: Wave) -> Option<Candidates> {
-        let mut candidates = self.enrolment_of(scene, cell)?.candidates(cell, wave)?;
+    pub fn candidates(&self, overview: &Overview, cell: CellId, wave: Wave) -> Option<Candidates> {
+        let mut candidates = self.enrolment_of(overview, cell)?.candidates(cell, wave)?;
         let Seeding { inherited, served, .. } = self;
         candidates.processes.retain(|&(process, since)| since <= *inherited || served.contains_key(&(cell, process)));
         Some(candidates)
     }
 
     /// Whether the node has a runner that has been given this wave or will be, as far as this leader can know.
-    pub fn may_run(&self, scene: &Scene, node: NodeId, cell: CellId, wave: Wave) -> bool {
+    pub fn may_run(&self, overview: &Overview, node: NodeId, cell: CellId, wave: Wave) -> bool {
         let is_own =
-            |&(process, _): &(Incarnation, _)| scene.peers.get(node).is_some_and(|it| it.incarnation == process);
+            |&(process, _): &(Incarnation, _)| overview.peers.get(node).is_some_and(|it| it.incarnation == process);
         !self.wanted.contains_key(&(cell, node))
-            && self.candidates(scene, cell, wave).is_none_or(|candidates| candidates.processes.iter().any(is_own))
+            && self.candidates(overview, cell, wave).is_none_or(|candidates| candidates.processes.iter().any(is_own))
     }
 
     pub fn on_want_seed(
         &mut self,
         cx: &mut Context,
-        scene: &Scene,
+        overview: &Overview,
         inspector: &Inspector,
         node: NodeId,
         cell: CellId,
         process: Incarnation,
     ) {
-        if self.enrolment_of(scene, cell).is_none() {
-            return self.send_seed(cx, scene, node, cell);
+        if self.enrolment_of(overview, cell).is_none() {
+            return self.send_seed(cx, overview, node, cell);
         }
         self.wanted.insert((cell, node), process);
-        self.send_seeds(cx, scene, inspector);
+        self.send_seeds(cx, overview, inspector);
     }
 
-    pub fn send_seeds(&mut self, cx: &mut Context, scene: &Scene, inspector: &Inspector) {
+    pub fn send_seeds(&mut self, cx: &mut Context, overview: &Overview, inspector: &Inspector) {
         let mut wanted = std::mem::take(&mut self.wanted);
         wanted.retain(|&(cell, node), &mut process| {
-            let has_given_up = scene.peers.runner(node, cell).is_some_and(|runner| runner.stuck.is_some());
+            let has_given_up = overview.peers.runner(node, cell).is_some_and(|runner| runner.stuck.is_some());
             let must_wait = if has_given_up {
-                self.is_on_trial(cx, scene, inspector, cell)
+                self.is_on_trial(cx, overview, inspector, cell)
             } else {
-                self.may_hang(cx, scene, cell)
+                self.may_hang(cx, overview, cell)
             };
-            let is_due = self.admits(scene, node, cell, process) && !must_wait;
+            let is_due = self.admits(overview, node, cell, process) && !must_wait;
             if is_due {
-                self.send_seed(cx, scene, node, cell);
+                self.send_seed(cx, overview, node, cell);
             }
-            !is_due && scene.assignments[cell as usize].contains(&node)
+            !is_due && overview.assignments[cell as usize].contains(&node)
         });
         self.wanted = wanted;
     }
 
     /// A verdict needs the runners to have given up at the same time. If they tried again in turns, it would never come.
-    fn is_on_trial(&self, cx: &Context, scene: &Scene, inspector: &Inspector, cell: CellId) -> bool {
+    fn is_on_trial(&self, cx: &Context, overview: &Overview, inspector: &Inspector, cell: CellId) -> bool {
         let suspicious_us = cx.settings.reactor_timeout_ms.saturating_mul(1000) / SUSPICIOUS_PART;
-        let twins = scene.assignments[cell as usize].iter().filter(|&&node| scene.peers.is_up(node));
-        twins.filter_map(|&node| scene.peers.runner(node, cell)).any(|runner| runner.busy_us >= suspicious_us)
-            || inspector.is_verdict_due(cx, scene, self, cell)
+        let twins = overview.assignments[cell as usize].iter().filter(|&&node| overview.peers.is_up(node));
+        twins.filter_map(|&node| overview.peers.runner(node, cell)).any(|runner| runner.busy_us >= suspicious_us)
+            || inspector.is_verdict_due(cx, overview, self, cell)
     }
 
     /// A new runner would hang as well, and the quarantine would have to wait for its time-out too.
-    fn may_hang(&self, cx: &Context, scene: &Scene, cell: CellId) -> bool {
+    fn may_hang(&self, cx: &Context, overview: &Overview, cell: CellId) -> bool {
         let timeout_us = cx.settings.reactor_timeout_ms.saturating_mul(1000);
         let suspicious_us = timeout_us / SUSPICIOUS_PART..timeout_us.saturating_mul(SUSPICIOUS_PART + 1);
         let is_suspicious = |runner: &RunnerReport| {
@@ -218,29 +219,31 @@ impl Seeding {
             runner.is_paired && (has_hung || suspicious_us.contains(&runner.busy_us))
         };
         let mut twins =
-            scene.assignments[cell as usize].iter().filter(|&&node| scene.peers.verdict(node) == Verdict::Up);
+            overview.assignments[cell as usize].iter().filter(|&&node| overview.peers.verdict(node) == Verdict::Up);
         twins.any(|&node| {
-            scene.peers.runner(node, cell).is_some_and(|it| is_suspicious(it) && !self.has_longer(scene, it))
+            overview.peers.runner(node, cell).is_some_and(|it| is_suspicious(it) && !self.has_longer(overview, it))
         })
     }
 
     /// Has a runner that ran out of time start again, with more of it.
-    pub fn give_longer(&mut self, cx: &mut Context, scene: &Scene, node: NodeId, cell: CellId) {
-        if let Some(peer) = scene.peers.get(node) {
+    pub fn give_longer(&mut self, cx: &mut Context, overview: &Overview, node: NodeId, cell: CellId) {
+        if let Some(peer) = overview.peers.get(node) {
             self.served.insert((cell, peer.incarnation), cx.mono_us());
-            self.patient.insert(cell, scene.last);
+            self.patient.insert(cell, overview.last);
             self.relieved.entry(cell).or_default().entry((node, peer.incarnation)).or_insert(Overrun::Once);
-            self.send_seed(cx, scene, node, cell);
+            self.send_seed(cx, overview, node, cell);
             self.overrunning.push(node);
         }
     }
 
     /// A runner that is given longer may be on a busy machine, and its cell need not wait for it while others are free.
-    pub fn relieve_slow_runners(&mut self, cx: &mut Context, scene: &Scene) {
+    pub fn relieve_slow_runners(&mut self, cx: &mut Context, overview: &Overview) {
         let slow_us = cx.settings.reactor_timeout_ms.saturating_mul(1000) / 2;
-        let runners =
-            scene.peers.up().flat_map(|(node, peer)| peer.runners.iter().map(move |it| (node, peer.incarnation, it)));
-        let is_slow = |it: &RunnerReport| it.busy_us > slow_us && self.has_longer(scene, it);
+        let runners = overview
+            .peers
+            .up()
+            .flat_map(|(node, peer)| peer.runners.iter().map(move |it| (node, peer.incarnation, it)));
+        let is_slow = |it: &RunnerReport| it.busy_us > slow_us && self.has_longer(overview, it);
         let slow: Vec<_> =
             runners.filter(|(.., it)| is_slow(it)).map(|(node, process, it)| (node, process, it.cell)).collect();
         for (node, process, cell) in slow {
@@ -252,28 +255,28 @@ impl Seeding {
     }
 
     /// Only the runner knows if an earlier leader gave it longer.
-    fn has_longer(&self, scene: &Scene, runner: &RunnerReport) -> bool {
-        (runner.is_patient && runner.stuck.is_none()) || runner.wave < self.patient_through(scene, runner.cell)
+    fn has_longer(&self, overview: &Overview, runner: &RunnerReport) -> bool {
+        (runner.is_patient && runner.stuck.is_none()) || runner.wave < self.patient_through(overview, runner.cell)
     }
 
     /// Where enough processes are gone to have released the inherited waves, a time-out could only end in another try.
-    fn patient_through(&self, scene: &Scene, cell: CellId) -> Wave {
+    fn patient_through(&self, overview: &Overview, cell: CellId) -> Wave {
         let Seeding { inherited, patient, .. } = self;
-        let assigned = scene.assignments[cell as usize].iter().filter_map(|&node| scene.peers.get(node));
+        let assigned = overview.assignments[cell as usize].iter().filter_map(|&node| overview.peers.get(node));
         let is_gone = |(process, _): &&(Incarnation, _)| assigned.clone().all(|peer| peer.incarnation != *process);
         let is_beyond_proof = |it: Candidates| it.processes.iter().filter(is_gone).count() > usize::from(it.are_paired);
         let at_first =
-            if self.candidates(scene, cell, *inherited).is_some_and(is_beyond_proof) { *inherited } else { 0 };
+            if self.candidates(overview, cell, *inherited).is_some_and(is_beyond_proof) { *inherited } else { 0 };
         patient.get(&cell).copied().unwrap_or(at_first)
     }
 
-    fn send_seed(&self, cx: &mut Context, scene: &Scene, node: NodeId, cell: CellId) {
-        let latest = &scene.checkpoints.latest;
+    fn send_seed(&self, cx: &mut Context, overview: &Overview, node: NodeId, cell: CellId) {
+        let latest = &overview.checkpoints.latest;
         if let Some(stored) = latest.stored(cell) {
-            let (generation, wave, time_ms) = (scene.program.generation(), latest.wave, latest.time_ms);
-            let patient_through = self.patient_through(scene, cell);
+            let (generation, wave, time_ms) = (overview.program.generation(), latest.wave, latest.time_ms);
+            let patient_through = self.patient_through(overview, cell);
             let seed = LeaderMessage::Seed(Seed { generation, cell, wave, time_ms, stored, patient_through });
-            cx.send(node, Message::FromLeader(scene.term, seed));
+            cx.send(node, Message::FromLeader(overview.term, seed));
         }
     }
 }

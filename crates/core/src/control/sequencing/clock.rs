@@ -3,8 +3,8 @@
 //! The leader reads both from its steady clock. Only a majority of all members can move the median, so the clocks of a
 //! minority count for nothing, even while the rest are out of reach.
 
-use super::peers::Peers;
 use crate::context::Context;
+use crate::control::members::peers::Peers;
 use crate::log::election::campaign::Clocks;
 use crate::log::time::STEP_MS_MAX;
 use crate::protocol::message::ClockReading;
@@ -75,7 +75,7 @@ fn poll(clocks: &Clocks, roster: &Roster) -> Poll {
     Poll::new(voices(roster).filter_map(|id| clocks.walls_ms.get(&id).copied()).collect(), voices(roster).count())
 }
 
-impl super::Leader {
+impl crate::control::Leader {
     /// Those that it holds after this wave, saved or not.
     pub fn blocks_after(&self, wave: Wave) -> impl Iterator<Item = &crate::protocol::block::Block> {
         self.sequencer.tail.after(wave)

@@ -1,6 +1,6 @@
 //! What clients and operators ask of the leader, other than writes and changes of the graph.
 
-use super::Leader;
+use crate::control::Leader;
 use crate::protocol::Command;
 use crate::protocol::block::LogCommand;
 use crate::protocol::dedup_table::SINKS_MAX;
@@ -9,7 +9,12 @@ use crate::types::{Refusal, Wave, is_within_share};
 
 impl Leader {
     /// Gives what `wave` must log. The answer waits until that wave is saved, and with it the present roster.
-    pub(super) fn command(&mut self, command: Command, as_of: AsOf, wave: Wave) -> Result<Option<LogCommand>, Refusal> {
+    pub(in crate::control) fn command(
+        &mut self,
+        command: Command,
+        as_of: AsOf,
+        wave: Wave,
+    ) -> Result<Option<LogCommand>, Refusal> {
         let (AsOf::Client(sent) | AsOf::Node(sent)) = as_of;
         if !self.fences.pass(&command, sent, wave) {
             return Err(match as_of {

@@ -1,7 +1,7 @@
 //! How long a wave stays open, and whether writes are let in. Waves merge only here, before they have a number.
 
-use super::peers::Peers;
 use crate::context::Context;
+use crate::control::members::peers::Peers;
 use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::protocol::message::{IDLE_WAVE_US, RunnerReport};

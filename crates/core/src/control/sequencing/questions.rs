@@ -13,7 +13,7 @@ const ASKED_BYTES_MAX: usize = 128 << 20;
 const ASKED_MAX: usize = 1 << 18;
 
 #[derive(Default)]
-pub struct Desk {
+pub struct Questions {
     asked: VecDeque<Asked>,
     /// Whether the last wave was full.
     pub has_leftovers: bool,
@@ -33,7 +33,7 @@ pub struct Asked {
     pub has_room: bool,
 }
 
-impl Desk {
+impl Questions {
     pub fn answer_after(&mut self, wave: Wave, node: NodeId, ticket: u64, answers: Vec<Answer>) {
         self.held.push_back((wave, node, ticket, answers));
     }
@@ -63,7 +63,7 @@ impl Desk {
         Some(asked)
     }
 
-    pub fn has_questions(&self, takes_writes: bool) -> bool {
+    pub fn has_any(&self, takes_writes: bool) -> bool {
         self.next(takes_writes).is_some()
     }
 

@@ -1,16 +1,15 @@
 //! Sends each block's fragments out and counts who has synced them.
 
 use super::assembly::Assembly;
-use super::peers::Peers;
-use super::views::OVERTAKING;
 use crate::context::Context;
 use crate::context::bus::Route;
+use crate::control::members::peers::Peers;
 use crate::net::LINKS_MAX;
 use crate::protocol::fragment::{Code, Fragment};
 use crate::protocol::message::{LeaderMessage, Message, Report, Spread};
 use crate::store::quorum::Quorum;
 use crate::types::roster::{Member, Roster};
-use crate::types::timeout::{ANSWER, BEHIND, Timeout};
+use crate::types::timeout::{ANSWER, BEHIND, OVERTAKING, Timeout};
 use crate::types::window::Window;
 use crate::types::{Class, Micros, NodeId, Term, Wave};
 use std::collections::{BTreeMap, VecDeque};
@@ -32,7 +31,7 @@ const ROOTS_MAX: usize = 12;
 /// A fragment of this size costs its node little more than the packet and the sync that any does.
 const SMALL_FRAGMENT_BYTES: usize = 8 << 10;
 
-pub struct Saver {
+pub struct Replicator {
     pub saved: Wave,
     /// From `saved + 1` on.
     pending: VecDeque<Pending>,
@@ -76,7 +75,7 @@ pub struct Audience<'a> {
 /// A leader's audience. Unlike a method, this leaves its other fields free to be changed.
 macro_rules! audience {
     ($leader:expr) => {
-        $crate::control::saver::Audience {
+        $crate::control::sequencing::replicator::Audience {
             term: $leader.term,
             roster: &$leader.membership.roster,
             peers: &$leader.peers,
@@ -84,7 +83,7 @@ macro_rules! audience {
         }
     };
 }
-pub(super) use audience;
+pub(in crate::control) use audience;
 
 impl Audience<'_> {
     /// Where roots do the cutting, small fragments are cut so that the nearest nodes suffice to save them.
@@ -137,7 +136,7 @@ impl Audience<'_> {
     }
 }
 
-impl Saver {
+impl Replicator {
     pub fn new(saved: Wave) -> Self {
         Self {
             saved,

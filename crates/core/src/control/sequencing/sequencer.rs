@@ -7,7 +7,7 @@ use crate::dataflow::outlet::Outlet;
 use crate::dataflow::record::Record;
 use crate::dataflow::shares;
 use crate::program::Program;
-use crate::protocol::block::Lineage;
+use crate::protocol::block::TermLineage;
 use crate::protocol::dedup_table::DedupTable;
 use crate::types::timeout::BEHIND;
 use crate::types::{Invariant, Wave, holds};
@@ -18,14 +18,14 @@ pub struct Sequencer {
     /// The last block's wave and time.
     pub last: Wave,
     pub time_ms: u64,
-    pub lineage: Lineage,
+    pub lineage: TermLineage,
     pub assembly: Assembly,
     pub tail: Tail,
     pub shares: Outlet,
 }
 
 impl Sequencer {
-    pub fn new(checkpoint: Wave, time_ms: u64, lineage: Lineage) -> Self {
+    pub fn new(checkpoint: Wave, time_ms: u64, lineage: TermLineage) -> Self {
         let (assembly, tail) = Default::default();
         Self { last: checkpoint, time_ms, lineage, assembly, tail, shares: Outlet::of_the_log(checkpoint) }
     }

@@ -1,6 +1,6 @@
 //! The blocks since the checkpoint, from which the cells' shares are dealt.
 
-use crate::protocol::block::{Block, Lineage};
+use crate::protocol::block::{Block, TermLineage};
 use crate::types::{Invariant, Wave, holds};
 use std::collections::VecDeque;
 
@@ -30,7 +30,7 @@ impl Tail {
         }
     }
 
-    pub fn invariant(&self, checkpoint: Wave, lineage: &Lineage) -> Invariant {
+    pub fn invariant(&self, checkpoint: Wave, lineage: &TermLineage) -> Invariant {
         holds!((checkpoint + 1..).zip(&self.blocks).all(|(wave, block)| block.wave == wave));
         holds!(self.blocks.iter().all(|block| lineage.origin(block.wave) == Some(block.origin)));
         holds!(self.blocks.iter().is_sorted_by_key(|block| block.time_ms));

@@ -1,13 +1,14 @@
 //! Makes waves out of what the nodes ask, and answers once they are saved.
 
 use super::assembly::{Assemble, Assembled};
-use super::checkpoints::RECORD_BYTES;
-use super::desk::Asked;
-use super::saver::audience;
-use super::scene::scene;
-use super::{Leader, quarantine};
+use super::questions::Asked;
+use super::replicator::audience;
 use crate::context::Context;
 use crate::context::job::JobId;
+use crate::control::Leader;
+use crate::control::checkpoints::RECORD_BYTES;
+use crate::control::overview::overview;
+use crate::control::runners::quarantine;
 use crate::dataflow::outlet::Outlet;
 use crate::dataflow::record::Record;
 use crate::program::batch;
@@ -44,13 +45,13 @@ impl Draft {
 
 impl Leader {
     /// When the next wave is to be closed.
-    pub(super) fn wave_due_us(&self, cx: &Context) -> Micros {
+    pub(in crate::control) fn wave_due_us(&self, cx: &Context) -> Micros {
         let Some(closed_us) = self.pace.closed_us() else { return 0 };
         let wants_checkpoint =
             self.membership.wants_checkpoint && self.checkpoints.is_idle() && self.may_begin_checkpoint(cx);
-        let is_asked = self.desk.has_questions(self.has_newest_rules())
+        let is_asked = self.questions.has_any(self.has_newest_rules())
             || !self.offers.is_empty()
-            || self.desk.awaits_wave_after(self.sequencer.last);
+            || self.questions.awaits_wave_after(self.sequencer.last);
         let has_business = is_asked
             || self.checkpoints.has_chunks()
             || wants_checkpoint
@@ -60,10 +61,10 @@ impl Leader {
         // A blob that just misses its wave would wait for a whole one.
         let gap_us = self.pace.gap_us * if self.offers.is_any_missing() { 5 } else { 4 } / 4;
         match cx.settings.fixed_tick_us {
-            _ if self.saver.is_full(cx, &self.sequencer.assembly) || self.changes.is_holding() => Micros::MAX,
+            _ if self.replicator.is_full(cx, &self.sequencer.assembly) || self.changes.is_holding() => Micros::MAX,
             Some(tick_us) => closed_us + tick_us.clamp(1, IDLE_WAVE_US),
             // A full wave is worth its packets, and only the cells need their time.
-            None if self.desk.has_leftovers => closed_us + self.pace.cells_us.max(1),
+            None if self.questions.has_leftovers => closed_us + self.pace.cells_us.max(1),
             None if has_business => closed_us + gap_us,
             None => closed_us + IDLE_WAVE_US.max(gap_us),
         }
@@ -73,7 +74,7 @@ impl Leader {
         !self.awaits_disks(cx) && !self.awaits_room()
     }
 
-    pub(super) fn close_wave(&mut self, cx: &mut Context) {
+    pub(in crate::control) fn close_wave(&mut self, cx: &mut Context) {
         let time = self.clock.next(cx);
         let receipt = Receipt { wave: self.sequencer.last + 1, time_ms: time.time_ms, index: 0 };
         let signpost = self.checkpoints.bookmarks(cx.settings.bookmarks_max).signpost(receipt.wave);
@@ -82,19 +83,19 @@ impl Leader {
         let is_for_reactors = self.pace.cells_us > IDLE_WAVE_US / 8;
         // Sending a wave must never keep the leader from its heartbeats. Batches past this wait for the next.
         let bytes_max = self
-            .saver
+            .replicator
             .window
             .bytes_in(cx.mono_us(), BURST_US.max(2 * self.pace.cells_us))
             .clamp(WAVE_BYTES_MIN, if is_for_reactors { WAVE_BYTES_MAX.1 } else { WAVE_BYTES_MAX.0 });
         while draft.bytes < bytes_max
-            && let Some(Asked { from, ticket, question, has_room, .. }) = self.desk.pop(self.has_newest_rules())
+            && let Some(Asked { from, ticket, question, has_room, .. }) = self.questions.pop(self.has_newest_rules())
         {
-            draft.has_room = has_room && self.pace.has_room && self.ledger.admits(draft.bytes);
+            draft.has_room = has_room && self.pace.has_room && self.write_budget.admits(draft.bytes);
             let answers = self.answer(cx, &mut draft, question);
-            self.desk.answer_after(receipt.wave, from, ticket, answers);
+            self.questions.answer_after(receipt.wave, from, ticket, answers);
         }
-        self.desk.has_leftovers = self.desk.has_questions(self.has_newest_rules());
-        let verdict = self.inspector.verdict(cx, scene!(self), &mut self.seeding, receipt.wave);
+        self.questions.has_leftovers = self.questions.has_any(self.has_newest_rules());
+        let verdict = self.inspector.verdict(cx, overview!(self), &mut self.seeding, receipt.wave);
         self.mark_overrunning(cx);
         if let Some(verdict) = verdict {
             // Some of its states may rest on the waves that are withheld.
@@ -104,7 +105,7 @@ impl Leader {
             cx.warn("quarantined", format!("{}: {}", verdict.reactor, verdict.cause));
             self.decree(&mut draft, LogCommand::Quarantine(verdict));
         }
-        draft.log_commands.extend(self.seeding.enrol(cx, scene!(self), receipt.wave));
+        draft.log_commands.extend(self.seeding.enrol(cx, overview!(self), receipt.wave));
         let offered = self.offers.take(receipt.wave, self.stamp());
         let bytes = draft.bytes + offered.iter().map(|(_, blob_ref)| blob_ref.len).sum::<usize>();
         if bytes > 0 {
@@ -113,14 +114,14 @@ impl Leader {
 
         let Receipt { wave, time_ms, .. } = receipt;
         self.checkpoints.count(bytes, self.pace.work_us + std::mem::take(&mut self.dedup_table.work_us));
-        self.ledger.count(bytes + RECORD_BYTES);
-        let is_mending = self.checkpoints.latest.wave < quarantine::last_disagreement(&self.dedup_table.quarantines);
+        self.write_budget.count(bytes + RECORD_BYTES);
+        let awaits_resync = self.checkpoints.latest.wave < quarantine::last_disagreement(&self.dedup_table.quarantines);
         if self.is_change_due(cx) {
             self.hold_waves(cx);
         }
         let is_wanted = self.changes.is_holding()
             || self.membership.wants_checkpoint
-            || is_mending
+            || awaits_resync
             || self.changes.wants_checkpoint(&self.checkpoints)
             || self.checkpoints.is_due(cx, wave);
         let begins_checkpoint =
@@ -131,12 +132,12 @@ impl Leader {
             wave,
             origin: self.term,
             parent: self.sequencer.lineage.origin(wave - 1).unwrap_or_default(),
-            saved: self.saver.saved,
+            saved: self.replicator.saved,
             time_ms,
             checkpoint: begins_checkpoint,
             batches: Bytes::new(),
             log_commands: draft.log_commands,
-            chunk: self.checkpoints.next_chunk(wave, self.saver.saved, self.pace.gap_us, draft.bytes, copies),
+            chunk: self.checkpoints.next_chunk(wave, self.replicator.saved, self.pace.gap_us, draft.bytes, copies),
             blobs: Blobs { batches: offered, states, contents: vec![] },
         };
         if block.checkpoint {
@@ -144,7 +145,7 @@ impl Leader {
                 if crate::types::planted!(cx, OldBlobsNotRenewed) { 0 } else { self.membership.wanted_floor() };
             self.checkpoints.renewer.wanted = wanted.max(self.retention.wanted_floor());
             let space = self.space();
-            self.ledger.on_checkpoint(space);
+            self.write_budget.on_checkpoint(space);
             self.checkpoints.start(
                 cx,
                 &block,
@@ -161,11 +162,11 @@ impl Leader {
     }
 
     /// Has a block assembled, and then saved and run.
-    pub(super) fn append(&mut self, cx: &mut Context, block: Block, batches: Vec<Bytes>) {
+    pub(in crate::control) fn append(&mut self, cx: &mut Context, block: Block, batches: Vec<Bytes>) {
         (self.sequencer.last, self.sequencer.time_ms) = (block.wave, block.time_ms);
         let mut assemble =
             Assemble { block, batches, saving: None, program: self.program.clone(), shards: self.shards() };
-        if self.sequencer.last > self.saver.saved {
+        if self.sequencer.last > self.replicator.saved {
             let code = || audience!(self).for_block(cx, assemble.bytes(), assemble.block_bytes()).1;
             assemble.saving = Some((self.term, (!audience!(self).are_cut_by_roots(cx)).then(code)));
         }
@@ -181,7 +182,8 @@ impl Leader {
     /// Starts saving blocks and, unless told to wait for that, running them.
     fn take_assembled(&mut self, cx: &mut Context) {
         while let Some(Assembled { block, fragments, shares }) = self.sequencer.assembly.pop() {
-            let spreads = fragments.map(|(whole, fragments)| self.saver.push(cx, audience!(self), whole, fragments));
+            let spreads =
+                fragments.map(|(whole, fragments)| self.replicator.push(cx, audience!(self), whole, fragments));
             let wave = block.wave;
             self.sequencer.tail.push(block);
             self.deal(cx, Some((wave, shares)));
@@ -191,7 +193,7 @@ impl Leader {
 
     fn deal(&mut self, cx: &Context, ready: Option<(Wave, Record)>) {
         let shards = self.shards();
-        self.sequencer.deal(cx, (&self.program, shards), &self.dedup_table, self.saver.saved, ready);
+        self.sequencer.deal(cx, (&self.program, shards), &self.dedup_table, self.replicator.saved, ready);
     }
 
     fn answer(&mut self, cx: &Context, draft: &mut Draft, question: Question) -> Vec<Answer> {
@@ -206,7 +208,7 @@ impl Leader {
                 }
                 Err(refusal) => Answer::Refused(refusal),
             },
-            Question::Apply(_) => unreachable!("a change does not wait at the desk"),
+            Question::Apply(_) => unreachable!("a change waits among the changes"),
             Question::Fresh { sink } => Answer::Fresh {
                 wave: draft.receipt.wave,
                 position: sink.and_then(|sink| self.dedup_table.sinks.get(&sink).copied()),
@@ -282,9 +284,9 @@ impl Leader {
     }
 
     /// Everything that waits for waves up to the saved one. `before` was the saved one last time.
-    pub(super) fn on_saved(&mut self, cx: &mut Context, before: Wave) {
-        let saved = self.saver.saved;
-        self.desk.release(cx, self.term, saved);
+    pub(in crate::control) fn on_saved(&mut self, cx: &mut Context, before: Wave) {
+        let saved = self.replicator.saved;
+        self.questions.release(cx, self.term, saved);
         if self.checkpoints.on_saved(cx, saved) {
             let checkpoint = self.checkpoints.latest.wave;
             let is_planted = crate::types::planted!(cx, OldBlobsNotRenewed);

@@ -1,8 +1,8 @@
 //! The writers' turn. With shards, each new program or roster makes the batches under way start again, so a run of
 //! them would let none through. Each gateway tells whether its writers have had an answer since.
 
-use super::peers::Peers;
 use crate::context::Context;
+use crate::control::members::peers::Peers;
 use crate::types::Micros;
 use crate::types::timeout::{BEHIND, MEMORY_US, OVERDUE};
 
@@ -11,12 +11,12 @@ const WRITE_STEPS: Micros = 4;
 
 /// No other program may follow a new one until its turn is over.
 #[derive(Clone, Copy)]
-pub struct Turn {
+pub struct WritersTurn {
     since_us: Micros,
     attempt_us: Micros,
 }
 
-impl Turn {
+impl WritersTurn {
     pub fn new(cx: &Context, peers: &Peers, save_us: Micros) -> Self {
         Self { since_us: cx.mono_us(), attempt_us: attempt_us(cx, peers, save_us) }
     }

@@ -1,7 +1,7 @@
 //! Serves old fragments from the disk to whoever fetches them.
 
 use super::Store;
-use crate::context::{Chunk, Context, DiskOp, DiskRange, Output};
+use crate::context::{Context, DiskOp, DiskRange, DiskRead, Output};
 use crate::protocol::message::Message;
 use crate::store::record;
 use crate::types::{NodeId, Wave};
@@ -32,12 +32,12 @@ impl Store {
         }
     }
 
-    pub fn on_read(&mut self, cx: &mut Context, read: u64, chunks: Vec<Chunk>) {
+    pub fn on_read(&mut self, cx: &mut Context, read: u64, chunks: Vec<DiskRead>) {
         if self.on_scrub_read(cx, read, &chunks) || self.on_sweep_read(cx, read, &chunks) {
             return;
         }
         let scrub = &mut self.state.scrub;
-        let content = |Chunk { at, bytes }| match bytes {
+        let content = |DiskRead { at, bytes }| match bytes {
             Ok(bytes) => Some((at, bytes)),
             Err(fault) if scrub.is_lost(cx, at.segment, fault) => Some((at, Bytes::new())),
             Err(_) => {

@@ -5,7 +5,7 @@
 
 use super::{Store, Stored};
 use crate::context::job::{JobId, Task};
-use crate::context::{Chunk, Context, DiskFault, DiskOp, DiskRange, Output};
+use crate::context::{Context, DiskFault, DiskOp, DiskRange, DiskRead, Output};
 use crate::log::anchor::Seal;
 use crate::protocol::view::Marks;
 use crate::types::timeout::{LASTING_US, REVIEW_US};
@@ -183,13 +183,13 @@ impl Store {
     }
 
     /// Returns whether the read was the scrub's.
-    pub(super) fn on_scrub_read(&mut self, cx: &mut Context, read: u64, chunks: &[Chunk]) -> bool {
+    pub(super) fn on_scrub_read(&mut self, cx: &mut Context, read: u64, chunks: &[DiskRead]) -> bool {
         let seals = match &mut self.state.scrub.step {
             Step::Reading(token, seals) if *token == read => std::mem::take(seals),
             _ => return false,
         };
         let mut contents = vec![];
-        for (seal, Chunk { at, bytes }) in seals.into_iter().zip(chunks) {
+        for (seal, DiskRead { at, bytes }) in seals.into_iter().zip(chunks) {
             match bytes {
                 _ if !self.state.scrub.seals.contains_key(&at.segment) => {}
                 Ok(bytes) => contents.push((at.segment, seal, bytes.clone())),

@@ -5,7 +5,7 @@
 
 use super::{Store, Stored};
 use crate::context::job::{JobId, Task};
-use crate::context::{Chunk, Context, DiskOp, DiskRange, Output};
+use crate::context::{Context, DiskOp, DiskRange, DiskRead, Output};
 use crate::log::anchor::Seal;
 use crate::protocol::blob::BlobFragment;
 use crate::protocol::fragment::Fragment;
@@ -130,7 +130,7 @@ impl Store {
     }
 
     /// Returns whether the read was the sweep's.
-    pub(super) fn on_sweep_read(&mut self, cx: &mut Context, read: u64, chunks: &[Chunk]) -> bool {
+    pub(super) fn on_sweep_read(&mut self, cx: &mut Context, read: u64, chunks: &[DiskRead]) -> bool {
         let Step::Reading(token, seal, given_up) = self.sweep.step else { return false };
         if token == read {
             let bytes = chunks.first().and_then(|chunk| chunk.bytes.clone().ok()).unwrap_or_default();

@@ -3,7 +3,7 @@
 mod lives;
 
 use super::*;
-use crate::context::{Chunk, DiskFault, Measure};
+use crate::context::{DiskFault, DiskRead, Measure};
 use crate::protocol::blob::{BlobMessage, Key};
 use crate::protocol::block::samples::block;
 use crate::protocol::fragment::Code;
@@ -127,7 +127,7 @@ impl Machine {
                     let len = self.segments.get(&at.segment).map_or(0, Vec::len) as u64;
                     self.fault.or((len < at.offset + at.len).then_some(DiskFault::Missing))
                 };
-                let read = |at| Chunk { at, bytes: fault(at).map_or_else(|| Ok(self.read(at)), Err) };
+                let read = |at| DiskRead { at, bytes: fault(at).map_or_else(|| Ok(self.read(at)), Err) };
                 store.on_read(cx, token, ranges.into_iter().map(read).collect());
             }
             DiskOp::Delete { segment } => drop(self.segments.remove(&segment)),

@@ -1,7 +1,7 @@
 //! Saves a cell again and again, each time at the cost of what changed.
 //!
 //! Signals' roots lie in one log of packs, and their small chunks in another. Large chunks stay as they are. The
-//! layout depends only on the states at the saves so far, and [`Saver::open`] recovers all that it depends on. So twins
+//! layout depends only on the states at the saves so far, and [`StateSaver::open`] recovers all that it depends on. So twins
 //! that save at the same waves make the same chunks, whichever checkpoints they started from.
 
 use super::packs::Packs;
@@ -21,7 +21,7 @@ const PACK: usize = 16;
 const PACKED_BELOW_ONE_IN: usize = 4;
 
 #[derive(Default)]
-pub struct Saver {
+pub struct StateSaver {
     /// Once it is, it stays so.
     is_packed: bool,
     /// By signal: the serial numbers of its chunks, which are shorter than their hashes, and then its state.
@@ -52,7 +52,7 @@ pub(super) struct Layout {
     pub digests: Vec<(SignalId, u32)>,
 }
 
-impl Saver {
+impl StateSaver {
     pub(super) fn open(layout: Layout, chunks: &[Chunk]) -> Option<(Self, States)> {
         let (root_packs, rest) = chunks.split_at_checked(layout.root_packs)?;
         let (small_packs, large) = rest.split_at_checked(layout.small_packs)?;

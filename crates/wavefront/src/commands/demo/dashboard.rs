@@ -11,7 +11,7 @@ const TOTALS: [&str; 4] = ["grid/readings", "grid/load", "grid/price", "grid/tri
 
 /// What the control room knows.
 #[derive(Default)]
-pub struct Board {
+pub struct Dashboard {
     wave: u64,
     totals: [i64; TOTALS.len()],
     /// Since the last line.
@@ -20,7 +20,7 @@ pub struct Board {
     pub glitches: usize,
 }
 
-impl Board {
+impl Dashboard {
     pub fn note(&mut self, frame: &Frame) {
         self.wave = frame.wave;
         for (total, name) in self.totals.iter_mut().zip(TOTALS) {

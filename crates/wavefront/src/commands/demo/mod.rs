@@ -1,14 +1,14 @@
 //! `wavefront demo`.
 
-mod board;
 mod caretaker;
+mod dashboard;
 
 use crate::App;
 use crate::local::{Launch, LocalCluster};
 use crate::runtime::runtime;
 use anyhow::{Context, Result, ensure};
-use board::Board;
 use caretaker::{Caretaker, has_keyboard, keyboard};
+use dashboard::Dashboard;
 use futures_util::future::try_join_all;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::io::{self, Write};
@@ -101,7 +101,7 @@ struct Grid {
     caretaker: Caretaker,
     presses: mpsc::Receiver<()>,
     sink: Sink,
-    board: Board,
+    dashboard: Dashboard,
 }
 
 impl Grid {
@@ -116,8 +116,12 @@ impl Grid {
         let mut gateways: Vec<_> = (0..nodes.len()).map(|n| client.named_writer(&format!("gateway-{n}"), 1)).collect();
         let mut weather = [client.named_writer("weather", 1)];
 
-        let mut grid =
-            Self { caretaker, presses: keyboard(), sink: client.sink(board::SIGNALS), board: Board::default() };
+        let mut grid = Self {
+            caretaker,
+            presses: keyboard(),
+            sink: client.sink(dashboard::SIGNALS),
+            dashboard: Dashboard::default(),
+        };
         let mut sent = 0;
         loop {
             let day = async {
@@ -126,7 +130,7 @@ impl Grid {
             };
             let counted = grid.watch(day, seconds).await?;
             sent += meters.batch_count() * meters.batch_len() as u64;
-            let glitches = grid.board.glitches;
+            let glitches = grid.dashboard.glitches;
             say(format!("\nThe meters sent {sent} readings, and the grid counted {counted}."))?;
             say(format!("Its load is added up along two paths, which differed in {glitches} waves."))?;
             ensure!(counted as u64 == sent && glitches == 0, "the cluster broke a promise");
@@ -139,18 +143,18 @@ impl Grid {
 
     /// Prints a line each second until the day is over.
     async fn watch<T>(&mut self, day: impl Future<Output = Result<T>>, seconds: u32) -> Result<T> {
-        say(format!("\n  time  weather  nodes {}", board::HEADING))?;
+        say(format!("\n  time  weather  nodes {}", dashboard::HEADING))?;
         let (mut day, mut ticks, mut second) = (pin!(day), interval_at(Instant::now() + SECOND, SECOND), 0);
         loop {
             tokio::select! {
                 outcome = &mut day => return outcome,
-                frame = self.sink.next() => self.board.note(&frame?),
+                frame = self.sink.next() => self.dashboard.note(&frame?),
                 Some(()) = self.presses.recv() => self.caretaker.strike()?,
                 _ = ticks.tick() => {
                     self.caretaker.tend()?;
                     let weather = if second / (seconds / 3) == 1 { "STORM" } else { "calm" };
                     second += 1;
-                    say(format!("{second:>4} s  {weather:<7} {:>6} {}", self.caretaker.running(), self.board.line()))?;
+                    say(format!("{second:>4} s  {weather:<7} {:>6} {}", self.caretaker.running(), self.dashboard.line()))?;
                 }
             }
         }

@@ -4,13 +4,13 @@
 //! lane *i*. An assignment beyond the lanes is a move: once it has caught up, it takes over the lane of the assignment
 //! that is least wanted.
 
-mod board;
+mod placer;
 #[cfg(test)]
 mod tests;
 
 use super::CellId;
 use crate::types::NodeId;
-use board::Board;
+use placer::Placer;
 use std::cmp::Reverse;
 
 /// Moves under way at once in a small cluster. Each copies a cell's state and replays the log.
@@ -66,57 +66,57 @@ pub fn place(
     runners: usize,
     rebalance: bool,
 ) -> Vec<Vec<NodeId>> {
-    let mut board = Board::new(cells, hosts, current, runners);
+    let mut placer = Placer::new(cells, hosts, current, runners);
     for cell in 0..cells.len() {
-        board.finish_move(cell);
+        placer.finish_move(cell);
     }
-    fill(&mut board);
+    fill(&mut placer);
     for cell in 0..cells.len() {
-        if let Some(lane) = board.draining_lane(cell)
-            && let Some(taker) = board.best_host(cell, lane, |_| true)
+        if let Some(lane) = placer.draining_lane(cell)
+            && let Some(taker) = placer.best_host(cell, lane, |_| true)
         {
-            board.start_move(cell, lane, taker);
+            placer.start_move(cell, lane, taker);
         }
     }
     if rebalance {
         let moves_max = MOVES_MIN + hosts.len() / NODES_PER_MOVE;
-        for _ in board.moves()..moves_max {
-            if !separate_zones(&mut board) && !bring_near(&mut board) && !lighten(&mut board) {
+        for _ in placer.moves()..moves_max {
+            if !separate_zones(&mut placer) && !bring_near(&mut placer) && !lighten(&mut placer) {
                 break;
             }
         }
     }
-    board.into_nodes()
+    placer.into_nodes()
 }
 
 /// Fills every empty lane, the deduplicators and then the heaviest cells first.
-fn fill(board: &mut Board) {
-    let (mut empty, has_far_hosts) = (board.empty_lanes(), board.has_far_hosts());
+fn fill(placer: &mut Placer) {
+    let (mut empty, has_far_hosts) = (placer.empty_lanes(), placer.has_far_hosts());
     // Primaries, and then their twins, choose their zones while those still have idle nodes.
     empty.sort_by_key(|&(cell, lane)| {
         // The first lane takes the near nodes, and leaves the others to the far ones.
         let is_later = lane > 0 && has_far_hosts;
-        (if board.is_deduplicator(cell) { lane } else { usize::MAX }, is_later, Reverse(board.weight(cell)))
+        (if placer.is_deduplicator(cell) { lane } else { usize::MAX }, is_later, Reverse(placer.weight(cell)))
     });
     for &(cell, lane) in &empty {
-        board.assign(cell, lane);
+        placer.assign(cell, lane);
     }
     // Zones can corner the last choices, and an assignment that nobody has heard of yet is free to change.
     if empty.len() > 1 {
         for &(cell, lane) in &empty {
-            board.unassign(cell, lane);
-            board.assign(cell, lane);
+            placer.unassign(cell, lane);
+            placer.assign(cell, lane);
         }
     }
 }
 
 /// Starts one move that takes a runner out of its twin's zone, if there is one to make.
-fn separate_zones(board: &mut Board) -> bool {
-    for cell in 0..board.cells() {
-        if let Some(lane) = board.lane_in_shared_zone(cell)
-            && let Some(taker) = board.best_host(cell, lane, |host| board.clashes(cell, lane, host) == 0)
+fn separate_zones(placer: &mut Placer) -> bool {
+    for cell in 0..placer.cells() {
+        if let Some(lane) = placer.lane_in_shared_zone(cell)
+            && let Some(taker) = placer.best_host(cell, lane, |host| placer.clashes(cell, lane, host) == 0)
         {
-            board.start_move(cell, lane, taker);
+            placer.start_move(cell, lane, taker);
             return true;
         }
     }
@@ -124,13 +124,13 @@ fn separate_zones(board: &mut Board) -> bool {
 }
 
 /// Starts one move that gives a cell a runner near the leader, if there is one to make.
-fn bring_near(board: &mut Board) -> bool {
-    for cell in 0..board.cells() {
-        if let Some(lane) = board.far_lane(cell)
-            && let Some(taker) = board.best_host(cell, lane, |host| !board.would_crowd(cell, host))
-            && board.can_stay_near(taker, board.weight(cell))
+fn bring_near(placer: &mut Placer) -> bool {
+    for cell in 0..placer.cells() {
+        if let Some(lane) = placer.far_lane(cell)
+            && let Some(taker) = placer.best_host(cell, lane, |host| !placer.would_crowd(cell, host))
+            && placer.can_stay_near(taker, placer.weight(cell))
         {
-            board.start_move(cell, lane, taker);
+            placer.start_move(cell, lane, taker);
             return true;
         }
     }
@@ -140,11 +140,11 @@ fn bring_near(board: &mut Board) -> bool {
 /// Starts one move off the busiest node that a move would clearly help, if there is one.
 ///
 /// Each such move lowers the sum of the squared loads, so they come to an end while costs stand still.
-fn lighten(board: &mut Board) -> bool {
-    let lightest = board.lightest_load();
+fn lighten(placer: &mut Placer) -> bool {
+    let lightest = placer.lightest_load();
     let mut options = Vec::new();
-    for (cell, lane, giver) in board.movable_assignments() {
-        let (load, weight) = (board.load(giver), board.weight(cell));
+    for (cell, lane, giver) in placer.movable_assignments() {
+        let (load, weight) = (placer.load(giver), placer.weight(cell));
         let bound = (load / 100 * GAIN_PERCENT).min(load.saturating_sub(GAIN_NS_MIN));
         // An idle node is worth any move that does not just make another one idle.
         let bound = if lightest == 0 && load > weight { bound.max(weight) } else { bound };
@@ -154,16 +154,16 @@ fn lighten(board: &mut Board) -> bool {
     }
     options.sort_unstable();
     for (_, _, cell, lane, giver, taker_load_max) in options {
-        let clashes = board.clashes(cell, lane, giver);
+        let clashes = placer.clashes(cell, lane, giver);
         let suits = |host| {
-            board.load(host) <= taker_load_max
-                && board.clashes(cell, lane, host) <= clashes
-                && !board.would_crowd(cell, host)
-                && (board.is_near(host) || !board.can_stay_near(giver, 0) || board.is_near_without(cell, lane))
-                && board.would_relieve(cell, giver, host)
+            placer.load(host) <= taker_load_max
+                && placer.clashes(cell, lane, host) <= clashes
+                && !placer.would_crowd(cell, host)
+                && (placer.is_near(host) || !placer.can_stay_near(giver, 0) || placer.is_near_without(cell, lane))
+                && placer.would_relieve(cell, giver, host)
         };
-        if let Some(taker) = board.best_host(cell, lane, suits) {
-            board.start_move(cell, lane, taker);
+        if let Some(taker) = placer.best_host(cell, lane, suits) {
+            placer.start_move(cell, lane, taker);
             return true;
         }
     }

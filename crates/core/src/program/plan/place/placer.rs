@@ -31,15 +31,15 @@ const STATE_BYTES_PER_NS: u64 = 256;
 
 /// An assignment, with its node as an index.
 #[derive(Clone, Copy)]
-struct Runner {
+struct Placed {
     host: usize,
     caught_up: bool,
 }
 
 struct Row {
-    lanes: Vec<Option<Runner>>,
+    lanes: Vec<Option<Placed>>,
     /// Assignments that wait to take over a lane.
-    arriving: Vec<Runner>,
+    arriving: Vec<Placed>,
     /// The load of one runner.
     weight: u64,
 }
@@ -57,7 +57,7 @@ struct Slot {
     reactors: u64,
 }
 
-pub(super) struct Board<'a> {
+pub(super) struct Placer<'a> {
     shapes: &'a [CellShape],
     rows: Vec<Row>,
     /// In order of id.
@@ -68,7 +68,7 @@ pub(super) struct Board<'a> {
     reactors_max: u64,
 }
 
-impl<'a> Board<'a> {
+impl<'a> Placer<'a> {
     pub fn new(shapes: &'a [CellShape], hosts: &[Host], current: &[Vec<Assignment>], runners: usize) -> Self {
         let mut hosts: Vec<&Host> = hosts.iter().collect();
         hosts.sort_unstable_by_key(|host| host.id);
@@ -102,20 +102,20 @@ impl<'a> Board<'a> {
         let leader_ns = mean(rows.iter().map(|row| row.weight).sum()) / LEADER_PART + slots.len() as u64 * LINK_NS;
 
         let leader = hosts.iter().position(|host| host.is_leader);
-        let mut board = Self { shapes, rows, hosts: slots, open_zones, leader, reactors_max };
-        for (slot, _) in board.hosts.iter_mut().zip(&hosts).filter(|(_, host)| host.is_leader || host.is_root) {
+        let mut placer = Self { shapes, rows, hosts: slots, open_zones, leader, reactors_max };
+        for (slot, _) in placer.hosts.iter_mut().zip(&hosts).filter(|(_, host)| host.is_leader || host.is_root) {
             slot.load = leader_ns;
         }
         for cell in 0..shapes.len() {
             for lane in 0..lanes {
-                if let Some(runner) = board.rows[cell].lanes[lane] {
-                    board.charge(cell, runner.host);
-                    board.hosts[runner.host].lane.get_or_insert(lane);
+                if let Some(runner) = placer.rows[cell].lanes[lane] {
+                    placer.charge(cell, runner.host);
+                    placer.hosts[runner.host].lane.get_or_insert(lane);
                 }
             }
         }
-        board.deal_lanes(lanes);
-        board
+        placer.deal_lanes(lanes);
+        placer
     }
 
     /// Gives each idle node a lane. The first lane gets those nearest to the leader, so that one runner of every cell
@@ -280,7 +280,7 @@ impl<'a> Board<'a> {
     /// Fills an empty lane.
     pub fn assign(&mut self, cell: usize, lane: usize) {
         if let Some(host) = self.best_host(cell, lane, |_| true) {
-            self.rows[cell].lanes[lane] = Some(Runner { host, caught_up: false });
+            self.rows[cell].lanes[lane] = Some(Placed { host, caught_up: false });
             self.charge(cell, host);
         }
     }
@@ -292,7 +292,7 @@ impl<'a> Board<'a> {
     }
 
     pub fn start_move(&mut self, cell: usize, lane: usize, taker: usize) {
-        self.rows[cell].arriving.push(Runner { host: taker, caught_up: false });
+        self.rows[cell].arriving.push(Placed { host: taker, caught_up: false });
         self.shift_load(cell, lane, taker);
     }
 
@@ -394,7 +394,7 @@ impl Row {
         let mut row = Self { lanes: vec![None; lanes], arriving: Vec::new(), weight };
         for (lane, assignment) in assignments.iter().enumerate() {
             let Ok(host) = hosts.binary_search_by_key(&assignment.node, |slot| slot.id) else { continue };
-            let runner = Runner { host, caught_up: assignment.caught_up };
+            let runner = Placed { host, caught_up: assignment.caught_up };
             if row.uses(host) {
                 continue;
             }
@@ -406,11 +406,11 @@ impl Row {
         row
     }
 
-    fn assigned(&self) -> impl Iterator<Item = (usize, Runner)> {
+    fn assigned(&self) -> impl Iterator<Item = (usize, Placed)> {
         self.lanes.iter().enumerate().filter_map(|(lane, runner)| Some((lane, (*runner)?)))
     }
 
-    fn runners(&self) -> impl Iterator<Item = &Runner> {
+    fn runners(&self) -> impl Iterator<Item = &Placed> {
         self.lanes.iter().flatten().chain(&self.arriving)
     }
 

@@ -1,0 +1,199 @@
+//! Works out from the nodes' reports what room the disks have, and what must wait for it.
+
+use super::space::{LAST_PARTS, SMALL_PART, Space};
+use crate::context::Context;
+use crate::control::Leader;
+use crate::control::runners::placement::KEEPERS_MAX;
+use crate::protocol::message::DiskReport;
+use crate::protocol::view::GivenUp;
+use crate::types::roster::{Member, Role, Roster, minority};
+use crate::types::timeout::{BEHIND, PROMISE, RETRY};
+use crate::types::{NodeId, Refusal, Wave};
+
+/// The log calls for a whole checkpoint only once that would free this part of the state's size.
+const FREED_PART: usize = 64;
+
+/// Whether a drain ends before what named sinks are owed stops writes and large checkpoints. Nothing that it adds can be
+/// deleted meanwhile, and the old code may stay beside the new. It takes the `k` of states before and after, and that of
+/// the history if it is cut again. A keeper then gets whole copies in place of its fragments.
+fn fits_drain(disk: &DiskReport, state: u64, [k, k_after]: [u64; 2], recut: Option<[u64; 2]>, is_keeper: bool) -> bool {
+    let owed = disk.usable() - disk.spare();
+    // The state is written as the drain begins, and again as the node leaves. Writes then need room for one more.
+    let is_small = state / k_after <= disk.usable() / (4 * SMALL_PART as u64);
+    let states = if is_small { 0 } else { state / k + 2 * state / k_after };
+    // The first of those is cut again too. All nodes get the new fragments, but whole copies come again only beside old ones.
+    let whole = owed.saturating_sub(disk.coded());
+    let again = |[old, new]: [u64; 2]| {
+        let whole = if new > 1 { whole } else { whole.min(disk.coded()) };
+        (disk.coded().saturating_mul(old) / if is_keeper { 1 } else { new }).saturating_add((whole + state) / new)
+    };
+    let added = recut.map_or(0, again).saturating_add(states);
+    let (total, budget) = (owed.saturating_add(added), DiskReport::budget_of(disk.room));
+    // A node turns down even a small refill that its budget has no room for.
+    let is_negligible = added <= disk.usable() / LAST_PARTS[2] as u64 && (recut.is_none() || total <= budget / 16 * 15);
+    is_negligible || total <= DiskReport::full_of(budget)
+}
+
+impl Leader {
+    pub(in crate::control) fn disks(&self) -> impl Iterator<Item = DiskReport> {
+        let members = self.membership.roster.members.iter();
+        let present = members.filter(|member| member.role != Role::Learner && self.peers.is_up(member.id));
+        present.filter_map(|member| self.retention.disk(member.id))
+    }
+
+    /// The sink that is furthest behind, if it holds more than the latest checkpoint does.
+    fn sink_behind_floor(&self) -> Option<&String> {
+        let sink_backlog = &self.retention.sink_backlog;
+        sink_backlog.furthest.as_ref().filter(|_| sink_backlog.owed_after < Some(self.checkpoints.floor()))
+    }
+
+    /// That of the fullest disk among those that it takes to save a blob. If a minority has no room, the rest do without it.
+    pub(in crate::control) fn space(&self) -> Space {
+        let (Some(view), roster) = (&self.announced.view, &self.membership.roster) else { return Space::AMPLE };
+        let (k, usual_k) = (roster.state_k(|_, member| view.takes_states(member.id)), roster.state_k(|_, _| true));
+        let mut disks: Vec<_> = self.disks().map(|disk| (disk.free(), disk.usable())).collect();
+        if disks.is_empty() {
+            return Space::AMPLE;
+        }
+        disks.sort_unstable();
+        let (latest, renewer) = (&self.checkpoints.latest, &self.checkpoints.renewer);
+        let (state, top) = (latest.blob_bytes().max(renewer.least_whole), latest.log_bytes() as u64);
+        let (is_put_off, minority) = (renewer.is_put_off && state > 0, minority(roster.members.len()));
+        // History outlasts any minority of the disks, so the smallest few decide nothing.
+        let spare = self.sink_behind_floor().and_then(|_| {
+            let mut spares: Vec<_> = self.disks().map(|disk| disk.spare()).collect();
+            spares.sort_unstable();
+            spares.get(minority).or(spares.last()).copied()
+        });
+        let with = |k: usize| {
+            let of_state = |bytes: u64| usize::try_from(bytes).unwrap_or(usize::MAX).saturating_mul(k);
+            let (free, usable) = disks[disks.len().saturating_sub(k + minority)];
+            let (free, usable, top, spare) = (of_state(free), of_state(usable), of_state(top), spare.map(of_state));
+            Space { k, state, usual: state.saturating_mul(k) / usual_k, top, usable, free, spare, is_put_off }
+        };
+        let is_enough = |space: &Space| space.keeps_room() && space.without_sinks().for_log(0, false) > 0;
+        // The fullest then fail, which lowers `k`.
+        (1..=k).rev().map(with).find(is_enough).unwrap_or_else(|| with(k))
+    }
+
+    /// Whether the next checkpoint waits to hear what the last has taken and freed, or for that to be swept.
+    pub(in crate::control) fn awaits_disks(&self, cx: &Context) -> bool {
+        let space = self.space();
+        let is_outdated = space.state > space.usable / SMALL_PART
+            && !cx.is_past(self.checkpoints.saved_us, BEHIND)
+            && self.disks().any(|disk| disk.checkpoint < self.checkpoints.saved());
+        // Reports show what the last has left only a little later.
+        let (since_us, drawn) = (cx.since(self.checkpoints.ended_us), self.checkpoints.allowance.drawn);
+        let is_fresh = self.checkpoints.started() > self.checkpoints.latest.wave && since_us < cx.allow(RETRY);
+        let unswept = self.disks().map(|disk| disk.unswept() as usize).max().unwrap_or(0).saturating_mul(space.k);
+        let left = unswept.max(if is_fresh { drawn } else { 0 });
+        let awaits_sweeps = left > 0
+            && left > space.for_checkpoint().saturating_sub(space.state + space.state / 4)
+            && since_us < cx.allow(PROMISE);
+        is_outdated || awaits_sweeps || (!self.has_saved_a_wave() && self.checkpoints.latest.blob_bytes() > 0)
+    }
+
+    /// Whether the next checkpoint has no room before a named sink commits, members return, or someone makes some.
+    pub(in crate::control) fn awaits_room(&self) -> bool {
+        let renewer = &self.checkpoints.renewer;
+        renewer.wants_whole && (renewer.is_in_vain || renewer.is_stuck(self.space()))
+    }
+
+    /// Why a change of the graph has no room.
+    pub(in crate::control) fn refusal_of_change(&self) -> Refusal {
+        let (space, sink_backlog) = (self.space(), &self.retention.sink_backlog);
+        let is_for_sink = space.for_change() < space.without_sinks().for_change() || sink_backlog.has_any();
+        sink_backlog.furthest.clone().filter(|_| is_for_sink).map_or(Refusal::OutOfDisk, Refusal::SinkBehind)
+    }
+
+    /// A drain writes all state again, and fewer members each hold a larger share. That must fit beside a named sink's history.
+    pub(in crate::control) fn check_drain(&self, name: &str) -> Result<(), Refusal> {
+        let roster = &self.membership.roster;
+        let is_meant = |member: &Member| member.profile.name == name && member.is_staying();
+        let Some(leaver) = roster.members.iter().position(is_meant) else { return Ok(()) };
+        let mut after = Roster::clone(roster);
+        let is_leaver_up = self.peers.is_up(after.members.remove(leaver).id);
+        after.members.retain(Member::is_staying);
+        let up = || after.members.iter().map(|member| member.id).filter(|&id| self.peers.is_up(id));
+        let (k, minority) = (roster.state_k(|_, _| true), minority(after.members.len()));
+        // Before a node leaves, the history is cut for those that are up.
+        let k_up = if is_leaver_up { up().count().saturating_sub(minority).max(1) } else { usize::MAX };
+        if self.dedup_table.sinks.is_empty() {
+            return Ok(());
+        }
+        let disks = || up().filter_map(|id| Some((id, self.retention.disk(id)?)));
+        if self.retention.sink_backlog.owed_after.is_none() || 2 * disks().count() < up().count() {
+            return Err(Refusal::Unavailable("the leader has yet to hear how full the disks are".into()));
+        }
+        let state = self.space().state as u64;
+        let state_ks = [k, after.state_k(|_, _| true).min(k_up)].map(|k| k as u64);
+        let widest = up().filter_map(|id| self.peers.get(id)).map(|peer| peer.widest_k).fold(1, usize::max);
+        let k_max = after.k_max().min(k_up);
+        let recut = (widest > k_max).then(|| [widest, roster.code_k(|_, _| true).min(k_max)].map(|k| k as u64));
+        // Those that have left the sink's history to the others may be no minority afterwards.
+        let has_dropped = |disk: &DiskReport| self.retention.sink_backlog.owed_after < Some(disk.dropped_through);
+        let are_all_keepers = up().count() <= KEEPERS_MAX;
+        let lacks_room = |(id, disk): &(NodeId, DiskReport)| {
+            let is_keeper = are_all_keepers || self.placement.keepers.contains(id);
+            has_dropped(disk) || !fits_drain(disk, state, state_ks, recut, is_keeper)
+        };
+        match self.sink_behind_floor().filter(|_| disks().filter(lacks_room).count() > minority) {
+            Some(sink) => Err(Refusal::SinkBehind(sink.clone())),
+            None => Ok(()),
+        }
+    }
+
+    /// Until then a later leader may find blocks that this one has not, and most disks have yet to report.
+    fn has_saved_a_wave(&self) -> bool {
+        self.sequencer.lineage.origin(self.replicator.saved) == Some(self.term)
+    }
+
+    /// The checkpoints whose blobs the disks may free.
+    pub(in crate::control) fn given_up(&self) -> GivenUp {
+        if !self.has_saved_a_wave() {
+            return GivenUp::default();
+        }
+        let is_under_way = !self.checkpoints.is_idle() || self.changes.is_holding();
+        let before = if is_under_way { self.checkpoints.started() } else { Wave::MAX };
+        GivenUp { after: self.checkpoints.completed(), before: before.min(self.replicator.saved + 1) }
+    }
+
+    pub(in crate::control) fn review_space(&mut self, cx: &Context) {
+        // On the smallest disks a whole checkpoint leaves no slack either, and the next at once would free nothing.
+        let is_due = |space: Space| {
+            let is_worthwhile = self.checkpoints.renewer.owed_bytes > (space.state + space.top) / FREED_PART;
+            // Refills take room too, and no more is owed while writes are refused.
+            space.keeps_room()
+                && space.slack() == 0
+                && (is_worthwhile || (self.write_budget.is_full && space.has_garbage()))
+        };
+        if self.checkpoints.is_idle() && is_due(self.space()) && !self.awaits_disks(cx) {
+            self.checkpoints.seal(self.sequencer.last + 1);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_drain_is_judged_by_all_that_it_writes() {
+        let disk = |spare_part, coded_part| DiskReport { room: 24 << 20, spare_part, coded_part, ..Default::default() };
+        // From six nodes to five, those with a fifth of a disk in fragments become keepers.
+        assert!(!fits_drain(&disk(195, 60), 1000, [2, 2], Some([3, 2]), true));
+        let fits_drain = |disk: &DiskReport, state, ks, recut| fits_drain(disk, state, ks, recut, false);
+        assert!(fits_drain(&disk(195, 60), 1000, [2, 2], Some([3, 2])));
+        assert!(!fits_drain(&disk(18, 0), 1000, [2, 1], Some([2, 1])) && fits_drain(&disk(18, 0), 1000, [2, 2], None));
+        // As measured with four nodes: the first two stalled, and the third ended with writes refused.
+        for (spare, coded) in [(152, 68), (173, 49), (201, 33)] {
+            assert!(!fits_drain(&disk(spare, coded), 2_900_000, [2, 1], Some([2, 1])));
+        }
+        assert!(fits_drain(&disk(233, 12), 2_000_000, [2, 1], Some([2, 1])));
+        // A keeper of whole copies gets its fragments of a new code on top.
+        assert!(!fits_drain(&disk(70, 0), 1000, [2, 2], Some([3, 2])) && fits_drain(&disk(70, 0), 1000, [3, 2], None));
+        // Whole copies are not cut again, but a large state is written again whatever the code.
+        assert!(fits_drain(&disk(115, 0), 1000, [2, 1], Some([2, 1])) && fits_drain(&disk(50, 0), 1000, [1, 1], None));
+        assert!(!fits_drain(&disk(115, 0), 2_900_000, [1, 1], None));
+    }
+}

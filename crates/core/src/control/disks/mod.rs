@@ -1,0 +1,8 @@
+//! What the disks keep, and whether they have room for more.
+
+mod forecast;
+pub mod retention;
+pub mod room;
+mod sink_backlog;
+pub mod space;
+pub mod write_budget;

@@ -1,0 +1,5 @@
+//! Who belongs to the cluster, and how each member is doing.
+
+mod fitness;
+pub mod membership;
+pub mod peers;
