@@ -3,8 +3,7 @@
 use super::bus::MessageBus;
 use super::job::Task;
 use crate::protocol::blob::{BlobFragment, BlobMessage, BlobRef, Key};
-use crate::protocol::erasure::{self, Shards};
-use crate::protocol::fragment::Code;
+use crate::protocol::erasure::{self, Code, Shards};
 use crate::protocol::message::Message;
 use crate::protocol::view::View;
 use crate::types::timeout::{ANSWER, BEHIND, GIVE_UP_US, RETRY, Timeout};

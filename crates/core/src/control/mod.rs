@@ -27,11 +27,9 @@ use crate::protocol::block::rewinds;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
 use crate::protocol::fragment::Fragment;
-use crate::protocol::message::{
-    Consumer, FollowerMessage, Hello, LeaderMessage, Message, Pull, Question, Report, Stream,
-};
+use crate::protocol::message::{FollowerMessage, Hello, LeaderMessage, Message, Question, Report};
 use crate::protocol::sharding::Stamp;
-use crate::protocol::view::Course;
+use crate::protocol::stream::{Consumer, Course, Pull, Stream};
 use crate::types::roster::Member;
 use crate::types::timeout::LAG;
 use crate::types::{Invariant, Micros, NodeId, Term, holds};

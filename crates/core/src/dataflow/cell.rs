@@ -5,7 +5,7 @@ use crate::program::cell_state::{self, Opened, Sizes, StateSaver};
 use crate::program::codec::{self, News};
 use crate::program::plan::CellId;
 use crate::program::{Contents, Program, batch};
-use crate::protocol::message::Slice;
+use crate::protocol::stream::Slice;
 use crate::types::{Progress, Wave};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;

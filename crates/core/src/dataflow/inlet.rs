@@ -3,7 +3,8 @@
 use crate::context::Context;
 use crate::context::bus::Route;
 use crate::net::LINKS_MAX;
-use crate::protocol::message::{Flow, Message, Pull, Slice, Stream};
+use crate::protocol::message::Message;
+use crate::protocol::stream::{Flow, Pull, Slice, Stream};
 use crate::types::timeout::{ANSWER, GIVE_UP_US, OVERDUE, RETRY};
 use crate::types::{Micros, NodeId, Wave};
 use std::collections::VecDeque;

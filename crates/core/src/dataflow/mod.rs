@@ -22,10 +22,9 @@ use crate::program::plan::CellId;
 use crate::program::{Program, generation};
 use crate::protocol::blob::{Kept, Key};
 use crate::protocol::block::Quarantine;
-use crate::protocol::message::{
-    Flow, FollowerMessage, Message, Producer, Pull, RunnerReport, Seed, Stream, WriteOrder,
-};
+use crate::protocol::message::{FollowerMessage, Message, RunnerReport, Seed, WriteOrder};
 use crate::protocol::state::{Found, hash_of};
+use crate::protocol::stream::{Flow, Producer, Pull, Stream};
 use crate::protocol::view::ClusterState;
 use crate::store::packing::Packed;
 use crate::store::quorum::COPIED_BYTES_MAX;

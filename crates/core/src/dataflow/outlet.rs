@@ -6,7 +6,8 @@ use crate::context::bus::Route;
 use crate::net::LINKS_MAX;
 use crate::program::plan::CellId;
 use crate::program::{Program, codec};
-use crate::protocol::message::{Consumer, Flow, Message, Pull, Slice, Stream};
+use crate::protocol::message::Message;
+use crate::protocol::stream::{Consumer, Flow, Pull, Slice, Stream};
 use crate::types::timeout::{GIVE_UP_US, LASTING_US};
 use crate::types::{Invariant, Micros, NodeId, Wave, holds};
 use fixedbitset::FixedBitSet;
@@ -214,8 +215,8 @@ impl Outlet {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::protocol::message::Producer;
-    use crate::protocol::view::Course;
+    use crate::protocol::stream::Course;
+    use crate::protocol::stream::Producer;
 
     const FRAME_BYTES: usize = 16 << 10;
 

@@ -1,6 +1,6 @@
 //! What a producer made in one wave, in one buffer with a part for each consumer.
 
-use crate::protocol::message::Slice;
+use crate::protocol::stream::Slice;
 use bytes::Bytes;
 use wavefront_graph::WaveTime;
 

@@ -8,7 +8,7 @@ use super::outlet::{Outlet, Want};
 use crate::context::Context;
 use crate::context::job::{JobId, Task};
 use crate::program::{Program, codec};
-use crate::protocol::message::{Consumer, Flow, Pull, Slice, Stream};
+use crate::protocol::stream::{Consumer, Flow, Pull, Slice, Stream};
 use crate::types::timeout::{BEHIND, LASTING_US};
 use crate::types::{Class, Micros, NodeId, Progress, Wave};
 use bytes::Bytes;
@@ -209,8 +209,9 @@ mod tests {
     use crate::dataflow::inlet::Inlet;
     use crate::dataflow::shares;
     use crate::program::{Genesis, batch, cell_state};
-    use crate::protocol::message::{Message, Producer};
-    use crate::protocol::view::Course;
+    use crate::protocol::message::Message;
+    use crate::protocol::stream::Course;
+    use crate::protocol::stream::Producer;
     use rand::Rng;
     use wavefront_graph::{Graph, GraphSpec, Kinds, Update, Value};
 

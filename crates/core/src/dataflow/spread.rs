@@ -5,7 +5,8 @@
 
 use super::shares;
 use crate::protocol::fragment::Fragment;
-use crate::protocol::message::{Consumer, Flow, LeaderMessage, Message, Producer, Spread, Stream};
+use crate::protocol::message::{LeaderMessage, Message, Spread};
+use crate::protocol::stream::{Consumer, Flow, Producer, Stream};
 use crate::protocol::view::ClusterState;
 use crate::types::NodeId;
 

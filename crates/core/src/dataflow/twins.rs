@@ -8,7 +8,7 @@ use super::record::Record;
 use crate::context::Context;
 use crate::program::codec;
 use crate::program::plan::CellId;
-use crate::protocol::message::{Consumer, Flow, Producer, Pull, Stream};
+use crate::protocol::stream::{Consumer, Flow, Producer, Pull, Stream};
 use crate::protocol::view::ClusterState;
 use crate::types::{NodeId, Wave};
 use bytes::Bytes;

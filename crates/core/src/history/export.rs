@@ -2,7 +2,7 @@
 
 use super::archive::{self, Contents};
 use crate::protocol::block::{Block, Quarantine};
-use crate::protocol::checkpoint::Bookmark;
+use crate::protocol::bookmark::Bookmark;
 use crate::protocol::findings::{Cursor, Page};
 use crate::types::Wave;
 

@@ -6,7 +6,7 @@ use super::examiner::Examiner;
 use super::playback::{Bench, Playback, PlaybackState, Scope};
 use super::replay::{Replay, Subject};
 use crate::protocol::block::Block;
-use crate::protocol::checkpoint::Bookmark;
+use crate::protocol::bookmark::Bookmark;
 use crate::protocol::feeds::Goal;
 use crate::protocol::view::ClusterState;
 use crate::protocol::{Frame, Selection};

@@ -2,7 +2,7 @@
 //! wave of a time.
 
 use crate::protocol::block::{Block, LogCommand};
-use crate::protocol::checkpoint::{Bookmark, Bracket, SIGNPOST_WAVES};
+use crate::protocol::bookmark::{Bookmark, Bracket, SIGNPOST_WAVES};
 use crate::protocol::message::Answer;
 use crate::types::{Refusal, Wave};
 

@@ -146,7 +146,7 @@ impl Primaries {
         let (lane, unbidden_us) = (self.heartbeat as usize, self.tempo.gap_us * 3 / 2);
         let gap_us = if take(&mut self.has_heartbeat) { self.tempo.gap_us / 2 } else { unbidden_us };
         for (&shard, primary) in &mut self.primaries {
-            primary.forget_before(Stamp::of(roster, cluster_state));
+            primary.forget_before(cluster_state.stamp(roster));
             if primary.is_waiting() && cx.since(primary.closed_us) >= gap_us {
                 primary.close(cx, cluster_state, roster, shard, self.tempo);
             }
@@ -228,7 +228,7 @@ impl Primary {
         Tempo { disk_waves, k, .. }: Tempo,
     ) {
         self.closed_us = cx.mono_us();
-        let asked = self.take_what_fits(cx, Stamp::of(roster, cluster_state), copies(cluster_state, k));
+        let asked = self.take_what_fits(cx, cluster_state.stamp(roster), copies(cluster_state, k));
         if !asked.is_empty() {
             let content = deduplicator::wrap(asked.iter().map(|asked| (asked.epoch, &asked.entries)));
             let horizon = (disk_waves / 8).clamp(HORIZON_WAVES.0, HORIZON_WAVES.1);
@@ -250,7 +250,7 @@ impl Primary {
             }
             is_next &= deposit.is_saved || crate::types::planted!(cx, BlobOfferedUnsaved);
             if is_next {
-                let (blob_ref, stamp) = (deposit.blob_ref.clone(), Stamp::of(&deposit.roster, cluster_state));
+                let (blob_ref, stamp) = (deposit.blob_ref.clone(), cluster_state.stamp(&deposit.roster));
                 cx.tell_leader(
                     cluster_state,
                     FollowerMessage::Offer(Offer { shard, blob_ref, stamp, incarnation: cx.incarnation }),

@@ -360,7 +360,7 @@ mod tests {
     #[test]
     fn blobs_that_a_fragment_does_not_name_count_as_coded_for_many() {
         use crate::protocol::block::samples::block;
-        use crate::protocol::fragment::Code;
+        use crate::protocol::erasure::Code;
         let whole = Fragment::whole(&block(1, 1, 0), Term::default());
         let k = |blobs| {
             let fragment = Fragment { blobs: Some(blobs), ..whole.clone() }.cut(Code { k: 2, n: 40 }).swap_remove(0);
@@ -372,7 +372,7 @@ mod tests {
     #[test]
     fn a_large_clusters_blobs_are_missing_once_too_few_nodes_stay_for_their_code() {
         use crate::protocol::block::samples::block;
-        use crate::protocol::fragment::Code;
+        use crate::protocol::erasure::Code;
         use crate::types::roster::bolder_k;
         let (code, mut index) = (Code { k: 75, n: 300 }, Index::default());
         let fragment =

@@ -44,7 +44,7 @@ pub fn takeover_us_max(log_bytes: usize) -> Micros {
 mod tests {
     use super::*;
     use crate::protocol::block::samples::{block, term};
-    use crate::protocol::fragment::Code;
+    use crate::protocol::erasure::Code;
 
     fn whole(wave: Wave, origin: u64, parent: u64, ballot: u64) -> Fragment {
         Fragment::whole(&block(wave, origin, parent), term(ballot))

@@ -1,6 +1,6 @@
 //! How blobs are named, cut and asked for.
 
-use super::fragment::Code;
+use super::erasure::Code;
 use crate::types::roster::Incarnation;
 use crate::types::{NodeId, Wave};
 use bytes::Bytes;

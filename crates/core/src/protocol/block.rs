@@ -1,7 +1,7 @@
 //! The log's entries, and how one history is told from another.
 
 use super::blob::BlobRef;
-use super::checkpoint::Bookmark;
+use super::bookmark::Bookmark;
 use super::sharding::Shard;
 use crate::program::Program;
 use crate::program::plan::CellId;

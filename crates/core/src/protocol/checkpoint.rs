@@ -2,13 +2,14 @@
 
 use super::blob::BlobRef;
 use super::block::{Block, TermLineage};
+use super::bookmark::Bookmark;
 use super::carry::{Carry, StoredCell};
 use super::dedup_table::DedupTable;
 use super::state::{CellState, Found};
 use crate::program::moves::Parting;
 use crate::program::plan::CellId;
 use crate::program::{PackedProgram, Past};
-use crate::types::{Moment, Wave};
+use crate::types::Wave;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use wavefront_graph::SavedState;
@@ -38,42 +39,6 @@ pub struct Checkpoint {
     /// The same. It is stored after all else, if there is any.
     #[serde(skip)]
     pub parting: Vec<Parting>,
-}
-
-/// Where in the log a checkpoint lies.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Bookmark {
-    pub wave: Wave,
-    pub time_ms: u64,
-    /// The block with its last chunk.
-    pub end: Wave,
-    pub since: Wave,
-    pub floor: Wave,
-}
-
-/// A block whose wave is a multiple of this logs the bookmark of the latest saved checkpoint.
-pub const SIGNPOST_WAVES: Wave = 64;
-
-/// What is known of a place in the log, while blocks are read to find it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Bracket {
-    /// A late checkpoint that is not after the wave.
-    Before { wave: Wave, best: Bookmark },
-    /// An early one that is not before it. The signposts in `low + 1..=high` may name a better one.
-    From { wave: Wave, low: Wave, high: Wave, best: Bookmark },
-    /// The last wave that is not after the time. It is in `low..high`.
-    Time { time_ms: u64, low: Wave, high: Wave },
-}
-
-impl Bookmark {
-    pub fn moment(&self) -> Moment {
-        Moment { wave: self.wave, time_ms: self.time_ms }
-    }
-
-    /// A new program's first checkpoint has the old one's last wave, but is not how things were in that wave.
-    pub fn is_carried(&self) -> bool {
-        self.since == self.wave && self.wave > 0
-    }
 }
 
 impl Checkpoint {

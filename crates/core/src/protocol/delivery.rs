@@ -2,8 +2,9 @@
 
 use super::blob::BlobMessage;
 use super::carry::StoredCell;
-use super::message::{Flow, FollowerMessage, LeaderMessage, Message, Question, Saving, Seed, ToPrimary, TransferNews};
+use super::message::{FollowerMessage, LeaderMessage, Message, Question, Saving, Seed, ToPrimary, TransferNews};
 use super::state::{CellState, Top};
+use super::stream::Flow;
 use crate::types::Class;
 use bytes::Bytes;
 

@@ -3,15 +3,52 @@
 //! `reed-solomon-simd` keeps its output the same between versions only for whole chunks, so it never sees anything else.
 //! A shard's last chunk is filled up here with numbers that are 0. The code of zeros is zeros, so they are not stored.
 
-use super::fragment::Code;
 use bytes::Bytes;
 use reed_solomon_simd::ReedSolomonEncoder;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// The code treats each chunk of a shard by itself: the low bytes of 32 numbers, and then their high bytes.
 const CHUNK_BYTES: usize = 64;
 /// Of all shards together, what is coded at a time.
 const STRIPES_BYTES: usize = 128 << 10;
+
+/// Any `k` of `n` fragments rebuild a block. With `k` = 1 every fragment is the whole block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Code {
+    pub k: u16,
+    pub n: u16,
+}
+
+impl Code {
+    /// Below this a fragment's header would outweigh what coding saves.
+    const BYTES_MIN: usize = 48;
+
+    pub fn fitting(bytes: usize, k: usize, n: usize) -> Self {
+        Self { k: if bytes < Self::BYTES_MIN { 1 } else { k.clamp(1, n) as u16 }, n: n as u16 }
+    }
+
+    /// One shard for each node. Joined again, they end in some zeros.
+    pub fn cut(self, bytes: &Bytes) -> Vec<Bytes> {
+        let (k, n) = (usize::from(self.k), usize::from(self.n));
+        if k == 1 {
+            return vec![bytes.clone(); n];
+        }
+        let shard_len = bytes.len().div_ceil(k).next_multiple_of(2);
+        let data = |index: usize| {
+            let shard = bytes.slice(bytes.len().min(index * shard_len)..bytes.len().min((index + 1) * shard_len));
+            match shard_len - shard.len() {
+                0 => shard,
+                short => [&shard[..], &vec![0; short]].concat().into(),
+            }
+        };
+        let mut shards: Vec<Bytes> = (0..k).map(data).collect();
+        if n > k {
+            shards.extend(parity(&shards, n - k).expect("a roster fits the code").into_iter().map(Bytes::from));
+        }
+        shards
+    }
+}
 
 /// Stripes stay in the cache, and give the same as one pass.
 pub fn parity(data: &[Bytes], count: usize) -> Result<Vec<Vec<u8>>, reed_solomon_simd::Error> {

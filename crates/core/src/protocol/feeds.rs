@@ -2,7 +2,7 @@
 //!
 //! A *feed* is one selection of signals on its way from the node to the hub, which shares it among readers.
 
-use super::message::Slice;
+use super::stream::Slice;
 use super::{ByCell, Frame, Selection};
 use crate::program::Program;
 use crate::program::plan::CellId;

@@ -2,7 +2,7 @@
 
 use super::blob::Key;
 use super::block::{Block, CheckpointChunk};
-use super::erasure::{self, Shards};
+use super::erasure::{self, Code, Shards};
 use crate::program::codec::put_varint;
 use crate::types::{Term, Wave};
 use bytes::Bytes;
@@ -10,13 +10,6 @@ use serde::{Deserialize, Serialize};
 
 /// In a larger cluster so many hold each blob that a few who missed it do not matter.
 pub const NAMING_NODES_MAX: u16 = 32;
-
-/// Any `k` of `n` fragments rebuild a block. With `k` = 1 every fragment is the whole block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Code {
-    pub k: u16,
-    pub n: u16,
-}
 
 /// What one node holds of a block.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,37 +73,6 @@ impl Fragment {
         let fragment =
             |(bytes, index)| Self { code, index: (code.k > 1).then_some(index), blobs: blobs(), bytes, ..*self };
         code.cut(&self.bytes).into_iter().zip(0..).map(fragment).collect()
-    }
-}
-
-impl Code {
-    /// Below this a fragment's header would outweigh what coding saves.
-    const BYTES_MIN: usize = 48;
-
-    pub fn fitting(bytes: usize, k: usize, n: usize) -> Self {
-        Self { k: if bytes < Self::BYTES_MIN { 1 } else { k.clamp(1, n) as u16 }, n: n as u16 }
-    }
-
-    /// One shard for each node. Joined again, they end in some zeros.
-    pub fn cut(self, bytes: &Bytes) -> Vec<Bytes> {
-        let (k, n) = (usize::from(self.k), usize::from(self.n));
-        if k == 1 {
-            return vec![bytes.clone(); n];
-        }
-        let shard_len = bytes.len().div_ceil(k).next_multiple_of(2);
-        let data = |index: usize| {
-            let shard = bytes.slice(bytes.len().min(index * shard_len)..bytes.len().min((index + 1) * shard_len));
-            match shard_len - shard.len() {
-                0 => shard,
-                short => [&shard[..], &vec![0; short]].concat().into(),
-            }
-        };
-        let mut shards: Vec<Bytes> = (0..k).map(data).collect();
-        if n > k {
-            shards
-                .extend(erasure::parity(&shards, n - k).expect("a roster fits the code").into_iter().map(Bytes::from));
-        }
-        shards
     }
 }
 

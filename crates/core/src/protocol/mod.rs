@@ -2,6 +2,7 @@
 
 pub mod blob;
 pub mod block;
+pub mod bookmark;
 pub mod carry;
 pub mod checkpoint;
 pub mod dedup_table;
@@ -10,14 +11,17 @@ pub mod erasure;
 pub mod feeds;
 pub mod findings;
 pub mod fragment;
+mod frame;
 pub mod holdings;
 pub mod message;
 mod requests;
 mod selection;
 pub mod sharding;
 pub mod state;
+pub mod stream;
 pub mod view;
 mod writers;
 
+pub use frame::Frame;
 pub use requests::*;
 pub use selection::*;

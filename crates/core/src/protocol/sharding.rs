@@ -1,8 +1,7 @@
 //! How many ingest shards a cluster has, and which one a writer belongs to.
 
-use super::view::ClusterState;
 use crate::types::Settings;
-use crate::types::roster::{Roster, RosterVersion};
+use crate::types::roster::RosterVersion;
 use serde::{Deserialize, Serialize};
 use wavefront_graph::Graph;
 
@@ -21,12 +20,6 @@ pub type Shard = u32;
 pub struct Stamp {
     pub roster: RosterVersion,
     pub generation: u32,
-}
-
-impl Stamp {
-    pub fn of(roster: &Roster, cluster_state: &ClusterState) -> Self {
-        Self { roster: roster.version, generation: cluster_state.program.generation() }
-    }
 }
 
 /// 0 leaves the batches in the log itself, which is a round trip quicker.

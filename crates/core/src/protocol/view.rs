@@ -2,8 +2,8 @@
 
 use super::blob::Key;
 use super::block::{Quarantine, TermLineage, rewinds};
-use super::message::Producer;
-use super::sharding::Shard;
+use super::sharding::{Shard, Stamp};
+use super::stream::{Course, Producer};
 use crate::net::Groups;
 use crate::program::Program;
 use crate::program::plan::CellId;
@@ -99,15 +99,6 @@ impl Warnings {
     }
 }
 
-/// One program in one term. Cells' numbers, and frames, mean nothing in another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Course {
-    pub term: Term,
-    pub generation: u32,
-    /// How many quarantines have had waves run again.
-    pub rewinds: u32,
-}
-
 impl View {
     pub fn course(&self) -> Course {
         Course {
@@ -164,6 +155,10 @@ impl ClusterState {
         let may_relay =
             |id| view.is_up(id) && id != view.leader && !primaries.contains(&id) && !view.slow.contains(&id);
         Groups::new(roster.zones(), &view.keepers, may_relay)
+    }
+
+    pub fn stamp(&self, roster: &Roster) -> Stamp {
+        Stamp { roster: roster.version, generation: self.program.generation() }
     }
 
     pub fn shards(&self) -> usize {

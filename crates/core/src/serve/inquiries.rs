@@ -10,7 +10,7 @@ use crate::history::playback::{Playback, Scope};
 use crate::history::replay::{Replay, Replayed, Subject, Yield};
 use crate::history::withheld::Withheld;
 use crate::ingest::gateway::Asker;
-use crate::protocol::checkpoint::{Bookmark, Bracket};
+use crate::protocol::bookmark::{Bookmark, Bracket};
 use crate::protocol::findings::{Cursor, Explanation, Finding, Inquiry};
 use crate::protocol::fragment::Fragment;
 use crate::protocol::message::{Answer, Question};

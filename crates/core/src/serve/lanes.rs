@@ -4,7 +4,7 @@ use crate::context::Context;
 use crate::context::job::JobId;
 use crate::history::frames::FrameReplay;
 use crate::history::replay::{Replay, Subject};
-use crate::protocol::checkpoint::Bookmark;
+use crate::protocol::bookmark::Bookmark;
 use crate::protocol::feeds::Goal;
 use crate::protocol::view::ClusterState;
 use crate::protocol::{Frame, Selection};

@@ -4,7 +4,7 @@ use super::record::{self, Record, Secret};
 use crate::context::bus::Route;
 use crate::context::{Context, DiskOp, DiskRange, Output};
 use crate::protocol::blob::{BlobFragment, BlobMessage, Kept, Key};
-use crate::protocol::fragment::Code;
+use crate::protocol::erasure::Code;
 use crate::protocol::message::Message;
 use crate::protocol::view::GivenUp;
 use crate::types::{Invariant, NodeId, Wave, holds};

@@ -4,7 +4,7 @@ use super::quorum::Quorum;
 use crate::context::Context;
 use crate::context::bus::Route;
 use crate::protocol::blob::{BlobFragment, BlobMessage, BlobRef, Kept};
-use crate::protocol::fragment::Code;
+use crate::protocol::erasure::Code;
 use crate::protocol::message::{FollowerMessage, Message};
 use crate::protocol::view::View;
 use crate::types::roster::{Member, Roster};

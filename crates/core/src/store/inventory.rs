@@ -82,7 +82,7 @@ impl Inventory {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::protocol::fragment::Code;
+    use crate::protocol::erasure::Code;
 
     #[test]
     fn a_wave_is_a_gap_until_its_blobs_are_here() {

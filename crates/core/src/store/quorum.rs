@@ -1,7 +1,7 @@
 //! Counts the members that have synced one encoding of a block or a blob.
 
 use crate::context::Context;
-use crate::protocol::fragment::Code;
+use crate::protocol::erasure::Code;
 use crate::types::NodeId;
 use crate::types::roster::{Incarnation, Member, Roster};
 use crate::types::rules::continues;

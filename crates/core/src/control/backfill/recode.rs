@@ -3,7 +3,8 @@
 use crate::context::job::Task;
 use crate::protocol::blob::{BlobFragment, BlobRef};
 use crate::protocol::block::Block;
-use crate::protocol::fragment::{Code, Fragment, Pile};
+use crate::protocol::erasure::Code;
+use crate::protocol::fragment::{Fragment, Pile};
 use crate::types::{NodeId, Progress, Term, Wave};
 use bytes::Bytes;
 

@@ -1,7 +1,7 @@
 //! The checkpoints that the leader knows by heart. Each checkpoint lists them, so their number is bounded however long
 //! the history is. The newer half is complete, the older half is thinned evenly, and the log itself has the rest.
 
-use crate::protocol::checkpoint::{Bookmark, Bracket, SIGNPOST_WAVES};
+use crate::protocol::bookmark::{Bookmark, Bracket, SIGNPOST_WAVES};
 use crate::protocol::message::Answer;
 use crate::types::{Moment, Refusal, Wave};
 use std::collections::VecDeque;

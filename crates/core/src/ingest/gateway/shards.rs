@@ -133,7 +133,7 @@ impl Shards {
     }
 
     pub fn flush(&mut self, cx: &mut Context, cluster: Option<(&ClusterState, &Roster)>) {
-        if let Some(stamp) = cluster.map(|(cluster_state, roster)| Stamp::of(roster, cluster_state))
+        if let Some(stamp) = cluster.map(|(cluster_state, roster)| cluster_state.stamp(roster))
             && self.stamp.replace(stamp) != Some(stamp)
         {
             self.is_set_back = !self.requests.is_empty();
@@ -142,7 +142,7 @@ impl Shards {
             line.close(cx);
             let Some((cluster_state, roster)) = cluster else { continue };
             let Some(primary) = cluster_state.primary(shard) else { continue };
-            let (stamp, route) = (Stamp::of(roster, cluster_state), Route::FanIn(shard as usize));
+            let (stamp, route) = (cluster_state.stamp(roster), Route::FanIn(shard as usize));
             line.queue.flush(cx, (primary, stamp, cx.bus.relay_for(route, primary)), |cx, ticket, pending| {
                 let (Some(member), Question::Writes { epoch, entries }) = (roster.member(primary), &pending.question)
                 else {

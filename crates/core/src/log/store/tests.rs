@@ -6,7 +6,7 @@ use super::*;
 use crate::context::{DiskFault, DiskRead, Measure};
 use crate::protocol::blob::{BlobMessage, Key};
 use crate::protocol::block::samples::block;
-use crate::protocol::fragment::Code;
+use crate::protocol::erasure::Code;
 use crate::protocol::message::Message;
 use crate::protocol::view::{GivenUp, Marks, Owed};
 use crate::types::rules::continues;

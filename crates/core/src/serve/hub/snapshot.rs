@@ -1,7 +1,7 @@
 //! Wide snapshots take long to unpack and to cut, and live frames would wait. So that is left to the readers' threads.
 
 use crate::program::codec;
-use crate::protocol::message::Slice;
+use crate::protocol::stream::Slice;
 use crate::protocol::{Frame, Selection};
 use crate::types::Wave;
 use std::sync::{Arc, LazyLock};

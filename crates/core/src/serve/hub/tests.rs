@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::program::{Genesis, codec};
-use crate::protocol::message::Slice;
+use crate::protocol::stream::Slice;
 use proptest::prelude::*;
 use wavefront_graph::{Graph, Kinds, SignalId, Value};
 use wavefront_workload::{Shape, Size};

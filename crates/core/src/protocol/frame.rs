@@ -1,0 +1,43 @@
+//! What a client is told of one wave.
+
+use crate::program::Program;
+use crate::types::Wave;
+use std::sync::Arc;
+use wavefront_graph::{SignalId, Value};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Frame {
+    /// The one in force in this wave, to which the signals' numbers belong.
+    pub program: Arc<Program>,
+    pub wave: Wave,
+    pub time_ms: u64,
+    /// The median of the nodes' clocks, if the wave logged another than `time_ms`. A snapshot does not tell.
+    pub clock_ms: Option<u64>,
+    pub snapshot: bool,
+    /// In rising order of signal.
+    pub values: Vec<(SignalId, Value)>,
+    /// The selected signals that a change of the graph removed in this wave.
+    pub removed: Vec<String>,
+}
+
+impl Frame {
+    pub(crate) const VALUE_BYTES: usize = size_of::<(SignalId, Value)>();
+
+    /// Another frame of the same wave.
+    pub(crate) fn with(&self, values: Vec<(SignalId, Value)>, removed: Vec<String>) -> Self {
+        Self { program: self.program.clone(), values, removed, ..*self }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.values.is_empty() && self.removed.is_empty()
+    }
+
+    /// Roughly the memory that holding it costs.
+    pub fn weight_bytes(&self) -> usize {
+        let text_bytes = |(_, value): &(SignalId, Value)| match value {
+            Value::Json(text) | Value::Error(text) => text.len(),
+            _ => 0,
+        };
+        size_of::<Self>() + size_of_val(&self.values[..]) + self.values.iter().map(text_bytes).sum::<usize>()
+    }
+}
