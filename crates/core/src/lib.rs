@@ -17,6 +17,7 @@ mod ingest;
 mod log;
 mod net;
 mod node;
+mod past;
 mod program;
 mod protocol;
 mod serve;

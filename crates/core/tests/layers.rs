@@ -1,13 +1,18 @@
-//! Each folder of the core is a layer, and may name only itself and the layers below it.
+//! Each folder of the core is a layer, and may name only itself, the layers below it and `past`. Within most, no files
+//! import each other in a circle.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
 /// From the bottom up.
 const LAYERS: &[&str] = &[
     "types", "program", "net", "health", "protocol", "context", "store", "log", "dataflow", "ingest", "history",
-    "serve", "control", "node", "fuzz",
+    "serve", "control", "past", "node", "fuzz",
 ];
+
+/// In `types` the roster and its parts name each other, and in `program` a change and its moves.
+const WITH_CIRCLES: &[&str] = &["types", "program"];
 
 fn sources(folder: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
@@ -28,6 +33,7 @@ fn upward_paths(file: &Path, text: &str) -> Vec<String> {
         let to_root = "super::".repeat(depth + usize::from(is_nested));
         for path in line.split(|letter: char| !letter.is_alphanumeric() && !"_:".contains(letter)) {
             let from_root = path.strip_prefix("crate::").or(path.strip_prefix(&to_root));
+            let from_root = from_root.filter(|rest| !rest.starts_with("past::"));
             if from_root.is_some_and(|rest| rest.split("::").next().and_then(rank).is_none_or(|layer| layer > own)) {
                 upward.push(line.trim().to_owned());
             }
@@ -65,6 +71,93 @@ fn every_way_of_reaching_upward_is_found() {
         ("log/index.rs", "use crate::types::{Micros, Wave};\nuse super::store::Store;", false),
     ] {
         assert_eq!(!upward_paths(Path::new(file), text).is_empty(), is_upward, "{file}: {text}");
+    }
+}
+
+/// The names that lead from the crate's root to a module.
+type Module = Vec<String>;
+
+/// All that the paths in a text name, with the groups of a `use` spelled out.
+fn paths(text: &str) -> Vec<Module> {
+    let is_name = |letter: char| letter.is_alphanumeric() || letter == '_';
+    let (mut found, mut groups, mut rest) = (vec![], Vec::<Module>::new(), text);
+    while !rest.is_empty() {
+        let (path, after) = rest.split_at(rest.find(|letter| !is_name(letter) && letter != ':').unwrap_or(rest.len()));
+        let own = path.split("::").filter(|name| !name.is_empty()).map(str::to_owned);
+        let whole: Module = groups.last().into_iter().flatten().cloned().chain(own).collect();
+        let mut letters = after.chars();
+        let next = letters.next();
+        if next == Some('{') && path.ends_with("::") {
+            groups.push(whole);
+        } else if whole.len() > 1 {
+            found.push(whole);
+        }
+        if next == Some('}') {
+            groups.pop();
+        }
+        rest = letters.as_str();
+    }
+    found
+}
+
+/// The files that lie on a circle of imports, or between two. A module may always use those that it is a part of.
+fn circles(files: &BTreeMap<Module, String>) -> Vec<String> {
+    let imports = |own: &Module, text: &str| -> BTreeSet<Module> {
+        let code = text.lines().take_while(|line| !line.ends_with("mod tests {"));
+        let code = code.filter(|line| !line.trim_start().starts_with("//")).collect::<Vec<_>>().join("\n");
+        let target = |path: Module| {
+            let ups = path.iter().take_while(|name| *name == "super").count();
+            let whole =
+                if path[0] == "crate" { path[1..].to_vec() } else { [&own[..own.len() - ups], &path[ups..]].concat() };
+            (1..=whole.len()).rev().map(|len| whole[..len].to_vec()).find(|module| files.contains_key(module))
+        };
+        paths(&code).into_iter().filter_map(target).filter(|module| !own.starts_with(module)).collect()
+    };
+    let mut left: BTreeMap<_, _> = files.iter().map(|(own, text)| (own.clone(), imports(own, text))).collect();
+    loop {
+        let before = left.clone();
+        left.retain(|own, used| {
+            used.iter().any(|it| before.contains_key(it)) && before.values().any(|it| it.contains(own))
+        });
+        if left.len() == before.len() {
+            return left.keys().map(|module| module.join("::")).collect();
+        }
+    }
+}
+
+#[test]
+fn no_files_of_a_layer_import_each_other() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
+    for layer in LAYERS.iter().filter(|layer| !WITH_CIRCLES.contains(layer)) {
+        let read = |path: PathBuf| {
+            let file = path.strip_prefix(&root).unwrap().with_extension("");
+            let names = file.iter().map(|name| name.to_string_lossy().into_owned()).filter(|name| name != "mod");
+            (names.collect(), fs::read_to_string(&path).unwrap())
+        };
+        let found = circles(&sources(&root.join(layer)).into_iter().map(read).collect());
+        assert!(found.is_empty(), "these import each other, so move what they share below them: {found:#?}");
+    }
+}
+
+#[test]
+fn every_way_of_closing_a_circle_is_found() {
+    for (text, is_circle) in [
+        ("use crate::control::disks::Room;", true),
+        ("use super::super::disks::{Room, Space};", true),
+        ("use crate::control::{Leader, disks::{self, Room}};", true),
+        ("fn room() { crate::control::disks::room() }", true),
+        ("use crate::control::Leader;\nuse super::Members;", false),
+        ("// crate::control::disks::Room", false),
+        ("mod tests {\n    use crate::control::disks::Room;\n}", false),
+    ] {
+        let files = [
+            ("control", "use disks::Room;"),
+            ("control disks", "use super::members::Members;"),
+            ("control members", "use peers::Peers;"),
+            ("control members peers", text),
+        ];
+        let files = files.map(|(names, text)| (names.split(' ').map(str::to_owned).collect(), text.to_owned()));
+        assert_eq!(!circles(&files.into()).is_empty(), is_circle, "{text}");
     }
 }
 

@@ -33,9 +33,29 @@ use crate::protocol::stream::{Consumer, Course, Pull, Stream};
 use crate::types::roster::Member;
 use crate::types::timeout::LAG;
 use crate::types::{Invariant, Micros, NodeId, Term, holds};
+use backfill::Backfill;
+use broadcast::heartbeats::Heartbeats;
+use broadcast::views::Announced;
 use bytes::Bytes;
+use changes::Changes;
+use checkpoints::Checkpoints;
+use disks::retention::Retention;
+use disks::room::Room;
+use disks::write_budget::WriteBudget;
+use leadership::resignation::Resignation;
+use members::membership::Membership;
+use members::peers::Peers;
 use overview::overview;
+use runners::placement::Placement;
+use runners::quarantine::Inspector;
+use runners::seeding::Seeding;
+use sequencing::clock::Clock;
+use sequencing::fences::Fences;
+use sequencing::offers::Offers;
+use sequencing::pace::Pace;
+use sequencing::questions::Questions;
 use sequencing::replicator::{Replicator, audience};
+use sequencing::sequencer::Sequencer;
 use std::sync::Arc;
 
 /// Nodes that fail together are dealt with together.
@@ -44,28 +64,28 @@ const REASSIGN_US: Micros = 5_000;
 pub struct Leader {
     pub term: Term,
     program: Arc<Program>,
-    sequencer: sequencing::sequencer::Sequencer,
-    questions: sequencing::questions::Questions,
-    fences: sequencing::fences::Fences,
-    offers: sequencing::offers::Offers,
+    sequencer: Sequencer,
+    questions: Questions,
+    fences: Fences,
+    offers: Offers,
     dedup_table: DedupTable,
     replicator: Replicator,
-    pace: sequencing::pace::Pace,
-    clock: sequencing::clock::Clock,
-    checkpoints: checkpoints::Checkpoints,
-    changes: changes::Changes,
-    membership: members::membership::Membership,
-    peers: members::peers::Peers,
-    resignation: leadership::resignation::Resignation,
-    placement: runners::placement::Placement,
-    seeding: runners::seeding::Seeding,
-    inspector: runners::quarantine::Inspector,
-    backfill: backfill::Backfill,
-    announced: broadcast::views::Announced,
-    heartbeats: broadcast::heartbeats::Heartbeats,
-    retention: disks::retention::Retention,
-    room: disks::room::Room,
-    write_budget: disks::write_budget::WriteBudget,
+    pace: Pace,
+    clock: Clock,
+    checkpoints: Checkpoints,
+    changes: Changes,
+    membership: Membership,
+    peers: Peers,
+    resignation: Resignation,
+    placement: Placement,
+    seeding: Seeding,
+    inspector: Inspector,
+    backfill: Backfill,
+    announced: Announced,
+    heartbeats: Heartbeats,
+    retention: Retention,
+    room: Room,
+    write_budget: WriteBudget,
 }
 
 impl Leader {
@@ -105,7 +125,9 @@ impl Leader {
             FollowerMessage::QuietSink { sink, span } => self.retention.sink_backlog.on_quiet(cx, sink, span),
             FollowerMessage::WantProgram => _ = self.announced.lacking_program.insert(from),
             FollowerMessage::WantSeed(cell, process) => {
-                self.seeding.on_want_seed(cx, overview!(self), &self.inspector, from, cell, process)
+                if self.seeding.on_want_seed(cx, overview!(self), from, cell, process) {
+                    self.send_seeds(cx);
+                }
             }
             // Gateways ask again under the program that raises the rules.
             FollowerMessage::Offer(_) if !self.has_newest_rules() => {}
@@ -235,7 +257,9 @@ impl Leader {
     }
 
     fn send_seeds(&mut self, cx: &mut Context) {
-        self.seeding.send_seeds(cx, overview!(self), &self.inspector);
+        let (overview, inspector) = (overview!(self), &self.inspector);
+        self.seeding
+            .send_seeds(cx, overview, |cx, seeding, cell| inspector.is_verdict_due(cx, overview, seeding, cell));
     }
 
     fn repair_history(&mut self, cx: &mut Context) {

@@ -9,9 +9,10 @@
 use super::evaluator::Bench;
 use super::explain::Explainer;
 use super::playback::{Playback, Scope};
+use crate::past::Format1Bookmark;
 use crate::protocol::block::{Block, Quarantine};
 use crate::protocol::bookmark::Bookmark;
-use crate::protocol::checkpoint::{Checkpoint, Format1Bookmark};
+use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::findings::Explanation;
 use crate::protocol::state::{Found, Reach};
 use crate::types::{Moment, Progress, Wave};

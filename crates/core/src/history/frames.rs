@@ -4,7 +4,6 @@
 
 use super::examiner::Examiner;
 use super::playback::{Bench, Playback, PlaybackState, Scope};
-use super::replay::{Replay, Subject};
 use crate::protocol::block::Block;
 use crate::protocol::bookmark::Bookmark;
 use crate::protocol::feeds::Goal;
@@ -36,13 +35,14 @@ struct Wanted {
 }
 
 impl FrameReplay {
-    pub fn replay(
+    /// With the last wave that it needs of the log.
+    pub fn new(
         cluster_state: &ClusterState,
         selection: Selection,
         goal: Goal,
         bookmark: Bookmark,
         kinds: &Kinds,
-    ) -> Replay {
+    ) -> (Self, Wave) {
         let may_doubt =
             bookmark.since != cluster_state.view.since || !cluster_state.program.graph().own_kinds().is_empty();
         let evidence = if may_doubt { cluster_state.marks.checkpoint } else { 0 };
@@ -61,7 +61,7 @@ impl FrameReplay {
             Goal::SnapshotAt(wave) if wave > evidence => wave.max(bookmark.end),
             _ => Wave::MAX,
         };
-        Replay::new(Subject::Frames(replay), bookmark.wave, last)
+        (replay, last)
     }
 
     pub fn run(&mut self, blocks: Vec<Block>, bench: &mut Bench) -> Result<Vec<Frame>, Refusal> {

@@ -1,6 +1,6 @@
-//! The records of earlier formats.
+//! The records of formats 1 and 2.
 
-use super::Record;
+use crate::store::record::Record;
 use crate::types::Wave;
 use crate::types::chain::Chain;
 use crate::types::evicted::Evicted;
@@ -9,9 +9,16 @@ use bytes::Bytes;
 use serde::Deserialize;
 use std::sync::Arc;
 
+pub fn record(version: u8, body: &[u8]) -> postcard::Result<Record> {
+    match version {
+        1 => postcard::from_bytes(body).map(from_format_1),
+        _ => postcard::from_bytes(body).map(from_format_2),
+    }
+}
+
 /// A roster of format 2.
 #[derive(Deserialize)]
-pub struct Undrained<C = Chain, E = Evicted> {
+struct Undrained<C = Chain, E = Evicted> {
     cluster: u64,
     version: RosterVersion,
     chain: C,
@@ -21,7 +28,7 @@ pub struct Undrained<C = Chain, E = Evicted> {
 }
 
 /// A roster of format 1, which has only an era and the addresses of evicted nodes.
-pub type Unchained = Undrained<u64, Arc<str>>;
+type Unchained = Undrained<u64, Arc<str>>;
 
 impl<C, E> Undrained<C, E> {
     fn complete(self, to_chain: fn(C) -> Chain, to_evicted: fn(E) -> Evicted) -> Arc<Roster> {
@@ -31,29 +38,20 @@ impl<C, E> Undrained<C, E> {
     }
 }
 
-impl From<Record<Undrained>> for Record {
-    fn from(record: Record<Undrained>) -> Self {
-        let Record {
-            promised,
-            checkpoint,
-            damaged,
-            identity,
-            fragments,
-            blob_fragments,
-            expired_through,
-            floor,
-            summary,
-        } = record;
-        let identity = identity.map(|(name, roster)| (name, roster.complete(|it| it, |it| it)));
-        Self { promised, checkpoint, damaged, identity, fragments, blob_fragments, expired_through, floor, summary }
-    }
+fn from_format_2(record: Record<Undrained>) -> Record {
+    let Record { promised, checkpoint, damaged, identity, fragments, blob_fragments, expired_through, floor, summary } =
+        record;
+    let identity = identity.map(|(name, roster)| (name, roster.complete(|it| it, |it| it)));
+    Record { promised, checkpoint, damaged, identity, fragments, blob_fragments, expired_through, floor, summary }
 }
 
-impl From<Record<Unchained, (), ()>> for Record {
-    fn from(record: Record<Unchained, (), ()>) -> Self {
-        let Record { promised, checkpoint, damaged, identity, fragments, blob_fragments, .. } = record;
-        let identity = identity.map(|(name, roster)| (name, roster.complete(Chain::unlinked, Evicted::of_address)));
-        let (expired_through, floor, summary) = (0, checkpoint, Bytes::new());
-        Self { promised, checkpoint, damaged, identity, fragments, blob_fragments, expired_through, floor, summary }
-    }
+fn from_format_1(record: Record<Unchained, (), ()>) -> Record {
+    let Record { promised, checkpoint, damaged, identity, fragments, blob_fragments, .. } = record;
+    let identity = identity.map(|(name, roster)| (name, roster.complete(Chain::unlinked, evicted)));
+    let (expired_through, floor, summary) = (0, checkpoint, Bytes::new());
+    Record { promised, checkpoint, damaged, identity, fragments, blob_fragments, expired_through, floor, summary }
+}
+
+fn evicted(address: Arc<str>) -> Evicted {
+    Evicted { name: address.to_string(), address, zone: String::new(), time_ms: 0, is_dismissed: false }
 }

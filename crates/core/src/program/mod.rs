@@ -41,7 +41,7 @@ pub struct Program {
 }
 
 impl Program {
-    fn new(epoch: u64, graph: Arc<Graph>, cut: &Cut, nodes: usize, removed: Vec<String>) -> Self {
+    pub(crate) fn new(epoch: u64, graph: Arc<Graph>, cut: &Cut, nodes: usize, removed: Vec<String>) -> Self {
         let (cells, routes, index) = layout::lay_out(&graph, cut);
         Self { epoch, graph, nodes, removed, cells, routes, index }
     }

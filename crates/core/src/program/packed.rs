@@ -1,7 +1,6 @@
 //! A program as it is stored and sent.
 
 use super::Program;
-use super::plan::Cut;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::io::Read;
@@ -9,7 +8,7 @@ use std::sync::Arc;
 use wavefront_graph::{Code, Extras, FoldedGraph, Graph, Kinds, Settlement};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Begins the bytes, before their checksum. Without it they are of the first form: a zstd frame of the graph and its cut.
+/// Begins the bytes, before their checksum. Without it they are of the first form.
 const FOLDED: &[u8] = b"fold";
 /// Comes before all that, with the dates of an edit that had none when it was packed.
 const SETTLED: &[u8] = b"date";
@@ -78,7 +77,9 @@ impl PackedProgram {
     pub fn unpack_for_any_code(&self, kinds: &Kinds) -> Result<Arc<Program>, String> {
         kinds.check_stored_values(&self.code)?;
         let (settlement, bytes) = self.parts()?;
-        let Some(checked) = bytes.strip_prefix(FOLDED) else { return self.unpack_first_form(kinds) };
+        let Some(checked) = bytes.strip_prefix(FOLDED) else {
+            return crate::past::program(self.epoch, &decompress(&self.compressed)?, kinds)?.ok_or_else(damaged);
+        };
         let frame = checked.split_first_chunk().filter(|(sum, frame)| xxh3_64(frame).to_le_bytes() == **sum);
         let plain = decompress(frame.ok_or_else(damaged)?.1)?;
         let ((mut graph, nodes, removed, cells, routes, index), rest): ((FoldedGraph, _, _, _, _, _), _) =
@@ -91,16 +92,6 @@ impl PackedProgram {
         let graph = Arc::new(graph.map_err(|error| error.to_string())?);
         settlement.into_iter().for_each(|settlement| graph.settle(settlement));
         Ok(Arc::new(Program { epoch: self.epoch, graph, nodes, removed, cells, routes, index }))
-    }
-
-    fn unpack_first_form(&self, kinds: &Kinds) -> Result<Arc<Program>, String> {
-        let plain = decompress(&self.compressed)?;
-        let (graph, cut, nodes, removed): (&[u8], Cut, _, _) = postcard::from_bytes(&plain).map_err(|_| damaged())?;
-        let graph = Graph::decode(graph, kinds).map_err(|error| error.to_string())?;
-        if !cut.fits(&graph) {
-            return Err(damaged());
-        }
-        Ok(Arc::new(Program::new(self.epoch, Arc::new(graph), &cut, nodes, removed)))
     }
 }
 

@@ -1,6 +1,5 @@
 //! All of a cluster's state after one wave. It is saved in chunks inside later blocks, and leads to blobs.
 
-use super::blob::BlobRef;
 use super::block::{Block, TermLineage};
 use super::bookmark::Bookmark;
 use super::carry::{Carry, StoredCell};
@@ -96,7 +95,7 @@ impl Checkpoint {
                 (checkpoint, []) => Some(checkpoint),
                 (checkpoint, rest) => Some(Self { parting: postcard::from_bytes(rest).ok()?, ..checkpoint }),
             },
-            _ => postcard::from_bytes::<Format1>(bytes).ok()?.upgrade(),
+            _ => crate::past::checkpoint(bytes),
         }
     }
 
@@ -157,57 +156,5 @@ impl Checkpoint {
 
     pub fn shards_tables(&self, found: &Found) -> Result<Vec<SavedState>, String> {
         self.deduplicators.iter().map(|state| state.open(found)).collect()
-    }
-}
-
-#[derive(Deserialize)]
-pub struct Format1Bookmark {
-    wave: Wave,
-    time_ms: u64,
-    end: Wave,
-    since: Wave,
-}
-
-impl From<Format1Bookmark> for Bookmark {
-    fn from(Format1Bookmark { wave, time_ms, end, since }: Format1Bookmark) -> Self {
-        Self { wave, time_ms, end, since, floor: wave }
-    }
-}
-
-/// Each state is a root: here, or else `away`.
-#[derive(Deserialize)]
-struct Format1 {
-    wave: Wave,
-    time_ms: u64,
-    lineage: TermLineage,
-    earlier: Vec<Format1Bookmark>,
-    program: PackedProgram,
-    since: Wave,
-    dedup_table: Bytes,
-    cells: Vec<Bytes>,
-    deduplicators: Vec<Bytes>,
-    away: Vec<(CellId, BlobRef)>,
-}
-
-impl Format1 {
-    fn upgrade(self) -> Option<Checkpoint> {
-        let Self { wave, time_ms, lineage, earlier, program, since, dedup_table, cells, deduplicators, away } = self;
-        let inline = |roots: Vec<Bytes>| roots.into_iter().map(|root| CellState::inline(&root.into())).collect();
-        let mut checkpoint = Checkpoint {
-            wave,
-            floor: wave,
-            time_ms,
-            lineage,
-            earlier: earlier.into_iter().map(Bookmark::from).collect(),
-            program,
-            since,
-            dedup_table,
-            cells: inline(cells),
-            deduplicators: inline(deduplicators),
-            carry: None,
-            parting: vec![],
-        };
-        away.into_iter().try_for_each(|(cell, root)| checkpoint.set_state(cell, CellState::of_root_in(root)))?;
-        Some(checkpoint)
     }
 }

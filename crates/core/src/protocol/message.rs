@@ -4,7 +4,8 @@ use super::Command;
 use super::blob::{BlobFragment, BlobMessage, BlobRef};
 use super::bookmark::{Bookmark, Bracket};
 use super::carry::StoredCell;
-use super::fragment::{self, Fragment};
+use super::erasure;
+use super::fragment::Fragment;
 use super::holdings::Holdings;
 use super::sharding::{Shard, Stamp};
 use super::state::CellState;
@@ -585,7 +586,7 @@ pub enum Answer {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Spread {
     pub whole: Fragment,
-    pub code: fragment::Code,
+    pub code: erasure::Code,
     pub attempt: u64,
     /// Each with its place in the roster, unless it keeps the whole.
     pub holders: Vec<(NodeId, Option<u16>)>,
@@ -595,7 +596,7 @@ pub struct Spread {
 }
 
 impl Spread {
-    pub fn of(whole: &Fragment, code: fragment::Code, attempt: u64) -> Self {
+    pub fn of(whole: &Fragment, code: erasure::Code, attempt: u64) -> Self {
         Self { whole: whole.clone(), code, attempt, holders: vec![], course: None, runners: vec![] }
     }
 }

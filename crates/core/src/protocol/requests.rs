@@ -2,12 +2,10 @@
 
 use super::Selection;
 use super::findings::{Finding, Inquiry};
+use crate::program::Apply;
 use crate::program::batch::{Batch, Batches};
-use crate::program::{Apply, Program};
 use crate::types::{NodeId, Receipt, Refusal, Wave};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
-use wavefront_graph::{SignalId, Value};
 
 /// Chosen by the driver, rising, and never used twice in one run of a node.
 pub type RequestId = u64;

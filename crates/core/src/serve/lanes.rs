@@ -66,7 +66,8 @@ impl Lanes {
     }
 
     fn add(&mut self, cx: &Context, cluster_state: &ClusterState, goal: Goal, bookmark: Bookmark, after: Wave) {
-        let replay = FrameReplay::replay(cluster_state, self.selection.clone(), goal, bookmark, &cx.kinds);
+        let (frames, last) = FrameReplay::new(cluster_state, self.selection.clone(), goal, bookmark, &cx.kinds);
+        let replay = Replay::new(Subject::Frames(frames), bookmark.wave, last);
         self.lanes.push_back(Lane { replay, after, reached: after, waiting: VecDeque::new(), waiting_bytes: 0 });
     }
 

@@ -1,8 +1,6 @@
 //! The disk format. A segment is a run of records, one for each sync:
 //! `magic(3) version(1) length(4) crc32c(4) secret(8) postcard(Record)`. Formats 1 and 2 have no secret.
 
-mod older;
-
 use crate::protocol::blob::BlobFragment;
 use crate::protocol::fragment::Fragment;
 use crate::types::roster::Roster;
@@ -133,8 +131,7 @@ pub fn scan(bytes: &[u8], mut secret: Option<Secret>) -> impl Iterator<Item = Re
         offset += HEADER_BYTES + body.len();
         secret = secret_of(&bytes[start..offset]);
         let record = match version {
-            1 => postcard::from_bytes::<Record<older::Unchained, (), ()>>(body).map(Record::from),
-            2 => postcard::from_bytes::<Record<older::Undrained>>(body).map(Record::from),
+            1 | 2 => crate::past::record(version, body),
             3 | VERSION => postcard::from_bytes::<(Secret, Record)>(body).map(|(_, record)| record),
             _ => return Some(Err(StartError::UnknownFormat(version))),
         };

@@ -26,11 +26,6 @@ impl Evicted {
         Self { address, name, zone, time_ms, is_dismissed: false }
     }
 
-    /// Format 1 kept no more.
-    pub fn of_address(address: Arc<str>) -> Self {
-        Self { name: address.to_string(), address, zone: String::new(), time_ms: 0, is_dismissed: false }
-    }
-
     /// Lets go of those that are members again, and of those that nobody needs any more.
     pub fn prune(list: &mut Vec<Self>, members: &[Member]) {
         list.retain(|evicted| members.iter().all(|member| member.profile.address != evicted.address));

@@ -23,7 +23,7 @@ use crate::store::quorum::{COPIED_BYTES_MAX, COPIES_MAX};
 use crate::types::roster::RosterVersion;
 use crate::types::timeout::Timeout;
 use crate::types::{Micros, NodeId, Wave};
-use bookmarks::{self, Bookmarks};
+use bookmarks::Bookmarks;
 use bytes::Bytes;
 use collection::{Collection, Runners};
 use pack::Pack;

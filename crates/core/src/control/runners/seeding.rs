@@ -2,7 +2,6 @@
 
 use super::enrolment::{Candidates, Enrolment};
 use super::placement::Overrun;
-use super::quarantine::Inspector;
 use crate::context::Context;
 use crate::control::members::peers::Peers;
 use crate::control::overview::Overview;
@@ -168,28 +167,36 @@ impl Seeding {
             && self.candidates(overview, cell, wave).is_none_or(|candidates| candidates.processes.iter().any(is_own))
     }
 
+    /// Returns whether the node has to wait for [`Self::send_seeds`].
     pub fn on_want_seed(
         &mut self,
         cx: &mut Context,
         overview: &Overview,
-        inspector: &Inspector,
         node: NodeId,
         cell: CellId,
         process: Incarnation,
-    ) {
-        if self.enrolment_of(overview, cell).is_none() {
-            return self.send_seed(cx, overview, node, cell);
+    ) -> bool {
+        let is_enrolled = self.enrolment_of(overview, cell).is_some();
+        if is_enrolled {
+            self.wanted.insert((cell, node), process);
+        } else {
+            self.send_seed(cx, overview, node, cell);
         }
-        self.wanted.insert((cell, node), process);
-        self.send_seeds(cx, overview, inspector);
+        is_enrolled
     }
 
-    pub fn send_seeds(&mut self, cx: &mut Context, overview: &Overview, inspector: &Inspector) {
+    /// `is_verdict_due` tells whether a coming wave will quarantine a reactor of the cell.
+    pub fn send_seeds(
+        &mut self,
+        cx: &mut Context,
+        overview: &Overview,
+        is_verdict_due: impl Fn(&Context, &Self, CellId) -> bool,
+    ) {
         let mut wanted = std::mem::take(&mut self.wanted);
         wanted.retain(|&(cell, node), &mut process| {
             let has_given_up = overview.peers.runner(node, cell).is_some_and(|runner| runner.stuck.is_some());
             let must_wait = if has_given_up {
-                self.is_on_trial(cx, overview, inspector, cell)
+                self.is_suspected(cx, overview, cell) || is_verdict_due(cx, self, cell)
             } else {
                 self.may_hang(cx, overview, cell)
             };
@@ -203,11 +210,10 @@ impl Seeding {
     }
 
     /// A verdict needs the runners to have given up at the same time. If they tried again in turns, it would never come.
-    fn is_on_trial(&self, cx: &Context, overview: &Overview, inspector: &Inspector, cell: CellId) -> bool {
+    fn is_suspected(&self, cx: &Context, overview: &Overview, cell: CellId) -> bool {
         let suspicious_us = cx.settings.reactor_timeout_ms.saturating_mul(1000) / SUSPICIOUS_PART;
         let twins = overview.assignments[cell as usize].iter().filter(|&&node| overview.peers.is_up(node));
         twins.filter_map(|&node| overview.peers.runner(node, cell)).any(|runner| runner.busy_us >= suspicious_us)
-            || inspector.is_verdict_due(cx, overview, self, cell)
     }
 
     /// A new runner would hang as well, and the quarantine would have to wait for its time-out too.

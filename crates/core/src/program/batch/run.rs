@@ -2,7 +2,7 @@
 //! half the size of varints and takes no branch to read.
 //!
 //! ```text
-//! run     = [10 word(file) varint(flags) | 12 sender] updates
+//! run     = [12 sender] updates
 //! updates = 0 update* | 9 (update varint(revision))* | 11 (update varint(revision) varint(rest))* | width column*4 word*
 //! update  = value(label: place in the route << 1 | has at_ms) varint(key) [varint(at_ms)]
 //! rest    = (until_ms or else 0) << 2 | is replaced << 1 | is withdrawn
@@ -17,9 +17,7 @@ use wavefront_graph::{Provenance, Sender, SignalId, Update, Value};
 const WORDS_MIN: usize = 6;
 /// In place of a width: the updates are written one by one, each with its revision.
 const REVISED: u8 = 9;
-/// Before the width, if the updates are a file's. Only format 3 has it.
-const OF_FILE: u8 = 10;
-/// In place of a width: as [`REVISED`], and each with all else that an update can have.
+/// In place of a width: as [`REVISED`], and each with all else that an update can have. Format 3 has taken 10.
 const IN_FULL: u8 = 11;
 /// Before the width, if the updates may be repeats.
 const OF_SENDER: u8 = 12;
@@ -130,15 +128,7 @@ pub struct Updates<'a> {
 pub fn updates(bytes: &[u8]) -> Updates<'_> {
     let read_header = || {
         let (mut reader, mut columns, mut shift) = (Reader(bytes), [Column::default(); 4], 0);
-        let provenance = match reader.0.strip_prefix(&[OF_FILE]) {
-            Some(rest) => {
-                reader.0 = rest;
-                let (file, flags) = (reader.word()?, reader.varint()?);
-                let [insists, is_replaced, yields, is_latest] = [1, 2, 4, 8].map(|bit| flags & bit != 0);
-                Provenance { file, insists, is_replaced, yields, is_latest }
-            }
-            None => Provenance::default(),
-        };
+        let provenance = crate::past::take_provenance(&mut reader)?;
         let mut sender = Sender::default();
         if let Some(rest) = reader.0.strip_prefix(&[OF_SENDER]) {
             (sender, reader.0) = postcard::take_from_bytes(rest).ok()?;

@@ -1,0 +1,13 @@
+//! Reads what only earlier releases wrote. Each function here gives the present form, so nothing else knows the old ones.
+//!
+//! This is the one folder that every layer may call. It keeps no state, and calls nothing above the layer that asks.
+
+mod batches;
+mod checkpoints;
+mod programs;
+mod records;
+
+pub use batches::take_provenance;
+pub use checkpoints::{Format1Bookmark, checkpoint};
+pub use programs::program;
+pub use records::record;
