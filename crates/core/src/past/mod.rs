@@ -1,6 +1,6 @@
 //! Reads what only earlier releases wrote. Each function here gives the present form, so nothing else knows the old ones.
 //!
-//! This is the one folder that every layer may call. It keeps no state, and calls nothing above the layer that asks.
+//! This is the one folder that every layer may call. It keeps no state.
 
 mod batches;
 mod checkpoints;
