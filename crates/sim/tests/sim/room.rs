@@ -54,7 +54,7 @@ fn a_minority_that_returns_costs_each_disk_one_share_of_the_state() {
 
 #[test]
 fn history_that_is_being_cut_again_outlasts_a_minority() {
-    let scenario = include_str!("../../../scenarios/cases/recut-history-beside-a-lost-minority.toml");
+    let scenario = include_str!("../../../../scenarios/cases/recut-history-beside-a-lost-minority.toml");
     let simulation = Simulation::new(Kinds::standard()).scenario(Scenario::from_toml(scenario).unwrap());
     for seed in 1..5 {
         let report = simulation.run(seed, Watch { until: Some(29.0), ..Watch::default() }).unwrap();

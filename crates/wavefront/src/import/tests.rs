@@ -1,4 +1,4 @@
-//! What files mean, or why they are refused. `tests/import.rs` has what a cluster makes of them.
+//! What files mean, or why they are refused. `tests/runtime/import.rs` has what a cluster makes of them.
 
 use super::*;
 use clap::Parser;

@@ -1,8 +1,6 @@
 //! Two days of readings are shuffled, repeated and revised. Every kind must end as plain sums over the true ones do.
 
-mod common;
-
-use common::{Cluster, WAVEFRONT, eventually};
+use crate::common::{Cluster, WAVEFRONT, eventually};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;

@@ -1,9 +1,7 @@
 //! Backups of running clusters, and new clusters made from them.
 
-mod common;
-
-use common::shell::{Running, Shell};
-use common::{Cluster, Http, WAVEFRONT, eventually};
+use crate::common::shell::{Running, Shell};
+use crate::common::{Cluster, Http, WAVEFRONT, eventually};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::path::Path;

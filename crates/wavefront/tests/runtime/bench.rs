@@ -1,9 +1,7 @@
 //! `generate`, `bench` and `demo`, on real processes.
 
-mod common;
-
-use common::shell::Shell;
-use common::{Cluster, WAVEFRONT, eventually};
+use crate::common::shell::Shell;
+use crate::common::{Cluster, WAVEFRONT, eventually};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::io::{BufRead, BufReader};
@@ -130,7 +128,7 @@ fn an_update_that_the_benchmark_did_not_send_fails_the_check() {
     let bench = Bench::new("chain", 1);
     let running = bench.command(&[]).stdout(Stdio::piped()).spawn().unwrap();
     let node = bench.cluster.node(0);
-    common::eventually("the first batch", || (node.values("out/total")["out/total"] != 0).then_some(()));
+    crate::common::eventually("the first batch", || (node.values("out/total")["out/total"] != 0).then_some(()));
     let pid = Pid::from_child(&running);
     kill_process(pid, Signal::STOP).unwrap();
     let stray = r#"{"writer": "stray", "seq": 1, "updates": [{"source": "in/0", "key": 99, "value": 1}]}"#;
@@ -147,7 +145,7 @@ fn a_second_benchmark_at_the_same_time_is_named_as_the_likely_cause() {
     let bench = Bench::new("halvard", 1);
     let first = bench.command(&["--seconds", "6", "--rate-factor", "5"]).stdout(Stdio::piped()).spawn().unwrap();
     let node = bench.cluster.node(0);
-    common::eventually("the first batch", || (node.values("grid/readings")["grid/readings"] != 0).then_some(()));
+    crate::common::eventually("the first batch", || (node.values("grid/readings")["grid/readings"] != 0).then_some(()));
     assert!(bench.command(&["--no-verify", "--rate-factor", "20"]).output().unwrap().status.success());
     let problem = report(&first.wait_with_output().unwrap())["problem"].to_string();
     assert!(problem.contains("is wrong: ") && problem.contains("has no receipt for"), "{problem}");

@@ -1,9 +1,7 @@
 //! Changes of the graph on a running cluster.
 
-mod common;
-
-use common::shell::{Running, Shell};
-use common::{Cluster, Http, PATIENCE, WAVEFRONT, diamond, eventually, run};
+use crate::common::shell::{Running, Shell};
+use crate::common::{Cluster, Http, PATIENCE, WAVEFRONT, diamond, eventually, run};
 use serde_json::{Value, json};
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -256,7 +254,7 @@ fn a_cluster_grown_from_one_node_to_nine_spreads_its_reactors() {
         command.arg("node").arg("--dir").arg(cluster.dir.path().join(format!("joiner{index}")));
         command.args(["--name", &format!("n{index}"), "--cluster", flag("--cluster"), "--join", flag("--listen")]);
         command.args(["--zone", &format!("zone-{}", index % 3)]);
-        let [peer, http] = common::free_addresses();
+        let [peer, http] = crate::common::free_addresses();
         Running::start(command.args(["--listen", &peer, "--http", &http]).stderr(Stdio::null()))
     };
     let _joiners: Vec<Running> = (1..9).map(join).collect();

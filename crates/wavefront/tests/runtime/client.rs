@@ -1,8 +1,6 @@
 //! The Rust client and the gRPC interface, against real processes.
 
-mod common;
-
-use common::{Cluster, PATIENCE, run};
+use crate::common::{Cluster, PATIENCE, run};
 use futures_util::future::try_join_all;
 use rustix::process::{Pid, Signal, kill_process};
 use std::time::Duration;
@@ -43,7 +41,7 @@ fn typed_values_go_in_and_come_out() {
 #[test]
 fn a_note_is_saved_with_its_batch_and_outlasts_a_restart() {
     for settings in [&[][..], &["ingest_shards=2"]] {
-        let mut cluster = Cluster::of(common::WAVEFRONT.into(), 3, Some(&common::diamond()), settings);
+        let mut cluster = Cluster::of(crate::common::WAVEFRONT.into(), 3, Some(&crate::common::diamond()), settings);
         let noted = |mut batch: Batch, note: &[u8]| {
             batch.set_note(note);
             batch

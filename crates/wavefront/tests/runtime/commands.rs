@@ -1,8 +1,6 @@
 //! `up`, `node`, `status` and `drain`, as an operator runs them.
 
-mod common;
-
-use common::{Cluster, Http, WAVEFRONT, diamond, eventually, write_graph};
+use crate::common::{Cluster, Http, WAVEFRONT, diamond, eventually, write_graph};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use std::io::{BufRead, BufReader};
@@ -162,7 +160,7 @@ fn a_node_that_is_brought_back_by_hand_ends_with_up_and_no_other_is_taken_for_it
     let node = up.nodes[0].clone();
     let by_hand = || {
         eventually("the node to end", || TcpStream::connect(&node.http).err());
-        let running = common::shell::Running::start(&mut command_with(&node, "--name", "n0"));
+        let running = crate::common::shell::Running::start(&mut command_with(&node, "--name", "n0"));
         eventually("the node to start", || TcpStream::connect(&node.http).ok());
         running
     };

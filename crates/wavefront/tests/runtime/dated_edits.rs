@@ -1,9 +1,7 @@
 //! Edits with a date, on a running cluster.
 
-mod common;
-
-use common::shell::{Running, Shell};
-use common::{Cluster, Http, WAVEFRONT, eventually};
+use crate::common::shell::{Running, Shell};
+use crate::common::{Cluster, Http, WAVEFRONT, eventually};
 use serde_json::{Value, json};
 use std::process::Stdio;
 use wavefront::local::ClusterFile;

@@ -1,9 +1,7 @@
 //! Files of every released format open whole, and unknown formats are refused by their number.
 
-mod common;
-
-use common::shell::Running;
-use common::{Http, WAVEFRONT, eventually};
+use crate::common::shell::Running;
+use crate::common::{Http, WAVEFRONT, eventually};
 use serde_json::{Value, json};
 use std::fs;
 use std::io::Write;
@@ -29,7 +27,7 @@ fn batch(seq: u64) -> Value {
 
 /// A cluster of one node. It never dials its advertised address, which only keeps its identity the same on any port.
 fn node(dir: &Path) -> (Command, Http, String) {
-    let [peers, http] = common::free_addresses();
+    let [peers, http] = crate::common::free_addresses();
     let mut node = Command::new(WAVEFRONT);
     node.args([
         "node",

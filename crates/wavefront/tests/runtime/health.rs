@@ -1,9 +1,7 @@
 //! What the status says of a cluster that is not well, on real processes.
 
-mod common;
-
-use common::shell::{Running, Shell};
-use common::{Cluster, Http, WAVEFRONT, diamond, eventually};
+use crate::common::shell::{Running, Shell};
+use crate::common::{Cluster, Http, WAVEFRONT, diamond, eventually};
 use serde_json::{Value, json};
 use std::process::Command;
 use wavefront_core::NodeId;
@@ -93,7 +91,7 @@ fn a_node_is_told_from_its_dead_namesake() {
     };
     // The dead one is to come first in the list.
     let dead = NodeId::of(&replace("--listen", ""));
-    let addresses = std::iter::repeat_with(common::free_addresses).take(100);
+    let addresses = std::iter::repeat_with(crate::common::free_addresses).take(100);
     let [listen, http] = addresses.max_by_key(|[listen, _]| NodeId::of(listen) > dead).unwrap();
     let dir = cluster.dir.path().join("new");
     for (flag, value) in [("--listen", &*listen), ("--http", &http), ("--dir", dir.to_str().unwrap())] {

@@ -1,9 +1,7 @@
 //! `explain`, `read --wave`, `export` and `replay`, on real processes.
 
-mod common;
-
-use common::shell::Shell;
-use common::{Cluster, Http, WAVEFRONT};
+use crate::common::shell::Shell;
+use crate::common::{Cluster, Http, WAVEFRONT};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::process::{Command, Output};
@@ -110,7 +108,7 @@ fn a_replay_is_equal_with_the_same_graph_and_shows_what_another_would_have_done(
 
     let shell = Shell(folder.path().into());
     let replay = |on_above, flags| {
-        common::write_graph(folder.path(), &grid(on_above));
+        crate::common::write_graph(folder.path(), &grid(on_above));
         offline(&shell, &format!("replay storm.wfa --graph graph.json {flags}"))
     };
     let same = last_line(&replay(10, "--json"));
@@ -152,7 +150,7 @@ fn the_past_is_told_in_the_graph_that_was_in_force() {
     shell.fails(&format!("explain readings --wave {after}"), "had no signal \"readings\" in wave");
 
     // What if the graph had stayed as it was?
-    common::write_graph(&shell.0, &grid(10));
+    crate::common::write_graph(&shell.0, &grid(10));
     let verdict: Value = serde_json::from_str(&shell.ok("replay --graph graph.json --signals alarm --json")).unwrap();
     assert_eq!((&verdict["updates"], &verdict["mismatches"]), (&json!(7), &json!([])));
     let alarm = &verdict["divergences"][0];
@@ -193,7 +191,7 @@ fn another_graph_differs_for_as_long_as_one_of_its_keys_does() {
     write(&cluster.node(0), "gw", 1, &[("b", 1, 100)]);
     write(&cluster.node(0), "gw", 2, &[("a", 2, 5)]);
     let shell = Shell::of(&cluster);
-    common::write_graph(&shell.0, &by_key(json!(["a"])));
+    crate::common::write_graph(&shell.0, &by_key(json!(["a"])));
     let verdict: Value = serde_json::from_str(&shell.ok("replay --graph graph.json --json")).unwrap();
     let last = &verdict["divergences"][0]["last"];
     assert_eq!([&last["was"], &last["would_be"]], [&json!({"keys": {"1": 100}}), &json!({"keys": {}})]);
@@ -230,7 +228,7 @@ fn what_cannot_be_answered_is_refused_by_its_cause() {
     shell.fails("export new.wfa --to 99999999", "wave 99999999 is yet to come");
     shell.fails("export new.wfa --after 9 --to 3", "cannot begin after wave 9");
     shell.fails("backup no/such/folder.wfa", "cannot write no/such/folder.wfa");
-    common::eventually("history to expire", || {
+    crate::common::eventually("history to expire", || {
         (node.get("/v1/status")["history_wave"].as_u64() > Some(1)).then_some(())
     });
     for path in ["/v1/explain?signal=alarm&wave=1", "/v1/export?after=0", "/v1/export?to=1"] {

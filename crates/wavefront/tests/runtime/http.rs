@@ -1,8 +1,6 @@
 //! The HTTP API of real processes.
 
-mod common;
-
-use common::{Cluster, WAVEFRONT};
+use crate::common::{Cluster, WAVEFRONT};
 use serde_json::{Value, json};
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -128,7 +126,7 @@ fn every_route_refuses_an_unknown_query_parameter_and_changes_nothing() {
     let cluster = Cluster::start(1);
     let (node, mut path, mut routes) = (cluster.node(0), String::new(), 0);
     let before = node.get("/v1/graph");
-    for line in include_str!("../../../docs/openapi.yaml").lines().map(|line| line.trim_end_matches(':')) {
+    for line in include_str!("../../../../docs/openapi.yaml").lines().map(|line| line.trim_end_matches(':')) {
         if line.starts_with("  /") {
             path = line.trim().replace("{name}", "sink").replace("{file}", "style.css");
         } else if let Some(method @ ("get" | "post" | "delete")) = line.strip_prefix("    ") {

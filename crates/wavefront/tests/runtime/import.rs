@@ -1,9 +1,7 @@
 //! `wavefront import`: each row counts once, and a file means the same however it was saved.
 
-mod common;
-
-use common::shell::{Running, Shell};
-use common::{Cluster, WAVEFRONT, eventually};
+use crate::common::shell::{Running, Shell};
+use crate::common::{Cluster, WAVEFRONT, eventually};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde_json::{Value, json};
@@ -17,7 +15,7 @@ use std::time::Duration;
 use wavefront::local::{Launch, LocalCluster};
 
 const GRAPH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/readings.json");
-const SAMPLE: &str = include_str!("data/readings.csv");
+const SAMPLE: &str = include_str!("../data/readings.csv");
 /// The sample as a spreadsheet in Oslo saves it.
 const NORWEGIAN: &str = "\u{feff}Readings;;;;\r\n;;;;\r\nSource;Key;Value;Time;\r\n\
     tx/17;1;812,00;05.01.2021 07:00;\r\ntx/17;2;1 450,00;05.01.2021 07:15;\r\n;;;;\r\n\
@@ -39,7 +37,7 @@ impl Site {
     }
 
     fn with(nodes: usize, settings: &[&str]) -> Self {
-        Self::of(serde_json::from_str(include_str!("data/readings.json")).unwrap(), nodes, settings)
+        Self::of(serde_json::from_str(include_str!("../data/readings.json")).unwrap(), nodes, settings)
     }
 
     fn of(graph: Value, nodes: usize, settings: &[&str]) -> Self {
@@ -752,7 +750,7 @@ fn an_interrupted_import_goes_on_and_shows_its_progress() {
     eventually("the first batch", || (site.values()["readings"] != 0).then_some(()));
     drop(import);
     // A new source changes the others' numbers, which must not make the rows look edited.
-    let graph = include_str!("data/readings.json").replacen("[", r#"[{"name": "new"}, "#, 1);
+    let graph = include_str!("../data/readings.json").replacen("[", r#"[{"name": "new"}, "#, 1);
     site.save("changed.json", graph).ok("apply changed.json");
     site.assert_counted(8192);
 
@@ -826,7 +824,7 @@ fn a_token_that_writes_only_some_sources_can_import_them() {
 #[test]
 fn another_holder_cannot_count_the_first_events_of_a_grown_file_again() {
     let dir = tempfile::tempdir().unwrap();
-    let graph = common::write_graph(dir.path(), &json!({"sources": [{"name": "tx/17", "merge": "sum"}]}));
+    let graph = crate::common::write_graph(dir.path(), &json!({"sources": [{"name": "tx/17", "merge": "sum"}]}));
     let (_cluster, shell) = with_a_token(dir.path(), graph);
     let save = |rows: u64, odd_one: u64| {
         let rows = (0..rows).map(|row| (1 + u64::from(row == odd_one), row * 1000));
@@ -944,7 +942,7 @@ fn a_played_file_may_grow_within_its_last_time() {
         let row = |value| format!("tx/17,{value},2021-01-05T06:{:02}:00Z\n", value / 2000);
         "source,value,time\n".to_owned() + &(1..=rows).map(row).collect::<String>()
     };
-    let graph = include_str!("data/readings.json").replace("sum_by_key", "sum");
+    let graph = include_str!("../data/readings.json").replace("sum_by_key", "sum");
     site.save("events.json", graph).ok("apply events.json --drop-state *");
     for (rows, flags) in
         [(3, "--play"), (126, "--play"), (1361, "--play"), (2005, "--play"), (2010, ""), (2011, "--play")]

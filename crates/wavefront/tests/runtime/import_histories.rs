@@ -1,9 +1,7 @@
 //! Seeded histories of imports: repeated, reordered, killed, run side by side, and by two holders.
 
-mod common;
-
-use common::shell::{Running, Shell};
-use common::{Cluster, WAVEFRONT, eventually};
+use crate::common::shell::{Running, Shell};
+use crate::common::{Cluster, WAVEFRONT, eventually};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -35,7 +33,7 @@ fn each_history(play: impl Fn(&mut History)) {
         .map(|seed| json!({"name": format!("used/{seed}"), "kind": "total", "inputs": [format!("m/{seed}")]}));
     let graph = json!({"sources": Vec::from_iter(sources), "reactors": Vec::from_iter(totals)});
     let cluster = Cluster::launch(WAVEFRONT.into(), 1, |launch| Launch {
-        graph: Some(common::write_graph(&launch.dir, &graph)),
+        graph: Some(crate::common::write_graph(&launch.dir, &graph)),
         tls: true,
         ..launch
     });

@@ -1,8 +1,6 @@
 //! A node that has missed a change of the graph calls nothing invalid that the new graph allows.
 
-mod common;
-
-use common::{Cluster, WAVEFRONT, eventually, run};
+use crate::common::{Cluster, WAVEFRONT, eventually, run};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::thread;

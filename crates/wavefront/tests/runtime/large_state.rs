@@ -1,8 +1,6 @@
 //! States that are too large for the log, or for the machine.
 
-mod common;
-
-use common::{Cluster, PATIENCE, WAVEFRONT, diamond, eventually, run};
+use crate::common::{Cluster, PATIENCE, WAVEFRONT, diamond, eventually, run};
 use serde_json::{Value, json};
 use wavefront::client::{Batch, Client, Options};
 

@@ -1,8 +1,6 @@
 //! A request that lay unread in a node's socket does nothing once its client has gone on.
 
-mod common;
-
-use common::{Cluster, Http, PATIENCE, WAVEFRONT, diamond, eventually, run};
+use crate::common::{Cluster, Http, PATIENCE, WAVEFRONT, diamond, eventually, run};
 use serde_json::{Value, json};
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};

@@ -1,10 +1,8 @@
 //! Nodes are lost under load: no update is lost or doubled, and no frame is wrong or missed. The simulator also checks
 //! the time limits.
 
-mod common;
-
-use common::load::Clients;
-use common::{Cluster, WAVEFRONT, diamond, eventually};
+use crate::common::load::Clients;
+use crate::common::{Cluster, WAVEFRONT, diamond, eventually};
 use serde_json::Value;
 
 #[test]

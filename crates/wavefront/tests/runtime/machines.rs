@@ -1,9 +1,7 @@
 //! One cluster from several `up` commands. Each loopback address stands for a machine.
 
-mod common;
-
-use common::shell::{Running, Shell};
-use common::{WAVEFRONT, diamond, eventually, write_graph};
+use crate::common::shell::{Running, Shell};
+use crate::common::{WAVEFRONT, diamond, eventually, write_graph};
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Command, Stdio};

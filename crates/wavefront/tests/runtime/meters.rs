@@ -1,8 +1,6 @@
 //! Readings as they really come, on real processes.
 
-mod common;
-
-use common::{Cluster, WAVEFRONT, eventually};
+use crate::common::{Cluster, WAVEFRONT, eventually};
 use serde_json::{Value, json};
 use std::process::Command;
 use std::time::Duration;

@@ -1,10 +1,8 @@
 //! Clients stay with their own cluster, whoever answers at an address, and work through a tunnel or a load balancer.
 //! Nodes likewise talk only to the node that they meant.
 
-mod common;
-
-use common::shell::Running;
-use common::{Cluster, Http, PATIENCE, WAVEFRONT, eventually, run};
+use crate::common::shell::Running;
+use crate::common::{Cluster, Http, PATIENCE, WAVEFRONT, eventually, run};
 use serde_json::{Value, json};
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -183,7 +181,7 @@ fn a_stranger_at_an_address_to_join_ends_only_a_node_that_has_no_other_way() {
         })
     };
     let newcomer = |name: &str, join: &str| {
-        let ([listen, http], dir) = (common::free_addresses(), stranger.dir.path().join(name));
+        let ([listen, http], dir) = (crate::common::free_addresses(), stranger.dir.path().join(name));
         let dir = dir.to_str().unwrap();
         (with(&[("--name", name), ("--listen", &listen), ("--http", &http), ("--dir", dir), ("--join", join)]), http)
     };

@@ -1,9 +1,7 @@
 //! The past by the clock, long histories, and alarms that are older than the history, on real processes.
 
-mod common;
-
-use common::shell::Shell;
-use common::{Cluster, Http, WAVEFRONT, eventually};
+use crate::common::shell::Shell;
+use crate::common::{Cluster, Http, WAVEFRONT, eventually};
 use serde_json::{Value, json};
 use std::process::Command;
 
@@ -104,7 +102,7 @@ fn an_alarm_is_explained_as_it_rose_after_a_rewiring_a_restart_and_the_end_of_th
     changed["sources"][1]["initial"] = 999.into();
     changed["reactors"][0]["inputs"] = json!(["chatter"]);
     changed["reactors"][0]["params"]["on_above"] = 500.into();
-    common::write_graph(cluster.dir.path(), &changed);
+    crate::common::write_graph(cluster.dir.path(), &changed);
     Shell::of(&cluster).ok("apply graph.json");
     cluster.kill(0);
     cluster.restart(0).unwrap();

@@ -1,9 +1,7 @@
 //! A file that comes through a pipe means what it would on a disk.
 
-mod common;
-
-use common::shell::{Running, Shell};
-use common::{Cluster, WAVEFRONT, diamond};
+use crate::common::shell::{Running, Shell};
+use crate::common::{Cluster, WAVEFRONT, diamond};
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::process::{Command, Stdio};

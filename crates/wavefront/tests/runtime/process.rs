@@ -1,9 +1,7 @@
 //! A node as a process among others: who may read its files, and what may end it.
 
-mod common;
-
-use common::shell::{Running, Shell};
-use common::{Cluster, Http, WAVEFRONT, eventually};
+use crate::common::shell::{Running, Shell};
+use crate::common::{Cluster, Http, WAVEFRONT, eventually};
 use rustix::process::{Pid, Signal};
 use serde_json::json;
 use std::fs::{self, File, Permissions};
@@ -13,9 +11,12 @@ use std::process::{Command, Stdio};
 
 /// Founds a cluster of one node, whose command line follows that of the wrapper.
 fn lone_node(wrapper: &[&str], dir: &Path) -> (Command, Http) {
-    let ([peers, http], mut node) = (common::free_addresses(), Command::new(wrapper[0]));
+    let ([peers, http], mut node) = (crate::common::free_addresses(), Command::new(wrapper[0]));
     node.args(&wrapper[1..]).args([WAVEFRONT, "node", "--found", "--listen", &peers, "--http", &http]);
-    node.arg("--dir").arg(dir.join("data")).arg("--graph").arg(common::write_graph(dir, &common::diamond()));
+    node.arg("--dir")
+        .arg(dir.join("data"))
+        .arg("--graph")
+        .arg(crate::common::write_graph(dir, &crate::common::diamond()));
     (node, Http(http))
 }
 

@@ -1,8 +1,6 @@
 //! Which graph a sink's patterns are judged by, and snapshots that come in parts.
 
-mod common;
-
-use common::{Cluster, Http, WAVEFRONT};
+use crate::common::{Cluster, Http, WAVEFRONT};
 use serde_json::{Value, json};
 
 fn edit(node: &Http, edit: Value) {

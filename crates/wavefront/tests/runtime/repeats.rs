@@ -1,9 +1,7 @@
 //! A batch that is sent again gets its own receipt, and a writer that does not know the outcome says how to learn it.
 
-mod common;
-
-use common::shell::{Running, Shell};
-use common::{Cluster, eventually, run};
+use crate::common::shell::{Running, Shell};
+use crate::common::{Cluster, eventually, run};
 use rustix::process::{Pid, Signal, kill_process};
 use std::io::Read;
 use std::process::Stdio;

@@ -1,10 +1,8 @@
 //! Processes restart on folders that are intact, old or empty. The cluster goes on if it can be sure, and else stalls.
 
-mod common;
-
-use common::load::Clients;
-use common::shell::{Running, Shell};
-use common::{Cluster, Http, WAVEFRONT, diamond, eventually, free_addresses};
+use crate::common::load::Clients;
+use crate::common::shell::{Running, Shell};
+use crate::common::{Cluster, Http, WAVEFRONT, diamond, eventually, free_addresses};
 use serde_json::{Value, json};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -210,7 +208,7 @@ struct ByHand {
 impl ByHand {
     fn new(nodes: usize) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        common::write_graph(dir.path(), &diamond());
+        crate::common::write_graph(dir.path(), &diamond());
         Self { dir, addresses: (0..nodes).map(|_| free_addresses()).collect() }
     }
 

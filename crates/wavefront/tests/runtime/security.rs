@@ -1,9 +1,7 @@
 //! TLS, tokens and the guards of a node without them, against real processes.
 
-mod common;
-
-use common::shell::{Running, Shell};
-use common::{Cluster, WAVEFRONT, diamond, eventually, run, write_graph};
+use crate::common::shell::{Running, Shell};
+use crate::common::{Cluster, WAVEFRONT, diamond, eventually, run, write_graph};
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
@@ -93,7 +91,7 @@ impl Closed {
 
     async fn client(&self, token: Option<&str>) -> Result<Client, Error> {
         let credentials = token.map(|token| Credentials::new(&self.ca, token).unwrap());
-        let options = Options { credentials, call_timeout: common::PATIENCE, ..Options::default() };
+        let options = Options { credentials, call_timeout: crate::common::PATIENCE, ..Options::default() };
         Client::connect_with([&self.cluster.nodes()[0].http], options).await
     }
 
@@ -105,7 +103,7 @@ impl Closed {
 
     /// Starts a node that tries to join. Returns it with its log.
     fn joiner(&self, name: &str, keys: Option<&Path>) -> (Running, PathBuf) {
-        let [listen, http] = common::free_addresses();
+        let [listen, http] = crate::common::free_addresses();
         let (dir, log) = (self.cluster.dir.path().join(name), self.cluster.dir.path().join(format!("{name}.log")));
         let mut command = Command::new(WAVEFRONT);
         command.args(["node", "--name", name, "--cluster", self.flag("--cluster"), "--join", self.flag("--listen")]);
@@ -254,7 +252,7 @@ fn connections_that_show_no_token_or_certificate_are_closed() {
         (TcpStream::connect(closed.flag("--listen")).unwrap(), TcpStream::connect(&node.http).unwrap());
     half.write_all(&[22, 3, 1]).unwrap();
     for stream in [&mut silent, &mut half] {
-        stream.set_read_timeout(Some(common::PATIENCE)).unwrap();
+        stream.set_read_timeout(Some(crate::common::PATIENCE)).unwrap();
         assert_eq!(stream.read_to_end(&mut Vec::new()).unwrap(), 0);
     }
     assert_eq!(closed.write(&closed.first_token("writer"), "gw", 1, "in/a", 777), 200);

@@ -1,9 +1,7 @@
 //! `write`, `read` and `watch`, as a user runs them.
 
-mod common;
-
-use common::Cluster;
-use common::shell::{Running, Shell};
+use crate::common::Cluster;
+use crate::common::shell::{Running, Shell};
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
@@ -118,10 +116,10 @@ fn watch_ends_quietly_when_its_reader_has_left() {
 fn the_readmes_commands_raise_the_alarm_and_explain_it() {
     const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
     let graph = wavefront::GraphSpec::load(format!("{ROOT}/examples/grid.toml").as_ref()).unwrap();
-    let cluster = Cluster::of(common::WAVEFRONT.into(), 1, Some(&json!(graph)), &[]);
+    let cluster = Cluster::of(crate::common::WAVEFRONT.into(), 1, Some(&json!(graph)), &[]);
     let shell = Shell::of(&cluster);
     std::os::unix::fs::symlink(format!("{ROOT}/examples"), shell.0.join("examples")).unwrap();
-    let lines = include_str!("../../../README.md").lines();
+    let lines = include_str!("../../../../README.md").lines();
     let commands = lines.filter_map(|line| line.strip_prefix("wavefront ")?.strip_suffix(" --dir /tmp/grid"));
     let said: String = commands.map(|command| shell.ok(&command.replace('\'', ""))).collect();
     assert!(said.contains("\tgrid/load\t9662\n") && said.contains("(threshold): false → true"), "{said}");

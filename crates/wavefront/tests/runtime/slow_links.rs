@@ -1,8 +1,6 @@
 //! A slow link makes the Rust client slow, and never stuck.
 
-mod common;
-
-use common::{Cluster, PATIENCE, WAVEFRONT, run};
+use crate::common::{Cluster, PATIENCE, WAVEFRONT, run};
 use serde_json::json;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};

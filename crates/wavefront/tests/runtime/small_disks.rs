@@ -1,8 +1,6 @@
 //! A named sink that commits nothing while the disks fill.
 
-mod common;
-
-use common::{Cluster, WAVEFRONT, diamond, eventually};
+use crate::common::{Cluster, WAVEFRONT, diamond, eventually};
 use serde_json::{Value, json};
 
 #[test]

@@ -1,9 +1,7 @@
 //! Large state and keyed outputs, on a running cluster.
 
-mod common;
-
-use common::shell::Shell;
-use common::{Cluster, WAVEFRONT, eventually, run, write_graph};
+use crate::common::shell::Shell;
+use crate::common::{Cluster, WAVEFRONT, eventually, run, write_graph};
 use serde_json::{Value, json};
 use wavefront::Keyed;
 use wavefront::client::{Batch, Client};

@@ -2,7 +2,7 @@
 
 use wavefront::sim::{Scenario, Simulation};
 
-const TUTORIAL: &str = include_str!("../../../docs/tutorial.md");
+const TUTORIAL: &str = include_str!("../../../../docs/tutorial.md");
 
 fn blocks(language: &str) -> Vec<&'static str> {
     TUTORIAL.split("```").skip(1).step_by(2).filter_map(|block| block.strip_prefix(language)).collect()
@@ -10,7 +10,7 @@ fn blocks(language: &str) -> Vec<&'static str> {
 
 #[test]
 fn its_rust_is_the_example() {
-    let (_comment, code) = include_str!("../examples/peak.rs").split_once("\n\n").unwrap();
+    let (_comment, code) = include_str!("../../examples/peak.rs").split_once("\n\n").unwrap();
     assert_eq!(blocks("rust\n").join("\n"), code);
 }
 

@@ -1,0 +1,15 @@
+//! Tests of whole clusters in simulated time, in one binary so that they link once.
+
+mod balance;
+mod clocks;
+mod cluster;
+mod disks;
+mod excuses;
+mod meters;
+mod open;
+mod overload;
+mod own_reactors;
+mod planted_bugs;
+mod readings;
+mod room;
+mod status;

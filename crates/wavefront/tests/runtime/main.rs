@@ -1,0 +1,39 @@
+//! Tests of the `wavefront` program on real processes, in one binary so that they link once.
+
+#[path = "../common/mod.rs"]
+mod common;
+
+mod any_order;
+mod backup;
+#[cfg(feature = "bench")]
+mod bench;
+mod changes;
+mod client;
+mod commands;
+mod dated_edits;
+mod formats;
+mod health;
+mod history;
+mod http;
+mod import;
+mod import_histories;
+mod lagging_node;
+mod large_state;
+mod late_copies;
+mod losing_nodes;
+mod machines;
+mod meters;
+mod other_clusters;
+mod past;
+mod pipes;
+mod process;
+mod readers;
+mod repeats;
+mod restarts;
+mod security;
+mod shell;
+mod sim;
+mod slow_links;
+mod small_disks;
+mod tables;
+mod tutorial;
