@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Wavefront
-  version: 0.1.0
+  version: 0.4.0
   license: {name: Apache-2.0, identifier: Apache-2.0}
   description: |
     Every node serves the whole API. `http.md` has the rules for retrying and resuming, and the limits.
