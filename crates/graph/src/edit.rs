@@ -1,7 +1,7 @@
 //! A change of a graph that names only what differs.
 
 use crate::spec::Text;
-use crate::{GraphError, ReactorSpec, SourceSpec};
+use crate::{GraphError, KeySpaceSpec, ReactorSpec, SourceSpec};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use std::collections::BTreeMap;
@@ -11,6 +11,11 @@ use std::path::Path;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Edit {
+    /// Each of these key spaces is added, or takes the place of the one with its name, whose parts it keeps.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub keys: BTreeMap<String, KeySpaceSpec>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub remove_keys: Vec<String>,
     /// Each of these and of `reactors` is added, or takes the place of the signal with its name.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub sources: Vec<SourceSpec>,

@@ -15,6 +15,7 @@ use crate::{Custom, Data, Error, Ports, Reactor, Result, RuleSet, Traits, Value,
 use identity::{kind_entry, type_entry};
 use serde::de::DeserializeOwned;
 use std::any::TypeId;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::{Arc, OnceLock};
@@ -116,7 +117,7 @@ impl Kinds {
         registry.built_in.remove(&kind_entry(name));
         let kind = Arc::new(Kind::new::<R>(name));
         registry.past.get_mut(name).into_iter().for_each(|forms| forms.push(kind.clone()));
-        kind.types().for_each(|value_type| _ = registry.types.entry(value_type.name()).or_insert(value_type));
+        kind.types().for_each(|value_type| registry.add_type(value_type));
         registry.kinds.entry(name.to_owned()).or_default().push(kind);
         self
     }
@@ -124,7 +125,7 @@ impl Kinds {
     /// Adds a type for sources that no kind mentions.
     #[must_use]
     pub fn value_type<T: Data>(mut self) -> Self {
-        self.edit().types.entry(T::TYPE.name()).or_insert(T::TYPE);
+        self.edit().add_type(T::TYPE);
         self
     }
 
@@ -200,6 +201,18 @@ impl Kinds {
 
     pub(crate) fn find_type(&self, name: &str) -> Result<ValueType> {
         self.0.types.get(name).copied().ok_or_else(|| unknown("type", name, self.type_names()))
+    }
+}
+
+impl Registry {
+    fn add_type(&mut self, value_type: ValueType) {
+        let Entry::Vacant(entry) = self.types.entry(value_type.name()) else { return };
+        entry.insert(value_type);
+        for forms in self.kinds.values_mut().filter(|forms| forms[0].traits.takes_any_type && value_type.is_custom()) {
+            let mut form = Kind { output: value_type, ..Kind::clone(&forms[0]) };
+            form.ports.last_mut().expect("it has an input").value_type = value_type;
+            forms.push(form.into());
+        }
     }
 }
 

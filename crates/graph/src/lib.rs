@@ -62,7 +62,7 @@ mod zones;
 #[doc(hidden)]
 pub use append::append;
 pub use aside::{Aside, Cause, SetAside};
-pub use author::builder::{Feeds, GraphBuilder, Signal, WiresTo};
+pub use author::builder::{Feeds, GraphBuilder, Signal, Space, WiresTo};
 pub use author::change::{Amount, Change};
 pub use author::data::{Custom, Data, ValueType};
 pub use author::growth::Growth;
@@ -98,6 +98,9 @@ pub use graph::lineage::RuleSet;
 pub use graph::pattern::{PatternSet, pattern_matches};
 #[doc(hidden)]
 pub use graph::sorts::Feed;
+pub use graph::spaces::KeySpace;
+#[doc(hidden)]
+pub use graph::spaces::Part;
 #[doc(hidden)]
 pub use graph::tables::Lists;
 #[doc(hidden)]
@@ -118,11 +121,11 @@ pub use past::instance::{Instance, Seen};
 pub use past::memory::Provenance;
 #[doc(hidden)]
 pub use past::upgrade::FormerWiring;
-pub use spec::{GraphSpec, Merge, Origin, ReactorSpec, SourceOptions, SourceSpec};
+pub use spec::{GraphSpec, KeySpaceSpec, Merge, Origin, ReactorSpec, SourceOptions, SourceSpec};
 #[doc(hidden)]
 pub use store::{fuzz_page, sample_page};
 pub use table::{Key, Row, Table, TimeSeries};
 pub use time::{Clocks, WaveTime};
 #[doc(hidden)]
-pub use traits::{OfCombined, Sort, Tracking, Traits};
+pub use traits::{Keying, OfCombined, Sort, Tracking, Traits};
 pub use value::{SignalId, Update, Value};

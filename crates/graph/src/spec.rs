@@ -1,10 +1,12 @@
 //! A graph as its file has it, in JSON or TOML.
 
 use crate::graph::assemble;
+use crate::graph::spaces::Spaces;
 use crate::{Graph, GraphError, Kinds, limits};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::io::Read;
 use std::path::Path;
@@ -17,16 +19,34 @@ pub(crate) const NOT_FINITE: &str = "a graph takes only finite numbers, and no N
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct GraphSpec {
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub keys: BTreeMap<String, KeySpaceSpec>,
     pub sources: Vec<SourceSpec>,
     pub reactors: Vec<ReactorSpec>,
     #[serde(skip)]
     pub origin: Origin,
 }
 
+/// A key space, which signals name in their `per`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeySpaceSpec {
+    /// About how many keys it will have. More still work.
+    pub expected: u64,
+    /// How long a reading can be added, corrected and priced anew.
+    pub retain_days: u32,
+    /// Into how many parts its keys are divided, for good. The default follows from `expected`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parts: Option<u32>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SourceSpec {
     pub name: String,
+    /// The key space, if it is one source for each key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub per: Option<String>,
     /// `int` unless given.
     #[serde(rename = "type", default = "int")]
     pub value_type: String,
@@ -59,7 +79,7 @@ impl SourceSpec {
     /// With the default options.
     pub fn new(name: impl Into<String>, value_type: &str, merge: Merge, initial: serde_json::Value) -> Self {
         let (name, value_type) = (name.into(), value_type.to_owned());
-        Self { name, value_type, merge, initial, remember: None, ahead_ms: 0, starts_empty: false }
+        Self { name, per: None, value_type, merge, initial, remember: None, ahead_ms: 0, starts_empty: false }
     }
 
     pub fn options(&self) -> SourceOptions {
@@ -79,11 +99,14 @@ fn int() -> String {
     "int".to_owned()
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ReactorSpec {
     pub name: String,
     pub kind: String,
+    /// The key space, if it is one reactor for each key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub per: Option<String>,
     #[serde(default)]
     pub inputs: Vec<String>,
     #[serde(default, skip_serializing_if = "serde_json::Value::is_null")]
@@ -124,19 +147,22 @@ impl Graph {
         #[derive(Default, Deserialize)]
         #[serde(default, deny_unknown_fields)]
         struct Entries<'a> {
+            keys: BTreeMap<String, KeySpaceSpec>,
             #[serde(borrow)]
             sources: Vec<&'a RawValue>,
             reactors: Vec<&'a RawValue>,
         }
 
         let text = Text::load(path)?;
-        let Some(Entries { sources, reactors }) = serde_json::from_str(text.body()).ok().filter(|_| !text.is_toml)
+        let Some(Entries { keys, sources, reactors }) =
+            serde_json::from_str(text.body()).ok().filter(|_| !text.is_toml)
         else {
             return Self::new(&text.parse()?, kinds);
         };
         let sources = sources.into_iter().map(|entry| text.parse_entry::<SourceSpec>(entry));
         let reactors = reactors.into_iter().map(|entry| text.parse_entry::<ReactorSpec>(entry));
-        assemble::from_entries(sources, reactors, kinds, [].into())
+        Spaces::declared(&keys, &Spaces::default())
+            .and_then(|spaces| assemble::from_entries(spaces, sources, reactors, kinds, [].into()))
             .and_then(Self::fit_to_found)
             .map_err(|error| text.locate(error))
     }

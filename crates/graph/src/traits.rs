@@ -17,6 +17,20 @@ pub struct Traits {
     pub of_combined: OfCombined,
     /// Whether it must not come on for lack of a reading.
     pub is_alarm: bool,
+    pub keying: Keying,
+    /// Whether it has a form for every type, which is that of its last port and of its output.
+    pub takes_any_type: bool,
+}
+
+/// How a kind goes with keyed signals.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Keying {
+    /// With `per`, it is one reactor for each key.
+    EachKey,
+    /// For each key, its first input is a mapping that names one of the others, or a key of another space.
+    LooksUp,
+    /// It reads all keys of its last input. With a mapping before that, its own keys are the groups.
+    Gathers,
 }
 
 /// What a kind does with amounts.
@@ -68,6 +82,8 @@ impl Traits {
             has_places: false,
             of_combined: OfCombined::Allowed,
             is_alarm: false,
+            keying: Keying::EachKey,
+            takes_any_type: false,
         }
     }
 }

@@ -187,5 +187,5 @@ fn source(name: String) -> SourceSpec {
 
 fn reactor(name: String, kind: &str, inputs: Vec<String>) -> ReactorSpec {
     let params = if kind == "window" { json!({"ms": 700}) } else { json!(null) };
-    ReactorSpec { name, kind: kind.into(), inputs, params }
+    ReactorSpec { name, kind: kind.into(), per: None, inputs, params }
 }

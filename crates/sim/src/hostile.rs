@@ -213,12 +213,19 @@ pub(crate) fn add(plan: &GraphPlan, spec: &mut GraphSpec, kinds: Kinds, random: 
         let name = format!("sim/hostile/{number}");
         let inputs = vec![name.clone(), second.name.clone()];
         spec.reactors.push(ReactorSpec {
+            per: None,
             name: format!("{name}/reader"),
             kind: "sum".into(),
             inputs,
             params: json!(null),
         });
-        spec.reactors.push(ReactorSpec { name, kind: kind.into(), inputs: vec![first.name.clone()], params });
+        spec.reactors.push(ReactorSpec {
+            name,
+            kind: kind.into(),
+            per: None,
+            inputs: vec![first.name.clone()],
+            params,
+        });
     }
     let kinds = kinds.kind::<Spoils>(SPOILS);
     kinds.kind::<Panics>(PANICS).kind::<Hangs>(HANGS).kind::<Differs>(DIFFERS).kind::<Lingers>(LINGERS)

@@ -174,7 +174,8 @@ fn add_keyed(count: usize, spec: &mut GraphSpec, random: &mut Random) {
     let sources: Vec<_> = spec.sources.iter().filter(|source| source.value_type == "int").collect();
     for name in (0..count).filter(|_| !sources.is_empty()).map(|number| format!("sim/keyed/{number}")) {
         let mut inputs: Vec<_> = sources.choose_multiple(random, 2).map(|source| source.name.clone()).collect();
-        let reactor = |name, kind: &str, inputs| ReactorSpec { name, kind: kind.into(), inputs, params: ().into() };
+        let reactor =
+            |name, kind: &str, inputs| ReactorSpec { name, kind: kind.into(), per: None, inputs, params: ().into() };
         spec.reactors.push(reactor(format!("{name}/sum"), "sum", inputs.clone()));
         inputs.push(format!("{name}/sum"));
         spec.reactors.push(reactor(name, "total_by_key", inputs));

@@ -1,9 +1,12 @@
 //! Graphs written in Rust, where a wrong wire does not compile.
 
+use crate::graph::spaces::space_refusal;
+use crate::kinds::Kind;
 use crate::spec::NOT_FINITE;
 use crate::state::has_non_finite;
 use crate::{
-    Data, Graph, GraphError, GraphSpec, Input, Inputs, Kinds, Merge, Reactor, ReactorSpec, SourceOptions, SourceSpec,
+    Data, Graph, GraphError, GraphSpec, Input, Inputs, KeySpaceSpec, Kinds, Merge, Reactor, ReactorSpec, SourceOptions,
+    SourceSpec,
 };
 use serde::Serialize;
 use std::any::{TypeId, type_name};
@@ -48,7 +51,13 @@ pub struct GraphBuilder {
     serial: u64,
     names: Vec<String>,
     first_error: Option<GraphError>,
+    /// That of the next signal.
+    per: Option<String>,
 }
+
+/// A key space of a [`GraphBuilder`].
+#[derive(Clone, Debug)]
+pub struct Space(String);
 
 /// A source or reactor of a [`GraphBuilder`], whose values are `T`.
 pub struct Signal<T> {
@@ -84,7 +93,48 @@ impl GraphBuilder {
     pub fn new(kinds: &Kinds) -> Self {
         static BUILDERS: AtomicU64 = AtomicU64::new(0);
         let serial = BUILDERS.fetch_add(1, Ordering::Relaxed);
-        Self { kinds: kinds.clone(), spec: GraphSpec::default(), serial, names: Vec::new(), first_error: None }
+        Self {
+            kinds: kinds.clone(),
+            spec: GraphSpec::default(),
+            serial,
+            names: Vec::new(),
+            first_error: None,
+            per: None,
+        }
+    }
+
+    /// Declares a key space, for about this many keys whose readings are kept for this many days.
+    pub fn keys(&mut self, name: impl Into<String>, expected: u64, retain_days: u32) -> Space {
+        self.keys_with(name, KeySpaceSpec { expected, retain_days, parts: None })
+    }
+
+    pub fn keys_with(&mut self, name: impl Into<String>, spec: KeySpaceSpec) -> Space {
+        let name = name.into();
+        if self.spec.keys.insert(name.clone(), spec).is_some() {
+            self.or_note::<()>(Err(space_refusal(&name, "another has this name")));
+        }
+        Space(name)
+    }
+
+    /// Makes the next signal one for each key.
+    ///
+    /// ```
+    /// use wavefront_graph::standard::{GroupSum, Total};
+    /// use wavefront_graph::{GraphBuilder, Kinds, Merge};
+    ///
+    /// let mut graph = GraphBuilder::new(&Kinds::standard());
+    /// let (meter, feeder) = (graph.keys("meter", 1_000_000, 440), graph.keys("feeder", 2500, 440));
+    /// let wh = graph.per(&meter).source::<i64>("wh", Merge::Last);
+    /// let feeder_of = graph.per(&meter).source::<i64>("feeder_of", Merge::Last);
+    /// let used = graph.per(&meter).reactor::<Total>("used", [wh], ());
+    /// graph.per(&feeder).reactor::<GroupSum>("feeder/used", (feeder_of, used), ());
+    /// assert_eq!(graph.build()?.len(), 4);
+    /// # Ok::<(), wavefront_graph::GraphError>(())
+    /// ```
+    #[must_use]
+    pub fn per(&mut self, space: &Space) -> &mut Self {
+        self.per = Some(space.0.clone());
+        self
     }
 
     /// A source that starts from 0, false or its type's default.
@@ -107,7 +157,7 @@ impl GraphBuilder {
 
     fn add_source<T>(&mut self, source: SourceSpec) -> Signal<T> {
         let name = source.name.clone();
-        self.spec.sources.push(source);
+        self.spec.sources.push(SourceSpec { per: self.per.take(), ..source });
         self.signal(name)
     }
 
@@ -123,7 +173,9 @@ impl GraphBuilder {
     {
         let name = name.into();
         let refusal = |problem: String| GraphError::about("reactor", &name, problem);
-        let kind = self.kinds.all().find(|kind| kind.rust_type == TypeId::of::<R>()).map(|kind| kind.name.clone());
+        let is_generic = |kind: &Kind| R::TRAITS.takes_any_type && kind.traits == R::TRAITS;
+        let kind = self.kinds.all().find(|kind| kind.rust_type == TypeId::of::<R>() || is_generic(kind));
+        let kind = kind.map(|kind| kind.name.clone());
         let unknown = || refusal(format!("{} is not among the kinds: add it with `kind`", type_name::<R>()));
         let kind = self.or_note(kind.ok_or_else(unknown));
         let params = match has_non_finite(&params) {
@@ -136,7 +188,7 @@ impl GraphBuilder {
         let name_of = |handle: Handle| (handle.builder == self.serial).then(|| self.names[handle.place].clone());
         let inputs: Option<_> = handles.into_iter().map(name_of).collect();
         let inputs = self.or_note(inputs.ok_or_else(|| refusal("an input belongs to another builder".into())));
-        self.spec.reactors.push(ReactorSpec { name: name.clone(), kind, inputs, params });
+        self.spec.reactors.push(ReactorSpec { name: name.clone(), kind, per: self.per.take(), inputs, params });
         self.signal(name)
     }
 

@@ -57,7 +57,13 @@ impl<R: Reactor> Harness<R> {
         // The graph would put the reactor's name before the cause.
         (kind.tune)(&serde_json::Value::Null, kind.codec)?.check(inputs)?;
         let (id, inputs) = (SignalId(inputs as u32), spec.sources.iter().map(|source| source.name.clone()).collect());
-        spec.reactors.push(ReactorSpec { name: NAME.into(), kind: NAME.into(), inputs, params: Default::default() });
+        spec.reactors.push(ReactorSpec {
+            name: NAME.into(),
+            kind: NAME.into(),
+            per: None,
+            inputs,
+            params: Default::default(),
+        });
         let graph = Arc::new(Graph::new(&spec, &kinds)?);
         let start = || {
             let mut engine = Engine::new(graph.clone(), &Vec::from_iter(graph.ids()), &mut |_| None)?;

@@ -1,15 +1,17 @@
 //! Checks signals one by one and packs them into a graph. Specs and encoded graphs both come through here.
 
 use super::directory::{Directory, Register};
+use super::keying::{self, Wired};
 use super::packed::put_inputs;
 use super::section::{FoldedSection, SECTION_LEN, Sheet, add_run};
+use super::spaces::Spaces;
 use super::{Graph, Merging, Setup, Signals, SourceSetup, alarms, limits, order};
 use crate::error::excerpt;
 use crate::guard::name_subject;
 use crate::kinds::Kind;
 use crate::zones::{Atlas, Zones};
 use crate::{
-    Error, GraphError, Kinds, Merge, ReactorSpec, Result, SignalId, SourceOptions, SourceSpec, Value, ValueType,
+    Error, GraphError, Keying, Kinds, Merge, ReactorSpec, Result, SignalId, SourceOptions, SourceSpec, Value, ValueType,
 };
 use bytes::Bytes;
 use std::borrow::Borrow;
@@ -18,13 +20,14 @@ use std::sync::Arc;
 
 /// Takes a spec's entries one at a time, so that a large file's need not all be held.
 pub(crate) fn from_entries(
+    spaces: Spaces,
     sources: impl ExactSizeIterator<Item = Result<impl Borrow<SourceSpec>, GraphError>>,
     reactors: impl ExactSizeIterator<Item = Result<impl Borrow<ReactorSpec>, GraphError>>,
     kinds: &Kinds,
     zones_in_force: Zones,
 ) -> Result<Graph, GraphError> {
     let atlas = Atlas::after(kinds.zones(), zones_in_force);
-    let mut assembly = Assembly::new(kinds, atlas, sources.len() + reactors.len())?;
+    let mut assembly = Assembly::new(kinds, atlas, spaces, sources.len() + reactors.len())?;
     for source in sources {
         assembly.listed_source(source?.borrow())?;
     }
@@ -34,7 +37,7 @@ pub(crate) fn from_entries(
         listing.push(reactor?.borrow(), &assembly.register)?;
     }
     listing.sort(assembly.register.len(), |listed, inputs| {
-        assembly.reactor(&listed.name, &listed.kind, &listed.params, inputs)
+        assembly.reactor(&listed.name, &listed.kind, listed.per.as_deref(), &listed.params, inputs)
     })?;
     let unset = std::mem::take(&mut assembly.unset);
     let graph = assembly.finish()?;
@@ -45,6 +48,9 @@ pub(crate) fn from_entries(
 pub(super) struct Assembly<'a> {
     kinds: &'a Kinds,
     atlas: Atlas,
+    spaces: Spaces,
+    /// The setup of each source that has `per`.
+    keyed_sources: BTreeMap<SignalId, u32>,
     register: Register,
     sources: usize,
     source_setups: Vec<SourceSetup>,
@@ -67,7 +73,7 @@ pub(super) struct Assembly<'a> {
 }
 
 impl<'a> Assembly<'a> {
-    pub fn new(kinds: &'a Kinds, atlas: Atlas, signals: usize) -> Result<Self, GraphError> {
+    pub fn new(kinds: &'a Kinds, atlas: Atlas, spaces: Spaces, signals: usize) -> Result<Self, GraphError> {
         if signals > limits::SIGNALS_MAX {
             let limit = limits::SIGNALS_MAX;
             return Err(GraphError::new(format!("the graph has {signals} signals, over the limit of {limit}")));
@@ -75,6 +81,8 @@ impl<'a> Assembly<'a> {
         Ok(Self {
             kinds,
             atlas,
+            spaces,
+            keyed_sources: BTreeMap::new(),
             register: Register::with_capacity(signals),
             sources: 0,
             source_setups: Vec::new(),
@@ -100,7 +108,8 @@ impl<'a> Assembly<'a> {
 
     /// Gives the place of its setup.
     pub fn listed_source(&mut self, source: &SourceSpec) -> Result<u32, GraphError> {
-        let (SourceSpec { name, value_type, merge, initial, .. }, options) = (source, source.options());
+        let (SourceSpec { name, per, value_type, merge, initial, .. }, mut options) = (source, source.options());
+        options.starts_empty |= per.is_some() && initial.is_null() && *merge != Merge::Sum;
         if initial.is_null() && *merge != Merge::Sum && !options.starts_empty {
             self.unset.push(SignalId(self.sources as u32));
         }
@@ -114,22 +123,54 @@ impl<'a> Assembly<'a> {
                 *self.known_source_setups.entry(key).or_insert(setup)
             }
         };
-        self.source(name, setup).map(|()| setup)
+        self.source(name, per.as_deref(), setup).map(|()| setup)
     }
 
-    pub fn source(&mut self, name: &str, setup: u32) -> Result<(), GraphError> {
-        let value_type = self.source_setups[setup as usize].value_type;
-        self.signal(name, setup, value_type).map_err(|problem| GraphError::about("source", name, problem))?;
+    pub fn source(&mut self, name: &str, per: Option<&str>, setup: u32) -> Result<(), GraphError> {
+        self.try_source(name, per, setup).map_err(|problem| GraphError::about("source", name, problem))
+    }
+
+    fn try_source(&mut self, name: &str, per: Option<&str>, setup: u32) -> Result<()> {
+        let (id, own) = (SignalId(self.sources as u32), &self.source_setups[setup as usize]);
+        if per.is_some() {
+            keying::check_source(own.merging())?;
+            self.spaces.add(id, per, None)?;
+            self.keyed_sources.insert(id, setup);
+        }
         self.sources += 1;
-        Ok(())
+        self.signal(name, setup, own.value_type)
     }
 
-    pub fn reactor(&mut self, name: &str, kind: &str, params: &str, inputs: &[SignalId]) -> Result<(), GraphError> {
-        self.try_reactor(name, kind, params, inputs).map_err(|problem| GraphError::about("reactor", name, problem))
+    pub fn reactor(
+        &mut self,
+        name: &str,
+        kind: &str,
+        per: Option<&str>,
+        params: &str,
+        inputs: &[SignalId],
+    ) -> Result<(), GraphError> {
+        self.try_reactor(name, kind, per, params, inputs).map_err(|problem| GraphError::about("reactor", name, problem))
     }
 
-    fn try_reactor(&mut self, name: &str, kind: &str, params: &str, inputs: &[SignalId]) -> Result<()> {
+    fn try_reactor(
+        &mut self,
+        name: &str,
+        kind: &str,
+        per: Option<&str>,
+        params: &str,
+        inputs: &[SignalId],
+    ) -> Result<()> {
         let setup = self.choose_form(name, kind, params, inputs)?;
+        let form = &self.setups[setup as usize].kind;
+        if !self.spaces.is_empty() || per.is_some() || form.traits.keying != Keying::EachKey {
+            let wired = |&input: &SignalId| Wired {
+                name: self.register.get(input.index()),
+                per: self.spaces.of(input).map(|space| space.name.as_str()),
+                source: self.keyed_sources.get(&input).map(|&setup| &self.source_setups[setup as usize]),
+            };
+            let gathered = keying::check_reactor(form, per, inputs.iter().map(wired))?.map(str::to_owned);
+            self.spaces.add(SignalId(self.register.len() as u32), per, gathered.as_deref())?;
+        }
         self.edges += inputs.len();
         if self.edges > limits::EDGES_MAX {
             return Err(Error::new(format!("all inputs together pass the limit of {}", limits::EDGES_MAX)));
@@ -220,14 +261,14 @@ impl<'a> Assembly<'a> {
         if !self.runs.is_empty() {
             self.close_section();
         }
-        let Self { kinds, atlas, register, sources, source_setups, setups, sections, .. } = self;
+        let Self { kinds, atlas, spaces, register, sources, source_setups, setups, sections, .. } = self;
         let directory = Directory::new(register.names.packed(), &register.hashes);
         let signals = Signals { len: register.len(), sources, sections, directory };
-        Ok(Graph::of(kinds, atlas.into_used(), source_setups, setups, signals))
+        Ok(Graph { spaces, ..Graph::of(kinds, atlas.into_used(), source_setups, setups, signals) })
     }
 }
 
-fn check_name(name: &str) -> Result<()> {
+pub(super) fn check_name(name: &str) -> Result<()> {
     if name.is_empty() || name.len() > limits::NAME_BYTES_MAX {
         return Err(Error::new(format!("a name takes 1 to {} bytes", limits::NAME_BYTES_MAX)));
     }

@@ -4,9 +4,9 @@ use super::Setup;
 use crate::author::keyed::Keys;
 use crate::engine::convert_state;
 use crate::guard::{Activity, isolate_for_a_writer, name_subject, on_signal, watched};
-use crate::{EditDate, Error, Graph, GraphError, SignalId, SignalState, Value};
+use crate::{EditDate, Error, Graph, GraphError, KeySpace, SignalId, SignalState, Value};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 /// The signals that differ between two graphs, by name.
@@ -24,6 +24,9 @@ pub struct ChangePlan {
     pub retuned: Vec<String>,
     /// Those of `removed` and `replaced` that have state to lose: sources, and reactors with a saved field or keys.
     pub drops_state: Vec<String>,
+    /// The key spaces that are added, changed or removed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub keys: Vec<String>,
     /// From when the changes of running totals and prices hold.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub dates: Vec<EditDate>,
@@ -61,8 +64,12 @@ impl Graph {
                 true => (self.initial(old), self.options(old)) != (new.initial(id), new.options(id)),
                 false => tuning(self.setup(old)) != tuning(new.setup(id)),
             };
-            plan.retuned.extend(is_retuned.then(name));
+            let retention = |graph: &Graph, id| graph.space(id).map(|space| space.retain_days);
+            plan.retuned.extend((is_retuned || retention(self, old) != retention(new, id)).then(name));
         }
+        let differs = |space: &&KeySpace| self.spaces.named(&space.name) != new.spaces.named(&space.name);
+        let spaces = self.spaces().iter().chain(new.spaces()).filter(differs).map(|space| space.name.clone());
+        plan.keys = BTreeSet::from_iter(spaces).into_iter().collect();
         for old in self.ids().filter(|old| !is_kept[old.index()]) {
             let name = || self.name(old).to_owned();
             plan.removed.extend((!has_namesake[old.index()]).then(name));
@@ -78,6 +85,9 @@ impl Graph {
 
     /// Whether the signal takes over the state of its namesake in the `old` graph.
     pub fn inherits(&self, id: SignalId, old: &Graph, namesake: SignalId) -> bool {
+        if !self.is_parted_like(id, old, namesake) {
+            return false;
+        }
         old.shape(namesake) == self.shape(id)
             || match self.is_source(id) {
                 true => old.is_source(namesake) && self.converts(id, old, namesake),
@@ -155,8 +165,8 @@ impl ChangePlan {
     }
 
     pub(super) fn changes_signals(&self) -> bool {
-        let Self { added, removed, replaced, migrated, rewired, retuned, .. } = self;
-        [added, removed, replaced, migrated, rewired, retuned].iter().any(|names| !names.is_empty())
+        let Self { added, removed, replaced, migrated, rewired, retuned, keys, .. } = self;
+        [added, removed, replaced, migrated, rewired, retuned, keys].iter().any(|names| !names.is_empty())
     }
 
     /// A line for each date, with the first few changes that hold from then.
@@ -184,8 +194,9 @@ fn first_few(names: &[String]) -> String {
 /// A line for each sort of change, with its first few names.
 impl fmt::Display for ChangePlan {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { added, removed, replaced, migrated, rewired, retuned, drops_state, .. } = self;
+        let Self { added, removed, replaced, migrated, rewired, retuned, drops_state, keys, .. } = self;
         let sorts = [
+            ("change key spaces", keys),
             ("add", added),
             ("remove", removed),
             ("replace", replaced),

@@ -6,10 +6,11 @@ use super::lineage::{Lineage, RuleSet};
 use super::packed::{NameReader, read_inputs};
 use super::remembering::Remembering;
 use super::section::{FoldedSection, add_run, each_setup};
+use super::spaces::Spaces;
 use super::{Merging, Setup, Signals, SourceSetup};
 use crate::past::graph::{Traces, former_prices::FormerPrices, formers::Former, tenures::Tenure, untraced::Untraced};
 use crate::zones::{Atlas, Zones};
-use crate::{Graph, GraphError, Kinds, Settlement, Value};
+use crate::{Graph, GraphError, Kinds, Settlement, SignalId, Value};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -44,6 +45,7 @@ pub struct FoldedGraph {
 /// What format 1 did not have. With nothing in it, it takes no bytes.
 pub struct Extras {
     pub(super) zones: Zones,
+    spaces: Spaces,
     lineage: Lineage,
     remembering: Remembering,
     annals: Arc<Annals>,
@@ -63,6 +65,7 @@ enum Extra {
     FormerPrices(FormerPrices),
     Untraced(Untraced),
     Dates(Arc<Annals>, Option<Settlement>),
+    Spaces(Spaces),
 }
 
 impl Default for Extras {
@@ -75,6 +78,7 @@ impl Extras {
     pub(super) fn of_zones(zones: Zones) -> Self {
         Self {
             zones,
+            spaces: Spaces::default(),
             lineage: Lineage::UNSTATED,
             remembering: Vec::new(),
             annals: Arc::default(),
@@ -83,9 +87,9 @@ impl Extras {
         }
     }
 
-    /// Of the encoding that they end. It tells of a lineage, so that one which was cut off is missed.
+    /// Of the encoding that they end. It tells of a lineage and of key spaces, so that those are missed if cut off.
     fn format(&self) -> u8 {
-        1 + u8::from(self.lineage != Lineage::UNSTATED)
+        1 + u8::from(self.lineage != Lineage::UNSTATED) + 2 * u8::from(!self.spaces.is_empty())
     }
 
     pub fn append_to(&self, out: &mut Vec<u8>) {
@@ -99,7 +103,9 @@ impl Extras {
             (!self.past.former_prices.is_empty()).then(|| Extra::FormerPrices(self.past.former_prices.clone()));
         let (untraced, stopped) = (self.past.untraced.clone().map(Extra::Untraced), stopped_ms.map(Extra::Stopped));
         let dates = (!self.annals.is_blank()).then(|| Extra::Dates(self.annals.clone(), self.settlement.clone()));
-        for extra in [zones, dates, tenures, formers, prices, remembering, untraced, stopped, lineage].iter().flatten()
+        let spaces = (!self.spaces.is_empty()).then(|| Extra::Spaces(self.spaces.clone()));
+        for extra in
+            [zones, spaces, dates, tenures, formers, prices, remembering, untraced, stopped, lineage].iter().flatten()
         {
             crate::append::append(out, extra).expect("text and numbers encode");
         }
@@ -113,6 +119,7 @@ impl Extras {
             match extra {
                 Extra::Zones(zones) => extras.zones = zones,
                 Extra::Lineage(rule_set, edits) => extras.lineage = Lineage { rule_set, edits, ..extras.lineage },
+                Extra::Spaces(spaces) => extras.spaces = spaces,
                 Extra::Tenures(tenures) => extras.past.tenures = tenures,
                 Extra::Formers(formers) => extras.past.formers = formers,
                 Extra::FormerPrices(prices) => extras.past.former_prices = prices,
@@ -142,6 +149,7 @@ impl FoldedGraph {
         Ok(Graph {
             dates: Dates::new(self.extras.annals, self.extras.settlement),
             remembering: self.extras.remembering,
+            spaces: self.extras.spaces,
             past: self.extras.past,
             ..graph
         }
@@ -184,6 +192,7 @@ impl Graph {
             signals: self.signals.clone(),
             extras: Extras {
                 zones: self.zones.clone(),
+                spaces: self.spaces.clone(),
                 lineage: self.lineage,
                 annals: self.dates.annals.clone(),
                 settlement: self.settlement().cloned(),
@@ -209,7 +218,8 @@ impl Graph {
     }
 
     fn encode_with_only(&self, zones: Zones) -> Vec<u8> {
-        FoldedGraph { extras: Extras::of_zones(zones), ..self.fold() }.encode()
+        let extras = Extras { spaces: self.spaces.clone(), ..Extras::of_zones(zones) };
+        FoldedGraph { extras, ..self.fold() }.encode()
     }
 
     /// A hash of the graph file, and of the updates of time zones' rules since the cluster first had those zones.
@@ -227,7 +237,8 @@ impl Graph {
         if encoded.format != extras.format() || encoded.sources > signals || signals > encoded.names.len() {
             return Err(damaged());
         }
-        let mut assembly = Assembly::new(kinds, Atlas::pinned(kinds.zones(), extras.zones), signals)?;
+        let spaces = Spaces::declared(&extras.spaces.specs(), &Spaces::default())?;
+        let mut assembly = Assembly::new(kinds, Atlas::pinned(kinds.zones(), extras.zones), spaces, signals)?;
         let source_setups = encoded.source_setups.len() as u32;
         for (type_name, merge, initial) in encoded.source_setups {
             let refusal = |problem| GraphError::new(format!("a source does not suit this program: {problem}"));
@@ -236,21 +247,23 @@ impl Graph {
         let (mut names, mut inputs) = (NameReader::new(encoded.names), Vec::new());
         for (setup, id) in each_setup(&encoded.runs).zip(0..) {
             let name = names.next().ok_or_else(damaged)?;
+            let per = extras.spaces.of(SignalId(id)).map(|space| space.name.as_str());
             if (id as usize) < encoded.sources {
-                assembly.source(name, Some(setup).filter(|&setup| setup < source_setups).ok_or_else(damaged)?)?;
+                assembly.source(name, per, Some(setup).filter(|&setup| setup < source_setups).ok_or_else(damaged)?)?;
                 continue;
             }
             inputs.clear();
             read_inputs(&mut encoded.inputs, id, &mut inputs).ok_or_else(damaged)?;
             let (kind, params) = encoded.setups.get(setup as usize).ok_or_else(damaged)?;
-            assembly.reactor(name, kind, params, &inputs)?;
+            assembly.reactor(name, kind, per, params, &inputs)?;
         }
         if !encoded.inputs.is_empty() {
             return Err(damaged());
         }
         let (remembering, dates) = (extras.remembering, Dates::new(extras.annals, extras.settlement));
         let graph = Graph { remembering, dates, ..assembly.finish()? }.with_lineage(extras.lineage);
-        if graph.dates.annals.fits(&graph) { Ok(graph.with_traces(extras.past)) } else { Err(damaged()) }
+        let fits = graph.spaces == extras.spaces && graph.dates.annals.fits(&graph);
+        if fits { Ok(graph.with_traces(extras.past)) } else { Err(damaged()) }
     }
 }
 

@@ -37,6 +37,8 @@ pub(super) struct PriceUse {
     readers: Vec<SignalId>,
     /// Of all its formulas.
     pub sources: BTreeSet<SignalId>,
+    /// The keyed reactors in its formulas that look up prices of their own.
+    pub lookups: BTreeSet<SignalId>,
     pub is_ever_by_waves: bool,
 }
 

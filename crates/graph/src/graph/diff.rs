@@ -1,7 +1,7 @@
 //! Works out the edit between two graphs.
 
 use super::alarms::Doubted;
-use crate::{Edit, Graph, Rewire, SignalId};
+use crate::{Edit, Graph, KeySpaceSpec, Rewire, SignalId};
 use std::collections::BTreeSet;
 
 impl Graph {
@@ -11,7 +11,7 @@ impl Graph {
         let mut stays = vec![false; self.len()];
         for (id, &namesake) in new.ids().zip(&namesakes) {
             namesake.into_iter().for_each(|was| stays[was.index()] = true);
-            let was = namesake.filter(|&was| self.is_source(was) == new.is_source(id));
+            let was = namesake.filter(|&was| (self.is_source(was), self.per(was)) == (new.is_source(id), new.per(id)));
             if new.is_source(id) {
                 let is_same = was.is_some_and(|was| self.source_setup(was) == new.source_setup(id));
                 edit.sources.extend((!is_same).then(|| new.source_spec(id)));
@@ -28,6 +28,14 @@ impl Graph {
             }
         }
         edit.remove = self.ids().filter(|id| !stays[id.index()]).map(|id| self.name(id).to_owned()).collect();
+        let is_in_force = |name: &String, spec: &KeySpaceSpec| {
+            self.spaces.named(name).is_some_and(|it| {
+                (it.expected, it.retain_days, it.parts)
+                    == (spec.expected, spec.retain_days, spec.parts.unwrap_or(it.parts))
+            })
+        };
+        edit.keys = new.spaces.specs().into_iter().filter(|(name, spec)| !is_in_force(name, spec)).collect();
+        edit.remove_keys = self.spaces.specs().into_keys().filter(|name| new.spaces.named(name).is_none()).collect();
         // The whole graph was checked, so it has stated these zeros.
         let listed = BTreeSet::from_iter(edit.sources.iter().map(|source| source.name.as_str()));
         let doubted = Doubted::after(new, &self.plan_by(new, &namesakes), |name| listed.contains(name));

@@ -7,6 +7,7 @@ use super::assemble::Assembly;
 use super::codec::Extras;
 use super::dates::Namings;
 use super::order::{self, DUPLICATE, params_text};
+use super::spaces::{Spaces, space_refusal};
 use super::tables::Lists;
 use super::{Graph, alarms};
 use crate::error::excerpt;
@@ -45,6 +46,7 @@ enum Entry<'a> {
 
 struct Reactor<'a> {
     kind: &'a str,
+    per: Option<&'a str>,
     params: Cow<'a, str>,
     inputs: Vec<u32>,
 }
@@ -92,11 +94,15 @@ impl<'a> Draft<'a> {
             draft.put("source", &source.name, Entry::Source(source))?;
         }
         for spec in &edit.reactors {
-            let reactor = Reactor { kind: &spec.kind, params: params_text(&spec.params).into(), inputs: vec![] };
+            let (per, params) = (spec.per.as_deref(), params_text(&spec.params).into());
+            let reactor = Reactor { kind: &spec.kind, per, params, inputs: vec![] };
             draft.put("reactor", &spec.name, Entry::Reactor(reactor))?;
         }
         for name in &edit.remove {
             draft.remove(name)?;
+        }
+        for name in edit.remove_keys.iter().filter(|name| old.spaces.named(name).is_none()) {
+            draft.idle.get_or_insert(space_refusal(name, "there is none to remove"));
         }
         for spec in &edit.reactors {
             let inputs = spec.inputs.iter().map(|input| draft.input(&spec.name, input));
@@ -146,7 +152,8 @@ impl<'a> Draft<'a> {
         let id = SignalId(self.number(name).ok_or_else(none)?);
         if !self.entries.contains_key(&id.0) && !old.is_source(id) {
             let inputs = old.inputs(id).iter().map(|input| input.0).collect();
-            let reactor = Reactor { kind: old.kind(id), params: Cow::Borrowed(&old.setup(id).params), inputs };
+            let params = Cow::Borrowed(&*old.setup(id).params);
+            let reactor = Reactor { kind: old.kind(id), per: old.per(id), params, inputs };
             self.entries.insert(id.0, Entry::Reactor(reactor));
         }
         match self.entries.get_mut(&id.0) {
@@ -268,21 +275,39 @@ impl<'a> Draft<'a> {
     fn goes_on(&self, id: SignalId) -> bool {
         (self.old.source_count()..self.old.len()).contains(&id.index())
             && match self.entries.get(&id.0) {
-                Some(Entry::Reactor(own)) => own.kind == self.old.kind(id) || !self.old.kinds.is_standard(own.kind),
+                Some(Entry::Reactor(own)) => {
+                    own.per == self.old.per(id)
+                        && (own.kind == self.old.kind(id) || !self.old.kinds.is_standard(own.kind))
+                }
                 entry => entry.is_none(),
             }
     }
 
+    fn spaces(&self) -> Result<Spaces, GraphError> {
+        let mut specs = self.old.spaces.specs();
+        for (name, spec) in &self.edit.keys {
+            if self.edit.remove_keys.contains(name) {
+                return Err(space_refusal(name, "the edit both defines and removes it"));
+            }
+            if self.old.rule_set().is_past() {
+                return Err(space_refusal(name, "the cluster has not finished its upgrade, so try again"));
+            }
+            specs.insert(name.clone(), *spec);
+        }
+        specs.retain(|name, _| !self.edit.remove_keys.contains(name));
+        Spaces::declared(&specs, &self.old.spaces)
+    }
+
     fn finish(self, atlas: Atlas, from_ms: Option<u64>) -> Result<Edited, GraphError> {
         let (old, (sources, reactors)) = (self.old, self.roles());
-        let mut assembly = Assembly::new(&old.kinds, atlas, sources.len() + reactors.len())?;
+        let mut assembly = Assembly::new(&old.kinds, atlas, self.spaces()?, sources.len() + reactors.len())?;
         let mut last_setup = None;
         for &number in &sources {
             let id = SignalId(number);
             match (self.entries.get(&number), last_setup) {
                 (Some(Entry::Source(spec)), _) => _ = assembly.listed_source(spec)?,
                 (_, Some((own, place))) if std::ptr::eq(own, old.source_setup(id)) => {
-                    assembly.source(old.name(id), place)?;
+                    assembly.source(old.name(id), old.per(id), place)?;
                 }
                 _ => last_setup = Some((old.source_setup(id), assembly.listed_source(&old.source_spec(id))?)),
             }
@@ -297,8 +322,8 @@ impl<'a> Draft<'a> {
             let (id, inputs) = (SignalId(reactors[place]), &inputs[..wires.get(place).len()]);
             numbers.push(id.0);
             match self.entries.get(&id.0) {
-                Some(Entry::Reactor(own)) => assembly.reactor(name(place), own.kind, &own.params, inputs),
-                _ => assembly.reactor(name(place), old.kind(id), &old.setup(id).params, inputs),
+                Some(Entry::Reactor(own)) => assembly.reactor(name(place), own.kind, own.per, &own.params, inputs),
+                _ => assembly.reactor(name(place), old.kind(id), old.per(id), &old.setup(id).params, inputs),
             }
         })?;
         let unset = std::mem::take(&mut assembly.unset);

@@ -4,6 +4,10 @@ pub const FILE_BYTES_MAX: u64 = 2 << 30;
 pub const SIGNALS_MAX: usize = 50_000_000;
 /// Of all reactors' inputs together.
 pub const EDGES_MAX: usize = 500_000_000;
+/// Of one key space, and of all keyed signals together.
+pub const SPACE_PARTS_MAX: u32 = 4096;
+pub const PARTS_MAX: u32 = 1 << 20;
+pub const RETAIN_DAYS_MAX: u32 = 36_500;
 pub const NAME_BYTES_MAX: usize = 1024;
 /// Of all names together.
 pub const NAMES_BYTES_MAX: usize = 2 << 30;

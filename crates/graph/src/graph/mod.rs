@@ -10,6 +10,8 @@ mod diff;
 mod directory;
 pub mod edited;
 mod kept;
+mod keyed_uses;
+mod keying;
 pub mod limits;
 pub mod lineage;
 mod order;
@@ -22,6 +24,7 @@ mod section;
 mod select;
 mod setup;
 pub mod sorts;
+pub mod spaces;
 pub(crate) mod tables;
 pub mod uses;
 mod wirings;
@@ -39,6 +42,7 @@ use partition::{Classes, Partition};
 use section::{FoldedSection, SECTION_LEN, Section};
 use serde::{Deserialize, Serialize};
 use setup::admit;
+use spaces::Spaces;
 use std::fmt;
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -55,6 +59,7 @@ pub struct Graph {
     pub(crate) dates: dates::Dates,
     pub(crate) past: Traces,
     remembering: remembering::Remembering,
+    spaces: Spaces,
     source_setups: Vec<SourceSetup>,
     has_only_int_sources: bool,
     pub(crate) setups: Vec<Setup>,
@@ -85,17 +90,21 @@ pub(crate) struct Readers {
 impl Graph {
     /// Checks a spec. An error names the signal at fault, and its line if the spec was read from text.
     pub fn new(spec: &GraphSpec, kinds: &Kinds) -> Result<Self, GraphError> {
-        Self::with_zones(spec, kinds, Zones::new())?.fit_to_found().map_err(|error| spec.origin.locate(error))
+        Self::after(spec, kinds, Zones::new(), &Spaces::default())?
+            .fit_to_found()
+            .map_err(|error| spec.origin.locate(error))
     }
 
     /// As [`Graph::new`], for a graph that is to replace this one. Time zones keep their rules, unless this program
     /// has newer ones.
     pub fn successor(&self, spec: &GraphSpec) -> Result<Self, GraphError> {
-        Ok(Self::with_zones(spec, &self.kinds, self.zones.clone())?.with_lineage(self.lineage))
+        Ok(Self::after(spec, &self.kinds, self.zones.clone(), &self.spaces)?.with_lineage(self.lineage))
     }
 
-    fn with_zones(spec: &GraphSpec, kinds: &Kinds, zones: Zones) -> Result<Self, GraphError> {
-        assemble::from_entries(spec.sources.iter().map(Ok), spec.reactors.iter().map(Ok), kinds, zones)
+    fn after(spec: &GraphSpec, kinds: &Kinds, zones: Zones, spaces: &Spaces) -> Result<Self, GraphError> {
+        let (sources, reactors) = (spec.sources.iter().map(Ok), spec.reactors.iter().map(Ok));
+        Spaces::declared(&spec.keys, spaces)
+            .and_then(|spaces| assemble::from_entries(spaces, sources, reactors, kinds, zones))
             .map_err(|error| spec.origin.locate(error))
     }
 
@@ -113,6 +122,7 @@ impl Graph {
             dates: Default::default(),
             past: Traces::default(),
             remembering: Vec::new(),
+            spaces: Spaces::default(),
             source_setups,
             has_only_int_sources,
             setups,
@@ -346,7 +356,7 @@ impl Graph {
     pub fn to_spec(&self) -> GraphSpec {
         let sources = self.ids().take(self.source_count()).map(|id| self.source_spec(id)).collect();
         let reactors = self.ids().skip(self.source_count()).map(|id| self.reactor_spec(id)).collect();
-        GraphSpec { sources, reactors, ..GraphSpec::default() }
+        GraphSpec { keys: self.spaces.specs(), sources, reactors, ..GraphSpec::default() }
     }
 
     fn source_spec(&self, id: SignalId) -> SourceSpec {
@@ -354,13 +364,13 @@ impl Graph {
         let initial = serde_json::to_value(initial.as_json()).expect("an admitted value is JSON");
         let mut source = SourceSpec::new(self.name(id), value_type.name(), *merge, initial);
         source.set_options(*options);
-        source
+        SourceSpec { per: self.per(id).map(str::to_owned), ..source }
     }
 
     fn reactor_spec(&self, id: SignalId) -> ReactorSpec {
         let inputs = self.inputs(id).iter().map(|&input| self.name(input).to_owned()).collect();
-        let params = self.setup(id).params_json();
-        ReactorSpec { name: self.name(id).to_owned(), kind: self.kind(id).to_owned(), inputs, params }
+        let (per, params) = (self.per(id).map(str::to_owned), self.setup(id).params_json());
+        ReactorSpec { name: self.name(id).to_owned(), kind: self.kind(id).to_owned(), per, inputs, params }
     }
 
     pub(crate) fn role(&self, id: SignalId) -> &'static str {

@@ -22,6 +22,7 @@ pub(super) struct Listing {
 pub(super) struct Listed {
     pub name: String,
     pub kind: String,
+    pub per: Option<String>,
     /// JSON.
     pub params: String,
 }
@@ -39,12 +40,17 @@ impl Listing {
     }
 
     pub fn push(&mut self, reactor: &ReactorSpec, sources: &Register) -> Result<(), GraphError> {
-        let ReactorSpec { name, kind, inputs, params } = reactor;
+        let ReactorSpec { name, kind, per, inputs, params } = reactor;
         let twin = self.mentioned.insert(name.clone(), Some(self.reactors.len() as u32)).flatten();
         if twin.is_some() || sources.find(name).is_some() {
             return Err(GraphError::about("reactor", name, DUPLICATE));
         }
-        self.reactors.push(Listed { name: name.clone(), kind: kind.clone(), params: params_text(params) });
+        self.reactors.push(Listed {
+            name: name.clone(),
+            kind: kind.clone(),
+            per: per.clone(),
+            params: params_text(params),
+        });
         let mut next = sources.len();
         self.inputs.push(inputs.iter().map(|input| {
             // Inputs tend to be listed in the sources' order, and trying the next spares a large table's cache misses.

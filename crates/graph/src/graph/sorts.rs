@@ -2,7 +2,7 @@
 
 use super::Setup;
 use crate::author::ports::Port;
-use crate::{Data, Graph, Merge, SignalId, Sort};
+use crate::{Data, Graph, Keying, Merge, SignalId, Sort};
 
 /// What a reader takes of an input, beside its value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,13 +60,15 @@ impl Setup {
 
     fn nature(&self, has_state: bool, inputs: impl Iterator<Item = Nature> + Clone) -> Nature {
         let (kind, has_own_kind) = (&self.kind, self.has_own_kind());
-        let relays = kind.traits.sort == Sort::Relaying && inputs.clone().all(|input| input.is_total);
+        // A kind that gathers adds up its last input, and may have a mapping before that.
+        let summed = inputs.clone().skip(if kind.traits.keying == Keying::Gathers { kind.ports.len() - 1 } else { 0 });
+        let relays = kind.traits.sort == Sort::Relaying && summed.clone().all(|input| input.is_total);
         // Only its runs show whether a user's kind passes its growth on. What it does not pass on lies at its wave.
         let may_pass_on = has_own_kind
             && (kind.output == i64::TYPE || kind.output == f64::TYPE)
             && kind.ports.iter().any(|port| self.takes_amounts(port))
             && (has_state || inputs.clone().any(|input| input.is_total));
-        let has_increments = kind.has_increments || (relays && inputs.clone().all(|input| input.has_increments));
+        let has_increments = kind.has_increments || (relays && summed.clone().all(|input| input.has_increments));
         let is_total = kind.traits.sort == Sort::Adding || relays || may_pass_on || has_increments;
         let rests_on_total = is_total || inputs.clone().any(|input| input.rests_on_total);
         Nature { is_total, has_increments, has_own_kind, rests_on_total }
@@ -101,6 +103,12 @@ impl Graph {
     #[doc(hidden)]
     pub fn divides(&self, id: SignalId) -> bool {
         !self.is_source(id) && self.divides_by(id, self.setup(id))
+    }
+
+    /// Whether it is a running total whose amounts cannot be told from its inputs' facts in the reader's engine. It keeps them.
+    #[doc(hidden)]
+    pub fn has_own_amounts(&self, id: SignalId) -> bool {
+        self.divides(id) || (self.gathers(id) && self.is_total(id))
     }
 
     pub(super) fn divides_by(&self, reactor: SignalId, setup: &Setup) -> bool {

@@ -34,10 +34,15 @@ impl BitOrAssign for Use {
 
 impl Graph {
     /// All that a signal's engine holds for it, each with what it does with it. A signal may come several times.
+    ///
+    /// It takes and gives part ids in place of keyed signals, whose own ids use nothing. A reactor that gathers over
+    /// keys uses its partial parts, and only those use its inputs.
     #[doc(hidden)]
     pub fn uses(&self, id: SignalId) -> impl Iterator<Item = (SignalId, Use)> {
-        let ported = (!self.is_source(id)).then(|| self.ported(id)).into_iter().flatten();
-        ported.map(move |(input, port)| (input, self.use_at(id, input, port))).chain(self.further_uses(id))
+        let keyed = self.keyed_uses(id);
+        let ported = (keyed.is_none() && !self.is_source(id)).then(|| self.ported(id)).into_iter().flatten();
+        let others = keyed.unwrap_or_else(|| self.further_uses(id));
+        ported.map(move |(input, port)| (input, self.use_at(id, input, port))).chain(others)
     }
 
     /// What its engine holds for it beside its present inputs. Some of those may come too.
@@ -88,7 +93,7 @@ impl Graph {
         }
     }
 
-    fn use_of_facts(&self, id: SignalId) -> Use {
+    pub(super) fn use_of_facts(&self, id: SignalId) -> Use {
         if self.is_source(id) { Use::VALUE } else { Use::FACTS }
     }
 
@@ -96,7 +101,7 @@ impl Graph {
         if self.is_source(id) {
             return Vec::new();
         }
-        if let Some(uses) = self.uses_by_past_rules(id) {
+        if let Some(uses) = self.uses_by_past_rules(id).or_else(|| self.uses_of_parts(id)) {
             return uses;
         }
         let (setup, with_facts) = (self.setup(id), |held| (held, self.use_of_facts(held)));
@@ -126,7 +131,7 @@ impl Graph {
         let (mut found, mut unvisited, mut pulled) = (BTreeSet::new(), vec![reactor], Vec::new());
         while let Some(id) = unvisited.pop() {
             for input in self.meters(id).chain(self.reseated(id)) {
-                let has_own_facts = self.is_source(input) || self.divides(input);
+                let has_own_facts = self.is_source(input) || self.has_own_amounts(input);
                 if !has_own_facts && self.feed(id, input) == Feed::Amounts && !self.has_own_kind(input) {
                     unvisited.extend(found.insert(input).then_some(input));
                 } else if has_own_facts || self.keeps_series(input) {

@@ -36,6 +36,9 @@ impl Kinds {
             let own_parts = |it: ValueType| it.is_custom().then(|| it.parts()).flatten();
             let mut ids = Vec::new();
             for (name, forms) in &self.0.kinds {
+                // Those that follow from a program's types are no code of their own.
+                let is_derived = |form: &Kind| form.traits.takes_any_type && form.output.is_custom();
+                let forms = Vec::from_iter(forms.iter().filter(|form| !is_derived(form)));
                 // Stored programs have this hash, and format 1 ended it with an option.
                 let declared: Vec<_> = forms.iter().map(|form| (form.signature(), form.version)).collect();
                 ids.push((kind_entry(name), hash(&(declared, None::<()>))));

@@ -8,6 +8,7 @@ mod combine;
 mod digest;
 mod energy;
 pub(crate) mod fresh;
+mod keyed;
 mod known;
 pub(crate) mod metered;
 pub(crate) mod peak;
@@ -22,6 +23,7 @@ use crate::Kinds;
 pub use calendar::{Day, DayOfMonth, Period, TimeOfDay, Zone};
 pub use combine::{Extreme, Linear, LinearParams, Max, Min, Sum};
 pub use digest::{Digest, DigestParams};
+pub use keyed::{GroupSum, Lookup, NO_GROUP, Pick, PickParams, Ranking, SumOfKeys, TOP_MAX, Top, TopParams};
 pub use known::{CountKnown, SumKnown};
 pub use tariff::{Rate, Tariff, TariffParams};
 pub use threshold::{Limits, LowerLimit, Threshold, ThresholdParams};
@@ -47,7 +49,21 @@ macro_rules! with_both_forms {
 pub(crate) use with_both_forms;
 
 pub(crate) fn register(kinds: Kinds) -> Kinds {
-    with_billing(with_meters(with_levels(kinds)))
+    with_billing(with_meters(with_levels(with_keys(kinds))))
+}
+
+/// These come first, so that they get a form for each type that the others bring.
+fn with_keys(kinds: Kinds) -> Kinds {
+    let kinds = kinds
+        .kind::<Lookup<bool>>("lookup")
+        .overload::<Lookup<i64>>("lookup")
+        .overload::<Lookup<f64>>("lookup")
+        .kind::<Pick<bool>>("pick")
+        .overload::<Pick<i64>>("pick")
+        .overload::<Pick<f64>>("pick");
+    with_both_forms!(kinds, "group_sum" => GroupSum, "top" => Top)
+        .overload::<SumOfKeys<i64>>("group_sum")
+        .overload::<SumOfKeys<f64>>("group_sum")
 }
 
 fn with_levels(kinds: Kinds) -> Kinds {

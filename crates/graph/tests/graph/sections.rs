@@ -28,6 +28,7 @@ fn kind(reactor: usize) -> &'static str {
 fn spec(sources: usize, signals: usize) -> GraphSpec {
     let source = |n| SourceSpec::new(name(n), "int", merge(n), Value::Null);
     let reactor = |n| ReactorSpec {
+        per: None,
         name: name(n),
         kind: kind(n).into(),
         inputs: inputs(n).map(name).into(),

@@ -45,7 +45,7 @@ pub fn run(
     edit.sources.extend(source.iter().map(|name| SourceSpec::new(name, "int", Merge::Last, Value::Null)));
     for [name, kind, inputs] in reactor.as_chunks().0.iter().cloned() {
         let inputs = inputs.split_terminator(',').map(String::from).collect();
-        edit.reactors.push(ReactorSpec { name, kind, inputs, params: Value::Null });
+        edit.reactors.push(ReactorSpec { name, kind, per: None, inputs, params: Value::Null });
     }
     edit.remove.extend(remove);
     for [input, name] in disconnect.as_chunks().0.iter().cloned() {

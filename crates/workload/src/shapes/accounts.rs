@@ -110,7 +110,7 @@ impl Accounts {
             _ => ("out", &["fresh", "fresh_sum", "fresh_keys", "stale_keys"]),
         };
         let (name, kind) = (format!("r/{role}/{label}"), pick(kinds, random));
-        let mut reactor = ReactorSpec { name, kind: kind.into(), inputs: vec![], params: Json::Null };
+        let mut reactor = ReactorSpec { name, kind: kind.into(), per: None, inputs: vec![], params: Json::Null };
         let count = match kind {
             "tariff" => 0,
             "so_far" | "close" => 1,

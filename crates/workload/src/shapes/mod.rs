@@ -151,7 +151,7 @@ impl Draft {
         params: Json,
     ) -> String {
         let (name, inputs) = (name.into(), inputs.into_iter().map(Into::into).collect());
-        self.0.reactors.push(ReactorSpec { name: name.clone(), kind: kind.into(), inputs, params });
+        self.0.reactors.push(ReactorSpec { name: name.clone(), kind: kind.into(), per: None, inputs, params });
         name
     }
 }
