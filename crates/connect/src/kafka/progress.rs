@@ -2,7 +2,7 @@
 //! also as the value of a source, where an operator can read and move it.
 
 use super::position::{Last, Position, Positions};
-use super::round::Rank;
+use super::round::SavedTo;
 use crate::ingest::Draft;
 use crate::route::Route;
 use crate::{note, past};
@@ -24,7 +24,7 @@ pub struct Progress {
     /// Those up to here are of a round that is saved in part.
     pub ends: Positions,
     /// What has counted of that round. None between rounds.
-    pub saved_to: Option<Rank>,
+    pub saved_to: Option<SavedTo>,
     /// What the sources hold.
     shown: BTreeMap<String, i64>,
     /// Of topics that the file has no longer, but may get again.
@@ -35,7 +35,7 @@ pub struct Progress {
 struct Saved {
     /// Each partition's start, and its end if that differs.
     topics: BTreeMap<String, BTreeMap<i32, (Position, Option<Position>)>>,
-    saved_to: Option<Rank>,
+    saved_to: Option<SavedTo>,
     routes_hash: u64,
 }
 
@@ -96,8 +96,8 @@ impl Progress {
         std::mem::replace(end, self.starts[place]) != *end
     }
 
-    /// The round up to `ends` has counted up to this rank, or else all of it has.
-    pub fn advance(&mut self, ends: &Positions, saved_to: Option<Rank>) {
+    /// The round up to `ends` has counted so far, or else all of it has.
+    pub fn advance(&mut self, ends: &Positions, saved_to: Option<SavedTo>) {
         self.ends.clone_from(ends);
         self.saved_to = saved_to;
         if saved_to.is_none() {
@@ -107,7 +107,7 @@ impl Progress {
     }
 
     /// Makes a batch save what [`advance`](Self::advance) is told once it is saved.
-    pub fn sign(&self, draft: Draft, ends: &Positions, saved_to: Option<Rank>) -> Result<Draft> {
+    pub fn sign(&self, draft: Draft, ends: &Positions, saved_to: Option<SavedTo>) -> Result<Draft> {
         let starts = if saved_to.is_some() { &self.starts } else { ends };
         let mut saved = Saved { topics: BTreeMap::new(), saved_to, routes_hash: self.routes_hash };
         for (place, &start) in starts.iter().chain(&self.resting) {

@@ -13,8 +13,8 @@ fn after(offset: i64) -> Positions {
         .into()
 }
 
-fn rank() -> Option<Rank> {
-    Some(postcard::from_bytes(&postcard::to_stdvec(&[u64::MAX; 6]).unwrap()).unwrap())
+fn rank() -> Option<SavedTo> {
+    Some(postcard::from_bytes(&postcard::to_stdvec(&[u64::MAX; 7]).unwrap()).unwrap())
 }
 
 fn resume(value: &str, shown: i64, note: Option<&[u8]>) -> Result<Progress> {
@@ -22,7 +22,7 @@ fn resume(value: &str, shown: i64, note: Option<&[u8]>) -> Result<Progress> {
 }
 
 /// At offset 10, and within a round up to 20 if there is a rank.
-fn note(saved_to: Option<Rank>) -> Vec<u8> {
+fn note(saved_to: Option<SavedTo>) -> Vec<u8> {
     let mut progress = resume("v", 0, None).unwrap();
     assert_eq!(progress.sign(Draft::default(), &after(9), None).unwrap().offsets, [(NAME.into(), OWN + 10)]);
     progress.advance(&after(9), None);

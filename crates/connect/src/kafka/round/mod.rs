@@ -32,6 +32,14 @@ pub struct Rank {
     index: u64,
 }
 
+/// What has counted of a round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedTo {
+    rank: Rank,
+    /// How many the round had when it was first read.
+    records: u64,
+}
+
 /// A record, as it is kept for the case that it must be listed.
 #[derive(Serialize, Deserialize)]
 struct Shelved {
@@ -51,7 +59,8 @@ struct Ranked {
 /// A round that is being read. Each partition's records come in order, and it does not matter how they interleave.
 pub struct Round<'a> {
     routes: &'a [Route],
-    saved_to: Option<Rank>,
+    saved_to: Option<SavedTo>,
+    records: u64,
     sorter: Sorter,
     shelf: Shelf,
     /// By partition and meter, the time that its last undated update sorts by.
@@ -66,8 +75,8 @@ impl Rank {
 
 impl<'a> Round<'a> {
     /// Leaves out what an earlier process has saved.
-    pub fn new(routes: &'a [Route], saved_to: Option<Rank>) -> Self {
-        Self { routes, saved_to, sorter: Sorter::new(), shelf: Shelf::new(), undated_ms: HashMap::new() }
+    pub fn new(routes: &'a [Route], saved_to: Option<SavedTo>) -> Self {
+        Self { routes, saved_to, records: 0, sorter: Sorter::new(), shelf: Shelf::new(), undated_ms: HashMap::new() }
     }
 
     pub fn add(&mut self, message: Message, folds: &mut Folds) -> Result<()> {
@@ -87,10 +96,12 @@ impl<'a> Round<'a> {
         };
         let rows = (1..).zip(rows).map(|(index, row)| (rank(index, &row), row)).collect();
         let record = Shelved { message, causes, rows };
+        self.records += 1;
         let shelved_at = self.shelf.put(&record)?;
         let faults = (!record.causes.is_empty()).then_some((first, None));
         for (rank, row) in record.rows.into_iter().map(|(rank, row)| (rank, Some(row))).chain(faults) {
-            if Some(rank) > self.saved_to {
+            let may_repeat = row.as_ref().is_some_and(|row| row.date.is_none() && self.routes[row.route].at_least_once);
+            if may_repeat || self.saved_to.is_none_or(|saved_to| rank > saved_to.rank) {
                 self.sorter.insert(rank.bytes().as_flattened(), &Ranked { rank, row, shelved_at })?;
             }
         }
@@ -107,7 +118,7 @@ impl<'a> Round<'a> {
     }
 
     pub fn sort(self) -> Result<SortedRound<'a>> {
-        Ok(SortedRound::new(self.routes, self.sorter.finish()?, self.shelf, self.saved_to))
+        Ok(SortedRound::new(self.routes, self.sorter.finish()?, self.shelf, self.records, self.saved_to))
     }
 }
 

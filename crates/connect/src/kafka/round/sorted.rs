@@ -2,7 +2,7 @@
 //! passes it, however the graph changes meanwhile.
 
 use super::spill::{Merged, Shelf};
-use super::{Rank, Ranked, Shelved, rivals};
+use super::{Rank, Ranked, SavedTo, Shelved, rivals};
 use crate::aside::Entry;
 use crate::catalog::Catalog;
 use crate::ingest::Draft;
@@ -20,6 +20,11 @@ const GROUP_BYTES_MAX: usize = 64 << 10;
 pub struct SortedRound<'a> {
     routes: &'a [Route],
     rest: Merged,
+    /// How many records the round had when it was first read.
+    records: u64,
+    /// What is left out of the rest. An undated update's rank depends on earlier records, so once compaction has taken
+    /// some, it no longer tells whether the update has counted. Those that may count again are then all sent.
+    skipped_to: Option<Rank>,
     /// What comes before the rest, with the next one last.
     ahead: Vec<Ranked>,
     /// What the batch under way has.
@@ -39,14 +44,16 @@ struct List<'a> {
 }
 
 impl<'a> SortedRound<'a> {
-    pub(super) fn new(routes: &'a [Route], rest: Merged, shelf: Shelf, inherited_to: Option<Rank>) -> Self {
+    pub(super) fn new(routes: &'a [Route], rest: Merged, shelf: Shelf, read: u64, saved_to: Option<SavedTo>) -> Self {
+        let (inherited_to, records) = (saved_to.map(|it| it.rank), saved_to.map_or(read, |it| it.records));
+        let skipped_to = inherited_to.filter(|_| read == records);
         let list = List { routes, shelf, inherited_to, listed: HashMap::new(), listing: HashMap::new() };
-        Self { routes, rest, ahead: vec![], taken: vec![], list }
+        Self { routes, rest, records, skipped_to, ahead: vec![], taken: vec![], list }
     }
 
-    /// The next batch of about this size, and its last rank unless it ends the round. It begins where the last one did,
-    /// until that is confirmed.
-    pub fn draft(&mut self, catalog: &Catalog, bytes_max: usize) -> Result<(Draft, Option<Rank>)> {
+    /// The next batch of about this size, and how far it saves the round unless it ends it. It begins where the last
+    /// one did, until that is confirmed.
+    pub fn draft(&mut self, catalog: &Catalog, bytes_max: usize) -> Result<(Draft, Option<SavedTo>)> {
         self.ahead.extend(self.taken.drain(..).rev());
         self.list.listing.clear();
         let (mut draft, mut bytes, mut listed_bytes) = (Draft::default(), 0, 0);
@@ -56,7 +63,8 @@ impl<'a> SortedRound<'a> {
             listed_bytes += self.judge(start, catalog, &mut draft)?;
         }
         let has_more = self.has_more()?;
-        Ok((draft, self.taken.last().map(|last| last.rank).filter(|_| has_more)))
+        let rank = self.taken.last().map(|last| last.rank).max(self.list.inherited_to).filter(|_| has_more);
+        Ok((draft, rank.map(|rank| SavedTo { rank, records: self.records })))
     }
 
     pub fn confirm(&mut self) {
@@ -65,8 +73,10 @@ impl<'a> SortedRound<'a> {
     }
 
     fn has_more(&mut self) -> Result<bool> {
-        if self.ahead.is_empty() {
-            self.ahead.extend(self.rest.next::<Ranked>()?);
+        while self.ahead.is_empty()
+            && let Some(item) = self.rest.next::<Ranked>()?
+        {
+            self.ahead.extend(Some(item).filter(|item| Some(item.rank) > self.skipped_to));
         }
         Ok(!self.ahead.is_empty())
     }

@@ -27,7 +27,7 @@ fn reading(source: &str, key: u64, second: u64, value: impl Into<Json>) -> Json 
 }
 
 /// The first partitions are of the dated topic.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Topics([Vec<Message>; 2 * PARTITIONS]);
 
 impl Topics {
@@ -38,10 +38,21 @@ impl Topics {
     }
 
     /// The batches that are saved, while processes die before and after them, and each fetches in another order.
-    fn work_off(&self, draws: &mut Draws, mut catalog: impl FnMut(&mut Draws) -> Catalog) -> Vec<Draft> {
-        let (routes, mut saved, mut saved_to) = (routes(), vec![], None);
+    fn work_off(&self, draws: &mut Draws, catalog: impl FnMut(&mut Draws) -> Catalog) -> Vec<Draft> {
+        self.clone().work_off_while(&routes(), draws, catalog, |_, _| {})
+    }
+
+    fn work_off_while(
+        &mut self,
+        routes: &[Route],
+        draws: &mut Draws,
+        mut catalog: impl FnMut(&mut Draws) -> Catalog,
+        mut between_processes: impl FnMut(&mut Self, &mut Draws),
+    ) -> Vec<Draft> {
+        let (mut saved, mut saved_to) = (vec![], None);
         loop {
-            let mut round = Round::new(&routes, saved_to);
+            between_processes(self, draws);
+            let mut round = Round::new(routes, saved_to);
             let mut queues: Vec<_> = self.0.iter().map(|records| records.iter()).collect();
             while !queues.is_empty() {
                 let at = draws.random_range(0..queues.len());
@@ -194,6 +205,31 @@ fn a_level_follows_its_timestamps_though_another_meters_clock_is_wrong() {
         topics.produce(PARTITIONS + value as usize % 2, value, reading("level", 0, 0, value));
     }
     assert!(topics.outcome(0).0.iter().map(int).eq((0..10).chain([99])));
+}
+
+#[test]
+fn a_level_ends_on_its_last_record_whatever_compaction_takes_between_crashes() {
+    let mut routes = routes();
+    routes[1].at_least_once = true;
+    for seed in 0..400 {
+        let (mut draws, mut topics, mut lasts) = (Draws::seed_from_u64(seed), Topics::default(), BTreeMap::new());
+        for value in 0..40 {
+            let key = draws.random_range(0..9);
+            topics.produce(PARTITIONS, draws.random_range(0..50), reading("level", key, 0, value));
+            topics.produce(0, 0, reading("events", key, 0, value));
+            lasts.insert(key, value);
+        }
+        let is_compacted = seed % 4 > 0;
+        let compact = |topics: &mut Topics, draws: &mut Draws| {
+            let before = if is_compacted { draws.random_range(0..40) } else { 0 };
+            let stays = |offset| offset >= before || lasts.values().any(|&last| last == offset);
+            topics.0[PARTITIONS].retain(|record| stays(record.place.unwrap().offset));
+        };
+        let updates = updates(&topics.work_off_while(&routes, &mut draws, |_| Catalog::with(&SOURCES, 0), compact));
+        let of = |source| updates.iter().filter(move |update| update.source.0 == source);
+        assert_eq!(BTreeMap::from_iter(of(2).map(|update| (update.key, int(update)))), lasts, "seed {seed}");
+        assert!(of(1).count() == 40 && (is_compacted || of(2).count() == 40), "seed {seed}");
+    }
 }
 
 #[test]
