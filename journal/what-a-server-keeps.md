@@ -17,6 +17,10 @@ The outputs assumed that a server keeps what it was told. Model testers showed t
 Sending everything on each connection is simplest, but a consumer that goes by `wave` would see every value again after each broken link. So only what the broker lacks is sent, with its first wave if this process knows it.
 Listing takes at least a second, since MQTT does not mark the end. Changes do not wait for it: a topic that had a message over this connection is left alone, and for the others the snapshot still holds.
 
+## A refusal and then a hang-up
+Debian's mosquitto 2.0.11 refuses a denied message and then closes the connection. When both arrived together, the output saw only the broken connection, and tried again for ever: in 3 runs of 6.
+It now reads the answers that came before the break.
+
 ## The primary key
 `key` is null for a plain signal, so it cannot be in one. `REPLICA IDENTITY FULL` needs no column, but a subscriber cannot compare `json`.
 Adding a column rewrites `history`, which may be huge, so old tables get it only when a publication needs it.

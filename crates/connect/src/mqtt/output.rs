@@ -14,6 +14,7 @@ use crate::feed::{Feed, Start};
 use crate::retry::{Lost, reconnecting};
 use crate::template::Template;
 use anyhow::{Context, Result, bail};
+use futures_util::FutureExt;
 use restating::LastSent;
 use rumqttc::{
     AsyncClient, ConnectionError, DisconnectReasonCode, PubAckReason, PublishNotice, PublishNoticeError,
@@ -21,6 +22,8 @@ use rumqttc::{
 };
 use std::cell::RefCell;
 use std::collections::{HashMap, VecDeque};
+use std::pin::pin;
+use tokio::task::unconstrained;
 
 /// mosquitto answers so for its `message_size_limit`, though MQTT has that reason only for ending a connection.
 const PACKET_TOO_LARGE: u8 = DisconnectReasonCode::PacketTooLarge as u8;
@@ -115,11 +118,19 @@ pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
                 }
             }
         };
-        let error = tokio::select! {
-            biased;
-            error = driving => error,
-            end = asking => return end,
-            end = feeding => return end,
+        let error = {
+            let mut feeding = pin!(feeding);
+            let error = tokio::select! {
+                biased;
+                error = driving => error,
+                end = asking => return end,
+                end = &mut feeding => return end,
+            };
+            // A broker may hang up right after a refusal, which would then come again on each connection.
+            match unconstrained(feeding).now_or_never() {
+                Some(Err(refusal)) if !refusal.is::<Lost>() => return Err(refusal),
+                _ => error,
+            }
         };
         refused_bytes = publisher.tried_bytes.filter(|_| error.downcast_ref().is_some_and(is_too_large));
         Err(error).context(Lost)
