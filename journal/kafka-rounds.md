@@ -3,6 +3,7 @@
 ## The problem
 A source remembers only so many readings of a key, and Kafka has no order across partitions. The input estimated one from timestamps, through windows, scouts and surveys.
 Each fix moved a limit, and five known issues were left. `kafka_drawn_backlogs_count_once` draws uploads and timestamps from a seed: 9cf80ea counted 14,612,899 of 14,991,632.
+A later run of that seed passed on 9cf80ea, whose order depended on its fetches. With a third backlog, mostly of live meters, it failed in 5 runs of 5.
 
 ## The rule
 Read to the partitions' ends, sort by each reading's own time, and save in that order. Each batch's note has the ends, the last rank that was saved, a hash of the `[[in]]` tables and 64-bit fingerprints.
@@ -18,6 +19,7 @@ The model is `crates/connect/src/kafka/round/tests.rs`: the real sort, without b
 | An operator writes the very offset that the source has, as the remedy for a new log of the same length | The connector's own values carry a leading 1 |
 | The log's tail is replaced before a round is read again | The ends have fingerprints too, and are checked first |
 | A link that breaks every minute never lets a long backlog be read | What was read outlasts the session |
+| Compaction takes the record that held an undated update back, between a crash and the restart. The update sinks below the saved rank, and the level stays old | The note has the round's number of records. If it has changed, undated updates with `at_least_once` are all sent again |
 | A local time in the repeated hour gets another moment after a restart, and so another rank | It ranks by its first moment |
 
 Five faults were planted: ranks by timestamp, as before; undated updates held back by nothing, or by their whole partition; no rivals; and one listing for all graphs.
@@ -27,6 +29,7 @@ Four failed a test at once. The last passed until the test's records also had a 
 - **Refusing every topic whose policy cannot be read.** Without a gap in the offsets nothing can have been removed, so we refuse only at a gap. Users without that right and without transactions go on as before.
 - **Letting the later timestamp win between partitions.** In `kafka_reading_waits_for_its_correction` the correction has the earlier one.
 - **No sources for the offsets.** The note would do, but operators read and move offsets there.
+- **Pulling a meter's earlier updates forward,** in place of holding later ones back. Ranks would then survive any deletion, but one late record would put a whole partition's levels before older ones of another.
 - **A sort of our own.** `grenad` is one, and takes files that stay in memory while they are small, so a live round touches no disk.
 
 ## The cost
@@ -40,5 +43,5 @@ Fetching and saving no longer overlap within a round. `tests/connectors/benchmar
 Four million readings, 208 MB of records, took 817 MB of files and 168 MB of memory.
 
 ## What is left
-- An undated update is held back by earlier records of its meter. If Kafka deletes those between a crash and the restart, and its timestamp was earlier than theirs, it can sink below the saved rank and be skipped. It takes a compacted topic, or a loss that the operator has accepted.
+- An undated update is held back by earlier records of its meter. If retention deletes those between a crash and the restart, and its timestamp was earlier than theirs, it can sink below the saved rank and be skipped. The connector has by then stopped, and the operator has accepted a loss.
 - A round keeps a few dozen bytes of memory for each undated meter, and for each listed record with several readings.

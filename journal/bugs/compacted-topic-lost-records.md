@@ -18,3 +18,5 @@ record that was counted.
 **Expected to fail.** `connectors/kafka_unseen_compaction_loses_records`, against a stand-in that describes no configs: 2 for 50,002. No fix was tried.
 
 **Later.** [Sorted rounds](../kafka-rounds.md) replaced this code.
+
+**Later.** What was left open here was closed by [sorted rounds](../kafka-rounds.md).

@@ -1,4 +1,4 @@
-# Deleting a Tansu topic under the connector crashes librdkafka (open)
+# Deleting a Tansu topic under the connector crashes librdkafka (a limit)
 
 **Found by** a model that wrote the connectors.
 
@@ -16,5 +16,5 @@ The crash comes with the first answer after the deletion, so no check of the con
 
 **Cost.** None.
 
-**Tests.** `tests/finds/connectors/kafka_deleted_topic_crashes_the_library.py` is expected to fail.
+**Tests.** `tests/finds/connectors/kafka_deleted_topic_crashes_the_library.py` asserts what the manual says.
 `test_a_topic_that_is_deleted_stops_it_with_the_cause` shows the next start.

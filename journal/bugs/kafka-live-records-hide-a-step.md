@@ -32,3 +32,5 @@ The last two were undone. They gave wrong values unseen in plain use, where the 
 Expected to fail are `kafka_mostly_live_records_hide_a_step`, `kafka_short_run_of_lists_is_set_aside`, the two stamped cases of `kafka_correction_overtakes_its_reading`, and `a_step_is_found_among_mostly_live_records`.
 
 **Later.** [Sorted rounds](../kafka-rounds.md) replaced this code.
+
+**Later.** What was left open here was closed by [sorted rounds](../kafka-rounds.md).

@@ -28,3 +28,5 @@ scripts and two tests compared the source with an offset. They now compare its l
 **Expected to fail.** `connectors/kafka_new_log_with_an_equal_fingerprint_skips_records` has such a pair of records, which a search found. No fix was tried.
 
 **Later.** [Sorted rounds](../kafka-rounds.md) replaced this code.
+
+**Later.** What was left open here was closed by [sorted rounds](../kafka-rounds.md).

@@ -22,3 +22,5 @@ are still believed where they outnumber the right ones in the window. A connecto
 **Expected to fail.** `connectors/kafka_long_run_of_a_wrong_clock_sets_backlog_aside` has 5,000 wrong times that are not in the future: 16,400 of 21,600 readings count. No fix was tried.
 
 **Later.** [Sorted rounds](../kafka-rounds.md) replaced this code.
+
+**Later.** What was left open here was closed by [sorted rounds](../kafka-rounds.md).

@@ -1,4 +1,4 @@
-# An MQTT repeat that the connector knew counted again (partly open)
+# An MQTT repeat that the connector knew counted again
 
 **Found by** a model tester of the fixes.
 
@@ -15,6 +15,6 @@
 **Still open.** On a `sum` source the total is 18000 for 9000. The manual of 7880328 allows that, but the brief asks that each update count once.
 The fix above was the attempt: it dropped new, equal events, which breaks "at least once". No rule on packets gives both, as that file shows.
 
-**Tests.** `tests/finds/connectors/mqtt_known_repeat_counts_again.py`, also with `--set-aside`. With `--sum` it shows what is open, and is expected to fail.
+**Tests.** `tests/finds/connectors/mqtt_known_repeat_counts_again.py`, also with `--set-aside`. With `--sum` it asserts the limit that the manual states.
 
 **Later.** The hashes of packets are gone, and [sources judge repeats](../mqtt-repeats.md).

@@ -20,3 +20,5 @@ One field in gRPC's `Updates`, one bit in the log, and another layout of a sourc
 **Tests.** `tests/finds/connectors/mqtt_new_retained_value_is_kept_out.py` and `after_many_corrections_a_devices_last_word_counts_unless_it_was_lately_replaced`.
 
 **Later.** The hashes of packets are gone, and [sources judge repeats](../mqtt-repeats.md).
+
+**Later.** What was left open here was closed by [the rule for repeats](../mqtt-repeats.md).

@@ -12,3 +12,5 @@ See [why no packet proves that it is a repeat](mqtt-guessed-at-repeats.md). A `r
 **Test.** `tests/finds/connectors/mqtt_queued_repeat_undoes_a_correction.py`, also with `--set-aside`. Both are expected to fail.
 
 **Later.** The hashes of packets are gone, and [sources judge repeats](../mqtt-repeats.md).
+
+**Later.** What was left open here was closed by [the rule for repeats](../mqtt-repeats.md).

@@ -15,3 +15,5 @@ The next process keeps them if that `seq` was taken before it took over.
 **Tests.** `the_batch_under_way_has_come_only_if_it_was_saved`, and in `tests/finds/connectors`: `mqtt_retained_reading_undoes_a_correction.py` and `mqtt_killed_connectors_repeat_undoes_a_correction.py`.
 
 **Expected to fail.** The second script with `--power-cut`, which empties that file: 9,001 for 91. A sync of the file would mend it, and was not tried.
+
+**Later.** What was left open here was closed by [the rule for repeats](../mqtt-repeats.md).

@@ -139,6 +139,34 @@ def test_a_backlog_counts_whole_though_the_source_remembers_little(lab: Lab, sta
     assert cluster.read("all/total") == {"all/total": 6000}
 
 
+def test_intervals_count_and_are_withdrawn_and_a_disputed_one_is_settled_by_the_listed_command(lab: Lab) -> None:
+    sources = [source | {"merge": "sum_by_key"} for source in GRAPH["sources"][:8]]
+    broker, cluster = Tansu(lab, TOPICS), Cluster(lab, GRAPH | {"sources": sources + GRAPH["sources"][8:]})
+    device, start_ms = producer(broker), int(time.time() - 7200) * 1000
+
+    def send(partition: int, minute: int, minutes: int, wh: int | None) -> None:
+        body = {"at": start_ms + minute * 60_000, "to": start_ms + (minute + minutes) * 60_000, "wh": wh}
+        device.produce("meters", json.dumps(body).encode(), b"1", partition=partition)
+        assert device.flush(PATIENCE_S) == 0
+
+    for quarter in range(4):
+        send(quarter % PARTITIONS, 15 * quarter, 15, 250)
+    # The quarters are shorter, so they count in its place.
+    send(1, 0, 60, 7)
+    send(0, 60, 15, 9000)
+    send(1, 60, 15, 1)
+    connector = cluster.connect("kafka", head(broker.address) + IN + 'time = "at"\nuntil = "to"\nvalue = "wh"\n')
+    connector.while_running(lambda: sum(offsets(cluster)) == 7)
+    assert cluster.read("all/total,unusable") == {"all/total": 1000, "unusable": 2}
+    causes = {json.loads(entry["payload"])["value"]: entry["causes"][0] for entry in cluster.set_aside("kafka")}
+    assert causes.keys() == {1, 9000}
+    cluster.run(*causes[1].split("`")[1].split()[1:])
+    assert cluster.read("all/total") == {"all/total": 1001}
+    send(2, 60, 15, None)
+    connector.while_running(lambda: sum(offsets(cluster)) == 8)
+    assert cluster.read("all/total,unusable") == {"all/total": 1000, "unusable": 2}
+
+
 @pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP])
 def test_another_log_with_the_same_offsets_stops_it_and_the_remedy_counts_nothing(
     lab: Lab, how: signal.Signals

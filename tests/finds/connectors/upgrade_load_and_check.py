@@ -1,7 +1,7 @@
-"""A cluster and all connectors of 7880328 are killed under load, and go on as the new program. It is no find.
+"""A cluster and all connectors of 9cf80ea are killed under load, and go on as the new program. It is no find.
 
-Needs paho-mqtt, psycopg, confluent-kafka, mosquitto, PostgreSQL and Tansu, and in WAVEFRONT_7880328 that release built with
-`--features connectors`. Each record must count once, and each output must have every change.
+Needs paho-mqtt, psycopg, confluent-kafka, mosquitto, PostgreSQL and Tansu, and in WAVEFRONT_9CF80EA that release built with
+`--features connectors`. Each record must count once, and each output must have every change. With --7880328 it is that release.
 """
 
 from lib import *
@@ -10,7 +10,7 @@ ROUNDS, RECORDS, PARTITIONS = 30, 7, 2
 
 
 def test(lab: Lab) -> bool:
-    new, lab.wavefront = lab.wavefront, os.environ["WAVEFRONT_7880328"]
+    new, lab.wavefront = lab.wavefront, os.environ["WAVEFRONT_7880328" if "--7880328" in sys.argv else "WAVEFRONT_9CF80EA"]
     kafka, broker, database = Tansu(lab, {"meters": PARTITIONS, "out": 1}), Mosquitto(lab), Postgres(lab)
     sources = [{"name": "k", "merge": "sum"}, {"name": "m"}]
     sources += [{"name": f"kafka/grid/meters/{n}"} for n in range(PARTITIONS)]
@@ -85,7 +85,7 @@ def test(lab: Lab) -> bool:
 
     expected = {"totals": totals, "running": [True] * 3, "latest": totals, "history": True, "mqtt": True, "kafka": True}
     wait(lambda: outcome() == expected, 30)
-    print(f"7880328 left {old_offsets} and {len(old_rows)} rows. There are {len(changes)} changes.")
+    print(f"The old release left {old_offsets} and {len(old_rows)} rows. There are {len(changes)} changes.")
     return verdict(outcome() == expected, expected, outcome())
 
 
