@@ -7,7 +7,6 @@ Needs paho-mqtt and mosquitto. With --control the broker lists all.
 from lib import *
 
 
-
 def graph(*kinds: str) -> dict:
     return {"sources": [{"name": f"{kind}/{n}"} for kind in kinds for n in range(10)]}
 

@@ -1,4 +1,4 @@
-"""A cluster and all connectors of 9cf80ea are killed under load, and go on as the new program. It is no find.
+"""A cluster and all connectors of 9cf80ea are killed under load, and go on as the new program.
 
 Needs paho-mqtt, psycopg, confluent-kafka, mosquitto, PostgreSQL and Tansu, and in WAVEFRONT_9CF80EA that release built with
 `--features connectors`. Each record must count once, and each output must have every change. With --7880328 it is that release.
@@ -10,7 +10,8 @@ ROUNDS, RECORDS, PARTITIONS = 30, 7, 2
 
 
 def test(lab: Lab) -> bool:
-    new, lab.wavefront = lab.wavefront, os.environ["WAVEFRONT_7880328" if "--7880328" in sys.argv else "WAVEFRONT_9CF80EA"]
+    release = "7880328" if "--7880328" in sys.argv else "9CF80EA"
+    new, lab.wavefront = lab.wavefront, os.environ[f"WAVEFRONT_{release}"]
     kafka, broker, database = Tansu(lab, {"meters": PARTITIONS, "out": 1}), Mosquitto(lab), Postgres(lab)
     sources = [{"name": "k", "merge": "sum"}, {"name": "m"}]
     sources += [{"name": f"kafka/grid/meters/{n}"} for n in range(PARTITIONS)]
