@@ -24,4 +24,4 @@ A later bill whose price has state shows an error for a reading from before it w
 
 Two more are in their own files: [an undated price that a reading replaced](a-later-bill-missed-an-undated-price.md), and [edits by 7880328](a-later-bill-missed-an-edit-by-7880328.md).
 
-**Tests.** `crates/graph/tests/graph/later_bills.rs`, and `tests/finds/readings/later_bill_takes_todays_params.py`.
+**Tests.** `crates/graph/tests/graph/later_bills.rs`, and `tests/finds/readings/later_bill_takes_todays_params.py` at `9cf80ea`.

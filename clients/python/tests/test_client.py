@@ -47,6 +47,20 @@ def test_typed_values_go_in_and_come_out(client):
     assert client.read("total", wave=snapshot.wave).values == {"total": 0}
 
 
+def test_an_interval_gives_way_to_a_shorter_one_until_that_is_withdrawn(client):
+    writer, hour = client.writer(), 3_600_000
+    for update, total in [
+        (Update("in/b", 80, at_ms=NOON, until_ms=NOON + 8 * hour), 80),
+        (Update("in/b", 7, at_ms=NOON - hour, until_ms=NOON + hour), 7),
+        (Update("in/b", None, at_ms=NOON - hour), 80),
+        (Update("in/b", None, at_ms=NOON), 0),
+    ]:
+        writer.write([update])
+        assert client.read("total").values == {"total": total}
+    with pytest.raises(Invalid, match="must be after"):
+        writer.write([Update("in/b", 1, at_ms=NOON, until_ms=NOON)])
+
+
 def test_an_error_is_not_taken_for_a_value(client):
     client.writer().write({"in/a": 2**63 - 1, "in/b": 1})
     frame = client.read("total")

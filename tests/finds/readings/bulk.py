@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""Like generated.py, but with enough readings to fill tables, make sources and bills forget, and split cells.
-It compares a read with model.py after each of four rounds, and the statements at the end. A bill may be unknown.
+"""Like generated.py, but with enough readings to fill tables, make sources forget, and split cells.
+It compares a read with model.py after each of four rounds, and the statements at the end. A bill may be unknown once
+its sources have forgotten something.
 
 Needs Python 3.9+ with time zones. Usage: SCRIPT PROGRAM [FIRST_SEED [SEEDS]]. Exits 1 on a difference.
 """
@@ -76,6 +77,7 @@ def run(seed):
         model.now = cluster.write(batch, timeout=5)["time_ms"]
         for it in batch:
             model.take(it)
+        model.expire()
         count += len(batch)
         time.sleep(0.01)
         if rng.random() < 0.012:
@@ -86,7 +88,7 @@ def run(seed):
             cells.add(cluster.status()["cells"])
             for name, value in model.step(read["time_ms"], []).items():
                 got = read["values"].get(name)
-                if isinstance(got, dict) and "fallback_price" in str(got.get("error")):
+                if isinstance(got, dict) and "fallback_price" in str(got.get("error")) and model.may_be_unknown(name):
                     unknown.add(name)
                 elif None not in (value, got) and not is_same(
                     value, got["keys"] if isinstance(got, dict) and "keys" in got else shown(got)

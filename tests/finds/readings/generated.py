@@ -222,7 +222,7 @@ def run(seed):
 
     model, wrong = Model(graph), {}
     seen = {name: {} if isinstance(value, dict) else value for name, value in model.value.items()}
-    keys = defaultdict(dict)
+    keys, unknown = defaultdict(dict), set()
     for wave, frame in enumerate(frames, 1):
         assert frame["wave"] == wave and "clock_ms" not in frame, frame
         expected = model.step(frame["time_ms"], [u for _, batch in sorted(batches[wave].items()) for u in batch])
@@ -230,9 +230,11 @@ def run(seed):
             if isinstance(value, dict) and "changed" in value:
                 keys[name].update(value["changed"])
                 value = keys[name]
+            if "fallback_price" in str(value) and model.may_be_unknown(name):
+                unknown.add(name)
             seen[name] = value if value is keys.get(name) else shown(value)
         for name, value in expected.items():
-            if value is not None and not is_same(value, seen[name]):
+            if value is not None and name not in unknown and not is_same(value, seen[name]):
                 wrong.setdefault(name, f"wave {wave}: expected {value}, got {seen[name]}")
             read = past.get(wave, {}).get(name)
             if read is not None and value is not None:
@@ -241,7 +243,11 @@ def run(seed):
                 )
                 if read != seen[name]:
                     wrong.setdefault(name, f"a read of wave {wave} has {read}, and its frame {seen[name]}")
-    for name in closes:
+    for name in {*closes} - unknown:
+        if model.spoiled & model.upstream([name]):
+            if seen[name] != ERROR:
+                wrong.setdefault(name, f"it shows {seen[name]}, though its input has no right value")
+            continue
         expected, got = model.periods(name), statements(frames, name)
         for end in {*expected, *got}:
             if end <= model.now and expected[end] != got.get(end, {}).get("amount", 0):
@@ -255,7 +261,8 @@ def run(seed):
     if counts != {name: count for name, count in model.aside.items() if count}:
         wrong["set aside"] = f"expected {dict(model.aside)}, got {counts}"
     print(
-        f"seed {seed}: {len(frames)} waves, {len(sent)} updates, {cells} cells, {kills} kills, {len(wrong)} signals differ"
+        f"seed {seed}: {len(frames)} waves, {len(sent)} updates, {cells} cells, {kills} kills, "
+        f"{len(model.spoiled)} wirings without a value, {len(unknown)} signals unknown, {len(wrong)} differ"
     )
     for name in [it for it in [*model.value, "set aside"] if it in wrong][:4]:
         print("  ", model.reactors.get(name, name), "float" if model.is_float.get(name) else "int", wrong[name])

@@ -1,12 +1,14 @@
 """The standard kinds as docs/graphs.md and docs/readings.md give them. Each wave's values are worked out afresh from
-all readings that stand, so the order of arrival cannot matter. Floats are Fractions, and callers keep them dyadic."""
+all readings that stand, so the order of arrival cannot matter. Floats are Fractions, rounded where the manual says."""
 
 import bisect
 import calendar
 import functools
 import itertools
+import math
 import operator
-from collections import defaultdict
+from collections import Counter, defaultdict
+from collections.abc import Iterator
 from datetime import date, datetime, timedelta
 from fractions import Fraction
 from zoneinfo import ZoneInfo
@@ -15,7 +17,12 @@ ERROR = "error"
 QUARTER = 900_000
 DAYS = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"]
 SHORT = {"quarter_hour": 15, "half_hour": 30, "hour": 60}
+INCREMENTS = {"register", "energy"}
 STATELESS = {"sum", "min", "max", "linear", "sum_known", "count_known", "tariff"}
+
+Number = int | Fraction
+Span = tuple[int, int, Number]
+"""An amount after its start and its end."""
 
 
 def local(zone, at):
@@ -56,26 +63,45 @@ def tariff(params, at):
     return Fraction(params["price"])
 
 
-def register(samples, rollover):
-    """Rises, dips, repeats, rollovers and jumps. It knows no change of meter, which the generators never make."""
-    high, largest, doubted = None, 0, None
+def register(samples: list[tuple[int, Number]], rollover: int | None) -> Iterator[Span]:
+    """Rises, dips, repeats and jumps. It knows no change of meter and no turn through 0, which the generators never make."""
+    high, doubted, pace, interval = None, [], 0.0, math.inf
     for at, value in samples:
-        if (rollover and not 0 <= value < rollover) or (doubted and doubted[1] == value):
+        if rollover and not 0 <= value < rollover:
             continue
-        high = value if high is None else high
-        rise = (value - high) % rollover if rollover else value - high
-        reach = 100 * largest if largest else max(10_000, high / 2)
-        doubt, doubted = doubted, None
-        if rise > min(reach, rollover / 2 if rollover else reach) and value > high:
-            if not (doubt and 0 < value - doubt[1] <= 100 * (doubt[1] - high)):
-                doubted = at, value
+        if doubted and doubted[0][1] == value:
+            doubted.append((at, value))
+            continue
+        doubt, doubted = doubted, []
+        if high is None or value < high[1]:
+            high = high or (at, value)
+            continue
+        quarters = max(1, (at - high[0]) // QUARTER)
+        reach = (
+            pace * max(100 * interval, 10 * quarters) if pace else max(10_000 * max(1, quarters // 96), high[1] // 2)
+        )
+        if value - high[1] > reach:
+            if not (doubt and 0 < value - doubt[0][1] <= 100 * (doubt[0][1] - high[1])):
+                doubted = [(at, value)]
                 continue
-            yield doubt[0], doubt[1] - high
-            rise = value - doubt[1]
-        elif not 0 < rise <= min(reach, rollover / 2 if rollover else reach):
-            continue
-        high, largest = value, max(largest, rise)
-        yield at, rise
+            yield high[0], doubt[0][0], doubt[0][1] - high[1]
+            high = doubt[-1]
+            quarters = max(1, (at - high[0]) // QUARTER)
+        yield high[0], at, value - high[1]
+        high, pace, interval = (at, value), max(pace, float(value - high[1]) / quarters), min(interval, quarters)
+
+
+def cut(span: Span, cuts: list[int], is_float: bool) -> Iterator[tuple[int, Number, Number]]:
+    """Each part between quarter hours and these times: its start, and how much lies before its start and its end."""
+    start, end, amount = span
+    if end == start:
+        yield start, 0, amount
+        return
+    within = cuts[bisect.bisect_right(cuts, start) : bisect.bisect_left(cuts, end)]
+    times = sorted({start, end, *within, *range(start - start % QUARTER + QUARTER, end, QUARTER)})
+    parts = [float(amount) * (at - start) / (end - start) for at in times]
+    exact = [int(Fraction(amount * (at - start), end - start)) for at in times]
+    yield from zip(times, *zip(*itertools.pairwise(map(Fraction, parts) if is_float else exact)))
 
 
 class Model:
@@ -92,6 +118,8 @@ class Model:
             defaultdict(int),
         )
         self.tape, self.state, self.value, self.now, self.serial = defaultdict(list), defaultdict(dict), {}, 0, 0
+        self.moved: set[str] = set()  # by a dated reading, in this wave
+        self.spoiled: set[str] = set()  # for good, since their wiring has no right value
         self.outages: list[tuple[int, int]] = []
         self.is_float = {name: it.get("type") == "float" for name, it in self.sources.items()}
         for name, it in self.reactors.items():
@@ -99,6 +127,9 @@ class Model:
             self.is_float[name] = it["kind"] not in ("count", "count_known", "threshold", "fresh", "fresh_keys") and (
                 it["kind"] == "energy" or "." in params or any(self.is_float[i] for i in it["inputs"])
             )
+        prices = [it["inputs"][0] for it in self.reactors.values() if it["kind"] == "bill"]
+        self.price_sources = {name for price in prices for name in self.leaves(price) or []}
+        self.grown: set[tuple[str, int]] = set()
         self.step(0, [])
 
     def take(self, u, is_release=False):
@@ -113,6 +144,7 @@ class Model:
         elif at > self.now + 60_000:
             self.held[name].append(u)
         elif source.get("merge") == "sum":
+            self.moved.add(name)
             self.events[name].append(((at, 0, self.serial), key, at, value))
         else:
             waiting = [it for it in self.held[name] if (it.get("key", 0), it["at_ms"]) == (key, at)]
@@ -123,12 +155,46 @@ class Model:
             if at < self.floor[name, key]:
                 self.aside[name] += 1
             elif at not in own or own[at][1] <= revision:
-                kept = self.kept[name, key]
                 if at not in own:
-                    bisect.insort(kept, at)
+                    bisect.insort(self.kept[name, key], at)
+                    self.grown.add((name, key))
+                if at not in own or own[at][0] != value:
+                    self.moved.add(name)
                 own[at] = value, revision
-                if len(kept) > source.get("remember", self.remember):
-                    self.floor[name, key] = kept.pop(0) + 1
+
+    def expire(self) -> None:
+        """Ends a wave."""
+        for name, key in self.grown:
+            kept, room = self.kept[name, key], self.sources[name].get("remember", self.remember)
+            while name not in self.price_sources and len(kept) > room and kept[0] < self.now:
+                self.floor[name, key] = kept.pop(0) + 1
+        self.moved, self.grown = set(), set()
+
+    def upstream(self, names: list[str]) -> set[str]:
+        """With these themselves."""
+        return {*names}.union(*(self.upstream(self.reactors[it]["inputs"]) for it in names if it in self.reactors))
+
+    def may_be_unknown(self, name: str) -> bool:
+        """Whether a source behind it has had more than it keeps."""
+        return any(
+            count > self.sources[it].get("remember", self.remember)
+            for it in self.upstream([name]) & self.sources.keys()
+            for count in Counter(row[1] for row in self.updates(it)).values()
+        )
+
+    def is_spoiled_by_this_wave(self, it: dict) -> bool:
+        """Whether a dated reading moves a level that it adds up, or meters by whose running total it is priced."""
+        price, meters = it["inputs"][: it["kind"] == "bill"], it["inputs"][it["kind"] == "bill" :]
+        moved = [name for name in meters if name in self.moved]
+        if any(name in self.reactors and self.reactors[name]["kind"] not in INCREMENTS for name in moved):
+            return True
+        return bool(moved and self.totals_read(price) & self.upstream(meters))
+
+    def totals_read(self, names: list[str]) -> set[str]:
+        """The `sum` sources whose values these read."""
+        own = {it for it in names if self.sources.get(it, {}).get("merge") == "sum"}
+        readers = [self.reactors[it] for it in names if self.reactors.get(it, {}).get("kind") in STATELESS]
+        return own.union(*(self.totals_read(it["inputs"]) for it in readers))
 
     def updates(self, name):
         """All that stand, oldest first, each as (order, meter, at, value)."""
@@ -138,8 +204,9 @@ class Model:
                     ((at, 0, key), key, at, v) for key, own in self.readings[name].items() for at, (v, _) in own.items()
                 ]
                 rows = sorted(rows + self.events[name])
-            elif self.reactors[name]["kind"] in ("register", "energy"):
-                rows = sorted(((at, 0, 0), key, at, v) for key, at, v in self.increments(self.reactors[name]) if v)
+            elif (kind := self.reactors[name]["kind"]) in INCREMENTS:
+                dated = ((key, span[kind == "register"], span[2]) for key, span in self.increments(self.reactors[name]))
+                rows = sorted(((at, 0, 0), key, at, v) for key, at, v in dated if v)
             else:
                 rows = [((at, 1, n), 0, at, v) for n, (at, v) in enumerate(self.tape[name]) if n and v != ERROR]
             self.cache[name] = rows
@@ -153,12 +220,20 @@ class Model:
                 meters[key].append((at, value))
             for key, samples in meters.items():
                 if it["kind"] == "register":
-                    yield from ((key, at, v) for at, v in register(samples, params.get("rollover")))
+                    yield from ((key, span) for span in register(samples, params.get("rollover")))
                 elif "interval_ms" in params:
-                    yield from ((key, at, v * Fraction(params["interval_ms"], 3_600_000)) for at, v in samples)
+                    yield from ((key, (at, at, v * Fraction(params["interval_ms"], 3_600_000))) for at, v in samples)
                 else:
                     for (at, v), (then, _) in itertools.pairwise(samples):
-                        yield key, at, v * Fraction(min(then - at, params.get("gap_ms", 3_600_000)), 3_600_000)
+                        held_ms = min(then - at, params.get("gap_ms", 3_600_000))
+                        yield key, (at, at + held_ms, v * Fraction(held_ms, 3_600_000))
+
+    def parts(self, name: str, cuts: list[int]) -> list[tuple[int, Number, Number]]:
+        """Of its updates, as `cut` gives them."""
+        if self.reactors.get(name, {}).get("kind") not in INCREMENTS:
+            return [(at, 0, v) for _, _, at, v in self.updates(name)]
+        spans = (span for _, span in self.increments(self.reactors[name]))
+        return [part for span in spans for part in cut(span, cuts, self.is_float[name])]
 
     def source_value(self, name, at=None):
         source = self.sources[name]
@@ -213,29 +288,32 @@ class Model:
     def price(self, name, at):
         if self.as_of(name, at) != ERROR:
             return self.as_of(name, at)
-        leaves = self.leaves(name)
-        times = (
-            [t for t, _ in self.tape[name]] if leaves is None else [row[2] for it in leaves for row in self.updates(it)]
-        )
-        return next((self.as_of(name, t) for t in sorted(times) if t > at and self.as_of(name, t) != ERROR), ERROR)
+        later = (self.as_of(name, t) for t in self.changes(name) if t > at)
+        return next((it for it in later if it != ERROR), ERROR)
+
+    def changes(self, name: str) -> list[int]:
+        """When a price may have changed, other than by a calendar."""
+        if ("changes", name) not in self.cache:
+            leaves = self.leaves(name)
+            rows = (row[2] for it in leaves or [] for row in self.updates(it))
+            self.cache["changes", name] = sorted((t for t, _ in self.tape[name]) if leaves is None else rows)
+        return self.cache["changes", name]
 
     def growth(self, name):
-        """A running total's terms, each as (at, amount)."""
+        """A running total's terms, each as (at, amount). None crosses a quarter hour."""
         if ("growth", name) not in self.cache:
             it = self.reactors.get(name, {"kind": "source"})
-            if it["kind"] in ("source", "register", "energy"):
-                terms = [row[2:] for row in self.updates(name)]
-            elif it["kind"] == "total":
-                terms = [row[2:] for i in it["inputs"] for row in self.updates(i)]
-            elif it["kind"] == "sum":
+            if it["kind"] == "sum":
                 terms = [term for i in it["inputs"] for term in self.growth(i)]
+            elif it["kind"] == "bill":
+                price, *meters = it["inputs"]
+                parts = (part for i in meters for part in self.parts(i, self.changes(price)))
+                priced = ((*part, self.price(price, part[0])) for part in parts)
+                rounded = (lambda product: Fraction(float(product))) if self.is_float[name] else int
+                terms = [(at, rounded(high * by) - rounded(low * by)) for at, low, high, by in priced if by != ERROR]
             else:
-                priced = [
-                    (at, v, self.price(it["inputs"][0], at))
-                    for i in it["inputs"][1:]
-                    for _, _, at, v in self.updates(i)
-                ]
-                terms = [(at, v * price) for at, v, price in priced if price != ERROR]
+                meters = it["inputs"] if it["kind"] == "total" else [name]
+                terms = [(at, high - low) for i in meters for at, low, high in self.parts(i, [])]
             self.cache["growth", name] = terms
         return self.cache["growth", name]
 
@@ -245,7 +323,7 @@ class Model:
             by_time[at] += amount
         for at, amount in by_time.items():
             amounts[period(it["params"], at)[1]] += amount
-        return amounts
+        return defaultdict(int, {end: float(it) if self.is_float[name] else it for end, it in amounts.items()})
 
     def age(self, at: int) -> int:
         return self.now - at - sum(max(0, end - max(start, at)) for start, end in self.outages)
@@ -253,6 +331,12 @@ class Model:
     def react(self, name, it):
         kind, params, inputs, now = it["kind"], it.get("params", {}), it["inputs"], self.now
         values = [self.value[i] for i in inputs]
+        if self.moved.intersection(inputs):
+            self.moved.add(name)
+        if kind in ("bill", "total") and self.is_spoiled_by_this_wave(it):
+            self.spoiled.add(name)
+        if name in self.spoiled:
+            return ERROR
         if kind in STATELESS:
             return self.stateless(it, values, now)
         if kind == "close":
@@ -330,7 +414,10 @@ class Model:
             self.take(u)
         for name in [*self.sources, *self.reactors]:
             value = self.source_value(name) if name in self.sources else self.react(name, self.reactors[name])
+            if isinstance(value, Fraction):
+                value = Fraction(float(value))
             if not self.tape[name] or self.tape[name][-1][1] != value:
                 self.tape[name].append((now, value))
             self.value[name] = value
+        self.expire()
         return self.value

@@ -82,16 +82,13 @@ fn waves_of_one_millisecond_keep_their_own_prices_when_an_earlier_one_is_correct
 
 #[test]
 fn an_interval_that_lies_ahead_follows_a_price_by_the_waves() {
-    let mut rig = Rig::new(&[
-        json!({"name": "price", "merge": "sum", "initial": 1}),
-        source("kw", "last"),
-        reactor("used", "energy", &["kw"], json!({"interval_ms": HOUR})),
-        plain("bill", "bill", &["price", "used"]),
-    ]);
-    assert_eq!(rig.reading("kw", 0, 4, Some(NOW)).wave(NOW).get("bill"), 4.0);
-    assert_eq!(rig.write("price", 9).wave_without_failover(NOW + 15 * MINUTE).get("bill"), 31.0);
-    assert_eq!(rig.write("price", 90).wave_without_failover(NOW + 45 * MINUTE).get("bill"), 121.0);
-    assert_eq!(rig.write("price", 900).wave(NOW + HOUR).get("bill"), 121.0);
+    let price = json!({"name": "price", "merge": "sum", "initial": 1});
+    let mut rig = Rig::new(&[price, source("m", "last"), plain("bill", "bill", &["price", "m"])]);
+    rig.reading("m", 0, 4, Some(NOW)).updates[0].until_ms = Some(NOW + MINUTE);
+    assert_eq!(rig.wave(NOW).get("bill"), 4);
+    assert_eq!(rig.write("price", 9).wave_without_failover(NOW + 15_000).get("bill"), 31);
+    assert_eq!(rig.write("price", 90).wave_without_failover(NOW + 45_000).get("bill"), 121);
+    assert_eq!(rig.write("price", 900).wave(NOW + MINUTE).get("bill"), 121);
 }
 
 #[test]

@@ -174,7 +174,7 @@ fn a_change_of_plan_holds_from_its_date_and_may_be_back_dated() {
             plain("bill", "bill", &["a", "used"]),
             by("day", "close", "bill"),
         ]);
-        edit(&mut rig, json!({"rewire": [{"name": "bill", "remove": ["a"], "add": ["b"]}]}), from_ms, NOW + 1);
+        edit(&mut rig, json!({"rewire": [{"name": "bill", "replace": {"a": "b"}}]}), from_ms, NOW + 1);
         assert_eq!(rig.reading("dial", 0, 97_000, Some(NOW + 1)).wave(NOW + 1).get("close")["amount"], owed);
         assert_eq!(rig.reading("dial", 0, 97_100, Some(NOW + QUARTER)).wave(NOW + QUARTER).get("bill"), owed + 700);
     }
@@ -236,4 +236,56 @@ fn a_correction_refunds_what_was_charged_after_a_price_came_too_late_for_older_r
     (0..4).for_each(|nth| _ = rig.reading("m", 0, 0, Some(THEN + nth)));
     assert_eq!(rig.wave(NOW).get("bill"), 2 * 10);
     assert_eq!(rig.engine.set_aside(rig.id("m")).unwrap().count, 2);
+}
+
+#[test]
+fn a_steady_load_has_the_energy_of_its_meters_and_their_sum_is_refused() {
+    let sum = plain("site", "sum", &["east", "west"]);
+    let mut rig = Rig::new(&[source("east", "last"), source("west", "last"), sum]);
+    let adding = |inputs| json!({"reactors": [plain("kwh", "energy", inputs)]});
+    let refusal = rig.try_edit(&serde_json::from_value(adding(&["site"])).unwrap(), None, NOW).err().unwrap();
+    assert!(refusal.to_string().contains("list the meters themselves on the energy"), "{refusal}");
+    edit(&mut rig, adding(&["east", "west"]), None, NOW);
+    for at_ms in (THEN..).step_by(QUARTER as usize).take(9) {
+        rig.reading("east", 0, 2, Some(at_ms)).reading("west", 0, 1, Some(at_ms)).wave(NOW);
+    }
+    assert_eq!(rig.get("kwh"), 6.0);
+}
+
+#[test]
+fn a_mended_rollover_counts_a_rise_from_the_edits_date_whether_its_reading_came_before_or_after() {
+    for (from_ms, used) in [(None, 4), (Some(THEN), 20)] {
+        for is_early in [true, false] {
+            let register = reactor("used", "register", &["dial"], json!({"rollover": 1000}));
+            let mut rig = Rig::new(&[source("dial", "last"), register]);
+            let off_the_dial = |rig: &mut Rig| _ = rig.reading("dial", 0, 1010, Some(NOW + MINUTE));
+            rig.reading("dial", 0, 990, Some(NOW - 4 * MINUTE));
+            is_early.then(|| off_the_dial(&mut rig));
+            let retune = json!({"retune": [{"name": "used", "params": {"rollover": 10_000}}]});
+            off_the_dial(edit(rig.wave(NOW), retune, from_ms, NOW));
+            assert_eq!(rig.wave(NOW).get("used"), used);
+        }
+    }
+}
+
+#[test]
+fn a_bill_that_is_added_has_the_earlier_definitions_of_its_price_or_is_unknown() {
+    let signals = |weight: i64, fee: i64, spot| {
+        let mut signals = Vec::from(["day_ahead", "intraday", "m", "step"].map(|name| source(name, "last")));
+        signals.extend([
+            json!({"name": "fee", "initial": fee}),
+            reactor("part", "linear", &[spot], json!({"weights": [weight]})),
+            plain("price", "sum", &["part", "fee"]),
+            plain("steps", "total", &["step"]),
+        ]);
+        signals
+    };
+    let bills = vec![plain("bill", "bill", &["price", "m"]), plain("by_waves", "bill", &["steps", "m"])];
+    let mut rig = Rig::new(&signals(1, 0, "day_ahead"));
+    rig.reading("day_ahead", 0, 10, Some(THEN)).reading("intraday", 0, 20, Some(THEN)).write("step", 1).wave(NOW);
+    let edits = [signals(2, 0, "day_ahead"), signals(2, 3, "intraday"), [signals(3, 3, "intraday"), bills].concat()];
+    (1..).zip(edits).for_each(|(hour, signals)| _ = rig.edit_to(&signals).write("step", 1).wave(NOW + hour * HOUR));
+    (0..4).for_each(|hour| _ = rig.reading("m", 0, 100_u64.pow(hour), Some(NOW + u64::from(hour) * HOUR + 1)));
+    assert_eq!(rig.wave(NOW + 4 * HOUR).get("bill"), 63 * 1_000_000 + 43 * 10_000 + 20 * 100 + 10);
+    assert!(rig.error("by_waves").contains("fallback_price"), "nothing kept its price's values");
 }

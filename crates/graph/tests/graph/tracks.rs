@@ -106,7 +106,9 @@ fn a_rise_is_one_update_at_its_end_and_a_withdrawn_reading_is_none() {
         ["m", "used"].map(|it| ["count", "window", "peak", "fresh_sum"].map(|kind| rig.get(&format!("{it}/{kind}"))))
     };
     let mut rig = Rig::new(&signals);
-    [(9, 100), (3, 160), (2, 165), (1, 172)].map(|(ago, it)| _ = rig.reading("m", 0, it, Some(NOW - ago * QUARTER)));
+    for (ago, shows) in [(9, 100), (3, 160), (2, 165), (1, 172)] {
+        rig.reading("m", 0, shows, Some(NOW - ago * QUARTER));
+    }
     assert_eq!(shown(rig.wave(NOW)), [[4, 497, 172, 172], [3, 72, 60, 7]]);
     assert_eq!(shown(withdraw(&mut rig, NOW - 3 * QUARTER).wave(NOW)), [[3, 337, 172, 172], [2, 72, 65, 7]]);
     assert_eq!(shown(withdraw(&mut rig, NOW - QUARTER).wave(NOW)), [[2, 165, 165, 165], [1, 65, 65, 65]]);
@@ -120,7 +122,9 @@ fn a_meter_that_has_left_a_register_is_not_among_its_fresh_ones() {
     let kinds = [("fresh_sum", DAY), ("fresh_keys", DAY), ("stale_keys", 4000)];
     signals.extend(kinds.map(|(kind, ms)| reactor(kind, kind, &["tx1", "tx2"], json!({"ms": ms}))));
     let report = |rig: &mut Rig, step: u64, at_ms| {
-        [("a", 100), ("b", 10), ("c", 1)].map(|(name, rise)| _ = rig.reading(name, 0, 1000 + step * rise, Some(at_ms)));
+        for (name, rise) in [("a", 100), ("b", 10), ("c", 1)] {
+            rig.reading(name, 0, 1000 + step * rise, Some(at_ms));
+        }
         rig.wave(at_ms);
     };
     let shown = |rig: &Rig| [rig.get("fresh_sum"), rig.get("fresh_keys"), rig.get("stale_keys")["count"].clone()];

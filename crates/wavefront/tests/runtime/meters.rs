@@ -1,9 +1,12 @@
 //! Readings as they really come, on real processes.
 
-use crate::common::{Cluster, WAVEFRONT, eventually};
+use crate::common::{Cluster, WAVEFRONT, eventually, run};
 use serde_json::{Value, json};
+use std::ops::Range;
 use std::process::Command;
 use std::time::Duration;
+use wavefront::Reading;
+use wavefront::client::{Batch, Client};
 
 fn cluster(reactors: Value) -> Cluster {
     let sources = json!([{"name": "meter"}, {"name": "volts", "type": "float", "merge": "sum"}]);
@@ -103,14 +106,74 @@ fn shuffled_repeated_and_revised_readings_end_right_though_the_leader_dies() {
         }
         assert_eq!(node.try_write(seq, batch.into()).0, 200);
     }
-    let cost = |n: u64| (shows(n) - shows(n - 1)) * if at_ms(n) / HOUR_MS % 24 < 12 { 8 } else { 20 };
+    // Each rise spans an hour, and so has a part on either side of a full hour.
+    let parts = (1..READINGS).flat_map(|n| {
+        let (rise, start_ms) = (shows(n) - shows(n - 1), at_ms(n - 1));
+        let full_ms = start_ms.next_multiple_of(HOUR_MS);
+        let before = rise * (full_ms - start_ms) / HOUR_MS;
+        [(start_ms, before), (full_ms, rise - before)]
+    });
+    let costs =
+        Vec::from_iter(parts.map(|(at_ms, part)| (at_ms, part * if at_ms / HOUR_MS % 24 < 12 { 8 } else { 20 })));
+    let cost = |times: Range<u64>| costs.iter().filter(|it| times.contains(&it.0)).map(|it| it.1).sum::<u64>();
     let (newest, sum_from) = (shows(READINGS - 1), |first| (first..READINGS).map(shows).sum::<u64>());
     let expected = json!({"meter": newest, "total": sum_from(0), "count": READINGS, "peak": newest,
-        "register": newest - shows(0), "window": sum_from(READINGS - 10), "bill": (1..READINGS).map(cost).sum::<u64>()});
+        "register": newest - shows(0), "window": sum_from(READINGS - 10), "bill": cost(0..now_ms)});
     assert_eq!(node.values("meter,total,count,peak,register,window,bill"), expected);
     eventually("the last statement", || {
         let closed = &node.values("close")["close"];
         let day = closed["start_ms"].as_u64()?..closed["end_ms"].as_u64()?;
-        (closed["amount"] == (1..READINGS).filter(|&n| day.contains(&at_ms(n))).map(cost).sum::<u64>()).then_some(())
+        (closed["amount"] == cost(day)).then_some(())
     });
+}
+
+/// The hours of a day at which a reading begins and ends, its value, and its revision.
+type Interval = (u64, Option<u64>, Option<i64>, u64);
+
+/// Each with the bill after it, at 4 before noon and 10 from then on.
+const INTERVALS: [(Interval, i64); 6] = [
+    ((6, Some(14), Some(80), 0), 60 * 4 + 20 * 10),
+    ((11, Some(13), Some(7), 0), 3 * 4 + 4 * 10),
+    ((6, Some(14), Some(160), 1), 120 * 4 + 40 * 10),
+    ((6, None, None, 2), 3 * 4 + 4 * 10),
+    ((6, Some(14), Some(160), 1), 3 * 4 + 4 * 10),
+    ((11, None, None, 0), 0),
+];
+
+#[test]
+fn intervals_are_spread_give_way_and_are_withdrawn_by_http_and_by_grpc() {
+    let ms = |hour: u64| 1_704_067_200_000 + hour * 3_600_000;
+    let night = json!({"zone": "UTC", "price": 10, "rates": [{"from": "00:00", "to": "12:00", "price": 4}]});
+    let cluster = cluster(json!([
+        {"name": "price", "kind": "tariff", "params": night},
+        {"name": "bill", "kind": "bill", "inputs": ["price", "meter"]},
+    ]));
+    let node = cluster.node(0);
+    for (seq, ((from, until, value, revision), bill)) in (1..).zip(INTERVALS) {
+        let mut update = json!({"source": "meter", "at_ms": ms(from), "value": value, "revision": revision});
+        until.into_iter().for_each(|until| update["until_ms"] = ms(until).into());
+        assert_eq!(node.try_write(seq, json!([update])).0, 200);
+        assert_eq!(node.values("bill")["bill"], bill, "{update}");
+    }
+    run(async {
+        let client = Client::connect([&node.0]).await.unwrap();
+        let (meter, mut writer) = (client.source::<i64>("meter").await.unwrap(), client.writer());
+        for ((from, until, value, revision), bill) in INTERVALS {
+            let mut batch = Batch::new();
+            match value.zip(until) {
+                Some((value, until)) => {
+                    batch.push_interval(&meter, Reading { value, key: 1, at_ms: Some(ms(from)) }, ms(until), revision);
+                }
+                None => batch.withdraw(&meter, 1, ms(from), revision),
+            }
+            writer.write(batch).await.unwrap();
+            assert_eq!(client.read(["bill"]).await.unwrap().get::<i64>("bill").unwrap().unwrap(), bill);
+        }
+    });
+    let aside = node.get("/v1/set-aside")["signals"][0]["readings"].take();
+    let listed = aside.as_array().unwrap().iter().map(|it| json!([it["key"], it["value"], it["cause"]]));
+    assert_eq!(
+        Value::from_iter(listed),
+        json!([[0, 80, "overlap"], [0, 7, "overlap"], [1, 80, "overlap"], [1, 7, "overlap"]])
+    );
 }
