@@ -68,8 +68,8 @@ def scenario():
     ]
     for f in range(FEEDERS):
         rises = {
-            slot: [dial(m, slot) - dial(m, slot - 1) for m in range(f * METERS, (f + 1) * METERS)]
-            for slot in range(1, SLOTS)
+            slot: [dial(m, slot + 1) - dial(m, slot) for m in range(f * METERS, (f + 1) * METERS)]
+            for slot in range(SLOTS - 1)
         }
         hours = [
             sum(sum(rises.get(slot, [])) * price(slot) for slot in range(4 * hour, 4 * hour + 4))
