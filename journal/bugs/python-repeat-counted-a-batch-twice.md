@@ -17,7 +17,6 @@ The Rust client stops at a refused batch, and its caller chooses the next number
 The client cannot do so itself, since later batches that are on their way would then be saved behind the refused one.
 
 **What is left.**
-- A first run by the client of 7880328 left no notes. If it left out an invalid batch, it must not be repeated from more than 64 back, and if a denied one, not at all.
 - A token that may write nothing can leave no note.
 - Equal batches, of which one was refused and the next saved: see `python-repeat-missed-two-cases.md`.
 - A killed run's note could arrive after the next run has saved that batch. That takes a paused node and an edit between the two (reasoned, not seen).
@@ -28,4 +27,7 @@ The client cannot do so itself, since later batches that are on their way would 
 `python_long_replay_counts_a_batch_twice.py`. One test had a mock call a saved batch invalid, and expected the client to take a number in use for its own.
 That guess was the cause here. `test_a_batch_that_is_saved_before_its_source_is_removed_gets_its_receipt` replaces it, with a real removal.
 
-**Expected to fail.** `clients/python_repeat_of_a_run_by_7880328_counts_twice` shows the first of what is left: 101 for 100. No fix was tried.
+**Runs that left no notes.** A long repeat of a run by 7880328's client counted 101 for 100 (`clients/python_repeat_of_a_run_by_7880328_counts_twice`).
+The client now notes how many batches a writer had when it took over, and refuses to pass one of those that the cluster cannot compare (`_trust.py`).
+9cf80ea's client left no such note either, so its users are refused too, and `vouch()` is for them.
+To refuse only at the first new batch, and only if the last 64 fit a shift, would have spared most of them. It was dropped: a job may store its place in the middle of the repeat, and then be ahead without knowing it.

@@ -1,6 +1,7 @@
 """A writer loses no batch and counts none twice, under threads, Ctrl-C, repeats and changes of the graph."""
 
 import itertools
+import math
 import multiprocessing
 import random
 import subprocess
@@ -13,10 +14,11 @@ from conftest import PATIENCE_S
 from test_tls import keys, once_denial_is
 
 import wavefront
-from wavefront import AlreadySaved, Client, Denied, Invalid, Receipt, Unsettled, Update, _notes
+from wavefront import AlreadySaved, Client, Denied, Invalid, Receipt, Rejected, Unsettled, Update, _notes
+from wavefront._sending import Sending, send
 from wavefront._transport import Failure
 
-OWN_FILES = ("_writer.py", "_numbers.py", "_leads.py", "_doubts.py", "_notes.py", "_sending.py")
+OWN_FILES = ("_writer.py", "_numbers.py", "_leads.py", "_doubts.py", "_notes.py", "_trust.py", "_sending.py")
 
 
 def total(client):
@@ -327,6 +329,24 @@ def test_a_first_run_that_gave_a_refused_batch_no_number_can_be_repeated(client)
     with losing_answers(client, lambda: next(losses)):
         told = [outcome(again.write, batch) for batch in [{"in/a": 1}, {"in/c": 1}, {"in/a": 100}]]
     assert (told, total(client)) == ([receipts[0], Invalid, receipts[1]], 101)
+
+
+@pytest.mark.parametrize("unnoted", [1, 6, 70])
+def test_a_repeat_trusts_only_the_numbers_whose_refusals_were_noted(client, unnoted):
+    for seq in range(1, unnoted + 1):
+        send(client._cluster, "gateway", seq, Sending(b'[{"source":"in/a","value":1}]'), math.inf)
+    writer = client.writer("gateway", unnoted + 1)
+    for _ in range(70):
+        writer.write({"in/a": 1})
+    assert outcome(client.writer("gateway", unnoted + 1).write, {"in/a": 1}) is AlreadySaved
+    writer = client.writer("gateway", unnoted)
+    with pytest.raises(Rejected, match="vouch") as refusal:
+        writer.write({"in/a": 1})
+    assert (refusal.value.expected, writer.next_seq) == (unnoted + 71, unnoted)
+    writer.vouch()
+    for again in writer, client.writer("gateway"):
+        assert outcome(again.write, {"in/a": 1}) is AlreadySaved
+    assert total(client) == unnoted + 70
 
 
 def test_a_token_that_is_narrowed_neither_hides_a_saved_batch_nor_shifts_the_numbers(start):

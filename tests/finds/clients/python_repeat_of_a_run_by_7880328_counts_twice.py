@@ -1,4 +1,5 @@
-"""A named writer of 7880328's Python client writes 101 batches, of which an early one is invalid. The present client repeats them all.
+"""A named writer of 7880328's Python client writes 101 batches, of which an early one is invalid. The present client repeats them all,
+and must stop with an error that asks for `next_seq`.
 
 Needs the Python client, and this repository's history. With --control the present client makes the first run too.
 """
@@ -24,8 +25,10 @@ def main():
         old, root = cluster.top / "old.zip", Path(__file__).resolve().parents[3]
         subprocess.run(["git", "archive", "-o", old, "7880328:clients/python/src"], cwd=root, check=True)
         for more in {} if CONTROL else {"PYTHONPATH": str(old)}, {}:
-            subprocess.run([sys.executable, "-c", JOB, cluster.http[0]], env=os.environ | more, check=True)
-        return 100, call(cluster.http[0], "/v1/read?signals=m")[1]["values"]["m"]
+            job = [sys.executable, "-c", JOB, cluster.http[0]]
+            said = subprocess.run(job, env=os.environ | more, capture_output=True, text=True).stderr
+        total = call(cluster.http[0], "/v1/read?signals=m")[1]["values"]["m"]
+        return (100, not CONTROL), (total, "next_seq=101" in said)
 
 
 run(main)

@@ -4,6 +4,7 @@ A note is a writer of its own that saves only empty batches, and their count is 
 """
 
 import hashlib
+import re
 from enum import IntEnum
 
 from ._cluster import Cluster
@@ -26,6 +27,7 @@ class Notes:
         """No earlier run has left a note past the number `left_to`."""
         self._cluster = cluster
         self._writer = writer
+        self._ending = "".join(re.findall(r"@until-[0-9]+$", writer))
         self._left_to = left_to
         self._own: dict[str, Says] = {}
         """Those that this run has begun and may need again, with the least that each says."""
@@ -62,6 +64,13 @@ class Notes:
     def raise_tally(self, seq: int, what: bytes, to: int, deadline: float) -> None:
         for count in range(self.tally(seq, what, deadline) + 1, to + 1):
             self._save(self._name(seq, what), count, deadline)
+
+    def is_marked(self, number: int, what: bytes, deadline: float) -> bool:
+        """A note about the whole writer, whose name ends when the writer's does."""
+        return count_saved(self._cluster, self._name(number, what) + self._ending, deadline) > 0
+
+    def mark(self, number: int, what: bytes, deadline: float) -> None:
+        self._save(self._name(number, what) + self._ending, 1, deadline)
 
     def _save(self, name: str, count: int, deadline: float) -> None:
         if isinstance(refusal := send(self._cluster, name, count, Sending(EMPTY), deadline), Invalid | Denied):

@@ -15,6 +15,7 @@ from ._errors import AlreadySaved, Denied, Invalid, Rejected, Unsettled
 from ._leads import Lead
 from ._notes import Notes, Says
 from ._sending import EMPTY, Sending, count_saved, send
+from ._trust import Trust
 from ._values import Receipt
 
 Outcome: TypeAlias = Receipt | Exception
@@ -23,6 +24,11 @@ _LEFT_OUT = "the batch was {} when it was first sent, and the writer went on"
 _IN_DOUBT = (
     "the batch was not sent: an earlier run was told that an equal one was {}, and then saved one, "
     "so this one may be counted already. If it is a new one, write it again"
+)
+_UNNOTED = (
+    "an earlier client took the number {}, and the cluster cannot compare its batch with this one. "
+    "If that client was 9cf80ea's, or left out no refused batch, call vouch() once and write this batch again. "
+    "Otherwise go on after the last batch that it saved, with next_seq={}"
 )
 
 
@@ -43,15 +49,26 @@ class Numbers:
         """The last numbers that were seen to be void."""
         self._lead = Lead()
         self._doubts: Doubts | None = None
+        self._trust: Trust | None = None
+
+    def vouch(self, deadline: float) -> None:
+        self._begin(deadline)
+        if self._trust:
+            self._trust.vouch(deadline)
+
+    def _begin(self, deadline: float) -> Notes:
+        if self._notes is None:
+            self._free = count_saved(self._cluster, self.name, deadline) + 1
+            notes = Notes(self._cluster, self.name, left_to=self._free)
+            self._trust, self._notes = Trust(notes, self._free - 1), notes
+        return self._notes
 
     def settle(self, batch: Sending, next_seq: int, deadline: float) -> tuple[Outcome, int]:
         """The batch's outcome, and the `next_seq` after it."""
         try:
-            if self._notes is None:
-                self._free = count_saved(self._cluster, self.name, deadline) + 1
-                self._notes = Notes(self._cluster, self.name, left_to=self._free)
-            self._doubts = self._doubts or Doubts(self._notes, next_seq, deadline)
-            return self._settle(batch, next_seq, self._notes, self._doubts, deadline)
+            notes = self._begin(deadline)
+            self._doubts = self._doubts or Doubts(notes, next_seq, deadline)
+            return self._settle(batch, next_seq, notes, self._doubts, deadline)
         except (Invalid, Denied) as error:
             if batch.is_in_doubt:
                 raise Unsettled(f"the batch may or may not be saved, so call settle(): {error}") from error
@@ -75,6 +92,8 @@ class Numbers:
         if seq == self._free:
             if says := doubts.owed(next_seq, batch, digest, deadline):
                 return refuse(_error(says, _IN_DOUBT))
+            if self._trust:
+                self._trust.before_new(deadline)
             doubts.before_new(next_seq, digest, deadline)
             for other, says in self._lead.met_before(digest).items():
                 notes.write(next_seq, other, says, deadline)
@@ -92,6 +111,8 @@ class Numbers:
             says = notes.read(next_seq, digest, deadline)
             if says in (Says.REFUSED, Says.DENIED):
                 return refuse(_error(says, _LEFT_OUT), is_noted=True)
+            if isinstance(answer, AlreadySaved) and self._trust and not self._trust.covers(seq, deadline):
+                return Rejected(_UNNOTED.format(seq, self._free), self._free), next_seq
         if isinstance(answer, Receipt | AlreadySaved):
             self._free = max(self._free, seq + 1)
             has_note = bool(notes.says(next_seq, digest, deadline))

@@ -89,6 +89,11 @@ class Writer:
         batch = self._own_batch() or (left[0] if left else None)
         return self._finish(batch, timeout) if batch else None
 
+    def vouch(self, *, timeout: float | None = None) -> None:
+        """Notes for good that this writer's earlier clients were 9cf80ea's, or left out no refused batch."""
+        with self._turn:
+            self._numbers.vouch(deadline_after(timeout))
+
     def _own_batch(self) -> _Batch | None:
         own = self._own
         # An outcome that another thread has fetched stays at hand here until the writer's next batch.
