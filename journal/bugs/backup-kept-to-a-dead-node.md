@@ -8,9 +8,9 @@
 
 **Fix.** `backup` and `export` ask as other commands do, through a failover, and begin a broken download again up to twice.
 
-**What is left.** A node that is paused during a download is left only after 300 s. `replay` reads as it downloads, and does not begin again.
+**What is left.** A node that is paused during a download is left only after 300 s.
 
 **Tests.** `a_backup_that_breaks_off_begins_again_on_another_node`, and `tests/finds/operator/backup_ignores_other_nodes.py`.
 The script finds the draft among the command's open files. It first looked in the folder, and so could not run once drafts had no name.
 
-**Expected to fail.** `operator/replay_ignores_other_nodes` shows that `replay` fails with its node. No fix was tried.
+`replay` failed with its node too, since it read the archive as it came. It now downloads it first, as `backup` does (`operator/replay_ignores_other_nodes`).

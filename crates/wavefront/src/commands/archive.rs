@@ -6,7 +6,7 @@ use crate::whole_file::{self, Readers};
 use anstream::{eprintln, println};
 use anyhow::{Context, Result};
 use std::fs::File;
-use std::io::{self, BufReader, Read, Seek};
+use std::io::{self, BufReader, Seek};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use wavefront_core::history::{Archive, ArchiveError, Moment};
@@ -45,25 +45,35 @@ pub struct Stretch {
 }
 
 impl Stretch {
-    pub fn download(&self, courier: &mut Courier) -> Result<impl Read + use<>> {
+    pub fn download(&self, target: &Target, file: &mut File) -> Result<u64> {
         let bounds = [("after", self.after), ("to", self.to), ("at", self.at.map(WaveOrTime::Time))].into_iter();
-        download(courier, "export", &Vec::from_iter(bounds.filter_map(|(key, wave)| Some((key, wave?.to_string())))))
+        let query = Vec::from_iter(bounds.filter_map(|(key, wave)| Some((key, wave?.to_string()))));
+        download(target, "export", &query, file)
     }
 }
 
-fn download(courier: &mut Courier, route: &str, query: &[(&str, String)]) -> Result<impl Read + use<>> {
-    let (node, response) = courier.send(|node| node.get(route).query_pairs(query.to_vec()).call())?;
-    Ok(node.body(response)?.into_reader())
+/// Gives the number of bytes, and leaves the file ready to be read.
+fn download(target: &Target, route: &str, query: &[(&str, String)], file: &mut File) -> Result<u64> {
+    let (mut courier, mut downloads) = (Courier::new(target)?, 1..DOWNLOADS_MAX);
+    loop {
+        let (node, response) = courier.send(|node| node.get(route).query_pairs(query.to_vec()).call())?;
+        let copied = io::copy(&mut node.body(response)?.into_reader(), file);
+        file.rewind()?;
+        if copied.is_ok() || downloads.next().is_none() {
+            return copied.context("the archive broke off");
+        }
+        file.set_len(0)?;
+    }
 }
 
 pub fn backup(BackupArgs { file, target }: BackupArgs) -> Result<ExitCode> {
-    let (_, last, bytes) = save(&file, &target, |courier| download(courier, "backup", &[]))?;
+    let (_, last, bytes) = save(&file, |draft| download(&target, "backup", &[], draft))?;
     report(&file, &format!("the cluster as of {}, in {bytes} bytes", describe(last)));
     Ok(ExitCode::SUCCESS)
 }
 
 pub fn export(ExportArgs { output: BackupArgs { file, target }, stretch }: ExportArgs) -> Result<ExitCode> {
-    let (first, last, bytes) = save(&file, &target, |courier| stretch.download(courier))?;
+    let (first, last, bytes) = save(&file, |draft| stretch.download(&target, draft))?;
     report(&file, &format!("all after {} up to {}, in {bytes} bytes", describe(first), describe(last)));
     Ok(ExitCode::SUCCESS)
 }
@@ -75,22 +85,10 @@ fn report(path: &Path, content: &str) {
 }
 
 /// The file gets its name once it is synced and has been read back.
-fn save<R: Read>(
-    path: &Path,
-    target: &Target,
-    fetch: impl Fn(&mut Courier) -> Result<R>,
-) -> Result<(Moment, Moment, u64)> {
+fn save(path: &Path, fetch: impl FnOnce(&mut File) -> Result<u64>) -> Result<(Moment, Moment, u64)> {
     whole_file::write_with(path, Readers::Owner, |draft| {
-        let mut courier = Courier::new(target)?;
-        let mut copied = io::copy(&mut fetch(&mut courier)?, draft);
-        for _ in 1..DOWNLOADS_MAX {
-            if copied.is_err() {
-                draft.rewind().and_then(|()| draft.set_len(0))?;
-                copied = io::copy(&mut fetch(&mut courier)?, draft);
-            }
-        }
-        let bytes = copied.with_context(|| format!("the archive broke off, and {} is as it was", path.display()))?;
-        draft.rewind()?;
+        let bytes =
+            fetch(draft).with_context(|| format!("no whole archive came, and {} is as it was", path.display()))?;
         let checked = Archive::open(BufReader::new(draft)).and_then(|archive| {
             let outcome = (archive.first(), archive.last(), bytes);
             archive.check().map(|()| outcome)

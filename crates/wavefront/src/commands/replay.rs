@@ -53,9 +53,13 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
     }
     let verdict = match &args.archive {
         Some(file) => archive::read(file, |archive| archive.replay(app.kinds(), what_if))?,
-        None => Archive::open(BufReader::new(args.stretch.download(&mut super::orders::Courier::new(&args.target)?)?))
-            .and_then(|archive| archive.replay(app.kinds(), what_if))
-            .context("cannot use the cluster's archive")?,
+        None => {
+            let mut file = tempfile::tempfile().context("cannot make a temporary file for the cluster's archive")?;
+            args.stretch.download(&args.target, &mut file)?;
+            Archive::open(BufReader::new(file))
+                .and_then(|archive| archive.replay(app.kinds(), what_if))
+                .context("cannot use the cluster's archive")?
+        }
     };
     let printed = match args.json {
         true => writeln!(out, "{}", serde_json::to_string(&verdict)?),
