@@ -28,6 +28,7 @@ class Recorder:
         self._writing.start()
 
     def add(self, event: str, /, **fields: object) -> None:
+        """A field `t` replaces the present time, since it comes later in the line."""
         text = json.dumps({"event": event, **fields})
         # The lock keeps the record in order of time.
         with self._lock:

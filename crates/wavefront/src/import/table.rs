@@ -165,12 +165,15 @@ impl Table<'_, '_> {
         if !meter.trim().is_empty() || told().is_some_and(|source| !source.contains("{}")) {
             return Ok(());
         }
-        match self.header.place(Role::Source).or(self.header.place(Role::Key)) {
-            Some(place) => bail!(
-                "the column {} is empty, so the row has no source: fill it in, or add --source NAME",
-                excerpt(self.header.row.cell(place))
-            ),
-            None => bail!(
+        let column = |role| self.header.place(role).map(|place| excerpt(self.header.row.cell(place)));
+        match (column(Role::Source), column(Role::Key)) {
+            (None, Some(key)) if told().is_none() => {
+                bail!("no column names the source, and the column {key} is empty: add --source NAME")
+            }
+            (Some(column), _) | (_, Some(column)) => {
+                bail!("the column {column} is empty, so the row has no source: fill it in, or add --source NAME")
+            }
+            (None, None) => bail!(
                 "no column names a meter to stand for {{}}: add --column COLUMN=key, or give --source a whole name"
             ),
         }

@@ -516,7 +516,7 @@ fn a_reading_is_withdrawn_only_if_the_file_or_a_flag_says_so() {
 fn a_row_without_a_source_says_what_it_lacks() {
     is_refused("source,time,value\n,2027-01-05,5", UTC, "the column \"source\" is empty");
     is_refused("meter,time,value\n,2027-01-05,5", "--time-zone UTC --source m/{}", "the column \"meter\" is empty");
-    is_refused("key,time,value\n,2027-01-05,5", UTC, "add --source NAME");
+    is_refused("key,time,value\n,2027-01-05,5", UTC, "no column names the source, and the column \"key\"");
     is_refused("time,value\n2027-01-05,5", UTC, "add --source NAME");
     is_refused("time,value\n2027-01-05,5", "--time-zone UTC --source {}", "no column names a meter");
     is_refused("source,time,value\n,UTC,[kWh]\nlive,2027-01-05,5", UTC, "line 2: this row has units");
