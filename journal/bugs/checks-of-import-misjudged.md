@@ -17,7 +17,7 @@
 6. **Another holder saw only the mark of all of a file's rows,** so once the file had grown, its earlier rows counted twice. A dated file now also leaves shared marks of where it ends, about four for each run with new rows.
    Another holder's file of that name is refused if it begins with all those rows (`another_holder_cannot_count_the_first_events_of_a_grown_file_again`).
 
-**Open.** 6 remains for a file that is renamed too, and for rows without times (`tests/finds/input/two_holders_import_a_file_twice.py --grown`).
+**Left then, and closed by [the note](../imports-from-a-note.md).** 6 remained for a file that is renamed too, and for rows without times (`tests/finds/input/two_holders_import_a_file_twice.py --grown`).
 Two gateways that each log a 1 for every pulse have files that begin with each other, and 7880328 counts both. No rule can tell that from one file that has grown.
 
 **Tests.** `a_newer_export_may_return_to_a_value_but_undoes_no_later_correction`, and in `tests/finds/import`: `import_checks_misjudge.py` and `import_into_7880328_undoes_own_correction.py`.

@@ -32,4 +32,4 @@ A corrected reading keeps up to 16 former values. Past that, every other file's 
 **Tests.** `a_file_that_is_edited_renamed_or_cut_undoes_no_correction_and_says_so`, `a_file_takes_back_no_correction_but_its_own_even_of_a_reading_that_waits`, and `tests/finds/import/edited_file_undoes_a_correction.py`.
 The model of `rows_that_are_appended_in_any_order_undo_no_correction` changed: it let an appended row bring back a value from before a correction, and later still one that the file itself had corrected before it was sent.
 
-**Expected to fail.** `import/correction_on_7880328_is_undone_by_an_edited_file` shows what is left: 902 for 11. No fix was tried.
+**Left then, and closed by [the note](../imports-from-a-note.md).** `import/correction_on_7880328_is_undone_by_an_edited_file` showed what was left: 902 for 11.

@@ -17,4 +17,4 @@ The holder checks its turn before it marks, and looks again if it has lost it.
 
 **Test.** `tests/finds/import/files_imported_together_count_twice.py`, also with `--copy`.
 
-**Expected to fail.** `input/two_holders_import_together`: 4,000 for 2,000. The pause of 3 s has no test. No fix was tried.
+**Left then, and closed by [the note](../imports-from-a-note.md).** `input/two_holders_import_together`: 4,000 for 2,000. The pause of 3 s has no test.

@@ -9,7 +9,7 @@
 **Failed attempt.** That order first held only the dated rows without identity. A model tester of the fixes then showed that two sites' files of different readings and one equal fee looked alike, and the second was refused.
 
 **Open,** found by a model tester of the fixes. Other rows can now hide the events. A file with an undated level in its first line leaves no marks in either order. One whose section of readings
-grows above its events no longer begins with the old file. In each case 40 sales counted twice, and the failed attempt refused them. `other_holder_counts_a_mixed_file_twice.py` is expected to fail.
+grows above its events no longer begins with the old file. In each case 40 sales counted twice, and the failed attempt refused them. `other_holder_counts_a_mixed_file_twice.py` failed until imports went by [a note](../imports-from-a-note.md).
 
 **Cost.** A file that is not in order of time leaves about four more marks for each run with new rows.
 

@@ -10,4 +10,4 @@
 
 **Test.** `tests/finds/import/overlap_with_an_import_by_7880328_counts_twice.py`.
 
-**Expected to fail.** That script with `--not-again`: 20 for 15. No fix was tried.
+**Left then, and closed by [the note](../imports-from-a-note.md).** That script with `--not-again`: 20 for 15.

@@ -15,11 +15,11 @@ A correction back was left out:
 6. **The run was killed, and repeated from another path.** The mark had been left before any row. It now comes after them.
    So if a run is killed between its row and its mark, and 7 is written before the next, another file with those rows undoes that.
 
-**Open.** 7880328 left no marks, so a return that it imported counts as new once more, and undoes a 7 that was written since. It did so itself.
+**Left then, and closed by [the note](../imports-from-a-note.md).** 7880328 left no marks, so a return that it imported counts as new once more, and undoes a 7 that was written since. It did so itself.
 Nothing tells those rows from a new return (`return_imported_by_7880328_undoes_a_correction.py`).
 
 **Cost.** A reading that goes to and fro 17 times leaves up to 120 marks. Each run looks up each reading that ends with a return.
 
 **Tests.** `another_holders_older_copy_of_a_reading_that_returned_undoes_no_correction`, and in `tests/finds/import`: `known_return_undoes_a_correction.py` and `correction_back_is_left_out.py`, each with its flags.
 
-**Expected to fail.** `import/killed_return_undoes_a_correction` shows what is left of 6: 5 for 7. The mark did not come with its row, so a kill later in the run does it too. No fix was tried.
+**Left then, and closed by [the note](../imports-from-a-note.md).** `import/killed_return_undoes_a_correction` showed what was left of 6: 5 for 7. The mark did not come with its row, so a kill later in the run does it too.

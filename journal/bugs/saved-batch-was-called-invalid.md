@@ -23,4 +23,6 @@ source has the value that was meant. Telling them apart would change saved diges
 **Tests.** `a_saved_batch_is_known_whichever_of_its_sources_are_removed`, `crates/wavefront/tests/repeats.rs`,
 `test_a_repeat_has_the_first_outcomes_though_the_graph_has_changed`, and `tests/finds/clients/saved_batch_is_refused_after_a_removal.py`.
 
-**Expected to fail.** `clients/saved_batch_is_refused_once_its_type_has_left`: 400 in place of the receipt. No fix was tried.
+**Expected to fail.** `clients/saved_batch_is_refused_once_its_type_has_left`: 400 in place of the receipt.
+To answer 409 `already_saved` for any value that no type takes was weighed, and not built. A batch that was always invalid looks the same.
+A writer that left it out and repeats its run would then be a number ahead, and count a batch twice. A fix needs the graph to record which sources it has lost, and their types.
