@@ -43,6 +43,7 @@ mod folded;
 mod graph;
 #[doc(hidden)]
 pub mod guard;
+mod keys;
 mod kinds;
 mod live;
 mod metering;
@@ -106,6 +107,8 @@ pub use graph::tables::Lists;
 #[doc(hidden)]
 pub use graph::uses::Use;
 pub use graph::{Graph, limits};
+#[doc(hidden)]
+pub use keys::{KeyDelta, KeyMap, Run, Shape};
 pub use kinds::Kinds;
 #[doc(hidden)]
 pub use kinds::{Code, check_code};

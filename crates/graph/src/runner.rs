@@ -8,6 +8,7 @@ use crate::chunk::{scoped, staggered};
 use crate::error::excerpt;
 use crate::graph::Setup;
 use crate::guard::{Activity, faulty_price, guarded, watched};
+use crate::keys::{Operators, Site};
 use crate::kinds::Migration;
 use crate::live::{Board, Wires};
 use crate::metering::prices::{Barred, barring};
@@ -28,6 +29,7 @@ pub(crate) trait Recipe: Send + Sync {
     fn check(&self, inputs: usize) -> Result<()>;
     fn cost_ns(&self, inputs: usize) -> u64;
     fn tracking(&self) -> Option<Tracking>;
+    fn operators(&self, site: Site) -> Result<Operators>;
     /// False if the kind's `Default` saves no bytes.
     fn starts_with_state(&self) -> bool;
     fn create(&self) -> Box<dyn Body>;
@@ -148,6 +150,10 @@ impl<R: Reactor> Recipe for Tuned<R> {
 
     fn tracking(&self) -> Option<Tracking> {
         R::tracking(self.params.get())
+    }
+
+    fn operators(&self, site: Site) -> Result<Operators> {
+        R::operators(self.params.get(), site)
     }
 
     fn starts_with_state(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Signals' numbers and values, as the runtime passes them around.
 
-use crate::Fact;
+use crate::{Fact, KeyDelta};
 use serde::ser::{Error as _, SerializeMap};
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::RawValue;
@@ -29,6 +29,9 @@ pub enum Value {
     Json(Arc<str>),
     /// The cause for which the signal has no value.
     Error(Arc<str>),
+    /// Some keys of a signal with `per`.
+    #[doc(hidden)]
+    Keys(KeyDelta),
 }
 
 /// One write to a source.
@@ -76,6 +79,7 @@ impl PartialEq for Value {
             (Self::Float(a), Self::Float(b)) => a.to_bits() == b.to_bits(),
             (Self::Bool(a), Self::Bool(b)) => a == b,
             (Self::Json(a), Self::Json(b)) | (Self::Error(a), Self::Error(b)) => a == b,
+            (Self::Keys(a), Self::Keys(b)) => a == b,
             _ => false,
         }
     }
@@ -113,6 +117,7 @@ impl Value {
             Self::Bool(flag) => u64::from(*flag),
             Self::Json(text) => xxh3_64(text.as_bytes()),
             Self::Error(cause) => !xxh3_64(cause.as_bytes()),
+            Self::Keys(delta) => xxh3_64(delta.as_bytes()),
         }
     }
 }
@@ -144,6 +149,7 @@ impl Serialize for AsJson<'_> {
                 map.serialize_entry("error", &**cause)?;
                 map.end()
             }
+            Value::Keys(delta) => delta.serialize_json(serializer),
         }
     }
 }

@@ -30,6 +30,7 @@ impl From<&graph::Value> for Value {
             graph::Value::Bool(flag) => value::Kind::BoolValue(*flag),
             graph::Value::Json(text) => value::Kind::Json(text.to_string()),
             graph::Value::Error(cause) => value::Kind::Error(cause.to_string()),
+            keys @ graph::Value::Keys(_) => value::Kind::Json(keys.to_string()),
         };
         Self { kind: Some(kind) }
     }

@@ -2,7 +2,7 @@
 //! them, and a cell feeds them to its engine without building anything in between.
 
 use std::sync::Arc;
-use wavefront_graph::{Passed, SignalId, Value};
+use wavefront_graph::{KeyDelta, Passed, SignalId, Value};
 
 const TAG_BITS: u32 = 3;
 const INT: u64 = 0;
@@ -13,6 +13,7 @@ const JSON: u64 = 4;
 const ERROR: u64 = 5;
 /// Only between cells.
 const DATED: u64 = 6;
+const KEYS: u64 = 7;
 
 #[inline]
 pub fn put_varint(out: &mut Vec<u8>, mut number: u64) {
@@ -55,6 +56,10 @@ pub fn put_value(out: &mut Vec<u8>, label: u64, value: &Value) {
         Value::Json(text) | Value::Error(text) => {
             put_varint(out, head | if matches!(value, Value::Json(_)) { JSON } else { ERROR });
             put_bytes(out, text.as_bytes());
+        }
+        Value::Keys(delta) => {
+            put_varint(out, head | KEYS);
+            put_bytes(out, delta.as_bytes());
         }
     }
 }
@@ -154,6 +159,7 @@ impl<'a> Reader<'a> {
             TRUE => Value::Bool(true),
             JSON => Value::Json(self.text()?),
             ERROR => Value::Error(self.text()?),
+            KEYS => Value::Keys(KeyDelta::from_bytes(self.bytes()?)),
             _ => return None,
         };
         Some((head >> TAG_BITS, value))

@@ -36,6 +36,7 @@ impl Frame {
     pub fn weight_bytes(&self) -> usize {
         let text_bytes = |(_, value): &(SignalId, Value)| match value {
             Value::Json(text) | Value::Error(text) => text.len(),
+            Value::Keys(keys) => keys.as_bytes().len(),
             _ => 0,
         };
         size_of::<Self>() + size_of_val(&self.values[..]) + self.values.iter().map(text_bytes).sum::<usize>()

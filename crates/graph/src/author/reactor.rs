@@ -57,6 +57,12 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
         None
     }
 
+    /// How it runs in a reactor with `per`, or over keyed inputs.
+    #[doc(hidden)]
+    fn operators(_params: &Self::Params, _: crate::keys::Site) -> Result<crate::keys::Operators> {
+        Ok(Default::default())
+    }
+
     /// Lets a standard kind learn the past of the sources that a change of the graph puts behind its first input.
     #[doc(hidden)]
     fn history(&mut self) -> Option<&mut History> {

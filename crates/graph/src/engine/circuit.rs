@@ -14,6 +14,7 @@ use super::{Alarm, AlarmRun, Marks, Outputs, Passed, Slot};
 use crate::author::reactor::Moment;
 use crate::graph::tables::Lists;
 use crate::guard::{Watch, faulty_price, on_signal};
+use crate::keys::KeyedCircuit;
 use crate::live::{Board, Tallied, Wires};
 use crate::runner::{Call, Outcome, Runner};
 use crate::{Change, Graph, Sender, SetAside, SignalId, Value};
@@ -23,6 +24,9 @@ use std::sync::Arc;
 pub(crate) struct Circuit {
     pub(super) held: Holdings,
     pub(super) board: Board,
+    pub(super) keyed: KeyedCircuit,
+    /// The slots, rising, that only stand for parts. They have no state.
+    pub(super) bare: Vec<u32>,
     /// Both by source.
     pub(super) inlets: Vec<Inlet>,
     /// The last wave in which its value changed, if that is read here.
@@ -79,6 +83,8 @@ pub(super) struct Inlet {
     pub is_logged: bool,
     /// It has [more facts](super::facts::SignalFacts) than its series.
     pub has_facts: bool,
+    /// Its updates go to its parts. It is also watched and logged, so that no other source need look at this.
+    pub is_keyed: bool,
 }
 
 /// The part of a tally that has dates, and the sources that made it.
@@ -156,6 +162,7 @@ impl Circuit {
         debug_assert!(slot as usize >= self.inlets.len(), "sources are written, not imported");
         let differs = match value {
             Value::Int(int) => self.set_int(slot as usize, int),
+            Value::Keys(delta) => return self.keyed.import(self.held.ids[slot as usize], &delta),
             value => self.set(slot as usize, value),
         };
         if differs {
@@ -165,7 +172,11 @@ impl Circuit {
 
     pub fn run(&mut self, changed: &mut dyn FnMut(SignalId, &Value)) {
         self.settle_imports();
-        self.settle_sources(changed);
+        if self.keyed.is_empty() {
+            self.settle_sources(changed)
+        } else {
+            self.settle_all_sources(changed)
+        }
         if self.held.is_edit_wave {
             self.wake_for_edit();
         }
@@ -175,8 +186,16 @@ impl Circuit {
             }
         }
         let (watch, mut floor) = (Watch::of_this_thread(), 0);
-        while let Some(edge) = self.marked.first(floor) {
-            let place = self.edge_reactors[edge as usize] as usize;
+        loop {
+            let next = self.marked.first(floor).map(|edge| (edge, self.edge_reactors[edge as usize] as usize));
+            if let Some(keyed) = self.keyed.next_id()
+                && next.is_none_or(|(_, place)| keyed <= self.reactors[place].id)
+            {
+                watch.set_signal(Some(keyed));
+                self.run_keyed(changed);
+                continue;
+            }
+            let Some((edge, place)) = next else { break };
             let Owned { id, end_edge, duties, .. } = self.reactors[place];
             self.changed_edges.clear();
             self.marked.drain_below(edge, end_edge, |edge| self.changed_edges.push(edge));
@@ -230,6 +249,7 @@ impl Circuit {
         }
         self.tallied.drain(..).for_each(|tally| self.board.tallies[tally as usize] = Tallied::default());
         self.board.log.clear();
+        self.keyed.end_wave();
         self.held.end_wave();
     }
 
@@ -326,7 +346,8 @@ impl Circuit {
     pub fn set_aside_count(&self) -> u64 {
         let sources = (0..).zip(&self.inlets).filter(|(_, inlet)| inlet.is_owned);
         let reactors = self.reactors.iter().map(Owned::set_aside);
-        sources.map(|(slot, _)| self.held.sources.aside(slot)).chain(reactors).flatten().map(|aside| aside.count).sum()
+        let plain = sources.map(|(slot, _)| self.held.sources.aside(slot)).chain(reactors).flatten();
+        plain.chain(self.keyed.set_aside().map(|(_, aside)| aside)).map(|aside| aside.count).sum()
     }
 
     pub fn quarantine(&mut self, reactor: SignalId, cause: &str) {

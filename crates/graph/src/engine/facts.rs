@@ -12,6 +12,7 @@ use crate::metering::tracks::Tracks;
 use crate::source::Sources;
 use crate::store::{Sample, Series};
 use crate::{Change, Graph, SignalId, Value, WaveTime};
+use bytes::Bytes;
 use indexmap::IndexSet;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
@@ -71,6 +72,8 @@ pub(crate) struct Holdings {
     pub(super) pieces: BTreeMap<u32, Vec<Piece>>,
     pub(super) numerators: BTreeMap<u32, Vec<Piece>>,
     pub(super) rebased: BTreeMap<u32, Value>,
+    /// By gathering reactor, what its partial sides have told.
+    pub(super) gathered: BTreeMap<SignalId, Vec<Bytes>>,
     /// Those whose facts have grown.
     grown: Vec<u32>,
 }
@@ -95,6 +98,7 @@ impl Holdings {
             pieces,
             numerators,
             rebased,
+            gathered: BTreeMap::new(),
             grown,
         }
     }
@@ -132,6 +136,7 @@ impl Holdings {
         self.pieces.clear();
         self.numerators.clear();
         self.rebased.clear();
+        self.gathered.clear();
     }
 }
 
@@ -265,6 +270,17 @@ impl<'a> Facts<'a> {
 
     pub fn previous(self, id: SignalId) -> &'a Value {
         self.signal(id).previous()
+    }
+
+    /// Whether it has a new value, an update or a dated change in the open wave.
+    pub fn has_news(self, id: SignalId) -> bool {
+        let signal = self.signal(id);
+        signal.has_changed() || signal.is_moved || signal.has_passed || signal.update_count > 0
+    }
+
+    /// What the partial sides of the gathering reactor that runs have told, in no order.
+    pub fn gathered(self) -> &'a [Bytes] {
+        self.held.gathered.get(&self.held.running).map_or(&[], Vec::as_slice)
     }
 
     /// Those of the open wave.

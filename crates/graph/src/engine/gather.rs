@@ -200,7 +200,7 @@ impl Circuit {
         let graph = self.held.graph.clone();
         for id in graph.restating() {
             let Some(place) = self.place(id) else { continue };
-            self.reactors[place].duties.gathers = true;
+            self.reactors[place].duties.gathers = graph.gathered_space(id).is_none();
             self.marked.insert(self.reactors[place].wake_edge);
         }
         for &mut Owned { id, wake_edge, ref mut runner, .. } in &mut self.reactors {

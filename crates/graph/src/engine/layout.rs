@@ -28,6 +28,13 @@ struct Edge {
     needs_each_update: bool,
 }
 
+impl Edge {
+    fn without_news(signal: SignalId) -> Self {
+        let (signal, hears) = (Some(signal), Hears::default());
+        Self { signal, hears, is_reading: false, feeding: NONE, is_tallied: false, needs_each_update: false }
+    }
+}
+
 /// Finds the edges of one reactor.
 struct Wirer<'a> {
     graph: &'a Graph,
@@ -157,7 +164,7 @@ impl<'a> Wirer<'a> {
 
 impl Graph {
     /// Whether it is a reactor of a user's kind.
-    pub(super) fn is_users(&self, id: SignalId) -> bool {
+    pub(crate) fn is_users(&self, id: SignalId) -> bool {
         !self.is_source(id) && self.setup(id).kind.codec.is_authors()
     }
 }
@@ -207,6 +214,11 @@ struct Drafted {
 impl Draft {
     fn add(&mut self, graph: &Graph, id: SignalId, ids: &Ids, partition: &mut Partition) {
         let mut wirer = Wirer::new(graph, id, &mut self.feedings);
+        if graph.gathered_space(id).is_some() {
+            let inputs = graph.inputs(id).iter().map(|&input| (0, Edge::without_news(input))).collect();
+            let duties = Duties { relays: false, ..wirer.duties };
+            return self.reactors.push(Drafted { duties, inputs, hidden: Vec::new() });
+        }
         let mut edges = Vec::from_iter(graph.ported(id).map(|(input, port)| wirer.input_edge(input, port)));
         let hidden = wirer.hidden_edges(&mut edges);
         let (mut inputs, mut tallied) = (Vec::new(), Vec::new());
@@ -237,14 +249,19 @@ impl Circuit {
     /// Fills in all but the states and the values. Also gives what is done with each slot.
     pub(super) fn lay_out(graph: Arc<Graph>, owned: &[SignalId]) -> (Self, Vec<Use>) {
         let mut uses = indexmap::IndexMap::<_, _, rustc_hash::FxBuildHasher>::default();
-        uses.extend(owned.iter().map(|&id| (id, Use::OWN)));
-        for (id, used) in owned.iter().flat_map(|&id| graph.uses(id)) {
-            *uses.entry(id).or_insert(Use::NONE) |= used;
+        let (plain, parts) = owned.split_at(owned.partition_point(|id| id.index() < graph.len()));
+        // A plain reactor that gathers over keys lists its inputs, though only its partial side reads them.
+        let gathered = plain.iter().filter(|&&id| graph.gathered_space(id).is_some()).flat_map(|&id| graph.inputs(id));
+        let used = owned.iter().flat_map(|&id| graph.uses(id)).chain(gathered.map(|&id| (id, Use::NONE)));
+        for (id, used) in owned.iter().map(|&id| (id, Use::OWN)).chain(used) {
+            let (id, is_plain) = graph.part(id).map_or((id, graph.space(id).is_none()), |part| (part.signal, false));
+            *uses.entry(id).or_insert(Use::NONE) |= if is_plain { used } else { Use::NONE };
         }
         uses.sort_unstable_keys();
         let (ids, uses): (Ids, Vec<Use>) = uses.into_iter().unzip();
         let source_count = ids.partition_point(|&id| graph.is_source(id));
-        let owned_reactors = &owned[owned.partition_point(|&id| graph.is_source(id))..];
+        let is_reactor = |&id: &SignalId| !graph.is_source(id) && graph.space(id).is_none();
+        let owned_reactors = Vec::from_iter(plain.iter().copied().filter(is_reactor));
 
         let (mut draft, mut partition) = (Draft::default(), Partition::with_capacity(source_count));
         (0..source_count).for_each(|_| partition.push(0));
@@ -261,8 +278,15 @@ impl Circuit {
             is_watched: used.covers(Use::VALUE),
             is_logged: false,
             has_facts: false,
+            is_keyed: false,
         };
-        let inlets = class_of.iter().zip(&uses).map(inlet).collect();
+        let mut inlets = Vec::from_iter(class_of.iter().zip(&uses).map(inlet));
+        let read_by_parts = parts.iter().flat_map(|&id| graph.uses(id)).filter_map(|(id, _)| ids.get_index_of(&id));
+        let keyed = (0..source_count).filter(|&slot| graph.has_keys() && graph.space(ids[slot]).is_some());
+        for slot in read_by_parts.filter(|&slot| slot < source_count).chain(keyed) {
+            let is_keyed = graph.space(ids[slot]).is_some();
+            inlets[slot] = Inlet { is_watched: true, is_logged: true, is_keyed, ..inlets[slot] };
+        }
 
         let mut circuit = Self::without_edges(Holdings::new(graph, ids), inlets, roots.len());
         circuit.feedings = draft.feedings;
@@ -341,6 +365,8 @@ impl Circuit {
                 rule_set: graph.rule_set(),
                 ..Board::default()
             },
+            keyed: Default::default(),
+            bare: Vec::new(),
             source_changes: vec![0; inlets.len()],
             reactors: Vec::new(),
             readers: Lists::new(),

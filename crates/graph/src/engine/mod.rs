@@ -6,11 +6,12 @@ mod circuit;
 mod facts;
 mod faults;
 mod gather;
+mod keyed;
 mod layout;
 mod marks;
 mod outputs;
 mod passing;
-mod pieces;
+pub(crate) mod pieces;
 mod quarters;
 mod save;
 mod start;
@@ -31,6 +32,7 @@ pub(crate) use state::Borrowed;
 pub use state::{SignalState, Unsaved};
 
 use crate::guard::{name_subject, on_signal};
+use crate::keys::{KeyDelta, KeyMap, KeyedCircuit, Run};
 use crate::live::SlotNames;
 use crate::runner::Runner;
 use crate::time::{AFTER_OUTAGE, BY_CLOCKS};
@@ -78,7 +80,7 @@ impl Engine {
         owned: &[SignalId],
         saved: &mut dyn FnMut(SignalId) -> Option<SignalState>,
     ) -> Result<Self, GraphError> {
-        if let Some(id) = owned.iter().find(|id| id.index() >= graph.len()) {
+        if let Some(id) = owned.iter().find(|&&id| id.index() >= graph.len() && graph.part(id).is_none()) {
             return Err(GraphError::new(format!("the graph has no signal number {}", id.0)));
         }
         let mut owned = owned.to_vec();
@@ -199,6 +201,30 @@ impl Engine {
         either!(&mut self.0, write_fact(slot, fact))
     }
 
+    /// Adds readings of one key at regular times to the open wave.
+    #[doc(hidden)]
+    pub fn write_run(&mut self, slot: Slot, run: Run, revision: u64) {
+        match &mut self.0 {
+            ByRules::Present(circuit) => circuit.write_run(slot, run, revision),
+            ByRules::Past(engine) => run.facts(revision).for_each(|fact| engine.write_fact(slot, fact)),
+        }
+    }
+
+    /// The values of each owned part of a signal with `per`, by its number. A clone costs little, and stays as it is.
+    #[doc(hidden)]
+    pub fn key_values(&self, id: SignalId) -> impl Iterator<Item = (u32, &KeyMap<Value>)> {
+        self.keyed_circuit().into_iter().flat_map(move |keyed| keyed.values(id))
+    }
+
+    /// One key of a signal with `per`, if its part is owned.
+    pub fn key_value(&self, id: SignalId, key: u64) -> Option<&Value> {
+        self.keyed_circuit()?.value(id, key)
+    }
+
+    fn keyed_circuit(&self) -> Option<&KeyedCircuit> {
+        if let ByRules::Present(circuit) = &self.0 { Some(&circuit.keyed) } else { None }
+    }
+
     /// Adds any update to the open wave, whatever its `source` says.
     #[inline]
     pub fn write_update(&mut self, slot: Slot, update: Update) {
@@ -221,6 +247,12 @@ impl Engine {
     /// What a new reader gets. That is the [`value`](Self::value), but of an owned keyed output it is these keys, or
     /// all, where the value is only their last change.
     pub fn snapshot(&self, id: SignalId, keys: Option<&[u64]>) -> Option<Value> {
+        if self.graph().space(id).is_some() {
+            return Some(Value::Keys(match keys {
+                Some(keys) => KeyDelta::whole(keys.iter().filter_map(|&key| Some((key, self.key_value(id, key)?)))),
+                None => KeyDelta::whole(self.key_values(id).flat_map(|(_, values)| values.iter())),
+            }));
+        }
         let value = self.value(id)?;
         Some(self.keyed(id).and_then(|runner| runner.snapshot(value, keys)).unwrap_or_else(|| value.clone()))
     }

@@ -3,9 +3,11 @@
 use super::circuit::{Circuit, Owned};
 use super::quarters::Quarters;
 use super::{Slot, pieces};
+use crate::keys::Told;
 use crate::live::Role;
 use crate::metering::piece::{Phase, Piece};
 use crate::{Change, Data, ExactSum, Number, SignalId, Sort, Value};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -28,6 +30,10 @@ pub(crate) enum Tidings {
     Moved,
     /// What its value of the wave before would have been by its new definition.
     Rebased(Value),
+    /// The dated news of one of its parts.
+    Keyed(Box<Told>),
+    /// What the parts that gather for it in one engine tell its final side.
+    Gathered(Bytes),
 }
 
 impl Passed {
@@ -69,7 +75,7 @@ impl Circuit {
     }
 
     pub fn import_passed(&mut self, Slot(slot): Slot, Passed(tidings): Passed) {
-        let signal = &mut self.board.signals[slot as usize];
+        let (id, signal) = (self.held.ids[slot as usize], &mut self.board.signals[slot as usize]);
         let is_amount = matches!(tidings, Tidings::Change(..) | Tidings::Piece(_) | Tidings::Quarters(_));
         let is_first = !is_amount || !std::mem::replace(&mut signal.has_passed, true);
         match tidings {
@@ -77,6 +83,8 @@ impl Circuit {
             Tidings::Piece(piece) => self.held.pieces.entry(slot).or_default().push(piece),
             Tidings::Quarters(sums) => self.held.pieces.entry(slot).or_default().extend(sums.into_pieces()),
             Tidings::Numerator(piece) => return self.held.numerators.entry(slot).or_default().push(piece),
+            Tidings::Keyed(told) => return self.keyed.hear(id, *told),
+            Tidings::Gathered(gathered) => return self.hear_gathered(id, gathered),
             Tidings::Moved => signal.is_moved = true,
             Tidings::Rebased(value) => _ = self.held.rebased.insert(slot, value),
         }

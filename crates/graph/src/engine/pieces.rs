@@ -7,11 +7,11 @@ use indexmap::IndexMap;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 /// A value that is no number is an update all the same.
-pub(super) fn scalar(value: &Value) -> Scalar {
+pub(crate) fn scalar(value: &Value) -> Scalar {
     Scalar::of_value(value).unwrap_or(Scalar::Int(0))
 }
 
-pub(super) fn of_change(change: &Change<Value>, arrival: Arrival) -> impl Iterator<Item = Piece> {
+pub(crate) fn of_change(change: &Change<Value>, arrival: Arrival) -> impl Iterator<Item = Piece> {
     let piece = |value: &Value| match change.at_ms {
         Some(at_ms) => Piece::dated(at_ms.min(u64::MAX - 1), change.until_ms, scalar(value)).of_key(change.key),
         None => Piece::undated(arrival, scalar(value)).of_key(change.key),
@@ -20,12 +20,12 @@ pub(super) fn of_change(change: &Change<Value>, arrival: Arrival) -> impl Iterat
     pieces.map(|piece| Piece { via: change.via, final_ms: change.final_ms, ..piece })
 }
 
-pub(super) fn of_sample(Sample { key, time_ms, until_ms, value, arrival, .. }: Sample) -> Piece {
+pub(crate) fn of_sample(Sample { key, time_ms, until_ms, value, arrival, .. }: Sample) -> Piece {
     let value = scalar(&value);
     arrival.map_or_else(|| Piece::dated(time_ms, until_ms, value), |arrival| Piece::undated(arrival, value)).of_key(key)
 }
 
-pub(super) fn change_of_sample(Sample { key, time_ms, until_ms, value, arrival, .. }: Sample) -> Change<Value> {
+pub(crate) fn change_of_sample(Sample { key, time_ms, until_ms, value, arrival, .. }: Sample) -> Change<Value> {
     let at_ms = arrival.is_none().then_some(time_ms);
     Change { key, final_ms: 0, ..Amount { at_ms, until_ms, value, is_taken_back: false }.into() }
 }
@@ -43,7 +43,7 @@ fn unsigned<N: Number>(piece: &Piece) -> N::Sum {
 }
 
 /// A piece as increments of this type. One that fits no value comes in parts, as long as those are few.
-pub(super) fn each_change(piece: &Piece, value_type: ValueType, each: &mut dyn FnMut(Change<Value>)) {
+pub(crate) fn each_change(piece: &Piece, value_type: ValueType, each: &mut dyn FnMut(Change<Value>)) {
     fn typed<N: Number>(piece: &Piece, each: &mut dyn FnMut(Change<Value>)) {
         const PARTS_MAX: usize = 16;
         let values = crate::exact::parts::<N>(unsigned::<N>(piece)).take(PARTS_MAX).flat_map(N::into_value);
@@ -57,7 +57,7 @@ pub(super) fn each_change(piece: &Piece, value_type: ValueType, each: &mut dyn F
 }
 
 /// A reactor's pieces as its updates. One that takes the place of another of its meter and span is a revision.
-pub(super) fn increments(pieces: &[Piece], value_type: ValueType) -> Vec<Change<Value>> {
+pub(crate) fn increments(pieces: &[Piece], value_type: ValueType) -> Vec<Change<Value>> {
     let (mut changes, mut open) = (Vec::<Change<Value>>::new(), FxHashMap::<_, Vec<usize>>::default());
     let taken_back_first =
         [true, false].into_iter().flat_map(|is| pieces.iter().filter(move |it| it.is_taken_back == is));
@@ -76,7 +76,7 @@ pub(super) fn increments(pieces: &[Piece], value_type: ValueType) -> Vec<Change<
 }
 
 /// A reactor's pieces as the terms of its [growth](crate::InputView::growth).
-pub(super) fn growth(pieces: &[Piece], value_type: ValueType) -> Vec<Change<Value>> {
+pub(crate) fn growth(pieces: &[Piece], value_type: ValueType) -> Vec<Change<Value>> {
     fn typed<N: Number>(pieces: &[Piece]) -> Vec<Change<Value>> {
         let mut changes = Vec::new();
         for piece in pieces.iter().filter(|piece| !piece.is_unknown()) {
@@ -89,7 +89,7 @@ pub(super) fn growth(pieces: &[Piece], value_type: ValueType) -> Vec<Change<Valu
 
 /// Drops the pieces that cancel. Unless each must stay an update of its own, it also joins those that are alike, or an
 /// amount would travel once along each of the paths through a web of sums.
-pub(super) fn condense(pieces: Vec<Piece>, keeps_updates: bool) -> Vec<Piece> {
+pub(crate) fn condense(pieces: Vec<Piece>, keeps_updates: bool) -> Vec<Piece> {
     let mut counts = IndexMap::<Vec<u8>, (Piece, i64), FxBuildHasher>::default();
     for piece in pieces {
         let name = postcard::to_stdvec(&Piece { is_taken_back: false, final_ms: 0, ..piece.clone() });
@@ -112,6 +112,6 @@ pub(super) fn condense(pieces: Vec<Piece>, keeps_updates: bool) -> Vec<Piece> {
 }
 
 /// What has changed, with nothing of what an edit only restates.
-pub(super) fn net(pieces: &[Piece]) -> Vec<Piece> {
+pub(crate) fn net(pieces: &[Piece]) -> Vec<Piece> {
     condense(pieces.iter().filter(|it| !it.is_unknown()).map(|it| it.clone().in_phase(Phase::Now)).collect(), true)
 }

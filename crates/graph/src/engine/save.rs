@@ -42,18 +42,23 @@ pub(crate) fn convert_facts(
 }
 
 impl Circuit {
-    pub fn save_each(&self, each: impl FnMut(SignalId, Borrowed)) -> Unsaved {
-        self.save_slots(0..self.held.ids.len() as u32, each)
+    pub fn save_each(&self, mut each: impl FnMut(SignalId, Borrowed)) -> Unsaved {
+        let unsaved = self.save_slots(0..self.held.ids.len() as u32, &mut each);
+        self.keyed.save_each(&self.held.graph, false, &mut each);
+        unsaved
     }
 
-    pub fn save_changed(&mut self, each: impl FnMut(SignalId, Borrowed)) -> Unsaved {
+    pub fn save_changed(&mut self, mut each: impl FnMut(SignalId, Borrowed)) -> Unsaved {
         let mut slots = Vec::new();
         if let Some(first) = self.unsaved.first(0) {
             self.unsaved.drain_below(first, self.held.ids.len() as u32, |slot| slots.push(slot));
         }
         self.held.sources.enter_dates();
-        let unsaved = self.save_slots(slots.iter().copied(), each);
-        if !unsaved.is_empty() {
+        let unsaved = self.save_slots(slots.iter().copied(), &mut each);
+        self.keyed.save_each(&self.held.graph, true, &mut each);
+        if unsaved.is_empty() {
+            self.keyed.note_saved();
+        } else {
             self.unsaved.insert_all(&slots);
         }
         unsaved
@@ -62,6 +67,7 @@ impl Circuit {
     fn save_slots(&self, slots: impl Iterator<Item = u32>, mut each: impl FnMut(SignalId, Borrowed)) -> Unsaved {
         let (graph, sources) = (&self.held.graph, &self.held.sources);
         let (saver, mut state, mut unsaved) = (sources.saver(), Vec::new(), Vec::new());
+        let slots = slots.filter(|&slot| self.bare.binary_search(&slot).is_err());
         for slot in slots.filter(|&slot| slot as usize >= sources.len() || !sources.is_blank(slot)) {
             let (id, mut outputs) = (self.held.ids[slot as usize], self.source_outputs(slot));
             state.clear();
@@ -104,6 +110,7 @@ impl Circuit {
     }
 
     pub fn output_hashes(&self) -> impl Iterator<Item = (SignalId, u32)> {
-        self.reactors.iter().map(|owned| (owned.id, owned.outputs.hash))
+        let parts = self.keyed.outputs(&self.held.graph).map(|(id, outputs)| (id, outputs.hash));
+        self.reactors.iter().map(|owned| (owned.id, owned.outputs.hash)).chain(parts)
     }
 }

@@ -6,6 +6,7 @@ use super::save::split_facts;
 use super::{Engine, SignalState, on_reactor};
 use crate::author::reactor::Moment;
 use crate::chunk::{scoped, set_chunk_bytes};
+use crate::keys::KeyedCircuit;
 use crate::metering::prices::{Record, Stamp};
 use crate::source::Rules;
 use crate::{Error, Graph, GraphError, Result, SignalId, Use, Value};
@@ -24,7 +25,12 @@ impl Circuit {
     fn start(graph: Arc<Graph>, owned: &[SignalId], saved: Saved) -> Result<Self, GraphError> {
         let (mut circuit, uses) = Self::lay_out(graph.clone(), owned);
         let mut states = Vec::from_iter(circuit.held.ids.iter().map(|&id| saved(id)));
+        circuit.bare = (0..).zip(&uses).filter(|&(_, &used)| used == Use::NONE).map(|(slot, _)| slot).collect();
+        for &slot in &circuit.bare {
+            states[slot as usize] = Some(SignalState::of_value(Value::Int(0)));
+        }
         evaluate_unsaved_imports(&graph, &circuit.held.ids, owned, &mut states, saved)?;
+        circuit.keyed = KeyedCircuit::start(&graph, owned, saved)?;
         for ((slot, state), used) in (0..).zip(states).zip(uses) {
             let id = circuit.held.ids[slot as usize];
             let started = match graph.is_source(id) {
@@ -160,7 +166,7 @@ pub(crate) fn evaluate_unsaved_imports(
             let state = ids.get_index_of(&id).map_or_else(|| saved(id), |slot| states[slot].clone());
             if state.is_none() {
                 to_evaluate.push(id);
-                stack.extend(graph.inputs(id));
+                stack.extend(graph.inputs(id).iter().filter(|&&input| graph.space(input).is_none()));
             }
             state
         });

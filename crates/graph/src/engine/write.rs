@@ -4,7 +4,7 @@ use super::Slot;
 use super::circuit::{Circuit, Inlet};
 use crate::chunk::set_chunk_bytes;
 use crate::live::{added, as_int};
-use crate::{Amount, Change, Fact, Reading, Sender, SignalId, Value, WaveTime};
+use crate::{Amount, Change, Fact, Reading, Run, Sender, SignalId, Value, WaveTime};
 
 impl Circuit {
     pub fn begin(&mut self, wave: u64, time: impl Into<WaveTime>) {
@@ -15,6 +15,7 @@ impl Circuit {
         self.held.begin(wave, time.into());
         self.board.is_edit_wave = self.held.is_edit_wave;
         self.begin_facts();
+        self.keyed.begin(wave, self.held.time);
         while let Some(slot) = self.held.sources.release(&mut self.changes) {
             self.take_changes(slot);
         }
@@ -72,6 +73,9 @@ impl Circuit {
     /// It is counted already.
     #[inline(never)]
     fn write_undated(&mut self, slot: u32, key: u64, value: Value) {
+        if self.inlets[slot as usize].is_keyed {
+            return self.keyed.write_undated(self.held.ids[slot as usize], key, value);
+        }
         if self.held.sources.is_read(slot) {
             self.held.sources.write(slot, key, &value);
         }
@@ -86,8 +90,18 @@ impl Circuit {
     }
 
     pub fn write_fact(&mut self, Slot(slot): Slot, fact: Fact) {
+        if self.inlets[slot as usize].is_keyed {
+            return self.keyed.write_fact(self.held.ids[slot as usize], fact, self.sender);
+        }
         self.held.sources.take(slot, fact, self.sender, &mut self.changes);
         self.take_changes(slot);
+    }
+
+    pub fn write_run(&mut self, slot: Slot, run: Run, revision: u64) {
+        match self.inlets[slot.0 as usize].is_keyed {
+            true => self.keyed.write_run(self.held.ids[slot.0 as usize], run, revision, self.sender),
+            false => run.facts(revision).for_each(|fact| self.write_fact(slot, fact)),
+        }
     }
 
     /// Hands a source's dated changes to its readers.

@@ -38,7 +38,7 @@ pub trait Number:
 }
 
 /// A sum whose result does not depend on the order of its terms. A product of floats is rounded before it is added.
-pub trait ExactSum<N>: Clone + Default + PartialEq + Serialize + DeserializeOwned + Send {
+pub trait ExactSum<N>: Clone + Default + PartialEq + Serialize + DeserializeOwned + Send + Sync {
     fn add(&mut self, term: N);
     fn remove(&mut self, term: N);
     fn add_product(&mut self, a: N, b: N);

@@ -1,6 +1,8 @@
 //! Kinds that add up or count every update. Each takes in a wave's before it looks at errors, so none is skipped.
 
 use crate::author::ports::reads::Reads;
+use crate::keys::metering::KeyedTotal;
+use crate::keys::{Operators, Site};
 use crate::{
     Data, Error, ExactSum, InputsView, Keyed, Number, Reactor, Result, Sort, Table, Tally, Traits, Updates, View, Wave,
 };
@@ -37,6 +39,10 @@ impl<N: Number> Reactor for Total<N> {
         add_up(&mut self.total, &inputs, wave);
         inputs.check()?;
         self.total.get()
+    }
+
+    fn operators(_: &(), _: Site) -> Result<Operators> {
+        Ok(Operators::of(KeyedTotal::<N>::default()))
     }
 }
 

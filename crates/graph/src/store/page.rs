@@ -137,6 +137,7 @@ fn to_columns(datum: &Datum, texts: &mut Vec<u8>) -> [u64; COLUMNS] {
         Some(Value::Bool(flag)) => (2, u64::from(*flag)),
         Some(Value::Json(text)) => (3, offset_of(text)),
         Some(Value::Error(text)) => (4, offset_of(text)),
+        Some(Value::Keys(_)) => unreachable!("no update has several keys"),
         None => (5, 0),
     };
     let sort = sort << 2 | datum.known_by as u64;

@@ -16,6 +16,7 @@ mod former_inputs;
 mod growth;
 mod invoices;
 mod keyed;
+mod keys;
 mod meters;
 mod migrations;
 mod own_prices;

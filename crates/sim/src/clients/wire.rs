@@ -91,6 +91,7 @@ impl Response {
             Value::Float(float) => float.to_bits(),
             Value::Bool(bool) => u64::from(*bool),
             Value::Json(text) | Value::Error(text) => xxh3_64(text.as_bytes()),
+            Value::Keys(keys) => xxh3_64(keys.as_bytes()),
         };
         match self {
             Self::Reply(Reply::Saved(receipt)) => mix(mix(receipt.wave, receipt.time_ms), receipt.index.into()),

@@ -50,6 +50,7 @@ impl Heard {
                     (3, xxh3_64(json.to_string().as_bytes()))
                 }
                 Value::Error(cause) => (4, xxh3_64(cause.as_bytes())),
+                Value::Keys(keys) => (5, xxh3_64(keys.as_bytes())),
             };
             xxh3_64([bits, u64::from(id.0) << 3 | kind].map(u64::to_le_bytes).as_flattened())
         };

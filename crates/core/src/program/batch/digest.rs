@@ -57,6 +57,7 @@ fn word(value: &Value) -> u64 {
         Value::Float(float) => float.to_bits(),
         Value::Bool(bool) => u64::from(*bool),
         Value::Json(text) | Value::Error(text) => xxh3_64(text.as_bytes()),
+        Value::Keys(keys) => xxh3_64(keys.as_bytes()),
     }
 }
 

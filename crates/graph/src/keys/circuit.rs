@@ -1,0 +1,281 @@
+//! The keyed signals of one engine, wave by wave. A wave costs the parts that it touches.
+
+use super::delta::DeltaWriter;
+use super::operator::AnyOperator;
+use super::part::{Body, HeldPart};
+use super::source::{SourceRules, Writing};
+use super::{KeyDelta, KeyMap, KeyedWave, News, Output, PartView, Reach, Run, SourcePart, Told};
+use crate::engine::Facts;
+use crate::time::BY_CLOCKS;
+use crate::{Fact, KeySpace, Sender, SetAside, SignalId, Value, WaveTime};
+use bytes::Bytes;
+use std::collections::BTreeSet;
+
+#[derive(Default)]
+pub(crate) struct KeyedCircuit {
+    /// Rising, with a reactor's partial side before its own parts.
+    pub(super) signals: Vec<KeyedSignal>,
+    /// The place of the first that has not yet run in the open wave.
+    next: usize,
+    wave: u64,
+    time: WaveTime,
+    given: Vec<(u64, Option<Value>)>,
+}
+
+/// The parts of one signal, or of its partial side.
+pub(super) struct KeyedSignal {
+    pub id: SignalId,
+    pub is_partial: bool,
+    pub space: KeySpace,
+    /// By number.
+    pub parts: Vec<Option<Box<HeldPart>>>,
+    /// The numbers of those that are owned, rising.
+    pub owned: Vec<u32>,
+    /// Those that have been written to, have run or have news in the open wave.
+    pub touched: Vec<u32>,
+    /// Wake-ups, each with a part's number.
+    pub wakes: BTreeSet<(u64, u32)>,
+    pub role: Role,
+}
+
+pub(super) enum Role {
+    Source(SourceRules),
+    Reactor(Reactor),
+    Mirror,
+}
+
+pub(super) struct Reactor {
+    pub operator: Box<dyn AnyOperator>,
+    /// The places of the signals that it reads part by part.
+    pub aligned: Vec<usize>,
+    pub plain: Vec<SignalId>,
+    /// Some part has never run.
+    pub has_new_parts: bool,
+}
+
+/// What one signal has made in a wave.
+#[derive(Default)]
+pub(crate) struct Ran {
+    pub delta: Option<KeyDelta>,
+    pub told: Vec<Told>,
+    /// By a partial side.
+    pub gathered: Option<Bytes>,
+}
+
+impl KeyedSignal {
+    pub fn place(signals: &[Self], id: SignalId, is_partial: bool) -> Option<usize> {
+        signals.binary_search_by_key(&(id, !is_partial), |it| (it.id, !it.is_partial)).ok()
+    }
+
+    /// `None` if the part is not held.
+    fn touch(&mut self, index: u32) -> Option<&mut HeldPart> {
+        let part = self.parts[index as usize].as_deref_mut()?;
+        part.is_unsaved = true;
+        if !std::mem::replace(&mut part.is_touched, true) {
+            self.touched.push(index);
+        }
+        Some(part)
+    }
+
+    fn due(&self, time: WaveTime) -> Vec<u32> {
+        let ranges = time.due().into_iter().filter(|due| !self.wakes.is_empty() && !due.is_empty());
+        ranges.flat_map(|due| self.wakes.range((*due.start(), 0)..=(*due.end(), u32::MAX))).map(|it| it.1).collect()
+    }
+
+    /// Does nothing if the part is not held.
+    fn write(&mut self, index: u32, wave: u64, time: WaveTime, write: impl FnOnce(&mut SourcePart, Writing)) {
+        if self.touch(index).is_none() {
+            return;
+        }
+        let (Role::Source(source), Some(HeldPart { body: Body::Source(part), news, .. })) =
+            (&self.role, self.parts[index as usize].as_deref_mut())
+        else {
+            unreachable!("only sources are written")
+        };
+        let due_ms = part.due_ms();
+        write(part, Writing { source, wave, time, news });
+        if part.due_ms() != due_ms {
+            due_ms.map(|due_ms| self.wakes.remove(&(BY_CLOCKS + due_ms, index)));
+            self.wakes.extend(part.due_ms().map(|due_ms| (BY_CLOCKS + due_ms, index)));
+        }
+    }
+
+    fn settle_source(
+        &mut self,
+        wave: u64,
+        time: WaveTime,
+        given: &mut Vec<(u64, Option<Value>)>,
+        delta: &mut DeltaWriter,
+    ) {
+        self.touched.sort_unstable();
+        for nth in 0..self.touched.len() {
+            let index = self.touched[nth];
+            self.write(index, wave, time, |part, writing| part.settle(writing, given));
+            self.touch(index).expect("it has been written to").settle(given, wave, delta);
+        }
+    }
+
+    /// The owned parts that must run, rising.
+    fn to_run(&mut self, before: &[Self], facts: Facts, time: WaveTime) -> Vec<u32> {
+        let mut indexes = self.due(time);
+        let Role::Reactor(Reactor { operator, aligned, plain, has_new_parts }) = &mut self.role else { return indexes };
+        match operator.begin(KeyedWave { facts, signals: before, plain }) {
+            _ if std::mem::take(has_new_parts) || facts.is_edit_wave() => return self.owned.clone(),
+            Reach::All => return self.owned.clone(),
+            Reach::Parts(more) => indexes.extend(more),
+            Reach::None => {}
+        }
+        for input in aligned.iter().map(|&place| &before[place]) {
+            let has_news = |&&index: &&u32| input.parts[index as usize].as_ref().is_some_and(|it| !it.news.is_empty());
+            indexes.extend(input.touched.iter().filter(has_news));
+        }
+        indexes.sort_unstable();
+        indexes.dedup();
+        indexes.retain(|&index| self.parts[index as usize].as_ref().is_some_and(|part| part.is_owned));
+        indexes
+    }
+
+    fn run_part(&mut self, index: u32, before: &[Self], facts: Facts, values: &mut Vec<(u64, Option<Value>)>) {
+        self.touch(index);
+        let (Role::Reactor(reactor), Some(HeldPart { body: Body::Reactor(running), values: shown, news, .. })) =
+            (&mut self.role, self.parts[index as usize].as_deref_mut())
+        else {
+            unreachable!("only owned reactors run")
+        };
+        let wave = KeyedWave { facts, signals: before, plain: &reactor.plain };
+        let view = PartView { wave, index, is_new: !std::mem::replace(&mut running.has_run, true) };
+        let (News { amounts, changes, .. }, wakes) = (news, &mut Vec::new());
+        reactor.operator.run(&mut running.state, view, &mut Output { shown, amounts, changes, values, wakes });
+        if *wakes != running.wakes {
+            running.wakes.iter().for_each(|&wake_ms| _ = self.wakes.remove(&(wake_ms, index)));
+            self.wakes.extend(wakes.iter().map(|&wake_ms| (wake_ms, index)));
+            running.wakes = std::mem::take(wakes);
+        }
+    }
+}
+
+impl KeyedCircuit {
+    pub fn is_empty(&self) -> bool {
+        self.signals.is_empty()
+    }
+
+    fn signal(&self, id: SignalId) -> Option<&KeyedSignal> {
+        Some(&self.signals[KeyedSignal::place(&self.signals, id, false)?])
+    }
+
+    fn signal_mut(&mut self, id: SignalId) -> Option<&mut KeyedSignal> {
+        KeyedSignal::place(&self.signals, id, false).map(|place| &mut self.signals[place])
+    }
+
+    /// Opens a wave, and lets in the held readings whose time has come.
+    pub fn begin(&mut self, wave: u64, time: WaveTime) {
+        (self.next, self.wave, self.time) = (0, wave, time);
+        for source in self.signals.iter_mut().take_while(|it| matches!(it.role, Role::Source(_))) {
+            source.due(time).into_iter().for_each(|index| source.write(index, wave, time, SourcePart::release));
+        }
+    }
+
+    fn write(&mut self, id: SignalId, key: u64, write: impl FnOnce(&mut SourcePart, Writing)) {
+        let (wave, time) = (self.wave, self.time);
+        self.signal_mut(id).into_iter().next().map(|source| source.write(source.space.part_of(key), wave, time, write));
+    }
+
+    pub fn write_undated(&mut self, id: SignalId, key: u64, value: Value) {
+        self.write(id, key, |part, writing| part.write_undated(key, value, writing));
+    }
+
+    pub fn write_fact(&mut self, id: SignalId, fact: Fact, sender: Sender) {
+        self.write(id, fact.key, |part, writing| part.write_fact(fact, sender, writing));
+    }
+
+    pub fn write_run(&mut self, id: SignalId, run: Run, revision: u64, sender: Sender) {
+        self.write(id, run.key, |part, writing| part.write_run(run, revision, sender, writing));
+    }
+
+    /// Takes what another engine has reported, as far as it concerns the parts that are mirrored here.
+    pub fn import(&mut self, id: SignalId, delta: &KeyDelta) {
+        let Some(signal) = self.signal_mut(id) else { return };
+        for (key, value) in delta.iter() {
+            signal.touch(signal.space.part_of(key)).into_iter().next().map(|part| part.set(key, value));
+        }
+    }
+
+    pub fn hear(&mut self, id: SignalId, told: Told) {
+        if let Some(part) = self.signal_mut(id).and_then(|signal| signal.touch(told.part)) {
+            part.news.hear(told);
+        }
+    }
+
+    /// The signal that is to run next in the open wave.
+    #[inline]
+    pub fn next_id(&self) -> Option<SignalId> {
+        self.signals.get(self.next).map(|signal| signal.id)
+    }
+
+    /// All plain signals before it have run.
+    pub fn run_next(&mut self, facts: Facts) -> Ran {
+        let (before, [signal, ..]) = self.signals.split_at_mut(self.next) else { unreachable!("one is next") };
+        self.next += 1;
+        let indexes =
+            if matches!(signal.role, Role::Reactor(_)) { signal.to_run(before, facts, self.time) } else { Vec::new() };
+        if indexes.is_empty() && (signal.touched.is_empty() || !matches!(signal.role, Role::Source(_))) {
+            return Ran::default();
+        }
+        let (mut delta, mut ran) = (DeltaWriter::new(false), Ran::default());
+        for index in indexes {
+            signal.run_part(index, before, facts, &mut self.given);
+            let part = signal.touch(index).expect("it has run");
+            part.settle(&mut self.given, self.wave, &mut delta);
+            ran.told.extend((part.is_told && part.news.has_dated()).then(|| part.news.told(index)));
+        }
+        match &mut signal.role {
+            Role::Reactor(Reactor { operator, plain, .. }) => {
+                ran.gathered = operator.finish(KeyedWave { facts, signals: before, plain });
+            }
+            _ => signal.settle_source(self.wave, self.time, &mut self.given, &mut delta),
+        }
+        Ran { delta: Some(delta.finish()).filter(|delta| !delta.is_empty() && !signal.is_partial), ..ran }
+    }
+
+    pub fn end_wave(&mut self) {
+        for KeyedSignal { parts, touched, role, .. } in &mut self.signals {
+            for index in touched.drain(..) {
+                let part = parts[index as usize].as_mut().expect("it has been touched");
+                (part.news, part.is_touched) = (News::default(), false);
+                if let (Role::Source(source), Body::Source(part)) = (&*role, &mut part.body) {
+                    part.end_wave(source, self.time);
+                }
+            }
+        }
+    }
+
+    /// The values of each owned part of a signal. A clone costs little, and stays as it is.
+    pub fn values(&self, id: SignalId) -> impl Iterator<Item = (u32, &KeyMap<Value>)> {
+        self.signal(id).into_iter().flat_map(KeyedSignal::owned_parts).map(|(index, part)| (index, &part.values))
+    }
+
+    /// `None` too if the key's part is not owned.
+    pub fn value(&self, id: SignalId, key: u64) -> Option<&Value> {
+        let signal = self.signal(id)?;
+        signal.parts[signal.space.part_of(key) as usize].as_ref().filter(|part| part.is_owned)?.values.get(key)
+    }
+
+    /// What each owned part has set aside.
+    pub fn set_aside(&self) -> impl Iterator<Item = (SignalId, &SetAside)> {
+        self.signals.iter().flat_map(|signal| {
+            signal.owned_parts().filter_map(|(_, part)| match (&signal.role, &part.body) {
+                (Role::Reactor(reactor), Body::Reactor(running)) => {
+                    Some((signal.id, reactor.operator.set_aside(&running.state)?))
+                }
+                (_, Body::Source(source)) => Some((signal.id, source.aside()?)),
+                _ => None,
+            })
+        })
+    }
+}
+
+impl KeyedSignal {
+    pub fn owned_parts(&self) -> impl Iterator<Item = (u32, &HeldPart)> {
+        self.owned.iter().filter_map(|&index| Some((index, self.parts[index as usize].as_deref()?)))
+    }
+}

@@ -1,0 +1,26 @@
+//! Keyed signals, which have a value for each key of a space and are held part by part.
+//!
+//! A [`KeyedCircuit`] has the parts that one engine owns or reads. Each keyed reactor has an [`Operator`], which runs
+//! for each part with news. The frame around it keeps the values, and saves, mirrors and wakes the parts.
+
+mod amounts;
+mod circuit;
+mod delta;
+mod key_map;
+pub(crate) mod metering;
+mod operator;
+mod part;
+mod source;
+mod start;
+mod view;
+
+pub(crate) use amounts::Amounts;
+pub use amounts::{Run, Shape};
+pub(crate) use circuit::KeyedCircuit;
+pub use delta::KeyDelta;
+pub use key_map::KeyMap;
+pub(crate) use operator::{Operator, Output, Reach};
+pub use operator::{Operators, Site};
+pub(crate) use part::{News, Told};
+pub(crate) use source::SourcePart;
+pub(crate) use view::{KeyedWave, PartView};

@@ -1,0 +1,76 @@
+//! What an operator may read.
+
+use super::circuit::KeyedSignal;
+use super::part::{Body, HeldPart};
+use super::{KeyMap, News, SourcePart};
+use crate::engine::Facts;
+use crate::{Graph, SignalId, Value};
+use bytes::Bytes;
+use std::sync::Arc;
+
+/// The open wave, with all that the graph says a reactor [uses](Graph::uses), as it is after that wave.
+#[derive(Clone, Copy)]
+pub(crate) struct KeyedWave<'a> {
+    /// The plain signals and their prices. Its [`reactor`](Facts::reactor) is the one that runs.
+    pub facts: Facts<'a>,
+    /// Those that come before the reactor.
+    pub(super) signals: &'a [KeyedSignal],
+    pub(super) plain: &'a [SignalId],
+}
+
+impl<'a> KeyedWave<'a> {
+    pub fn graph(self) -> &'a Arc<Graph> {
+        self.facts.graph()
+    }
+
+    /// Whether any plain signal that the reactor uses has a new value, an update or a dated change.
+    pub fn has_plain_news(self) -> bool {
+        self.plain.iter().any(|&id| self.facts.has_news(id))
+    }
+
+    /// What the partial sides of this gathering reactor have told, in no order.
+    pub fn gathered(self) -> &'a [Bytes] {
+        self.facts.gathered()
+    }
+
+    /// The parts of a keyed signal that have news here.
+    pub fn touched(self, id: SignalId) -> &'a [u32] {
+        &self.signal(id).touched
+    }
+
+    pub fn part(self, index: u32) -> PartView<'a> {
+        PartView { wave: self, index, is_new: false }
+    }
+
+    fn signal(self, id: SignalId) -> &'a KeyedSignal {
+        &self.signals[KeyedSignal::place(self.signals, id, false).expect("what a reactor uses is held")]
+    }
+}
+
+/// The parts that have one number.
+#[derive(Clone, Copy)]
+pub(crate) struct PartView<'a> {
+    pub wave: KeyedWave<'a>,
+    pub index: u32,
+    /// The part that runs has never run before.
+    pub is_new: bool,
+}
+
+impl<'a> PartView<'a> {
+    fn held(self, id: SignalId) -> &'a HeldPart {
+        self.wave.signal(id).parts[self.index as usize].as_deref().expect("what a part uses is held")
+    }
+
+    pub fn values(self, id: SignalId) -> &'a KeyMap<Value> {
+        &self.held(id).values
+    }
+
+    pub fn news(self, id: SignalId) -> &'a News {
+        &self.held(id).news
+    }
+
+    /// `None` for a reactor.
+    pub fn source(self, id: SignalId) -> Option<&'a SourcePart> {
+        if let Body::Source(source) = &self.held(id).body { Some(source) } else { None }
+    }
+}

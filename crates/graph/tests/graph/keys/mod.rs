@@ -1,0 +1,4 @@
+//! Signals with `per`.
+
+mod frame;
+pub mod rig;
