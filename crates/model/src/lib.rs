@@ -1,16 +1,22 @@
-//! Model checks of the log protocol. The claim checked: no later leader loses or replaces a saved block.
+//! Model checks of the log protocol and of cold state. Each model stays small enough to search in full.
 //!
-//! Two models share the work, so that each stays small enough to search in full:
+//! Two check that no later leader loses or replaces a saved block:
 //! - [`recovery`]: which block a new leader takes, given erasure-coded pieces from several terms.
 //! - [`rosters`]: whose promises and acknowledgements count, across restarts, old disks, vouches, joins and leaves.
 //!
+//! Two check that no sealed page is lost:
+//! - [`stripes`]: who holds its fragments, through lost disks, lazy repair and changes of the members.
+//! - [`catalog`]: when its fragments may be deleted.
+//!
 //! Each can drop one of the protocol's rules, to show that the rule is needed and that the check notices.
-//! They count with the node's own rules. `journal/model-checking.md` lists what they leave out.
+//! They count with the node's own rules. `journal/model-checking.md` and `journal/cold-pages.md` list what they leave out.
 
+pub mod catalog;
 mod check;
 mod nodes;
 pub mod recovery;
 pub mod rosters;
+pub mod stripes;
 
 pub use check::{Report, SAFETY, check};
 pub use nodes::Nodes;

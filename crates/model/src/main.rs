@@ -3,9 +3,9 @@
 use std::{num::NonZeroUsize, process::ExitCode};
 
 use clap::{Parser, Subcommand};
-use wavefront_model::{check, recovery::Recovery, rosters::Rosters};
+use wavefront_model::{catalog::Catalog, check, recovery::Recovery, rosters::Rosters, stripes::Stripes};
 
-/// Searches every state of a model of the log protocol for a lost block
+/// Searches every state of a model for a lost block or page
 #[derive(Parser)]
 struct Command {
     /// Threads to search with
@@ -19,6 +19,8 @@ struct Command {
 enum Which {
     Recovery(Recovery),
     Rosters(Rosters),
+    Stripes(Stripes),
+    Catalog(Catalog),
 }
 
 fn main() -> ExitCode {
@@ -26,6 +28,8 @@ fn main() -> ExitCode {
     let report = match model {
         Which::Recovery(model) => check(model, threads.get()),
         Which::Rosters(model) => check(model, threads.get()),
+        Which::Stripes(model) => check(model, threads.get()),
+        Which::Catalog(model) => check(model, threads.get()),
     };
     println!("{report}");
     if report.counterexample.is_some() { ExitCode::FAILURE } else { ExitCode::SUCCESS }

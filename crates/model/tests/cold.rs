@@ -1,0 +1,98 @@
+//! Exhaustive searches of the models of cold state. Each string is also a command line for the `wavefront-model` program.
+
+use clap::Parser;
+use wavefront_model::catalog::{Catalog, KEEPING, SWEEPING};
+use wavefront_model::stripes::{PROGRESS, SURVIVAL, Stripes, THRIFT, TRUTH};
+use wavefront_model::{Report, check};
+
+const AT_THE_EDGE: &str = "only k fragments are left";
+const LAZY: &str = "can_lose is whole, though a member lacks its fragment";
+const HANDED_OVER: &str = "the last change hands the stripe over";
+const WAITED: &str = "a change waits for repair";
+
+fn search(command: &str) -> Report {
+    let report = match command.starts_with("stripes") {
+        true => check(Stripes::parse_from(command.split(' ')), 1),
+        false => check(Catalog::parse_from(command.split(' ')), 1),
+    };
+    println!("{command}: {report}");
+    report
+}
+
+/// All claims hold within these bounds, so a claim that breaks without a rule is that rule's doing.
+fn holds(command: &str, situations: &[&str]) {
+    let report = search(command);
+    assert_eq!(report.broken, None);
+    for situation in situations {
+        assert!(report.reached.contains(situation), "never reached: {situation}");
+    }
+}
+
+fn breaks(claim: &str, command: &str, rules: &[&str]) {
+    let only = if claim == SURVIVAL { " --survival-only" } else { "" };
+    for rule in rules {
+        assert_eq!(search(&format!("{command} --without {rule}{only}")).broken, Some(claim), "without {rule}");
+    }
+}
+
+#[test]
+fn a_stripe_outlives_one_lost_minority_after_another() {
+    let command = "stripes --members 5 -k 2";
+    holds(command, &[AT_THE_EDGE, LAZY]);
+    breaks(SURVIVAL, command, &["coded-quorum", "replicas", "silence-lacks", "runs", "slots", "sync-first"]);
+    breaks(SURVIVAL, command, &["checksums", "catalog-first", "unsaved-stripes"]);
+}
+
+#[test]
+fn can_lose_rests_on_who_is_called_a_replica() {
+    let command = "stripes --members 7 -k 3";
+    holds(command, &[AT_THE_EDGE, LAZY]);
+    breaks(TRUTH, command, &["replicas"]);
+}
+
+#[test]
+fn a_reboot_moves_nothing() {
+    let command = "stripes --members 3 -k 2";
+    holds(command, &[AT_THE_EDGE]);
+    breaks(THRIFT, command, &["listing-first"]);
+}
+
+#[test]
+fn a_join_raises_the_minority_only_with_its_fragments() {
+    let command = "stripes --members 4 -k 2 --changes 1:0";
+    holds(command, &[HANDED_OVER, WAITED]);
+    breaks(SURVIVAL, command, &["handover", "only-gone-excused"]);
+}
+
+#[test]
+fn a_drain_or_an_eviction_hands_over_first() {
+    let command = "stripes --members 4 -k 2 --changes 0:1";
+    holds(command, &[HANDED_OVER, WAITED]);
+    breaks(SURVIVAL, command, &["handover", "only-gone-excused"]);
+    breaks(PROGRESS, command, &["gone-excused"]);
+}
+
+#[test]
+fn a_member_is_replaced_and_then_returns() {
+    holds("stripes --members 3 -k 2 --changes 1:1,1:0", &[HANDED_OVER, WAITED]);
+}
+
+#[test]
+fn a_cluster_shrinks_past_its_code_only_with_a_new_one() {
+    let command = "stripes --members 4 -k 3,2 --changes 0:1";
+    holds(command, &["the stripe is coded again", HANDED_OVER]);
+    breaks(SURVIVAL, command, &["width", "old-code"]);
+}
+
+#[test]
+fn only_garbage_is_deleted_and_all_of_it() {
+    let situations =
+        ["only history keeps a stripe", "an expired stripe is deleted", "a stripe is under way across a checkpoint"];
+    holds("catalog", &situations);
+    breaks(
+        KEEPING,
+        "catalog",
+        &["saved", "history", "logged-expiry", "horizon", "pending", "fresh-names", "own-stripes"],
+    );
+    breaks(SWEEPING, "catalog", &["earlier-terms"]);
+}
