@@ -140,7 +140,7 @@ impl Circuit {
 }
 
 pub(crate) fn source_rules(graph: &Graph, source: SignalId) -> Rules {
-    let (remember, ahead_ms) = (graph.remember(source), graph.options(source).ahead_ms);
+    let (remember, ahead_ms) = (graph.remember(source), graph.ahead_ms(source));
     let mended_from_ms = graph.upgrade().and_then(|upgrade| upgrade.mended_from_ms);
     Rules { remember, ahead_ms, mended_from_ms, keeps_undated: graph.keeps_undated(source) }
 }

@@ -1,7 +1,7 @@
 //! Refuses an alarm that takes the lack of a reading for a reading of 0.
 
 use crate::author::ports::Port;
-use crate::{ChangePlan, Graph, GraphError, Merge, SignalId, SignalState, Value};
+use crate::{ChangePlan, Graph, GraphError, SignalId, SignalState, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
 const REMEDY: &str = "give it an `initial`, or `\"starts_empty\": true` so that the alarm waits for a reading";
@@ -32,11 +32,7 @@ impl Doubted {
             return Self::default();
         }
         let is_zero = |&source: &SignalId| {
-            let zeros = [Value::Int(0), Value::Float(0.0), Value::Bool(false)];
-            graph.merge(source) != Merge::Sum
-                && !graph.options(source).starts_empty
-                && zeros.contains(graph.initial(source))
-                && !is_listed(graph.name(source))
+            graph.starts_at_zero(source) && graph.space(source).is_none() && !is_listed(graph.name(source))
         };
         let ChangePlan { added, replaced, migrated, rewired, retuned, .. } = plan;
         let changed = [added, replaced, migrated, rewired, retuned].into_iter().flatten();

@@ -41,6 +41,7 @@ pub(crate) fn from_entries(
     })?;
     let unset = std::mem::take(&mut assembly.unset);
     let graph = assembly.finish()?;
+    graph.check_keyed_prices(&unset)?;
     alarms::check(&graph, &unset).map(|()| graph)
 }
 

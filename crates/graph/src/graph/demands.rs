@@ -3,7 +3,7 @@
 //! It takes in all that the latest edit's date could call for, so it does not depend on that date.
 
 use super::Setup;
-use crate::{Data, Feed, Graph, SignalId, Sort, Tracking};
+use crate::{Data, Feed, Graph, Keying, SignalId, Sort, Tracking};
 use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +19,11 @@ struct Demand {
     /// Its undated updates or its values are facts.
     is_recorded: bool,
     is_price_source: bool,
+    is_mapping: bool,
+    /// It is a lookup in the formula of some price.
+    is_looked_up: bool,
+    /// The longest of the key spaces whose reactors depend on it.
+    retain_days: u16,
 }
 
 pub(super) struct Demands {
@@ -104,17 +109,42 @@ impl Graph {
         self.demand(id).is_price_source
     }
 
+    /// Whether a late price or mapping may need its amounts again.
+    #[doc(hidden)]
+    pub fn is_pulled(&self, id: SignalId) -> bool {
+        self.demand(id).is_pulled
+    }
+
+    /// Whether some reactor reads or has read the source as a mapping.
+    #[doc(hidden)]
+    pub fn is_mapping(&self, source: SignalId) -> bool {
+        self.has_keys() && self.demand(source).is_mapping
+    }
+
+    /// How far in advance the source takes readings.
+    pub fn ahead_ms(&self, source: SignalId) -> u64 {
+        self.options(source).ahead_ms.max(if self.is_mapping(source) { super::limits::MAPPING_AHEAD_MS } else { 0 })
+    }
+
+    /// How long a keyed signal keeps its past, and how long at least a plain one does on which a keyed reactor depends.
+    #[doc(hidden)]
+    pub fn retain_ms(&self, id: SignalId) -> Option<u64> {
+        let for_readers = if self.has_keys() { self.demand(id).retain_days.into() } else { 0 };
+        let days = self.space(id).map_or(0, |space| space.retain_days).max(for_readers);
+        (days > 0).then_some(u64::from(days) * 86_400_000)
+    }
+
     /// Whether a price of the reactor can come late.
     #[doc(hidden)]
     pub fn is_repriceable(&self, reactor: SignalId) -> bool {
-        self.price_uses(reactor).any(|(_, price)| !price.sources.is_empty())
+        self.price_uses(reactor).any(|(_, price)| price.can_come_late())
             || self.inherited_price_sources(reactor).next().is_some()
     }
 
     /// Whether it takes amounts from its present and former inputs.
     pub(super) fn takes_amounts(&self, id: SignalId) -> bool {
         self.has_dated_wiring(id)
-            && (self.setup(id).kind.traits.sort != Sort::Relaying || self.wants_pieces(id) || self.divides(id))
+            && (self.setup(id).kind.traits.sort != Sort::Relaying || self.wants_pieces(id) || self.has_own_amounts(id))
     }
 
     pub(super) fn is_price(&self, id: SignalId) -> bool {
@@ -126,10 +156,16 @@ impl Graph {
         self.demands().prices.iter().map(|(&id, price)| (id, &price.readers[..]))
     }
 
+    /// The reactors that have or have had this lookup in a price.
+    pub(super) fn priced_through(&self, lookup: SignalId) -> impl Iterator<Item = SignalId> {
+        let prices = self.demands().prices.values().filter(move |price| price.lookups.contains(&lookup));
+        prices.flat_map(|price| &price.readers).copied()
+    }
+
     /// A reactor's present and former prices.
     pub(super) fn price_uses(&self, reactor: SignalId) -> impl Iterator<Item = (SignalId, &PriceUse)> {
         let prices = BTreeSet::from_iter(self.read_over_time(reactor).chain(self.changed_prices(reactor)));
-        prices.into_iter().map(|id| (id, &self.demands().prices[&id]))
+        prices.into_iter().filter_map(|id| Some((id, self.demands().prices.get(&id)?)))
     }
 
     fn demand(&self, id: SignalId) -> Demand {
@@ -152,6 +188,7 @@ impl Graph {
             self.left_tracks().for_each(|(id, tracking)| demands.add_track([id].into_iter(), tracking));
             self.each_reactor_backwards(|id, setup, inputs| {
                 demands.add_watch(self, id, setup, inputs, &mut watched);
+                demands.add_retention(self, id, inputs);
                 demands.add_reader(self, id, setup, inputs);
             });
             Demands { price_sources: demands.by_signal.iter().filter(|it| it.is_price_source).count(), ..demands }
@@ -159,7 +196,34 @@ impl Graph {
     }
 }
 
+impl PriceUse {
+    fn can_come_late(&self) -> bool {
+        !self.sources.is_empty() || !self.lookups.is_empty()
+    }
+}
+
 impl Demands {
+    /// A group's keys are kept by their own space, however long the group is.
+    fn add_retention(&mut self, graph: &Graph, id: SignalId, inputs: &[SignalId]) {
+        let of_space = graph.gathered_space(id).or(graph.space(id)).map_or(0, |space| space.retain_days as u16);
+        let days = of_space.max(if graph.gathers(id) { 0 } else { self.by_signal[id.index()].retain_days });
+        if days > 0 {
+            let formers = graph.reseated(id).chain(graph.changed_prices(id)).filter(|it| it.index() < graph.len());
+            for input in inputs.iter().copied().chain(formers) {
+                self.by_signal[input.index()].retain_days = days.max(self.by_signal[input.index()].retain_days);
+            }
+        }
+    }
+
+    /// Its first input is a mapping. A lookup's others are prices only if it is one itself.
+    fn add_mapped(&mut self, graph: &Graph, id: SignalId) -> Vec<SignalId> {
+        let mappings = graph.dated_either_way().flat_map(|dated| dated.prices(id, 0));
+        let mappings = BTreeSet::from_iter(mappings.map(|(_, mapping)| mapping));
+        mappings.iter().filter(|&&it| graph.is_source(it)).for_each(|it| self.by_signal[it.index()].is_mapping = true);
+        let is_price = |input: &SignalId| self.by_signal[id.index()].is_looked_up || mappings.contains(input);
+        graph.read_over_time(id).chain(graph.changed_prices(id)).filter(is_price).collect()
+    }
+
     fn tracks_of(&self, id: SignalId) -> &[Tracking] {
         &self.track_sets[self.tracks.get(id.index()).map_or(0, |&set| set as usize)]
     }
@@ -200,9 +264,14 @@ impl Demands {
     fn add_reader(&mut self, graph: &Graph, id: SignalId, setup: &Setup, inputs: &[SignalId]) {
         let ported = || inputs.iter().copied().zip(setup.kind.ports_for(inputs.len()).expect("the graph is checked"));
         let (own, sort, natures) = (self.by_signal[id.index()], setup.kind.traits.sort, graph.natures());
-        let divides = graph.divides_by(id, setup);
-        let (mut pulls, mut is_priced) = (own.is_pulled && !divides, own.is_priced);
-        for price in ported().filter(|(_, port)| port.reads_past).map(|it| it.0).chain(graph.changed_prices(id)) {
+        let keeps_amounts = graph.divides_by(id, setup) || (graph.gathers(id) && natures[id.index()].is_total);
+        let (mut pulls, mut is_priced) = (own.is_pulled && !keeps_amounts, own.is_priced);
+        let is_mapped = setup.kind.traits.keying != Keying::EachKey && setup.kind.ports[0].reads_past;
+        for price in if is_mapped { self.add_mapped(graph, id) } else { Vec::new() } {
+            pulls |= self.add_price(graph, id, price) && keeps_amounts;
+        }
+        let prices = ported().filter(|(_, port)| port.reads_past).map(|it| it.0).chain(graph.changed_prices(id));
+        for price in prices.take_while(|_| !is_mapped) {
             pulls |= self.add_price(graph, id, price) && sort == Sort::Adding;
             is_priced = true;
         }
@@ -223,7 +292,9 @@ impl Demands {
         for source in graph.inherited_price_sources(id) {
             (self.by_signal[source.index()].is_price_source, pulls) = (true, pulls || sort == Sort::Adding);
         }
-        if !setup.has_dated_wiring(natures[id.index()]) || (sort == Sort::Relaying && !own.wants_pieces && !divides) {
+        if !setup.has_dated_wiring(natures[id.index()])
+            || (sort == Sort::Relaying && !own.wants_pieces && !keeps_amounts)
+        {
             return;
         }
         let meters = || ported().filter(|(_, port)| setup.takes_amounts(port)).map(|it| it.0).chain(graph.reseated(id));
@@ -248,13 +319,15 @@ impl Demands {
             let mut price = PriceUse::default();
             for (_, form) in graph.dated_either_way().flat_map(|dated| dated.price_forms(id)) {
                 price.sources.extend(form.sources());
+                price.lookups.extend(form.lookups());
                 price.is_ever_by_waves |= id.index() < graph.len() && form.may_need_waves(&graph.kinds);
             }
             price.sources.iter().for_each(|source| self.by_signal[source.index()].is_price_source = true);
+            price.lookups.iter().for_each(|lookup| self.by_signal[lookup.index()].is_looked_up = true);
             self.prices_by_waves += usize::from(price.is_ever_by_waves);
             price
         });
         price.readers.push(reader);
-        !price.sources.is_empty()
+        price.can_come_late()
     }
 }

@@ -39,7 +39,9 @@ impl Graph {
         // The whole graph was checked, so it has stated these zeros.
         let listed = BTreeSet::from_iter(edit.sources.iter().map(|source| source.name.as_str()));
         let doubted = Doubted::after(new, &self.plan_by(new, &namesakes), |name| listed.contains(name));
-        edit.sources.extend(doubted.unset().iter().map(|&source| new.source_spec(source)));
+        let prices = new.new_zero_prices(self).into_iter().filter(|&source| !listed.contains(new.name(source)));
+        let stated = BTreeSet::from_iter(doubted.unset().iter().copied().chain(prices));
+        edit.sources.extend(stated.into_iter().map(|source| new.source_spec(source)));
         edit
     }
 }

@@ -6,7 +6,7 @@ pub const SIGNALS_MAX: usize = 50_000_000;
 pub const EDGES_MAX: usize = 500_000_000;
 /// Of one key space, and of all keyed signals together.
 pub const SPACE_PARTS_MAX: u32 = 4096;
-pub const PARTS_MAX: u32 = 1 << 20;
+pub const PARTS_MAX: u32 = 1 << 18;
 pub const RETAIN_DAYS_MAX: u32 = 36_500;
 pub const NAME_BYTES_MAX: usize = 1024;
 /// Of all names together.
@@ -20,6 +20,8 @@ pub const AT_MS_MIN: u64 = 946_684_800_000;
 pub const AT_MS_MAX: u64 = 7_258_118_400_000;
 /// A reading dated up to this far ahead of the clocks is due at once.
 pub const DUE_LEAD_MS: u64 = 60_000;
+/// A mapping may be dated this far ahead.
+pub const MAPPING_AHEAD_MS: u64 = 366 * 86_400_000;
 /// A price is worked out as of a reading's time if it and all upstream of it are this many signals at most.
 pub const FORMULA_SIGNALS_MAX: usize = 32;
 /// A graph keeps this many earlier definitions of each part of a price, and this many bytes of all.

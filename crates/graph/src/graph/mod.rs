@@ -11,6 +11,7 @@ mod directory;
 pub mod edited;
 mod kept;
 mod keyed_uses;
+mod keyed_wirings;
 mod keying;
 pub mod limits;
 pub mod lineage;

@@ -23,6 +23,8 @@ pub(super) struct Nature {
     pub has_own_kind: bool,
     /// It is a running total, or downstream of one.
     pub rests_on_total: bool,
+    /// It has `per`, or is downstream of a signal that has.
+    rests_on_keys: bool,
 }
 
 impl Setup {
@@ -71,7 +73,8 @@ impl Setup {
         let has_increments = kind.has_increments || (relays && summed.clone().all(|input| input.has_increments));
         let is_total = kind.traits.sort == Sort::Adding || relays || may_pass_on || has_increments;
         let rests_on_total = is_total || inputs.clone().any(|input| input.rests_on_total);
-        Nature { is_total, has_increments, has_own_kind, rests_on_total }
+        let rests_on_keys = inputs.clone().any(|input| input.rests_on_keys);
+        Nature { is_total, has_increments, has_own_kind, rests_on_total, rests_on_keys }
     }
 }
 
@@ -80,6 +83,10 @@ impl Graph {
     #[doc(hidden)]
     pub fn is_total(&self, id: SignalId) -> bool {
         self.natures()[id.index()].is_total
+    }
+
+    pub(super) fn rests_on_keys(&self, id: SignalId) -> bool {
+        self.natures()[id.index()].rests_on_keys
     }
 
     /// Whether its updates are its amounts, in place of its new values.
@@ -146,6 +153,9 @@ impl Graph {
                     (nature.is_total, nature.rests_on_total) = (is_total, is_total);
                 }
             }
+            self.parted_ids()
+                .take_while(|&id| self.is_source(id))
+                .for_each(|id| natures[id.index()].rests_on_keys = true);
             natures.reserve_exact(self.len() - self.source_count());
             let has_state = Vec::from_iter(self.setups.iter().map(|it| it.has_own_kind() && it.has_state()));
             self.each_reactor(|setup, inputs| {

@@ -247,6 +247,26 @@ impl Graph {
         self.len() + self.spaces.part_count() as usize
     }
 
+    /// Refuses a source with `per`, for an update that names no key.
+    #[inline]
+    pub fn check_keyless(&self, source: SignalId) -> Result<(), GraphError> {
+        let problem = |space| format!("it is per {:?}, so each update needs a `key`", excerpt(space));
+        self.per(source).map_or(Ok(()), |space| Err(GraphError::about("source", self.name(source), problem(space))))
+    }
+
+    /// The ids that have an owner and a state in place of this signal's: its parts, and its own id if it is plain. Rising.
+    #[doc(hidden)]
+    pub fn units_of(&self, id: SignalId) -> impl Iterator<Item = SignalId> + Clone + use<> {
+        let own = self.space(id).is_none().then_some(id);
+        own.into_iter().chain(self.parts_of(id, true)).chain(self.parts_of(id, false))
+    }
+
+    /// Those of all signals, rising.
+    #[doc(hidden)]
+    pub fn units(&self) -> impl Iterator<Item = SignalId> + Clone {
+        self.ids().filter(|&id| self.space(id).is_none()).chain(self.part_ids())
+    }
+
     pub(super) fn per(&self, id: SignalId) -> Option<&str> {
         self.space(id).map(|space| space.name.as_str())
     }

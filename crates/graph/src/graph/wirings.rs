@@ -44,7 +44,8 @@ impl Graph {
         let (mut found, mut unvisited) = (BTreeSet::new(), Vec::from_iter(ids));
         while let Some(id) = unvisited.pop() {
             if found.insert(id) && !self.is_source(id) && leads_on(id) {
-                unvisited.extend(self.meters(id).filter(|&input| follows(id, input)));
+                let looked_up = if self.looks_up(id) { self.inputs(id) } else { &[] };
+                unvisited.extend(self.meters(id).chain(looked_up.iter().copied()).filter(|&input| follows(id, input)));
             }
         }
         found
@@ -82,7 +83,7 @@ impl Graph {
                 }
             }
         }
-        Ok(())
+        self.check_keyed_wirings()
     }
 
     fn combination_refusal(&self, reactor: SignalId, input: SignalId) -> GraphError {

@@ -28,6 +28,7 @@ mod rig;
 mod sections;
 mod shuffled;
 mod sources;
+mod spaces;
 mod spans;
 mod tables;
 mod tracks;

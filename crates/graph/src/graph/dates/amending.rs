@@ -139,6 +139,8 @@ impl<'a> Amending<'a> {
         }
         if !self.new.is_source(id) {
             (before.prices, amendment.prices) = self.reprice(id, naming);
+            amendment.prices_hold =
+                before.prices.as_ref().map_or(Timeless::No, |before| self.lengthening(id, before.latest()));
         }
         if let Some(was) = was.filter(|_| !self.new.is_source(id)) {
             let (measures, now) = (self.old.dated().measures(was), self.new.present_measure(id));
@@ -193,19 +195,37 @@ impl<'a> Amending<'a> {
         }
     }
 
+    /// A price that is only added to a list holds for all times, like any other input that has had no update.
+    fn lengthening(&self, id: SignalId, before: &[SignalId]) -> Timeless {
+        let now = Vec::from_iter(self.new.read_over_time(id));
+        let added = now.strip_prefix(before).filter(|added| !added.is_empty() && self.annals.from_ms.is_none());
+        let Some(added) = added.filter(|added| !added.iter().any(|it| self.annals.lost.contains(it))) else {
+            return Timeless::No;
+        };
+        match Vec::from_iter(added.iter().filter_map(|price| self.predecessors[price.index()]))[..] {
+            [] => Timeless::Yes,
+            [was] => Timeless::IfUnused(was),
+            _ => Timeless::No,
+        }
+    }
+
     fn reprice(&mut self, id: SignalId, naming: &Naming) -> Pair<Vec<SignalId>> {
         let now = Vec::from_iter(self.new.read_over_time(id));
         let Some(was) = self.predecessors[id.index()] else {
             let vouched_ms = self.annals.upgrade.and_then(|upgrade| upgrade.mended_from_ms).unwrap_or(u64::MAX);
             let known_ms = self.new.prices_known_from_ms().min(vouched_ms);
-            let unknown = (known_ms > 0 && !now.is_empty()).then(|| vec![self.part_id(UNKNOWN); now.len()]);
+            // No earlier release had keys.
+            let before = |&price: &SignalId| if self.new.rests_on_keys(price) { price } else { self.part_id(UNKNOWN) };
+            let unknown = (known_ms > 0).then(|| Vec::from_iter(now.iter().map(before))).filter(|it| *it != now);
             return (unknown.map(|unknown| Succession::of([(0, unknown), (known_ms, now)])), None);
         };
         let before = self.old.dated().all_prices(was).map(|it| Vec::from_iter(it.iter().map(|&it| self.part_id(it))));
-        let amended = before.map(|own| by_place(own, before.latest(), &now, naming).unwrap_or_else(|| now.clone()));
+        let (kept, added) = now.split_at(now.len().min(before.latest().len()));
+        let lengthened = |own: &Vec<_>| Some([&by_place(own, before.latest(), kept, naming)?, added].concat());
+        let amended = before.map(|own| lengthened(own).unwrap_or_else(|| now.clone()));
         let is_known = |own: &&Vec<SignalId>| {
-            let retired = own.first().and_then(|price| price.index().checked_sub(self.new.len()));
-            self.annals.latest != Latest::Mending || retired.is_none_or(|it| !self.annals.retired[it].is_empty())
+            let mut retired = own.iter().filter_map(|price| price.index().checked_sub(self.new.len()));
+            self.annals.latest != Latest::Mending || retired.all(|it| !self.annals.retired[it].is_empty())
         };
         let vouched =
             amended.map(|own| [own].into_iter().chain(amended.values()).find(is_known).unwrap_or(own).clone());
@@ -279,7 +299,11 @@ impl<'a> Amending<'a> {
     fn finish(mut self) -> Annals {
         while let Some(was) = self.uncarried.pop() {
             let without_readings = |part: &PricePart| {
-                if matches!(part, PricePart::Source { .. }) { PricePart::Gone } else { part.clone() }
+                if matches!(part, PricePart::Source { .. } | PricePart::Lookup) {
+                    PricePart::Gone
+                } else {
+                    part.clone()
+                }
             };
             let definition = Some(self.carried_parts(was).map(without_readings));
             self.annals.chronicles.insert(self.retired[&was], Chronicle { definition, ..Chronicle::default() });

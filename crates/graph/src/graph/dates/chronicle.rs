@@ -53,6 +53,8 @@ pub(crate) enum PricePart {
     Opaque,
     /// Nothing tells them.
     Gone,
+    /// A keyed reactor that names one of its own prices for each key.
+    Lookup,
 }
 
 /// What the latest edit makes of a signal from its date on. Each part is as it would be if that date were 0.
@@ -62,6 +64,7 @@ pub(super) struct Amendment {
     pub seats: Vec<Reseating>,
     pub measure: Option<Succession<Measure>>,
     pub prices: Option<Succession<Vec<SignalId>>>,
+    pub prices_hold: Timeless,
     pub definition: Option<Succession<PricePart>>,
     /// Its inputs that the edit removes, in the old graph, each with the end of its last listing.
     pub removed: Vec<(SignalId, u64)>,
@@ -77,8 +80,9 @@ pub(super) struct Reseating {
 }
 
 /// Whether a wiring holds for all times.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(super) enum Timeless {
+    #[default]
     No,
     Yes,
     /// If this signal of the old graph has had no update.
@@ -120,7 +124,7 @@ impl Amendment {
             after.seats.extend(steps.filter(|it| it.varies() || seats.is_empty()).map(|it| (*input, it)));
         }
         splice(&mut after.measure, from_ms, &self.measure);
-        splice(&mut after.prices, from_ms, &self.prices);
+        splice(&mut after.prices, if self.prices_hold.holds(settlement) { [0; 2] } else { from_ms }, &self.prices);
         splice(&mut after.definition, from_ms, &self.definition);
         for &(_, until_ms) in self.removed.iter().filter(|(was, _)| !settlement.is_unused(*was)) {
             after.removed_until_ms = after.removed_until_ms.max(until_ms.min(settlement.time_ms));
@@ -163,9 +167,12 @@ impl Graph {
                 _ => PricePart::Source { initial: setup.initial.clone(), unwritten: setup.unwritten(self.name(id)) },
             };
         }
+        if self.looks_up(id) {
+            return PricePart::Lookup;
+        }
         let (setup, mut distinct) = (self.setup(id), BTreeSet::new());
         let is_one_of_few = |input| !distinct.insert(input) || distinct.len() < FORMULA_SIGNALS_MAX;
-        if !setup.is_pure() || !self.inputs(id).iter().all(is_one_of_few) {
+        if !setup.is_pure() || self.gathers(id) || !self.inputs(id).iter().all(is_one_of_few) {
             return PricePart::Opaque;
         }
         let (kind, params, inputs) = (setup.kind.name.clone(), setup.params.clone(), self.inputs(id).to_vec());

@@ -37,6 +37,8 @@ pub enum Term {
         /// Places in the formula.
         inputs: Vec<u32>,
     },
+    /// For each key, one of the [prices](Dated::prices) of this reactor. The first of those is its mapping.
+    Lookup(SignalId),
 }
 
 /// Gathers a formula as of one time.
@@ -60,6 +62,11 @@ impl PriceForm {
     pub fn sources(&self) -> impl Iterator<Item = SignalId> {
         let terms = if let Self::Formula(terms) = self { &terms[..] } else { &[] };
         terms.iter().filter_map(|term| if let Term::Source { id, .. } = term { Some(*id) } else { None })
+    }
+
+    pub fn lookups(&self) -> impl Iterator<Item = SignalId> {
+        let terms = if let Self::Formula(terms) = self { &terms[..] } else { &[] };
+        terms.iter().filter_map(|term| if let Term::Lookup(id) = term { Some(*id) } else { None })
     }
 }
 
@@ -113,6 +120,7 @@ impl Gathering<'_> {
                 let (name, inputs) = (self.dated.graph.part_name(id).into(), Option::from_iter(inputs)?);
                 Term::Reactor { name, kind, kind_hash, params, inputs }
             }
+            PricePart::Lookup => Term::Lookup(id),
             PricePart::Opaque | PricePart::Gone => return None,
         };
         let place = Some(self.terms.len() as u32);

@@ -162,6 +162,7 @@ impl Annals {
                 && holds(prices, |prices| is_reactor && prices.iter().all(|it| it < id || is_known(it) > exists(it)))
                 && holds(definition, |part| match part {
                     PricePart::Source { .. } => graph.is_source(*id),
+                    PricePart::Lookup => exists(id) && graph.looks_up(*id),
                     PricePart::Reactor { inputs, .. } => inputs.iter().all(is_known),
                     _ => true,
                 })

@@ -96,6 +96,7 @@ impl Graph {
         let mut signals = BTreeSet::new();
         for amendment in self.dates.annals.amendments.values() {
             signals.extend(amendment.removed.iter().map(|&(was, _)| was));
+            signals.extend(amendment.prices_hold.condition());
             signals.extend(amendment.seats.iter().filter_map(|reseating| reseating.timeless.condition()));
         }
         signals
@@ -180,11 +181,15 @@ impl Dated<'_> {
     ) {
         for (begin_ms, end_ms, prices) in self.all_prices(reactor).by(self.axis).stretches() {
             for &price in prices {
-                for (from_ms, until_ms, form) in known.entry(price).or_insert_with(|| self.forms(price)).stretches() {
+                let forms = known.entry(price).or_insert_with(|| self.forms(price)).clone();
+                for (from_ms, until_ms, form) in forms.stretches() {
                     let from_ms = from_ms.max(begin_ms).max(first_ms);
                     match form {
                         _ if from_ms >= until_ms.min(end_ms) => {}
-                        PriceForm::Formula(_) => form.sources().for_each(|id| need(from_ms, Needed::Kept(id))),
+                        PriceForm::Formula(_) => {
+                            form.sources().for_each(|id| need(from_ms, Needed::Kept(id)));
+                            form.lookups().for_each(|lookup| self.each_price_need(lookup, from_ms, known, need));
+                        }
                         PriceForm::ByWaves => need(from_ms, Needed::Waves(price)),
                         // Nothing was priced by a price that was never known.
                         PriceForm::Forgotten if self.graph.part_name(price).is_empty() => {}

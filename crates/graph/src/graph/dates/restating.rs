@@ -57,7 +57,13 @@ impl Graph {
             });
             Some((reader, redefined.chain(former.first_difference(&prices)).min()?))
         };
-        readers.into_iter().filter_map(first_change).collect()
+        let mut repriced = BTreeMap::from_iter(readers.into_iter().filter_map(first_change));
+        for lookup in self.parted_ids().filter(|&id| self.looks_up(id)) {
+            if let Some(&from_ms) = repriced.get(&lookup) {
+                self.priced_through(lookup).for_each(|reader| lower(&mut repriced, (reader, from_ms)));
+            }
+        }
+        repriced.into_iter().collect()
     }
 }
 

@@ -43,17 +43,15 @@ impl Graph {
         for (&id, amendment) in &self.dates.annals.amendments {
             let from_ms = amendment.date(self.edited_from_ms()).or(settlement.map(|it| it.clock_ms));
             let mut groups = BTreeMap::<_, Vec<SignalId>>::new();
-            for price in self.new_prices(id, amendment) {
-                groups.entry((from_ms, false)).or_default().push(price);
-            }
-            for reseating in &amendment.seats {
-                let when = match (reseating.timeless, settlement) {
+            let prices = self.new_prices(id, amendment).map(|price| (price, amendment.prices_hold));
+            for (input, timeless) in prices.chain(amendment.seats.iter().map(|it| (it.input, it.timeless))) {
+                let when = match (timeless, settlement) {
                     (timeless, Some(settlement)) if timeless.holds(settlement) => (Some(0), false),
                     (Timeless::Yes, None) => (Some(0), false),
                     (Timeless::IfUnused(_), None) => (from_ms, true),
                     _ => (from_ms, false),
                 };
-                groups.entry(when).or_default().push(reseating.input);
+                groups.entry(when).or_default().push(input);
             }
             let is_redefined = amendment.measure.is_some() || (amendment.definition.is_some() && groups.is_empty());
             let own = is_redefined.then_some(((from_ms, false), Vec::new()));
@@ -66,6 +64,10 @@ impl Graph {
     }
 
     fn new_prices(&self, id: SignalId, amendment: &Amendment) -> impl Iterator<Item = SignalId> {
-        amendment.prices.is_some().then(|| self.read_over_time(id)).into_iter().flatten()
+        let before = self.dated_before().all_prices(id);
+        let kept =
+            if before.latest().len() < self.read_over_time(id).count() { before.latest().clone() } else { vec![] };
+        let prices = amendment.prices.is_some().then(|| self.read_over_time(id)).into_iter().flatten();
+        prices.filter(move |price| !kept.contains(price))
     }
 }

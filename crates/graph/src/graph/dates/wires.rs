@@ -78,6 +78,11 @@ impl Dated<'_> {
         self.all_prices(reactor).by(self.axis).map(|prices| prices.get(nth).copied().unwrap_or_else(present)).into_vec()
     }
 
+    /// All signals that it reads over time, and from when. A lookup's list may have been shorter or longer.
+    pub fn price_lists(self, reactor: SignalId) -> Vec<(u64, Vec<SignalId>)> {
+        self.all_prices(reactor).by(self.axis).clone().into_vec()
+    }
+
     pub(super) fn seats(self, id: SignalId) -> BTreeMap<SignalId, Succession<Vec<Seat>>> {
         let present = self.graph.present_seats(id).into_iter().map(|(input, seats)| (input, Succession::always(seats)));
         let mut seats = BTreeMap::from_iter(present);

@@ -63,6 +63,7 @@ impl Formula {
             Term::Reactor { name, kind, kind_hash, params, inputs } => {
                 Some((name, Operand::Reactor(graph.reopen(&kind, kind_hash, &params)?, inputs)))
             }
+            Term::Lookup(_) => None,
         };
         terms.iter().map(operand).collect::<Option<_>>().map(|operands| Self(operands, graph.rule_set()))
     }
