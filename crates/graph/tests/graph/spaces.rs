@@ -23,7 +23,7 @@ fn national() -> Json {
             reactor("used", "register", meter, &["dial"]),
             reactor("price", "lookup", meter, &["plan_of", "flat", "plan/1"]),
             reactor("bill", "bill", meter, &["price", "used"]),
-            {"name": "invoice", "kind": "close", "per": "meter", "inputs": ["bill"], "params": {"period": "month"}},
+            {"name": "invoice", "kind": "close", "per": "meter", "inputs": ["bill"], "params": {"zone": "UTC", "period": "month"}},
             reactor("feeder/used", "group_sum", Some("feeder"), &["feeder_of", "used"]),
             reactor("all", "group_sum", None, &["bill"]),
             reactor("own_limit", "lookup", meter, &["feeder_of", "limit"]),
@@ -136,11 +136,11 @@ fn a_wiring_that_has_no_meaning_is_refused_by_name() {
         (json!({"kind": "sum", "per": "house", "inputs": ["flat"]}), "\"house\""),
         (json!({"kind": "total_by_key", "per": "meter", "inputs": ["dial"]}), "has keys of its own"),
         (
-            json!({"kind": "close", "per": "meter", "inputs": ["price"], "params": {"period": "day"}}),
+            json!({"kind": "close", "per": "meter", "inputs": ["price"], "params": {"zone": "UTC", "period": "day"}}),
             "the level of \"price\"",
         ),
         (
-            json!({"kind": "so_far", "per": "meter", "inputs": ["dial"], "params": {"period": "day"}}),
+            json!({"kind": "so_far", "per": "meter", "inputs": ["dial"], "params": {"zone": "UTC", "period": "day"}}),
             "the level of \"dial\"",
         ),
         (json!({"kind": "total", "inputs": ["all"]}), "the values of \"all\""),
