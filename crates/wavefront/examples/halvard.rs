@@ -18,28 +18,6 @@ const TRANSFORMERS: usize = 40;
 const FEEDER_RATING_W: i64 = 230_000;
 const ZONE: &str = "Europe/Oslo";
 
-/// What has been used, each watt-hour at the price of the wave in which a meter reported it.
-#[derive(Default, Serialize, Deserialize)]
-struct Charge {
-    priced_wh: i64,
-    owed: i64,
-}
-
-impl Reactor for Charge {
-    type Inputs = (Level<i64>, Level<i64>);
-    type Output = i64;
-    type Params = ();
-
-    fn react(&mut self, (price, used_wh): View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
-        // While an input is an error nothing is priced, so the next good wave makes up for it.
-        let (price, used_wh) = (price.value()?, used_wh.value()?);
-        let cost = used_wh.checked_sub(self.priced_wh).and_then(|new_wh| new_wh.checked_mul(price));
-        self.owed = cost.and_then(|cost| cost.checked_add(self.owed)).ok_or_else(Error::overflow)?;
-        self.priced_wh = used_wh;
-        Ok(self.owed)
-    }
-}
-
 /// How warm a cable is, in percent of its limit. It follows the square of the load, with a lag.
 #[derive(Default, Serialize, Deserialize)]
 struct Heat {
@@ -103,7 +81,7 @@ fn feeder(graph: &mut GraphBuilder, number: usize, price: Signal<i64>) -> Feeder
     let heard = graph.reactor::<Fresh>(name("heard"), &watts, FreshParams { ms: 30_000 });
 
     let used = graph.reactor::<Register>(name("used_wh"), dials, RegisterParams { rollover: Some(100_000_000) });
-    Feeder { load, heard, charge: graph.reactor::<Charge>(name("charge"), (price, used), ()) }
+    Feeder { load, heard, charge: graph.reactor::<Bill>(name("charge"), (price, [used]), ()) }
 }
 
 fn grid(graph: &mut GraphBuilder) -> Result<()> {
@@ -132,7 +110,7 @@ fn grid(graph: &mut GraphBuilder) -> Result<()> {
 }
 
 fn app() -> App {
-    let app = App::new().kind::<Charge>("charge").kind::<Heat>("heat");
+    let app = App::new().kind::<Heat>("heat");
     let mut graph = GraphBuilder::new(app.kinds());
     grid(&mut graph).expect("the zone and the times are spelled right");
     app.graph(graph.into_spec().expect("the graph is sound"))
@@ -147,14 +125,6 @@ mod tests {
     use super::*;
     use wavefront::sim::Simulation;
     use wavefront::{Harness, Value};
-
-    #[test]
-    fn energy_costs_the_price_of_its_wave() {
-        let mut charge = Harness::<Charge>::new((), 2);
-        assert_eq!(charge.write(0, 10).write(1, 5).wave_at(1000), Ok(50));
-        assert_eq!(charge.write(0, 4).wave_at(2000), Ok(50));
-        assert_eq!(charge.write(1, 8).wave_at(3000), Ok(62));
-    }
 
     #[test]
     fn a_cable_warms_up_with_no_further_readings() {

@@ -5,7 +5,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
-use wavefront_graph::{ExactSum, Kinds, Number, RuleSet, Value};
+use wavefront_graph::{ExactSum, Kinds, Number, RuleSet};
 
 const MINUTE: u64 = 60_000;
 const QUARTER: u64 = 15 * MINUTE;
