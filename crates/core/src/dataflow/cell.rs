@@ -9,6 +9,7 @@ use crate::protocol::stream::Slice;
 use crate::types::{Progress, Wave};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use wavefront_graph::{Engine, FrozenKeys, SavedState, SignalId, Slot, Unsaved, Value};
@@ -43,7 +44,7 @@ impl Cell {
         id: CellId,
         Opened { states, fresh, saver, .. }: Opened,
     ) -> Result<Self, String> {
-        let sizes = Sizes::of_states(&states).into();
+        let sizes = Sizes::of_states(program.graph(), &states).into();
         let (part, mut states) = (&program.cells[id as usize], FxHashMap::from_iter(states));
         let Contents { owned, routes, readers } = part.contents.read();
         let owned = owned.to_vec();
@@ -56,11 +57,14 @@ impl Cell {
         };
         let routes = routes.into_iter().map(|route| (route.into(), slots(route))).collect();
         let part_for = |cell| part.downstream.binary_search(cell).expect("a reader's cell is downstream");
-        let reactors = owned.iter().filter(|&&signal| !program.graph().is_source(signal));
+        let reactors = owned.iter().map(|&id| program.graph().visible(id)).filter(|&id| !program.graph().is_source(id));
         let own_kinds = program.graph().own_kinds();
-        let has_own_kinds = reactors.clone().any(|&reactor| own_kinds.contains(program.graph().kind(reactor)));
-        let exported = reactors.zip(&readers).filter(|(_, cells)| !cells.is_empty());
-        let exports = exported.map(|(&reactor, cells)| (reactor, cells.iter().map(part_for).collect())).collect();
+        let has_own_kinds = reactors.clone().any(|reactor| own_kinds.contains(program.graph().kind(reactor)));
+        let mut exports = FxHashMap::<_, BTreeSet<_>>::default();
+        for (reactor, cells) in reactors.zip(&readers).filter(|(_, cells)| !cells.is_empty()) {
+            exports.entry(reactor).or_default().extend(cells.iter().map(part_for));
+        }
+        let exports = exports.into_iter().map(|(reactor, parts)| (reactor, parts.into_iter().collect())).collect();
         Ok(Self {
             program: program.clone(),
             upstream: part.upstream.len(),

@@ -32,9 +32,9 @@ impl Lister {
 }
 
 fn set_aside_by(signal: SignalId, state: &PlaybackState) -> Option<SetAsideBy> {
-    let (aside, kept_out) = (state.evaluator.set_aside(signal), state.evaluator.kept_out(signal));
-    aside.or(kept_out)?;
-    let count = aside.map_or(0, |aside| aside.count);
+    let (aside, kept_out) = (Vec::from_iter(state.evaluator.set_aside(signal)), state.evaluator.kept_out(signal));
+    aside.first().copied().or(kept_out)?;
+    let count = aside.iter().map(|aside| aside.count).sum();
     let mut readings: Vec<_> = aside.into_iter().chain(kept_out).flat_map(|list| list.readings.clone()).collect();
     readings.sort_by_key(|reading| reading.wave);
     let reading = |Aside { wave, key, at_ms, value, cause }| SetAsideReading { wave, key, at_ms, value, cause };

@@ -22,6 +22,8 @@ pub struct Evaluator {
     engine: Engine,
     /// For each route of the program that packed the blocks, where its sources are. Empty if none is held.
     feeds: Vec<Vec<Option<Slot>>>,
+    /// The signals with `per` that have changed in the last wave, each with that change.
+    deltas: BTreeMap<SignalId, Value>,
 }
 
 /// The states of a graph's signals between two waves.
@@ -55,7 +57,7 @@ impl<'a> Bench<'a> {
 impl States {
     /// Reads only these cells.
     pub fn of(checkpoint: &Checkpoint, program: &Program, cells: &[CellId], found: &Found) -> Result<Self, String> {
-        let (mut by_signal, mut fresh) = (vec![None; program.graph().len()], vec![]);
+        let (mut by_signal, mut fresh) = (vec![None; program.graph().id_count()], vec![]);
         for &id in cells {
             let stored = checkpoint.stored(id).ok_or("the checkpoint lacks a cell")?;
             let cell_state::Opened { states, fresh: brought, .. } = stored.open(&stored.basis(found)?.saved, found)?;
@@ -77,7 +79,7 @@ impl States {
     /// Those whose values have another type in that graph, as a change to it would convert them.
     fn converted_for(&self, graph: &Arc<Graph>) -> Result<BTreeMap<SignalId, SignalState>, String> {
         let mut converted = BTreeMap::new();
-        for signal in graph.ids().take_while(|_| !Arc::ptr_eq(graph, &self.graph)) {
+        for signal in graph.units().take_while(|_| !Arc::ptr_eq(graph, &self.graph)) {
             let was = graph.predecessor(signal, &self.graph).filter(|&was| graph.converts(signal, &self.graph, was));
             if let Some((was, state)) = was.and_then(|was| Some((was, self.by_signal[was.index()].clone()?))) {
                 let carried = graph.carry_state(signal, &self.graph, was, state);
@@ -88,16 +90,16 @@ impl States {
     }
 }
 
-/// The signals and all that they depend on, rising.
+/// The signals or parts and all that they depend on, rising. A keyed signal stands for all its parts.
 pub fn cone(graph: &Graph, signals: impl IntoIterator<Item = SignalId>) -> Vec<SignalId> {
-    let mut is_needed = vec![false; graph.len()];
-    signals.into_iter().for_each(|signal| is_needed[signal.index()] = true);
-    for signal in graph.ids().rev() {
-        if is_needed[signal.index()] {
-            graph.uses(signal).for_each(|(input, _)| is_needed[input.index()] = true);
-        }
+    let mut is_needed = vec![false; graph.id_count()];
+    let mut unvisited = Vec::from_iter(signals.into_iter().flat_map(|signal| graph.holders_of(signal)));
+    let mut is_new = |id: &SignalId| !std::mem::replace(&mut is_needed[id.index()], true);
+    unvisited.retain(&mut is_new);
+    while let Some(id) = unvisited.pop() {
+        unvisited.extend(graph.uses(id).map(|(used, _)| used).filter(&mut is_new));
     }
-    graph.ids().filter(|signal| is_needed[signal.index()]).collect()
+    graph.units().filter(|id| is_needed[id.index()]).collect()
 }
 
 impl Evaluator {
@@ -115,7 +117,7 @@ impl Evaluator {
             let taken = engine.take_over(&states.graph, |signal| states.get(&states.graph, signal));
             taken.map_err(|error| error.to_string())?;
         }
-        let mut evaluator = Self { program: program.clone(), engine, feeds: vec![] };
+        let mut evaluator = Self { program: program.clone(), engine, feeds: vec![], deltas: BTreeMap::new() };
         evaluator.listen_to(program)?;
         Ok(evaluator)
     }
@@ -148,8 +150,9 @@ impl Evaluator {
         self.engine.graph()
     }
 
+    /// Of a signal with `per` it means something only after a wave that has changed it, and is that change.
     pub fn value(&self, signal: SignalId) -> Option<&Value> {
-        self.engine.value(signal)
+        self.deltas.get(&signal).or_else(|| self.engine.value(signal))
     }
 
     pub fn amended_by(&self, reactor: SignalId) -> impl Iterator<Item = SignalId> {
@@ -172,8 +175,18 @@ impl Evaluator {
         self.engine.keys(signal)
     }
 
-    pub fn set_aside(&self, signal: SignalId) -> Option<&SetAside> {
-        self.engine.set_aside(signal)
+    /// Of a signal with `per`.
+    pub fn key_values(&self, signal: SignalId) -> impl Iterator<Item = (u64, &Value)> {
+        self.engine.key_values(signal).flat_map(|(_, values)| values.iter())
+    }
+
+    pub fn key_value(&self, signal: SignalId, key: u64) -> Option<&Value> {
+        self.engine.key_value(signal, key)
+    }
+
+    /// A signal with `per` has a list for each part.
+    pub fn set_aside(&self, signal: SignalId) -> impl Iterator<Item = &SetAside> {
+        self.engine.set_aside(signal).into_iter().chain(self.engine.set_aside_by_parts(signal))
     }
 
     pub fn kept_out(&self, signal: SignalId) -> Option<&SetAside> {
@@ -181,7 +194,7 @@ impl Evaluator {
     }
 
     pub fn states(&self) -> States {
-        let mut by_signal = vec![None; self.graph().len()];
+        let mut by_signal = vec![None; self.graph().id_count()];
         self.engine.save().into_iter().for_each(|(signal, state)| by_signal[signal.index()] = Some(state));
         States { graph: self.graph().clone(), by_signal, fresh: vec![], parting: vec![] }
     }
@@ -204,7 +217,9 @@ impl Evaluator {
         }
         let graph = self.graph().clone();
         bench.progress.wave.store(block.wave, Relaxed);
-        self.engine.run(&mut |signal, _| {
+        self.deltas.clear();
+        self.engine.run(&mut |signal, value| {
+            self.deltas.extend(matches!(value, Value::Keys(_)).then(|| (signal, value.clone())));
             bench.work_ns += graph.cost_hint_ns(signal);
             changed(signal);
         });

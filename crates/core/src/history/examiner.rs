@@ -57,8 +57,9 @@ impl Examiner {
             else {
                 return;
             };
-            self.mismatches.entry(graph.name(signal).into()).or_insert_with(|| Mismatch {
-                signal: graph.name(signal).into(),
+            let name = graph.name(graph.visible(signal));
+            self.mismatches.entry(name.into()).or_insert_with(|| Mismatch {
+                signal: name.into(),
                 after: self.compared,
                 wave: *wave,
                 recorded: value.clone(),
@@ -67,7 +68,10 @@ impl Examiner {
         };
         recorded.parting.iter().for_each(|it| compare(&replayed.graph, it.reactor, &it.value, it.outputs_hash));
         let graph = state.program.graph();
-        for signal in graph.ids().filter(|signal| is_wanted(*signal) && recorded.fresh.binary_search(signal).is_err()) {
+        let is_compared = |signal| is_wanted(signal) && recorded.fresh.binary_search(&signal).is_err();
+        // A part has no value, and a source's has no hash either.
+        let has_evidence = |id| graph.part(id).is_none_or(|part| !graph.is_source(part.signal));
+        for signal in graph.units().filter(|&id| has_evidence(id) && is_compared(graph.visible(id))) {
             match (recorded.get(graph, signal), replayed.get(graph, signal)) {
                 (Some(theirs), _) => compare(graph, signal, &theirs.value, theirs.outputs.hash),
                 (None, Some(_)) => return Err(format!("the checkpoint of wave {wave} lacks a signal")),

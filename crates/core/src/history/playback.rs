@@ -86,10 +86,10 @@ impl Scope {
     fn owned(&self, program: &Arc<Program>) -> Vec<SignalId> {
         let graph = program.graph();
         match self {
-            Self::All => graph.ids().collect(),
+            Self::All => graph.units().collect(),
             Self::Upstream(name) => cone(graph, graph.find(name)),
             Self::Selected(selection) => {
-                let wanted = selection.on(program).signals.to_vec();
+                let wanted = selection.on(program).holders();
                 let reactors = cone(graph, wanted.iter().copied()).into_iter().filter(|&it| !graph.is_source(it));
                 reactors.chain(wanted).collect()
             }

@@ -5,6 +5,7 @@ use super::playback::PlaybackState;
 use crate::protocol::block::{Block, Quarantine};
 use crate::types::{Wave, json};
 use serde::Serialize;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use wavefront_graph::{ChangePlan, Edited, Graph, KeyedParts, SignalId, Value};
@@ -162,6 +163,9 @@ impl<'a> Rival<'a> {
     /// The first keys in which the sides differ. A keyed signal's value is only its last change.
     fn compare_keys(&mut self, signal: SignalId, namesake: Option<SignalId>, real: &Evaluator) -> Vec<u64> {
         let sides = [(&self.evaluator, Some(signal)), (real, namesake)];
+        if sides.iter().any(|(side, signal)| signal.is_some_and(|signal| side.graph().space(signal).is_some())) {
+            return Self::compare_parts(self.differing_keys.entry(signal), sides);
+        }
         let tables = sides.map(|(side, signal)| side.keys(signal?));
         let all_keys = tables.into_iter().flatten().flat_map(|table| table.iter().map(|(key, _)| key));
         let [Some(own), Some(theirs)] = tables else {
@@ -175,6 +179,24 @@ impl<'a> Rival<'a> {
         let values = sides.into_iter().filter_map(|(side, signal)| side.value(signal?));
         for key in values.flat_map(|value| KeyedParts::of(value).changed_keys()) {
             _ = if own.get(key) == theirs.get(key) { differing.remove(&key) } else { differing.insert(key) };
+        }
+        differing.iter().copied().take(KEYS_SHOWN_MAX).collect()
+    }
+
+    /// The same where a side has `per`.
+    fn compare_parts(differing: Entry<SignalId, BTreeSet<u64>>, sides: [(&Evaluator, Option<SignalId>); 2]) -> Vec<u64> {
+        let present = sides.into_iter().filter_map(|(side, signal)| Some((side, signal?)));
+        let all_keys = present.clone().flat_map(|(side, signal)| side.key_values(signal).map(|(key, _)| key));
+        let differs = |&key: &u64| {
+            let [own, theirs] = sides.map(|(side, signal)| side.key_value(signal?, key));
+            own != theirs
+        };
+        let differing = differing.or_insert_with(|| all_keys.filter(differs).collect());
+        for value in present.filter_map(|(side, signal)| side.value(signal)) {
+            let Value::Keys(delta) = value else { continue };
+            for (key, _) in delta.iter() {
+                _ = if differs(&key) { differing.insert(key) } else { differing.remove(&key) };
+            }
         }
         differing.iter().copied().take(KEYS_SHOWN_MAX).collect()
     }
@@ -193,7 +215,7 @@ fn start(graph: &Arc<Graph>, from: &Evaluator, state: &PlaybackState) -> Result<
     let copy = graph.fold().open(graph.kinds()).map_err(|error| error.to_string())?;
     let states = from.states();
     let graph = Arc::new(copy.continuing(from.graph(), state.program.graph(), |id| states.get(graph, id).cloned()));
-    Evaluator::new(&graph, &Vec::from_iter(graph.ids()), &states, &state.program)
+    Evaluator::new(&graph, &Vec::from_iter(graph.units()), &states, &state.program)
 }
 
 impl Divergence {

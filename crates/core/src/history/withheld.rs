@@ -40,7 +40,7 @@ impl Withheld {
             }
             // Under an earlier graph, any signal may have depended on it.
             let struck = quarantine.struck(&cluster_state.program, quarantine.from);
-            let is_struck = |signal: &SignalId| struck.binary_search(signal).is_ok();
+            let is_struck = |signal: &SignalId| struck.binary_search(&graph.visible(*signal)).is_ok();
             if struck.is_empty()
                 || quarantine.from <= cluster_state.view.since
                 || cone(graph, signals().as_ref().iter().copied()).iter().any(is_struck)

@@ -84,7 +84,7 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, cluster_state: Option
     let assignments = cluster_state.into_iter().flat_map(|cluster_state| &cluster_state.view.assignments);
     let (sinks_at_risk, sinks_without_history) = warnings.sinks(cluster_state.map_or(0, |it| it.marks.history));
     Status {
-        reactors: parts.iter().map(|part| part.reactors as usize).sum(),
+        reactors: cluster_state.map_or(0, |it| it.program.graph().len() - it.program.graph().source_count()),
         cells: parts.len(),
         cells_without_twin: assignments
             .filter(|assignments| assignments.iter().filter(|&&node| is_up(node)).count() < 2)

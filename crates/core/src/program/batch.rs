@@ -94,7 +94,7 @@ impl Program {
     /// A batch that is packed anew keeps the digest that it had.
     pub(super) fn batch_with_digest(&self, writer: &[u8], seq: u64, kept: Option<u64>, updates: &[Update]) -> Batch {
         let mut routed: Vec<(&Routing, &Update)> =
-            updates.iter().map(|update| (self.index.routing(&self.graph, update.source), update)).collect();
+            updates.iter().map(|update| (self.index.routing(&self.graph, update.source, update.key), update)).collect();
         let digest =
             kept.unwrap_or_else(|| digest::of(routed.iter().map(|&(source, update)| (source.name_hash, update))));
         // A stable sort keeps each source's updates in order, which is all that a reactor can see.

@@ -10,7 +10,7 @@ use crate::types::encode;
 use bytes::Bytes;
 pub use saver::StateSaver;
 use serde::{Deserialize, Serialize};
-use wavefront_graph::{SavedState, SignalId, SignalState};
+use wavefront_graph::{Graph, SavedState, SignalId, SignalState};
 
 const LARGEST_LISTED: usize = 16;
 
@@ -54,13 +54,23 @@ impl Opened {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sizes {
     pub total: u64,
-    /// Largest first.
+    /// Largest first. The parts of a signal count together, unless the state is [`flat`].
     pub largest: Vec<(SignalId, u64)>,
 }
 
 impl Sizes {
-    pub fn of_states(states: &[(SignalId, SignalState)]) -> Self {
-        Self::of(states.iter().map(|(signal, state)| (*signal, state.bytes() as u64)))
+    pub fn of_states(graph: &Graph, states: &[(SignalId, SignalState)]) -> Self {
+        Self::by_signal(graph, states.iter().map(|(id, state)| (*id, state.bytes() as u64)))
+    }
+
+    /// The ids come rising.
+    fn by_signal(graph: &Graph, ids: impl Iterator<Item = (SignalId, u64)>) -> Self {
+        let mut ids = ids.map(|(id, bytes)| (graph.visible(id), bytes)).peekable();
+        Self::of(std::iter::from_fn(|| {
+            let (signal, first) = ids.next()?;
+            let more = std::iter::from_fn(|| ids.next_if(|&(next, _)| next == signal)).map(|(_, bytes)| bytes);
+            Some((signal, first + more.sum::<u64>()))
+        }))
     }
 
     fn of(signals: impl Iterator<Item = (SignalId, u64)>) -> Self {
@@ -140,7 +150,7 @@ pub fn differing(one: &[u8], other: &[u8]) -> Vec<SignalId> {
 pub fn sizes(root: &[u8]) -> Sizes {
     match read_root(root) {
         Ok((.., Some(Tail::Packed(layout)))) => layout.sizes,
-        Ok((states, ..)) => Sizes::of_states(&states),
+        Ok((states, ..)) => Sizes::of(states.iter().map(|(id, state)| (*id, state.bytes() as u64))),
         Err(_) => Sizes::default(),
     }
 }

@@ -6,21 +6,22 @@ use super::plan::CellId;
 use super::{PackedProgram, Program};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use wavefront_graph::{Doubted, GraphError, SignalId, Update};
+use wavefront_graph::{Doubted, GraphError, Part, SignalId, Update};
 
 /// Two programs, and how their signals correspond.
 pub struct Bridge {
     pub old: Arc<Program>,
     pub new: Arc<Program>,
     pub packed: PackedProgram,
-    /// For each new cell, the old one that it continues. Empty if the graph was cut anew.
-    pub origins: Vec<CellId>,
+    /// For each new cell, the old one that it continues, if any. Empty if the graph was cut anew.
+    pub origins: Vec<Option<CellId>>,
     pub moves: Moves,
     pub renumbering: Renumbering,
-    /// By old signal, the new one that takes over its state, and the other way round.
+    /// By old signal or part, the new one that takes over its state, and the other way round.
     pub(super) heirs: Vec<Option<SignalId>>,
     pub(super) predecessors: Vec<Option<SignalId>>,
-    /// The new signals that have no state, or that of another kind or type, rising.
+    /// The plain signals that have no state, and the signals and parts that have that of another kind or type, rising.
+    /// A new part starts empty where it runs.
     pub(super) started: Vec<SignalId>,
     pub(super) doubted: Doubted,
 }
@@ -64,23 +65,29 @@ impl Bridge {
     pub(super) fn new(
         old: Arc<Program>,
         new: Program,
-        origins: Vec<CellId>,
+        origins: Vec<Option<CellId>>,
         namesakes: &[Option<SignalId>],
         migrated: &[String],
         doubted: Doubted,
     ) -> Self {
         let graph = &new.graph;
         let predecessor = |id: SignalId| namesakes[id.index()].filter(|&was| graph.inherits(id, &old.graph, was));
-        let predecessors: Vec<_> = graph.ids().map(predecessor).collect();
-        let kept = graph.ids().zip(&predecessors).filter_map(|(id, was)| Some((id, (*was)?)));
-        let mut heirs = vec![None; old.graph.len()];
+        let of_part = |id| graph.part(id).and_then(|it| Some(old.graph.part_id(Part { signal: predecessor(it.signal)?, ..it })));
+        let predecessors: Vec<_> = graph.ids().map(predecessor).chain(graph.part_ids().map(of_part)).collect();
+        let kept = (0..).map(SignalId).zip(&predecessors).filter_map(|(id, was)| Some((id, (*was)?)));
+        let mut heirs = vec![None; old.graph.id_count()];
         kept.for_each(|(id, was)| heirs[was.index()] = Some(id));
-        let fresh = graph.ids().filter(|id| predecessors[id.index()].is_none());
-        let mut started: Vec<_> = fresh.chain(migrated.iter().filter_map(|name| graph.find(name))).collect();
+        let fresh = graph.ids().filter(|&id| predecessors[id.index()].is_none() && graph.space(id).is_none());
+        let migrated = migrated.iter().filter_map(|name| graph.find(name)).flat_map(|id| graph.units_of(id));
+        let mut started: Vec<_> = fresh.chain(migrated).collect();
         started.sort_unstable();
         let (packed, renumbering, new, moves) = (new.pack(), Renumbering::of(&heirs), Arc::new(new), Moves::default());
         let bridge = Self { old, new, packed, origins, moves, renumbering, heirs, predecessors, started, doubted };
         Self { moves: Moves::of(&bridge), ..bridge }
+    }
+
+    pub fn origin(&self, cell: usize) -> Option<CellId> {
+        self.origins.get(cell).copied().flatten()
     }
 
     pub fn raises_rules(&self) -> bool {
@@ -99,6 +106,9 @@ impl Bridge {
                 let before = self.old.routes[run.route as usize].sources()[update.source.index()];
                 let source = self.heirs[before.index()].map_or_else(|| new.source(old.name(before)), Ok);
                 let source = source.map_err(|error| error.to_string())?;
+                if old.space(before).is_none() {
+                    new.check_keyless(source).map_err(|error| error.to_string())?;
+                }
                 let value = update.value.map(|value| new.carry_value(source, old, before, value)).transpose();
                 updates.push(Update { source, value: value.map_err(|error| error.to_string())?, ..update });
             }

@@ -47,7 +47,7 @@ impl Genesis {
             engine.note_time_of_states(saved_at_ms);
             // What starts afresh does so again on each runner. That keeps the first block of a large graph small.
             cells.push(cell_state::flat(&if is_restored { engine.save() } else { imports }, &[]));
-            let reactors = owned.iter().filter(|&&signal| !graph.is_source(signal));
+            let reactors = owned.iter().filter(|&&id| !graph.is_source(id) && graph.part(id).is_none());
             known.extend(reactors.map(|&reactor| {
                 let value = engine.value(reactor).expect("a cell has its own reactors' values").clone();
                 (reactor, SignalState::of_value(value))

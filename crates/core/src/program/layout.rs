@@ -1,7 +1,7 @@
 //! The tables that follow from a graph and its cut. Whoever makes a program works them out once, and folds all that
 //! have an entry for each signal.
 
-use super::plan::{CellId, Cut};
+use super::plan::{CellId, Cut, Reach};
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
@@ -12,15 +12,18 @@ use xxhash_rust::xxh3::xxh3_64;
 /// How many signals' entries are folded together.
 const PAGE_LEN: usize = 1 << 14;
 
+/// Stands for the route of a keyed source. Its place is then that of its first part among all parts.
+const BY_PART: u32 = u32::MAX;
+
 /// Where each signal is.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Index {
     pub graph_id: u64,
     /// A hash of the cut.
     pub cut_id: u64,
-    /// By signal.
+    /// By signal, and then by part id.
     homes: Vec<Folded<Vec<CellId>, Vec<CellId>>>,
-    /// By source.
+    /// By source. If some are keyed, one more page has their parts.
     routings: Vec<Folded<Vec<Stretch>, Vec<Routing>>>,
 }
 
@@ -42,11 +45,11 @@ pub(crate) struct Contents {
     pub owned: IdRuns,
     /// Those that end here.
     pub routes: Vec<u32>,
-    /// For each owned reactor, the other cells that read it.
+    /// For each owned reactor or part of one, the other cells that read it.
     pub readers: Vec<Vec<CellId>>,
 }
 
-/// All sources that are read by the same cells.
+/// All sources that are read by the same cells. Of a keyed one, that may be only some parts.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Route {
     pub cells: Vec<CellId>,
@@ -59,7 +62,7 @@ pub(super) struct Routing {
     pub name_hash: u64,
 }
 
-/// Consecutive sources on one route.
+/// Consecutive sources on one route, or consecutive parts of one source.
 #[derive(Serialize, Deserialize)]
 struct Stretch {
     route: u32,
@@ -71,24 +74,27 @@ struct Stretch {
 struct Draft {
     owned: Vec<SignalId>,
     routes: Vec<u32>,
+    reactors: u32,
     readers: Vec<Vec<CellId>>,
     upstream: BTreeSet<CellId>,
     downstream: BTreeSet<CellId>,
 }
 
 pub(super) fn lay_out(graph: &Graph, cut: &Cut) -> (Vec<Part>, Vec<Route>, Index) {
-    let mut drafts = vec![Draft::default(); cut.cells as usize];
-    for (signal, &home) in graph.ids().zip(&cut.cell_of) {
+    let (mut drafts, reach) = (vec![Draft::default(); cut.cells as usize], Reach::new(graph, cut));
+    for (signal, home) in graph.units().map(|id| (id, cut.cell_of[id.index()])) {
+        let before = drafts[home as usize].owned.last().map(|&id| graph.visible(id));
         drafts[home as usize].owned.push(signal);
-        if !graph.is_source(signal) {
-            let mut readers = cells_reached(graph, cut, signal);
+        if !graph.is_source(graph.visible(signal)) {
+            drafts[home as usize].reactors += u32::from(before != Some(graph.visible(signal)));
+            let mut readers = reach.cells(signal);
             readers.retain(|&cell| cell != home);
             readers.iter().for_each(|&cell| _ = drafts[cell as usize].upstream.insert(home));
             drafts[home as usize].downstream.extend(&readers);
             drafts[home as usize].readers.push(readers);
         }
     }
-    let (routes, stretches) = find_routes(graph, cut);
+    let (routes, stretches) = find_routes(graph, cut, &reach);
     for (route, index) in routes.iter().zip(0..) {
         route.cells.iter().for_each(|&cell| drafts[cell as usize].routes.push(index));
     }
@@ -104,8 +110,9 @@ pub(super) fn lay_out(graph: &Graph, cut: &Cut) -> (Vec<Part>, Vec<Route>, Index
 impl Index {
     /// See [`Graph::open_like`].
     pub fn open_like(&self, graph: &Graph, old: &Self) {
-        let opened = old.routings.iter().take(self.routings.len()).enumerate().filter(|(_, it)| it.opened().is_some());
-        opened.for_each(|(page, _)| _ = self.routing(graph, SignalId((page * PAGE_LEN) as u32)));
+        let pages = old.routings.iter().take(graph.source_count().div_ceil(PAGE_LEN)).enumerate();
+        let opened = pages.filter(|(_, it)| it.opened().is_some());
+        opened.for_each(|(page, _)| _ = self.routing(graph, SignalId((page * PAGE_LEN) as u32), 0));
     }
 
     pub fn home(&self, signal: SignalId) -> CellId {
@@ -113,16 +120,21 @@ impl Index {
     }
 
     #[inline]
-    pub fn routing(&self, graph: &Graph, source: SignalId) -> &Routing {
+    pub fn routing(&self, graph: &Graph, source: SignalId, key: u64) -> &Routing {
         let page = source.index() / PAGE_LEN;
-        &self.routings[page].open(|stretches| unfold_routings(graph, page, &stretches))[source.index() % PAGE_LEN]
+        let own = &self.routings[page].open(|stretches| unfold_routings(graph, page, &stretches))[source.index() % PAGE_LEN];
+        if own.route != BY_PART {
+            return own;
+        }
+        let parts = self.routings.last().expect("a source has a page").open(|stretches| unfold_parts(graph, &stretches));
+        &parts[(own.place + graph.space(source).expect("it is keyed").part_of(key)) as usize]
     }
 }
 
 impl Part {
-    fn of((Draft { owned, routes, readers, upstream, downstream }, estimate_ns): (Draft, u64)) -> Self {
+    fn of((Draft { owned, routes, reactors, readers, upstream, downstream }, estimate_ns): (Draft, u64)) -> Self {
         Self {
-            reactors: readers.len() as u32,
+            reactors,
             estimate_ns,
             upstream: upstream.into_iter().collect(),
             downstream: downstream.into_iter().collect(),
@@ -144,14 +156,18 @@ impl Route {
 }
 
 /// Also gives the stretches of each page of sources.
-fn find_routes(graph: &Graph, cut: &Cut) -> (Vec<Route>, Vec<Vec<Stretch>>) {
+fn find_routes(graph: &Graph, cut: &Cut, reach: &Reach) -> (Vec<Route>, Vec<Vec<Stretch>>) {
     let mut routes = IndexMap::<Vec<CellId>, Vec<SignalId>, FxBuildHasher>::default();
     let sources: Vec<SignalId> = graph.ids().take(graph.source_count()).collect();
-    let likeness = |source: SignalId| (graph.class(source), cut.cell_of[source.index()]);
+    let likeness = |source: SignalId| (graph.class(source), cut.cell_of[source.index()], graph.parts_of(source, false).next());
     let stretches_of = |page: &[SignalId]| {
         let mut stretches = Vec::<Stretch>::new();
         for alike in page.chunk_by(|&one, &next| likeness(one) == likeness(next)) {
-            let entry = routes.entry(cells_reached(graph, cut, alike[0]));
+            if let Some(first) = graph.parts_of(alike[0], false).next() {
+                stretches.push(Stretch { route: BY_PART, first_place: first.0 - graph.len() as u32, len: 1 });
+                continue;
+            }
+            let entry = routes.entry(reach.cells(alike[0]));
             let (route, members, len) = (entry.index() as u32, entry.or_default(), alike.len() as u32);
             match stretches.last_mut() {
                 Some(last) if last.route == route => last.len += len,
@@ -161,7 +177,18 @@ fn find_routes(graph: &Graph, cut: &Cut) -> (Vec<Route>, Vec<Vec<Stretch>>) {
         }
         stretches
     };
-    let stretches = sources.chunks(PAGE_LEN).map(stretches_of).collect();
+    let mut stretches = Vec::from_iter(sources.chunks(PAGE_LEN).map(stretches_of));
+    let mut of_parts = Vec::new();
+    for source in graph.parted_ids().take_while(|&id| graph.is_source(id)) {
+        let reached = Vec::from_iter(graph.parts_of(source, false).map(|part| reach.cells(part)));
+        for alike in reached.chunk_by(Vec::eq) {
+            let entry = routes.entry(alike[0].clone());
+            let (route, members) = (entry.index() as u32, entry.or_default());
+            members.extend((members.last() != Some(&source)).then_some(source));
+            of_parts.push(Stretch { route, first_place: members.len() as u32 - 1, len: alike.len() as u32 });
+        }
+    }
+    stretches.extend(graph.has_keys().then_some(of_parts));
     let route = |(cells, sources): (_, Vec<_>)| Route { cells, sources: Folded::new(&IdRuns::new(&sources)) };
     (routes.into_iter().map(route).collect(), stretches)
 }
@@ -177,11 +204,8 @@ fn unfold_routings(graph: &Graph, page: usize, stretches: &[Stretch]) -> Vec<Rou
     routings
 }
 
-/// The signal's own cell and those that read it, in rising order.
-fn cells_reached(graph: &Graph, cut: &Cut, signal: SignalId) -> Vec<CellId> {
-    let mut cells: Vec<CellId> =
-        graph.readers(signal).iter().chain([&signal]).map(|id| cut.cell_of[id.index()]).collect();
-    cells.sort_unstable();
-    cells.dedup();
-    cells
+fn unfold_parts(graph: &Graph, stretches: &[Stretch]) -> Vec<Routing> {
+    let places = stretches.iter().flat_map(|it| std::iter::repeat_n((it.route, it.first_place), it.len as usize));
+    let name_hash = |part| xxh3_64(graph.name(graph.visible(part)).as_bytes());
+    places.zip(graph.part_ids()).map(|((route, place), part)| Routing { route, place, name_hash: name_hash(part) }).collect()
 }

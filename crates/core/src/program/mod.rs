@@ -75,8 +75,21 @@ impl Program {
         settlement.filter(|_| self.graph.is_unsettled()).into_iter().for_each(|it| self.graph.settle(it.clone()));
     }
 
+    /// Of a plain signal or a part. A keyed signal has [several](Self::cells_of), of which this is the first.
     pub fn cell_of(&self, signal: SignalId) -> CellId {
         self.index.home(signal)
+    }
+
+    /// Those that report the signal, rising. Each has other keys of a keyed one.
+    pub fn cells_of(&self, signal: SignalId) -> Vec<CellId> {
+        let mut cells = Vec::from_iter(self.graph.holders_of(signal).map(|id| self.cell_of(id)));
+        cells.dedup();
+        cells
+    }
+
+    /// The one that has this key, or else the plain signal.
+    pub fn cell_of_key(&self, signal: SignalId, key: u64) -> CellId {
+        self.cell_of(self.graph.id_of_key(signal, key))
     }
 
     /// Opens about what this node uses of the program in force, so that neither writers nor runners wait for that.

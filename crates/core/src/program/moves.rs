@@ -84,9 +84,16 @@ fn answers<T: Serialize>(states: &[(SignalId, SignalState)], ask: impl Fn(Signal
 
 /// Calls `each` for all that the cell holds, with what it does with them. A signal may come several times.
 fn each_use(program: &Program, cell: CellId, mut each: impl FnMut(SignalId, Use)) {
+    let graph = &program.graph;
+    // A copy of a keyed source has all that its owner has, and nothing is held of another cell's partial side.
+    let in_effect = |id, used| match graph.part(id) {
+        Some(part) if graph.is_source(part.signal) => Some(Use::OWN),
+        Some(part) if part.is_partial => None,
+        _ => Some(used),
+    };
     for signal in program.cells[cell as usize].owned() {
         each(signal, Use::OWN);
-        program.graph.uses(signal).for_each(|(input, used)| each(input, used));
+        graph.uses(signal).filter_map(|(id, used)| Some((id, in_effect(id, used)?))).for_each(|(id, used)| each(id, used));
     }
 }
 
@@ -101,20 +108,21 @@ impl Moves {
                 *wanted.entry((old.cell_of(was), purpose)).or_default().entry(was).or_default() |= is_whole;
             }
         };
+        let is_plain = |&id: &SignalId| id.index() < new.graph.len() && new.graph.space(id).is_none();
         for &signal in &bridge.started {
             order(signal, true, Purpose::Starting);
-            new.graph.uses(signal).for_each(|(used, _)| order(used, false, Purpose::Starting));
+            new.graph.uses(signal).filter(|(it, _)| is_plain(it)).for_each(|(used, _)| order(used, false, Purpose::Starting));
         }
-        bridge.doubted.signals(&new.graph).for_each(|signal| order(signal, false, Purpose::Starting));
+        bridge.doubted.signals(&new.graph).filter(is_plain).for_each(|signal| order(signal, false, Purpose::Starting));
         let mut recalled = vec![BTreeSet::new(); new.cells.len()];
         for (reactor, signal) in new.graph.recalled_after(&old.graph) {
             recalled[new.cell_of(reactor) as usize].insert(signal);
         }
-        let (mut had, mut lacking) = (vec![Use::NONE; old.graph.len()], vec![]);
+        let (mut had, mut lacking) = (vec![Use::NONE; old.graph.id_count()], vec![]);
         for (cell, recalled) in (0..).zip(recalled) {
-            let (origin, mut lacks) = (bridge.origins.get(cell as usize), BTreeMap::<SignalId, bool>::new());
+            let (origin, mut lacks) = (bridge.origin(cell as usize), BTreeMap::<SignalId, bool>::new());
             let mut held = vec![];
-            if let Some(&origin) = origin {
+            if let Some(origin) = origin {
                 each_use(old, origin, |signal, used| {
                     had[signal.index()] |= used;
                     held.push(signal);
@@ -123,7 +131,7 @@ impl Moves {
             let mut need = |signal: SignalId, used: Use| {
                 let has = bridge.predecessors[signal.index()].is_some_and(|was| had[was.index()].covers(used));
                 if !has || bridge.starts(signal) {
-                    *lacks.entry(signal).or_default() |= used.covers(Use::FACTS) || new.graph.is_source(signal);
+                    *lacks.entry(signal).or_default() |= used.covers(Use::FACTS) || new.graph.is_source(signal) || !is_plain(&signal);
                 }
             };
             each_use(new, cell, &mut need);
@@ -135,6 +143,7 @@ impl Moves {
             lacking.push(lacks.into_iter().collect());
         }
         let asked = bridge.is_edit().then(|| new.graph.asked(&old.graph)).into_iter().flatten();
+        let asked = asked.flat_map(|was| old.graph.holders_of(was));
         let recollected = (!bridge.raises_rules()).then(|| old.graph.to_recollect()).into_iter().flatten();
         let asked = asked.map(|it| (it, Purpose::Judging)).chain(recollected.map(|it| (it, Purpose::Recollecting)));
         for (was, purpose) in bridge.ended().map(|it| (it, Purpose::Starting)).chain(asked) {
@@ -163,7 +172,8 @@ impl Bridge {
             return Ok(vec![]);
         }
         let kept: BTreeMap<_, Kept> = self.answers(Purpose::Judging, contents)?;
-        self.new.graph.judge(&self.old.graph, clock_ms, |was| kept[&was]).map_err(|error| error.to_string())
+        let of_signal = |was| self.old.graph.holders_of(was).map(|it| kept[&it]).reduce(Kept::and).unwrap_or_default();
+        self.new.graph.judge(&self.old.graph, clock_ms, of_signal).map_err(|error| error.to_string())
     }
 
     /// With any, the hold was only for these.
@@ -188,7 +198,8 @@ impl Bridge {
     fn ended(&self) -> impl Iterator<Item = SignalId> {
         let (graph, own_kinds) = (&self.old.graph, self.old.graph.own_kinds());
         let ends = |was: &SignalId| self.heirs[was.index()].is_none_or(|heir| self.converts(heir).is_some());
-        graph.ids().skip(graph.source_count()).filter(ends).filter(move |&was| own_kinds.contains(graph.kind(was)))
+        let is_users = move |&was: &SignalId| own_kinds.contains(graph.kind(graph.visible(was)));
+        graph.units().filter(|&was| !graph.is_source(graph.visible(was))).filter(ends).filter(is_users)
     }
 
     /// `contents` is as for [`Self::patches`].
@@ -227,20 +238,23 @@ impl Bridge {
         known.extend(self.start(for_starting)?);
 
         let patch = |(cell, lacks): (CellId, &Vec<(SignalId, bool)>)| {
-            let (mut states, mut transfers) = (vec![], BTreeSet::new());
+            let (graph, mut states, mut transfers) = (&self.new.graph, vec![], BTreeSet::new());
             for &(signal, is_whole) in lacks {
                 let donor = self.predecessors[signal.index()].and_then(|was| unread.get(&self.old.cell_of(was)));
                 match (known.get(&signal), donor) {
                     (Some(state), _) if is_whole => states.push((signal, state.clone())),
                     (Some(state), _) => states.push((signal, SignalState::of_value(state.value.clone()))),
                     (None, Some(&number)) => _ = transfers.insert(number),
-                    (None, None) => return Err(format!("no cell has the state of {}", self.new.graph.name(signal))),
+                    (None, None) if self.predecessors[signal.index()].is_none() && graph.part(signal).is_some() => {}
+                    (None, None) => return Err(format!("no cell has the state of {}", graph.name(graph.visible(signal)))),
                 }
             }
             // Sinks must hear of a converted value, as of a new signal.
             let is_fresh = |id: &SignalId| self.predecessors[id.index()].is_none() || self.converts(*id).is_some();
             let fresh = lacks.iter().map(|&(id, _)| id).filter(is_fresh).filter(|&id| self.new.cell_of(id) == cell);
-            Ok(Patch { saved: cell_state::flat(&states, &Vec::from_iter(fresh)), transfers })
+            let shown = fresh.filter(|&id| graph.part(id).is_none_or(|part| !part.is_partial)).map(|id| graph.visible(id));
+            let fresh = Vec::from_iter(BTreeSet::from_iter(shown));
+            Ok(Patch { saved: cell_state::flat(&states, &fresh), transfers })
         };
         (0..).zip(&self.moves.lacking).map(patch).collect()
     }

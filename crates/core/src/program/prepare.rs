@@ -46,7 +46,7 @@ impl Prepare {
     pub fn bridge(&self) -> Result<Bridge, String> {
         let (old, mut graph) = (&self.old, self.old.graph.clone());
         let namesakes = || Vec::from_iter(old.graph.ids().map(Some));
-        let (cut, origins, nodes) = match &self.goal {
+        let (kept, nodes) = match &self.goal {
             Goal::Edit(apply) => return self.edit(apply),
             &Goal::NewestRules { stopped_ms, edited_ms, ref recollections } => {
                 if !recollections.is_empty() || graph.to_recollect().is_empty() {
@@ -54,14 +54,14 @@ impl Prepare {
                     graph =
                         Arc::new(copy.last_edited_by(edited_ms).recollecting(recollections.clone()).raised(stopped_ms));
                 }
-                let kept = self.present_cut();
-                (kept.cut, kept.origins, old.nodes)
+                (Some(self.present_cut()), old.nodes)
             }
-            Goal::Resize if self.may_cut_anew => (plan::cut(&graph, self.nodes), vec![], self.nodes),
+            Goal::Resize if self.may_cut_anew => (None, self.nodes),
             Goal::Resize => {
                 let mut kept = self.present_cut();
                 kept.split_by_cost(&graph, self.nodes, 0..kept.cut.cells);
-                (kept.cut, kept.origins, self.nodes)
+                kept.spread_keys(&graph, self.nodes);
+                (Some(kept), self.nodes)
             }
             Goal::Split(cells, part_bytes) => {
                 let (mut kept, even) = (self.present_cut(), |cell: CellId, sizes: &Sizes| {
@@ -69,12 +69,23 @@ impl Prepare {
                     unlisted.div_ceil(old.cells[cell as usize].owned().len().max(1) as u64)
                 });
                 let even: BTreeMap<CellId, u64> = cells.iter().map(|(&cell, it)| (cell, even(cell, it))).collect();
-                let counts = cells.iter().map(|(&cell, it)| (cell, (it.total / part_bytes).max(2))).collect();
+                let (origins, mut counts) = (kept.origins.clone(), vec![]);
+                for (&cell, count) in cells.iter().map(|(cell, it)| (cell, (it.total / part_bytes).max(2))) {
+                    match old.cells[cell as usize].owned().first().and_then(|&first| graph.part(first)) {
+                        Some(part) => kept.split_keys(&graph, part, count),
+                        None => counts.extend(origins.binary_search(&Some(cell)).map(|it| (it as CellId, count))),
+                    }
+                }
                 kept.split(&graph, counts, |cell, signal| {
+                    let cell = origins[cell as usize].expect("it is an old cell");
                     cells[&cell].largest.iter().find(|(id, _)| *id == signal).map_or(even[&cell], |&(_, bytes)| bytes)
                 });
-                (kept.cut, kept.origins, old.nodes)
+                (Some(kept), old.nodes)
             }
+        };
+        let (cut, origins) = match kept {
+            Some(kept) => kept.with_parts(&graph, nodes, |part| Some(old.cell_of(part))),
+            None => (plan::cut(&graph, nodes), vec![]),
         };
         let new = Program::new(self.epoch(), graph, &cut, nodes, vec![]);
         Ok(Bridge::new(old.clone(), new, origins, &namesakes(), &[], Doubted::default()))
@@ -85,8 +96,7 @@ impl Prepare {
     }
 
     fn present_cut(&self) -> Kept {
-        let (cell_of, cells) = (self.old.graph.ids().map(|id| self.old.cell_of(id)).collect(), self.old.cells.len());
-        Kept { cut: plan::Cut { cell_of, cells: cells as CellId }, origins: (0..cells as CellId).collect() }
+        Kept::present(&self.old.graph, self.old.cells.len() as u32, |id| self.old.cell_of(id))
     }
 
     fn edit(&self, apply: &Apply) -> Result<Bridge, String> {
@@ -99,19 +109,24 @@ impl Prepare {
         check_drops(&plan.drops_state, &apply.drop_state)?;
 
         let graph = Arc::new(graph);
-        let homes = namesakes.iter().map(|namesake| namesake.map(|was| old.cell_of(was))).collect();
-        let mut kept = plan::keep(&graph, homes, old.cells.len() as CellId);
+        let was = |id: SignalId| namesakes[id.index()].filter(|&was| old.graph.space(was).is_none());
+        let mut kept = self.present_cut().edited(&graph, was);
         let added = graph.ids().filter(|id: &SignalId| namesakes[id.index()].is_none());
         let grown: BTreeSet<CellId> = added.map(|id| kept.cut.cell_of[id.index()]).collect();
         kept.split_by_cost(&graph, old.nodes, grown);
+        if !plan.keys.is_empty() {
+            kept.spread_keys(&graph, old.nodes);
+        }
+        let home = |part| graph.predecessor(part, &old.graph).map(|was| old.cell_of(was));
+        let (cut, origins) = kept.with_parts(&graph, old.nodes, home);
 
         let program = |cut: &_, nodes| Program::new(self.epoch(), graph.clone(), cut, nodes, plan.removed.clone());
-        let new = program(&kept.cut, old.nodes);
+        let new = program(&cut, old.nodes);
         let is_large = (plan.added.len() + plan.removed.len()) * LARGE_EDIT_PART > old.graph.len();
         let anew = (self.may_cut_anew && (is_large || new.hops() > old.hops())).then(|| plan::cut(&graph, self.nodes));
         let (new, origins) = match anew.filter(|anew| is_large || anew.hops(&graph) + SPARE_HOPS < new.hops()) {
             Some(anew) => (program(&anew, self.nodes), vec![]),
-            None => (new, kept.origins),
+            None => (new, origins),
         };
         Ok(Bridge::new(old.clone(), new, origins, &namesakes, &plan.migrated, doubted))
     }

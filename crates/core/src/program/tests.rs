@@ -105,7 +105,7 @@ fn a_cell_is_split_by_state_unless_one_signal_has_most_of_it() {
     let old = Genesis::new(generated(Shape::Halvard, 1.0), 2).unwrap().program;
     let split = |largest| prepare(&old, Goal::Split([(0, Sizes { total: 3 << 30, largest })].into(), 1 << 30));
     let bridge = split(vec![]);
-    let parts = bridge.origins.iter().filter(|&&origin| origin == 0).count();
+    let parts = bridge.origins.iter().filter(|&&origin| origin == Some(0)).count();
     assert!((3..=5).contains(&parts) && bridge.moves.transfers.is_empty(), "{:?}", bridge.origins);
     assert!(bridge.new.cells[..parts].iter().all(|part| 2 * part.owned().len() < old.cells[0].owned().len()));
     assert!(split(vec![(old.cells[0].owned()[0], 5 << 29)]).new.has_the_cut_of(&old));

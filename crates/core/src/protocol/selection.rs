@@ -67,6 +67,20 @@ impl Selection {
         self.keys.is_none() && self.signals.iter().any(|&signal| graph.value_type(signal).is_keyed())
     }
 
+    /// Its plain signals, and those parts of its keyed ones that have the keys which it wants.
+    pub(crate) fn holders(&self) -> Vec<SignalId> {
+        let (graph, mut holders) = (self.program.graph(), Vec::new());
+        for &signal in self.signals.iter() {
+            match self.keys.as_ref().filter(|_| graph.space(signal).is_some()) {
+                Some(keys) => holders.extend(keys.iter().map(|&key| graph.id_of_key(signal, key))),
+                None => holders.extend(graph.holders_of(signal)),
+            }
+        }
+        holders.sort_unstable();
+        holders.dedup();
+        holders
+    }
+
     /// With no signal left, any cell can tell that the waves go on.
     pub(crate) fn by_cell(&self) -> ByCell {
         let mut by_cell = BTreeMap::<CellId, Vec<SignalId>>::from_iter(self.signals.is_empty().then_some((0, vec![])));

@@ -145,6 +145,13 @@ impl Engine {
         either!(&self.0, set_aside(id))
     }
 
+    /// What each owned part of a signal with `per` has set aside.
+    #[doc(hidden)]
+    pub fn set_aside_by_parts(&self, id: SignalId) -> impl Iterator<Item = &SetAside> {
+        let all = self.keyed_circuit().into_iter().flat_map(KeyedCircuit::set_aside);
+        all.filter(move |&(signal, aside)| signal == id && aside.count > 0).map(|(_, aside)| aside)
+    }
+
     /// How many readings the owned signals have set aside. It looks at each that may have some.
     pub fn set_aside_count(&self) -> u64 {
         either!(&self.0, set_aside_count())

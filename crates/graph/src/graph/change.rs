@@ -4,7 +4,7 @@ use super::Setup;
 use crate::author::keyed::Keys;
 use crate::engine::convert_state;
 use crate::guard::{Activity, isolate_for_a_writer, name_subject, on_signal, watched};
-use crate::{EditDate, Error, Graph, GraphError, KeySpace, SignalId, SignalState, Value};
+use crate::{EditDate, Error, Graph, GraphError, KeySpace, Part, SignalId, SignalState, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -79,8 +79,12 @@ impl Graph {
     }
 
     /// The signal of the `old` graph whose saved state [`Engine::new`](crate::Engine::new) takes for this one.
+    /// Of a part id it is the same part.
     pub fn predecessor(&self, id: SignalId, old: &Graph) -> Option<SignalId> {
-        old.find(self.name(id)).filter(|&namesake| self.inherits(id, old, namesake))
+        match self.part(id) {
+            Some(part) => Some(old.part_id(Part { signal: self.predecessor(part.signal, old)?, ..part })),
+            None => old.find(self.name(id)).filter(|&namesake| self.inherits(id, old, namesake)),
+        }
     }
 
     /// Whether the signal takes over the state of its namesake in the `old` graph.
@@ -98,6 +102,7 @@ impl Graph {
     /// Whether a [migration](crate::Kinds::type_migration) converts the values of the signal that this one `was`, or it
     /// now has keys, or keys of another type.
     pub fn converts(&self, id: SignalId, old: &Graph, was: SignalId) -> bool {
+        let (id, was) = (self.visible(id), old.visible(was));
         self.kinds.conversion(old.value_type(was), self.value_type(id)).is_some() || self.has_other_keys(id, old, was)
     }
 
@@ -128,6 +133,9 @@ impl Graph {
         was: SignalId,
         state: SignalState,
     ) -> Result<SignalState, GraphError> {
+        if let Some(part) = self.part(id) {
+            return self.carry_part(part.signal, old, old.visible(was), state);
+        }
         let SignalState { value, mut state, outputs, mut chunks } = state;
         if let Some(convert) =
             self.kinds.conversion(old.value_type(was), self.value_type(id)).filter(|_| !state.is_empty())
@@ -137,6 +145,15 @@ impl Graph {
             (state, chunks) = on_signal(id, converted).map_err(|error| self.failed_conversion(id, &error))?;
         }
         Ok(SignalState { value: self.carry_value(id, old, was, value)?, state, outputs, chunks })
+    }
+
+    fn carry_part(&self, id: SignalId, old: &Graph, was: SignalId, part: SignalState) -> Result<SignalState, GraphError> {
+        let conversion = self.kinds.conversion(old.value_type(was), self.value_type(id));
+        let Some(convert) = conversion.filter(|_| !part.state.is_empty()) else { return Ok(part) };
+        crate::chunk::set_chunk_bytes(self.kinds.chunk_bytes());
+        let converted = || watched(Activity::State, || crate::keys::convert_part(&part, self.is_source(id), &**convert));
+        let (state, chunks) = on_signal(id, converted).map_err(|error| self.failed_conversion(id, &error))?;
+        Ok(SignalState { state, chunks, ..part })
     }
 
     fn failed_conversion(&self, id: SignalId, error: &Error) -> GraphError {

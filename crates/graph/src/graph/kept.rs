@@ -9,7 +9,11 @@ impl Graph {
     /// The state is that of the signal's owner.
     #[doc(hidden)]
     pub fn kept(&self, id: SignalId, state: &SignalState) -> Kept {
-        let read = || if self.is_source(id) { self.kept_by_source(id, state) } else { kept_of_reactor(state) };
+        let read = || match self.part(id) {
+            Some(part) => crate::keys::kept_by_part(state, self.is_source(part.signal)),
+            None if self.is_source(id) => self.kept_by_source(id, state),
+            None => kept_of_reactor(state),
+        };
         scoped(&state.chunks, read).0.unwrap_or(Kept { has_updates: true, from_ms: u64::MAX })
     }
 

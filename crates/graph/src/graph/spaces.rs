@@ -179,6 +179,18 @@ impl Graph {
         self.spaces.all.get(self.spaces.parted(id)?.gathered? as usize)
     }
 
+    /// Whether it has `per`, or gathers over keys.
+    #[doc(hidden)]
+    #[inline]
+    pub fn has_parts(&self, id: SignalId) -> bool {
+        self.spaces.parted(id).is_some()
+    }
+
+    #[doc(hidden)]
+    pub fn space_of_part(&self, Part { signal, is_partial, .. }: Part) -> &KeySpace {
+        if is_partial { self.gathered_space(signal) } else { self.space(signal) }.expect("a part has a space")
+    }
+
     /// The signals that have `per` or gather over keys, rising.
     #[doc(hidden)]
     pub fn parted_ids(&self) -> impl ExactSizeIterator<Item = SignalId> + DoubleEndedIterator + Clone {
@@ -261,7 +273,13 @@ impl Graph {
         own.into_iter().chain(self.parts_of(id, true)).chain(self.parts_of(id, false))
     }
 
-    /// Those of all signals, rising.
+    /// The ids whose states have the signal's values: its own parts, or else its own id.
+    #[doc(hidden)]
+    pub fn holders_of(&self, id: SignalId) -> impl Iterator<Item = SignalId> + Clone + use<> {
+        self.space(id).is_none().then_some(id).into_iter().chain(self.parts_of(id, false))
+    }
+
+    /// The [units](Self::units_of) of all signals, rising.
     #[doc(hidden)]
     pub fn units(&self) -> impl Iterator<Item = SignalId> + Clone {
         self.ids().filter(|&id| self.space(id).is_none()).chain(self.part_ids())

@@ -8,7 +8,7 @@ use crate::source::dates::stamp;
 use crate::source::logbook::{Intake, Logbook};
 use crate::store::Series;
 use crate::{
-    Change, Data, ExactSum, Fact, FloatSum, Graph, IntSum, Merge, Number, Reading, Sender, SetAside, SignalId,
+    Change, Data, ExactSum, Fact, FloatSum, Graph, IntSum, Kept, Merge, Number, Reading, Result, Sender, SetAside, SignalId,
     Tracking, Value, WaveTime,
 };
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,8 @@ pub(crate) struct SourcePart {
     tracks: Tracks,
     /// Of a `last` source: each key's last undated update, with its stamp.
     undated: KeyMap<(u64, Value)>,
+    /// It has had undated updates before this time that its series lacks.
+    unkept_until_ms: u64,
     /// Of a `sum` source.
     int_sums: KeyMap<IntSum>,
     float_sums: KeyMap<FloatSum>,
@@ -85,6 +87,20 @@ impl SourcePart {
         self.book.first_due_ms()
     }
 
+    pub(super) fn kept(&self, has_values: bool) -> Kept {
+        let series = &self.book.series;
+        let has_updates = has_values || !series.dated.is_blank() || self.due_ms().is_some();
+        Kept { has_updates, from_ms: series.kept_from_ms().max(self.unkept_until_ms) }
+    }
+
+    pub(super) fn convert(&mut self, convert: &dyn Fn(&Value) -> Result<Value>) -> Result<()> {
+        for (key, (stamp, value)) in self.undated.clone().iter() {
+            self.undated.insert(key, (*stamp, convert(value)?));
+        }
+        self.tracks = Tracks::default();
+        self.book.convert(&convert)
+    }
+
     /// Starts the tracks that the graph now needs.
     pub(super) fn start(&mut self, source: &SourceRules) {
         self.tracks.set(&source.tracks, &self.book.series, Vec::new);
@@ -107,6 +123,8 @@ impl SourcePart {
     pub(super) fn write_undated(&mut self, key: u64, value: Value, Writing { source, wave, time, news }: Writing) {
         if source.rules.keeps_undated {
             self.book.series.push_undated(key, value.clone(), Arrival::new(wave, time));
+        } else {
+            self.unkept_until_ms = time.time_ms + 1;
         }
         if source.merge != Merge::Sum {
             self.undated.insert(key, (stamp(None, time.time_ms), value.clone()));

@@ -92,7 +92,7 @@ fn used_by(graph: &Graph, reader: Part) -> (BTreeSet<SignalId>, BTreeSet<SignalI
     let (mut aligned, mut plain) = (BTreeSet::new(), BTreeSet::new());
     for (id, _) in graph.uses(graph.part_id(reader)) {
         match graph.part(id) {
-            Some(part) if part.is_partial || space_of(graph, part).name != space_of(graph, reader).name => {}
+            Some(part) if part.is_partial || graph.space_of_part(part) != graph.space_of_part(reader) => {}
             Some(part) => _ = aligned.insert(part.signal),
             None => _ = plain.insert(id),
         }
@@ -109,13 +109,9 @@ fn readers_by_part(graph: &Graph) -> BTreeMap<SignalId, Vec<Part>> {
     readers
 }
 
-fn space_of(graph: &Graph, Part { signal, is_partial, .. }: Part) -> &crate::KeySpace {
-    if is_partial { graph.gathered_space(signal) } else { graph.space(signal) }.expect("a part has a space")
-}
-
 impl KeyedSignal {
     fn new(graph: &Arc<Graph>, first: Part, owned: Vec<u32>, before: &[Self]) -> Result<Self> {
-        let (Part { signal: id, is_partial, .. }, space) = (first, space_of(graph, first).clone());
+        let (Part { signal: id, is_partial, .. }, space) = (first, graph.space_of_part(first).clone());
         let role = if graph.is_source(id) {
             Role::Source(SourceRules::of(graph, id))
         } else if owned.is_empty() {

@@ -58,7 +58,7 @@ impl Task for CarryOver {
         let (mut patches, mut inherited, mut places) = (vec![], vec![], IndexSet::<usize, FxBuildHasher>::default());
         for (cell, Patch { saved, transfers }) in bridge.patches(&contents, work_ns)?.into_iter().enumerate() {
             patches.push(packer.pack(saved, progress, work_ns));
-            let origin = bridge.origins.get(cell).map(|&origin| origin as usize);
+            let origin = bridge.origin(cell).map(|origin| origin as usize);
             let all = origin.into_iter().chain(transfers.into_iter().map(|number| draft.cells.len() + number));
             inherited.push(all.map(|number| places.insert_full(number).0).collect());
         }

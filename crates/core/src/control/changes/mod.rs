@@ -426,7 +426,7 @@ impl Leader {
         if checkpoint.carry.as_ref().is_some_and(|carry| carry.inherited.iter().any(|states| states.len() > 1)) {
             cx.debug("transfer_in_blobs", String::new());
         }
-        if bridge.origins.windows(2).any(|pair| pair[0] == pair[1]) {
+        if bridge.origins.windows(2).any(|pair| pair[0].is_some() && pair[0] == pair[1]) {
             cx.debug("cell_split", String::new());
         }
         let (cells, held_ms) = (program.cells.len(), cx.since(self.changes.since_us) / 1000);

@@ -102,8 +102,8 @@ impl Placement {
     pub fn after_change(&self, bridge: &Bridge, shards: usize) -> Vec<Vec<NodeId>> {
         let (cells, deduplicators) = self.assignments.split_at(bridge.old.cells.len());
         let are_kept = !bridge.origins.is_empty() && deduplicators.len() == shards;
-        let kept = bridge.origins.iter().map(|&origin| &cells[origin as usize]);
-        kept.chain(deduplicators.iter().filter(|_| are_kept)).cloned().collect()
+        let kept = bridge.origins.iter().map(|origin| origin.map_or_else(Vec::new, |it| cells[it as usize].clone()));
+        kept.chain(deduplicators.iter().filter(|_| are_kept).cloned()).collect()
     }
 
     /// A new program's first checkpoint does not tell what each cell keeps of what it inherits.

@@ -121,7 +121,7 @@ impl StateSaver {
         self.is_packed = true;
         let graph = Arc::clone(engine.graph());
         let (own_kinds, mut digests, item) = (graph.own_kinds(), Vec::new(), &mut Vec::new());
-        let is_users = |signal| !own_kinds.is_empty() && own_kinds.contains(graph.kind(signal));
+        let is_users = |signal| !own_kinds.is_empty() && own_kinds.contains(graph.kind(graph.visible(signal)));
         let unsaved = engine.save_changed(|signal, state| {
             if self.put(signal, &state, chunk_bytes / PACKED_BELOW_ONE_IN, item) && is_users(signal) {
                 digests.push((signal, digest(&state)));
@@ -137,7 +137,7 @@ impl StateSaver {
         chunks.extend(self.small.seal(PACK * chunk_bytes).cloned());
         let small_packs = chunks.len() - root_packs;
         chunks.extend(self.large.values().cloned());
-        let sizes = Sizes::of(self.signals.iter().map(|(&signal, &(bytes, _))| (signal, bytes)));
+        let sizes = Sizes::by_signal(&graph, self.signals.iter().map(|(&signal, &(bytes, _))| (signal, bytes)));
         let (large, next_serial) = (self.large.keys().copied().collect(), self.next_serial);
         let hash = hash_of(&chunks);
         let layout = Layout { root_packs, small_packs, large, next_serial, hash, sizes, digests };

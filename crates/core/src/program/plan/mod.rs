@@ -1,4 +1,4 @@
-//! Decides where reactors run: [`cut`] groups them into cells, [`keep`] follows an edit of the graph, and
+//! Decides where reactors run: [`cut`] groups them into cells, [`Kept`] follows an edit of the graph, and
 //! [`place`] keeps assigning cells to nodes.
 //!
 //! All are pure functions of their arguments.
@@ -6,7 +6,7 @@
 mod cut;
 mod place;
 
-pub use cut::{Cut, Kept, cut, estimate_ns, hops, keep};
+pub use cut::{Cut, Kept, Reach, cut, estimate_ns, hops};
 pub use place::{Assignment, CellShape, Host, place};
 
 /// A cell's number. Every cell upstream of it has a lower one.

@@ -15,6 +15,15 @@ pub struct Kept {
     pub from_ms: u64,
 }
 
+impl Kept {
+    /// What two parts of a signal tell together.
+    #[must_use]
+    pub fn and(self, other: Self) -> Self {
+        let from_ms = [self, other].iter().filter(|it| it.has_updates).map(|it| it.from_ms).max().unwrap_or(0);
+        Self { has_updates: self.has_updates || other.has_updates, from_ms }
+    }
+}
+
 /// A reactor cannot be worked out anew from a time without something.
 struct Need {
     reactor: SignalId,
@@ -83,7 +92,8 @@ impl Graph {
         old: &Graph,
         mut saved: impl FnMut(SignalId) -> Option<SignalState>,
     ) -> Result<(), GraphError> {
-        let ask = |was| (was, saved(was).map(|state| old.kept(was, &state)).unwrap_or_default());
+        let mut of_unit = |id| saved(id).map(|state| old.kept(id, &state)).unwrap_or_default();
+        let ask = |was| (was, old.holders_of(was).map(&mut of_unit).reduce(Kept::and).unwrap_or_default());
         let kept = BTreeMap::from_iter(self.asked(old).into_iter().map(ask));
         let time = time.into();
         let unused = self.judge(old, time.clock_ms(), |was| kept[&was])?;

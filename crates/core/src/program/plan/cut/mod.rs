@@ -3,18 +3,24 @@
 //! A *stage* is one level of cells, and so one network hop. Within a stage, reactors that read each other form a
 //! *group*, and groups are independent of each other. [`stages`] finds the fewest stages that bounded groups allow, and
 //! [`pack`] deals each stage's groups into cells. Every edge between cells leads to a later stage, so they form a DAG.
+//!
+//! That is the *plain cut*, in which the cells of keyed signals mean nothing. [`keyed`] then adds their parts.
 
 mod budget;
 mod keep;
+mod keyed;
 mod pack;
+mod reach;
 mod reliance;
 mod split;
 mod stages;
+mod tiers;
 mod topology;
 
-use super::{CellId, CellShape};
+use super::{CROWD_REACTORS, CellId, CellShape};
 use budget::Budget;
-pub use keep::{Kept, keep};
+pub use keep::Kept;
+pub use reach::Reach;
 use serde::{Deserialize, Serialize};
 use topology::Topology;
 use wavefront_graph::{Graph, SignalId};
@@ -25,7 +31,7 @@ const RECEIVE_NS: u64 = 8;
 /// Which cell holds each signal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cut {
-    /// By signal. A source's cell is its home, which reports its value to sinks.
+    /// By signal, and then by part id. A source's cell is its home, which reports its value to sinks.
     pub cell_of: Vec<CellId>,
     pub cells: u32,
 }
@@ -33,7 +39,7 @@ pub struct Cut {
 impl Cut {
     /// Whether each of the graph's signals has a cell. A change of the graph may leave some cells empty.
     pub fn fits(&self, graph: &Graph) -> bool {
-        let is_whole = self.cell_of.len() == graph.len() && self.cell_of.iter().all(|&cell| cell < self.cells);
+        let is_whole = self.cell_of.len() == graph.id_count() && self.cell_of.iter().all(|&cell| cell < self.cells);
         is_whole && self.cells as usize <= graph.len().max(1 << 16)
     }
 
@@ -46,10 +52,10 @@ impl Cut {
     pub fn shapes(&self, graph: &Graph) -> Vec<CellShape> {
         let shape = |cost_ns| CellShape { cost_ns, ..CellShape::default() };
         let mut shapes: Vec<_> = estimate_ns(graph, self).into_iter().map(shape).collect();
-        for reactor in reactors(graph) {
-            let cell = self.cell_of[reactor.index()];
+        let reach = Reach::new(graph, self);
+        for reactor in graph.units().filter(|&id| !graph.is_source(graph.visible(id))) {
+            let (cell, reading) = (self.cell_of[reactor.index()], reach.cells(reactor).into_iter());
             shapes[cell as usize].reactors += 1;
-            let reading = graph.readers(reactor).iter().map(|reader| self.cell_of[reader.index()]);
             reading.filter(|&other| other != cell).for_each(|other| shapes[other as usize].upstream.push(cell));
         }
         for shape in &mut shapes {
@@ -75,12 +81,21 @@ pub fn hops<'a>(upstream: impl Iterator<Item = &'a [CellId]>) -> u32 {
 pub fn cut(graph: &Graph, nodes: usize) -> Cut {
     let topology = Topology::new(graph);
     let budget = Budget::new(graph, &topology, nodes);
-    let staging = stages::fewest(&topology, &budget);
+    // Beside keys, a few plain signals are no work worth spreading, and each of their cells may link to all keyed ones.
+    let plain = match graph.has_keys() && graph.len() as u64 <= CROWD_REACTORS && !budget.costly {
+        true => Kept::anew(Cut { cell_of: vec![], cells: 1 }).edited(graph, |_| None),
+        false => Kept::anew(plain_cut(graph, &topology, &budget)),
+    };
+    plain.with_parts(graph, nodes, |_| None).0
+}
+
+fn plain_cut(graph: &Graph, topology: &Topology, budget: &Budget) -> Cut {
+    let staging = stages::fewest(topology, budget);
     let mut wanted = budget.cells;
     let packing = loop {
-        let packing = pack::pack(&topology, &staging, &budget, wanted);
+        let packing = pack::pack(topology, &staging, budget, wanted);
         // Where every cell reads nearly everything, as in a mesh, only fewer cells make for less traffic.
-        if wanted <= budget.cells_min || packing.is_quiet(&topology) {
+        if wanted <= budget.cells_min || packing.is_quiet(topology) {
             break packing;
         }
         wanted = (wanted * 2 / 3).max(budget.cells_min);
@@ -102,13 +117,16 @@ pub fn cut(graph: &Graph, nodes: usize) -> Cut {
 /// Each cell's work in a wave that updates every source once.
 pub fn estimate_ns(graph: &Graph, cut: &Cut) -> Vec<u64> {
     let mut costs = vec![0u64; cut.cells as usize];
-    for reactor in reactors(graph) {
+    for (id, &cell) in graph.part_ids().zip(&cut.cell_of[graph.len()..]) {
+        costs[cell as usize] += keyed::part_ns(graph.space_of_part(graph.part(id).expect("it is a part id")));
+    }
+    for reactor in reactors(graph).filter(|&id| graph.space(id).is_none()) {
         let cost = &mut costs[cut.cell_of[reactor.index()] as usize];
         *cost = cost.saturating_add(hint_ns(graph, reactor));
     }
     let mut last_received = vec![None; cut.cells as usize];
-    for source in sources(graph) {
-        for signal in graph.readers(source).iter().chain([&source]) {
+    for source in sources(graph).filter(|&id| graph.space(id).is_none()) {
+        for signal in graph.readers(source).iter().filter(|&&reader| !graph.has_parts(reader)).chain([&source]) {
             let cell = cut.cell_of[signal.index()] as usize;
             if last_received[cell].replace(source) != Some(source) {
                 costs[cell] = costs[cell].saturating_add(RECEIVE_NS);
