@@ -23,6 +23,8 @@ impl PartialEq for Basis {
 }
 
 type Bases = Vec<(u64, Arc<Basis>)>;
+/// Each from its time on.
+type DatedPrices = Vec<(u64, SignalId)>;
 
 /// All readers that have had the same prices at the same times share one.
 pub(crate) struct Schedule {
@@ -64,7 +66,7 @@ impl Schedule {
 #[derive(Default)]
 pub(super) struct Schedules {
     by_reader: BTreeMap<(SignalId, usize), Arc<Schedule>>,
-    by_prices: BTreeMap<[[Vec<(u64, SignalId)>; 2]; 2], Arc<Schedule>>,
+    by_prices: BTreeMap<[[DatedPrices; 2]; 2], Arc<Schedule>>,
     bases: BTreeMap<SignalId, Vec<(PriceForm, Arc<Basis>)>>,
     basis_count: usize,
 }
