@@ -3,7 +3,7 @@
 ## The problem
 A source remembers only so many readings of a key, and Kafka has no order across partitions. The input estimated one from timestamps, through windows, scouts and surveys.
 Each fix moved a limit, and five known issues were left. `kafka_drawn_backlogs_count_once` draws uploads and timestamps from a seed: 9cf80ea counted 14,612,899 of 14,991,632.
-A later run of that seed passed on 9cf80ea, whose order depended on its fetches. With a third backlog, mostly of live meters, it failed in 5 runs of 5.
+A later run of that seed passed on 9cf80ea, whose order depended on its fetches. With lists of all three sizes and live meters in each run, it failed in 7 runs of 8, over six seeds.
 
 ## The rule
 Read to the partitions' ends, sort by each reading's own time, and save in that order. Each batch's note has the ends, the last rank that was saved, a hash of the `[[in]]` tables and 64-bit fingerprints.

@@ -1,5 +1,5 @@
 """Backlogs are drawn from a seed: meters upload one after another, in lists, to any partition and with any timestamps. Each record
-has readings and an undated event. In the last backlog most records are of live meters.
+has readings and an undated event. Live meters send meanwhile.
 The connector is killed again and again before a backlog is done. All must count once.
 
 Needs confluent-kafka and Tansu. Usage: SCRIPT PROGRAM [SEED]. With --control the records are in order of time.
@@ -10,7 +10,7 @@ import random
 from confluent_kafka import Producer
 from lib import *
 
-PARTITIONS, METERS, SECONDS, BACKLOGS = 3, 5, 30_000, 3
+PARTITIONS, METERS, SECONDS, SIZES = 3, 5, 30_000, [10, 100, 500]
 
 
 def test(lab: Lab) -> bool:
@@ -34,15 +34,15 @@ def test(lab: Lab) -> bool:
         expected["total"] += sum(value for _, value in readings)
         expected["events"] += records
 
-    for backlog in range(BACKLOGS):
-        start_ms, size = AN_HOUR_AGO_MS - (BACKLOGS - backlog) * SECONDS * 1000, draw.choice([10, 100, 500])
+    for backlog, size in enumerate(SIZES):
+        start_ms = AN_HOUR_AGO_MS - (len(SIZES) - backlog) * SECONDS * 1000
         lists = [(meter, first) for meter in range(METERS) for first in range(0, SECONDS, size)]
         partition = skew_ms = 0
         for meter, first in sorted(lists, key=lambda it: it[lab.control]):
             if draw.random() < size / 5000 and not lab.control:
                 partition, skew_ms = draw.randrange(PARTITIONS), draw.choice([0, draw.randint(-(10**7), 10**7)])
             send(meter, [start_ms + second * 1000 for second in range(first, first + size)], partition, skew_ms)
-            for _ in range(2 * (backlog == BACKLOGS - 1)):
+            for _ in range(0 if lab.control else draw.randrange(1 + 2 * backlog)):
                 send(METERS + partition, [AN_HOUR_AGO_MS + records], partition, 0)
         if producer.flush(60):
             raise CannotRun("cannot produce")
