@@ -9,6 +9,7 @@ mod cases;
 mod changes;
 mod contract;
 mod dated_edits;
+mod edited;
 mod edits;
 mod exact;
 mod files;

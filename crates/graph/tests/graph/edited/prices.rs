@@ -1,0 +1,103 @@
+//! An amount costs the price of its date, in a bill that was rewired or added since.
+
+use super::{HOUR, NOW, Site, plain};
+use crate::rig::{reactor, source};
+use serde_json::{Value as Json, json};
+
+fn bill(price: &str) -> Json {
+    plain("bill", "bill", &[price, "meter"])
+}
+
+fn estimating(fallback_price: i64) -> Json {
+    reactor("bill", "bill", &["spot", "meter"], json!({"fallback_price": fallback_price}))
+}
+
+#[test]
+fn a_former_price_is_corrected_for_its_own_time() {
+    let mut site = Site::new(&["spot", "meter"], &[json!({"name": "fixed", "initial": 30}), bill("spot")]);
+    site.reading("spot", 9000, NOW - 3 * HOUR).reading("meter", 5, NOW - 3 * HOUR).reading("meter", 1, NOW - 2 * HOUR);
+    site.put(&[bill("fixed")]).reading("spot", 90, NOW - 3 * HOUR).reading("spot", 40, NOW - 2 * HOUR);
+    assert_eq!(site.numbers(["bill"]), [490.0]);
+}
+
+#[test]
+fn a_namesake_of_a_removed_source_prices_nothing_of_its_time() {
+    let mut site = Site::new(&["spot", "meter"], &[json!({"name": "fixed", "initial": 30}), bill("spot")]);
+    site.reading("spot", 10, NOW - HOUR).reading("meter", 5, NOW - HOUR);
+    site.edit(json!({"remove": ["spot"], "reactors": [bill("fixed")]}), None);
+    site.edit(json!({"sources": [{"name": "spot"}], "reactors": [bill("spot")]}), None).put(&[bill("fixed")]);
+    assert_eq!(site.reading("spot", 900, NOW - HOUR).numbers(["bill"]), [50.0]);
+}
+
+#[test]
+fn a_float_bill_takes_no_notice_of_a_correction_from_anothers_time() {
+    let sources = ["price", "other", "meter"].map(|name| json!({"name": name, "type": "float"}));
+    let bills = [plain("a", "bill", &["price", "other", "meter"]), plain("b", "bill", &["price", "other"])];
+    let (mut site, at_ms) = (Site::new(&[], &[&sources[..], &bills].concat()), NOW - 10 * HOUR);
+    site.reading("price", 3.0, at_ms).reading("meter", 10.0, at_ms).hand_over("meter", None);
+    (1..3000).for_each(|second| _ = site.0.reading("price", 0, (4 + second % 7) as f64, Some(at_ms + 1000 * second)));
+    assert_eq!(site.wave().reading("meter", 20.0, at_ms).numbers(["a", "b"]), [60.0, 0.0]);
+}
+
+#[test]
+fn an_estimate_is_taken_back_at_what_it_cost() {
+    let (mut site, at) =
+        (Site::new(&["meter"], &[json!({"name": "spot", "remember": 2})]), |hour: u64| NOW - (50 - hour) * HOUR);
+    [0, 1, 10, 11].into_iter().for_each(|hour| _ = site.reading("spot", 20, at(hour)));
+    site.put(&[estimating(30)]).reading("meter", 100, at(5)).reading("spot", 90, at(5));
+    assert_eq!(site.numbers(["bill"]), [9000.0]);
+    assert_eq!(site.reading("meter", 0, at(5)).numbers(["bill"]), [0.0]);
+}
+
+#[test]
+fn a_bill_with_a_fallback_price_forgets_no_amount_before_its_source() {
+    let meter = json!({"name": "meter", "remember": 10_000});
+    let (mut site, start_ms) = (Site::new(&["spot"], &[meter, estimating(20)]), NOW - 100 * HOUR);
+    site.reading("spot", 20, start_ms).reading("spot", 1, start_ms + 1000).reading("meter", 100, start_ms);
+    (1..=3000).for_each(|minute| _ = site.0.reading("meter", 0, 1, Some(start_ms + minute * 60_000)));
+    assert_eq!(site.wave().reading("spot", 90, start_ms).numbers(["bill"]), [12_000.0]);
+    assert_eq!(site.reading("meter", 0, start_ms).numbers(["bill"]), [3000.0]);
+}
+
+#[test]
+fn an_added_bill_follows_a_price_from_before_an_undated_one() {
+    let (mut site, at_ms) = (Site::new(&["spot", "meter"], &[plain("old", "bill", &["spot", "meter"])]), NOW - 5 * HOUR);
+    site.write("spot", 5);
+    (0..10).for_each(|hour| _ = site.reading("spot", 10 + hour, NOW - (10 - hour) * HOUR));
+    site.reading("spot", 20, site.now()).put(&[estimating(100)]);
+    assert_eq!(site.reading("meter", 1, at_ms).numbers(["old", "bill"]), [15.0; 2]);
+    assert_eq!(site.reading("spot", 50, at_ms).numbers(["old", "bill"]), [50.0; 2]);
+}
+
+#[test]
+fn an_added_bill_knows_an_undated_price_that_has_been_replaced() {
+    let mut site = Site::new(&["spot", "meter"], &[plain("old", "bill", &["spot", "meter"])]);
+    let at_ms = site.reading("spot", 10, NOW - HOUR).write("spot", 20).now() + 200;
+    site.write("spot", 30).put(&[bill("spot")]);
+    assert_eq!(site.reading("meter", 1, at_ms).numbers(["old", "bill"]), [20.0; 2]);
+}
+
+#[test]
+fn an_added_bill_takes_no_initial_for_a_price_that_is_no_longer_the_newest() {
+    let spot = json!({"name": "spot", "remember": 100});
+    let mut site = Site::new(&["meter"], &[spot, plain("old", "bill", &["spot", "meter"])]);
+    let from_ms = site.reading("spot", 15, NOW - HOUR - 1000).write("spot", 20).now() + 100;
+    (0..300).for_each(|step| _ = site.0.reading("spot", 0, 30 + step % 7, Some(from_ms + step)));
+    site.wave().write("spot", 40).put(&[bill("spot")]);
+    assert_eq!(site.reading("meter", 1, NOW - HOUR).numbers(["old", "bill"]), [15.0; 2]);
+}
+
+#[test]
+fn an_added_bill_takes_no_initial_of_a_replaced_signal_for_its_past() {
+    let double = |name, of| reactor(name, "linear", &[of], json!({"weights": [2]}));
+    let prices = [double("new_merge", "spot"), double("now_a_source", "fixed"), double("now_with_state", "fixed")];
+    for price in ["new_merge", "now_a_source", "now_a_reactor", "now_with_state"] {
+        let mut site = Site::new(&["spot", "fixed", "now_a_reactor", "meter"], &prices);
+        site.reading("spot", 10, NOW - HOUR).reading("fixed", 10, NOW - HOUR).reading("now_a_reactor", 20, NOW - HOUR);
+        let sources = [source("spot", "sum_by_key"), json!({"name": "now_a_source", "initial": 7})];
+        let peak = reactor("now_with_state", "peak", &["fixed"], json!({"empty": 5}));
+        site.edit(json!({"sources": sources, "reactors": [plain("now_a_reactor", "max", &["fixed"]), peak]}), None);
+        let shown = site.put(&[bill(price)]).reading("meter", 1, NOW).0.get("bill");
+        assert!(shown == 20 || shown.to_string().contains("unknown"), "{price}: {shown}");
+    }
+}
