@@ -142,6 +142,7 @@ impl<N: Number> Follower<N> {
         }
         pieces().filter(|piece| piece.phase != Phase::Former).try_for_each(|piece| periods.add(&piece, calendar))?;
         if let Some(opening) = &mut self.opening {
+            step.iter().filter(|_| input.value().is_ok()).for_each(|step| opening.doubt(step));
             opening.follow(input.pieces(), facts, input.is_level(), periods, calendar)?;
         }
         Ok(calendar)

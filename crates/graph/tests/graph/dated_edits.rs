@@ -307,7 +307,7 @@ fn a_bill_that_is_added_for_all_times_charges_what_one_does_that_was_always_ther
         rig.wave(hour(0));
         for now in 1..12 {
             choices[random.random_range(0..4)] = random.random_range(0..9);
-            choices[4] |= usize::from(now > added && random.random_ratio(1, 8));
+            choices[4] |= usize::from(random.random_ratio(1, 8));
             let [fee, reactors @ ..] = parts(choices);
             rig.change(json!({"sources": [fee], "reactors": reactors}), None, 3 * now);
             if now == added {

@@ -44,7 +44,7 @@ impl Graph {
         for id in self.ids() {
             let naming = namings.get(&id).filter(|_| from_ms.is_some());
             if naming.is_some() || !amending.is_untouched(id) {
-                amending.amend(id, naming.unwrap_or(&unnamed));
+                amending.amend(id, namesakes[id.index()], naming.unwrap_or(&unnamed));
             }
         }
         let dates = Dates::new(amending.finish().into(), None);
@@ -127,7 +127,7 @@ impl<'a> Amending<'a> {
         self.annals.left_tracks = tracks.into_iter().filter_map(|(was, it)| Some((self.heir(was)?, it))).collect();
     }
 
-    fn amend(&mut self, id: SignalId, naming: &Naming) {
+    fn amend(&mut self, id: SignalId, namesake: Option<SignalId>, naming: &Naming) {
         let (mut before, mut amendment) = (Chronicle::default(), Amendment::default());
         let was = self.predecessors[id.index()];
         if self.new.has_dated_wiring(id) {
@@ -136,6 +136,9 @@ impl<'a> Amending<'a> {
         }
         if let Some(was) = was.filter(|&was| !self.new.converts(id, self.old, was)) {
             (before.definition, amendment.definition) = self.redefine(id, was, naming);
+        } else if let Some(replaced) = namesake.filter(|_| was.is_none()) {
+            let then = self.parts_without_state(replaced, &PricePart::Gone);
+            (before.definition, amendment.definition) = self.if_changed(then, Succession::always(self.new.present_part(id)));
         }
         if !self.new.is_source(id) {
             (before.prices, amendment.prices) = self.reprice(id, naming);
@@ -296,16 +299,19 @@ impl<'a> Amending<'a> {
         })
     }
 
+    /// What is left of a signal that has been removed or replaced. `opaque` stands for times that only the waves told.
+    fn parts_without_state(&mut self, was: SignalId, opaque: &PricePart) -> Succession<PricePart> {
+        self.carried_parts(was).map(|part| match part {
+            PricePart::Source { .. } | PricePart::Lookup => PricePart::Gone,
+            PricePart::Opaque => opaque.clone(),
+            part => part.clone(),
+        })
+    }
+
     fn finish(mut self) -> Annals {
         while let Some(was) = self.uncarried.pop() {
-            let without_readings = |part: &PricePart| {
-                if matches!(part, PricePart::Source { .. } | PricePart::Lookup) {
-                    PricePart::Gone
-                } else {
-                    part.clone()
-                }
-            };
-            let definition = Some(self.carried_parts(was).map(without_readings));
+            // A price that read it has its own values in the waves.
+            let definition = Some(self.parts_without_state(was, &PricePart::Opaque));
             self.annals.chronicles.insert(self.retired[&was], Chronicle { definition, ..Chronicle::default() });
         }
         self.annals

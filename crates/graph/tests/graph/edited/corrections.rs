@@ -7,7 +7,7 @@ use serde_json::{Value as Json, json};
 /// Bill `a` has `used`, which reads `meter`, and `b` has not. The price is 2.
 fn bills_of(kind: &str) -> Site {
     let bills = [plain("a", "bill", &["price", "other", "used"]), plain("b", "bill", &["price", "other"])];
-    let rest = [json!({"name": "price", "initial": 2}), plain("used", kind, &["meter"])];
+    let rest = [json!({"name": "price", "type": "float", "initial": 2.0}), plain("used", kind, &["meter"])];
     Site::new(&["meter", "other"], &[bills, rest].concat())
 }
 
@@ -112,15 +112,17 @@ fn a_register_cannot_read_the_total_that_has_lost_it() {
 fn a_period_keeps_its_growth_when_its_input_is_replaced() {
     let so_far = |period| reactor(period, "so_far", &["site"], json!({"zone": "UTC", "period": period}));
     let signals = [
-        json!({"name": "silent", "starts_empty": true}),
+        json!({"name": "silent", "merge": "sum", "starts_empty": true}),
         plain("used", "total", &["meter"]),
         plain("site", "sum", &["used", "silent"]),
         so_far("year"),
         so_far("hour"),
     ];
     let mut site = Site::new(&["meter"], &signals);
-    site.reading("meter", 150, NOW - 2 * HOUR).put(&[plain("site", "sum_known", &["used", "silent"])]);
+    site.reading("meter", 150, NOW - 2 * HOUR).put(&[reactor("site", "linear", &["used"], json!({"weights": [1]}))]);
     assert_eq!(site.numbers(["site", "year", "hour"]), [150.0, 150.0, 0.0]);
+    let error = site.put(&[plain("site", "sum_known", &["used", "silent"])]).0.error("year");
+    assert!(error.contains("give it a running total"), "{error}");
 }
 
 #[test]

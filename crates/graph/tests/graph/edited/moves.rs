@@ -61,7 +61,7 @@ fn a_new_tenant_does_not_pay_for_the_vacancy() {
     for (key, first) in [(7, None), (0, Some(0)), (0, Some(519_999))] {
         let mut dial = Dial { key, ..Dial::new(false, json!(null)) };
         dial.send(rising(500_000, 3)).vacancy([505_000, 510_000, 520_000]).send(first).send(rising(520_010, 3));
-        assert_eq!(dial.counts(), [20.0, 30.0, 20_050.0], "{first:?}");
+        assert_eq!(dial.counts(), [20.0, 30.0, 20_030.0], "{first:?}");
     }
 }
 

@@ -91,13 +91,14 @@ fn an_added_bill_takes_no_initial_for_a_price_that_is_no_longer_the_newest() {
 fn an_added_bill_takes_no_initial_of_a_replaced_signal_for_its_past() {
     let double = |name, of| reactor(name, "linear", &[of], json!({"weights": [2]}));
     let prices = [double("new_merge", "spot"), double("now_a_source", "fixed"), double("now_with_state", "fixed")];
-    for price in ["new_merge", "now_a_source", "now_a_reactor", "now_with_state"] {
+    let cases = [("new_merge", false), ("now_a_source", true), ("now_a_reactor", false), ("now_with_state", true)];
+    for (price, is_known) in cases {
         let mut site = Site::new(&["spot", "fixed", "now_a_reactor", "meter"], &prices);
         site.reading("spot", 10, NOW - HOUR).reading("fixed", 10, NOW - HOUR).reading("now_a_reactor", 20, NOW - HOUR);
         let sources = [source("spot", "sum_by_key"), json!({"name": "now_a_source", "initial": 7})];
         let peak = reactor("now_with_state", "peak", &["fixed"], json!({"empty": 5}));
         site.edit(json!({"sources": sources, "reactors": [plain("now_a_reactor", "max", &["fixed"]), peak]}), None);
         let shown = site.put(&[bill(price)]).reading("meter", 1, NOW).0.get("bill");
-        assert!(shown == 20 || shown.to_string().contains("unknown"), "{price}: {shown}");
+        assert!(if is_known { shown == 20 } else { shown.to_string().contains("unknown") }, "{price}: {shown}");
     }
 }

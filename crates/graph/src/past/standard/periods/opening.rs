@@ -40,6 +40,15 @@ impl<N: Number> Opening<N> {
         self.growth.last_good
     }
 
+    /// A level's first step after an error at the upgrade may be that from another input.
+    pub fn doubt(&mut self, step: &[Piece]) {
+        if std::mem::take(&mut self.growth.may_be_rewired) {
+            let mut sum = N::Sum::default();
+            step.iter().for_each(|piece| piece.add_to::<N>(&mut sum));
+            self.growth.doubted = step.first().filter(|_| sum != N::Sum::default()).map(|it| (it.from_ms, sum));
+        }
+    }
+
     /// Fails for a period that an earlier upgrade left in doubt.
     pub fn amount_of(&self, period: Range<u64>, amount: &N::Sum) -> Result<N> {
         self.growth.amount_of(period, amount)
