@@ -8,4 +8,4 @@
 
 **No fix was tried.** The earlier fix was kept, since the bugs that it mended take plainer use.
 
-**Test.** `tests/finds/changes/bad_reading_after_a_long_vacancy_bills_the_dial.py`.
+**Test.** `edited::moves::bad_readings_after_a_long_vacancy_bill_neither_that_nor_the_dial`.

@@ -16,4 +16,4 @@ A new meter that climbed to just below the old high passed for a dip (`tenures::
 **Cost.** Dials of format 3 have other fields. Where updates were lost, the readings cannot tell every case. A meter that is replaced unseen and shows up to ten rises below the old high loses those.
 A dip of several readings that begins in the vacancy may bill the heir up to the meter's reach of the vacancy's use.
 
-**Tests.** `moved_meters::the_old_registers_beliefs_judge_the_readings_around_a_vacancy`, whose values are worked out without the oracle, and `tests/finds/changes/code_between_two_edits_erases_the_bill.py`.
+**Tests.** `moved_meters::the_old_registers_beliefs_judge_the_readings_around_a_vacancy`, whose values are worked out without the oracle, and `edited::moves::dated_bad_readings_between_two_edits_cost_nothing`.

@@ -55,7 +55,7 @@ This costs two copies of its state in a wave with such a correction. A keyed out
 amends that cancel. The cause was older: a bill dated its growth by a term that cost nothing. Such terms are now left out. One simulated seed in 150 showed that a `register`
 revises increments which it never passed on, after it takes a meter over. Those go by their date.
 
-**Tests.** `tests/finds/changes/correction_goes_to_the_new_feeder.py` and `correction_misses_a_former_bill_of_a_register.py`, `crates/graph/tests/graph/tenures.rs`,
+**Tests.** `edited::corrections::a_correction_goes_to_the_former_reader` and `correction_misses_a_former_bill_of_a_register.py`, `crates/graph/tests/graph/tenures.rs`,
 and `they_agree_on_corrections_after_meters_have_moved`. `correction_misses_a_former_register.py` no longer takes an error for a number.
 A model tester of the operator's tools found two of the third fix's cases on real processes: `added_register_bills_a_corrected_past.py`, in which a bill went from 400 to 18,398,
 and `moved_energy_takes_anothers_correction.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None in other waves.
 
-**Tests.** `a_float_bill_needs_no_price_for_the_correction_of_a_reading_that_it_never_counted`, and `tests/finds/changes/float_bill_is_unknown_by_anothers_correction.py`.
+**Tests.** `a_float_bill_needs_no_price_for_the_correction_of_a_reading_that_it_never_counted`, and `edited::prices::a_float_bill_takes_no_notice_of_a_correction_from_anothers_time`.

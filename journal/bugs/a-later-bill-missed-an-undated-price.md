@@ -10,7 +10,7 @@
 A `last` source notes the time of its first, and the times between the two count as forgotten. For any other, all earlier times do.
 
 **A first fix** forgot all earlier times for every source. A model tester set a price once without a date and then imported its history. A later bill was unknown for all of that, and sending the prices again did not help:
-`tests/finds/changes/estimate_stays_though_its_price_came.py`.
+`edited::prices::an_added_bill_follows_a_price_from_before_an_undated_one`.
 
 **Cost.** In format 3, a source that has both sorts of updates keeps one more value for each such key. A `last` source with an undated update keeps one more time. A later bill is unknown for a reading from a forgotten time, also where the old number was right.
 

@@ -10,6 +10,6 @@ With none left, the times before the first undated update looked as if the key h
 
 **Fix** (`remembered` in `engine/build.rs`). Such a reading loses its value, and still tells what is forgotten.
 
-**Tests.** `later_bills::a_later_bill_is_right_or_unknown_where_its_source_has_forgotten_prices` and `tests/finds/changes/later_bill_takes_initial_for_a_forgotten_price.py`.
+**Tests.** `later_bills::a_later_bill_is_right_or_unknown_where_its_source_has_forgotten_prices` and `edited::prices::an_added_bill_takes_no_initial_for_a_price_that_is_no_longer_the_newest`.
 
 **Cost.** None.

@@ -30,7 +30,7 @@ The simulator cannot follow a move between a plain register of ints and one of f
 **Left.** A late change of a reading before those 16 reaches only the old register. It can change the meter's largest rise there, by which later jumps are judged.
 A meter that no register has had begins with what its source shows, as with any first reading.
 
-**Tests.** `tests/finds/changes/move_during_zeros_bills_the_whole_dial.py`, `moves_among_zeros_dips_and_roll_overs_keep_the_sum` and the three tests after it.
+**Tests.** `edited::moves::a_move_during_zeros_does_not_bill_the_dial`, `moves_among_zeros_dips_and_roll_overs_keep_the_sum` and the three tests after it.
 `edit_fuzz.py` now moves meters that send zeros and dips and roll over.
 
-**Expected to fail.** `changes/old_correction_misses_a_moved_meters_reach` shows what is left: the new register believes a bad reading, and the two count 55,536 for 43. No fix was tried.
+**Expected to fail.** `edited::corrections::an_old_correction_shortens_a_moved_meters_reach` shows what is left: the new register believes a bad reading, and the two count 55,536 for 43. No fix was tried.

@@ -16,4 +16,4 @@
 
 **Tests.** `a_meter_that_is_moved_goes_on_where_it_was` and `a_moved_source_that_cannot_tell_its_keys_apart_starts_afresh`, and `tests/finds/changes/moved_transformer_leaves_both_feeders.py`.
 
-**Expected to fail.** `changes/moved_source_without_keys_starts_afresh`, also with `--sum`: two `fresh_sum`s add up to 200 for 1,100. Only `register` and `energy` have since got handovers. No fix was tried.
+**Expected to fail.** `edited::moves::a_moved_source_stays_fresh_whatever_its_merge_and_keys`, also with `--sum`: two `fresh_sum`s add up to 200 for 1,100. Only `register` and `energy` have since got handovers. No fix was tried.

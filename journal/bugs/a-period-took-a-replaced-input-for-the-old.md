@@ -18,4 +18,4 @@ A reactor that was never rewired has the same state, and needs that value, so no
 
 The tests are `a_period_that_rule_set_two_rewired_in_an_error_counts_only_growth` and the two after it, and `tests/finds/operator/upgrade_hides_what_7880328_forgot.py`.
 
-**Tests.** `a_period_does_not_take_a_replaced_input_for_the_old_one`, and `tests/finds/changes/replaced_input_loses_a_periods_growth.py`.
+**Tests.** `a_period_does_not_take_a_replaced_input_for_the_old_one`, and `edited::corrections::a_period_keeps_its_growth_when_its_input_is_replaced`.

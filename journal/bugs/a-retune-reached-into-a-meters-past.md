@@ -11,4 +11,4 @@
 **Cost.** The states have new versions.
 
 **Tests.** `a_reading_counts_by_the_params_of_its_time` and `a_peak_for_ever_that_is_given_a_limit_is_right_or_unknown`, and
-`tests/finds/changes/correction_after_retune_takes_back_too_little.py` and `retuned_peak_forgets_the_present.py`.
+`edited::corrections::a_correction_after_a_retune_takes_back_what_was_counted` and `retuned_peak_forgets_the_present.py`.

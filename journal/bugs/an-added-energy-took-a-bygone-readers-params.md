@@ -14,4 +14,4 @@ The tester's fuzzer gave one more lead without a script: a key that first report
 
 **Cost.** Meters of format 3 have one more field.
 
-**Test.** `tests/finds/changes/added_energy_takes_a_bygone_readers_params.py`.
+**Test.** `edited::moves::an_added_energy_counts_by_its_own_params`.

@@ -10,6 +10,6 @@
 
 **Cost.** Estimates take room in the ledger. Waiting amounts beyond the bill's room are still kept by the quarter hour, and what the ledger has forgotten is still taken back at the price of the day.
 
-**Tests.** `an_estimate_gives_way_to_a_late_price_and_is_taken_back_at_what_it_cost`, and `tests/finds/changes/estimate_is_taken_back_at_another_price.py`.
+**Tests.** `an_estimate_gives_way_to_a_late_price_and_is_taken_back_at_what_it_cost`, and `edited::prices::an_estimate_is_taken_back_at_what_it_cost`.
 
-**Expected to fail.** `changes/forgotten_estimate_is_taken_back_at_another_price`: −4,000 for 3,000, after the ledger has forgotten the amount. No fix was tried.
+**Expected to fail.** `edited::prices::a_bill_with_a_fallback_price_forgets_no_amount_before_its_source`: −4,000 for 3,000, after the ledger has forgotten the amount. No fix was tried.

@@ -8,4 +8,4 @@
 
 **No fix was tried.**
 
-**Test.** `tests/finds/changes/undated_keys_lose_a_rise_in_two_edits.py`.
+**Test.** `edited::moves::undated_keys_lose_no_rise_in_two_edits`.

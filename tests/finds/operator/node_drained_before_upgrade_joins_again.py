@@ -19,9 +19,14 @@ def test(program: str, control: bool) -> str | None:
         upgrade(cluster, program)
     dead.program = program
     dead.start()
-    if until(lambda: not dead.runs(), 6):
-        return None
-    return "the drained node goes on:\n" + cluster.command("status")[1]
+    if not until(lambda: not dead.runs(), 6):
+        return "the drained node goes on:\n" + cluster.command("status")[1]
+    if not control and "remove the folder and its anchor" not in dead.log():
+        return f"it has ended without saying why:\n{dead.log()}"
+    dead.start()
+    if not until(lambda: not dead.runs(), 6):
+        return "at its second start it goes on"
+    return None if until(dead.wipe().start().is_ready, 20) else f"with an empty folder it does not join: {dead.log()}"
 
 
 main(test)

@@ -70,6 +70,7 @@ impl Founding {
                 positions_since: 0,
                 evicted: vec![],
                 drained: vec![],
+                is_before_drain_lists: false,
                 members: self.members.into_values().collect(),
             },
             self.clocks,

@@ -15,6 +15,8 @@ const OLD_CONTACTS_MAX: usize = 8;
 const RAN_BY_ITSELF: &str = "the data folder comes from an old copy of the cluster, which had other members and has run by \
                              itself since: what it acknowledged is not in the cluster's log; move the folder and its \
                              anchor away, and join again";
+const MAY_BE_DRAINED: &str = "this node is no member of the cluster any more, and its data folder is of a release that \
+                              kept no record of drains; if it is to join again, remove the folder and its anchor";
 
 /// Gives the nodes to greet, and the genesis if this node may indeed found a cluster.
 pub(super) fn start(
@@ -160,13 +162,18 @@ impl Node {
         if own.version > roster.version || saved > checkpoint {
             return self.cx.output(Output::Halt(Err(RAN_BY_ITSELF.into())));
         }
-        // A node that was drained keeps its roster from before, or it would join again.
-        let is_draining = own.member(self.cx.me).is_some_and(|me| me.draining);
-        if roster.member(self.cx.me).is_some() || !(is_draining || roster.has_drained(self.cx.me, own.version)) {
-            self.cx.debug("roster_outgrown", String::new());
-            self.step_down("the cluster has other members by now");
-            self.store.adopt(&mut self.cx, roster, checkpoint);
+        if roster.member(self.cx.me).is_none() {
+            // A node that was drained keeps its roster from before, or it would join again.
+            if own.member(self.cx.me).is_some_and(|me| me.draining) || roster.has_drained(self.cx.me, own.version) {
+                return;
+            }
+            if own.is_before_drain_lists && roster.evicted.iter().all(|it| it.address != self.cx.profile.address) {
+                return self.cx.output(Output::Halt(Err(MAY_BE_DRAINED.into())));
+            }
         }
+        self.cx.debug("roster_outgrown", String::new());
+        self.step_down("the cluster has other members by now");
+        self.store.adopt(&mut self.cx, roster, checkpoint);
     }
 
     /// Neither side of a fork ever follows the other. The later one began with disks that had forgotten the earlier.

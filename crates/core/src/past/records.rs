@@ -1,10 +1,10 @@
-//! The records of formats 1 and 2.
+//! The records of formats 1 to 3.
 
-use crate::store::record::Record;
-use crate::types::Wave;
+use crate::store::record::{Record, Secret};
 use crate::types::chain::Chain;
 use crate::types::evicted::Evicted;
 use crate::types::roster::{Member, Roster, RosterVersion};
+use crate::types::{NodeId, Wave};
 use bytes::Bytes;
 use serde::Deserialize;
 use std::sync::Arc;
@@ -12,7 +12,8 @@ use std::sync::Arc;
 pub fn record(version: u8, body: &[u8]) -> postcard::Result<Record> {
     match version {
         1 => postcard::from_bytes(body).map(from_format_1),
-        _ => postcard::from_bytes(body).map(from_format_2),
+        2 => postcard::from_bytes(body).map(|it| with_roster(it, |old: Undrained| old.complete(|it| it, |it| it))),
+        _ => postcard::from_bytes::<(Secret, _)>(body).map(|(_, record)| with_roster(record, roster_of_format_3)),
     }
 }
 
@@ -31,23 +32,36 @@ struct Undrained<C = Chain, E = Evicted> {
 type Unchained = Undrained<u64, Arc<str>>;
 
 impl<C, E> Undrained<C, E> {
-    fn complete(self, to_chain: fn(C) -> Chain, to_evicted: fn(E) -> Evicted) -> Arc<Roster> {
+    fn complete(self, to_chain: fn(C) -> Chain, to_evicted: fn(E) -> Evicted) -> Roster {
         let Self { cluster, version, chain, positions_since, members, evicted } = self;
         let (chain, evicted) = (to_chain(chain), evicted.into_iter().map(to_evicted).collect());
-        Arc::new(Roster { cluster, version, chain, positions_since, members, evicted, drained: vec![] })
+        Roster {
+            cluster,
+            version,
+            chain,
+            positions_since,
+            members,
+            evicted,
+            drained: vec![],
+            is_before_drain_lists: true,
+        }
     }
 }
 
-fn from_format_2(record: Record<Undrained>) -> Record {
+fn roster_of_format_3((roster, drained): (Undrained, Vec<(NodeId, RosterVersion)>)) -> Roster {
+    Roster { drained, is_before_drain_lists: false, ..roster.complete(|it| it, |it| it) }
+}
+
+fn with_roster<R>(record: Record<R>, convert: fn(R) -> Roster) -> Record {
     let Record { promised, checkpoint, damaged, identity, fragments, blob_fragments, expired_through, floor, summary } =
         record;
-    let identity = identity.map(|(name, roster)| (name, roster.complete(|it| it, |it| it)));
+    let identity = identity.map(|(name, roster)| (name, convert(roster).into()));
     Record { promised, checkpoint, damaged, identity, fragments, blob_fragments, expired_through, floor, summary }
 }
 
 fn from_format_1(record: Record<Unchained, (), ()>) -> Record {
     let Record { promised, checkpoint, damaged, identity, fragments, blob_fragments, .. } = record;
-    let identity = identity.map(|(name, roster)| (name, roster.complete(Chain::unlinked, evicted)));
+    let identity = identity.map(|(name, roster)| (name, roster.complete(Chain::unlinked, evicted).into()));
     let (expired_through, floor, summary) = (0, checkpoint, Bytes::new());
     Record { promised, checkpoint, damaged, identity, fragments, blob_fragments, expired_through, floor, summary }
 }

@@ -131,8 +131,8 @@ pub fn scan(bytes: &[u8], mut secret: Option<Secret>) -> impl Iterator<Item = Re
         offset += HEADER_BYTES + body.len();
         secret = secret_of(&bytes[start..offset]);
         let record = match version {
-            1 | 2 => crate::past::record(version, body),
-            3 | VERSION => postcard::from_bytes::<(Secret, Record)>(body).map(|(_, record)| record),
+            1..VERSION => crate::past::record(version, body),
+            VERSION => postcard::from_bytes::<(Secret, Record)>(body).map(|(_, record)| record),
             _ => return Some(Err(StartError::UnknownFormat(version))),
         };
         let record = record.ok().filter(Record::is_possible);

@@ -29,6 +29,8 @@ pub struct Roster {
     pub evicted: Vec<Evicted>,
     /// Likewise, each with the first roster that was without it. One that was away never learns of it otherwise.
     pub drained: Vec<(NodeId, RosterVersion)>,
+    /// It is of a release that listed none, so a node that has it may have been drained unnoticed.
+    pub is_before_drain_lists: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -294,6 +296,7 @@ mod tests {
             positions_since: 0,
             evicted: vec![],
             drained: vec![],
+            is_before_drain_lists: false,
             members: (0..).zip(roles).map(member).collect(),
         }
     }

@@ -231,11 +231,6 @@ impl Instance {
         SavedState { root: root.into(), chunks }
     }
 
-    /// Why [`save`](Self::save) would give a quarantine in place of the state, if it would.
-    pub(crate) fn check_save(&self) -> Result<(), std::sync::Arc<str>> {
-        scoped(&[], || self.runner.save(&self.setup, &mut Vec::new())).0
-    }
-
     /// Replaces the reactor by one made from this state. The inputs' values and the output stay.
     pub fn restore(&mut self, state: &SavedState) -> Result<(), GraphError> {
         let refusal =

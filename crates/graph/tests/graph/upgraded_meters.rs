@@ -1,7 +1,7 @@
 //! Meters that begin under an earlier release go on by the difference that the present rules make.
 
 use crate::meters::{amend, retune, under};
-use crate::rig::{Rig, reactor, source};
+use crate::rig::{reactor, source};
 use crate::upgrades::{raise, raise_after_edits};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
@@ -95,7 +95,9 @@ fn yesterdays_invoice_stays_until_it_changes_or_is_mended() {
     ];
     let upgraded = || {
         let mut rig = under(RuleSet::Three, &signals);
-        [(5, 1000), (6, 1007), (12, 1007)].map(|(hour, it)| _ = rig.reading("m", 0, it, Some(NOW + hour * HOUR)));
+        for (hour, dial) in [(5, 1000), (6, 1007), (12, 1007)] {
+            rig.reading("m", 0, dial, Some(NOW + hour * HOUR));
+        }
         raise(rig.wave(NOW + 13 * HOUR).wave(NOW + 25 * HOUR)).wave(NOW + 26 * HOUR).wave(NOW + 26 * HOUR);
         assert_eq!([&rig.get("bill"), &rig.get("invoice")["amount"]], [70, 70]);
         rig

@@ -80,7 +80,7 @@ fn wrong_alarms(kind: &str, removes_some: bool) -> usize {
     let mut rig = Rig::of(reading(0));
     (0..10).for_each(|n| _ = rig.write(&name(n), 1000 * n));
     assert!(wrong(rig.wave(1).switch_to(reading(1).into()).wave(2)) > 0, "rule set two missed no {kind}");
-    wrong(raise(&mut rig).wave(3))
+    wrong(raise_after_edits(&mut rig, Some(2)).wave(3))
 }
 
 #[test]

@@ -162,6 +162,7 @@ impl Membership {
             members,
             evicted,
             drained,
+            is_before_drain_lists: false,
         });
     }
 

@@ -409,7 +409,8 @@ impl Campaign {
     pub fn first_roster(&self, roster: &Roster, term: Term, next_wave: Wave, mandate: Mandate) -> Roster {
         let fence = if let Phase::Fencing(fence) = &self.phase { Some(fence) } else { None };
         let roster = fence.map_or(roster, |fence| &fence.roster);
-        let mut roster = Roster { version: (term, fence.is_some().into()), ..roster.clone() };
+        let mut roster =
+            Roster { version: (term, fence.is_some().into()), is_before_drain_lists: false, ..roster.clone() };
         for member in &mut roster.members {
             member.since = next_wave;
             if let Some(said) = self.tally.promised.get(&member.id) {

@@ -138,7 +138,8 @@ impl<'a> Amending<'a> {
             (before.definition, amendment.definition) = self.redefine(id, was, naming);
         } else if let Some(replaced) = namesake.filter(|_| was.is_none()) {
             let then = self.parts_without_state(replaced, &PricePart::Gone);
-            (before.definition, amendment.definition) = self.if_changed(then, Succession::always(self.new.present_part(id)));
+            (before.definition, amendment.definition) =
+                self.if_changed(then, Succession::always(self.new.present_part(id)));
         }
         if !self.new.is_source(id) {
             (before.prices, amendment.prices) = self.reprice(id, naming);

@@ -2,7 +2,7 @@
 
 use super::growing::Growing;
 use crate::standard::{self, LinearParams};
-use crate::{Amount, Change, Error, ExactSum, Growth, Levels, Number, Reactor, Result, RuleSet, View, Wave};
+use crate::{Amount, Change, ExactSum, Growth, Levels, Number, Reactor, Result, RuleSet, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 

@@ -66,7 +66,8 @@ fn a_late_sample_that_splits_an_increment_moves_nothing_to_the_new_bill() {
 
 #[test]
 fn an_added_reader_takes_no_correction_from_before_its_date() {
-    let (mut site, at) = (Site::new(&["m"], &[json!({"name": "price", "initial": 2})]), |hour: u64| NOW - (100 - hour) * HOUR);
+    let (mut site, at) =
+        (Site::new(&["m"], &[json!({"name": "price", "initial": 2})]), |hour: u64| NOW - (100 - hour) * HOUR);
     let added = [
         plain("used", "register", &["m"]),
         plain("bill", "bill", &["price", "used"]),
@@ -121,7 +122,9 @@ fn a_period_keeps_its_growth_when_its_input_is_replaced() {
     let mut site = Site::new(&["meter"], &signals);
     site.reading("meter", 150, NOW - 2 * HOUR).put(&[reactor("site", "linear", &["used"], json!({"weights": [1]}))]);
     assert_eq!(site.numbers(["site", "year", "hour"]), [150.0, 150.0, 0.0]);
-    let error = site.put(&[plain("site", "sum_known", &["used", "silent"])]).0.error("year");
+    site.put(&[plain("site", "sum_known", &["used", "silent"])]);
+    assert_eq!(site.numbers(["site", "year", "hour"]), [150.0, 150.0, 0.0]);
+    let error = site.reading("meter", 1, NOW - HOUR).0.error("year");
     assert!(error.contains("give it a running total"), "{error}");
 }
 

@@ -217,7 +217,8 @@ fn an_undated_neighbour_hides_no_moved_meter() {
 #[test]
 fn an_added_energy_counts_by_its_own_params() {
     let energy = |name, inputs, ms: u64| reactor(name, "energy", inputs, json!({"interval_ms": ms}));
-    let mut site = Site::new(&["kw", "other"], &[energy("a", &["other", "kw"], QUARTER), energy("b", &["other"], HOUR)]);
+    let mut site =
+        Site::new(&["kw", "other"], &[energy("a", &["other", "kw"], QUARTER), energy("b", &["other"], HOUR)]);
     let at_ms = site.reading("kw", 0, NOW - HOUR).hand_over("kw", None).wave().now();
     site.wave().edit(json!({"reactors": [energy("added", &["kw"], HOUR)]}), Some(at_ms));
     assert_eq!(site.reading("kw", 100, at_ms).numbers(["a", "b", "added"]), [0.0, 100.0, 100.0]);

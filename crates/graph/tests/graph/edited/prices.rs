@@ -61,7 +61,8 @@ fn a_bill_with_a_fallback_price_forgets_no_amount_before_its_source() {
 
 #[test]
 fn an_added_bill_follows_a_price_from_before_an_undated_one() {
-    let (mut site, at_ms) = (Site::new(&["spot", "meter"], &[plain("old", "bill", &["spot", "meter"])]), NOW - 5 * HOUR);
+    let (mut site, at_ms) =
+        (Site::new(&["spot", "meter"], &[plain("old", "bill", &["spot", "meter"])]), NOW - 5 * HOUR);
     site.write("spot", 5);
     (0..10).for_each(|hour| _ = site.reading("spot", 10 + hour, NOW - (10 - hour) * HOUR));
     site.reading("spot", 20, site.now()).put(&[estimating(100)]);
@@ -101,4 +102,19 @@ fn an_added_bill_takes_no_initial_of_a_replaced_signal_for_its_past() {
         let shown = site.put(&[bill(price)]).reading("meter", 1, NOW).0.get("bill");
         assert!(if is_known { shown == 20 } else { shown.to_string().contains("unknown") }, "{price}: {shown}");
     }
+}
+
+#[test]
+fn no_other_error_of_a_sum_hides_an_unknown_bill_from_its_close() {
+    let signals = [
+        json!({"name": "unset", "starts_empty": true}),
+        plain("unpriced", "bill", &["unset", "idle"]),
+        bill("spot"),
+        plain("bills", "sum", &["unpriced", "bill"]),
+        reactor("close", "close", &["bills"], json!({"zone": "UTC", "period": "hour"})),
+    ];
+    let mut site = Site::new(&["spot", "fixed", "idle", "meter"], &signals);
+    site.reading("spot", 10, NOW - 2 * HOUR).edit(json!({"remove": ["spot"], "reactors": [bill("fixed")]}), None);
+    let error = site.reading("meter", 1000, NOW - HOUR).0.error("close");
+    assert!(error.starts_with("bill: unknown"), "{error}");
 }

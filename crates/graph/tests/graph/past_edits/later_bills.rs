@@ -2,7 +2,7 @@
 
 use super::past_rig;
 use crate::growth::plain;
-use crate::rig::{Rig, reactor, source};
+use crate::rig::{reactor, source};
 use rand::{Rng, SeedableRng};
 use serde_json::{Value as Json, json};
 use wavefront_graph::limits::FORMERS_MAX;

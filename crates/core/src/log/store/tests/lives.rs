@@ -107,6 +107,7 @@ impl Story {
             members: vec![Member { standing, ..Member::newcomer(cx.profile.clone(), cx.incarnation, 0) }],
             evicted: vec![],
             drained: vec![],
+            is_before_drain_lists: false,
         });
         store.adopt(cx, self.roster.insert(roster).clone(), self.wave);
         self.serve(cx, store);

@@ -100,6 +100,6 @@ fn so_does_the_first_one_after_rule_set_two() {
         saved = BTreeMap::from_iter(engine.save());
     };
     wave(RuleSet::Two, &Vec::from_iter((0..=4000).rev().filter(|&minute| minute != 2000)));
-    wave(RuleSet::NEWEST, &[2000]);
+    wave(RuleSet::Three, &[2000]);
     assert!(STEPS.get() < 400, "it took {} steps", STEPS.get());
 }
