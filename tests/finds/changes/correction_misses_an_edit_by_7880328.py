@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 # Needs the standard program, and WAVEFRONT_7880328. Usage: SCRIPT PROGRAM [--control]
 # 7880328 moves a meter from one bill to another, and keeps no date of that. So after the upgrade a correction from before the move
-# must be set aside, until dated edits have told who had the meter. With --price it gives the bill another price instead, and the
-# former one is corrected. The control runs PROGRAM all the time.
+# must be set aside, and one from after it count once an edit's date says that the graph held by then. With --price it gives the bill
+# another price instead, and the former one is corrected. The control runs PROGRAM all the time, and counts both.
 # Also: --price
 from lib import *
 
@@ -12,28 +12,27 @@ def test() -> int:
     sys.argv[1] = program if CONTROL else os.environ["WAVEFRONT_7880328"]
     bill = lambda name, *inputs: reactor(name, "bill", inputs)
     sources = [source("spot"), source("fixed", initial=30), source("meter"), source("other")]
-    founded = [bill("a", "spot", "other", "meter"), bill("b", "spot", "other")]
-    c = Cluster(sources, founded, nodes=1)
+    c = Cluster(sources, [bill("a", "spot", "other", "meter"), bill("b", "spot", "other")], nodes=1)
     c.write(("spot", 20, 0, at_ms), ("meter", 1000, 0, at_ms))
     if "--price" in sys.argv:
-        edit, correction = [bill("a", "fixed", "other", "meter")], ("spot", 2, 0, at_ms)
+        edit, correction, later = [bill("a", "fixed", "other", "meter")], ("spot", 2, 0, at_ms), (90, 0)
     else:
-        edit, correction = [bill("a", "spot", "other"), bill("b", "spot", "other", "meter")], ("meter", 100, 0, at_ms)
+        edit = [bill("a", "spot", "other"), bill("b", "spot", "other", "meter")]
+        correction, later = ("meter", 100, 0, at_ms), (0, 60)
     c.must_edit(reactors=edit)
-    edited_ms, bugs = int(time.time() * 1000), 0
+    edited_ms = c.write()["time_ms"] + 1
+    c.write(("meter", 1, 0, edited_ms))
     c.kill(0)
     c.program = program
     c.start(0)
     c.ready()
-    c.write(correction)
-    if not CONTROL:
-        listed = [(it["name"], it["readings"][0]["cause"]) for it in c.must("GET", "/v1/set-aside")["signals"]]
-        expected = {"a": 20_000, "b": 0}, [(correction[0], "forgotten")]
-        bugs += judge("the bills, and what is set aside", expected, (c.read("a,b"), listed))
-        c.must_edit(from_ms=0, reactors=founded)
-        c.must_edit(from_ms=edited_ms, reactors=edit)
-        c.write(correction)
-    return bugs + judge("the bills", {"a": 2000, "b": 0}, c.read("a,b"))
+    c.must_edit(from_ms=edited_ms)
+    c.write(correction, ("meter", 3, 0, edited_ms))
+    signals = c.must("GET", "/v1/set-aside")["signals"]
+    listed = [(signal["name"], it["value"], it["cause"]) for signal in signals for it in signal["readings"]]
+    first, aside = (2000, []) if CONTROL else (20_000, [(*correction[:2], "forgotten")])
+    expected = {"a": first + later[0], "b": later[1]}, aside
+    return judge("the bills, and what is set aside", expected, (c.read("a,b"), listed))
 
 
 main(test)
