@@ -29,6 +29,7 @@ pub use context::job::{Done, Job, JobId, PATIENCE};
 pub use context::{
     AnchorWrite, DiskError, DiskFault, DiskOp, DiskRange, DiskRead, Event, Input, Level, Measure, Output,
 };
+pub use ingest::gateway::RULES_UNRAISED;
 pub use log::store::Stored;
 pub use node::Node;
 pub use node::invariant::LoggedWave;

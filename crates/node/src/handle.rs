@@ -86,6 +86,19 @@ impl Handle {
         .await
     }
 
+    /// A fresh program to plan an edit on. Past rules know no dates, so after an upgrade it waits for the present ones.
+    pub async fn editable_program(&self) -> Result<Arc<Program>, Refusal> {
+        let (mut later, program) = (self.program.subscribe(), self.fresh_program().await?);
+        let is_editable = |program: &Arc<Program>| !program.graph().rule_set().is_past();
+        if is_editable(&program) {
+            return Ok(program);
+        }
+        let raised =
+            async { later.wait_for(|it| it.as_ref().is_some_and(is_editable)).await.map(drop).map_err(|_| halted()) };
+        in_time(raised).await.map_err(|_| Refusal::Unavailable(wavefront_core::RULES_UNRAISED.into()))?;
+        self.fresh_program().await
+    }
+
     /// Calls a request invalid only if the graph that it was judged by is in force. Otherwise it may be sent again.
     pub async fn stand_by<T>(&self, judged_by: &Program, outcome: Result<T, Refusal>) -> Result<T, Refusal> {
         if !matches!(outcome, Err(Refusal::Invalid(_))) {

@@ -172,7 +172,8 @@ fn priced(kind: &str, unit: &str, price: &str) -> Arc<Graph> {
 #[test]
 fn a_history_is_converted_with_its_type() {
     let mut rig = Rig::of(priced("priced", "euros", "old"));
-    rig.write("old", 2).wave(1000).write("old", 3).wave(2000).switch_to(priced("priced_v2", "cents", "old")).wave(3000);
+    let edit = rig.engine.graph().edit_to(&priced("priced_v2", "cents", "old"));
+    rig.write("old", 2).wave(1000).write("old", 3).wave(2000).try_edit(&edit, None, 3000).unwrap().wave(3000);
     assert_eq!(rig.write("meter", 10).wave(4000).get("r"), 3000);
     assert_eq!(rig.reading("meter", 0, 1, Some(1500)).wave(5000).get("r"), 3200);
 }

@@ -65,7 +65,7 @@ pub async fn show(State(handle): State<Handle>) -> ApiResult {
 
 pub async fn change(State(handle): State<Handle>, body: Body) -> ApiResult {
     let body = read_admins_body(body, GRAPH_BYTES_MAX).await?;
-    let program = handle.fresh_program().await?;
+    let program = handle.editable_program().await?;
     let base = program.clone();
     let planned = aside_if(true, || isolate(move || plan(&base, &body))).await;
     let (mut report, planned) = planned.map_err(|stopped| Refusal::Invalid(stopped.to_string()))??;

@@ -25,8 +25,8 @@ use wavefront_graph::RuleSet;
 const WINDOW: Timeout = Timeout::urgent(200_000);
 const IN_DOUBT: &str = "this node has missed the leader's answer, so the request may have taken effect";
 const UNANSWERED: &str = "no leader with a majority has answered this node";
-const RULES_UNRAISED: &str = "after an upgrade, writes and edits wait until a leader with a majority logs `rules_raised`. \
-                              If it logs `change_refused`, that says what is in the way";
+pub const RULES_UNRAISED: &str = "after an upgrade, writes and edits wait until a leader with a majority logs `rules_raised`. \
+                                  If it logs `change_refused`, that says what is in the way";
 
 #[derive(Default)]
 pub struct Gateway {

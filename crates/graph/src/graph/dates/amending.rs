@@ -3,7 +3,7 @@
 use super::chronicle::{Amendment, Chronicle, PricePart, Reseating, Timeless};
 use super::steps::Succession;
 use super::{Annals, Dates, Latest, Upgrade};
-use crate::{Graph, SignalId, Tracking};
+use crate::{Graph, SignalId, Tracking, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What an edit's `rewire` and `retune` say of one reactor. With a date, that holds from then even if it is in force.
@@ -134,7 +134,7 @@ impl<'a> Amending<'a> {
             amendment.goes_by_the_wave = self.new.is_wired_by_the_wave(id);
             self.amend_seats(id, naming, &mut before, &mut amendment);
         }
-        if let Some(was) = was.filter(|&was| !self.new.converts(id, self.old, was)) {
+        if let Some(was) = was.filter(|&was| self.price_heir(was).is_some()) {
             (before.definition, amendment.definition) = self.redefine(id, was, naming);
         } else if let Some(replaced) = namesake.filter(|_| was.is_none()) {
             let then = self.parts_without_state(replaced, &PricePart::Gone);
@@ -223,7 +223,9 @@ impl<'a> Amending<'a> {
             let unknown = (known_ms > 0).then(|| Vec::from_iter(now.iter().map(before))).filter(|it| *it != now);
             return (unknown.map(|unknown| Succession::of([(0, unknown), (known_ms, now)])), None);
         };
-        let before = self.old.dated().all_prices(was).map(|it| Vec::from_iter(it.iter().map(|&it| self.part_id(it))));
+        let before = self.old.dated().all_prices(was).map(|it| {
+            Vec::from_iter(it.iter().map(|&price| self.price_heir(price).unwrap_or_else(|| self.part_id(price))))
+        });
         let (kept, added) = now.split_at(now.len().min(before.latest().len()));
         let lengthened = |own: &Vec<_>| Some([&by_place(own, before.latest(), kept, naming)?, added].concat());
         let amended = before.map(|own| lengthened(own).unwrap_or_else(|| now.clone()));
@@ -238,6 +240,13 @@ impl<'a> Amending<'a> {
 
     fn redefine(&mut self, id: SignalId, was: SignalId, naming: &Naming) -> Pair<PricePart> {
         let before = self.carried_parts(was);
+        let convert = |value: &Value| self.new.carry_value(id, self.old, was, value.clone()).ok();
+        let before = before.map(|part| match part {
+            PricePart::Source { initial, unwritten } => convert(initial)
+                .zip(convert(unwritten))
+                .map_or(PricePart::Gone, |(initial, unwritten)| PricePart::Source { initial, unwritten }),
+            part => part.clone(),
+        });
         let (then, now) = (before.latest(), self.new.present_part(id));
         let is_unchanged = *then == now && naming.inputs.is_empty() && naming.params.is_empty();
         let amended = before.map(|own| match is_unchanged {
@@ -273,6 +282,12 @@ impl<'a> Amending<'a> {
         self.new.reopen(&kind, setup.kind_hash, &params)?.recipe.check(inputs.len()).ok()?;
         drop(setup.kind.ports_for(inputs.len()).ok()?);
         Some(PricePart::Reactor { kind, kind_hash: setup.kind_hash, params: params.into(), inputs })
+    }
+
+    /// The signal that goes on with a price's past. A migration of its type converts its values, but no formula.
+    fn price_heir(&self, was: SignalId) -> Option<SignalId> {
+        let has_formula = || self.old.dated().parts(was).values().any(|it| matches!(it, PricePart::Reactor { .. }));
+        self.heir(was).filter(|&id| !self.new.converts(id, self.old, was) || !has_formula())
     }
 
     /// The new id of a part of a price.
