@@ -184,7 +184,10 @@ impl<'a> Rival<'a> {
     }
 
     /// The same where a side has `per`.
-    fn compare_parts(differing: Entry<SignalId, BTreeSet<u64>>, sides: [(&Evaluator, Option<SignalId>); 2]) -> Vec<u64> {
+    fn compare_parts(
+        differing: Entry<SignalId, BTreeSet<u64>>,
+        sides: [(&Evaluator, Option<SignalId>); 2],
+    ) -> Vec<u64> {
         let present = sides.into_iter().filter_map(|(side, signal)| Some((side, signal?)));
         let all_keys = present.clone().flat_map(|(side, signal)| side.key_values(signal).map(|(key, _)| key));
         let differs = |&key: &u64| {

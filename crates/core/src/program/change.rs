@@ -72,7 +72,8 @@ impl Bridge {
     ) -> Self {
         let graph = &new.graph;
         let predecessor = |id: SignalId| namesakes[id.index()].filter(|&was| graph.inherits(id, &old.graph, was));
-        let of_part = |id| graph.part(id).and_then(|it| Some(old.graph.part_id(Part { signal: predecessor(it.signal)?, ..it })));
+        let of_part =
+            |id| graph.part(id).and_then(|it| Some(old.graph.part_id(Part { signal: predecessor(it.signal)?, ..it })));
         let predecessors: Vec<_> = graph.ids().map(predecessor).chain(graph.part_ids().map(of_part)).collect();
         let kept = (0..).map(SignalId).zip(&predecessors).filter_map(|(id, was)| Some((id, (*was)?)));
         let mut heirs = vec![None; old.graph.id_count()];

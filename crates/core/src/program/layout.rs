@@ -122,11 +122,13 @@ impl Index {
     #[inline]
     pub fn routing(&self, graph: &Graph, source: SignalId, key: u64) -> &Routing {
         let page = source.index() / PAGE_LEN;
-        let own = &self.routings[page].open(|stretches| unfold_routings(graph, page, &stretches))[source.index() % PAGE_LEN];
+        let own =
+            &self.routings[page].open(|stretches| unfold_routings(graph, page, &stretches))[source.index() % PAGE_LEN];
         if own.route != BY_PART {
             return own;
         }
-        let parts = self.routings.last().expect("a source has a page").open(|stretches| unfold_parts(graph, &stretches));
+        let parts =
+            self.routings.last().expect("a source has a page").open(|stretches| unfold_parts(graph, &stretches));
         &parts[(own.place + graph.space(source).expect("it is keyed").part_of(key)) as usize]
     }
 }
@@ -159,7 +161,8 @@ impl Route {
 fn find_routes(graph: &Graph, cut: &Cut, reach: &Reach) -> (Vec<Route>, Vec<Vec<Stretch>>) {
     let mut routes = IndexMap::<Vec<CellId>, Vec<SignalId>, FxBuildHasher>::default();
     let sources: Vec<SignalId> = graph.ids().take(graph.source_count()).collect();
-    let likeness = |source: SignalId| (graph.class(source), cut.cell_of[source.index()], graph.parts_of(source, false).next());
+    let likeness =
+        |source: SignalId| (graph.class(source), cut.cell_of[source.index()], graph.parts_of(source, false).next());
     let stretches_of = |page: &[SignalId]| {
         let mut stretches = Vec::<Stretch>::new();
         for alike in page.chunk_by(|&one, &next| likeness(one) == likeness(next)) {
@@ -207,5 +210,8 @@ fn unfold_routings(graph: &Graph, page: usize, stretches: &[Stretch]) -> Vec<Rou
 fn unfold_parts(graph: &Graph, stretches: &[Stretch]) -> Vec<Routing> {
     let places = stretches.iter().flat_map(|it| std::iter::repeat_n((it.route, it.first_place), it.len as usize));
     let name_hash = |part| xxh3_64(graph.name(graph.visible(part)).as_bytes());
-    places.zip(graph.part_ids()).map(|((route, place), part)| Routing { route, place, name_hash: name_hash(part) }).collect()
+    places
+        .zip(graph.part_ids())
+        .map(|((route, place), part)| Routing { route, place, name_hash: name_hash(part) })
+        .collect()
 }

@@ -93,7 +93,10 @@ fn each_use(program: &Program, cell: CellId, mut each: impl FnMut(SignalId, Use)
     };
     for signal in program.cells[cell as usize].owned() {
         each(signal, Use::OWN);
-        graph.uses(signal).filter_map(|(id, used)| Some((id, in_effect(id, used)?))).for_each(|(id, used)| each(id, used));
+        graph
+            .uses(signal)
+            .filter_map(|(id, used)| Some((id, in_effect(id, used)?)))
+            .for_each(|(id, used)| each(id, used));
     }
 }
 
@@ -111,7 +114,10 @@ impl Moves {
         let is_plain = |&id: &SignalId| id.index() < new.graph.len() && new.graph.space(id).is_none();
         for &signal in &bridge.started {
             order(signal, true, Purpose::Starting);
-            new.graph.uses(signal).filter(|(it, _)| is_plain(it)).for_each(|(used, _)| order(used, false, Purpose::Starting));
+            new.graph
+                .uses(signal)
+                .filter(|(it, _)| is_plain(it))
+                .for_each(|(used, _)| order(used, false, Purpose::Starting));
         }
         bridge.doubted.signals(&new.graph).filter(is_plain).for_each(|signal| order(signal, false, Purpose::Starting));
         let mut recalled = vec![BTreeSet::new(); new.cells.len()];
@@ -131,7 +137,8 @@ impl Moves {
             let mut need = |signal: SignalId, used: Use| {
                 let has = bridge.predecessors[signal.index()].is_some_and(|was| had[was.index()].covers(used));
                 if !has || bridge.starts(signal) {
-                    *lacks.entry(signal).or_default() |= used.covers(Use::FACTS) || new.graph.is_source(signal) || !is_plain(&signal);
+                    *lacks.entry(signal).or_default() |=
+                        used.covers(Use::FACTS) || new.graph.is_source(signal) || !is_plain(&signal);
                 }
             };
             each_use(new, cell, &mut need);
@@ -246,13 +253,16 @@ impl Bridge {
                     (Some(state), _) => states.push((signal, SignalState::of_value(state.value.clone()))),
                     (None, Some(&number)) => _ = transfers.insert(number),
                     (None, None) if self.predecessors[signal.index()].is_none() && graph.part(signal).is_some() => {}
-                    (None, None) => return Err(format!("no cell has the state of {}", graph.name(graph.visible(signal)))),
+                    (None, None) => {
+                        return Err(format!("no cell has the state of {}", graph.name(graph.visible(signal))));
+                    }
                 }
             }
             // Sinks must hear of a converted value, as of a new signal.
             let is_fresh = |id: &SignalId| self.predecessors[id.index()].is_none() || self.converts(*id).is_some();
             let fresh = lacks.iter().map(|&(id, _)| id).filter(is_fresh).filter(|&id| self.new.cell_of(id) == cell);
-            let shown = fresh.filter(|&id| graph.part(id).is_none_or(|part| !part.is_partial)).map(|id| graph.visible(id));
+            let shown =
+                fresh.filter(|&id| graph.part(id).is_none_or(|part| !part.is_partial)).map(|id| graph.visible(id));
             let fresh = Vec::from_iter(BTreeSet::from_iter(shown));
             Ok(Patch { saved: cell_state::flat(&states, &fresh), transfers })
         };

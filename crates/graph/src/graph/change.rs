@@ -147,11 +147,18 @@ impl Graph {
         Ok(SignalState { value: self.carry_value(id, old, was, value)?, state, outputs, chunks })
     }
 
-    fn carry_part(&self, id: SignalId, old: &Graph, was: SignalId, part: SignalState) -> Result<SignalState, GraphError> {
+    fn carry_part(
+        &self,
+        id: SignalId,
+        old: &Graph,
+        was: SignalId,
+        part: SignalState,
+    ) -> Result<SignalState, GraphError> {
         let conversion = self.kinds.conversion(old.value_type(was), self.value_type(id));
         let Some(convert) = conversion.filter(|_| !part.state.is_empty()) else { return Ok(part) };
         crate::chunk::set_chunk_bytes(self.kinds.chunk_bytes());
-        let converted = || watched(Activity::State, || crate::keys::convert_part(&part, self.is_source(id), &**convert));
+        let converted =
+            || watched(Activity::State, || crate::keys::convert_part(&part, self.is_source(id), &**convert));
         let (state, chunks) = on_signal(id, converted).map_err(|error| self.failed_conversion(id, &error))?;
         Ok(SignalState { state, chunks, ..part })
     }

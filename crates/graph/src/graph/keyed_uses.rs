@@ -42,7 +42,8 @@ impl Graph {
 
     /// The same by visible ids, for all parts of a reactor together.
     pub(super) fn uses_of_parts(&self, reactor: SignalId) -> Option<Vec<(SignalId, Use)>> {
-        self.has_parts(reactor).then(|| self.walk_from(reactor).into_iter().map(|((held, _), used)| (held, used)).collect())
+        self.has_parts(reactor)
+            .then(|| self.walk_from(reactor).into_iter().map(|((held, _), used)| (held, used)).collect())
     }
 
     /// Whether it is a reactor that gathers over keys.

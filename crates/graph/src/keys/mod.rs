@@ -3,7 +3,6 @@
 //! A [`KeyedCircuit`] has the parts that one engine owns or reads. Each keyed reactor has an [`Operator`], which runs
 //! for each part with news. The frame around it keeps the values, and saves, mirrors and wakes the parts.
 
-mod amounts;
 mod circuit;
 mod delta;
 mod key_map;
@@ -15,8 +14,8 @@ mod source;
 mod start;
 mod view;
 
-pub(crate) use amounts::Amounts;
-pub use amounts::{Run, Shape};
+pub(crate) use crate::metering::amounts::Amounts;
+pub use crate::metering::amounts::{Run, Shape};
 pub(crate) use circuit::KeyedCircuit;
 pub use delta::KeyDelta;
 pub use key_map::KeyMap;

@@ -1,17 +1,20 @@
 //! One part of a keyed source: its facts, its tracks, and which update gives each key its value.
 
 use super::{Amounts, KeyMap, News, Run, Shape};
+use crate::engine::source_rules;
 use crate::metering::piece::Arrival;
 use crate::metering::tracks::Tracks;
 use crate::source::Rules;
 use crate::source::dates::stamp;
-use crate::source::logbook::{Intake, Logbook};
+use crate::source::logbook::{Intake, Logbook, datum_of};
 use crate::store::Series;
 use crate::{
-    Change, Data, ExactSum, Fact, FloatSum, Graph, IntSum, Kept, Merge, Number, Reading, Result, Sender, SetAside, SignalId,
-    Tracking, Value, WaveTime,
+    Cause, Change, Data, ExactSum, Fact, FloatSum, Graph, IntSum, Kept, Merge, Number, Reading, Result, Sender,
+    SetAside, SignalId, Tracking, Value, WaveTime,
 };
 use serde::{Deserialize, Serialize};
+
+const DAY_MS: u64 = 86_400_000;
 
 /// What is the same for all parts of a source.
 pub(super) struct SourceRules {
@@ -20,12 +23,21 @@ pub(super) struct SourceRules {
     initial: Value,
     name: String,
     tracks: Vec<Tracking>,
+    /// `None` for a price or a mapping, whose readings hold until the next and so never expire.
+    retain_ms: Option<u64>,
 }
 
 impl SourceRules {
     pub fn of(graph: &Graph, id: SignalId) -> Self {
-        let (rules, tracks) = (crate::engine::source_rules(graph, id), graph.tracks(id).to_vec());
-        Self { rules, merge: graph.merge(id), initial: graph.initial(id).clone(), name: graph.name(id).into(), tracks }
+        let (rules, tracks) = (Rules { remember: u32::MAX, ..source_rules(graph, id) }, graph.tracks(id).to_vec());
+        let retain_ms = graph.retain_ms(id).filter(|_| !graph.is_price_source(id));
+        let (merge, initial, name) = (graph.merge(id), graph.initial(id).clone(), graph.name(id).into());
+        Self { rules, merge, initial, name, tracks, retain_ms }
+    }
+
+    /// Readings from before this time are set aside.
+    fn horizon_ms(&self, time: WaveTime) -> u64 {
+        self.retain_ms.map_or(0, |retain_ms| time.clock_ms().saturating_sub(retain_ms))
     }
 }
 
@@ -59,9 +71,14 @@ pub(crate) struct SourcePart {
     /// Of a `sum` source.
     int_sums: KeyMap<IntSum>,
     float_sums: KeyMap<FloatSum>,
-    /// What the open wave has added to each track and taken back.
+    /// Its facts from before this day have expired.
+    first_day: u64,
+    /// The rest is of the open wave: what it has added to each track and taken back,
     #[serde(skip)]
     tracked: Vec<(Tracking, Amounts)>,
+    /// and how many of its changes the tracks have followed.
+    #[serde(skip)]
+    followed: usize,
 }
 
 impl SourcePart {
@@ -73,7 +90,7 @@ impl SourcePart {
         &self.tracks
     }
 
-    /// `None` if the wave has not touched the part.
+    /// What the open wave has added to a track, and taken back.
     pub fn tracked(&self, of: Tracking) -> Option<&Amounts> {
         self.tracked.iter().find(|(tracking, _)| *tracking == of).map(|(_, amounts)| amounts)
     }
@@ -104,6 +121,7 @@ impl SourcePart {
     /// Starts the tracks that the graph now needs.
     pub(super) fn start(&mut self, source: &SourceRules) {
         self.tracks.set(&source.tracks, &self.book.series, Vec::new);
+        self.tracked = self.tracks.sorts().map(|of| (of, Amounts::default())).collect();
     }
 
     pub(super) fn release(&mut self, mut writing: Writing) {
@@ -111,12 +129,54 @@ impl SourcePart {
     }
 
     pub(super) fn write_fact(&mut self, fact: Fact, sender: Sender, mut writing: Writing) {
-        self.book.take(fact, writing.source.merge == Merge::Sum, sender, &mut writing.intake());
+        if let Fact { key, at_ms: start_ms, until_ms, value: Some(Value::Int(int)), revision, is_replaced: false } =
+            fact
+        {
+            let (step_ms, shape) = until_ms.map_or((1, Shape::Point), |it| (it.saturating_sub(start_ms), Shape::Span));
+            let run = Run { key, start_ms, step_ms, shape, is_taken_back: false, ints: &[int] };
+            if step_ms > 0 && self.append(run, revision, &mut writing) {
+                return;
+            }
+        }
+        self.take(fact, sender, &mut writing);
     }
 
     pub(super) fn write_run(&mut self, run: Run, revision: u64, sender: Sender, mut writing: Writing) {
-        for fact in run.facts(revision) {
-            self.book.take(fact, writing.source.merge == Merge::Sum, sender, &mut writing.intake());
+        if !run.ints.is_empty() && !self.append(run, revision, &mut writing) {
+            run.facts(revision).for_each(|fact| self.take(fact, sender, &mut writing));
+        }
+    }
+
+    fn take(&mut self, fact: Fact, sender: Sender, writing: &mut Writing) {
+        match fact.until_ms.map_or(fact.at_ms, |until_ms| until_ms.saturating_sub(1))
+            < writing.source.horizon_ms(writing.time)
+        {
+            true if fact.is_replaced => {}
+            true => self.book.set_aside(&datum_of(fact), Cause::Forgotten, &writing.intake()),
+            false => self.book.take(fact, writing.source.merge == Merge::Sum, sender, &mut writing.intake()),
+        }
+    }
+
+    /// The usual case, which needs no work for each reading. Tells whether it applies.
+    fn append(&mut self, run: Run, revision: u64, Writing { source, wave, time, news }: &mut Writing) -> bool {
+        // Those who read prices and mappings go by their changes.
+        let is_usual =
+            source.merge == Merge::Last && source.retain_ms.is_some() && run.start_ms >= source.horizon_ms(*time);
+        if !is_usual || self.undated.get(run.key).is_some() || !self.book.can_append(run, time.clock_ms()) {
+            return false;
+        }
+        let arrival = Arrival::new(*wave, *time);
+        self.follow(&news.changes, arrival);
+        self.book.append(run, revision);
+        self.tracks.append(&self.book.series, run, arrival, &mut self.tracked);
+        news.amounts.push(run);
+        true
+    }
+
+    fn follow(&mut self, changes: &[Change<Value>], arrival: Arrival) {
+        if self.followed < changes.len() {
+            self.tracks.follow(&self.book.series, &changes[self.followed..], arrival);
+            self.followed = changes.len();
         }
     }
 
@@ -138,12 +198,11 @@ impl SourcePart {
         Writing { source, wave, time, news }: Writing,
         given: &mut Vec<(u64, Option<Value>)>,
     ) {
-        self.tracks.follow(&self.book.series, &news.changes, Arrival::new(wave, time));
-        for &of in &source.tracks {
-            let mut amounts = Amounts::default();
-            amounts.pieces.extend_from_slice(self.tracks.pieces(of));
-            self.tracked.push((of, amounts));
+        self.follow(&news.changes, Arrival::new(wave, time));
+        for (of, amounts) in &mut self.tracked {
+            self.tracks.pieces(*of).iter().for_each(|piece| amounts.push_piece(piece.clone()));
         }
+        given.extend(news.amounts.runs().map(|run| (run.key, run.ints.last().copied().map(Value::Int))));
         for changes in news.changes.chunk_by(|one, next| one.key == next.key) {
             let key = changes[0].key;
             given.push((
@@ -165,9 +224,15 @@ impl SourcePart {
     }
 
     pub(super) fn end_wave(&mut self, source: &SourceRules, time: WaveTime) {
-        self.tracked.clear();
+        self.tracked.iter_mut().for_each(|(_, amounts)| *amounts = Amounts::default());
+        self.followed = 0;
         self.tracks.end_wave();
         self.book.expire(source.rules.remember, time);
+        let first_day = source.horizon_ms(time) / DAY_MS;
+        if first_day > self.first_day {
+            self.first_day = first_day;
+            self.book.expire_before(first_day * DAY_MS, time);
+        }
     }
 }
 
@@ -176,18 +241,4 @@ fn add_up<N: Number>(sum: &mut N::Sum, changes: &[Change<Value>], source: &Sourc
     let mut total = sum.clone();
     total.add(N::from_value(&source.initial).unwrap_or_default());
     total.get().and_then(Data::into_value).unwrap_or_else(|error| error.into_value(&source.name))
-}
-
-impl<'a> Run<'a> {
-    /// Its values as readings.
-    pub fn facts(self, revision: u64) -> impl Iterator<Item = Fact> + use<'a> {
-        self.ints.iter().enumerate().map(move |(step, &int)| Fact {
-            key: self.key,
-            at_ms: self.time_ms(step),
-            until_ms: (self.shape != Shape::Point).then(|| self.time_ms(step + 1)),
-            value: Some(Value::Int(int)),
-            revision,
-            is_replaced: false,
-        })
-    }
 }

@@ -1,5 +1,6 @@
 //! Dated amounts: where they come from, what they cost, and which period they belong to.
 
+pub(crate) mod amounts;
 pub(crate) mod periods;
 pub(crate) mod piece;
 mod pile;

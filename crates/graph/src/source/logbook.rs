@@ -61,7 +61,7 @@ impl Intake<'_> {
 }
 
 /// As a reading that counts.
-pub(super) fn datum_of(Fact { key, at_ms, until_ms, value, revision, .. }: Fact) -> Datum {
+pub(crate) fn datum_of(Fact { key, at_ms, until_ms, value, revision, .. }: Fact) -> Datum {
     let span_ms = until_ms.map_or(0, |until_ms| until_ms.saturating_sub(at_ms));
     Datum { key, time_ms: at_ms, span_ms, tag: revision, count: 1, value, ..Datum::default() }
 }
@@ -115,6 +115,14 @@ impl Logbook {
             replaced.iter_mut().for_each(|replaced| replaced.expire(remember.into(), u64::MAX));
             long_spans.iter_mut().for_each(|spans| spans.expire(remember.into(), time.clock_ms()));
             imported.iter_mut().for_each(|imported| imported.end_wave());
+        }
+    }
+
+    /// Lets the facts from before this time expire, of all keys.
+    pub fn expire_before(&mut self, time_ms: u64, time: WaveTime) {
+        self.series.expire_before(time_ms, time);
+        if let Some(Unusual { replaced, long_spans, .. }) = self.unusual.as_deref_mut() {
+            [replaced, long_spans].into_iter().flatten().for_each(|it| it.expire_before(time_ms, time.clock_ms()));
         }
     }
 

@@ -9,7 +9,7 @@ use crate::{Cause, Value};
 use std::cmp::Reverse;
 
 /// Longer intervals have an index. Else, after one estimate for a year, each late reading would look through a year.
-const SHORT_SPAN_MS_MAX: u64 = 3_600_000;
+pub(super) const SHORT_SPAN_MS_MAX: u64 = 3_600_000;
 
 impl Logbook {
     /// Adds a reading whose place is free.

@@ -3,9 +3,11 @@
 //! A key and time have one reading for each span. A fact without a span is a value for all of them, also for later
 //! ones, so its own reading stays beside them, though it no longer counts.
 
-use super::logbook::{Intake, Logbook};
-use crate::store::{Datum, Direction, KeyHead, KnownBy};
-use crate::{Cause, OnConflict, Sender};
+use super::logbook::{Intake, Logbook, Unusual, datum_of};
+use super::overlaps::SHORT_SPAN_MS_MAX;
+use crate::limits::DUE_LEAD_MS;
+use crate::store::{Datum, Direction, KeyHead, KnownBy, Stretch};
+use crate::{Cause, OnConflict, Run, Sender, Shape};
 
 /// A reading of which a fact gives a value.
 struct Addressed {
@@ -14,6 +16,24 @@ struct Addressed {
 }
 
 impl Logbook {
+    /// Whether all these readings would simply count, since they are due and come after all that their key has had.
+    pub fn can_append(&self, run: Run, clock_ms: u64) -> bool {
+        let (head, last) = (self.series.dated.head(run.key), run.ints.len() - 1);
+        let is_usual = |it: &Unusual| {
+            let is_held = || (0..=last).any(|step| it.held.at(run.key, run.time_ms(step)).next().is_some());
+            run.start_ms >= it.forgotten_before_ms && (it.held.first_due_ms().is_none() || !is_held())
+        };
+        run.start_ms >= head.end_ms().max(head.horizon_ms()).max(self.series.gap_ms())
+            && run.until_ms(last).unwrap_or(run.time_ms(last)) <= clock_ms + DUE_LEAD_MS
+            && (run.shape == Shape::Point || run.step_ms <= SHORT_SPAN_MS_MAX)
+            && self.unusual.as_deref().is_none_or(is_usual)
+    }
+
+    pub fn append(&mut self, run: Run, revision: u64) {
+        let first = datum_of(run.facts(revision).next().expect("a run has a value"));
+        self.series.dated.insert_all(Stretch::new(first, run.step_ms, run.ints.to_vec()));
+    }
+
     pub(super) fn take_reading(
         &mut self,
         fact: &Datum,

@@ -1,28 +1,28 @@
 //! The sealed part of a store, in buckets of whole days.
 //!
-//! A bucket is a stack of sorted runs, each smaller than the one below. What is written goes on top, and runs of like
+//! A bucket is a stack of sorted runs, the largest below. What is written goes on top, and runs of like
 //! size are merged. When the writing moves on, the bucket is merged into one run, and corrections then form a small
 //! overlay on it. A busy store has a bucket for each day. A quiet one has many days in each, and so has few chunks.
 //!
 //! All of this is done by writes, and never by reads or saves, so twins have the same chunks.
 
 use super::datum::{Datum, Place};
-use super::run::{Extent, MergedRuns, SortedRun};
-use crate::chunk::chunk_bytes;
+use super::run::{self, Extent, MergedRuns, SortedRun};
+use super::stretch::{self, Stretch, batch_len_max};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 const DAY_MS: u64 = 86_400_000;
 
-/// The most data that are sealed at once. Other sizes follow it, so that tests with small chunks meet every case.
-pub(super) fn batch_len_max() -> usize {
-    (chunk_bytes() / 64).max(2)
+/// A merge of more data than this is done in steps, one with each batch, so that no wave waits long.
+fn step_len() -> usize {
+    64 * batch_len_max()
 }
 
-/// A merge of more data than this is done in steps of so many, one with each batch, so that no wave waits long.
-fn step_len() -> usize {
-    32 * batch_len_max()
-}
+const STEP_PAGES: usize = 4;
+/// So many runs of like size are merged.
+const FAN_IN: u64 = 4;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Buckets<const DAYS: u64> {
@@ -56,22 +56,33 @@ impl<const DAYS: u64> Buckets<DAYS> {
         time_ms / (DAYS * DAY_MS)
     }
 
+    /// For one key.
+    fn touching(&self, extent: &Extent) -> &[Bucket] {
+        let buckets = &self.buckets[self.buckets.partition_point(|it| it.last_ms() < extent.first.time_ms)..];
+        &buckets[..buckets.partition_point(|it| it.first_ms() <= extent.last.time_ms)]
+    }
+
+    /// As [`scan`](Self::scan), rising and bucket by bucket.
+    pub fn read(&self, extent: Extent) -> impl Iterator<Item = Vec<Stretch>> {
+        self.touching(&extent).iter().map(move |bucket| run::read(&bucket.runs, &extent))
+    }
+
     /// Of one key. It may have expired data.
     pub fn scan(&self, extent: Extent) -> impl Iterator<Item = Datum> {
-        let buckets = &self.buckets[self.buckets.partition_point(|it| it.last_ms() < extent.first.time_ms)..];
-        let mut buckets = buckets[..buckets.partition_point(|it| it.first_ms() <= extent.last.time_ms)].iter();
+        let mut buckets = self.touching(&extent).iter();
         std::iter::from_fn(move || extent.direction.next(&mut buckets))
             .flat_map(move |bucket| MergedRuns::new(&bucket.runs, extent))
     }
 
     /// Takes rising data, which hide those of the same places.
-    pub fn add(&mut self, mut data: Vec<Datum>, horizons: Horizons) {
-        data.sort_by_key(|datum| Self::day(datum.time_ms));
+    pub fn add(&mut self, data: Vec<Stretch>, horizons: Horizons) {
+        let (mut data, day) = (stretch::by_day(data, DAYS * DAY_MS), |it: &Stretch| Self::day(it.first.time_ms));
+        data.sort_by_key(day);
         let mut rest = &mut data[..];
         while let Some(first) = rest.first() {
-            let (index, last_day) = self.bucket_for(Self::day(first.time_ms), horizons);
-            let (mine, later) = rest.split_at_mut(rest.partition_point(|it| Self::day(it.time_ms) <= last_day));
-            mine.sort_by_key(|datum| datum.key);
+            let (index, last_day) = self.bucket_for(day(first), horizons);
+            let (mine, later) = rest.split_at_mut(rest.partition_point(|it| day(it) <= last_day));
+            mine.sort_by_key(|it| it.first.key);
             self.change(index, horizons, |bucket| {
                 bucket.runs.push(SortedRun::new(mine));
                 bucket.outgrown()
@@ -121,7 +132,7 @@ impl<const DAYS: u64> Buckets<DAYS> {
         let mut parts = Vec::new();
         if let Some(first) = change(bucket).filter(|&first| first >= bucket.first_free()) {
             if len_of(&bucket.runs[first..]) <= step_len() as u64 {
-                let data = unexpired(MergedRuns::new(&bucket.runs[first..], Extent::from(Place::MIN)), horizons);
+                let data = unexpired(run::read(&bucket.runs[first..], &Extent::from(Place::MIN)), horizons);
                 bucket.runs.truncate(first);
                 match first {
                     0 => parts = Self::split(data, full_len),
@@ -139,27 +150,29 @@ impl<const DAYS: u64> Buckets<DAYS> {
     }
 
     /// Into buckets, such that a day which would fill one has its own.
-    fn split(mut data: Vec<Datum>, full_len: u64) -> Vec<Bucket> {
-        let (full_len, day) = (full_len as usize, |datum: &Datum| Self::day(datum.time_ms));
-        let mut lens = Vec::new();
-        if data.len() < 2 * full_len {
-            lens.extend(Some(data.len()).filter(|&len| len > 0));
+    fn split(mut data: Vec<Stretch>, full_len: u64) -> Vec<Bucket> {
+        let (full_len, day) = (full_len as usize, |it: &Stretch| Self::day(it.first.time_ms));
+        // Each bucket's count of stretches, and of data.
+        let mut sizes = Vec::new();
+        if stretch::len_of(&data) < 2 * full_len {
+            sizes.extend((!data.is_empty()).then_some((data.len(), 0)));
         } else {
+            data = stretch::by_day(data, DAYS * DAY_MS);
             data.sort_by_key(day);
-            for len in data.chunk_by(|one, next| day(one) == day(next)).map(<[_]>::len) {
-                match lens.last_mut() {
-                    Some(last) if len.max(*last) < full_len => *last += len,
-                    _ => lens.push(len),
+            for of_day in data.chunk_by(|one, next| day(one) == day(next)) {
+                match (sizes.last_mut(), stretch::len_of(of_day)) {
+                    (Some(last), len) if len.max(last.1) < full_len => *last = (last.0 + of_day.len(), last.1 + len),
+                    (_, len) => sizes.push((of_day.len(), len)),
                 }
             }
         }
         let mut rest = &mut data[..];
-        let bucket = |len| {
-            let data = rest.split_off_mut(..len).expect("the lengths add up");
-            data.sort_by_key(|datum| datum.key);
+        let bucket = |(count, _)| {
+            let data = rest.split_off_mut(..count).expect("the counts add up");
+            data.sort_by_key(|it| it.first.key);
             Bucket { runs: vec![SortedRun::new(data)], merge: None }
         };
-        lens.into_iter().map(bucket).collect()
+        sizes.into_iter().map(bucket).collect()
     }
 
     /// Drops the buckets that end before this time, and reads none of them.
@@ -204,17 +217,20 @@ impl Bucket {
         self.merge.as_ref().map_or(0, |merge| merge.runs.end)
     }
 
-    /// The lowest run that is no larger than those above it together.
+    /// The lowest run that those above it have outgrown.
     fn outgrown(&self) -> Option<usize> {
-        (self.first_free()..self.runs.len()).find(|&index| self.runs[index].len <= len_of(&self.runs[index + 1..]))
+        let is_outgrown = |&index: &usize| (FAN_IN - 1) * self.runs[index].len <= len_of(&self.runs[index + 1..]);
+        (self.first_free()..self.runs.len()).find(is_outgrown)
     }
 
     fn step(&mut self, horizons: Horizons) {
         let Some(mut merge) = self.merge.take() else { return };
-        let mut data = MergedRuns::new(&self.runs[merge.runs.clone()], Extent::from(merge.next));
-        merge.done.extend(&unexpired(data.by_ref().take(step_len()), horizons));
-        match data.next() {
-            Some(next) => self.merge.insert(merge).next = next.place(),
+        let runs = &self.runs[merge.runs.clone()];
+        let end = runs.iter().map(|run| run.starts_after(merge.next)).kmerge().nth(STEP_PAGES);
+        let last = end.map_or(Place::MAX, Place::last_before);
+        merge.done.extend(&unexpired(run::read(runs, &Extent { last, ..Extent::from(merge.next) }), horizons));
+        match end {
+            Some(end) => self.merge.insert(merge).next = end,
             None => _ = self.runs.splice(merge.runs, Some(merge.done).filter(|run| run.len > 0)),
         }
     }
@@ -225,11 +241,13 @@ fn len_of(runs: &[SortedRun]) -> u64 {
 }
 
 /// Of data in order of key.
-pub(super) fn unexpired(data: impl Iterator<Item = Datum>, horizons: Horizons) -> Vec<Datum> {
+pub(super) fn unexpired(mut data: Vec<Stretch>, horizons: Horizons) -> Vec<Stretch> {
     let mut last = None;
-    let is_kept = |datum: &Datum| {
-        last.take_if(|(key, _)| *key != datum.key);
-        last.get_or_insert_with(|| (datum.key, horizons(datum.key))).1 <= datum.time_ms
-    };
-    data.filter(is_kept).collect()
+    data.retain_mut(|stretch| {
+        last.take_if(|(key, _)| *key != stretch.first.key);
+        let (_, first_ms) = *last.get_or_insert_with(|| (stretch.first.key, horizons(stretch.first.key)));
+        let expired = stretch.count_before_ms(first_ms);
+        expired == 0 || stretch.part(expired..stretch.len()).map(|kept| *stretch = kept).is_some()
+    });
+    data
 }

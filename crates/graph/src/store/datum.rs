@@ -50,6 +50,11 @@ impl Place {
     pub const fn last(key: u64, time_ms: u64) -> Self {
         Self { key, time_ms, rest: [u64::MAX; 4] }
     }
+
+    /// The last place before its key and time, which are not both 0.
+    pub fn last_before(self) -> Self {
+        self.time_ms.checked_sub(1).map_or_else(|| Self::last(self.key - 1, u64::MAX), |it| Self::last(self.key, it))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,7 +76,7 @@ impl Direction {
     }
 }
 
-pub(super) const SIGN: u64 = 1 << 63;
+const SIGN: u64 = 1 << 63;
 
 impl Datum {
     #[inline]

@@ -18,5 +18,7 @@ pub fn fuzz_page(bytes: &[u8]) -> Option<()> {
 pub fn sample_page() -> Bytes {
     let values = [Some(Value::Int(-7)), Some(Value::Float(0.5)), Some(Value::Json("[1]".into())), None];
     let datum = |(row, value)| Datum { key: row / 5, time_ms: row * row, count: 1, value, ..Datum::default() };
-    SealedPage::new(&Vec::from_iter((0..12_u64).zip(values.into_iter().cycle()).map(datum))).chunk().bytes()
+    SealedPage::new(&Vec::from_iter((0..12_u64).zip(values.into_iter().cycle()).map(datum).map(Into::into)))
+        .chunk()
+        .bytes()
 }

@@ -1,8 +1,9 @@
 //! Data by key and time, of which each key keeps its newest.
 
-use super::buckets::{Buckets, batch_len_max, unexpired};
+use super::buckets::{Buckets, unexpired};
 use super::datum::{Datum, Direction, Place};
 use super::run::Extent;
+use super::stretch::{self, Stretch, batch_len_max};
 use crate::{Result, Table, Value};
 use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
@@ -10,13 +11,17 @@ use std::ops::{Range, RangeInclusive};
 
 /// Data are sealed once there are this many for each key, but at least twice as many in all.
 const OPEN_LEN_PER_KEY: usize = 8;
+/// Stretches are cheaper to hold, so their data may make this many batches.
+const OPEN_BATCHES_MAX: usize = 4;
 
 /// `DAYS` is the length of a busy store's buckets. `journal/one-series-store.md` compares a day with a week.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct KeyedStore<const DAYS: u64 = 1> {
     heads: Table<u64, KeyHead>,
     /// Rising. They hide the sealed data of their places.
-    open: Vec<Datum>,
+    open: Vec<Stretch>,
+    /// How many data were added to those.
+    open_len: usize,
     sealed: Buckets<DAYS>,
     /// Of all keys, without what has expired.
     len: u64,
@@ -52,10 +57,18 @@ impl KeyHead {
         self.first_ms + self.expired_overhang_ms
     }
 
-    fn add(&mut self, datum: &Datum) {
-        let end_ms = self.end_ms().max(datum.end_ms());
+    /// `None` if the key has no data there.
+    fn narrow(&self, Extent { first, last, direction }: Extent) -> Option<Extent> {
+        let first = first.max(Place::first(first.key, self.oldest_ms));
+        let last = last.min(Place::last(first.key, self.newest_ms));
+        (self.len > 0 && first <= last).then_some(Extent { first, last, direction })
+    }
+
+    fn add(&mut self, stretch: &Stretch) {
+        let (datum, last_ms) = (&stretch.first, stretch.last_ms());
+        let end_ms = self.end_ms().max(datum.end_ms().saturating_add(last_ms - datum.time_ms));
         self.oldest_ms = if self.len == 0 { datum.time_ms } else { self.oldest_ms.min(datum.time_ms) };
-        (self.newest_ms, self.len) = (self.newest_ms.max(datum.time_ms), self.len + 1);
+        (self.newest_ms, self.len) = (self.newest_ms.max(last_ms), self.len + stretch.len() as u64);
         self.overhang_ms = (end_ms - self.newest_ms).saturating_sub(1);
         self.span_ms_max = self.span_ms_max.max(datum.until_ms().map_or(0, |_| datum.span_ms));
     }
@@ -117,50 +130,76 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
 
     /// Within one key, given its head.
     pub fn scan(&self, head: KeyHead, extent: Extent) -> impl Iterator<Item = Datum> + use<'_, DAYS> {
-        let Extent { first, last, direction } = extent;
-        let first = first.max(Place::first(first.key, head.oldest_ms));
-        let last = last.min(Place::last(first.key, head.newest_ms));
-        let has_any = head.len > 0 && first <= last;
-        let open = if has_any { &self.open[self.open.partition_point(|it| it.place() < first)..] } else { &[] };
-        let mut open = open[..open.partition_point(|it| it.place() <= last)].iter();
-        let mut sealed = has_any.then(|| self.sealed.scan(Extent { first, last, direction }));
-        std::iter::from_fn(move || direction.next(&mut open).cloned())
+        let (direction, extent) = (extent.direction, head.narrow(extent));
+        let mut open = extent.map(|extent| stretch::scan(&self.open, extent));
+        let mut sealed = extent.map(|extent| self.sealed.scan(extent));
+        std::iter::from_fn(move || open.as_mut()?.next())
             .merge_join_by(std::iter::from_fn(move || sealed.as_mut()?.next()), move |open, sealed| {
                 direction.compare(open.place(), sealed.place())
             })
             .map(EitherOrBoth::into_left)
     }
 
+    /// As a rising [`range`](Self::range), by columns. It reads a bucket only when it gets there.
+    pub fn stretches(
+        &self,
+        (key, head): (u64, KeyHead),
+        times: RangeInclusive<u64>,
+    ) -> impl Iterator<Item = Stretch> + use<'_, DAYS> {
+        let (first, last) = (Place::first(key, *times.start()), Place::last(key, *times.end()));
+        head.narrow(Extent { first, last, direction: Direction::Rising }).into_iter().flat_map(move |extent| {
+            let sealed = self.sealed.read(extent).filter(|data| !data.is_empty()).chain([Vec::new()]);
+            let mut first = extent.first;
+            // Each bucket takes the open data up to its last time, and the empty one at the end takes the rest.
+            sealed.flat_map(move |mut data| {
+                let last_ms = data.last().map(Stretch::last_ms);
+                let last = last_ms.map_or(extent.last, |last_ms| extent.last.min(Place::last(first.key, last_ms)));
+                let (len, part) = (data.len(), Extent { first, last, ..extent });
+                data.extend(stretch::touching(&self.open, &part).iter().filter_map(|it| it.part(it.rows_in(&part))));
+                first = Place::first(first.key, last.time_ms.saturating_add(1));
+                if data.len() > len { stretch::merge(data) } else { data }
+            })
+        })
+    }
+
     /// Adds a datum whose place is free. One from before its key's `first_ms` is lost at once.
     pub fn insert(&mut self, datum: Datum) {
-        let len = self
-            .heads
-            .update(datum.key, |head| (head.first_ms <= datum.time_ms).then(|| head.add(&datum)).map(|()| head.len));
-        let Some(len) = len else { return self.lose(datum.time_ms..datum.end_ms()) };
-        self.grown.pop_if(|(key, _)| *key == datum.key);
-        self.grown.push((datum.key, len));
-        self.len += 1;
-        self.replace(datum);
+        self.insert_all(datum.into());
+    }
+
+    /// Likewise. Several data must be of times that the key still takes, and among which it has none.
+    pub fn insert_all(&mut self, stretch: Stretch) {
+        let Datum { key, time_ms, .. } = stretch.first;
+        let len =
+            self.heads.update(key, |head| (head.first_ms <= time_ms).then(|| head.add(&stretch)).map(|()| head.len));
+        let Some(len) = len else { return self.lose(time_ms..stretch.first.end_ms()) };
+        self.grown.pop_if(|(last, _)| *last == key);
+        self.grown.push((key, len));
+        self.len += stretch.len() as u64;
+        self.put(stretch);
     }
 
     /// Takes the place of a datum that it has.
     pub fn replace(&mut self, datum: Datum) {
-        let place = datum.place();
-        match self.open.binary_search_by(|it| it.key.cmp(&place.key).then_with(|| it.place().cmp(&place))) {
-            Ok(index) => self.open[index] = datum,
-            Err(index) => self.open.insert(index, datum),
-        }
-        if self.open.len() >= (OPEN_LEN_PER_KEY * self.heads.len().max(2)).min(batch_len_max()) {
+        self.put(datum.into());
+    }
+
+    fn put(&mut self, new: Stretch) {
+        self.open_len += new.len();
+        stretch::insert(&mut self.open, new);
+        let len_max = (OPEN_LEN_PER_KEY * self.heads.len().max(2)).min(batch_len_max());
+        if self.open.len() >= len_max || self.open_len >= OPEN_BATCHES_MAX * batch_len_max() {
             self.seal();
         }
     }
 
     #[inline(never)]
     fn seal(&mut self) {
+        self.open_len = 0;
         let Self { heads, open, sealed, len, expired, .. } = self;
         let has_expired = expired.is_some();
         let first_ms = |key| if has_expired { heads.get(key).map_or(0, |head| head.first_ms) } else { 0 };
-        sealed.add(unexpired(std::mem::take(open).into_iter(), &first_ms), &first_ms);
+        sealed.add(unexpired(std::mem::take(open), &first_ms), &first_ms);
         // Going through all heads is paid for by as many data that have expired.
         if let Some(expired) = expired.as_mut().filter(|it| it.unswept >= heads.len() as u64) {
             let oldest_ms = heads.iter().filter(|(_, head)| head.len > 0).map(|(_, head)| head.oldest_ms).min();
@@ -195,12 +234,22 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         let mut grown = std::mem::take(&mut self.grown);
         grown.retain(|&(_, len)| len > len_max);
         grown.sort_unstable();
-        grown.drain(..).map(|(key, _)| key).dedup().for_each(|key| self.expire_key(key, len_max, now_ms));
+        grown.drain(..).map(|(key, _)| key).dedup().for_each(|key| self.expire_key(key, (len_max, 0), now_ms));
         grown.shrink_to(OPEN_LEN_PER_KEY);
         self.grown = grown;
     }
 
-    fn expire_key(&mut self, key: u64, len_max: u64, now_ms: u64) {
+    /// Lets the data from before this time expire, of all keys.
+    pub fn expire_before(&mut self, time_ms: u64, now_ms: u64) {
+        let old = Vec::from_iter(self.heads().filter(|(_, head)| head.len > 0 && head.oldest_ms < time_ms));
+        old.iter().for_each(|&(key, _)| self.expire_key(key, (u64::MAX, time_ms), now_ms));
+        if !old.is_empty() {
+            self.seal();
+        }
+    }
+
+    /// Keeps as much as both the length and the time allow.
+    fn expire_key(&mut self, key: u64, (len_max, from_ms): (u64, u64), now_ms: u64) {
         let old = self.head(key);
         let mut latest = self.range((key, old), now_ms.saturating_sub(old.span_ms_max)..=u64::MAX, Direction::Rising);
         let spared_ms = latest.find(|datum| datum.end_ms() > now_ms).map_or(u64::MAX, |datum| datum.time_ms);
@@ -208,7 +257,8 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         let (mut head, mut floor, mut lost, mut horizon_ms) = (old, None, self.lost(), old.horizon_ms());
         for datum in self.range((key, old), 0..=u64::MAX, Direction::Rising) {
             head.oldest_ms = datum.time_ms;
-            if datum.time_ms >= head.first_ms && (head.len <= len_max || datum.time_ms >= spared_ms) {
+            let is_kept = head.len <= len_max && datum.end_ms() > from_ms;
+            if datum.time_ms >= head.first_ms && (is_kept || datum.time_ms >= spared_ms) {
                 break;
             }
             (head.first_ms, head.len, horizon_ms) = (datum.time_ms + 1, head.len - 1, horizon_ms.max(datum.end_ms()));
@@ -248,6 +298,6 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     /// With what is hidden or has expired.
     #[cfg(test)]
     pub(super) fn stored_len(&self) -> u64 {
-        self.sealed.len() + self.open.len() as u64
+        self.sealed.len() + stretch::len_of(&self.open) as u64
     }
 }

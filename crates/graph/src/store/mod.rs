@@ -13,6 +13,7 @@ mod measure;
 mod page;
 mod run;
 mod series;
+mod stretch;
 #[cfg(test)]
 mod tests;
 
@@ -20,4 +21,5 @@ pub(crate) use datum::{Datum, Direction, KnownBy, Place};
 pub use fuzz::{fuzz_page, sample_page};
 pub(crate) use keyed::{KeyHead, KeyedStore};
 pub(crate) use run::Extent;
-pub(crate) use series::{Lost, Sample, Series};
+pub(crate) use series::{Lost, Sample, Series, samples};
+pub(crate) use stretch::Stretch;

@@ -5,7 +5,8 @@
 //! row for each segment, with its key and its lines, and is packed by column too.
 
 use super::bits::{BitWriter, bits_at, width_of};
-use super::datum::{Datum, KnownBy, Place, SIGN};
+use super::datum::{Datum, KnownBy, Place};
+use super::stretch::{self, Stretch};
 use crate::append::append;
 use crate::table::gcd;
 use crate::{Chunk, Value};
@@ -16,6 +17,7 @@ use std::ops::Range;
 const SEGMENT_DATA_MAX: usize = 128;
 const COLUMNS: usize = 7;
 const TIME: usize = 0;
+const BITS: usize = 1;
 
 /// The directory's columns. Each of the data's then has three: its base, its slope and its width.
 const KEY: usize = 0;
@@ -46,40 +48,47 @@ struct Preamble {
 }
 
 impl SealedPage {
-    /// About the bytes that a datum takes after this one.
-    pub fn weight(datum: &Datum, before: Option<&Datum>) -> usize {
-        let value = match &datum.value {
+    /// About the bytes that each of its data takes, and that it takes besides after this one.
+    pub fn weights(stretch: &Stretch, before: Option<&Stretch>) -> (usize, usize) {
+        let each = match &stretch.first.value {
             Some(Value::Float(_)) => 8,
             Some(Value::Json(text) | Value::Error(text)) => 3 + text.len(),
             _ => 3,
         };
-        value + if before.is_some_and(|before| before.key == datum.key) { 0 } else { 10 }
+        (each, if before.is_some_and(|before| before.first.key == stretch.first.key) { 0 } else { 10 })
     }
 
     /// The data rise, and there is at least one.
-    pub fn new(data: &[Datum]) -> Self {
+    pub fn new(data: &[Stretch]) -> Self {
         let (mut texts, mut scales, mut used) = (Vec::new(), Vec::with_capacity(64), 0);
-        let mut rows: Vec<_> = data.iter().map(|datum| to_columns(datum, &mut texts)).collect();
+        let rows: Vec<_> = data.iter().map(|it| Rows { first: to_columns(&it.first, &mut texts), of: it }).collect();
         let mut varying = Vec::with_capacity(COLUMNS);
         for column in 0..COLUMNS {
-            let (least, stride) = scale(&mut rows, column);
-            varying.extend((stride > 0).then_some(column));
+            let (least, stride) = scale(&rows, column);
+            varying.extend((stride > 0).then(|| (column, Vec::new(), (least, stride))));
             if (least, stride) != (0, 0) {
                 used |= 1 << column;
                 put(&mut scales, &(least, stride));
             }
         }
         let (mut distances, mut segments, mut start) = (BitWriter::default(), Vec::<[u64; FIELDS]>::new(), 0);
-        for segment in data.chunk_by(|one, next| one.key == next.key).flat_map(|it| it.chunks(SEGMENT_DATA_MAX)) {
-            let mut fields = [0; FIELDS];
-            (fields[KEY], fields[POSITION]) = (segment[0].key, distances.position());
-            fields[EXTRA_DATA] = (start - segments.len()) as u64;
-            for &column in &varying {
-                let line = fit(&rows[start..][..segment.len()], column, &mut distances);
-                fields[LINES + 3 * column..][..3].copy_from_slice(&line);
+        for of_key in rows.chunk_by(|one, next| one.of.first.key == next.of.first.key) {
+            for (column, counts, scale) in &mut varying {
+                counts.clear();
+                of_key.iter().for_each(|rows| rows.scaled(*column, *scale, counts));
             }
-            segments.push(fields);
-            start += segment.len();
+            let len = of_key.iter().map(|rows| rows.of.len()).sum();
+            for first in (0..len).step_by(SEGMENT_DATA_MAX) {
+                let mut fields = [0; FIELDS];
+                (fields[KEY], fields[POSITION]) = (of_key[0].of.first.key, distances.position());
+                fields[EXTRA_DATA] = (start + first - segments.len()) as u64;
+                for (column, counts, _) in &varying {
+                    let line = fit(&counts[first..len.min(first + SEGMENT_DATA_MAX)], &mut distances);
+                    fields[LINES + 3 * column..][..3].copy_from_slice(&line);
+                }
+                segments.push(fields);
+            }
+            start += len;
         }
         let mut directory = BitWriter::default();
         for field in 0..FIELDS {
@@ -93,11 +102,11 @@ impl SealedPage {
         }
         let (directory, distances, mut preamble) = (directory.finish(), distances.finish(), Vec::with_capacity(24));
         let [len, segments, directory_bytes, distance_bytes] =
-            [data.len(), segments.len(), directory.len(), distances.len()].map(|it| it as u32);
+            [start, segments.len(), directory.len(), distances.len()].map(|it| it as u32);
         put(&mut preamble, &Preamble { len, segments, used, directory_bytes, distance_bytes });
         let chunk = Chunk::new([preamble, scales, directory, distances, texts].concat().into());
-        let [first, last] = [&data[0], &data[data.len() - 1]].map(|datum| (datum.key, datum.time_ms));
-        Self { chunk, first, last }
+        let (first, last) = (&data[0].first, &data[data.len() - 1]);
+        Self { chunk, first: (first.key, first.time_ms), last: (last.first.key, last.last_ms()) }
     }
 
     pub fn open(&self) -> PageReader<'_> {
@@ -163,34 +172,66 @@ fn from_columns(key: u64, columns: [u64; COLUMNS], texts: &[u8]) -> Datum {
     Datum { key, time_ms, span_ms, tag, count: count ^ 1, number: number as u32, known_by, value }
 }
 
-/// Turns a column into counts of a stride from its least, taken as signed, and gives both. A constant has stride 0.
-fn scale(rows: &mut [[u64; COLUMNS]], column: usize) -> (u64, u64) {
-    let (least, greatest) = hull(rows.iter().map(|row| row[column] ^ SIGN));
-    if least == greatest {
-        return (least ^ SIGN, 0);
+/// A stretch with the columns of its first datum.
+struct Rows<'a> {
+    first: [u64; COLUMNS],
+    of: &'a Stretch,
+}
+
+impl Rows<'_> {
+    /// Those of a column that is not a line.
+    fn ints(&self, column: usize) -> Option<&[i64]> {
+        self.of.ints().filter(|_| column == BITS)
     }
-    let (least, mut stride) = (least ^ SIGN, greatest - least);
-    for row in rows.iter() {
-        stride = gcd(row[column].wrapping_sub(least), stride);
-        if stride == 1 {
-            break;
+
+    fn step(&self, column: usize) -> u64 {
+        if column == TIME { self.of.step_ms() } else { 0 }
+    }
+
+    /// The least and the greatest, taken as signed.
+    fn hull(&self, column: usize) -> [i64; 2] {
+        let ends = || [0, self.of.len() as u64 - 1].map(|row| (self.first[column] + row * self.step(column)) as i64);
+        self.ints(column).map_or_else(ends, |ints| hull(ints.iter().copied()).into())
+    }
+
+    /// Appends a column as counts of a stride from its least.
+    fn scaled(&self, column: usize, (least, stride): (u64, u64), out: &mut Vec<u64>) {
+        match self.ints(column) {
+            Some(ints) if stride == 1 => out.extend(ints.iter().map(|&int| (int as u64).wrapping_sub(least))),
+            Some(ints) => out.extend(ints.iter().map(|&int| (int as u64).wrapping_sub(least) / stride)),
+            None => {
+                let (first, step) = (self.first[column].wrapping_sub(least) / stride, self.step(column) / stride);
+                out.extend((0..self.of.len() as u64).map(|row| first + row * step));
+            }
         }
     }
-    rows.iter_mut().for_each(|row| row[column] = row[column].wrapping_sub(least) / stride);
+}
+
+/// A column's least, taken as signed, and the stride in which all lie from that. A constant has stride 0.
+fn scale(rows: &[Rows], column: usize) -> (u64, u64) {
+    let (least, greatest) = hull(rows.iter().flat_map(|rows| rows.hull(column)));
+    let (least, mut stride) = (least as u64, greatest.abs_diff(least));
+    for rows in rows {
+        if stride <= 1 {
+            break;
+        }
+        let others = rows.ints(column).into_iter().flatten().map(|&int| int as u64);
+        let distances = others.chain([rows.first[column]]).map(|bits| bits.wrapping_sub(least));
+        stride = distances.chain([rows.step(column)]).fold(stride, |stride, distance| gcd(distance, stride));
+    }
     (least, stride)
 }
 
 /// Writes a segment's distances from a line, and gives that line's base and slope, and their width.
-fn fit(rows: &[[u64; COLUMNS]], column: usize, out: &mut BitWriter) -> [u64; 3] {
+fn fit(counts: &[u64], out: &mut BitWriter) -> [u64; 3] {
     let distances = |slope: u64| {
-        let distance = move |(step, row): (u64, &[u64; COLUMNS])| row[column].wrapping_sub(slope.wrapping_mul(step));
-        (0..).zip(rows).map(distance)
+        (0..).zip(counts).map(move |(step, count): (u64, &u64)| count.wrapping_sub(slope.wrapping_mul(step)))
     };
     let line = |slope| {
         let (least, greatest) = hull(distances(slope).map(|it| it as i64));
         (width_of(greatest.abs_diff(least)), slope, least)
     };
-    let slope = rows[rows.len() - 1][column].saturating_sub(rows[0][column]) / (rows.len() as u64 - 1).max(1);
+    let slope = counts[counts.len() - 1].saturating_sub(counts[0]) / (counts.len() as u64 - 1).max(1);
     let (width, slope, base) = if slope == 0 { line(0) } else { line(0).min(line(slope)) };
     if width > 0 {
         distances(slope).for_each(|distance| out.put(distance.wrapping_sub(base as u64), width));
@@ -313,6 +354,27 @@ impl<'a> PageReader<'a> {
         let mut columns = [self.time_ms(row); COLUMNS];
         (TIME + 1..COLUMNS).for_each(|column| columns[column] = self.column(column, row));
         from_columns(self.segment.key, columns, self.texts)
+    }
+
+    /// Appends these rows. Where a segment is regular, that takes a few operations for each.
+    pub fn read(&mut self, mut rows: Range<u64>, out: &mut Vec<Stretch>) {
+        while rows.start < rows.end {
+            let (row, first) = (rows.start, self.get(rows.start));
+            let (lines, mut end) = (&self.segment.lines, rows.end.min(self.segment.rows.end));
+            let step_ms = lines[TIME].slope.wrapping_mul(self.scales[TIME].1);
+            let is_regular = lines[TIME].width == 0 && step_ms > 0 && first.known_by == KnownBy::Span;
+            let varies = |&column: &usize| is_regular && (lines[column].width > 0 || lines[column].slope > 0);
+            for column in (BITS + 1..COLUMNS).filter(varies) {
+                end = (row + 1..end).find(|&next| self.column(column, next) != self.column(column, row)).unwrap_or(end);
+            }
+            if is_regular && end > row && matches!(first.value, Some(Value::Int(_))) {
+                out.push(Stretch::new(first, step_ms, (row..end).map(|row| self.column(BITS, row) as i64).collect()));
+                rows.start = end;
+            } else {
+                stretch::push(out, first.into());
+                rows.start += 1;
+            }
+        }
     }
 
     /// How many data lie before this place, or with `is_included` up to it.

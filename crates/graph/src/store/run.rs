@@ -2,6 +2,7 @@
 
 use super::datum::{Datum, Direction, Place};
 use super::page::{PageReader, SealedPage};
+use super::stretch::{self, Stretch};
 use crate::chunk::chunk_bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -17,25 +18,58 @@ pub(super) struct SortedRun {
 }
 
 impl SortedRun {
-    pub fn new(data: &[Datum]) -> Self {
+    pub fn new(data: &[Stretch]) -> Self {
         let mut run = Self { pages: Vec::with_capacity(1), ..Self::default() };
         run.extend(data);
         run
     }
 
     /// The data rise, and lie after those that it has.
-    pub fn extend(&mut self, data: &[Datum]) {
+    pub fn extend(&mut self, data: &[Stretch]) {
         let (mut start, mut weight, weight_max) = (0, 0, chunk_bytes());
-        for (index, datum) in data.iter().enumerate() {
-            self.first_ms = if self.len == 0 { datum.time_ms } else { self.first_ms.min(datum.time_ms) };
-            (self.last_ms, self.len) = (self.last_ms.max(datum.time_ms), self.len + 1);
-            weight += SealedPage::weight(datum, data[..index].last());
+        for (index, stretch) in data.iter().enumerate() {
+            let first_ms = stretch.first.time_ms;
+            self.first_ms = if self.len == 0 { first_ms } else { self.first_ms.min(first_ms) };
+            (self.last_ms, self.len) = (self.last_ms.max(stretch.last_ms()), self.len + stretch.len() as u64);
+            let (each, besides) = SealedPage::weights(stretch, data[..index].last());
+            weight += each * stretch.len() + besides;
             if weight >= weight_max || index + 1 == data.len() {
                 self.pages.push(SealedPage::new(&data[start..=index]));
                 (start, weight) = (index + 1, 0);
             }
         }
     }
+
+    /// Those that may have data in the extent.
+    fn pages_in(&self, &Extent { first, last, .. }: &Extent) -> &[SealedPage] {
+        if first.key == last.key && (self.last_ms < first.time_ms || last.time_ms < self.first_ms) {
+            return &[];
+        }
+        let pages = &self.pages[self.pages.partition_point(|page| page.last < (first.key, first.time_ms))..];
+        &pages[..pages.partition_point(|page| page.first <= (last.key, last.time_ms))]
+    }
+
+    /// Where its pages begin, as far as that is after this place.
+    pub fn starts_after(&self, place: Place) -> impl Iterator<Item = Place> {
+        let pages = &self.pages[self.pages.partition_point(|page| page.first <= (place.key, place.time_ms))..];
+        pages.iter().map(|page| Place::first(page.first.0, page.first.1))
+    }
+}
+
+/// The data of some runs, rising, of which a later one hides an earlier one's at the same place.
+pub(super) fn read(runs: &[SortedRun], extent: &Extent) -> Vec<Stretch> {
+    let (mut layers, mut layer) = (Vec::new(), Vec::new());
+    for run in runs {
+        for page in run.pages_in(extent) {
+            let (mut reader, bound) = (page.open(), |place: Place| (place.key, place.time_ms));
+            let start = if page.first > bound(extent.first) { 0 } else { reader.count_before(extent.first, false) };
+            let end =
+                if page.last < bound(extent.last) { reader.len() } else { reader.count_before(extent.last, true) };
+            reader.read(start..end, &mut layer);
+        }
+        layers.append(&mut layer);
+    }
+    if runs.len() > 1 { stretch::merge(layers) } else { layers }
 }
 
 /// What a scan reads: both places, and all between.
@@ -61,12 +95,8 @@ struct RunCursor<'a> {
 
 impl<'a> RunCursor<'a> {
     /// `None` if the index tells that the run has nothing there.
-    fn new(run: &'a SortedRun, Extent { first, last, .. }: &Extent) -> Option<Self> {
-        if first.key == last.key && (run.last_ms < first.time_ms || last.time_ms < run.first_ms) {
-            return None;
-        }
-        let pages = &run.pages[run.pages.partition_point(|page| page.last < (first.key, first.time_ms))..];
-        let pages = &pages[..pages.partition_point(|page| page.first <= (last.key, last.time_ms))];
+    fn new(run: &'a SortedRun, extent: &Extent) -> Option<Self> {
+        let pages = run.pages_in(extent);
         (!pages.is_empty()).then(|| Self { run, pages: pages.iter(), page: None, peeked: None })
     }
 

@@ -2,6 +2,8 @@
 
 use super::datum::{Datum, Direction, KnownBy};
 use super::keyed::KeyedStore;
+use super::stretch::Stretch;
+use crate::metering::amounts::{Run, Shape};
 use crate::metering::piece::Arrival;
 use crate::{Change, Result, Value, WaveTime};
 use itertools::Itertools;
@@ -160,6 +162,33 @@ impl Series {
         }
     }
 
+    /// The key's dated samples that have not expired, from this time on, by columns. Each counts `first.count` times.
+    pub fn stretches(&self, key: u64, times: RangeInclusive<u64>) -> impl Iterator<Item = Stretch> + use<'_> {
+        self.dated.stretches((key, self.dated.head(key)), times).filter(|it| it.first.count > 0)
+    }
+
+    /// Those of one key that [`kept`](Self::kept) gives, and maybe some before: its regular ints by columns.
+    pub fn kept_of(&self, key: u64, range: Range<u64>, each: &mut dyn FnMut(Result<Run, Sample>)) {
+        let Some(last_ms) = range.end.checked_sub(1) else { return };
+        let times = |store: &KeyedStore| range.start.saturating_sub(store.head(key).span_ms_max)..=last_ms;
+        for stretch in self.stretches(key, times(&self.dated)) {
+            match Run::of(&stretch) {
+                Some(run) => each(Ok(run)),
+                None => samples(stretch.data()).for_each(|sample| each(Err(sample))),
+            }
+        }
+        for undated in self.undated.iter() {
+            samples(undated.range((key, undated.head(key)), times(undated), Direction::Rising))
+                .for_each(|it| each(Err(it)));
+        }
+    }
+
+    /// Lets the samples from before this time expire, of all keys.
+    pub fn expire_before(&mut self, time_ms: u64, time: WaveTime) {
+        self.dated.expire_before(time_ms, time.clock_ms());
+        self.undated.iter_mut().for_each(|undated| undated.expire_before(time_ms, time.time_ms));
+    }
+
     pub fn lost(&self) -> Lost {
         Lost { dated: self.dated.lost(), undated: self.undated().lost() }
     }
@@ -172,6 +201,10 @@ impl Series {
 
     pub fn has_undated(&self) -> bool {
         self.undated.is_some()
+    }
+
+    pub fn has_undated_of(&self, key: u64) -> bool {
+        self.undated.as_ref().is_some_and(|it| it.head(key).end_ms() > 0 || it.floor(key).is_some())
     }
 
     pub fn push_undated(&mut self, key: u64, value: Value, arrival: Arrival) {
@@ -242,8 +275,25 @@ impl Series {
     }
 }
 
+impl<'a> Run<'a> {
+    /// `None` unless its data are ints that count once, and have no span or one of a step.
+    pub(crate) fn of(stretch: &'a Stretch) -> Option<Self> {
+        let Datum { key, time_ms: start_ms, span_ms, count, .. } = stretch.first;
+        let step_ms = if stretch.len() == 1 { span_ms.max(1) } else { stretch.step_ms() };
+        let shape = if span_ms == 0 { Shape::Point } else { Shape::Span };
+        let ints = stretch.ints().filter(|_| count == 1 && [0, step_ms].contains(&span_ms))?;
+        Some(Self { key, start_ms, step_ms, shape, is_taken_back: false, ints })
+    }
+
+    /// Of readings.
+    pub(crate) fn sample(&self, step: usize) -> Sample {
+        let (key, time_ms, value) = (self.key, self.time_ms(step), Value::Int(self.ints[step]));
+        Sample { key, time_ms, until_ms: self.until_ms(step), value, arrival: None, number: 0 }
+    }
+}
+
 /// Each as often as it counts.
-fn samples(mut data: impl Iterator<Item = Datum>) -> impl Iterator<Item = Sample> {
+pub(crate) fn samples(mut data: impl Iterator<Item = Datum>) -> impl Iterator<Item = Sample> {
     let mut repeated = None::<Box<Datum>>;
     std::iter::from_fn(move || {
         let datum = repeated.take().map(|datum| *datum).or_else(|| data.find(|datum| datum.count > 0))?;

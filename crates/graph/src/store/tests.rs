@@ -52,6 +52,13 @@ fn play(seed: u64) {
         let mut time_ms = || START_MS + step_ms * (now - random.random_range(0..lateness));
         let (at_ms, times) = (time_ms(), time_ms()..=time_ms());
         let datum = any_datum(random, key, at_ms, odd);
+        let gap = Place::first(key, at_ms + 1)..=Place::last(key, at_ms + 9 * step_ms);
+        if seed % 2 == 0 && at_ms >= *first_ms.entry(key).or_default() && model.range(gap).next().is_none() {
+            let ints = (0..random.random_range(1..10)).map(|_| random.random_range(-999..999)).collect();
+            let stretch = Stretch::new(reading(key, at_ms + step_ms, 0), step_ms, ints);
+            model.extend(stretch.data().map(|datum| (datum.place(), datum)));
+            stores.iter_mut().for_each(|store| store.insert_all(stretch.clone()));
+        }
         for store in &mut stores {
             let old = store.get(datum.place());
             assert_eq!(old.as_ref(), model.get(&datum.place()), "seed {seed}");
@@ -74,6 +81,8 @@ fn play(seed: u64) {
             let times = if random.random() { times } else { 0..=u64::MAX };
             let right = model.range(all).map(|(_, datum)| datum.clone()).filter(|it| times.contains(&it.time_ms));
             let scan = |direction| stores[1].range((key, stores[1].head(key)), times.clone(), direction);
+            let stretches = Vec::from_iter(stores[1].stretches((key, stores[1].head(key)), times.clone()));
+            assert!(stretches.iter().flat_map(Stretch::data).eq(right.clone()), "seed {seed}");
             assert!(
                 scan(Direction::Rising).eq(right.clone()) && scan(Direction::Falling).eq(right.rev()),
                 "seed {seed}"
@@ -154,7 +163,7 @@ fn a_damaged_page_is_read_without_a_panic() {
         let datum =
             |step| any_datum(random, step / (1 + round), START_MS + step * QUARTER_MS, 0.01 * (round % 30) as f64);
         let data: Vec<_> = (0..200).map(datum).collect();
-        let page = SealedPage::new(&data);
+        let page = SealedPage::new(&stretch::merge(data.iter().cloned().map(Into::into).collect()));
         assert!((0..200).map(|row| page.open().get(row)).eq(data));
         for _ in 0..60 {
             let mut bytes = page.chunk().bytes().to_vec();

@@ -1,10 +1,11 @@
 //! Which of a cumulative meter's readings to believe.
 
-use super::rule::{Made, Rule};
+use super::rule::{Made, Rule, Steady};
 use super::size::Size;
+use crate::metering::amounts::Run;
 use crate::metering::piece::{Arrival, Piece, Scalar};
 use crate::store::Sample;
-use crate::{ExactSum, Number};
+use crate::{ExactSum, Number, Value};
 use serde::{Deserialize, Serialize};
 
 const QUARTER_MS: u64 = 900_000;
@@ -219,6 +220,29 @@ impl<N: Number> Rule for Dial<N> {
             (Verdict::Doubted, Some(shown), Some(doubt)) => doubt[1] = shown,
             _ => {}
         }
+    }
+
+    fn steady_len(&self, face: Face, run: Run) -> Steady {
+        let (Self { verdict: Verdict::Believed, high: Some(high), pace, doubt: None, former: None }, true) =
+            (self, N::IS_EXACT)
+        else {
+            return Steady::default();
+        };
+        let step_ms = run.start_ms.saturating_sub(high.at_ms);
+        let (quarters, ints) =
+            ((step_ms / QUARTER_MS).max(1), if step_ms == run.step_ms { run.ints } else { &run.ints[..1] });
+        let is_timely = high.arrival.is_none() && step_ms > 0 && pace.interval.is_some_and(|it| it <= quarters);
+        let (Ok(Value::Int(from)), true) = (high.value.into_value(), is_timely) else {
+            return Steady::default();
+        };
+        // Such a rise is within reach, and changes no pace. A dial at 0 may be blank.
+        let (end, half) = face.rollover.map_or((i64::MAX, i64::MAX), |rollover| (rollover, rollover / 2));
+        let is_usual = |rise: i64| (0..half).contains(&rise) && rise as f64 / quarters as f64 <= pace.fastest;
+        let mut before = from;
+        let is_steady = |&&int: &&i64| {
+            int != 0 && int < end && int.checked_sub(std::mem::replace(&mut before, int)).is_some_and(is_usual)
+        };
+        Steady { len: ints.iter().take_while(is_steady).count(), from, step_ms }
     }
 
     fn open_from_ms(&self) -> u64 {

@@ -12,6 +12,7 @@ mod size;
 mod tests;
 mod walk;
 
+use super::amounts::{Amounts, Run};
 use super::piece::{Arrival, Piece};
 use crate::store::{Sample, Series};
 use crate::{Change, Tracking, Value};
@@ -81,20 +82,36 @@ impl Tracks {
     /// Takes all of a wave's changes, after the series has and before any of it expires.
     pub fn follow(&mut self, series: &Series, changes: &[Change<Value>], arrival: Arrival) {
         let entries = Entry::all_of(changes, arrival);
-        for Track { of, notes, pieces, left_out } in &mut self.0 {
-            for Entry { sample, is_removed } in &entries {
-                pieces.extend(power::mean(*of, sample).map(|piece| if *is_removed { piece.undone() } else { piece }));
+        self.0.iter_mut().for_each(|track| track.follow(series, changes, &entries, arrival));
+    }
+
+    /// Takes readings that the series has just taken, after all others of their key, and gives each track's amounts
+    /// to the list of its place. All earlier changes must have been followed.
+    pub fn append(&mut self, series: &Series, run: Run, arrival: Arrival, out: &mut [(Tracking, Amounts)]) {
+        for (track, (_, out)) in self.0.iter_mut().zip(out) {
+            if let Notes::IntDial(marks) = &mut track.notes {
+                marks.append(series, run, out);
+                continue;
             }
-            if let Notes::Newest(newest) = notes {
-                changes.iter().for_each(|change| newest.take(change, series, arrival));
-            }
-            if_ordered!(notes, |marks| {
-                let is_forgotten = |it: &&Change<Value>| it.at_ms.is_some_and(|at| at < series.whole_from_ms(it.key));
-                left_out.extend(changes.iter().filter(is_forgotten).cloned());
-                let by_key = entries.chunk_by(|one, next| one.sample.key == next.sample.key);
-                by_key.for_each(|entries| marks.follow(series, entries, pieces));
+            let changes = Vec::from_iter(run.changes());
+            track.follow(series, &changes, &Entry::all_of(&changes, arrival), arrival);
+        }
+    }
+
+    /// In the order of their places.
+    pub fn sorts(&self) -> impl Iterator<Item = Tracking> {
+        self.0.iter().map(|track| track.of)
+    }
+
+    /// Adds the key's amounts that touch these times, uncut, and maybe some more.
+    pub fn pull(&self, of: Tracking, series: &Series, key: u64, times: std::ops::Range<u64>, out: &mut Amounts) {
+        if matches!(of, Tracking::Mean { .. } | Tracking::Held { .. }) {
+            series.kept_of(key, times.clone(), &mut |kept| match kept {
+                Ok(run) => out.pieces.extend((0..run.ints.len()).filter_map(|step| power::mean(of, &run.sample(step)))),
+                Err(sample) => out.pieces.extend(power::mean(of, &sample)),
             });
         }
+        if_ordered!(self.notes(of), |marks| marks.pull(series, key, times, out));
     }
 
     pub fn end_wave(&mut self) {
@@ -151,5 +168,23 @@ impl Tracks {
             Some(mean) => vec![mean],
             None => if_ordered!(self.notes(of), |marks| marks.added_by(series, &last)),
         }
+    }
+}
+
+impl Track {
+    fn follow(&mut self, series: &Series, changes: &[Change<Value>], entries: &[Entry], arrival: Arrival) {
+        let Self { of, notes, pieces, left_out } = self;
+        for Entry { sample, is_removed } in entries {
+            pieces.extend(power::mean(*of, sample).map(|piece| if *is_removed { piece.undone() } else { piece }));
+        }
+        if let Notes::Newest(newest) = notes {
+            changes.iter().for_each(|change| newest.take(change, series, arrival));
+        }
+        if_ordered!(notes, |marks| {
+            let is_forgotten = |it: &&Change<Value>| it.at_ms.is_some_and(|at| at < series.whole_from_ms(it.key));
+            left_out.extend(changes.iter().filter(is_forgotten).cloned());
+            let by_key = entries.chunk_by(|one, next| one.sample.key == next.sample.key);
+            by_key.for_each(|entries| marks.follow(series, entries, pieces));
+        });
     }
 }

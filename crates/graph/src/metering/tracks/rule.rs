@@ -1,5 +1,6 @@
 //! How the samples of one meter make amounts, one after the other.
 
+use crate::metering::amounts::Run;
 use crate::metering::piece::Piece;
 use crate::store::Sample;
 use serde::Serialize;
@@ -15,6 +16,11 @@ pub(crate) trait Rule: Clone + Default + PartialEq + Serialize + DeserializeOwne
     /// twice must end like coasting to the second sample at once.
     fn coast(&mut self, last: &Sample);
 
+    /// How many of these readings it would coast over while each adds just its rise from the one before. It may say fewer.
+    fn steady_len(&self, _: Self::Params, _: Run) -> Steady {
+        Steady::default()
+    }
+
     /// No later sample adds or takes back anything before this time.
     fn open_from_ms(&self) -> u64;
 
@@ -22,6 +28,14 @@ pub(crate) trait Rule: Clone + Default + PartialEq + Serialize + DeserializeOwne
     fn final_ms(&self) -> u64 {
         self.open_from_ms()
     }
+}
+
+#[derive(Default)]
+pub(crate) struct Steady {
+    pub len: usize,
+    /// The value from which the first rises, and the time that each takes.
+    pub from: i64,
+    pub step_ms: u64,
 }
 
 /// What some steps have added and taken back.

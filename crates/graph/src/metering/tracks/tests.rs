@@ -189,3 +189,35 @@ fn a_late_reading_costs_a_few_steps_and_a_calm_meter_a_few_marks() {
         assert!(marks.count() < 5, "{} marks", marks.count());
     }
 }
+
+#[test]
+fn columns_give_the_amounts_that_single_samples_give() {
+    let pieces = |all: &Amounts| Vec::from_iter(all.runs().flat_map(Run::pieces).chain(all.pieces.iter().cloned()));
+    for seed in 0..60 {
+        let random = &mut Random::seed_from_u64(seed);
+        let mut facts = wild_dial(random, [6, 30, 1000][seed as usize % 3]);
+        let step_ms = [QUARTER, 60_000, 4 * QUARTER][random.random_range(0..3)];
+        (0..).zip(&mut facts).for_each(|(step, it)| it.at_ms = NOW - (999 - step - step / 40) * step_ms);
+        let (_, singly) = follow(&mut source(Merge::Last, 1000), &facts, 1);
+        let (mut book, mut tracks) = (crate::source::logbook::Logbook::default(), Tracks::default());
+        tracks.set(&ALL, &book.series, Vec::new);
+        let mut appended = Vec::from_iter(tracks.sorts().map(|of| (of, Amounts::default())));
+        for facts in facts.chunks(40).flat_map(|regular| regular.chunks(1 + seed as usize % 25)) {
+            let ints = Vec::from_iter(facts.iter().flat_map(|it| i64::from_value(it.value.as_ref().unwrap())));
+            let shape = crate::Shape::Point;
+            let run = Run { key: 7, start_ms: facts[0].at_ms, step_ms, shape, is_taken_back: false, ints: &ints };
+            assert!(book.can_append(run, NOW));
+            book.append(run, 0);
+            tracks.append(&book.series, run, Arrival::new(1, NOW.into()), &mut appended);
+        }
+        for (of, appended) in appended {
+            let right = &singly[ALL.iter().position(|&it| it == of).unwrap()];
+            assert_eq!(standing(pieces(&appended).iter().chain(tracks.pieces(of))), standing(right), "seed {seed}");
+            let start_ms = NOW - random.random_range(850 * step_ms..1000 * step_ms);
+            let (times, mut pulled) = (start_ms..start_ms + random.random_range(1..99 * step_ms), Amounts::default());
+            tracks.pull(of, &book.series, 7, times.clone(), &mut pulled);
+            let within = |all: &[Piece]| standing(&Vec::from_iter(all.iter().filter_map(|it| it.clip(times.clone()))));
+            assert_eq!(within(&pieces(&pulled)), within(right), "seed {seed}, {of:?}");
+        }
+    }
+}

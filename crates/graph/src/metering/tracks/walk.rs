@@ -4,11 +4,13 @@
 //! mark and the sample before it. A change is followed from there, with the old and the new state side by side, until
 //! the two are equal.
 
-use super::rule::{Made, Rule};
+use super::rule::{Made, Rule, Steady};
+use crate::metering::amounts::{Amounts, Run, Shape};
 use crate::metering::piece::{Arrival, Piece};
-use crate::store::{Sample, Series};
+use crate::store::{Sample, Series, samples};
 use crate::{Change, Table, Value};
 use itertools::Itertools;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -63,11 +65,14 @@ pub(super) struct Landmarks<R: Rule> {
     marks: Table<(u64, u64), R>,
     /// The most by which an undated sample's date has been before its place in the order.
     lag_ms: u64,
+    /// For some keys, the state after the last sample. It only spares looking that up.
+    #[serde(skip)]
+    tips: FxHashMap<u64, R>,
 }
 
 impl<R: Rule> Landmarks<R> {
     pub fn new(params: R::Params) -> Self {
-        Self { params, marks: Table::default(), lag_ms: 0 }
+        Self { params, marks: Table::default(), lag_ms: 0, tips: FxHashMap::default() }
     }
 
     /// Marks all that the series has.
@@ -110,6 +115,7 @@ impl<R: Rule> Landmarks<R> {
     /// Gives what one key's entries add and take back.
     pub fn follow(&mut self, series: &Series, entries: &[Entry], out: &mut Vec<Piece>) {
         let (key, start) = (entries[0].sample.key, out.len());
+        self.tips.remove(&key);
         let lags = entries.iter().map(|Entry { sample, .. }| sample.time_ms.saturating_sub(sample.at_ms()));
         self.lag_ms = lags.fold(self.lag_ms, u64::max);
         let (floor, whole_from_ms) = (series.floor(key), series.whole_from_ms(key));
@@ -120,6 +126,67 @@ impl<R: Rule> Landmarks<R> {
         }
         let final_ms = floor.map_or(0, |floor| self.forget_before(&floor));
         out[start..].iter_mut().for_each(|piece| piece.final_ms = final_ms);
+    }
+
+    /// Gives what readings add that the series has just taken, after all others of their key.
+    pub fn append(&mut self, series: &Series, run: Run, out: &mut Amounts) {
+        let mut state =
+            self.tips.remove(&run.key).unwrap_or_else(|| self.state_before(series, run.key, run.start_ms << 1));
+        Self::step_through(self.params, &mut state, run, out, |state, sample, made| {
+            self.pass(state, (run.key, stamp(&sample)), &[sample], made);
+        });
+        self.tips.insert(run.key, state);
+    }
+
+    /// Takes whole columns where the rule is steady, and else one sample with `step`.
+    fn step_through(
+        params: R::Params,
+        state: &mut R,
+        mut run: Run,
+        out: &mut Amounts,
+        mut step: impl FnMut(&mut R, Sample, &mut Made),
+    ) {
+        let mut made = Made::default();
+        while !run.ints.is_empty() {
+            let Steady { len, mut from, step_ms } = state.steady_len(params, run);
+            if len == 0 {
+                step(state, run.sample(0), &mut made);
+                made.pieces.drain(..).for_each(|piece| out.push_piece(piece));
+            } else {
+                let rises = run.ints[..len].iter().map(|&int| int - std::mem::replace(&mut from, int));
+                out.push_with(Run { start_ms: run.start_ms - step_ms, step_ms, shape: Shape::Rise, ..run }, rises);
+                state.coast(&run.sample(len - 1));
+            }
+            run = run.steps(len.max(1)..run.ints.len());
+        }
+    }
+
+    /// As [`amounts`](Self::amounts), by columns where it can. Some may be taken back again.
+    pub fn pull(&self, series: &Series, key: u64, times: Range<u64>, out: &mut Amounts) {
+        if series.has_undated_of(key) {
+            return out.pieces.extend(self.amounts(series, key, times));
+        }
+        let from_ms = series.whole_from_ms(key).max(times.start);
+        let mut state = self.state_before(series, key, from_ms.saturating_mul(2));
+        let step = |state: &mut R, sample: Sample, made: &mut Made| state.step(self.params, &sample, made);
+        for stretch in series.stretches(key, from_ms..=u64::MAX) {
+            if stretch.first.time_ms.min(state.open_from_ms()) >= times.end {
+                break;
+            }
+            if let Some(run) = Run::of(&stretch) {
+                let (needed, len) = (stretch.count_before_ms(times.end) + 1, stretch.len());
+                Self::step_through(self.params, &mut state, run.steps(0..needed.min(len)), out, step);
+                if needed < len && state.open_from_ms() < times.end {
+                    Self::step_through(self.params, &mut state, run.steps(needed..len), out, step);
+                } else if needed < len {
+                    break;
+                }
+            } else {
+                let mut made = Made::default();
+                samples(stretch.data()).for_each(|sample| step(&mut state, sample, &mut made));
+                out.pieces.extend(made.pieces);
+            }
+        }
     }
 
     /// Goes on from the first entry until the entries make no more difference, and takes those that it passes.

@@ -124,7 +124,8 @@ impl Kept {
         }
         for (id, part) in graph.part_ids().filter_map(|id| Some((id, graph.part(id)?))) {
             let origin = origins.get_mut(&places[id.index()]).expect("each place is listed");
-            let is_aligned = |other: Part| (other.index, graph.space_of_part(other)) == (part.index, graph.space_of_part(part));
+            let is_aligned =
+                |other: Part| (other.index, graph.space_of_part(other)) == (part.index, graph.space_of_part(part));
             let used = || graph.uses(id).map(|(used, _)| used).filter(|&it| graph.part(it).is_some_and(is_aligned));
             *origin = origin.or_else(|| used().find_map(&home));
         }

@@ -1,7 +1,7 @@
 //! The dated amounts of many keys: columns of ints where they are regular, and pieces where they are not.
 
-use crate::metering::piece::Piece;
-use crate::{ExactSum, Number};
+use crate::metering::piece::{Original, Piece, Scalar};
+use crate::{Change, ExactSum, Fact, Number, Reading, Value};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -12,7 +12,7 @@ pub enum Shape {
     Point,
     /// It is spread over its step.
     Span,
-    /// So is a dial's rise, which is one update at its step's end.
+    /// So is a dial's rise, which is one update at its step's end, unless it is 0.
     Rise,
 }
 
@@ -43,14 +43,34 @@ impl<'a> Run<'a> {
         Self { start_ms: self.time_ms(steps.start), ints: &self.ints[steps], ..self }
     }
 
+    pub fn until_ms(&self, step: usize) -> Option<u64> {
+        (self.shape != Shape::Point).then(|| self.time_ms(step + 1))
+    }
+
+    /// Its values as readings.
+    pub fn facts(self, revision: u64) -> impl Iterator<Item = Fact> + use<'a> {
+        self.ints.iter().enumerate().map(move |(step, &int)| {
+            let (at_ms, until_ms, value) = (self.time_ms(step), self.until_ms(step), Some(Value::Int(int)));
+            Fact { key: self.key, at_ms, until_ms, value, revision, is_replaced: false }
+        })
+    }
+
+    /// Its values as new readings.
+    pub(crate) fn changes(self) -> impl Iterator<Item = Change<Value>> + use<'a> {
+        self.facts(0).filter_map(|Fact { key, at_ms, until_ms, value, .. }| {
+            Some(Change { until_ms, final_ms: 0, ..Reading { value: value?, key, at_ms: Some(at_ms) }.into() })
+        })
+    }
+
     pub(crate) fn piece(&self, step: usize) -> Piece {
-        let until_ms = (self.shape != Shape::Point).then(|| self.time_ms(step + 1));
-        let piece = Piece::dated(self.time_ms(step), until_ms, self.ints[step]);
+        let piece = Piece::dated(self.time_ms(step), self.until_ms(step), self.ints[step]);
         Piece { key: self.key, is_taken_back: self.is_taken_back, is_rise: self.shape == Shape::Rise, ..piece }
     }
 
     pub(crate) fn pieces(self) -> impl Iterator<Item = Piece> + use<'a> {
-        (0..self.ints.len()).map(move |step| self.piece(step))
+        (0..self.ints.len())
+            .filter(move |&step| self.shape != Shape::Rise || self.ints[step] != 0)
+            .map(move |step| self.piece(step))
     }
 
     pub(crate) fn add_to<N: Number>(&self, sum: &mut N::Sum) {
@@ -104,8 +124,34 @@ impl Amounts {
         self.ints.extend(ints);
         if self.ints.len() > start {
             let end = u32::try_from(self.ints.len()).expect("a part's amounts of one wave fit memory");
+            let len = |last: usize| start - last.checked_sub(1).map_or(0, |before| self.heads[before].end as usize);
+            if let Some((last, head)) = self.heads.iter().enumerate().next_back()
+                && (head.key, head.step_ms, head.shape, head.is_taken_back) == (key, step_ms, shape, is_taken_back)
+                && head.start_ms + len(last) as u64 * step_ms == start_ms
+            {
+                return self.heads[last].end = end;
+            }
             self.heads.push(Head { key, start_ms, step_ms, end, shape, is_taken_back });
         }
+    }
+
+    /// Adds a piece, as a step of a run if it is a whole rise of ints.
+    pub fn push_piece(&mut self, piece: Piece) {
+        let &Piece { key, at_ms: start_ms, until_ms, is_taken_back, .. } = &piece;
+        if let Original::Even(Scalar::Int(int)) = piece.original {
+            let run =
+                Run { key, start_ms, step_ms: until_ms - start_ms, shape: Shape::Rise, is_taken_back, ints: &[int] };
+            if run.piece(0) == (Piece { final_ms: 0, ..piece.clone() }) {
+                return self.push(run);
+            }
+        }
+        self.pieces.push(piece);
+    }
+
+    pub fn clear(&mut self) {
+        self.heads.clear();
+        self.ints.clear();
+        self.pieces.clear();
     }
 
     pub fn extend(&mut self, other: &Self) {
