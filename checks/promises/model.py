@@ -125,6 +125,7 @@ class Model:
                 self.metering.take(update, time_ms)
             else:
                 news[update[0]].append(update[1:])
+        self.metering.expire()
         self.values |= self.metering.values(time_ms)
         for name, readings in news.items():
             self.values[name] = self.sources[name].write(readings)
