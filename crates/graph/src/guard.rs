@@ -3,6 +3,8 @@
 //! Stopping code that hangs or overflows its stack takes threads and signals, which a node has and this crate has not.
 //! A node runs its jobs on watched threads, and lends an [`Isolator`] for the calls that other threads make.
 
+#![expect(clippy::disallowed_types, reason = "a watchdog reads the subject from its own thread")]
+
 use crate::error::excerpt;
 use crate::{Error, Result, SignalId};
 use std::any::Any;

@@ -227,17 +227,29 @@ impl<R: Reactor> Body for Typed<R> {
                 dated_room,
                 rule_set,
             };
-            let output = self.state.react(R::Inputs::view(call.wires), wave)?;
+            let (output, checks_outputs) =
+                (self.state.react(R::Inputs::view(call.wires), wave), wave.board.checks_outputs);
+            if let Some(passed) = wave.passed.as_mut().filter(|_| R::HAS_INCREMENTS && checks_outputs) {
+                let mut values = passed.iter().flat_map(|change| change.old.iter().chain(&change.new));
+                values.try_for_each(|value| R::Output::TYPE.check_output(value)).inspect_err(|_| passed.clear())?;
+            }
+            let output = output?;
             if let Some(keys) = self.keys.as_mut().filter(|_| R::Output::TYPE.is_keyed()) {
-                let value = keys.take(output.into_changes(), Some(call.shown).filter(|_| !wave.is_start()));
+                let mut changes = output.into_changes();
+                if let Some(of_keys) = R::Output::TYPE.of_keys().filter(|it| checks_outputs && it.is_open()) {
+                    for value in changes.values_mut().flatten() {
+                        _ = of_keys
+                            .check_output(value)
+                            .map_err(|error| *value = Value::Error(error.to_string().into()));
+                    }
+                }
+                let value = keys.take(changes, Some(call.shown).filter(|_| !wave.is_start()));
                 return Ok(value.map_or(Outcome::Same, |value| call.give(Ok(value))));
             }
             Ok(match if wave.has_old_rules() { output.into_old_value() } else { output.into_value() }? {
                 value if value == *call.shown => Outcome::Same,
                 Value::Int(int) => Outcome::Int(int),
-                value if call.wires.board.checks_outputs => {
-                    call.give(R::Output::TYPE.check_output(&value).map(|()| value))
-                }
+                value if checks_outputs => call.give(R::Output::TYPE.check_output(&value).map(|()| value)),
                 value => call.give(Ok(value)),
             })
         });

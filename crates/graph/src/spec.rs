@@ -168,6 +168,7 @@ impl Graph {
     }
 }
 
+#[expect(clippy::disallowed_types, reason = "a graph file is read before any wave")]
 fn read(path: &Path) -> std::io::Result<String> {
     let file = std::fs::File::open(path)?;
     let too_large = || std::io::Error::other(format!("it is over the limit of {} bytes", limits::FILE_BYTES_MAX));

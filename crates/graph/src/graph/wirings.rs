@@ -4,10 +4,11 @@ use super::Setup;
 use crate::error::excerpt;
 use crate::{Feed, Graph, GraphError, OfCombined, SignalId, Sort};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 /// The sources behind each running total that was asked about. Thousands of prices may read one.
-pub(super) type Metered = Mutex<BTreeMap<SignalId, Arc<BTreeSet<SignalId>>>>;
+#[expect(clippy::disallowed_types, reason = "it is only a cache")]
+pub(super) type Metered = std::sync::Mutex<BTreeMap<SignalId, Arc<BTreeSet<SignalId>>>>;
 
 impl Graph {
     /// Whether the reactor's price rests on a running total of one of the sources behind its own meters.

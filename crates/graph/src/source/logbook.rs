@@ -16,7 +16,7 @@ pub(crate) struct Logbook {
     /// Of the reading that gives a `last` source its value.
     pub newest_key: u64,
     /// By key, the stamp and value of the last undated update that a reading stands in place of, until withdrawn.
-    pub outdone: Option<Box<Table<u64, (u64, Value)>>>,
+    pub superseded: Option<Box<Table<u64, (u64, Value)>>>,
     pub unusual: Option<Box<Unusual>>,
 }
 
@@ -136,9 +136,9 @@ impl Logbook {
                 **replaced = replaced.converted(&|value| Ok(convert(value).ok()))?;
             }
         }
-        if let Some(outdone) = self.outdone.as_deref_mut() {
-            let converted = outdone.iter().map(|(key, (stamp, value))| Ok((key, (stamp, convert(&value)?))));
-            *outdone = converted.collect::<Result<_>>()?;
+        if let Some(superseded) = self.superseded.as_deref_mut() {
+            let converted = superseded.iter().map(|(key, (stamp, value))| Ok((key, (stamp, convert(&value)?))));
+            *superseded = converted.collect::<Result<_>>()?;
         }
         self.series.convert(convert)
     }

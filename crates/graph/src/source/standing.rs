@@ -18,7 +18,7 @@ pub(crate) fn write(merged: &mut Merged, dates: &mut Dates, book: Option<&mut Lo
     }
     let key = merged.standing_key(key);
     if let Some(book) = book.filter(|_| merged.date(key, *dates) > stamp) {
-        book.outdone.get_or_insert_default().insert(key, (stamp, value.clone()));
+        book.superseded.get_or_insert_default().insert(key, (stamp, value.clone()));
     } else {
         merged.set_date(key, stamp, dates);
         merged.apply(key, value);
@@ -51,7 +51,7 @@ pub(crate) fn offer(merged: &mut Merged, dates: &mut Dates, book: &mut Logbook, 
     }
     let standing_key = merged.standing_key(key);
     if let Some(undated) = is_undated(standing.0).then(|| merged.standing(standing_key)).flatten() {
-        book.outdone.get_or_insert_default().insert(standing_key, (standing.0, undated));
+        book.superseded.get_or_insert_default().insert(standing_key, (standing.0, undated));
     }
     book.newest_key = key;
     merged.set_date(standing_key, stamp, dates);
@@ -66,7 +66,7 @@ fn fall_back(merged: &mut Merged, dates: &mut Dates, book: &mut Logbook, key: u6
         true => series.newest_dated(key),
         false => series.keys().filter_map(|key| series.newest_dated(key)).max_by_key(|it| (it.time_ms, it.key)),
     };
-    match book.outdone.as_mut().and_then(|outdone| outdone.remove(key)) {
+    match book.superseded.as_mut().and_then(|superseded| superseded.remove(key)) {
         Some((stamp, value)) => {
             merged.set_date(key, stamp, dates);
             merged.apply(key, &value);
@@ -86,7 +86,7 @@ fn last_undated(
 ) -> impl Iterator<Item = (u64, u64, Option<Value>)> {
     merged.dates(dates).filter_map(move |(key, stamp)| match is_undated(stamp) {
         true => Some((key, stamp, merged.standing(key))),
-        false => book?.outdone.as_ref()?.get(key).map(|(stamp, value)| (key, stamp, Some(value))),
+        false => book?.superseded.as_ref()?.get(key).map(|(stamp, value)| (key, stamp, Some(value))),
     })
 }
 

@@ -138,6 +138,7 @@ fn an_enum_that_skips_a_variant_comes_back() {
 }
 
 #[test]
+#[expect(clippy::disallowed_types, reason = "users may have one")]
 fn a_hash_map_may_come_back_in_another_order() {
     assert_comes_back((0..100).map(|key| (key, -key)).collect::<std::collections::HashMap<i32, i32>>());
 }

@@ -9,6 +9,7 @@ mod datum;
 mod fuzz;
 mod keyed;
 #[cfg(test)]
+#[expect(clippy::disallowed_types, reason = "it times the store")]
 mod measure;
 mod page;
 mod run;

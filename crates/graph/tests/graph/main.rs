@@ -12,6 +12,7 @@ mod dated_edits;
 mod edited;
 mod edits;
 mod exact;
+#[expect(clippy::disallowed_methods, reason = "it writes graph files")]
 mod files;
 mod former_inputs;
 mod growth;

@@ -79,3 +79,98 @@ fn a_migration_of_a_type_converts_remembered_and_held_readings() {
     assert_eq!([rig.get("spot"), rig.get("changes")], [json!(200), before], "the same price again is a resend");
     assert_eq!(rig.wave(LATER_MS).get("spot"), 300);
 }
+
+/// A `Large` reads back as a `Small`.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(untagged)]
+enum Ambiguous {
+    Small { kw: i64 },
+    Large { kw: i64, phase: i64 },
+}
+
+impl Default for Ambiguous {
+    fn default() -> Self {
+        Self::Small { kw: 0 }
+    }
+}
+
+impl Custom for Ambiguous {
+    const NAME: &str = "ambiguous";
+}
+
+fn ambiguous(kw: i64) -> Ambiguous {
+    if kw < 10 { Ambiguous::Small { kw } } else { Ambiguous::Large { kw, phase: 1 } }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Shows<const AS_INCREMENT: bool>;
+
+impl<const AS_INCREMENT: bool> Reactor for Shows<AS_INCREMENT> {
+    type Inputs = Level<i64>;
+    type Output = Ambiguous;
+    type Params = ();
+    const HAS_INCREMENTS: bool = AS_INCREMENT;
+
+    fn react(&mut self, kw: View<Self::Inputs>, wave: &mut Wave) -> Result<Ambiguous> {
+        let value = ambiguous(kw.value()?);
+        wave.pass_on(Reading::new(value.clone()));
+        Ok(if AS_INCREMENT { Ambiguous::default() } else { value })
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct ShowsByKey;
+
+impl Reactor for ShowsByKey {
+    type Inputs = Level<i64>;
+    type Output = Keyed<Ambiguous>;
+    type Params = ();
+
+    fn react(&mut self, kw: View<Self::Inputs>, _: &mut Wave) -> Result<Keyed<Ambiguous>> {
+        Ok(Keyed::from_iter([(7, ambiguous(kw.value()?))]))
+    }
+}
+
+#[test]
+fn an_output_that_would_not_read_back_is_its_reactors_error() {
+    let kinds = Kinds::standard().kind::<Shows<false>>("value").kind::<Shows<true>>("increment");
+    let reactors = ["value", "increment", "key"].map(|kind| reactor(kind, kind, &["kw"], json!({})));
+    let signals = [&reactors[..], &[json!({"name": "kw"})]].concat();
+    let mut rig = Rig::of(graph(&kinds.kind::<ShowsByKey>("key"), &signals).unwrap());
+    assert_eq!(rig.write("kw", 9).wave(1).get("value"), json!({"kw": 9}));
+    rig.write("kw", 10).wave_without_failover(2);
+    for error in [&rig.get("value"), &rig.get("increment"), &rig.get("key")["changed"]["7"]] {
+        assert!(error["error"].as_str().is_some_and(|it| it.contains("loses or changes `/phase`")), "{error}");
+    }
+    assert_eq!(rig.engine.passed_on(), []);
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(tag = "plan")]
+enum Plan<Rate> {
+    #[default]
+    Free,
+    Flat {
+        rate: Rate,
+    },
+}
+
+impl<Rate: Serialize + serde::de::DeserializeOwned + 'static> Custom for Plan<Rate> {
+    const NAME: &str = "plan";
+}
+
+#[test]
+fn a_source_that_a_changed_type_would_misread_is_not_restored_by_any_rules() {
+    let kinds = [Kinds::standard().value_type::<Plan<f64>>(), Kinds::standard().value_type::<Plan<f32>>()];
+    for rule_set in [RuleSet::Two, RuleSet::Three, RuleSet::NEWEST] {
+        let graph = |kinds| graph(kinds, &[json!({"name": "plan", "type": "plan"})]).unwrap().under(rule_set);
+        let mut rig = Rig::of(graph(&kinds[0]));
+        let (id, saved) =
+            rig.write("plan", json!({"plan": "Flat", "rate": 0.123456789012})).wave(1).engine.save().remove(0);
+        let [same, narrower] = kinds.each_ref().map(|kinds| {
+            kinds.reading_whole(|| Engine::new(graph(kinds).into(), &[id], &mut |_| Some(saved.clone())).is_ok())
+        });
+        assert_eq!(same, Ok(true));
+        assert!(narrower.as_ref().is_err_and(|cause| cause.contains("`/rate`")), "{narrower:?}");
+    }
+}

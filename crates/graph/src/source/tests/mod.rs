@@ -101,7 +101,7 @@ fn a_source_that_begins_to_keep_undated_updates_goes_on_from_the_last_that_it_kn
 }
 
 #[test]
-fn a_conversion_reaches_kept_expired_held_replaced_and_outdone_values() {
+fn a_conversion_reaches_kept_expired_held_replaced_and_superseded_values() {
     let mut source = Driven::new(Merge::Last, Value::Int(0), Rules { remember: 2, ahead_ms: 9 * MINUTE_MS, ..RULES });
     source.wave(NOON_MS - 3, |sources, _| sources.write_int(0, 0, 6));
     for (at_ms, int) in [(NOON_MS - 3, 1), (NOON_MS - 2, 2), (NOON_MS - 1, 3), (NOON_MS - 1, 4), (NOON_MS + 99_000, 5)]
