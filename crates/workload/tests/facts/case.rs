@@ -13,6 +13,8 @@ pub struct Case {
     pub waves: Vec<Step>,
     /// How many signals each engine of the cut graph owns.
     pub cut_len: usize,
+    /// It has too many waves to work out each from scratch too.
+    pub is_long: bool,
 }
 
 #[derive(Clone, Default)]
@@ -23,6 +25,8 @@ pub struct Step {
     pub follows_outage: bool,
     /// The engines fail over before it.
     pub restores: bool,
+    /// The reactor that is put in quarantine before it.
+    pub quarantine: Option<String>,
     pub edit: Option<(Edit, Option<u64>)>,
     /// Each with its source's name.
     pub updates: Vec<(String, Update)>,
@@ -52,6 +56,7 @@ impl fmt::Display for Case {
             ];
             let notes: String = notes.iter().filter(|note| note.0).map(|note| note.1).collect();
             writeln!(out, "  wave {number} at {}{notes}", minutes(wave.time_ms))?;
+            wave.quarantine.iter().try_for_each(|name| writeln!(out, "    quarantine {name}"))?;
             if let Some((edit, from_ms)) = &wave.edit {
                 writeln!(out, "    edit from {}: {}", from_ms.map_or("now".into(), minutes), serde_json::json!(edit))?;
             }

@@ -226,6 +226,6 @@ impl Drawn {
             }
         }
         waves.iter_mut().for_each(|wave| wave.restores = random.random_ratio(1, 5));
-        Case { graph: self.graph.clone(), waves, cut_len: random.random_range(1..8) }
+        Case { graph: self.graph.clone(), waves, cut_len: random.random_range(1..8), is_long: false }
     }
 }

@@ -10,10 +10,15 @@ mod case;
 mod draw;
 mod play;
 mod shrink;
+mod wild;
 
 use play::{Failure, Figures};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// With its seed.
+type Failed = Box<(u64, case::Case, Failure)>;
 
 fn setting(name: &str) -> Option<String> {
     std::env::var(name).ok()
@@ -23,7 +28,7 @@ fn count(name: &str, default: usize) -> usize {
     setting(name).map_or(default, |text| text.parse().expect("it is a number"))
 }
 
-fn check(seed: u64, orders: usize) -> Result<Figures, Box<(u64, case::Case, Failure)>> {
+fn check(seed: u64, orders: usize) -> Result<Figures, Failed> {
     let (drawn, mut figures, mut first) = (draw::Drawn::new(seed), Figures::default(), None);
     for order in 0..orders {
         let case = drawn.in_order(order);
@@ -44,14 +49,14 @@ fn check(seed: u64, orders: usize) -> Result<Figures, Box<(u64, case::Case, Fail
     Ok(figures)
 }
 
-#[test]
-fn every_wave_is_what_its_facts_give_in_any_order() {
-    let seeds = setting("SEEDS").unwrap_or("0..400".into());
-    let (first, end) = seeds.split_once("..").expect("seeds are given as 0..400");
-    let (seeds, orders) = (first.parse::<u64>().unwrap()..end.parse().unwrap(), count("ORDERS", 4));
+/// Fails with some shrunk cases, unless every seed passes.
+fn sweep(seeds: Range<u64>, check: impl Fn(u64) -> Result<Figures, Failed> + Sync) -> Figures {
+    let read =
+        |text: String| text.split_once("..").and_then(|(first, end)| Some(first.parse().ok()?..end.parse().ok()?));
+    let seeds = setting("SEEDS").map_or(seeds, |text| read(text).expect("seeds are given as 0..400"));
     // A panic is a failure like any other, and is printed with its case.
     std::panic::set_hook(Box::new(play::note_panic));
-    let (passed, failed): (Vec<_>, Vec<_>) = seeds.into_par_iter().partition_map(|seed| match check(seed, orders) {
+    let (passed, failed): (Vec<_>, Vec<_>) = seeds.into_par_iter().partition_map(|seed| match check(seed) {
         Ok(figures) => rayon::iter::Either::Left(figures),
         Err(failure) => rayon::iter::Either::Right(failure),
     });
@@ -63,7 +68,6 @@ fn every_wave_is_what_its_facts_give_in_any_order() {
         format!("SEEDS={seed}..{}: {}: {}\n{case}", seed + 1, failure.sort, failure.detail)
     };
     let reports: Vec<_> = Vec::from_iter(in_turn.take(count("SHOWN", 3))).par_iter().map(|it| report(it)).collect();
-    drop(std::panic::take_hook());
     reports.iter().for_each(|report| println!("{report}"));
     let figures = passed.into_iter().fold(Figures::default(), Figures::plus);
     println!("passed: {figures:?}");
@@ -72,6 +76,12 @@ fn every_wave_is_what_its_facts_give_in_any_order() {
         "seeds that fail: {:?}",
         Vec::from_iter(by_sort.iter().map(|(sort, all)| (sort, all.len())))
     );
-    let Figures { cases, judged, open, errors, edits, .. } = figures;
+    figures
+}
+
+#[test]
+fn every_wave_is_what_its_facts_give_in_any_order() {
+    let orders = count("ORDERS", 4);
+    let Figures { cases, judged, open, errors, edits, .. } = sweep(0..400, |seed| check(seed, orders));
     assert!(cases < 1000 || (open + errors < judged / 4 && (edits > cases / 10 || setting("WITHOUT").is_some())));
 }

@@ -14,25 +14,31 @@ pub struct Failure {
     pub detail: String,
 }
 
-/// `judged`, `open` and `errors` count the values of reactors in waves.
+/// `judged`, `open`, `errors` and `floats` count the values of reactors in waves.
 #[derive(Debug, Default)]
 pub struct Figures {
     pub cases: u64,
     pub judged: u64,
     pub open: u64,
     pub errors: u64,
+    pub floats: u64,
+    pub changes: u64,
+    pub set_aside: u64,
     pub edits: u64,
     pub refused: u64,
 }
 
 impl Figures {
     pub fn plus(self, other: Self) -> Self {
-        let Self { cases, judged, open, errors, edits, refused } = other;
+        let Self { cases, judged, open, errors, floats, changes, set_aside, edits, refused } = other;
         Self {
             cases: self.cases + cases,
             judged: self.judged + judged,
             open: self.open + open,
             errors: self.errors + errors,
+            floats: self.floats + floats,
+            changes: self.changes + changes,
+            set_aside: self.set_aside + set_aside,
             edits: self.edits + edits,
             refused: self.refused + refused,
         }
@@ -105,7 +111,7 @@ fn write(engine: &mut Engine, wave: u64, time: WaveTime, updates: &[Update]) {
 
 struct Players {
     oracle: Oracle,
-    plain_oracle: Oracle,
+    plain_oracle: Option<Oracle>,
     twin: Engine,
     cut: Cut,
     cut_len: usize,
@@ -119,7 +125,7 @@ pub fn play(case: &Case) -> Result<(Figures, Vec<(String, Value)>), Failure> {
         let graph = Arc::new(graph.map_err(|error| Failure { sort: "graph".into(), detail: error.to_string() })?);
         let mut players = Players {
             oracle: Oracle::new(graph.clone()),
-            plain_oracle: Oracle::new(graph.clone()).without_shortcuts(),
+            plain_oracle: (!case.is_long).then(|| Oracle::new(graph.clone()).without_shortcuts()),
             twin: whole_engine(&graph),
             cut: Cut::new(&graph, case.cut_len, |_| None),
             cut_len: case.cut_len,
@@ -138,7 +144,11 @@ pub fn play(case: &Case) -> Result<(Figures, Vec<(String, Value)>), Failure> {
             .filter(|&id| !graph.value_type(id).is_keyed())
             .map(|id| (graph.name(id).into(), oracle.value(id).clone()));
         let ([judged, open], has_all_edits) = (oracle.verdicts(), players.figures.refused == 0);
-        Ok((Figures { cases: 1, judged, open, ..players.figures }, totals.filter(|_| has_all_edits).collect()))
+        let set_aside = graph.ids().take(graph.source_count()).filter_map(|id| oracle.set_aside(id)).sum();
+        Ok((
+            Figures { cases: 1, judged, open, set_aside, ..players.figures },
+            totals.filter(|_| has_all_edits).collect(),
+        ))
     };
     PANIC.set(Some(Failure::default()));
     std::panic::catch_unwind(std::panic::AssertUnwindSafe(play)).unwrap_or(Err(PANIC.take().unwrap_or_default()))
@@ -171,7 +181,7 @@ impl Players {
                 ("refusal".into(), format!("nothing is forgotten, but in wave {wave}: {refusal}"))
             });
         }
-        self.plain_oracle.edit(edit, *from_ms, wave, time).unwrap();
+        self.plain_oracle.iter_mut().for_each(|oracle| _ = oracle.edit(edit, *from_ms, wave, time).unwrap());
         self.twin = edited_engine(&self.twin, edit, *from_ms, wave, time).unwrap();
         self.cut.restore(self.oracle.graph(), self.cut_len);
         self.figures.edits += 1;
@@ -183,14 +193,19 @@ impl Players {
         let numbered =
             |(source, update): &(String, Update)| Some(Update { source: graph.find(source)?, ..update.clone() });
         let updates = Vec::from_iter(step.updates.iter().filter_map(numbered));
-        self.oracle.step(wave, time, &updates);
-        self.plain_oracle.step(wave, time, &updates);
+        if let Some(reactor) = step.quarantine.as_ref().and_then(|name| graph.find(name)) {
+            let engines = self.cut.0.iter_mut().map(|(_, engine)| engine).chain([&mut self.twin]);
+            engines.for_each(|engine| engine.quarantine(reactor, "stuck"));
+            self.plain_oracle.iter_mut().chain([&mut self.oracle]).for_each(|it| it.quarantine(reactor, "stuck"));
+        }
+        let (mut changed, rightly_changed) = (Vec::new(), self.oracle.step(wave, time, &updates).to_vec());
+        self.plain_oracle.iter_mut().for_each(|oracle| _ = oracle.step(wave, time, &updates));
         write(&mut self.twin, wave, time, &updates);
-        self.twin.run(&mut |_, _| {});
+        self.twin.run(&mut |id, _| changed.push(id));
         self.cut.run(wave, time, &updates);
         let whole = self.oracle.witness().unwrap();
         for (id, part) in self.cut.0.iter().flat_map(|(owned, engine)| owned.iter().map(move |&id| (id, engine))) {
-            let right = self.plain_oracle.value(id);
+            let right = self.plain_oracle.as_ref().unwrap_or(&self.oracle).value(id);
             let all = [
                 ("engine", whole.value(id)),
                 ("twin", self.twin.value(id)),
@@ -202,12 +217,15 @@ impl Players {
                 require(value == Some(right), || (format!("{who}'s {}", graph.kind(id)), detail()))?;
             }
             self.figures.errors += u64::from(right.is_error() && !graph.is_source(id));
+            self.figures.floats += u64::from(matches!(right, Value::Float(_)));
             let (count, right) = (whole.set_aside(id).map_or(0, |aside| aside.count), self.oracle.set_aside(id));
             let detail = || format!("{} has set {count} aside in wave {wave}, not {right:?}", graph.name(id));
             require(!graph.is_source(id) || right.is_none_or(|right| right == count), || {
                 ("set aside".into(), detail())
             })?;
         }
-        Ok(())
+        self.figures.changes += changed.len() as u64;
+        let detail = || format!("it reports {changed:?} in wave {wave}, not {rightly_changed:?}");
+        require(changed == rightly_changed, || ("changes".into(), detail()))
     }
 }

@@ -43,6 +43,7 @@ impl Shrinker {
         for wave in 0..self.case.waves.len() {
             self.thin(|case| Some(&mut case.waves[wave].updates));
             self.attempt(|case| case.waves[wave].edit = None);
+            self.attempt(|case| case.waves[wave].quarantine = None);
             self.attempt(|case| case.waves[wave].restores = false);
             self.attempt(|case| case.waves[wave].follows_outage = false);
             self.attempt(|case| case.waves[wave].behind_ms = 0);
