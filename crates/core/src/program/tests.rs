@@ -95,6 +95,8 @@ fn a_stored_program_keeps_its_rules_until_a_change_raises_them() {
     let edited =
         prepare(&old, Goal::Edit(Apply::new(old.graph_id(), &edit, &old.graph.edited(&edit).unwrap(), vec![])));
     let raised = prepare(&edited.new, Goal::NewestRules { recollections: [].into(), stopped_ms: 0, edited_ms: None });
+    assert_eq!(raised.new.graph.rule_set(), RuleSet::Three, "it takes one step at a time");
+    let raised = prepare(&raised.new, Goal::NewestRules { recollections: [].into(), stopped_ms: 0, edited_ms: None });
     let lineage = |bridge: &Bridge| bridge.packed.unpack(&kinds).map(|it| (it.graph.rule_set(), it.graph.edits()));
     assert_eq!((lineage(&edited), lineage(&raised)), (Ok((RuleSet::Two, 1)), Ok((RuleSet::NEWEST, 1))));
     assert!(raised.new.graph_id() == edited.new.graph_id() && raised.new.has_the_cut_of(&edited.new));

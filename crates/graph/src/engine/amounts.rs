@@ -53,10 +53,12 @@ impl Facts<'_> {
     fn each_kept(self, slot: u32, supply: Supply, times: Range<u64>, each: &mut dyn FnMut(Piece)) -> Option<Lost> {
         let series = self.held.series(slot)?;
         match supply {
-            Supply::Track(of) => self.tracks(self.id(slot))?.amounts(of, series, times, each),
-            _ => series.kept(times, &mut |sample| each(pieces::of_sample(sample))),
+            Supply::Track(of) => Some(self.tracks(self.id(slot))?.amounts(of, series, times, each)),
+            _ => {
+                series.kept(times, &mut |sample| each(pieces::of_sample(sample)));
+                Some(series.lost())
+            }
         }
-        Some(series.lost())
     }
 
     /// All amounts that a reactor's inputs have in these times, as they are after the open wave, by its dated wiring.

@@ -1,11 +1,13 @@
-//! Wirings that have no right value once dated readings reach them.
+//! Why a reactor has no right value, though its present inputs show no error.
 //!
 //! A level's changes have no dates, so their sum would depend on the order in which the readings came. A signal is
 //! *moved* in a wave in which a dated reading reaches it. A reactor that adds up a moved level shows an error from then on.
+//! So does one whose former input is unknown, since that may lack amounts of the time when it was wired.
 
 use super::circuit::{Circuit, Owned};
-use crate::{Error, Feed, Graph, SignalId, Sort};
+use crate::{Error, Feed, Graph, SignalId, Sort, Value};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Faults {
@@ -13,6 +15,8 @@ pub(crate) struct Faults {
     levels: Vec<String>,
     /// Its price reads a running total of its own meters, and those have had a dated reading.
     prices_itself: bool,
+    /// The error of its first former input that is unknown.
+    of_former: Option<Arc<str>>,
 }
 
 impl Faults {
@@ -31,7 +35,8 @@ impl Faults {
                 "bill by a price that does not depend on them, or apply the tiers to each statement of a `close`",
             ));
         }
-        let (level, setup) = (self.levels.first()?, graph.setup(id));
+        let Some(level) = self.levels.first() else { return self.of_former.clone().map(Error::passed_on) };
+        let setup = graph.setup(id);
         let remedy = match (setup.kind.traits.sort, setup.recipe.tracking()) {
             (Sort::Following, _) => "give it a running total, such as a `total` or a `register` of the sources".into(),
             (_, Some(_)) => {
@@ -63,24 +68,36 @@ impl Circuit {
         duties.has_fault && self.held.facts[&slot].faults.levels.iter().any(|level| level == name())
     }
 
+    fn unknown_former(&self, place: usize) -> Option<Arc<str>> {
+        let Owned { hidden_edge, end_edge, .. } = self.reactors[place];
+        let fed =
+            (hidden_edge..end_edge).filter(|&edge| (self.edge_feedings[edge as usize] as usize) < self.feedings.len());
+        fed.map(|edge| &self.board.signals[self.edge_slots[edge as usize] as usize].value).find_map(|value| match value
+        {
+            Value::Error(cause) if Error::passed_on(cause.clone()).is_unknown() => Some(cause.clone()),
+            _ => None,
+        })
+    }
+
     /// Notes the faults that the `changed_edges` bring, and gives the error that the reactor must show.
     pub(super) fn note_faults(&mut self, place: usize) -> Option<Error> {
-        let (Owned { id, slot, .. }, graph) = (&self.reactors[place], self.held.graph.clone());
-        let (id, slot, mut new) = (*id, *slot, Faults::default());
+        let Owned { id, slot, errors, hidden_edge, duties, .. } = self.reactors[place];
+        let graph = self.held.graph.clone();
+        let mut faults = if duties.has_fault { self.held.facts[&slot].faults.clone() } else { Faults::default() };
+        faults.of_former = (errors > 0).then(|| self.unknown_former(place)).flatten();
         for &edge in self.changed_edges.iter().filter(|&&edge| self.is_moved(self.edge_slots[edge as usize])) {
             let Some(feeding) = self.feedings.get(self.edge_feedings[edge as usize] as usize) else { continue };
             let input = self.edge_slots[edge as usize];
-            new.prices_itself |= graph.prices_own_meters(id) && !graph.is_users(id);
-            if feeding.is_fragile && edge < self.reactors[place].hidden_edge && !self.is_spoiled(place, input) {
-                new.levels.push(graph.name(self.held.ids[input as usize]).to_owned());
+            faults.prices_itself |= graph.prices_own_meters(id) && !graph.is_users(id);
+            if feeding.is_fragile && edge < hidden_edge && !self.is_spoiled(place, input) {
+                faults.levels.push(graph.name(self.held.ids[input as usize]).to_owned());
             }
         }
-        if new != Faults::default() {
-            let faults = &mut self.held.facts.entry(slot).or_default().faults;
-            faults.levels.extend(new.levels);
-            faults.prices_itself |= new.prices_itself;
-            self.reactors[place].duties.has_fault = true;
+        let error = faults.error(&graph, id);
+        if duties.has_fault || error.is_some() {
+            self.held.facts.entry(slot).or_default().faults = faults;
+            self.reactors[place].duties.has_fault = error.is_some();
         }
-        self.reactors[place].duties.has_fault.then(|| self.held.facts[&slot].faults.error(&graph, id))?
+        error
     }
 }

@@ -141,7 +141,7 @@ impl Circuit {
         let (facts, graph) = (Facts::of(&self.held, &self.board), &self.held.graph);
         let restated = if self.held.is_edit_wave { graph.restated(id) } else { &[] };
         let mut gatherer = Gatherer { facts, counts: duties.counts, restated, intake: &mut intake };
-        let mut must_run = false;
+        let mut must_run = duties.has_fault || gatherer.intake.fault.is_some();
         for &edge in &self.changed_edges {
             let (slot, feeding) = (self.edge_slots[edge as usize], self.edge_feedings[edge as usize]);
             let had = (gatherer.intake.pieces.len(), gatherer.intake.tallied.count, amends.len());
@@ -189,6 +189,11 @@ impl Circuit {
         let tallied = self.undated_tally(slot, feeding);
         gatherer.intake.tallied.join(tallied.unwrap_or_default());
         let tally = (slot as usize).checked_sub(self.board.signals.len());
+        // A level's change to an error is an update without a value.
+        if self.board.signals.get(slot as usize).is_some_and(|it| it.has_changed() && it.value.is_error()) {
+            let counts = |tap: &&Tap| tap.supply == Supply::Values && tap.undated.contains(&self.held.time.time_ms);
+            gatherer.intake.tallied.count += tallied.map_or(feeding.taps.iter().filter(counts).count() as u64, |_| 0);
+        }
         for &slot in tally.map_or(std::slice::from_ref(&slot), |tally| &self.dated_parts[tally].sources) {
             gatherer.take_news(slot, &feeding.taps, tallied.is_some());
         }
@@ -203,7 +208,12 @@ impl Circuit {
             self.reactors[place].duties.gathers = graph.gathered_space(id).is_none();
             self.marked.insert(self.reactors[place].wake_edge);
         }
-        for &mut Owned { id, wake_edge, ref mut runner, .. } in &mut self.reactors {
+        for &mut Owned { id, wake_edge, ref mut runner, ref mut duties, .. } in &mut self.reactors {
+            // The edit may have removed the former input that was its cause.
+            if duties.has_fault {
+                duties.gathers = true;
+                self.marked.insert(wake_edge);
+            }
             if graph.may_have_missed_a_rewiring(id) {
                 runner.outdate();
                 self.marked.insert(wake_edge);

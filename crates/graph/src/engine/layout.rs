@@ -110,7 +110,9 @@ impl<'a> Wirer<'a> {
             let turns = |tap: &Tap| {
                 matches!(tap.supply, Supply::Track(_)) || is_ahead(tap.undated.start) || is_ahead(tap.undated.end)
             };
-            let is_reading = self.feedings.get(feeding as usize).is_none_or(|it| it.taps.iter().any(turns));
+            let has_turns = self.feedings.get(feeding as usize).is_none_or(|it| it.taps.iter().any(turns));
+            // A reactor may become unknown.
+            let is_reading = has_turns || !graph.is_source(signal);
             let hears = Hears { value: false, amounts: true, marks: false };
             Edge { signal: Some(signal), hears, is_reading, feeding, is_tallied: false, needs_each_update: is_reading }
         };

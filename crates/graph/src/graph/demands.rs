@@ -3,6 +3,7 @@
 //! It takes in all that the latest edit's date could call for, so it does not depend on that date.
 
 use super::Setup;
+use crate::author::ports::Port;
 use crate::{Data, Feed, Graph, Keying, SignalId, Sort, Tracking};
 use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
@@ -34,6 +35,7 @@ pub(super) struct Demands {
     prices: BTreeMap<SignalId, PriceUse>,
     pub price_sources: usize,
     prices_by_waves: usize,
+    has_redefinitions: bool,
 }
 
 /// A signal that some reactor reads or has read over time.
@@ -183,6 +185,7 @@ impl Graph {
                 prices: BTreeMap::new(),
                 price_sources: 0,
                 prices_by_waves: 0,
+                has_redefinitions: self.has_redefinitions(),
             };
             let mut watched = BTreeSet::new();
             self.left_tracks().for_each(|(id, tracking)| demands.add_track([id].into_iter(), tracking));
@@ -275,10 +278,12 @@ impl Demands {
             pulls |= self.add_price(graph, id, price) && sort == Sort::Adding;
             is_priced = true;
         }
+        let reads_total = |(price, port): (SignalId, &Port)| port.reads_past && natures[price.index()].rests_on_total;
+        let prices_itself = ported().any(reads_total) && graph.prices_own_meters(id);
         for (input, port) in ported().take_while(|_| !setup.has_own_kind()) {
             let is_summed = matches!(sort, Sort::Adding | Sort::Following) && !port.reads_past;
             let is_level = setup.feed(natures[input.index()], graph.is_source(input)) == Feed::Values;
-            self.by_signal[input.index()].wants_marks |= own.wants_marks || (is_summed && is_level);
+            self.by_signal[input.index()].wants_marks |= own.wants_marks || (is_summed && (is_level || prices_itself));
         }
         // A user's kind may pass on the growth of an input of which it reads only the value.
         for input in inputs.iter().take_while(|_| setup.has_own_kind() && own.wants_pieces) {
@@ -317,7 +322,9 @@ impl Demands {
     fn add_price(&mut self, graph: &Graph, reader: SignalId, id: SignalId) -> bool {
         let price = self.prices.entry(id).or_insert_with(|| {
             let mut price = PriceUse::default();
-            for (_, form) in graph.dated_either_way().flat_map(|dated| dated.price_forms(id)) {
+            price.is_ever_by_waves = !self.has_redefinitions && graph.is_surely_by_waves(id);
+            let eras = (!price.is_ever_by_waves).then(|| graph.dated_either_way()).into_iter().flatten();
+            for (_, form) in eras.flat_map(|dated| dated.price_forms(id)) {
                 price.sources.extend(form.sources());
                 price.lookups.extend(form.lookups());
                 price.is_ever_by_waves |= id.index() < graph.len() && form.may_need_waves(&graph.kinds);

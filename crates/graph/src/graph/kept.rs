@@ -14,7 +14,7 @@ impl Graph {
             None if self.is_source(id) => self.kept_by_source(id, state),
             None => kept_of_reactor(state),
         };
-        scoped(&state.chunks, read).0.unwrap_or(Kept { has_updates: true, from_ms: u64::MAX })
+        scoped(&state.chunks, read).0.unwrap_or(Kept { has_updates: true, from_ms: u64::MAX, undated_until_ms: 0 })
     }
 
     fn kept_by_source(&self, id: SignalId, SignalState { value, state, .. }: &SignalState) -> Result<Kept> {
@@ -23,12 +23,16 @@ impl Graph {
         }
         let mut sources = Sources::default();
         sources.restore(self.source_setup(id), source_rules(self, id), true, value, state)?;
-        Ok(Kept { has_updates: sources.has_updates(0), from_ms: sources.kept_from_ms(0) })
+        Ok(Kept {
+            has_updates: sources.has_updates(0),
+            from_ms: sources.kept_from_ms(0),
+            undated_until_ms: sources.undated_times(0).map_or(0, |times| times.end),
+        })
     }
 }
 
 fn kept_of_reactor(state: &SignalState) -> Result<Kept> {
     let facts = split_facts(&state.state)?.0.filter(|it| !it.series_begins && !it.record_begins).unwrap_or_default();
     let from_ms = facts.series.map(|it| it.kept_from_ms()).max(facts.record.map(|it| it.kept_from_ms()));
-    Ok(Kept { has_updates: state.outputs.last_change > 0, from_ms: from_ms.unwrap_or(u64::MAX) })
+    Ok(Kept { has_updates: state.outputs.last_change > 0, from_ms: from_ms.unwrap_or(u64::MAX), undated_until_ms: 0 })
 }

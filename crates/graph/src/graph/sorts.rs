@@ -25,6 +25,8 @@ pub(super) struct Nature {
     pub rests_on_total: bool,
     /// It has `per`, or is downstream of a signal that has.
     rests_on_keys: bool,
+    /// It is no function of readings and time alone, so as a price it goes by the waves.
+    has_memory: bool,
 }
 
 impl Setup {
@@ -74,7 +76,8 @@ impl Setup {
         let is_total = kind.traits.sort == Sort::Adding || relays || may_pass_on || has_increments;
         let rests_on_total = is_total || inputs.clone().any(|input| input.rests_on_total);
         let rests_on_keys = inputs.clone().any(|input| input.rests_on_keys);
-        Nature { is_total, has_increments, has_own_kind, rests_on_total, rests_on_keys }
+        let has_memory = !self.is_pure() || inputs.clone().any(|input| input.has_memory);
+        Nature { is_total, has_increments, has_own_kind, rests_on_total, rests_on_keys, has_memory }
     }
 }
 
@@ -87,6 +90,11 @@ impl Graph {
 
     pub(super) fn rests_on_keys(&self, id: SignalId) -> bool {
         self.natures()[id.index()].rests_on_keys
+    }
+
+    /// Tells so of most such prices, and opens no section for it.
+    pub(super) fn is_surely_by_waves(&self, price: SignalId) -> bool {
+        self.natures().get(price.index()).is_some_and(|it| it.has_memory && !it.rests_on_keys)
     }
 
     /// Whether its updates are its amounts, in place of its new values.

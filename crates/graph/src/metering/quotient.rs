@@ -105,7 +105,9 @@ impl Quotient {
 
         let mut kept = *self.kept.get_or_insert_with(|| Kept::NOTHING.widen(0, graph, id));
         let old = self.since(first_ms, before);
-        let (restated, others): (Vec<_>, Vec<_>) = numerator.into_iter().partition(|it| it.phase == Phase::Restated);
+        // No lump may join the edit's own wave to what lies before its date.
+        let is_restated = |it: &Piece| it.phase == Phase::Restated || it.arrival.map(|it| it.wave) >= graph.edit_wave();
+        let (restated, others): (Vec<_>, Vec<_>) = numerator.into_iter().partition(|it| is_edit && is_restated(it));
         others.iter().for_each(|piece| self.add(piece, kept));
         for cut_ms in cuts {
             self.cuts.insert(cut_ms);

@@ -217,7 +217,7 @@ impl Sources {
         Some(&self.book(slot)?.unusual.as_ref()?.aside).filter(|aside| !aside.readings.is_empty())
     }
 
-    /// The last undated update of each key, as far as the source's value tells. These three are for between waves.
+    /// The last undated update of each key, as far as the source's value tells. These four are for between waves.
     pub fn standing_undated(&self, slot: u32) -> Vec<Sample> {
         standing::undated(&self.merged[slot as usize], self.dates.get(slot), self.book(slot))
     }
@@ -225,8 +225,13 @@ impl Sources {
     /// The series has all its updates from this time on, undated ones too.
     pub fn kept_from_ms(&self, slot: u32) -> u64 {
         let series = self.series(slot);
-        let undated = || standing::undated_times(&self.merged[slot as usize], self.dates.get(slot), self.book(slot));
-        series.kept_from_ms().max((!series.has_undated()).then(undated).flatten().map_or(0, |times| times.end))
+        let unkept = self.undated_times(slot).filter(|_| !series.has_undated());
+        series.kept_from_ms().max(unkept.map_or(0, |times| times.end))
+    }
+
+    /// The hull of the wave times of its undated updates.
+    pub fn undated_times(&self, slot: u32) -> Option<std::ops::Range<u64>> {
+        standing::undated_times(&self.merged[slot as usize], self.dates.get(slot), self.book(slot))
     }
 
     /// Whether it has ever taken one, even if that is held or withdrawn.

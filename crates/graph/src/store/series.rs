@@ -193,6 +193,15 @@ impl Series {
         Lost { dated: self.dated.lost(), undated: self.undated().lost() }
     }
 
+    /// The same for the sequences. Those also lack the kept samples of one sort that lie before a lost one of the other.
+    pub fn lost_in_order(&self) -> Lost {
+        let all = Some(0..self.kept_from_ms()).filter(|all| !all.is_empty());
+        match self.dated.is_blank() || self.undated().is_blank() {
+            true => self.lost(),
+            false => Lost { dated: all.clone(), undated: all },
+        }
+    }
+
     /// [`kept`](Self::kept) has all samples from this time on.
     pub fn kept_from_ms(&self) -> u64 {
         let Lost { dated, undated } = self.lost();

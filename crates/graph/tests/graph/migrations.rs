@@ -187,14 +187,21 @@ fn an_authors_history_learns_the_past_of_a_new_price() {
 }
 
 #[test]
-fn a_source_behind_a_bills_price_keeps_its_type() {
+fn a_source_behind_a_bills_price_that_changes_its_type_prices_no_earlier_time() {
     let priced_in = |unit, kind| json!({"sources": [{"name": "rate", "type": unit}], "reactors": [reactor("price", kind, &["rate"], json!({}))]});
     let mut spec: GraphSpec = serde_json::from_value(priced_in("euros", "number")).unwrap();
     spec.sources.push(serde_json::from_value(source("meter", "last")).unwrap());
     spec.reactors.push(serde_json::from_value(reactor("bill", "bill", &["price", "meter"], json!({}))).unwrap());
     let edit: Edit = serde_json::from_value(priced_in("cents", "number_v2")).unwrap();
-    let refusal = Graph::new(&spec, &kinds()).unwrap().edited(&edit).err().unwrap().to_string();
+    let graph = || Graph::new(&spec, &kinds()).unwrap();
+    let refusal = graph().under(RuleSet::Three).edited(&edit).err().unwrap().to_string();
     assert!(refusal.contains("\"bill\": it keeps the past of \"rate\""), "{refusal}");
+
+    let mut rig = Rig::of(graph());
+    assert_eq!(rig.reading("rate", 0, 2, Some(500)).reading("meter", 0, 5, Some(900)).wave(1000).get("bill"), 10);
+    assert_eq!(rig.try_edit(&edit, None, 2000).unwrap().wave(2000).get("bill"), 10);
+    assert_eq!(rig.reading("meter", 0, 1, Some(2500)).wave(3000).get("bill"), 210);
+    assert!(rig.reading("meter", 0, 1, Some(1500)).wave(4000).error("bill").contains("unknown"));
 }
 
 #[derive(Default, Serialize, Deserialize)]

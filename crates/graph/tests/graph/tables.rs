@@ -1,12 +1,12 @@
 //! Tables in users' reactors, and the keys and windows that format 1 saved without them.
 
-use crate::rig::{graph, reactor, source};
+use crate::rig::{Rig, graph, reactor, source};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use wavefront_graph::{
-    Engine, Graph, Kinds, Reactor, Result, Row, SignalId, SignalState, Table, Updates, Value, View, Wave,
+    Engine, Graph, Kinds, Reactor, Result, Row, RuleSet, SignalId, SignalState, Table, Updates, Value, View, Wave,
 };
 
 const ALL: [SignalId; 2] = [SignalId(0), SignalId(1)];
@@ -71,13 +71,24 @@ fn keys_and_windows_of_format_1_go_on_in_tables() {
             \x40\0\x0c\xe8\x07\x78\0\x32\x80\x80\x80\x80\x80\x40\0\0\x9a\x08",
         ),
     ];
-    let graph = with(&Kinds::standard(), "window", json!({"ms": 100}));
+    let signals = [source("in", "sum_by_key"), reactor("out", "window", &["in"], json!({"ms": 100}))];
+    let graph = || Arc::new(graph(&Kinds::standard(), &signals).unwrap().under(RuleSet::Two));
     let mut saved = |id: SignalId| {
         let (value, state) = STATES[id.index()];
         Some(SignalState { state: state.into(), ..SignalState::of_value(Value::Int(value)) })
     };
-    let mut engine = Engine::new(graph, &ALL, &mut saved).unwrap();
-    assert_eq!(run(&mut engine, 1099, [100].into_iter()), [(1 << 40) + 31, (1 << 40) + 61].map(Value::Int));
-    assert_eq!(run(&mut engine, 1100, [1].into_iter()), [32, (1 << 40) + 2].map(Value::Int));
-    assert_eq!(run(&mut engine, 1150, [u64::MAX].into_iter()), [3, 3].map(Value::Int));
+    for is_raised in [false, true] {
+        let mut rig = Rig::of(graph());
+        (rig.engine, rig.time_ms) = (Engine::new(graph(), &ALL, &mut saved).unwrap(), 1050);
+        let rig = if is_raised { crate::upgrades::raise(&mut rig) } else { &mut rig };
+        let mut run = |time_ms: u64, key| {
+            ["in", "out"].map({
+                let rig = &*rig.reading("in", key, 1, None).wave(time_ms);
+                |name| rig.get(name)
+            })
+        };
+        assert_eq!(run(1099, 100), [(1_i64 << 40) + 31, (1 << 40) + 61]);
+        assert_eq!(run(1100, 1), [32, (1_i64 << 40) + 2]);
+        assert_eq!(run(1150, u64::MAX), [3, 3]);
+    }
 }

@@ -190,8 +190,9 @@ mod tests {
     }
 
     #[test]
-    fn a_late_reading_is_a_cause_all_the_way_to_a_bill() {
-        assert!(passes(&["bill", "price", "inner", "b"]));
+    fn a_late_reading_behind_its_price_is_a_cause_of_a_bill() {
+        assert!(passes(&["bill", "b"]));
+        assert!(!passes(&["bill", "a"]));
         assert!(!passes(&["bill", "price"]));
         assert!(!passes(&["bill"]));
     }

@@ -1,7 +1,7 @@
 //! Carries the oracle across an edit of the graph.
 
 use super::doubts::{self, Doubt};
-use super::kinds::{Model, is_unknown};
+use super::kinds::{Model, is_forgotten};
 use super::rules::Facts;
 use super::rules::definition::{Definition, Role};
 use super::rules::edits::EditDate;
@@ -44,7 +44,7 @@ impl Oracle {
         let mut earlier = vec![None; doubts.len()];
         for ((mut definition, id), value) in before.into_iter().zip(&numbers).zip(&self.state.values) {
             definition.renumber(|was| numbers[was.index()]);
-            doubts[id.index()].is_open |= is_unknown(value);
+            doubts[id.index()].is_open |= is_forgotten(value);
             earlier[id.index()] = Some(definition);
         }
         doubt_the_past(&new, &mut books.facts, &earlier, &mut doubts, time);
@@ -65,7 +65,9 @@ impl Oracle {
         };
         let has_unkept = books.facts.written.iter().any(|it| it.undated_count > 0)
             || books.facts.definitions.iter().any(takes_values);
-        self.state.doubts.iter().map(|doubt| doubt.kept_from_ms).fold(if has_unkept { u64::MAX } else { 0 }, u64::max)
+        let all = self.state.doubts.iter().map(|doubt| doubt.kept_from_ms);
+        all.chain(books.facts.written.iter().map(|it| it.kept_from_ms))
+            .fold(if has_unkept { u64::MAX } else { 0 }, u64::max)
     }
 
     fn carry_models(&mut self, old: &Graph, now: Moment) {
@@ -107,6 +109,7 @@ fn doubt_the_past(
             }
         }
     }
+    let mut partial_tracks = Vec::new();
     for (id, reader) in graph.ids().zip(&facts.definitions) {
         let is_open = &mut doubts[id.index()].is_open;
         let is_partial = |input: SignalId| facts.updates(input).kept_from_ms > 0;
@@ -117,7 +120,11 @@ fn doubt_the_past(
                     earlier.iter().flatten().filter(|it| it.listings.iter().any(|it| it.input == listing.input));
                 readers.any(|it| it.form.newest().metering() == Some(metering))
             };
-            *is_open |= is_partial(listing.input) && !reader.meterings().flatten().all(was_tracked);
+            for metering in reader.meterings().flatten() {
+                let starts_late = is_partial(listing.input) && !was_tracked(metering);
+                partial_tracks.extend(starts_late.then_some((listing.input, *metering)));
+                *is_open |= starts_late || input.partial_tracks.contains(metering);
+            }
             *is_open |= was.as_ref().is_some_and(|was| reader.takes_growth_of(was) != reader.takes_growth_of(input));
             *is_open |= reader.role == Role::Follows && !input.is_total;
         }
@@ -130,4 +137,5 @@ fn doubt_the_past(
             *is_open |= leaves.filter(|&&leaf| graph.is_source(leaf)).any(|&leaf| is_partial(leaf) || came_early(leaf));
         }
     }
+    partial_tracks.into_iter().for_each(|(id, metering)| facts.definitions[id.index()].partial_tracks.push(metering));
 }

@@ -11,10 +11,12 @@ use wavefront_graph::{Graph, SignalId};
 pub struct Doubt {
     /// Its amounts rest on something that the oracle does not work out, such as a user's kind.
     pub is_open: bool,
-    /// It takes the values of a level that dated readings have moved.
+    /// It adds up a level that dated readings have moved.
     pub must_fail: bool,
     /// It is a bill whose price reads a running total of its own meters.
     pub is_circular: bool,
+    /// In this wave, dated readings have moved both that price and its meters.
+    pub prices_own_reading: bool,
     /// It is a bill that has needed what a cluster may have forgotten.
     pub may_be_unknown: bool,
     /// A cluster may have let go of its amounts before this time.
@@ -43,7 +45,7 @@ impl Doubt {
         for listing in &reader.listings {
             let (input, doubt) = (&facts.definitions[listing.input.index()], all[listing.input.index()]);
             let (updates, is_metered) = (facts.updates(listing.input), reader.form.newest().metering().is_some());
-            if reader.takes_values_of(input) {
+            if reader.takes_values_of(input) && reader.role != Role::Counts {
                 self.must_fail |= doubt.is_moved && !listing.weights.newest().is_empty();
                 self.is_open |= doubt.has_dates;
                 self.kept_from_ms = self.kept_from_ms.max(updates.kept_from_ms);
@@ -52,11 +54,13 @@ impl Doubt {
                 let needs_updates = reader.role == Role::Counts || graph.value_type(id).is_keyed();
                 self.is_open |= doubt.is_open || is_metered || (needs_updates && rounds(facts, input));
             }
-            self.is_open |= (is_metered && updates.has_straggler) || (self.is_circular && doubt.has_dates);
+            self.is_open |= is_metered && updates.has_straggler;
             self.has_dates |= doubt.has_dates;
             self.kept_from_ms = self.kept_from_ms.max(doubt.kept_from_ms);
         }
         if reader.price.is_some() {
+            let mut moved = graph.inputs(id).iter().map(|input| all[input.index()].is_moved);
+            self.prices_own_reading = self.is_circular && moved.next() == Some(true) && moved.any(|is_moved| is_moved);
             let is_forgetful = |part| facts.updates_of_part(part).kept_from_ms > 0;
             let is_removed = |id: SignalId| {
                 id.index() >= graph.len()
@@ -80,10 +84,15 @@ fn rounds(facts: &Facts, total: &Definition) -> bool {
         || total.listings.iter().any(|it| rounds(facts, &facts.definitions[it.input.index()]))
 }
 
+/// Its inputs, but for a price.
+fn meters(graph: &Graph, id: SignalId) -> &[SignalId] {
+    &graph.inputs(id)[usize::from(super::standard_kind(graph, id) == "bill")..]
+}
+
 fn upstream(graph: &Graph, signals: &[SignalId]) -> BTreeSet<SignalId> {
     let (mut found, mut unvisited) = (BTreeSet::new(), signals.to_vec());
     while let Some(id) = unvisited.pop() {
-        unvisited.extend(if found.insert(id) { graph.inputs(id) } else { &[] });
+        unvisited.extend(if found.insert(id) { meters(graph, id) } else { &[] });
     }
     found
 }
@@ -96,7 +105,7 @@ fn totals_read(graph: &Graph, facts: &Facts, id: SignalId) -> Vec<SignalId> {
         let is_read = |input: &&SignalId| {
             reader.role != Role::Counts || reader.takes_values_of(&facts.definitions[input.index()])
         };
-        unvisited.extend(if found.insert(id) { graph.inputs(id) } else { &[] }.iter().filter(is_read));
+        unvisited.extend(if found.insert(id) { meters(graph, id) } else { &[] }.iter().filter(is_read));
     }
     found.into_iter().filter(|id| facts.definitions[id.index()].is_total).collect()
 }

@@ -20,7 +20,7 @@ pub enum Verdict {
     Is(Value),
     /// This, or an overflow. A float may differ by its roundings.
     Comes(Number),
-    /// An error of any wording.
+    /// An error of any wording, since no value is right.
     Fails,
     /// The oracle does not know.
     Open,
@@ -42,8 +42,21 @@ pub struct View<'a> {
     pub witnessed: Option<&'a Value>,
 }
 
+/// Whether it is an error with these words.
+pub fn says(value: &Value, words: &str) -> bool {
+    matches!(value, Value::Error(cause) if cause.contains(words))
+}
+
+const FORGOTTEN: &str = "since something dated";
+const UNANSWERABLE: &str = "it has no right value";
+
+pub fn is_forgotten(value: &Value) -> bool {
+    says(value, FORGOTTEN)
+}
+
+/// No other input's error hides such a one.
 pub fn is_unknown(value: &Value) -> bool {
-    matches!(value, Value::Error(cause) if cause.contains("since something dated"))
+    is_forgotten(value) || says(value, UNANSWERABLE)
 }
 
 impl View<'_> {
@@ -73,10 +86,20 @@ impl View<'_> {
         self.input_error(values_needed).map_or(Verdict::Comes(result), Verdict::Is)
     }
 
+    /// Whether some input that it has had is unknown, and says just this.
+    pub fn is_error_of_former(&self, shown: &Value) -> bool {
+        let Memory::Facts(books) = self.memory else { return false };
+        let listed = books.facts.definitions[self.id.index()].listings.iter().map(|listing| listing.input);
+        let mut former = listed.filter(|input| !self.inputs().contains(input));
+        is_unknown(shown) && former.any(|input| self.values.get(input.index()) == Some(shown))
+    }
+
     /// The witness's value if the verdict allows that, and else the one that it asks for.
     pub fn settle(&self, verdict: Verdict) -> Value {
         let allowed = self.witnessed.filter(|&shown| match &verdict {
-            _ if self.doubt.may_be_unknown && is_unknown(shown) => true,
+            _ if self.doubt.may_be_unknown && is_forgotten(shown) => true,
+            _ if self.doubt.is_circular && self.doubt.has_dates && says(shown, UNANSWERABLE) => true,
+            _ if self.is_error_of_former(shown) => true,
             Verdict::Comes(right) => match Number::of(shown) {
                 Some(shown) => right.agrees_with(shown),
                 None => !right.as_f64().is_finite(),
@@ -113,7 +136,6 @@ pub enum Model {
     Total {
         total: Box<Number>,
         reach_ms: u64,
-        has_dated: bool,
     },
     ByKey(Box<KeyTotals>),
     Recent(Box<Recent>),
@@ -150,9 +172,7 @@ impl Model {
             (.., Memory::Tallies(_)) => {
                 Tallier::new(kind, &params).filter(|_| has_plain_updates()).map(Box::new).map(Self::Tallier)
             }
-            ("total" | "register" | "energy" | "bill", ..) => {
-                Some(Self::Total { total: Box::default(), reach_ms: 0, has_dated: false })
-            }
+            ("total" | "register" | "energy" | "bill", ..) => Some(Self::Total { total: Box::default(), reach_ms: 0 }),
             ("total_by_key", ..) => Some(Self::ByKey(Box::default())),
             ("window" | "peak" | "count", ..) => Some(Self::Recent(Box::new(Recent::new(kind, &params)))),
             (_, Rule::Periods(_), _) => Some(Self::Periods(Box::new(PeriodSums::new(kind, &params)))),
@@ -196,22 +216,21 @@ impl Model {
                 None => view.unless_failed(usize::MAX, Number::ZERO),
             },
             _ if view.doubt.must_fail => Verdict::Fails,
-            (Self::Total { total, reach_ms, has_dated }, Memory::Facts(books)) => {
+            _ if view.doubt.is_open => Verdict::Open,
+            (Self::Total { total, reach_ms }, Memory::Facts(books)) => {
                 **total = if books.is_afresh { Number::ZERO } else { **total };
-                if !view.is_start && (!view.doubt.is_open || view.doubt.is_circular && !*has_dated) {
+                let mut has_dated = false;
+                if !view.is_start {
                     books.new_growth(view.id, reach_ms, &|_| NEVER, |part| {
                         **total += part.value;
-                        *has_dated |=
-                            view.doubt.is_circular && view.doubt.is_open && part.at.is_dated() && !part.value.is_zero();
+                        has_dated |= part.at.is_dated() && !part.value.is_zero();
                     });
                 }
-                match view.doubt.is_open {
-                    true if *has_dated => Verdict::Fails,
-                    true => Verdict::Open,
+                match view.doubt.prices_own_reading && has_dated && !books.is_afresh {
+                    true => Verdict::Fails,
                     false => view.unless_failed(books.facts.definitions[view.id.index()].price.iter().len(), **total),
                 }
             }
-            _ if view.doubt.is_open => Verdict::Open,
             (Self::Tariff(tariff), _) => {
                 Verdict::Comes(if view.is_start { tariff.price } else { tariff.at(view.now.date_ms) })
             }

@@ -103,6 +103,9 @@ impl PeriodSums {
         self.has_overflowed |= self.amounts.values().any(|amount| amount.to_value().is_none());
         let (input, due_ms) =
             (&view.values[view.inputs()[0].index()], view.now.date_ms.saturating_sub(settle_after_ms));
+        if view.is_error_of_former(shown) {
+            return Ok(());
+        }
         if self.has_overflowed || is_unknown(input) {
             return if self.has_overflowed || shown == input { Ok(()) } else { Err("its input is unknown".into()) };
         }

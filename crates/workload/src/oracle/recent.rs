@@ -1,6 +1,6 @@
 //! `window`, `peak` and `count`: the sum, the greatest and the number of the updates that are recent enough.
 
-use super::kinds::{Verdict, View};
+use super::kinds::{Verdict, View, says};
 use super::number::Number;
 use super::revised::Scope;
 use super::rules::time::{Moment, NEVER};
@@ -16,6 +16,8 @@ pub struct Recent {
     axes: [Axis; 2],
     /// Until then by the clocks, it may lack updates that had expired.
     open_until_ms: u64,
+    /// Until then it may say that it is unknown, since the clocks were set back.
+    set_back_until_ms: u64,
 }
 
 enum Summary {
@@ -50,7 +52,7 @@ impl Recent {
             _ => Summary::Greatest { empty: Number::of_json(&params["empty"]).unwrap_or_default() },
         };
         let (ms, step_ms) = (params["ms"].as_u64().unwrap_or(NEVER), params["step_ms"].as_u64().unwrap_or(1));
-        Self { kind, ms, step_ms, axes: Default::default(), open_until_ms: 0 }
+        Self { kind, ms, step_ms, axes: Default::default(), open_until_ms: 0, set_back_until_ms: 0 }
     }
 
     pub fn inherit(&mut self, earlier: Self, now: Moment) {
@@ -61,7 +63,7 @@ impl Recent {
             .saturating_add(self.step_ms + earlier.step_ms);
         let may_lack = self.ms > earlier.ms || self.step_ms != earlier.step_ms;
         self.open_until_ms = earlier.open_until_ms.max(if may_lack { refilled_ms } else { 0 });
-        self.axes = earlier.axes;
+        (self.axes, self.set_back_until_ms) = (earlier.axes, earlier.set_back_until_ms);
     }
 
     pub fn judge(&mut self, view: &View, scope: Scope) -> Verdict {
@@ -69,6 +71,9 @@ impl Recent {
             .map(|ms| (ms + 1).saturating_sub(self.ms) / self.step_ms * self.step_ms);
         // What has expired does not return when the clocks are set back, so it is then no function of the facts.
         let returned = from_ms[1]..self.axes[1].from_ms.1;
+        if !returned.is_empty() {
+            self.set_back_until_ms = returned.end.saturating_add(self.ms);
+        }
         for (axis, from_ms) in self.axes.iter_mut().zip(from_ms) {
             if scope == Scope::All {
                 *axis = Axis { from_ms: axis.from_ms, ..Axis::default() };
@@ -93,7 +98,9 @@ impl Recent {
             });
         }
         self.axes.iter_mut().for_each(Axis::expire);
+        let is_doubted = view.witnessed.is_some_and(|shown| says(shown, "before the clocks were set back"));
         match self.kind {
+            Summary::Sum if is_doubted && view.now.date_ms < self.set_back_until_ms => Verdict::Open,
             _ if view.now.date_ms.min(view.now.time_ms) < self.open_until_ms => Verdict::Open,
             Summary::Count => Verdict::Comes(self.axes[0].total + self.axes[1].total),
             Summary::Sum => view.unless_failed(0, self.axes[0].total + self.axes[1].total),

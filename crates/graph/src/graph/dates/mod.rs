@@ -241,6 +241,17 @@ impl Graph {
         self.dates.annals.from_ms
     }
 
+    /// Whether any signal, as a part of a price, has had another definition.
+    pub(super) fn has_redefinitions(&self) -> bool {
+        let Annals { chronicles, amendments, .. } = &*self.dates.annals;
+        chronicles.values().any(|it| it.definition.is_some()) || amendments.values().any(|it| it.definition.is_some())
+    }
+
+    /// Whether its first wave may count amounts of earlier waves anew.
+    pub(super) fn may_restate_the_past(&self) -> bool {
+        self.edited_from_ms().is_some() || self.dates.annals.latest == Latest::Upgrade
+    }
+
     #[doc(hidden)]
     pub fn upgrade(&self) -> Option<Upgrade> {
         let Annals { upgrade, latest, .. } = *self.dates.annals;

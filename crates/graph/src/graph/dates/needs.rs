@@ -13,6 +13,8 @@ pub struct Kept {
     pub has_updates: bool,
     /// Its updates, and the amounts of its tracks, can be told again from this time on.
     pub from_ms: u64,
+    /// A source's undated updates all lie before this time.
+    pub undated_until_ms: u64,
 }
 
 impl Kept {
@@ -121,7 +123,10 @@ impl Graph {
                 Some(format!("its price {:?} goes by the waves, and has been in none: {UNDATED}", name(id)))
             }
             Needed::Kept(id) | Needed::Waves(id) => {
-                let Kept { from_ms, .. } = kept_of(id).filter(|it| it.has_updates && it.from_ms > need.from_ms)?;
+                let Kept { from_ms, undated_until_ms, .. } = kept_of(id).filter(|it| it.has_updates)?;
+                // The edit may itself end the keeping of those.
+                let from_ms = if self.keeps_undated(id) { from_ms } else { from_ms.max(undated_until_ms) };
+                (from_ms > need.from_ms).then_some(())?;
                 let remedy = match from_ms {
                     ..=crate::limits::AT_MS_MAX => format!("date it {} or later", date(from_ms)),
                     _ => UNDATED.to_owned(),

@@ -133,7 +133,7 @@ fn lower(times: &mut BTreeMap<SignalId, u64>, (id, from_ms): (SignalId, u64)) {
 
 /// How one input's wires count it over time.
 fn counting(wires: &[Wire]) -> Steps<Vec<Wire>> {
-    let timeless = |wire: &Wire| Wire { from_ms: 0, until_ms: 0, ..wire.clone() };
+    let timeless = |wire: &Wire| Wire { from_ms: 0, until_ms: 0, undated: 0..0, ..wire.clone() };
     let stretches = wires.chunk_by(|one, next| one.from_ms == next.from_ms);
     let steps = stretches.flat_map(|it| [(it[0].from_ms, it.iter().map(timeless).collect()), (it[0].until_ms, vec![])]);
     Steps::of([(0, Vec::new())].into_iter().chain(steps))

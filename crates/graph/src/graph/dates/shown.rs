@@ -64,9 +64,8 @@ impl Graph {
     }
 
     fn new_prices(&self, id: SignalId, amendment: &Amendment) -> impl Iterator<Item = SignalId> {
-        let before = self.dated_before().all_prices(id);
-        let kept =
-            if before.latest().len() < self.read_over_time(id).count() { before.latest().clone() } else { vec![] };
+        let before = amendment.prices.as_ref().map(|_| self.dated_before().all_prices(id).latest().clone());
+        let kept = before.filter(|before| before.len() < self.read_over_time(id).count()).unwrap_or_default();
         let prices = amendment.prices.is_some().then(|| self.read_over_time(id)).into_iter().flatten();
         prices.filter(move |price| !kept.contains(price))
     }

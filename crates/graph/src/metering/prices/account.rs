@@ -123,7 +123,13 @@ impl<N: Number> Account<N> {
                 false => Lost { dated: Some(0..self.dated_until_ms), undated: None },
             };
             self.check_lost(lost.dated, &times, price, |_| true);
-            self.check_lost(lost.undated.filter(|_| start < now), &times, price, |old| old != UnitCost::Awaited);
+            let (undated, has_cost) = (lost.undated.filter(|_| start < now), |old| old != UnitCost::Awaited);
+            self.check_lost(undated.clone(), &times, price, has_cost);
+            // A date sees only the last wave of its millisecond, and an undated amount may be of an earlier one.
+            let waves = undated.map(|lost| lost.start.max(times.start)..lost.end.min(times.end));
+            let mut costs = waves.into_iter().flat_map(|waves| price.costs_in_waves(waves));
+            let first = costs.find(|&(_, [old, new])| old != new && has_cost(old));
+            first.into_iter().for_each(|(time_ms, _)| self.make_unknown(time_ms));
         }
         if self.unpriced.is_some() {
             self.settle_unpriced(!shifted.is_empty() || price.is_edited() || pricing.now.is_some(), pricing);

@@ -181,6 +181,20 @@ impl<'a> Price<'a> {
         (if quote.is_error() { self.next_good(when, quote, version) } else { cost_of(&quote.value) }, until_ms)
     }
 
+    /// The edited and the present cost in the waves of these times, from each time at which one of them may change.
+    pub(super) fn costs_in_waves(self, times: Range<u64>) -> impl Iterator<Item = (u64, [UnitCost; 2])> {
+        const VERSIONS: [Version; 2] = [Version::Edited, Version::Present];
+        let in_wave = move |stamp: Stamp| {
+            (stamp.time_ms < times.end).then_some(When { clock_ms: Some(stamp.time_ms), ..When::at(stamp) })
+        };
+        let next = move |&when: &When| {
+            let ends = VERSIONS.map(|it| [self.quote(when, it).next, Some(Stamp::start_of(self.cost(when, it).1))]);
+            ends.into_iter().flatten().flatten().min().and_then(in_wave)
+        };
+        let all = std::iter::successors(in_wave(Stamp::start_of(times.start)), next);
+        all.map(move |when| (when.stamp.time_ms, VERSIONS.map(|version| self.cost(when, version).0)))
+    }
+
     #[cold]
     fn next_good(&self, when: When, mut quote: Quote, version: Version) -> UnitCost {
         let place = (self.number(), version, when.clock_ms.is_some());

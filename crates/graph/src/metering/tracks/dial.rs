@@ -355,7 +355,7 @@ impl<N: Number> Judge<'_, N> {
             let [from, to] = if is_dated { [start, self.high] } else { [self.shown; 2] };
             self.count(self.high.up_to(start).between(from, to));
         }
-        (self.high, self.dial.high, self.dial.pace) = (high, Some(high), pace);
+        (self.high, self.doubt, self.dial.high, self.dial.pace) = (high, None, Some(high), pace);
     }
 
     fn count(&mut self, rise: Rise<N>) {

@@ -14,7 +14,7 @@ mod walk;
 
 use super::amounts::{Amounts, Run};
 use super::piece::{Arrival, Piece};
-use crate::store::{Sample, Series};
+use crate::store::{Lost, Sample, Series};
 use crate::{Change, Tracking, Value};
 use dial::{Dial, Face};
 pub(crate) use newest::Newest;
@@ -136,8 +136,14 @@ impl Tracks {
         self.track(of).map_or(&[], |track| &track.left_out)
     }
 
-    /// The amounts that stand and touch these times, uncut.
-    pub fn amounts(&self, of: Tracking, series: &Series, times: std::ops::Range<u64>, each: &mut dyn FnMut(Piece)) {
+    /// Visits the amounts that stand and touch these times, uncut. Tells the times of those that it can no longer make.
+    pub fn amounts(
+        &self,
+        of: Tracking,
+        series: &Series,
+        times: std::ops::Range<u64>,
+        each: &mut dyn FnMut(Piece),
+    ) -> Lost {
         let mut give = |piece: Piece| {
             if piece.clip(times.clone()).is_some() || piece.arrival.is_some_and(|it| times.contains(&it.time_ms)) {
                 each(piece);
@@ -149,6 +155,7 @@ impl Tracks {
         if_ordered!(self.notes(of), |marks| {
             series.keys().flat_map(|key| marks.amounts(series, key, times.clone())).for_each(give);
         });
+        if matches!(of, Tracking::Mean { .. }) { series.lost() } else { series.lost_in_order() }
     }
 
     pub fn newest(&self) -> Option<&Newest> {

@@ -205,7 +205,7 @@ impl<N: Number> From<Peak<N>> for crate::standard::Peak<N> {
     fn from(Peak { undated, dated, open, ranks, ranked_ms, expiring, clock_ms, too_wide }: Peak<N>) -> Self {
         let meters = open.into_iter().map(|((input, meter), updates)| (input ^ meter, updates)).collect();
         let revisable = Revisable { meters, ranks, ranked_ms: ranked_ms.unwrap_or(u64::MAX), expiring };
-        let mut peak = Self { undated, dated, revisable, clock_ms, too_wide: BTreeMap::new() };
+        let mut peak = Self { undated, dated, revisable, clock_ms, ..Self::default() };
         too_wide.into_iter().for_each(|((at_ms, ..), parts)| *peak.too_wide.entry(at_ms).or_default() += parts);
         peak
     }

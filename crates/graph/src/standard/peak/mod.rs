@@ -19,6 +19,8 @@ pub struct Peak<N: Number = i64> {
     pub(crate) undated: Candidates<N>,
     pub(crate) dated: Candidates<N>,
     pub(crate) revisable: Revisable<N>,
+    /// Undated increments, which a late reading may split. They go by wave time.
+    pub(crate) revisable_undated: Option<Box<Revisable<N>>>,
     /// What the clocks showed in the last run.
     pub(crate) clock_ms: u64,
     /// By date, how many pieces tell of an update that fits no value.
@@ -49,6 +51,7 @@ impl<N: Number> Reactor for Peak<N> {
             self.revisable.drop_expired();
         }
         self.revisable.count_from(recency.dated_from_ms(), ms.is_some());
+        self.revisable_undated.iter_mut().for_each(|it| it.count_from(recency.undated_from_ms(), ms.is_some()));
         self.take(inputs.pieces(), recency, ms.is_some());
         // Nothing was dropped after now, though an upgrade may not know when it was.
         self.undated.dropped.iter_mut().for_each(|(at_ms, _)| *at_ms = wave.time_ms().min(*at_ms));
@@ -58,12 +61,14 @@ impl<N: Number> Reactor for Peak<N> {
             [&mut self.undated, &mut self.dated].into_iter().for_each(Candidates::drop_spares);
         }
         let [undated, dated] = [&self.undated, &self.dated].map(|candidates| candidates.list.front().copied());
-        let all = [undated, dated, self.revisable.highest()].into_iter().flatten();
+        let increment = self.revisable_undated.as_mut().and_then(|it| it.highest());
+        let all = [undated, dated, self.revisable.highest(), increment].into_iter().flatten();
         let peak = all.min_by_key(|&(at_ms, value)| rank(at_ms, value));
         let is_higher = |&(_, dropped): &(u64, N)| peak.is_none_or(|(_, peak)| dropped.compare(peak).is_gt());
         if ms.is_some() {
             let first = |updates: [Option<(u64, N)>; 2]| updates.into_iter().flatten().map(|(at_ms, _)| at_ms).min();
             let undated_ms = first([undated.filter(|_| undated == peak), self.undated.dropped.filter(is_higher)]);
+            let undated_ms = undated_ms.into_iter().chain(increment.map(|(at_ms, _)| at_ms)).min();
             // Also for a reading that is not the peak: once the clocks have fallen, nothing tells that it had expired.
             let dated_ms = first([dated, self.dated.dropped]).into_iter().chain(self.revisable.expiring.first_key());
             recency.wake(undated_ms, dated_ms.min(), wave);
@@ -100,12 +105,23 @@ impl<N: Number> Peak<N> {
                     let count = self.too_wide.remove(&at_ms).unwrap_or(0) + if piece.is_taken_back { -1 } else { 1 };
                     self.too_wide.extend((count > 0).then_some((at_ms, count)));
                 }
-                (Some(value), _) if piece.is_taken_back => self.revisable.take_back(meter, at_ms, value),
+                (Some(value), _) if piece.is_taken_back => {
+                    let undated = self.revisable_undated.as_mut().zip(piece.arrival);
+                    // An earlier release kept undated increments with the dated ones.
+                    if !undated.is_some_and(|(all, arrival)| all.take_back(meter, arrival.time_ms, value)) {
+                        self.revisable.take_back(meter, at_ms, value);
+                    }
+                }
                 (Some(value), Some(arrival)) => self.undated.settle(arrival.time_ms, value),
                 (Some(value), None) => {
-                    self.revisable.add(meter, at_ms, value);
+                    let new = || Box::new(Revisable { ranked_ms: recency.undated_from_ms(), ..Revisable::default() });
+                    let (revisable, at_ms) = match piece.arrival {
+                        Some(arrival) => (&mut **self.revisable_undated.get_or_insert_with(new), arrival.time_ms),
+                        None => (&mut self.revisable, at_ms),
+                    };
+                    revisable.add(meter, at_ms, value);
                     if do_expire {
-                        self.revisable.expiring.insert(at_ms, ());
+                        revisable.expiring.insert(at_ms, ());
                     }
                     // An edit takes back what is dated ahead of it.
                     finals.insert(meter, piece.final_ms.min(recency.date_ms));
@@ -114,6 +130,8 @@ impl<N: Number> Peak<N> {
         }
         for (meter, final_ms) in finals {
             self.revisable.settle(meter, final_ms.max(recency.dated_from_ms()), &mut self.dated);
+            let final_ms = final_ms.max(recency.undated_from_ms());
+            self.revisable_undated.iter_mut().for_each(|it| it.settle(meter, final_ms, &mut self.undated));
         }
     }
 }

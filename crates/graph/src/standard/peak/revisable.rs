@@ -36,13 +36,15 @@ impl<N: Number> Revisable<N> {
         count_in(&mut self.ranks, at_ms, value);
     }
 
-    pub fn take_back(&mut self, meter: u64, at_ms: u64, value: N) {
-        let Some(updates) = self.meters.get_mut(&meter) else { return };
+    /// Tells whether it had that update.
+    pub fn take_back(&mut self, meter: u64, at_ms: u64, value: N) -> bool {
+        let Some(updates) = self.meters.get_mut(&meter) else { return false };
         let found = updates.range((at_ms, 0)..=(at_ms, u32::MAX)).find(|(_, it)| value.compare(*it).is_eq());
         if let Some((place, _)) = found {
             updates.remove(place);
             count_out(&mut self.ranks, at_ms, value);
         }
+        found.is_some()
     }
 
     /// Makes a meter's updates from before this time final.

@@ -17,6 +17,8 @@ pub struct Definition {
     pub is_float: bool,
     /// Some reactor has lost it as an input.
     pub was_lost: bool,
+    /// The ways of metering it that began when a cluster may have lacked some of its updates.
+    pub partial_tracks: Vec<Metering>,
     pub form: Steps<Form>,
     /// Every input that it has ever taken amounts from.
     pub listings: Vec<Listing>,

@@ -40,12 +40,14 @@ pub type Cuts<'a> = &'a dyn Fn(u64) -> u64;
 
 /// An amount is spread evenly, and each part is the difference of what lies before its two ends.
 #[inline]
-fn spread(key: u64, amount: &Quantity, stretch: Stretch, cuts: Cuts, each: &mut dyn FnMut(Part)) {
+fn spread(key: u64, amount: &Quantity, is_gone: bool, stretch: Stretch, cuts: Cuts, each: &mut dyn FnMut(Part)) {
     let (Quantity { at, length_ms, value, .. }, end_ms) = (*amount, amount.end_ms());
+    let mut each = |part: Part| each(Part { value: if is_gone { -part.value } else { part.value }, ..part });
     if length_ms == 0 && stretch.has(at) && !value.is_none() {
         return each(Part { key, at, end_ms, value });
     }
-    let before = |ms: u64| value * i128::from(ms - at.time_ms).into() / i128::from(length_ms).into();
+    let share = |whole: Number, ms: u64| whole * i128::from(ms - at.time_ms).into() / i128::from(length_ms).into();
+    let before = |ms| increments(value).fold(Number::ZERO, |sum, whole| sum + share(whole, ms));
     let (mut from_ms, last_ms) = (at.time_ms.max(stretch.from_ms), end_ms.min(stretch.until_ms));
     while from_ms < last_ms {
         let until_ms = cuts(from_ms).min(last_ms);
@@ -54,8 +56,17 @@ fn spread(key: u64, amount: &Quantity, stretch: Stretch, cuts: Cuts, each: &mut 
     }
 }
 
-fn signed(amount: &Quantity, is_gone: bool) -> Quantity {
-    Quantity { value: if is_gone { -amount.value } else { amount.value }, ..*amount }
+/// A rise that does not fit 64 bits is several that do.
+fn increments(rise: Number) -> impl Iterator<Item = Number> {
+    let mut rest = Some(rise);
+    std::iter::from_fn(move || match rest.take()? {
+        Number::Int(int) if i64::try_from(int).is_err() => {
+            let most = Number::from(i128::from(if int > 0 { i64::MAX } else { i64::MIN }));
+            rest = Some(Number::Int(int) - most);
+            Some(most)
+        }
+        fitting => Some(fitting),
+    })
 }
 
 impl Facts {
@@ -105,9 +116,7 @@ impl Facts {
     pub fn growth(&self, id: SignalId, stretch: Stretch, cuts: Cuts, each: &mut dyn FnMut(Part)) {
         let definition = &self.definitions[id.index()];
         if definition.is_source() {
-            self.amounts(id, None, stretch, |key, amount, is_gone| {
-                spread(key, &signed(amount, is_gone), stretch, cuts, each)
-            });
+            self.amounts(id, None, stretch, |key, amount, is_gone| spread(key, amount, is_gone, stretch, cuts, each));
         } else if definition.price.is_some() {
             let cuts = |ms| cuts(ms).min(self.next_price_change(id, ms, stretch.scope));
             self.weighted_inputs(id, stretch, &cuts, &mut |part| {
@@ -135,7 +144,7 @@ impl Facts {
             } else if reader.role == Role::Adds {
                 for metering in reader.meterings() {
                     self.amounts(listing.input, metering, stretch, |key, amount, is_gone| {
-                        spread(key, &signed(amount, is_gone), stretch, &cuts, &mut |part| take(metering, part));
+                        spread(key, amount, is_gone, stretch, &cuts, &mut |part| take(metering, part));
                     });
                 }
             }

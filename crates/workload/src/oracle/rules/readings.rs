@@ -35,7 +35,9 @@ pub struct Meter {
     remembered: usize,
     /// How many undated updates and events it has had.
     nameless: usize,
-    /// The sum of those two at the end of the last wave.
+    /// A cluster may have let go of those before this time.
+    dropped_ms: u64,
+    /// What `remembered` was at the end of the last wave.
     checked: usize,
     is_touched: bool,
 }
@@ -149,9 +151,9 @@ impl Meter {
         addressed.chain([new]).any(|it| borderers.iter().any(|old| old.is_due_interval() && it.overlaps(old)))
     }
 
-    /// In a wave in which it gains an update, the oldest readings beyond `remember` expire if they are over.
+    /// In a wave in which it gains a reading, the oldest readings beyond `remember` expire if they are over.
     fn expire(&mut self, remember: usize, clock_ms: u64) {
-        let has_gained = self.remembered + self.nameless > self.checked;
+        let has_gained = self.remembered > self.checked;
         while has_gained && self.remembered > remember {
             let kept = self.entries.items()[self.place(self.expired_ms.0)..].iter();
             let mut due = kept.filter(|it| it.at.is_dated() && it.due_ms != NEVER).peekable();
@@ -164,7 +166,7 @@ impl Meter {
             (self.expired_ms, self.remembered) =
                 ((oldest.time_ms + 1, end_ms.max(self.expired_ms.1)), self.remembered - expiring.count());
         }
-        self.checked = self.remembered + self.nameless;
+        self.checked = self.remembered;
     }
 
     /// The last that counts and that this moment sees.
@@ -249,9 +251,10 @@ impl Updates {
         let meter = self.touch(key);
         let has_begun = meter.recount(at_ms, merge);
         let later = || meter.entries.items()[meter.place(at_ms.saturating_sub(meter.longest_ms))..].iter();
+        let is_before_dropped = at_ms.saturating_sub(meter.longest_ms) < meter.dropped_ms;
         let is_straggler = meter.nameless > remember
             && later().filter(|it| merge == Merge::Sum || !it.at.is_dated()).count() > remember;
-        self.has_straggler |= is_straggler;
+        self.has_straggler |= is_straggler || is_before_dropped;
         self.has_new_reading |= has_begun;
         self.has_new_update |= has_begun;
     }
@@ -268,6 +271,7 @@ impl Updates {
             let entries = meter.entries.items();
             let dropped = (meter.nameless > remember).then(|| entries[entries.len() - remember - 1].at.time_ms);
             let dropped_ms = dropped.map_or(0, |ms| ms + meter.longest_ms + 1);
+            meter.dropped_ms = meter.dropped_ms.max(dropped_ms);
             self.kept_from_ms = self.kept_from_ms.max(meter.expired_ms.1).max(dropped_ms);
             meter.is_touched = false;
             meter.entries.end_wave();
