@@ -22,7 +22,11 @@ impl Kept {
     #[must_use]
     pub fn and(self, other: Self) -> Self {
         let from_ms = [self, other].iter().filter(|it| it.has_updates).map(|it| it.from_ms).max().unwrap_or(0);
-        Self { has_updates: self.has_updates || other.has_updates, from_ms }
+        Self {
+            has_updates: self.has_updates || other.has_updates,
+            from_ms,
+            undated_until_ms: self.undated_until_ms.max(other.undated_until_ms),
+        }
     }
 }
 
