@@ -142,7 +142,9 @@ impl Circuit {
 pub(crate) fn source_rules(graph: &Graph, source: SignalId) -> Rules {
     let (remember, ahead_ms) = (graph.remember(source), graph.ahead_ms(source));
     let mended_from_ms = graph.upgrade().and_then(|upgrade| upgrade.mended_from_ms);
-    Rules { remember, ahead_ms, mended_from_ms, keeps_undated: graph.keeps_undated(source) }
+    // A rise that a keyed reactor can still correct may have begun long before its horizon, and needs those prices too.
+    let spared_ms = graph.retain_ms(source).map_or(0, |retain_ms| 2 * retain_ms);
+    Rules { remember, spared_ms, ahead_ms, mended_from_ms, keeps_undated: graph.keeps_undated(source) }
 }
 
 /// Finds the first values of other engines' reactors with a second engine, which owns them and all unsaved reactors

@@ -227,7 +227,7 @@ impl SourcePart {
         self.tracked.iter_mut().for_each(|(_, amounts)| *amounts = Amounts::default());
         self.followed = 0;
         self.tracks.end_wave();
-        self.book.expire(source.rules.remember, time);
+        self.book.expire(&source.rules, time);
         let first_day = source.horizon_ms(time) / DAY_MS;
         if first_day > self.first_day {
             self.first_day = first_day;

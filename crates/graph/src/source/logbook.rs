@@ -109,7 +109,8 @@ impl Logbook {
     }
 
     /// Ends a wave that wrote to it.
-    pub fn expire(&mut self, remember: u32, time: WaveTime) {
+    pub fn expire(&mut self, &Rules { remember, spared_ms, .. }: &Rules, time: WaveTime) {
+        let time = WaveTime { time_ms: time.time_ms.saturating_sub(spared_ms), ..time };
         self.series.expire(remember, time);
         if let Some(Unusual { replaced, long_spans, imported, .. }) = self.unusual.as_deref_mut() {
             replaced.iter_mut().for_each(|replaced| replaced.expire(remember.into(), u64::MAX));

@@ -27,6 +27,8 @@ use std::collections::BTreeSet;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Rules {
     pub remember: u32,
+    /// Facts that are younger stay, however many they are.
+    pub spared_ms: u64,
     pub ahead_ms: u64,
     pub keeps_undated: bool,
     /// An edit has vouched for the wiring from this time on, which an earlier release did not record.
@@ -168,7 +170,7 @@ impl Sources {
         self.dates.end_wave(self.stamp);
         for slot in self.opened.drain(..) {
             let Details { book, rules, is_opened, .. } = &mut self.details[slot as usize];
-            book.iter_mut().for_each(|book| book.expire(rules.remember, self.time));
+            book.iter_mut().for_each(|book| book.expire(rules, self.time));
             *is_opened = false;
         }
     }

@@ -24,7 +24,11 @@ const ALL: [Tracking; 6] = [
 fn source(merge: Merge, remember: u32) -> Sources {
     let setup = SourceSetup { value_type: i64::TYPE, merge, initial: Value::Int(0), options: Default::default() };
     let mut sources = Sources::default();
-    sources.push(&setup, Rules { remember, ahead_ms: 0, keeps_undated: true, mended_from_ms: None }, true);
+    sources.push(
+        &setup,
+        Rules { remember, spared_ms: 0, ahead_ms: 0, keeps_undated: true, mended_from_ms: None },
+        true,
+    );
     sources
 }
 

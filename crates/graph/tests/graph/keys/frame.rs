@@ -40,3 +40,17 @@ fn a_reading_that_is_dated_ahead_waits_for_its_time() {
     assert_eq!(rig.json("total"), json!({}));
     assert_eq!(rig.wave(NOW + 600_000).json("total"), json!({"1": 9}));
 }
+
+#[test]
+fn readings_are_kept_for_their_days_and_stay_facts() {
+    const DAY: u64 = 86_400_000;
+    let mut rig = totals();
+    rig.series("reading", 1, NOW - 62 * DAY + 1, DAY, &[1; 62]).wave(NOW);
+    assert_eq!((rig.json("total"), rig.whole.set_aside_count()), (json!({"1": 60}), 2));
+    let correct = |rig: &mut KeyedRig, days_ago: u64| {
+        rig.write("reading", 1, 101, Some(NOW - days_ago * DAY + 1)).wave(NOW + 30 * DAY);
+        (rig.json("total"), rig.whole.set_aside_count())
+    };
+    assert_eq!(correct(&mut rig, 31), (json!({"1": 60}), 3));
+    assert_eq!(correct(&mut rig, 30), (json!({"1": 160}), 3));
+}
