@@ -826,6 +826,13 @@ components:
             required: [reactor, from_wave, cause]
             properties:
               reactor: {type: string}
+              key:
+                type: [integer, "null"]
+                description: If set, only this key of a reactor with `per` is stopped.
+              parts:
+                type: [array, "null"]
+                items: {type: integer}
+                description: If set, only the keys in these parts are stopped, from the first to the last.
               from_wave: {$ref: "#/components/schemas/Count"}
               withheld_through_wave:
                 type: [integer, "null"]

@@ -53,6 +53,8 @@ impl fmt::Display for Stop {
 /// What one thread is doing, for a watchdog on another.
 pub struct Watch {
     signal: AtomicU32,
+    key: AtomicU64,
+    has_key: AtomicBool,
     /// A count of the calls so far, above two bits for the [`Activity`].
     call: AtomicU64,
     is_supervised: AtomicBool,
@@ -65,6 +67,8 @@ pub struct Watch {
 pub struct Sighting {
     /// The signal that an engine is working on.
     pub signal: Option<SignalId>,
+    /// The key that it runs that signal for.
+    pub key: Option<u64>,
     /// `None` in Wavefront's own code, which always ends.
     pub activity: Option<Activity>,
     calls: u64,
@@ -73,6 +77,8 @@ pub struct Sighting {
 thread_local! {
     static WATCH: Arc<Watch> = Arc::new(Watch {
         signal: NO_SIGNAL.into(),
+        key: 0.into(),
+        has_key: false.into(),
         call: 0.into(),
         is_supervised: false.into(),
         is_pricing: false.into(),
@@ -97,7 +103,8 @@ impl Watch {
         let (signal, call) = (self.signal.load(Relaxed), self.call.load(Relaxed));
         let activity = [None, Some(Activity::Run), Some(Activity::State), Some(Activity::Setup)][call as usize & 3];
         let signal = (signal != NO_SIGNAL).then_some(SignalId(signal));
-        (signal.is_some() || activity.is_some()).then_some(Sighting { signal, activity, calls: call >> 2 })
+        let key = self.has_key.load(Relaxed).then(|| self.key.load(Relaxed));
+        (signal.is_some() || activity.is_some()).then_some(Sighting { signal, key, activity, calls: call >> 2 })
     }
 
     /// Whose code it was last [told of](name_subject), such as `reactor "bill"`.
@@ -129,6 +136,18 @@ pub(crate) fn on_signal<T>(signal: SignalId, work: impl FnOnce() -> T) -> T {
     let outcome = work();
     WATCH.with(|watch| watch.signal.store(outer, Relaxed));
     outcome
+}
+
+/// Does some work for one key of that signal, which alone is to blame.
+#[inline]
+pub(crate) fn on_key<T>(key: u64, work: impl FnOnce() -> T) -> T {
+    WATCH.with(|watch| {
+        watch.key.store(key, Relaxed);
+        watch.has_key.store(true, Relaxed);
+        let outcome = work();
+        watch.has_key.store(false, Relaxed);
+        outcome
+    })
 }
 
 /// Names the owner of the code that this thread is about to call, for a watchdog that has no graph to look in.

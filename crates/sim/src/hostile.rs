@@ -162,20 +162,23 @@ pub(crate) struct Setting {
     pub patience: u64,
 }
 
+/// A reactor, its key if it has `per`, and a wave.
+type Hang = (SignalId, Option<u64>, u64);
+
 thread_local! {
     static JOB: RefCell<Option<Setting>> = const { RefCell::new(None) };
-    static HUNG: Cell<Option<(SignalId, u64)>> = const { Cell::new(None) };
+    static HUNG: Cell<Option<Hang>> = const { Cell::new(None) };
 }
 
 /// A simulation cannot afford a real endless loop. The job's result is thrown away instead.
 fn hang() {
-    let running =
-        |job: &Option<Setting>| Some((Watch::of_this_thread().look()?.signal?, job.as_ref()?.progress.wave()));
+    let call = Watch::of_this_thread().look();
+    let running = |job: &Option<Setting>| Some((call?.signal?, call?.key, job.as_ref()?.progress.wave()));
     HUNG.set(HUNG.get().or(JOB.with_borrow(running)));
 }
 
 /// Runs a job, and tells in which reactor and wave a watchdog would have stopped it.
-pub(crate) fn watch_for_hangs<T>(setting: Setting, job: impl FnOnce() -> T) -> (T, Option<(SignalId, u64)>) {
+pub(crate) fn watch_for_hangs<T>(setting: Setting, job: impl FnOnce() -> T) -> (T, Option<Hang>) {
     JOB.set(Some(setting));
     HUNG.set(None);
     let done = job();

@@ -38,6 +38,8 @@ pub enum Input {
         job: JobId,
         /// `None` outside an engine, where the cause names the code.
         reactor: Option<SignalId>,
+        /// Of a reactor with `per`.
+        key: Option<u64>,
         wave: Wave,
         cause: String,
     },

@@ -5,6 +5,7 @@ use crate::program::cell_state::{self, Opened, Sizes, StateSaver};
 use crate::program::codec::{self, News};
 use crate::program::plan::CellId;
 use crate::program::{Contents, Program, batch};
+use crate::protocol::quarantine::strike;
 use crate::protocol::stream::Slice;
 use crate::types::{Progress, Wave};
 use bytes::Bytes;
@@ -161,8 +162,8 @@ impl Cell {
     fn take_share(&mut self, share: &[u8]) {
         for run in batch::runs(share) {
             let Some(slots) = self.routes.get(&run.route) else {
-                let (reactors, cause) = super::shares::read_quarantine(run.updates);
-                reactors.to_vec().into_iter().for_each(|reactor| self.engine.quarantine(reactor, cause));
+                let (reactors, key, cause) = super::shares::read_quarantine(run.updates);
+                reactors.to_vec().into_iter().for_each(|reactor| strike(&mut self.engine, reactor, key, cause));
                 continue;
             };
             write_run(&mut self.engine, run.updates, |place| Some(slots[place]));

@@ -12,6 +12,8 @@ mod runner;
 pub mod shares;
 pub mod snapshots;
 pub mod spread;
+#[cfg(test)]
+mod tests_of_keys;
 pub mod transfers;
 mod twins;
 
@@ -21,8 +23,8 @@ use crate::program::cell_state::Sizes;
 use crate::program::plan::CellId;
 use crate::program::{Program, generation};
 use crate::protocol::blob::{Kept, Key};
-use crate::protocol::block::Quarantine;
 use crate::protocol::message::{FollowerMessage, Message, RunnerReport, Seed, WriteOrder};
+use crate::protocol::quarantine::Quarantine;
 use crate::protocol::state::{Found, hash_of};
 use crate::protocol::stream::{Flow, Producer, Pull, Stream};
 use crate::protocol::view::ClusterState;
@@ -60,7 +62,8 @@ pub struct Cells {
 
 /// The cells that may have run waves that would differ with this quarantine.
 fn rewound(program: &Program, quarantine: &Quarantine) -> BTreeSet<CellId> {
-    let mut found = Vec::from_iter(program.graph().find(&quarantine.reactor).map(|reactor| program.cell_of(reactor)));
+    let mut found =
+        Vec::from_iter(quarantine.struck(program, quarantine.from).into_iter().map(|id| program.cell_of(id)));
     let mut cells = BTreeSet::new();
     while let Some(cell) = found.pop() {
         if cells.insert(cell) && quarantine.is_withheld() {
@@ -279,9 +282,9 @@ impl Cells {
         self.runners.values().any(|runner| runner.has_job(job))
     }
 
-    pub fn on_stuck(&mut self, cx: &Context, job: JobId, reactor: SignalId, wave: Wave, cause: String) {
+    pub fn on_stuck(&mut self, cx: &Context, job: JobId, culprit: (SignalId, Option<u64>), wave: Wave, cause: String) {
         if let Some(runner) = self.runners.values_mut().find(|runner| runner.has_job(job)) {
-            runner.on_stuck(cx, reactor, wave, cause);
+            runner.on_stuck(cx, culprit, wave, cause);
         }
     }
 

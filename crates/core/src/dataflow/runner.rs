@@ -15,9 +15,9 @@ use crate::net::LINKS_MAX;
 use crate::program::cell_state::Sizes;
 use crate::program::plan::CellId;
 use crate::protocol::blob::Key;
-use crate::protocol::block::is_quarantined;
 use crate::protocol::carry::StoredCell;
 use crate::protocol::message::{Failure, RunnerReport, Seed, Stuck};
+use crate::protocol::quarantine::is_quarantined;
 use crate::protocol::state::{Found, Reach};
 use crate::protocol::stream::{Consumer, Flow, Producer, Pull, Slice, Stream};
 use crate::protocol::view::ClusterState;
@@ -234,8 +234,8 @@ impl CellRunner {
         if !unsaved.is_empty() {
             self.unsaved = unsaved;
         }
-        let graph = cluster_state.program.graph();
-        self.unsaved.retain(|(reactor, _)| !is_quarantined(&cluster_state.view.quarantines, graph.name(*reactor)));
+        let (ClusterState { view, program, .. }, cell) = (cluster_state, self.id);
+        self.unsaved.retain(|&(reactor, _)| !is_quarantined(&view.quarantines, program, reactor, cell));
         self.time = records.last().map_or(self.time, |record| record.time);
         self.checkpoint_writer.send(cx, cluster_state, true);
         let mut states = states.into_iter().peekable();
@@ -269,9 +269,9 @@ impl CellRunner {
         }
     }
 
-    pub fn on_stuck(&mut self, cx: &Context, reactor: SignalId, wave: Wave, cause: String) {
+    pub fn on_stuck(&mut self, cx: &Context, (reactor, key): (SignalId, Option<u64>), wave: Wave, cause: String) {
         let was_patient = self.computed() < self.patient_through;
-        self.give_up(cx, reactor, wave, Failure::Unfinished { cause, was_patient });
+        self.give_up(cx, reactor, wave, Failure::Unfinished { cause, was_patient, key });
     }
 
     fn give_up(&mut self, cx: &Context, reactor: SignalId, wave: Wave, failure: Failure) {

@@ -4,7 +4,8 @@ use super::record::Record;
 use crate::program::plan::CellId;
 use crate::program::{Program, batch, codec};
 use crate::protocol::blob::BlobRef;
-use crate::protocol::block::{Block, Quarantine};
+use crate::protocol::block::Block;
+use crate::protocol::quarantine::Quarantine;
 use crate::types::Wave;
 use std::collections::BTreeMap;
 use wavefront_graph::{IdRuns, SignalId, WaveTime};
@@ -73,11 +74,14 @@ fn notices(program: &Program, quarantine: &Quarantine, wave: Wave) -> impl Itera
     by_cell.into_iter().map(|(cell, reactors)| {
         let mut run = vec![];
         codec::put_varint(&mut run, program.routes.len() as u64);
-        codec::put_bytes(&mut run, &crate::types::encode(&(IdRuns::new(&reactors), &quarantine.cause)));
+        codec::put_bytes(
+            &mut run,
+            &crate::types::encode(&(IdRuns::new(&reactors), quarantine.key(), &quarantine.cause)),
+        );
         ([cell], run)
     })
 }
 
-pub fn read_quarantine(notice: &[u8]) -> (IdRuns, &str) {
+pub fn read_quarantine(notice: &[u8]) -> (IdRuns, Option<u64>, &str) {
     postcard::from_bytes(notice).expect("a run on no route is a notice")
 }

@@ -4,8 +4,9 @@ use crate::dataflow::cell::write_run;
 use crate::program::moves::Parting;
 use crate::program::plan::CellId;
 use crate::program::{Program, batch, cell_state};
-use crate::protocol::block::{Block, Quarantine};
+use crate::protocol::block::Block;
 use crate::protocol::checkpoint::Checkpoint;
+use crate::protocol::quarantine::{Quarantine, strike};
 use crate::protocol::state::Found;
 use crate::types::Progress;
 use std::collections::BTreeMap;
@@ -203,8 +204,10 @@ impl Evaluator {
     pub fn step(&mut self, block: &Block, bench: &mut Bench, mut changed: impl FnMut(SignalId)) {
         for quarantine in bench.quarantines {
             for struck in quarantine.struck(&self.program, block.wave) {
-                if let Some(reactor) = self.graph().find(self.program.graph().name(struck)) {
-                    self.engine.quarantine(reactor, &quarantine.cause);
+                let (own, theirs) = (self.graph(), self.program.graph());
+                let namesake = || own.find(theirs.name(struck));
+                if let Some(id) = theirs.part(struck).map_or_else(namesake, |_| theirs.predecessor(struck, own)) {
+                    strike(&mut self.engine, id, quarantine.key(), &quarantine.cause);
                 }
             }
         }

@@ -1,9 +1,10 @@
 //! An archive leaves a cluster in pages. Saved blocks never change, so any node can give any page.
 
 use super::archive::{self, Contents};
-use crate::protocol::block::{Block, Quarantine};
+use crate::protocol::block::Block;
 use crate::protocol::bookmark::Bookmark;
 use crate::protocol::findings::{Cursor, Page};
+use crate::protocol::quarantine::Quarantine;
 use crate::types::Wave;
 
 pub struct Pager {

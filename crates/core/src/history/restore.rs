@@ -3,7 +3,7 @@
 use super::archive::{Archive, ArchiveError};
 use super::evaluator::States;
 use crate::program::{Genesis, Past};
-use crate::protocol::block::Quarantine;
+use crate::protocol::quarantine::Quarantine;
 use std::io::Read;
 use wavefront_graph::{Graph, Kinds};
 
@@ -19,6 +19,7 @@ impl<R: Read> Archive<R> {
         let late = quarantines.into_iter().filter(|it| it.from <= end.wave && it.logged > end.wave);
         let in_force = |it: Quarantine| {
             Quarantine::new(it.reactor.clone(), it.from, it.logged, it.cause.clone(), it.is_withheld())
+                .of(it.extent().clone())
         };
         dedup_table.quarantines.extend(late.map(in_force));
         drop(found);

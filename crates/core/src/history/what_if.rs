@@ -2,7 +2,8 @@
 
 use super::evaluator::{Bench, Evaluator};
 use super::playback::PlaybackState;
-use crate::protocol::block::{Block, Quarantine};
+use crate::protocol::block::Block;
+use crate::protocol::quarantine::Quarantine;
 use crate::types::{Wave, json};
 use serde::Serialize;
 use std::collections::btree_map::Entry;

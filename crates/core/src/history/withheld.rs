@@ -1,7 +1,7 @@
 //! Keeps from clients the waves that a quarantine has changed after they may have been seen.
 
 use super::evaluator::cone;
-use crate::protocol::block::Quarantine;
+use crate::protocol::quarantine::Quarantine;
 use crate::protocol::view::ClusterState;
 use crate::types::{Refusal, Wave};
 use wavefront_graph::SignalId;
@@ -40,7 +40,7 @@ impl Withheld {
             }
             // Under an earlier graph, any signal may have depended on it.
             let struck = quarantine.struck(&cluster_state.program, quarantine.from);
-            let is_struck = |signal: &SignalId| struck.binary_search(&graph.visible(*signal)).is_ok();
+            let is_struck = |signal: &SignalId| struck.binary_search(signal).is_ok();
             if struck.is_empty()
                 || quarantine.from <= cluster_state.view.since
                 || cone(graph, signals().as_ref().iter().copied()).iter().any(is_struck)

@@ -136,15 +136,16 @@ impl Node {
                 }
             }
             Input::Done(done) => self.on_done(done),
-            Input::Stuck { job, reactor, wave, cause } => {
+            Input::Stuck { job, reactor, key, wave, cause } => {
                 // The job may be of an earlier program.
                 let cluster_state = self.follower.cluster_state.as_ref().filter(|_| self.cells.has_job(job));
-                let name = cluster_state.zip(reactor).map_or("a reactor", |(it, id)| it.program.graph().name(id));
+                let name = cluster_state.zip(reactor).map(|(it, id)| (it.program.graph(), id));
+                let name = name.map_or("a reactor", |(graph, id)| graph.name(graph.visible(id)));
                 self.cx.warn("reactor_stuck", format!("{name} in wave {wave}: {cause}"));
                 self.on_replayed(job, Err(Refusal::Unavailable(cause.clone())));
                 self.leader.iter_mut().for_each(|leader| leader.on_stuck(&mut self.cx, job, reactor, &cause));
                 if let Some(reactor) = reactor {
-                    self.cells.on_stuck(&self.cx, job, reactor, wave, cause);
+                    self.cells.on_stuck(&self.cx, job, (reactor, key), wave, cause);
                 }
             }
             Input::Request { id, request } => self.on_request(id, request),

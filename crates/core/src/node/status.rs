@@ -1,7 +1,7 @@
 //! Describes the cluster from what this node knows.
 
 use crate::context::Context;
-use crate::protocol::block::{Quarantine, is_quarantined};
+use crate::protocol::quarantine::{Extent, Quarantine};
 use crate::protocol::view::{ClusterState, Footing};
 use crate::types::roster::{Member, Role, Roster, Standing};
 use crate::types::{EvictedStatus, NodeId, NodeStatus, QuarantineStatus, Status};
@@ -71,10 +71,18 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, cluster_state: Option
         // One that is not saved yet may be lost with its leader.
         let saved = &view.quarantines[..view.quarantines.partition_point(|it| it.logged <= marks.saved)];
         // A later quarantine of the same reactor reaches further back.
-        let stands =
-            |&(place, it): &(usize, &Quarantine)| it.stands() && !is_quarantined(&saved[place + 1..], &it.reactor);
+        let stands = |&(place, it): &(usize, &Quarantine)| {
+            let is_same = |later: &Quarantine| (&later.reactor, later.extent()) == (&it.reactor, it.extent());
+            it.stands() && !saved[place + 1..].iter().any(|later| later.stands() && is_same(later))
+        };
         saved.iter().enumerate().filter(stands).map(|(_, quarantine)| QuarantineStatus {
             reactor: quarantine.reactor.clone(),
+            key: quarantine.key(),
+            parts: if let Extent::Parts { indexes, .. } = quarantine.extent() {
+                Some([indexes.start, indexes.end - 1])
+            } else {
+                None
+            },
             from_wave: quarantine.from,
             withheld_through_wave: quarantine.is_withheld().then_some(quarantine.logged),
             cause: quarantine.cause.clone(),

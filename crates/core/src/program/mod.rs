@@ -13,6 +13,8 @@ pub mod plan;
 pub mod prepare;
 #[cfg(test)]
 pub mod tests;
+#[cfg(test)]
+pub mod tests_of_keys;
 
 pub use apply::Apply;
 pub use genesis::{Genesis, Past};

@@ -2,14 +2,14 @@
 
 use super::blob::BlobRef;
 use super::bookmark::Bookmark;
+use super::quarantine::Quarantine;
 use super::sharding::Shard;
-use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::types::roster::Incarnation;
 use crate::types::{Term, Wave};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use wavefront_graph::{Clocks, SignalId, WaveTime};
+use wavefront_graph::{Clocks, WaveTime};
 
 /// One wave. `(wave, origin)` names it, and with it all blocks before it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,81 +94,6 @@ pub struct Runners {
     pub processes: Vec<Incarnation>,
     /// If the cell's outputs are compared, none of them releases a wave without a twin.
     pub are_paired: bool,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Quarantine {
-    pub reactor: String,
-    /// The first wave in which the reactor is an error. For one that could not finish a wave, it lies before `logged`.
-    pub from: Wave,
-    pub logged: Wave,
-    pub cause: String,
-    /// Format 1 has a bool here, which is the lowest bit.
-    flags: u8,
-}
-
-impl Quarantine {
-    const LIFTED: u8 = 1;
-    const WITHHELD: u8 = 2;
-
-    pub fn new(reactor: String, from: Wave, logged: Wave, cause: String, is_withheld: bool) -> Self {
-        Self { reactor, from, logged, cause, flags: if is_withheld { Self::WITHHELD } else { 0 } }
-    }
-
-    /// Whether waves must be run again for it.
-    pub fn rewinds(&self) -> bool {
-        self.from < self.logged
-    }
-
-    /// A client may have seen other values in `from..logged`, so nobody gets those waves of what depends on the reactor.
-    pub fn is_withheld(&self) -> bool {
-        self.flags & Self::WITHHELD != 0
-    }
-
-    /// A change of the graph has since removed or replaced the reactor.
-    pub fn is_lifted(&self) -> bool {
-        self.flags & Self::LIFTED != 0
-    }
-
-    /// The kind that the reactor gives up running for earlier prices, if that is all. It then keeps its state.
-    pub fn faulty_price(&self) -> Option<&str> {
-        wavefront_graph::guard::faulty_price(&self.cause)
-    }
-
-    pub fn strikes_in(&self, wave: Wave) -> bool {
-        wave == self.from || (wave == self.logged && self.faulty_price().is_some())
-    }
-
-    /// The reactors that it takes effect on in this wave, rising.
-    ///
-    /// All readers of a faulty price give it up, or each would cost a time-out. Other cells may have released the waves
-    /// before `logged`, so their readers do so only then.
-    pub fn struck(&self, program: &Program, wave: Wave) -> Vec<SignalId> {
-        let Some(reactor) = self.strikes_in(wave).then(|| program.graph().find(&self.reactor)).flatten() else {
-            return vec![];
-        };
-        let Some(kind) = self.faulty_price() else { return vec![reactor] };
-        let mut readers = program.graph().fellow_readers(reactor, kind);
-        readers.retain(|&reader| wave == self.logged || program.cell_of(reader) == program.cell_of(reactor));
-        readers
-    }
-
-    /// Whether the reactor is an error by it, in the graph that is in force.
-    pub fn stands(&self) -> bool {
-        !self.is_lifted() && self.faulty_price().is_none()
-    }
-
-    pub fn lift(&mut self) {
-        self.flags |= Self::LIFTED;
-    }
-}
-
-pub fn is_quarantined(quarantines: &[Quarantine], reactor: &str) -> bool {
-    quarantines.iter().any(|quarantine| quarantine.reactor == reactor && quarantine.stands())
-}
-
-pub fn rewinds<'a>(quarantines: impl IntoIterator<Item = &'a Quarantine>) -> u32 {
-    quarantines.into_iter().filter(|quarantine| quarantine.rewinds()).count() as u32
 }
 
 /// A part of a checkpoint. The parts come in order, in blocks of one origin.

@@ -1,8 +1,9 @@
 //! The log's own state: which batches each writer has had saved, named sinks' positions, and quarantines.
 //! It is a function of the blocks, so a new leader arrives at the same.
 
-use super::block::{Block, LogCommand, Quarantine};
+use super::block::{Block, LogCommand};
 use super::message::Answer;
+use super::quarantine::Quarantine;
 use super::writers::{Busy, Kept, Writers, has_ended};
 use crate::program::batch::{self, Entry};
 use crate::program::change::Bridge;

@@ -524,7 +524,7 @@ impl Stuck {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub enum Failure {
     /// The reactor did not return, so no twin has this runner's outputs either.
-    Unfinished { cause: String, was_patient: bool },
+    Unfinished { cause: String, was_patient: bool, key: Option<u64> },
     /// A twin gave it another value.
     Disagreed,
 }

@@ -14,6 +14,7 @@ pub mod fragment;
 mod frame;
 pub mod holdings;
 pub mod message;
+pub mod quarantine;
 mod requests;
 mod selection;
 pub mod sharding;

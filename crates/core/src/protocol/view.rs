@@ -1,7 +1,8 @@
 //! What the leader tells every node about the cluster, and what a node knows as a result.
 
 use super::blob::Key;
-use super::block::{Quarantine, TermLineage, rewinds};
+use super::block::TermLineage;
+use super::quarantine::{Quarantine, rewinds};
 use super::sharding::{Shard, Stamp};
 use super::stream::{Course, Producer};
 use crate::net::Groups;

@@ -185,10 +185,24 @@ pub enum Memory {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct QuarantineStatus {
     pub reactor: String,
+    /// Of a reactor with `per` only this key is stopped, or else these parts, from the first to the last.
+    pub key: Option<u64>,
+    pub parts: Option<[u32; 2]>,
     pub from_wave: Wave,
     /// What depends on the reactor cannot be had for the waves up to this one, which clients may have seen otherwise.
     pub withheld_through_wave: Option<Wave>,
     pub cause: String,
+}
+
+impl QuarantineStatus {
+    /// Such as `key 7 of bill`.
+    pub fn subject(&self) -> String {
+        match (self.key, self.parts) {
+            (Some(key), _) => format!("key {key} of {}", self.reactor),
+            (_, Some([first, last])) => format!("{}, in its parts {first} to {last},", self.reactor),
+            (None, None) => self.reactor.clone(),
+        }
+    }
 }
 
 /// What this node holds.

@@ -351,6 +351,10 @@ impl Circuit {
     }
 
     pub fn quarantine(&mut self, reactor: SignalId, cause: &str) {
+        let graph = &self.held.graph;
+        if let Some(part) = graph.part(reactor) {
+            return self.keyed.quarantine(part, graph.name(part.signal), None, cause);
+        }
         let Some(place) = self.place(reactor) else { return };
         let owned = &mut self.reactors[place];
         self.unsaved.insert(owned.slot);

@@ -5,6 +5,8 @@
 use super::circuit::Circuit;
 use super::passing::Tidings;
 use super::{Facts, Passed};
+use crate::guard::on_signal;
+use crate::metering::prices::barring;
 use crate::{SignalId, Value};
 use bytes::Bytes;
 
@@ -26,7 +28,8 @@ impl Circuit {
     pub(super) fn run_keyed(&mut self, changed: &mut dyn FnMut(SignalId, &Value)) {
         let id = self.keyed.next_id().expect("one is next");
         self.held.running = id;
-        let ran = self.keyed.run_next(Facts::of(&self.held, &self.board));
+        let (barred, facts) = (self.keyed.next_barred(), Facts::of(&self.held, &self.board));
+        let ran = on_signal(id, || barring(&barred, || self.keyed.run_next(facts)));
         ran.delta.into_iter().for_each(|delta| changed(id, &Value::Keys(delta)));
         self.passed_on.extend(ran.told.into_iter().map(|told| (id, Passed(Tidings::Keyed(told.into())))));
         if let Some(gathered) = ran.gathered {

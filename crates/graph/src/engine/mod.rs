@@ -170,9 +170,18 @@ impl Engine {
 
     /// From the next wave on, the reactor's value is this error and its code is never called again.
     /// Does nothing if it is not owned here, or is in quarantine already.
+    /// A part of a keyed reactor keeps its state, and each of its keys shows the error.
     /// See also [`faulty_price`](crate::guard::faulty_price).
     pub fn quarantine(&mut self, reactor: SignalId, cause: &str) {
         either!(&mut self.0, quarantine(reactor, cause))
+    }
+
+    /// The same for one key of a reactor with `per`.
+    pub fn quarantine_key(&mut self, reactor: SignalId, key: u64, cause: &str) {
+        let graph = self.graph().clone();
+        if let Some((circuit, part)) = self.present().zip(graph.part(graph.id_of_key(reactor, key))) {
+            circuit.keyed.quarantine(part, graph.name(reactor), Some(key), cause);
+        }
     }
 
     /// Shows what [`save`](Self::save) gives, with no allocation for each signal.

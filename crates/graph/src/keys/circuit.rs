@@ -6,8 +6,9 @@ use super::part::{Body, HeldPart};
 use super::source::{SourceRules, Writing};
 use super::{KeyDelta, KeyMap, KeyedWave, News, Output, PartView, Reach, Run, SourcePart, Told};
 use crate::engine::Facts;
+use crate::metering::prices::Barred;
 use crate::time::BY_CLOCKS;
-use crate::{Fact, KeySpace, Sender, SetAside, SignalId, Value, WaveTime};
+use crate::{Fact, KeySpace, Part, Sender, SetAside, SignalId, Value, WaveTime};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 
@@ -143,9 +144,14 @@ impl KeyedSignal {
             unreachable!("only owned reactors run")
         };
         let wave = KeyedWave { facts, signals: before, plain: &reactor.plain };
-        let view = PartView { wave, index, is_new: !std::mem::replace(&mut running.has_run, true) };
+        let is_new = !std::mem::replace(&mut running.has_run, true);
+        let view = PartView { wave, index, is_new, quarantine: Some(&running.quarantine) };
         let (News { amounts, changes, .. }, wakes) = (news, &mut Vec::new());
-        reactor.operator.run(&mut running.state, view, &mut Output { shown, amounts, changes, values, wakes });
+        if !running.quarantine.stops_all() {
+            reactor.operator.run(&mut running.state, view, &mut Output { shown, amounts, changes, values, wakes });
+        }
+        let inputs = reactor.aligned.iter().filter_map(|&place| before[place].parts[index as usize].as_deref());
+        running.quarantine.overrule(shown, inputs.map(|input| &input.news), values);
         if *wakes != running.wakes {
             running.wakes.iter().for_each(|&wake_ms| _ = self.wakes.remove(&(wake_ms, index)));
             self.wakes.extend(wakes.iter().map(|&wake_ms| (wake_ms, index)));
@@ -204,6 +210,26 @@ impl KeyedCircuit {
         if let Some(part) = self.signal_mut(id).and_then(|signal| signal.touch(told.part)) {
             part.news.hear(told);
         }
+    }
+
+    /// Does nothing if the part is not owned. It runs in the open wave, or else in the next.
+    pub fn quarantine(&mut self, part: Part, name: &str, key: Option<u64>, cause: &str) {
+        let Some(place) = KeyedSignal::place(&self.signals, part.signal, part.is_partial) else { return };
+        let KeyedSignal { parts, wakes, .. } = &mut self.signals[place];
+        if let Some(HeldPart { body: Body::Reactor(running), is_unsaved, .. }) =
+            parts[part.index as usize].as_deref_mut()
+        {
+            running.quarantine.add(name, key, cause);
+            running.wakes.push(0);
+            wakes.insert((0, part.index));
+            *is_unsaved = true;
+        }
+    }
+
+    /// The kinds that the next signal does not run as prices. A quarantine gives them to all of an engine's parts at once.
+    pub fn next_barred(&self) -> Option<Barred> {
+        let (_, part) = self.signals.get(self.next)?.owned_parts().next()?;
+        if let Body::Reactor(running) = &part.body { running.quarantine.price_kinds.clone() } else { None }
     }
 
     /// The signal that is to run next in the open wave.

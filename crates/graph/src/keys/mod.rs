@@ -9,6 +9,7 @@ mod key_map;
 pub(crate) mod metering;
 mod operator;
 mod part;
+mod quarantine;
 mod saved;
 mod source;
 mod start;

@@ -2,6 +2,7 @@
 
 use super::delta::DeltaWriter;
 use super::operator::AnyState;
+use super::quarantine::Quarantine;
 use super::{Amounts, KeyMap, SourcePart};
 use crate::{Change, Outputs, Value};
 use serde::{Deserialize, Serialize};
@@ -30,6 +31,7 @@ pub(super) struct Running {
     pub state: AnyState,
     pub wakes: Vec<u64>,
     pub has_run: bool,
+    pub quarantine: Quarantine,
 }
 
 /// What a part has done in the open wave.

@@ -4,6 +4,7 @@
 
 use super::circuit::{KeyedSignal, Reactor, Role};
 use super::part::{Body, HeldPart, Running};
+use super::quarantine::Quarantine;
 use super::source::SourceRules;
 use super::{KeyMap, KeyedCircuit, Operators, Site, SourcePart};
 use crate::append::append;
@@ -21,6 +22,7 @@ struct Header {
     kind_hash: u32,
     wakes: Vec<u64>,
     has_run: bool,
+    quarantine: Quarantine,
 }
 
 impl KeyedCircuit {
@@ -143,12 +145,17 @@ impl KeyedSignal {
                 }
                 Role::Reactor(reactor) if is_owned => {
                     let running = if rest.is_empty() {
-                        Running { state: reactor.operator.create(), wakes: Vec::new(), has_run: false }
+                        Running {
+                            state: reactor.operator.create(),
+                            wakes: Vec::new(),
+                            has_run: false,
+                            quarantine: Quarantine::default(),
+                        }
                     } else {
                         let (header, rest) = postcard::take_from_bytes::<Header>(rest)?;
                         let other_kind = Some(header.kind_hash).filter(|&saved| saved != kind_hash());
                         let state = reactor.operator.restore(other_kind, rest)?;
-                        Running { state, wakes: header.wakes, has_run: header.has_run }
+                        Running { state, wakes: header.wakes, has_run: header.has_run, quarantine: header.quarantine }
                     };
                     reactor.has_new_parts |= !running.has_run;
                     self.wakes.extend(running.wakes.iter().map(|&wake_ms| (wake_ms, index)));
@@ -166,9 +173,13 @@ impl KeyedSignal {
         append(out, &part.values).expect("values encode");
         match (&self.role, &part.body) {
             (_, Body::Source(source)) => append(out, source).expect("numbers and values encode"),
-            (Role::Reactor(reactor), Body::Reactor(Running { state, wakes, has_run })) => {
-                let header =
-                    Header { kind_hash: graph.setup(self.id).kind_hash, wakes: wakes.clone(), has_run: *has_run };
+            (Role::Reactor(reactor), Body::Reactor(Running { state, wakes, has_run, quarantine })) => {
+                let header = Header {
+                    kind_hash: graph.setup(self.id).kind_hash,
+                    wakes: wakes.clone(),
+                    has_run: *has_run,
+                    quarantine: quarantine.clone(),
+                };
                 append(out, &header).expect("a header encodes");
                 reactor.operator.save(state, out);
             }

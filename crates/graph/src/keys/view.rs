@@ -2,6 +2,7 @@
 
 use super::circuit::KeyedSignal;
 use super::part::{Body, HeldPart};
+use super::quarantine::Quarantine;
 use super::{KeyMap, News, SourcePart};
 use crate::engine::Facts;
 use crate::{Graph, SignalId, Value};
@@ -39,7 +40,7 @@ impl<'a> KeyedWave<'a> {
     }
 
     pub fn part(self, index: u32) -> PartView<'a> {
-        PartView { wave: self, index, is_new: false }
+        PartView { wave: self, index, is_new: false, quarantine: None }
     }
 
     fn signal(self, id: SignalId) -> &'a KeyedSignal {
@@ -54,11 +55,17 @@ pub(crate) struct PartView<'a> {
     pub index: u32,
     /// The part that runs has never run before.
     pub is_new: bool,
+    pub(super) quarantine: Option<&'a Quarantine>,
 }
 
 impl<'a> PartView<'a> {
     fn held(self, id: SignalId) -> &'a HeldPart {
         self.wave.signal(id).parts[self.index as usize].as_deref().expect("what a part uses is held")
+    }
+
+    /// Whether no author's code may run for this key of the part that runs. The frame gives it its value.
+    pub fn is_quarantined(self, key: u64) -> bool {
+        self.quarantine.is_some_and(|quarantine| quarantine.stops(key))
     }
 
     pub fn values(self, id: SignalId) -> &'a KeyMap<Value> {

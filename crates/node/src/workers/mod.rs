@@ -22,8 +22,7 @@ use std::thread::{self, Thread};
 use std::time::Instant;
 use watchdog::{Limits, WATCH_EVERY_US, Watchdog};
 use wavefront_core::{Input, Job, JobId, Micros, Progress};
-use wavefront_graph::SignalId;
-use wavefront_graph::guard::{Activity, Stop, Watch};
+use wavefront_graph::guard::{Activity, Sighting, Stop, Watch};
 
 /// A [`Job`], or a stand-in for one in tests.
 pub trait Work: Send + 'static {
@@ -40,7 +39,7 @@ pub trait Work: Send + 'static {
 
 /// A view of running work from outside.
 pub trait Probe: Send + 'static {
-    fn stuck(&self, reactor: Option<SignalId>, cause: String) -> Input;
+    fn stuck(&self, call: Sighting, cause: String) -> Input;
 }
 
 impl Work for Job {
@@ -63,8 +62,8 @@ impl Work for Job {
 }
 
 impl Probe for (JobId, Arc<Progress>) {
-    fn stuck(&self, reactor: Option<SignalId>, cause: String) -> Input {
-        Input::Stuck { job: self.0, reactor, wave: self.1.wave(), cause }
+    fn stuck(&self, call: Sighting, cause: String) -> Input {
+        Input::Stuck { job: self.0, reactor: call.signal, key: call.key, wave: self.1.wave(), cause }
     }
 }
 
@@ -205,7 +204,7 @@ impl<P: Probe> Worker<P> {
             (_, Some(Activity::Run), Stop::TimedOut { .. }) => format!("the reactor {stop} in one wave"),
             _ => format!("the reactor {stop}"),
         };
-        let report = probe.stuck(call.signal, watch.blame_price(stop).unwrap_or(cause));
+        let report = probe.stuck(call, watch.blame_price(stop).unwrap_or(cause));
         job.take().map(|_| report)
     }
 

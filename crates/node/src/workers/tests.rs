@@ -26,7 +26,7 @@ impl Work for Call {
 }
 
 impl Probe for InReactor {
-    fn stuck(&self, _: Option<SignalId>, cause: String) -> Input {
+    fn stuck(&self, _: Sighting, cause: String) -> Input {
         Input::Appended(Err(wavefront_core::DiskError { fault: wavefront_core::DiskFault::Other, text: cause }))
     }
 }

@@ -235,7 +235,7 @@ impl Ledger {
 
     /// The status is where users, too, learn from which wave on a reactor is an error.
     pub fn on_quarantines(&mut self, quarantines: &[QuarantineStatus]) {
-        for QuarantineStatus { reactor, from_wave, withheld_through_wave, cause } in quarantines {
+        for QuarantineStatus { reactor, from_wave, withheld_through_wave, cause, .. } in quarantines {
             self.withheld.extend(withheld_through_wave.map(|end| (reactor.clone(), *from_wave..end)));
             self.quarantines.insert(reactor.clone(), (*from_wave, cause.clone()));
         }

@@ -412,12 +412,12 @@ impl World<'_> {
         let (mut done, hang) = hostile::watch_for_hangs(setting, || job.run());
         let took = self.machines[node].condition.stretch(JOB_US + done.work_ns() / 1_000);
         self.stage.record(Actor::Node(node), Kind::Work, [took, hang.is_some().into()], || format!("job: {took} µs"));
-        let (at, input) = if let Some((reactor, wave)) = hang {
+        let (at, input) = if let Some((reactor, key, wave)) = hang {
             let timeout = self.scenario.settings.reactor_timeout_ms * MILLISECOND * patience;
             self.stage.note("reactor_hung", || format!("in wave {wave} on n{node}"));
             self.on_hang(node, timeout);
             let cause = "it did not return in time".into();
-            (now + timeout, Input::Stuck { job: id, reactor: Some(reactor), wave, cause })
+            (now + timeout, Input::Stuck { job: id, reactor: Some(reactor), key, wave, cause })
         } else {
             self.machines[node].load.busy += took;
             let process = self.process(node);

@@ -76,7 +76,7 @@ fn print(out: &mut impl Write, status: &Status, cluster_id: Option<&str>, has_al
         writeln!(out, "and {others} more that are up: --all lists them")?;
     }
     for reactor in &status.quarantined {
-        writeln!(out, "\n{} is quarantined since wave {}: {}", reactor.reactor, reactor.from_wave, reactor.cause)?;
+        writeln!(out, "\n{} is quarantined since wave {}: {}", reactor.subject(), reactor.from_wave, reactor.cause)?;
     }
     if !status.evicted.is_empty() {
         writeln!(out, "\nStart an evicted node again, or take it off this list with `wavefront dismiss NODE`.")?;

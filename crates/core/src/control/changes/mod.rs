@@ -245,7 +245,8 @@ impl Leader {
         let is_preparing = matches!(self.changes.stage, Stage::Preparing(preparing) if preparing == job);
         let cause = match (self.changes.next_for(job), reactor) {
             (Some(next), Some(id)) => {
-                format!("reactor {:?} cannot be started: {cause}", next.bridge.new.graph().name(id))
+                let graph = next.bridge.new.graph();
+                format!("reactor {:?} cannot be started: {cause}", graph.name(graph.visible(id)))
             }
             (None, _) if !is_preparing => return,
             _ => cause.to_owned(),

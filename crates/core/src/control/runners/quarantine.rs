@@ -12,14 +12,17 @@ use crate::health::Verdict;
 use crate::program::Program;
 use crate::program::cell_state::differing;
 use crate::program::plan::CellId;
-use crate::protocol::block::{Block, Quarantine, is_quarantined};
+use crate::protocol::block::Block;
 use crate::protocol::message::{Failure, Report, RunnerReport, Stuck};
+use crate::protocol::quarantine::{Extent, Quarantine, is_quarantined};
 use crate::types::timeout::LAG;
 use crate::types::{Micros, NodeId, Wave};
 use bytes::Bytes;
 use wavefront_graph::SignalId;
 use wavefront_graph::guard::faulty_price;
 
+/// Each key that hangs holds up its cell for a time-out. Past this many of one reactor, all keys of that cell stop.
+const KEYS_MAX: usize = 32;
 const DISAGREED: &str = "its twins disagreed: a reactor must depend on nothing but its inputs and its saved state";
 
 /// What is known of one cell's state at a checkpoint.
@@ -38,7 +41,7 @@ pub struct Inspector {
     inherited_checkpoint: Wave,
     /// Whether a runner has given up since the last wave.
     pub has_news: bool,
-    suspect: Option<(SignalId, Micros)>,
+    suspect: Option<((SignalId, CellId), Micros)>,
 }
 
 /// Runners that started before this wave may have taken in a disagreement.
@@ -87,14 +90,22 @@ impl Inspector {
             }
             return !is_same && !std::mem::replace(&mut known.has_asked, true);
         };
-        let mut differing = differing(first, root).into_iter();
+        let own = differing(first, root).into_iter().filter(|&id| program.cell_of(id) == cell);
         if let Some(reactor) =
-            differing.find(|&signal| !program.graph().is_source(signal) && program.cell_of(signal) == cell)
+            own.map(|id| program.graph().visible(id)).filter(|&id| !program.graph().is_source(id)).min()
         {
-            let (earliest, _) = self.suspect.get_or_insert((reactor, cx.mono_us()));
-            *earliest = reactor.min(*earliest);
+            let (earliest, _) = self.suspect.get_or_insert(((reactor, cell), cx.mono_us()));
+            *earliest = (reactor, cell).min(*earliest);
         }
         false
+    }
+}
+
+/// What has made the cell's runner give up.
+fn extent_of(program: &Program, stuck: &Stuck, cell: CellId) -> Extent {
+    match &stuck.failure {
+        Failure::Unfinished { key: Some(key), cause, .. } if faulty_price(cause).is_none() => Extent::Key(*key),
+        _ => Extent::in_cell(program, program.graph().visible(stuck.reactor), cell),
     }
 }
 
@@ -128,12 +139,20 @@ impl Inspector {
                     if is_withheld {
                         cx.warn("waves_withheld", format!("{} to {wave}", stuck.wave));
                     }
+                    let (graph, reactor) = (overview.program.graph(), overview.program.graph().visible(stuck.reactor));
+                    let is_own =
+                        |it: &&Quarantine| it.stands() && it.key().is_some() && it.reactor == graph.name(reactor);
+                    let extent = match overview.dedup_table.quarantines.iter().filter(is_own).count() {
+                        ..KEYS_MAX => extent_of(overview.program, &stuck, cell),
+                        _ => Extent::in_cell(overview.program, reactor, cell),
+                    };
                     let cause = match stuck.failure {
                         Failure::Unfinished { cause, .. } => cause,
                         Failure::Disagreed => DISAGREED.into(),
                     };
-                    let reactor = overview.program.graph().name(stuck.reactor).into();
-                    return Some(Quarantine::new(reactor, stuck.wave, wave, cause, is_withheld));
+                    return Some(
+                        Quarantine::new(graph.name(reactor).into(), stuck.wave, wave, cause, is_withheld).of(extent),
+                    );
                 }
             }
         }
@@ -141,16 +160,19 @@ impl Inspector {
         let runners = (0..)
             .zip(overview.assignments)
             .flat_map(|(cell, assignments)| assignments.iter().map(move |&node| (node, cell)));
-        let unsaved =
-            runners.filter_map(|(node, cell)| overview.peers.runner(node, cell)).flat_map(|runner| &runner.unsaved);
+        let unsaved = runners.flat_map(|(node, cell)| {
+            let unsaved = overview.peers.runner(node, cell).into_iter().flat_map(|runner| &runner.unsaved);
+            unsaved.map(move |(reactor, cause)| ((*reactor, cell), &**cause))
+        });
         let suspect = &mut self.suspect;
         // All downstream of such a reactor differ too, so there must be time to hear of the first.
         let differing = std::iter::from_fn(|| suspect.take_if(|(_, since_us)| cx.since(*since_us) > LAG.base_us));
-        let (reactor, cause) = (unsaved.map(|(reactor, cause)| (*reactor, &**cause)))
-            .chain(differing.map(|(reactor, _)| (reactor, DISAGREED)))
-            .map(|(reactor, cause)| (overview.program.graph().name(reactor), cause))
-            .find(|(reactor, _)| !is_quarantined(&overview.dedup_table.quarantines, reactor))?;
-        Some(Quarantine::new(reactor.into(), wave, wave, cause.into(), false))
+        let (program, quarantines) = (overview.program, &overview.dedup_table.quarantines);
+        let ((id, cell), cause) = (unsaved.chain(differing.map(|(reactor, _)| (reactor, DISAGREED))))
+            .find(|&((id, cell), _)| !is_quarantined(quarantines, program, id, cell))?;
+        let reactor = program.graph().visible(id);
+        let quarantine = Quarantine::new(program.graph().name(reactor).into(), wave, wave, cause.into(), false);
+        Some(quarantine.of(Extent::in_cell(program, reactor, cell)))
     }
 
     /// Whether a coming wave will quarantine a reactor of the cell.
@@ -207,10 +229,12 @@ impl Inspector {
     ) -> Option<&'a Stuck> {
         let runner = overview.peers.runner(node, cell)?;
         let stuck = runner.stuck.as_ref().filter(|_| seeding.has_reported_since_served(overview, node, cell))?;
-        let name = overview.program.graph().name(stuck.reactor);
+        let (graph, extent) = (overview.program.graph(), extent_of(overview.program, stuck, cell));
         let price = if let Failure::Unfinished { cause, .. } = &stuck.failure { faulty_price(cause) } else { None };
         let is_remedy = |known: &Quarantine| known.stands() || (!known.is_lifted() && known.faulty_price() == price);
-        let is_answered = |known: &Quarantine| known.reactor == name && known.from <= stuck.wave && is_remedy(known);
+        let is_answered = |known: &Quarantine| {
+            known.covers(graph, graph.visible(stuck.reactor), &extent) && known.from <= stuck.wave && is_remedy(known)
+        };
         (!overview.dedup_table.quarantines.iter().any(is_answered)).then_some(stuck)
     }
 

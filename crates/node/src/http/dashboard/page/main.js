@@ -41,8 +41,8 @@ function otherPages() {
 function showStatus(status) {
   const { name, leader, nodes, evicted, can_lose, output_age_ms } = (last = status);
   if (status.health !== "cut_off") down = new Set(nodes.filter((node) => !node.up).map((node) => node.name));
-  const stopped = status.quarantined.slice(0, QUARANTINES_MAX).map(({ reactor, from_wave, cause }) =>
-    h("span", {}, `${reactor} is quarantined since wave ${number(from_wave)}: ${cause}`));
+  const stopped = status.quarantined.slice(0, QUARANTINES_MAX).map(({ reactor, parts, key, from_wave, cause }) =>
+    h("span", {}, `${key !== null ? "a key of " : parts ? "a part of " : ""}${reactor} is quarantined since wave ${number(from_wave)}: ${cause}`));
   const problems = status.problems.map((problem) => h("span", {}, `${problem}.`));
   const remedy = evicted.length > 0 && h("span", {}, "Start an evicted node again, or run ", h("code", {}, "wavefront dismiss NODE"), ".");
   announce(VERDICTS[status.health], problems, stopped, remedy, status.health === "cut_off" && otherPages());
