@@ -5,12 +5,12 @@ use std::borrow::Cow;
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
-pub struct Body {
+pub struct Payload {
     pub json: Json,
     exact: Option<Json>,
 }
 
-impl Body {
+impl Payload {
     pub fn parse(payload: &[u8]) -> serde_json::Result<Self> {
         let text = payload.strip_prefix(BYTE_ORDER_MARK).unwrap_or(payload);
         let json = serde_json::from_slice(text)?;

@@ -1,6 +1,6 @@
 //! An `[[in]]` table, which turns a topic's messages into rows.
 
-use crate::body::{Body, unquoted};
+use crate::body::{Payload, unquoted};
 use crate::config::Protocol;
 use crate::folds::Folds;
 use crate::message::Message;
@@ -138,7 +138,7 @@ impl Route {
         &self,
         route: usize,
         message: &Message,
-        body: &Body,
+        body: &Payload,
         folds: &mut Folds,
         mut take: impl FnMut(Result<Row, String>),
     ) {

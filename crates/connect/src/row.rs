@@ -1,6 +1,6 @@
 //! What the `[[in]]` tables make of a message. It does not depend on the graph.
 
-use crate::body::{Body, only_looks_whole, unquoted};
+use crate::body::{Payload, only_looks_whole, unquoted};
 use crate::catalog::Catalog;
 use crate::folds::Folds;
 use crate::message::Message;
@@ -54,7 +54,7 @@ pub struct Date {
 pub enum Untyped {
     Null,
     Whole(i64),
-    /// JSON, and its form in [`Body::exact`] if that differs.
+    /// JSON, and its form in [`Payload::exact`] if that differs.
     Other(String, Option<String>),
 }
 
@@ -62,7 +62,7 @@ impl Rows {
     pub fn of(message: &Message, routes: &[Route], folds: &mut Folds) -> Self {
         let refused = |cause: String| Self { rows: vec![], causes: vec![cause] };
         let mut takers = routes.iter().enumerate().filter(|(_, route)| route.takes(&message.topic)).peekable();
-        let body = match Body::parse(&message.payload) {
+        let body = match Payload::parse(&message.payload) {
             _ if takers.peek().is_none() => return refused("no [[in]] has its topic".into()),
             Err(error) => return refused(format!("it is not JSON: {error}")),
             Ok(body) => body,

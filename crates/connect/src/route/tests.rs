@@ -13,7 +13,7 @@ fn read(fields: &str, source: &str, payload: &str) -> Vec<Result<Update, String>
     let [int, float, bool] = ["int", "float", "bool"].map(|name| (name, name, Merge::Last));
     let (catalog, routes) = (Catalog::with(&[int, float, bool, ("events", "int", Merge::Sum)], 0), [route(fields)]);
     let (message, mut outcomes) = (Message { topic: format!("m/{source}"), ..Message::default() }, vec![]);
-    routes[0].read(0, &message, &Body::parse(payload.as_bytes()).unwrap(), &mut Folds::default(), |row| {
+    routes[0].read(0, &message, &Payload::parse(payload.as_bytes()).unwrap(), &mut Folds::default(), |row| {
         outcomes.push(row.and_then(|row| row.update(&routes, &catalog)).map(|(update, _)| update));
     });
     outcomes

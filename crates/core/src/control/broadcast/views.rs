@@ -3,7 +3,7 @@
 use crate::context::Context;
 use crate::control::Leader;
 use crate::control::overview::overview;
-use crate::control::runners::placement::FrameReplay;
+use crate::control::runners::placement::CatchUp;
 use crate::control::runners::quarantine;
 use crate::protocol::message::{LeaderMessage, Message};
 use crate::protocol::stream::Consumer;
@@ -44,7 +44,7 @@ impl Leader {
         self.resignation.review(cx, overview!(self));
         let roster = &self.membership.roster;
         if std::mem::take(&mut self.peers.has_changed) {
-            let replay = FrameReplay {
+            let replay = CatchUp {
                 is_paired: self.seeding.wants_pairs(cx, overview!(self)),
                 span_us: self.sequencer.time_ms.saturating_sub(self.checkpoints.latest.time_ms).saturating_mul(1000),
                 overran: self.seeding.overran(&self.peers),

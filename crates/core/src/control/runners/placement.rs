@@ -22,7 +22,7 @@ const CAUGHT_UP_US: Micros = 100_000;
 pub const MEASURABLE_US: Micros = 1_000;
 
 /// What a new runner faces, which starts from the latest checkpoint.
-pub struct FrameReplay {
+pub struct CatchUp {
     /// Whether it needs a twin.
     pub is_paired: bool,
     /// The time from that checkpoint to the latest wave.
@@ -122,7 +122,7 @@ impl Placement {
             || self.assignments.iter().any(|assignments| assignments.len() > cx.settings.runners)
     }
 
-    pub fn review(&mut self, cx: &Context, roster: &Roster, peers: &Peers, pace: &Pace, replay: &FrameReplay) {
+    pub fn review(&mut self, cx: &Context, roster: &Roster, peers: &Peers, pace: &Pace, replay: &CatchUp) {
         // A reactor that hangs would hang on the next node too, and have its time-out anew.
         let may_hang = || peers.up().flat_map(|(_, peer)| &peer.runners).any(|it| it.busy_us > LAG.base_us);
         let rebalance = !may_hang() && cx.since(self.rebalanced_us) > REVIEW_US;
