@@ -648,12 +648,20 @@ components:
         updates: {type: array, maxItems: 100000, items: {$ref: "#/components/schemas/Update"}}
     Update:
       type: object
-      required: [source, value]
+      required: [source]
+      oneOf: [{required: [value]}, {required: [values, at_ms, step_ms]}]
       additionalProperties: false
       properties:
         source: {type: string}
+        values:
+          description: A series, with one reading for each step from `at_ms` on, and none where there is a null.
+          type: array
+          maxItems: 1000000
+          items: {$ref: "#/components/schemas/Value"}
+        step_ms: {type: integer, minimum: 1}
+        intervals: {type: boolean, description: Whether each reading of a series lasts until the next step.}
         value: {$ref: "#/components/schemas/Value", description: "With `at_ms`, null withdraws the reading."}
-        key: {$ref: "#/components/schemas/Count", description: "For `sum_by_key` sources; 0 if left out."}
+        key: {$ref: "#/components/schemas/Count", description: "A keyed source needs it. For any other it is 0 if left out."}
         at_ms:
           description: >-
             When the reading was taken, or its interval began, in Unix milliseconds. A time before 2000 or after 2200

@@ -8,6 +8,7 @@ import subprocess
 import tomllib
 from contextlib import suppress
 
+import numpy as np
 import pytest
 from conftest import GRAPH, ROOT, eventually
 
@@ -19,6 +20,7 @@ from wavefront import (
     Invalid,
     NoValue,
     Rejected,
+    Series,
     SignalError,
     Unreachable,
     Update,
@@ -59,6 +61,16 @@ def test_an_interval_gives_way_to_a_shorter_one_until_that_is_withdrawn(client):
         assert client.read("total").values == {"total": total}
     with pytest.raises(Invalid, match="must be after"):
         writer.write([Update("in/b", 1, at_ms=NOON, until_ms=NOON)])
+
+
+def test_a_series_is_a_reading_for_each_step_that_has_a_value(client):
+    writer, key = client.writer(), np.uint64(2**63)
+    writer.write([Series("in/a", np.array([1, 2, 4]), NOON, 1000), Series("in/a", [8, None, 16], NOON, 1000)])
+    writer.write([Series("in/b", np.ma.array([32, 64, 128], mask=[0, 0, 1]), NOON, 1000, key, intervals=True)])
+    writer.write([Series("ratio", np.array([0.5, 0.25, np.nan]), np.int64(NOON), 1000)])
+    assert client.read("in/*", "ratio").values == {"in/a": 31, "in/b": 64, "ratio": 0.25}
+    with pytest.raises(Invalid, match="step_ms"):
+        writer.write([Series("in/a", [1, 2], NOON, 0)])
 
 
 def test_an_error_is_not_taken_for_a_value(client):

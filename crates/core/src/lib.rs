@@ -33,7 +33,7 @@ pub use ingest::gateway::RULES_UNRAISED;
 pub use log::store::Stored;
 pub use node::Node;
 pub use node::invariant::LoggedWave;
-pub use program::batch::{BATCH_UPDATES_MAX, Batch, Batches, WRITER_NAME_BYTES_MAX};
+pub use program::batch::{BATCH_READINGS_MAX, BATCH_UPDATES_MAX, Batch, Batches, WRITER_NAME_BYTES_MAX};
 #[doc(hidden)]
 pub use program::cell_state;
 pub use program::{Apply, Genesis, Program, plan};

@@ -13,7 +13,9 @@ impl Update {
     pub fn check_dating(&self) -> Result<(), String> {
         match self.at_ms {
             Some(at_ms) => {
-                check_at_ms(at_ms).and_then(|()| self.until_ms.map_or(Ok(()), |it| check_until_ms(at_ms, it)))
+                check_at_ms(at_ms)?;
+                self.until_ms.map_or(Ok(()), |until_ms| check_until_ms(at_ms, until_ms))?;
+                self.check_steps()
             }
             None if self.value.is_none() => {
                 Err("a value of null needs the at_ms of the reading that it withdraws".into())

@@ -49,6 +49,7 @@ mod live;
 mod metering;
 mod past;
 mod runner;
+mod series;
 mod source;
 mod spec;
 pub mod standard;
@@ -124,6 +125,8 @@ pub use past::instance::{Instance, Seen};
 pub use past::memory::Provenance;
 #[doc(hidden)]
 pub use past::upgrade::FormerWiring;
+#[doc(hidden)]
+pub use series::Steps;
 pub use spec::{GraphSpec, KeySpaceSpec, Merge, Origin, ReactorSpec, SourceOptions, SourceSpec};
 #[doc(hidden)]
 pub use store::{fuzz_page, sample_page};

@@ -1,6 +1,6 @@
 //! Signals' numbers and values, as the runtime passes them around.
 
-use crate::{Fact, KeyDelta};
+use crate::{Fact, KeyDelta, Steps};
 use serde::ser::{Error as _, SerializeMap};
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::value::RawValue;
@@ -49,13 +49,25 @@ pub struct Update {
     pub revision: u64,
     /// See [`Fact::is_replaced`].
     pub is_replaced: bool,
+    /// See [`Update::with_ints`].
+    #[doc(hidden)]
+    pub steps: Option<Arc<Steps>>,
 }
 
 impl Update {
     /// One without a date.
     #[inline]
     pub fn new(source: SignalId, key: u64, value: impl Into<Option<Value>>) -> Self {
-        Self { source, key, value: value.into(), at_ms: None, until_ms: None, revision: 0, is_replaced: false }
+        Self {
+            source,
+            key,
+            value: value.into(),
+            at_ms: None,
+            until_ms: None,
+            revision: 0,
+            is_replaced: false,
+            steps: None,
+        }
     }
 
     /// Its value as clients write it, which is `null` for a withdrawal.

@@ -11,8 +11,8 @@ use std::task::{Context, Poll, ready};
 use tokio::sync::{oneshot, watch};
 use wavefront_core::history::{Finding, Inquiry};
 use wavefront_core::{
-    Apply, BATCH_UPDATES_MAX, Batch, Batches, ClusterId, Command, Program, Receipt, Refusal, Reply, Request, RequestId,
-    Status, WRITER_NAME_BYTES_MAX, Wave,
+    Apply, BATCH_READINGS_MAX, BATCH_UPDATES_MAX, Batch, Batches, ClusterId, Command, Program, Receipt, Refusal, Reply,
+    Request, RequestId, Status, WRITER_NAME_BYTES_MAX, Wave,
 };
 
 /// Sends requests to the node. Each is sent when its method is called, so one thread's requests keep their order.
@@ -125,6 +125,11 @@ impl Handle {
         } else {
             return Ok(());
         }))
+    }
+
+    pub fn check_readings(readings: usize) -> Result<(), Refusal> {
+        let refusal = || format!("a batch may hold {BATCH_READINGS_MAX} readings, not {readings}: split it");
+        if readings > BATCH_READINGS_MAX { Err(Refusal::Invalid(refusal())) } else { Ok(()) }
     }
 
     pub fn write(&self, batch: Batch) -> Answer<Receipt> {

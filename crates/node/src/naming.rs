@@ -10,12 +10,22 @@ pub struct Packed {
     pub misfit: Option<String>,
 }
 
-/// Each update's `source` is ignored.
-pub fn pack(program: &Program, writer: &str, seq: u64, named: &[(&str, Update)]) -> Packed {
+/// Each update's `source` is ignored. `keyless` has the sources of those that were sent without a key.
+pub fn pack<'a>(
+    program: &Program,
+    writer: &str,
+    seq: u64,
+    named: &[(&str, Update)],
+    keyless: impl Iterator<Item = &'a str>,
+) -> Packed {
     let check_dating = |(name, update): &(&str, Update)| {
         update.check_dating().map_err(|cause| format!("the reading for {name:?}: {cause}"))
     };
-    let batch = || program.batch_by_name(writer, seq, named).map_err(|error| error.to_string());
+    let (graph, mut keyless) = (program.graph(), keyless.take_while(|_| program.graph().has_keys()));
+    let mut batch = || {
+        let has_keys = keyless.try_for_each(|name| graph.check_keyless(graph.source(name)?));
+        has_keys.and_then(|()| program.batch_by_name(writer, seq, named)).map_err(|error| error.to_string())
+    };
     match named.iter().try_for_each(check_dating).and_then(|()| batch()) {
         Ok(batch) => Packed { batch, misfit: None },
         Err(cause) => Packed { batch: program.misfit(writer, seq, named), misfit: Some(cause) },

@@ -10,17 +10,20 @@ const SHORT_END: u64 = 1 << 28;
 impl Updates {
     /// Decodes like [`encode_to_vec`](prost::Message::encode_to_vec)'s bytes.
     pub fn encode_quickly(&self) -> Vec<u8> {
-        let mut out = Vec::with_capacity(32 + 7 * self.sources.len());
+        let mut out = Vec::with_capacity(32 + 7 * self.sources.len() + 2 * self.further_ints.len());
         uint64::encode(1, &self.graph, &mut out);
         put_column(&mut out, 2, self.sources.iter().map(|&source| source.into()));
         put_column(&mut out, 3, self.keys.iter().copied());
-        put_column(&mut out, 4, self.ints.iter().map(|&int| ((int << 1) ^ (int >> 63)) as u64));
+        put_column(&mut out, 4, self.ints.iter().map(zigzag));
         message::encode_repeated(5, &self.values, &mut out);
         put_column(&mut out, 6, self.at_ms_plus_one.iter().copied());
         put_column(&mut out, 7, self.revisions.iter().copied());
         put_column(&mut out, 14, self.until_ms.iter().copied());
         put_column(&mut out, 15, self.withdrawn.iter().map(|&flag| flag.into()));
         put_column(&mut out, 20, self.replaced.iter().map(|&flag| flag.into()));
+        put_column(&mut out, 21, self.further_counts.iter().map(|&count| count.into()));
+        put_column(&mut out, 22, self.step_ms.iter().copied());
+        put_column(&mut out, 23, self.further_ints.iter().map(zigzag));
         if !self.note.is_empty() {
             prost::encoding::bytes::encode(16, &self.note, &mut out);
         }
@@ -34,6 +37,11 @@ impl Updates {
         }
         out
     }
+}
+
+#[inline]
+fn zigzag(&int: &i64) -> u64 {
+    ((int << 1) ^ (int >> 63)) as u64
 }
 
 /// The length is written afterwards, as a varint that is padded to four bytes.
@@ -91,6 +99,9 @@ mod tests {
             origin: 8,
             doubted_before_ms: 9,
             on_conflict: 2,
+            further_counts: vec![0, 2],
+            step_ms: edges().collect(),
+            further_ints: vec![-1, i64::MAX],
         };
         for updates in [full, Updates::default()] {
             assert_eq!(Updates::decode(&updates.encode_quickly()[..]).unwrap(), updates);

@@ -13,6 +13,8 @@ pub const REQUEST_BYTES_MAX: usize = 4 << 20;
 pub const REQUEST_PARTS_MAX: usize = 1 << 18;
 pub const WRITERS_PER_STREAM_MAX: u32 = 1 << 18;
 pub const BATCH_UPDATES_MAX: usize = 100_000;
+/// With those in its series.
+pub const BATCH_READINGS_MAX: usize = 1_000_000;
 pub const NOTE_BYTES_MAX: usize = 64 << 10;
 /// The metadata, or HTTP header, with the id of the cluster that a request is meant for.
 pub const CLUSTER_KEY: &str = "wavefront-cluster";
@@ -105,6 +107,11 @@ impl Updates {
         push_sparse(&mut self.until_ms, earlier, update.until_ms.map_or(0, |until_ms| until_ms.max(1)));
         push_sparse(&mut self.withdrawn, earlier, update.value.is_none());
         push_sparse(&mut self.replaced, earlier, update.is_replaced);
+        push_sparse(&mut self.further_counts, earlier, update.count() as u32 - 1);
+        push_sparse(&mut self.step_ms, earlier, update.steps.as_ref().map_or(0, |steps| steps.step_ms));
+        if let Some(steps) = &update.steps {
+            self.further_ints.extend(steps.ints.windows(2).map(|pair| pair[1].wrapping_sub(pair[0])));
+        }
         self.sources.push(update.source.0);
         match update.value.as_ref().unwrap_or(&graph::Value::Int(0)) {
             &graph::Value::Int(int) if self.values.is_empty() => self.ints.push(int),
@@ -140,10 +147,15 @@ impl Updates {
 
     /// [`Update::check_dating`] for all, at no cost where all are plain.
     pub fn check_dating(&self) -> Result<(), String> {
-        if self.dating_lengths() == [0; 5] {
+        if self.dating_lengths() == [0; 7] {
             return Ok(());
         }
         self.rows(|_| graph::Value::Int(0))?.try_for_each(|update| update.check_dating())
+    }
+
+    /// Its updates, with each reading of a series.
+    pub fn reading_count(&self) -> usize {
+        self.sources.len() + self.further_ints.len()
     }
 
     pub fn check_note(&self) -> Result<(), String> {
@@ -156,13 +168,15 @@ impl Updates {
     }
 
     #[inline]
-    fn dating_lengths(&self) -> [usize; 5] {
+    fn dating_lengths(&self) -> [usize; 7] {
         [
             self.at_ms_plus_one.len(),
             self.revisions.len(),
             self.until_ms.len(),
             self.withdrawn.len(),
             self.replaced.len(),
+            self.further_counts.len(),
+            self.step_ms.len(),
         ]
     }
 
@@ -187,7 +201,32 @@ impl Updates {
                  and {count} or none in each other column"
             ));
         }
-        Ok(self.sources.iter().enumerate().map(move |(at, &source)| Update {
+        let is_series = |at: usize| {
+            let is_int = self.values.get(at).is_none_or(|value| matches!(value.kind, Some(value::Kind::IntValue(_))));
+            is_int && self.withdrawn.get(at) != Some(&true) && self.at_ms_plus_one.get(at) > Some(&0)
+        };
+        if self.further_counts.iter().map(|&count| count as usize).sum::<usize>() != self.further_ints.len()
+            || self.further_counts.iter().enumerate().any(|(at, &count)| count > 0 && !is_series(at))
+        {
+            return Err("each series must begin with an int and a time, and have its count of `further_ints`".into());
+        }
+        let mut further = &self.further_ints[..];
+        let mut with_steps = move |at: usize, update: Update| {
+            let (Some(&count @ 1..), Some(graph::Value::Int(mut int))) =
+                (self.further_counts.get(at), update.value.clone())
+            else {
+                return update;
+            };
+            let distances = [0].iter().chain(further.split_off(..count as usize).expect("the counts add up"));
+            let next = |distance: &i64| {
+                int = int.wrapping_add(*distance);
+                int
+            };
+            let step_ms = self.step_ms.get(at).copied().unwrap_or(0);
+            update.with_ints(step_ms, 0, distances.map(next).collect()).expect("it has a time")
+        };
+        let has_series = !self.further_ints.is_empty();
+        let single = move |at: usize, source| Update {
             source: SignalId(source),
             key: self.keys.get(at).copied().unwrap_or(0),
             value: (self.withdrawn.get(at) != Some(&true)).then(|| value(at)),
@@ -195,7 +234,13 @@ impl Updates {
             is_replaced: self.replaced.get(at) == Some(&true),
             at_ms: self.at_ms_plus_one.get(at).and_then(|time| time.checked_sub(1)),
             revision: self.revisions.get(at).copied().unwrap_or(0),
-        }))
+            steps: None,
+        };
+        Ok(self
+            .sources
+            .iter()
+            .enumerate()
+            .map(move |(at, &source)| if has_series { with_steps(at, single(at, source)) } else { single(at, source) }))
     }
 }
 
@@ -251,6 +296,7 @@ mod tests {
             value: (choice % 7 != 3).then(|| values()[choice % 5].clone()),
             until_ms: (choice % 4 == 1).then_some(11),
             is_replaced: choice % 11 == 5,
+            steps: None,
             key: [0, u64::MAX][choice / 5 % 2],
             at_ms: [None, Some(0), Some(9)][choice / 10 % 3],
             revision: [0, 0, u64::MAX][choice % 3],

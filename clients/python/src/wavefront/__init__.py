@@ -15,7 +15,7 @@ from ._errors import (
     Unsettled,
 )
 from ._sink import Sink
-from ._values import Frame, Json, Keyed, Receipt, SignalError, Update
+from ._values import Frame, Json, Keyed, Receipt, Series, SignalError, Update
 from ._writer import Writer
 
 __all__ = [
@@ -33,6 +33,7 @@ __all__ = [
     "OtherCluster",
     "Receipt",
     "Rejected",
+    "Series",
     "SignalError",
     "Sink",
     "Unreachable",

@@ -3,7 +3,7 @@
 import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any, Self, TypeAlias, TypeVar
+from typing import Any, Protocol, Self, TypeAlias, TypeVar, runtime_checkable
 
 from ._errors import NoValue
 
@@ -17,14 +17,36 @@ class Update:
     source: str
     value: Json
     """With `at_ms`, `None` withdraws the reading."""
-    key: int = 0
-    """For `sum_by_key` sources."""
+    key: int | None = None
+    """A keyed source needs one. To any other, none is the same as 0."""
     at_ms: int | None = None
     """When the reading was taken, in Unix milliseconds."""
     revision: int = 0
     """Of readings with one source, key and `at_ms`, the highest revision stands, and among equals the latest."""
     until_ms: int | None = None
     """The end of the reading's interval."""
+
+
+@runtime_checkable
+class Array(Protocol):
+    """Such as NumPy's."""
+
+    def tolist(self) -> Any: ...
+
+
+@dataclass(frozen=True, slots=True)
+class Series:
+    """One reading for each step, and none where there is `None`, NaN or a masked entry."""
+
+    source: str
+    values: "Sequence[Json] | Array"
+    at_ms: int
+    """Of the first."""
+    step_ms: int
+    key: int | None = None
+    intervals: bool = False
+    """Whether each reading lasts until the next step."""
+    revision: int = 0
 
 
 @dataclass(frozen=True, slots=True, order=True)

@@ -8,7 +8,8 @@ import threading
 import time
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
-from typing import TypeAlias
+from operator import index
+from typing import SupportsIndex, TypeAlias
 
 from ._cluster import Cluster, deadline_after
 from ._errors import NotSent, Unreachable, Unsettled
@@ -16,9 +17,9 @@ from ._forks import inherited
 from ._numbers import Numbers, Outcome
 from ._sending import Sending
 from ._transport import to_json
-from ._values import Json, Receipt, Update
+from ._values import Array, Json, Receipt, Series, Update
 
-_Updates: TypeAlias = Iterable[Update] | Mapping[str, Json]
+_Updates: TypeAlias = Iterable[Update | Series] | Mapping[str, Json]
 
 
 @dataclass(eq=False)
@@ -73,7 +74,9 @@ class Writer:
         """The `seq` of the first batch that is not known to be saved."""
         return self._next_seq
 
-    def write(self, updates: Iterable[Update] | Mapping[str, Json], *, timeout: float | None = None) -> Receipt:
+    def write(
+        self, updates: Iterable[Update | Series] | Mapping[str, Json], *, timeout: float | None = None
+    ) -> Receipt:
         """Saves the updates in one wave, or none of them. Without a `timeout` in seconds, it never gives up.
 
         After `Unsettled`, or an interruption such as Ctrl-C, call `settle` before the thread's next write.
@@ -162,14 +165,19 @@ class Writer:
                 return
 
 
-def _as_json(update: Update) -> dict[str, Json]:
-    fields: dict[str, Json] = {"source": update.source, "value": update.value}
-    if update.key:
-        fields["key"] = update.key
-    if update.at_ms is not None:
-        fields["at_ms"] = update.at_ms
-    if update.until_ms is not None:
-        fields["until_ms"] = update.until_ms
-    if update.revision:
-        fields["revision"] = update.revision
+def _as_json(update: Update | Series) -> dict[str, Json]:
+    fields: dict[str, Json] = {"source": update.source}
+    if isinstance(update, Series):
+        values = update.values.tolist() if isinstance(update.values, Array) else update.values
+        # Only NaN differs from itself.
+        fields["values"] = [value if value == value else None for value in values]
+        fields |= {"step_ms": index(update.step_ms), "intervals": update.intervals}
+    else:
+        fields["value"] = update.value
+        if update.until_ms is not None:
+            fields["until_ms"] = update.until_ms
+    # A key or a time that was taken from an array is no `int`.
+    for name, number in (("key", update.key), ("at_ms", update.at_ms), ("revision", update.revision or None)):
+        if number is not None:
+            fields[name] = index(number) if isinstance(number, SupportsIndex) else number
     return fields

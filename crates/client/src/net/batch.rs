@@ -7,7 +7,7 @@ use prost::bytes::Bytes;
 use std::marker::PhantomData;
 use std::sync::Arc;
 use wavefront_graph::{Data, Reading, Sender, SignalId, Update};
-use wavefront_proto::{BATCH_UPDATES_MAX, REQUEST_BYTES_MAX, Signal, Updates};
+use wavefront_proto::{BATCH_READINGS_MAX, BATCH_UPDATES_MAX, REQUEST_BYTES_MAX, Signal, Updates};
 
 /// Leaves room in the message for the writer's name and numbers.
 const BATCH_BYTES_MAX: usize = REQUEST_BYTES_MAX - 1024;
@@ -33,6 +33,18 @@ impl<T: Data> Source<T> {
     pub fn name(&self) -> &str {
         &self.name
     }
+}
+
+/// Where the readings of a [series](Batch::push_series) lie.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Series {
+    pub key: u64,
+    /// Of the first.
+    pub at_ms: u64,
+    pub step_ms: u64,
+    /// Whether each lasts until the next step.
+    pub has_intervals: bool,
+    pub revision: u64,
 }
 
 /// Updates that land in one wave, in order, or not at all.
@@ -122,6 +134,28 @@ impl Batch {
         self.push_any(source, reading, Some(until_ms), revision);
     }
 
+    /// Adds one reading for each step of a series, and none where there is `None`. Ints travel as one packed column.
+    pub fn push_series<T: Data>(
+        &mut self,
+        source: &Source<T>,
+        series: Series,
+        values: impl IntoIterator<Item = impl Into<Option<T>>>,
+    ) {
+        let Series { key, at_ms, step_ms, has_intervals, revision } = series;
+        let (at_ms, until_ms) = (Some(at_ms), has_intervals.then_some(at_ms));
+        let like = Update { at_ms, until_ms, revision, ..Update::new(source.id, key, None) };
+        let values = values.into_iter().map(|value| value.into().map(T::into_value).transpose());
+        match values.collect::<Result<Vec<_>, _>>() {
+            Ok(_) if step_ms == 0 => self.spoil(source, "step_ms must be at least 1"),
+            Ok(values) => like.with_values(step_ms, values, |update| self.push_update(source, &update)),
+            Err(error) => self.spoil(source, error),
+        }
+    }
+
+    fn spoil<T>(&mut self, source: &Source<T>, cause: impl std::fmt::Display) {
+        self.flaw.get_or_insert_with(|| format!("the value for {:?}: {cause}", source.name));
+    }
+
     /// Withdraws the reading of this key and time, unless that has a higher revision.
     pub fn withdraw<T>(&mut self, source: &Source<T>, key: u64, at_ms: u64, revision: u64) {
         self.push_update(source, &Update { at_ms: Some(at_ms), revision, ..Update::new(source.id, key, None) });
@@ -133,7 +167,7 @@ impl Batch {
             Ok(value) => {
                 self.push_update(source, &Update { at_ms, until_ms, revision, ..Update::new(source.id, key, value) })
             }
-            Err(error) => _ = self.flaw.get_or_insert_with(|| format!("the value for {:?}: {error}", source.name)),
+            Err(error) => self.spoil(source, error),
         }
     }
 
@@ -163,6 +197,12 @@ impl Batch {
         if self.len() > BATCH_UPDATES_MAX {
             let cause = format!("a batch may hold {BATCH_UPDATES_MAX} updates, not {}: split it", self.len());
             return Err(Error::Invalid(cause));
+        }
+        let readings = self.updates.reading_count();
+        if readings > BATCH_READINGS_MAX {
+            return Err(Error::Invalid(format!(
+                "a batch may hold {BATCH_READINGS_MAX} readings, not {readings}: split it"
+            )));
         }
         self.updates.check_note().map_err(Error::Invalid)?;
         self.updates.check_dating().map_err(Error::Invalid)?;

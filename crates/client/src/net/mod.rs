@@ -17,7 +17,7 @@ mod sink;
 mod throttle;
 mod writer;
 
-pub use batch::{Batch, Source};
+pub use batch::{Batch, Series, Source};
 pub use client::{Client, Options};
 pub use credentials::Credentials;
 pub use error::Error;

@@ -84,6 +84,7 @@ fn a_bad_reading_spoils_no_other_in_its_list() {
         until_ms: None,
         revision: 2,
         is_replaced: false,
+        steps: None,
     };
     assert_eq!(read(fields, "int", payload), [Err("reading 1: it has no \"obis.1.8.0\"".into()), Ok(good)]);
 }

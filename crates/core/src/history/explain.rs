@@ -158,6 +158,7 @@ fn updates<'a>(
             let sources = state.program.routes[run.route as usize].sources();
             batch::updates(run.updates)
                 .filter(|update| !update.is_replaced)
+                .flat_map(wavefront_graph::Update::singles)
                 .map(move |update| (sources[update.source.index()], (entry.writer, entry.seq, index), update))
         })
     })

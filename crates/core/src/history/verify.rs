@@ -48,7 +48,10 @@ impl<R: Read> Archive<R> {
                     changed.clear();
                     state.evaluator.step(&block, &mut bench, |signal| changed.push(signal));
                     let runs = batch::entries(&block.batches).flat_map(|entry| batch::runs(entry.runs));
-                    updates += runs.map(|run| batch::updates(run.updates).count() as u64).sum::<u64>();
+                    updates += runs
+                        .flat_map(|run| batch::updates(run.updates))
+                        .map(|update| update.count() as u64)
+                        .sum::<u64>();
                     outputs +=
                         changed.iter().filter(|&&signal| !state.program.graph().is_source(signal)).count() as u64;
                     rival.as_mut().map(|rival| rival.step(&block, &bench, state, &changed)).transpose()?;

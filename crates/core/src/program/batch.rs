@@ -18,6 +18,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub const WRITER_NAME_BYTES_MAX: usize = 256;
 pub const BATCH_UPDATES_MAX: usize = 100_000;
+/// With those in its series.
+pub const BATCH_READINGS_MAX: usize = 1_000_000;
 /// Added to the epoch of a program that a batch does not fit.
 const MISFIT: u64 = 1 << 63;
 /// Stands in a misfit's entry in place of a route, before further digests that the batch may have been saved with.

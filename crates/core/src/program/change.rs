@@ -53,7 +53,7 @@ impl Program {
     pub fn batch_by_name(&self, writer: &str, seq: u64, named: &[(&str, Update)]) -> Result<Batch, GraphError> {
         let mut updates = Vec::with_capacity(named.len());
         for (name, update) in named {
-            updates.push(Update { source: self.graph.source(name)?, ..update.clone() });
+            self.graph.push_update(&mut updates, Update { source: self.graph.source(name)?, ..update.clone() });
         }
         self.graph.admit_all(&mut updates)?;
         Ok(self.batch(writer, seq, &updates))
@@ -111,7 +111,8 @@ impl Bridge {
                     new.check_keyless(source).map_err(|error| error.to_string())?;
                 }
                 let value = update.value.map(|value| new.carry_value(source, old, before, value)).transpose();
-                updates.push(Update { source, value: value.map_err(|error| error.to_string())?, ..update });
+                let value = value.map_err(|error| error.to_string())?;
+                new.push_update(&mut updates, Update { source, value, ..update });
             }
         }
         new.admit_all(&mut updates).map_err(|error| error.to_string())?;

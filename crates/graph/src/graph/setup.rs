@@ -165,6 +165,15 @@ impl Kinds {
 }
 
 impl Graph {
+    /// Adds an update for its source. Only a source of numbers takes a series as it is.
+    #[doc(hidden)]
+    pub fn push_update(&self, updates: &mut Vec<Update>, update: Update) {
+        match update.steps.is_none() || [i64::TYPE, f64::TYPE].contains(&self.value_type(update.source)) {
+            true => updates.push(update),
+            false => updates.extend(update.singles()),
+        }
+    }
+
     /// As [`admit`](Self::admit) for each update, and safe from a `Custom` type's code that hangs or crashes.
     pub fn admit_all(&self, updates: &mut [Update]) -> Result<(), GraphError> {
         let mut custom = Vec::new();

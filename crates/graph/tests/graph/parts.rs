@@ -49,6 +49,7 @@ fn random_updates(random: &mut Random, graph: &Graph, time_ms: u64) -> Vec<Updat
         })),
         until_ms: None,
         is_replaced: false,
+        steps: None,
         at_ms: random.random_ratio(1, 3).then(|| (time_ms / 40 + random.random_range(0..8) - 6) * 40),
         revision: random.random_range(0..2),
     };

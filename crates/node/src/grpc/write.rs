@@ -29,6 +29,7 @@ const REQUESTS_PER_POLL_MAX: usize = 8;
 const HEAD_BYTES: usize = 64;
 
 const _: () = assert!(proto::BATCH_UPDATES_MAX == wavefront_core::BATCH_UPDATES_MAX);
+const _: () = assert!(proto::BATCH_READINGS_MAX == wavefront_core::BATCH_READINGS_MAX);
 
 /// Reads requests only while its responses are being read, so a client that does not listen holds nothing else up.
 pub struct WriteStream {
@@ -120,7 +121,7 @@ impl WriteStream {
             match encoded {
                 Ok((program, Packed { batch, misfit: None })) => {
                     accepted.get_or_insert_with(|| Batches::new(program, bytes + count * HEAD_BYTES)).push(&batch);
-                    update_count += self.packed.sources.len() as u64;
+                    update_count += self.packed.reading_count() as u64;
                     heads.push(head);
                 }
                 Ok((_, Packed { batch, misfit })) => self.send(vec![head], batch.into(), misfit),
@@ -158,6 +159,7 @@ impl WriteStream {
         let unnamed = || Refusal::Invalid(format!("writer {writer} has no name on this stream: set `writer_name`"));
         let writer = self.writers.get(&writer).ok_or_else(unnamed)?;
         Handle::check_batch(writer, seq, packed.sources.len())?;
+        Handle::check_readings(packed.reading_count())?;
         if packed.file != 0 {
             return Err(Refusal::Invalid("this import or connector is of an earlier release: upgrade it".into()).into());
         }
@@ -176,7 +178,7 @@ impl WriteStream {
             if !named.iter().all(|(name, _)| self.caller.may_write(name)) {
                 return Err(forbidden(&self.caller));
             }
-            let Packed { batch, misfit } = naming::pack(program, writer, seq, &named);
+            let Packed { batch, misfit } = naming::pack(program, writer, seq, &named, std::iter::empty());
             return Ok(Packed { batch: marked(batch, packed), misfit });
         }
         check_sources(&self.caller, program, &packed.sources)?;
@@ -184,7 +186,7 @@ impl WriteStream {
         if packed.values.is_empty() && packed.sources.iter().all(|&source| graph.takes_int(SignalId(source))) {
             self.updates.extend(packed.unpack_ints().map_err(Refusal::Invalid)?);
         } else {
-            self.updates.extend(packed.unpack().map_err(Refusal::Invalid)?);
+            packed.unpack().map_err(Refusal::Invalid)?.for_each(|update| graph.push_update(&mut self.updates, update));
             graph.admit_all(&mut self.updates).map_err(|error| Refusal::Invalid(error.to_string()))?;
         }
         Ok(Packed { batch: marked(program.batch(writer, seq, &self.updates), packed), misfit: None })

@@ -9,11 +9,12 @@ use crate::serving::{aside_if, in_time};
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Deserializer};
 use serde_json::Number;
 use serde_json::value::RawValue;
 use std::borrow::Cow;
-use wavefront_core::{Program, Refusal};
+use wavefront_core::{BATCH_READINGS_MAX, Program, Refusal};
 use wavefront_graph::limits::VALUE_BYTES_MAX;
 use wavefront_graph::{SignalId, Update, Value, check_at_ms};
 
@@ -37,15 +38,24 @@ struct WriteJson<'a> {
 struct UpdateJson<'a> {
     #[serde(borrow)]
     source: Cow<'a, str>,
-    #[serde(default)]
-    key: u64,
+    key: Option<u64>,
+    #[serde(borrow, default, deserialize_with = "is_there")]
+    value: Option<&'a RawValue>,
     #[serde(borrow)]
-    value: &'a RawValue,
+    values: Option<&'a RawValue>,
+    step_ms: Option<u64>,
+    #[serde(default)]
+    intervals: bool,
     /// Any number, so that one in another unit is refused as such.
     at_ms: Option<Number>,
     until_ms: Option<u64>,
     #[serde(default)]
     revision: u64,
+}
+
+/// `null` is a value too.
+fn is_there<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<&'de RawValue>, D::Error> {
+    Deserialize::deserialize(deserializer).map(Some)
 }
 
 pub async fn write(State(handle): State<Handle>, Extension(caller): Extension<Caller>, body: Body) -> ApiResult {
@@ -61,37 +71,81 @@ fn encode(program: &Program, caller: &Grant, body: &[u8]) -> Result<Packed, ApiE
     let WriteJson { writer, seq, updates: named } = parse_body(body)?;
     let writer = caller.writer_name(writer.into());
     Handle::check_batch(&writer, seq, named.len())?;
-    let mut updates = Vec::with_capacity(named.len());
-    for update in &named {
-        caller.check_write(&update.source)?;
-        updates.push((&*update.source, parse(update).map_err(Refusal::Invalid)?));
+    let (mut updates, mut readings) = (Vec::with_capacity(named.len()), 0);
+    for json in &named {
+        caller.check_write(&json.source)?;
+        let each = |update: Update| {
+            readings += update.count();
+            updates.extend((readings <= BATCH_READINGS_MAX).then_some((&*json.source, update)));
+        };
+        parse(json, each).map_err(Refusal::Invalid)?;
     }
-    let packed = naming::pack(program, &writer, seq, &updates);
-    METERS.updates.inc_by(if packed.misfit.is_none() { updates.len() as u64 } else { 0 });
+    Handle::check_readings(readings)?;
+    let keyless = named.iter().filter(|update| update.key.is_none()).map(|update| &*update.source);
+    let packed = naming::pack(program, &writer, seq, &updates, keyless);
+    METERS.updates.inc_by(if packed.misfit.is_none() { readings as u64 } else { 0 });
     Ok(packed)
 }
 
-fn parse(update: &UpdateJson) -> Result<Update, String> {
-    let value = match update.value.get().parse() {
-        Ok(int) => Some(Value::Int(int)),
-        // Without a time it is a value, which a custom type may take.
-        Err(_) if update.value.get() == "null" && update.at_ms.is_some() => None,
-        // Parsed, it would take forty times its size.
-        Err(_) if update.value.get().bytes().filter(|byte| !byte.is_ascii_whitespace()).count() > VALUE_TEXT_MAX => {
-            return Err(format!("source {:?}: the value is over the limit of {VALUE_BYTES_MAX} bytes", update.source));
+fn parse(json: &UpdateJson, mut each: impl FnMut(Update)) -> Result<(), String> {
+    let UpdateJson { ref source, key, until_ms, revision, intervals, .. } = *json;
+    let at_ms = json.at_ms.as_ref().map(parse_at_ms).transpose();
+    let at_ms = at_ms.map_err(|cause| format!("the reading for {source:?}: {cause}"))?;
+    let like = Update { at_ms, until_ms, revision, ..Update::new(SignalId(0), key.unwrap_or(0), None) };
+    match (json.value, json.values, json.step_ms) {
+        // Without a time `null` is a value, which a custom type may take.
+        (Some(value), None, None) if !intervals && value.get() == "null" && at_ms.is_some() => each(like),
+        (Some(value), None, None) if !intervals => each(Update { value: Some(parse_value(source, value)?), ..like }),
+        (None, Some(values), Some(step_ms @ 1..)) if at_ms.is_some() && until_ms.is_none() => {
+            parse_series(source, &Update { until_ms: at_ms.filter(|_| intervals), ..like }, step_ms, values, each)?;
         }
-        Err(_) => serde_json::from_str(update.value.get())
-            .map(|json| Some(Value::from_json(&json)))
-            .map_err(|error| format!("the value for {:?} cannot be used: {error}", update.source))?,
-    };
-    let at_ms = update.at_ms.as_ref().map(parse_at_ms).transpose();
-    let at_ms = at_ms.map_err(|cause| format!("the reading for {:?}: {cause}", update.source))?;
-    Ok(Update {
-        at_ms,
-        until_ms: update.until_ms,
-        revision: update.revision,
-        ..Update::new(SignalId(0), update.key, value)
-    })
+        (None, None, _) => return Err(format!("the update for {source:?} has neither `value` nor `values`")),
+        _ => {
+            return Err(format!(
+                "a series for {source:?} needs `values`, `at_ms` and a `step_ms` of at least 1, \
+                 and has `intervals` in place of `until_ms`, and no `value`"
+            ));
+        }
+    }
+    Ok(())
+}
+
+fn parse_series(
+    source: &str,
+    like: &Update,
+    step_ms: u64,
+    values: &RawValue,
+    each: impl FnMut(Update),
+) -> Result<(), String> {
+    let no_list = |error| format!("the `values` for {source:?} must be a list: {error}");
+    // Parsed, they would take many times their size.
+    if values.get().len() > 2 * BATCH_READINGS_MAX {
+        let count = serde_json::from_str::<Vec<IgnoredAny>>(values.get()).map_err(no_list)?.len();
+        if count > BATCH_READINGS_MAX {
+            return Err(format!("a series may have {BATCH_READINGS_MAX} values, not {count}: split it"));
+        }
+    }
+    if let Ok(ints) = serde_json::from_str(values.get()) {
+        like.with_ints(step_ms, 0, ints).into_iter().for_each(each);
+        return Ok(());
+    }
+    let values = serde_json::from_str::<Vec<Option<&RawValue>>>(values.get()).map_err(no_list)?;
+    let values = values.into_iter().map(|value| value.map(|value| parse_value(source, value)).transpose());
+    like.with_values(step_ms, values.collect::<Result<Vec<_>, _>>()?, each);
+    Ok(())
+}
+
+fn parse_value(source: &str, value: &RawValue) -> Result<Value, String> {
+    match value.get().parse() {
+        Ok(int) => Ok(Value::Int(int)),
+        // Parsed, it would take forty times its size.
+        Err(_) if value.get().bytes().filter(|byte| !byte.is_ascii_whitespace()).count() > VALUE_TEXT_MAX => {
+            Err(format!("source {source:?}: the value is over the limit of {VALUE_BYTES_MAX} bytes"))
+        }
+        Err(_) => serde_json::from_str(value.get())
+            .map(|json| Value::from_json(&json))
+            .map_err(|error| format!("the value for {source:?} cannot be used: {error}")),
+    }
 }
 
 fn parse_at_ms(number: &Number) -> Result<u64, String> {

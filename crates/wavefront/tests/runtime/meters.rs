@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::process::Command;
 use std::time::Duration;
 use wavefront::Reading;
-use wavefront::client::{Batch, Client};
+use wavefront::client::{Batch, Client, Series};
 
 fn cluster(reactors: Value) -> Cluster {
     let sources = json!([{"name": "meter"}, {"name": "volts", "type": "float", "merge": "sum"}]);
@@ -176,4 +176,36 @@ fn intervals_are_spread_give_way_and_are_withdrawn_by_http_and_by_grpc() {
         Value::from_iter(listed),
         json!([[0, 80, "overlap"], [0, 7, "overlap"], [1, 80, "overlap"], [1, 7, "overlap"]])
     );
+}
+
+#[test]
+fn a_series_is_a_reading_for_each_step_by_http_and_by_grpc() {
+    const AT_MS: u64 = 1_704_067_200_000;
+    let cluster = cluster(json!([{"name": "total", "kind": "total", "inputs": ["meter"]}]));
+    let (node, series) =
+        (cluster.node(0), |source, values| json!({"source": source, "at_ms": AT_MS, "step_ms": 10, "values": values}));
+    let first = json!([series("meter", json!([1, 2, null, 4, 8])), series("volts", json!([1, 2, 0.5]))]);
+    for _ in 0..2 {
+        assert_eq!(node.try_write(1, first.clone()).0, 200);
+    }
+    assert_eq!(node.try_write(1, json!([series("meter", json!([1, 2, null, 4, 9]))])).0, 409);
+    let too_many = json!([series("meter", json!(vec![0; 600_000])), series("meter", json!(vec![0; 400_001]))]);
+    let beyond = json!([{"source": "meter", "at_ms": AT_MS, "step_ms": u64::MAX, "values": [1, 2]}]);
+    for (refused, cause) in
+        [(too_many, "1000000 readings"), (beyond, "after 2200"), (json!([series("meter", json!(5))]), "a list")]
+    {
+        let (status, answer) = node.try_write(2, refused);
+        assert!(status == 400 && answer.to_string().contains(cause), "{answer}");
+    }
+    assert_eq!(node.try_write(2, json!([{"source": "meter", "at_ms": AT_MS + 40, "value": 16}])).0, 200);
+    assert_eq!(node.values("total,volts"), json!({"total": 23, "volts": 3.5}));
+    run(async {
+        let client = Client::connect([&node.0]).await.unwrap();
+        let (meter, mut batch) = (client.source::<i64>("meter").await.unwrap(), Batch::new());
+        let series = Series { at_ms: AT_MS + 10, step_ms: 10, ..Series::default() };
+        batch.push_series(&meter, series, [Some(100), Some(-200), None, Some(1000)]);
+        batch.push_series(&meter, Series { key: 1, has_intervals: true, ..series }, [i64::MAX, i64::MIN, 5]);
+        client.writer().write(batch).await.unwrap();
+        assert_eq!(client.read(["total"]).await.unwrap().get::<i64>("total").unwrap().unwrap(), 909);
+    });
 }

@@ -1,6 +1,6 @@
 //! What tells a resent batch from a reused `seq`. Digests are saved, so that of a given batch must never change.
 
-use wavefront_graph::{Graph, Update, Value};
+use wavefront_graph::{Graph, Steps, Update, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Of updates that their sources have admitted, each with the hash of its source's name.
@@ -73,6 +73,8 @@ fn fold<'a>(updates: impl ExactSizeIterator<Item = (u64, &'a Update, u64)>) -> u
         let own = if update.revision > 0 { mix(own, update.revision) } else { own };
         let rest = super::run::rest(update);
         let own = if rest > 0 { mix(!own, rest) } else { own };
+        let of_steps = |it: &Steps| it.ints.iter().fold(mix(own, it.step_ms), |own, &int| mix(own, int as u64));
+        let own = update.steps.as_deref().map_or(own, of_steps);
         mix(digest, update.at_ms.map_or(own, |at_ms| mix(own, !at_ms)))
     })
 }

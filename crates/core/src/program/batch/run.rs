@@ -4,14 +4,17 @@
 //! ```text
 //! run     = [12 sender] updates
 //! updates = 0 update* | 9 (update varint(revision))* | 11 (update varint(revision) varint(rest))* | width column*4 word*
+//!         | 13 (update varint(revision) varint(rest) steps)*
 //! update  = value(label: place in the route << 1 | has at_ms) varint(key) [varint(at_ms)]
 //! rest    = (until_ms or else 0) << 2 | is replaced << 1 | is withdrawn
+//! steps   = 0 | varint(count of ints) varint(step_ms) varint(each int's distance from the one before, or from 0)*
 //! column  = bits varint(base)        of the place, the key, the value, and at_ms + 1 or else 0
 //! word    = `width` bytes with each column's distance from its base, the first in the lowest bits
 //! ```
 
 use crate::program::codec::{Reader, put_value, put_varint, unzigzag, zigzag};
-use wavefront_graph::{Provenance, Sender, SignalId, Update, Value};
+use std::sync::Arc;
+use wavefront_graph::{Provenance, Sender, SignalId, Steps, Update, Value};
 
 /// Fewer updates do not pay for the columns' headers.
 const WORDS_MIN: usize = 6;
@@ -21,6 +24,8 @@ const REVISED: u8 = 9;
 const IN_FULL: u8 = 11;
 /// Before the width, if the updates may be repeats.
 const OF_SENDER: u8 = 12;
+/// In place of a width: as [`IN_FULL`], and each may be a series.
+const WITH_STEPS: u8 = 13;
 
 #[derive(Clone, Copy, Default)]
 struct Column {
@@ -47,10 +52,32 @@ pub fn put<'a>(out: &mut Vec<u8>, updates: impl ExactSizeIterator<Item = (u32, &
         if form >= REVISED {
             put_varint(out, update.revision);
         }
-        if form == IN_FULL {
+        if form >= IN_FULL {
             put_varint(out, rest(update));
         }
+        match update.steps.as_deref() {
+            Some(steps) => put_steps(out, steps),
+            None => out.extend((form == WITH_STEPS).then_some(0)),
+        }
     }
+}
+
+fn put_steps(out: &mut Vec<u8>, Steps { step_ms, ints }: &Steps) {
+    put_varint(out, ints.len() as u64);
+    put_varint(out, *step_ms);
+    let mut before = 0;
+    ints.iter().for_each(|&int| put_varint(out, zigzag(int.wrapping_sub(std::mem::replace(&mut before, int)))));
+}
+
+fn take_steps(reader: &mut Reader) -> Option<Option<Arc<Steps>>> {
+    let count @ 1.. = reader.varint()? else { return Some(None) };
+    let (step_ms, mut int, mut ints) =
+        (reader.varint()?, 0_i64, Vec::with_capacity(reader.0.len().min(count as usize)));
+    for _ in 0..count {
+        int = int.wrapping_add(unzigzag(reader.varint()?));
+        ints.push(int);
+    }
+    Some(Some(Arc::new(Steps { step_ms, ints })))
 }
 
 #[inline]
@@ -62,6 +89,7 @@ pub fn rest(update: &Update) -> u64 {
 #[inline]
 fn form_for(update: &Update) -> u8 {
     match update {
+        Update { steps: Some(_), .. } => WITH_STEPS,
         Update { value: Some(_), until_ms: None, is_replaced: false, revision: 0, .. } => 0,
         Update { value: Some(_), until_ms: None, is_replaced: false, .. } => REVISED,
         _ => IN_FULL,
@@ -133,7 +161,10 @@ pub fn updates(bytes: &[u8]) -> Updates<'_> {
         if let Some(rest) = reader.0.strip_prefix(&[OF_SENDER]) {
             (sender, reader.0) = postcard::take_from_bytes(rest).ok()?;
         }
-        let form = reader.varint().filter(|&form| form <= REVISED.into() || form == u64::from(IN_FULL))? as u8;
+        let form = reader
+            .varint()
+            .filter(|&form| form <= REVISED.into() || [IN_FULL, WITH_STEPS].map(u64::from).contains(&form))?
+            as u8;
         let width = if form < REVISED { form.into() } else { 0 };
         for column in columns.iter_mut().filter(|_| width > 0) {
             let bits = reader.varint().filter(|&bits| bits < u64::from(u64::BITS - shift))? as u32;
@@ -177,7 +208,7 @@ impl Iterator for Updates<'_> {
         let ((label, value), key) = (reader.value()?, reader.varint()?);
         let at_ms = if label & 1 == 1 { Some(reader.varint()?) } else { None };
         let revision = if self.form >= REVISED { reader.varint()? } else { 0 };
-        let rest = if self.form == IN_FULL { reader.varint()? } else { 0 };
+        let rest = if self.form >= IN_FULL { reader.varint()? } else { 0 };
         let (value, until_ms) = ((rest & 1 == 0).then_some(value), Some(rest >> 2).filter(|&ms| ms > 0));
         Some(Update {
             source: SignalId((label >> 1) as u32),
@@ -187,6 +218,7 @@ impl Iterator for Updates<'_> {
             until_ms,
             revision,
             is_replaced: rest & 2 != 0,
+            steps: if self.form == WITH_STEPS { take_steps(reader)? } else { None },
         })
     }
 }
@@ -205,37 +237,38 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(crate::types::seeded_cases())]
+           #![proptest_config(crate::types::seeded_cases())]
 
-        #[test]
-        fn updates_come_back_as_written(
-            (keys, values, times) in (0..20usize).prop_flat_map(|len| (column(len), column(len), column(len))),
-            dated in 0..3usize,
-            odd in 0..150usize,
-            origin in 0..2u64,
-        ) {
-            let update = |row: usize| Update {
-                source: SignalId(row as u32 * 7),
-                key: keys[row],
-                value: (row + 60 != odd).then(|| if row == odd { Value::Float(0.5) } else { Value::Int(values[row] as i64) }),
-                at_ms: (row % 2 < dated).then_some(times[row]),
-                until_ms: (row + 70 == odd).then_some(times[row] >> 2 | 1),
-                revision: if row + 30 == odd { keys[row] } else { 0 },
-                is_replaced: row + 80 == odd,
-            };
-            let (written, mut bytes): (Vec<Update>, _) = ((0..keys.len()).map(update).collect(), vec![]);
-            put(&mut bytes, written.iter().map(|update| (update.source.0, update)));
-            let sender = Sender { origin, doubted_before_ms: origin << 40, ..Sender::default() };
-            let bytes = if origin == 0 { bytes } else { of_sender(sender, &bytes) };
-            prop_assert_eq!(updates(&bytes).sender, sender);
-            prop_assert_eq!(Vec::from_iter(updates(&bytes)), written);
-        }
+           #[test]
+           fn updates_come_back_as_written(
+               (keys, values, times) in (0..20usize).prop_flat_map(|len| (column(len), column(len), column(len))),
+               dated in 0..3usize,
+               odd in 0..150usize,
+               origin in 0..2u64,
+           ) {
+               let update = |row: usize| Update {
+                   source: SignalId(row as u32 * 7),
+                   key: keys[row],
+                   value: (row + 60 != odd).then(|| if row == odd { Value::Float(0.5) } else { Value::Int(values[row] as i64) }),
+                   at_ms: (row % 2 < dated).then_some(times[row]),
+                   until_ms: (row + 70 == odd).then_some(times[row] >> 2 | 1),
+                   revision: if row + 30 == odd { keys[row] } else { 0 },
+                   is_replaced: row + 80 == odd,
+    steps: (row + 100 == odd).then(|| Steps { step_ms: times[row], ints: values.iter().map(|&it| it as i64).collect() }.into()),
+               };
+               let (written, mut bytes): (Vec<Update>, _) = ((0..keys.len()).map(update).collect(), vec![]);
+               put(&mut bytes, written.iter().map(|update| (update.source.0, update)));
+               let sender = Sender { origin, doubted_before_ms: origin << 40, ..Sender::default() };
+               let bytes = if origin == 0 { bytes } else { of_sender(sender, &bytes) };
+               prop_assert_eq!(updates(&bytes).sender, sender);
+               prop_assert_eq!(Vec::from_iter(updates(&bytes)), written);
+           }
 
-        #[test]
-        fn noise_ends_the_run_without_a_panic(width in 0..13u8, noise in prop::collection::vec(0..70u8, 0..40)) {
-            prop_assert!(updates(&[&[width], &noise[..]].concat()).count() <= noise.len());
-        }
-    }
+           #[test]
+           fn noise_ends_the_run_without_a_panic(width in 0..15u8, noise in prop::collection::vec(0..70u8, 0..40)) {
+               prop_assert!(updates(&[&[width], &noise[..]].concat()).count() <= noise.len());
+           }
+       }
 
     #[test]
     fn a_meter_reading_takes_three_bytes() {
