@@ -21,6 +21,7 @@ impl SignalId {
 
 /// A signal's value. Its own serde form is for binary formats; JSON goes through [`Value::as_json`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename = "wavefront::Value")]
 pub enum Value {
     Int(i64),
     Float(f64),

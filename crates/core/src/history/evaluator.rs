@@ -77,7 +77,7 @@ impl States {
         self.by_signal[own.index()].as_ref()
     }
 
-    /// Those whose values have another type in that graph, as a change to it would convert them.
+    /// Those whose values have another type in that graph, and its replaced prices, as a change to it would carry them.
     fn converted_for(&self, graph: &Arc<Graph>) -> Result<BTreeMap<SignalId, SignalState>, String> {
         let mut converted = BTreeMap::new();
         for signal in graph.units().take_while(|_| !Arc::ptr_eq(graph, &self.graph)) {
@@ -85,6 +85,11 @@ impl States {
             if let Some((was, state)) = was.and_then(|was| Some((was, self.by_signal[was.index()].clone()?))) {
                 let carried = graph.carry_state(signal, &self.graph, was, state);
                 converted.insert(signal, carried.map_err(|error| error.to_string())?);
+            }
+            if let Some(state) =
+                graph.replaced_price(signal, &self.graph).and_then(|was| self.by_signal[was.index()].as_ref())
+            {
+                converted.insert(signal, graph.carry_record(signal, state).map_err(|error| error.to_string())?);
             }
         }
         Ok(converted)

@@ -156,6 +156,9 @@ impl Moves {
         for (was, purpose) in bridge.ended().map(|it| (it, Purpose::Starting)).chain(asked) {
             wanted.entry((old.cell_of(was), purpose)).or_default().entry(was).or_default();
         }
+        for (_, was) in bridge.replaced_prices() {
+            wanted.entry((old.cell_of(was), Purpose::Starting)).or_default().insert(was, true);
+        }
         let transfer = |((cell, purpose), signals): (_, BTreeMap<SignalId, bool>)| {
             let (whole, values): (Vec<SignalId>, Vec<SignalId>) = signals.keys().partition(|id| signals[id]);
             Transfer { cell, purpose, whole: IdRuns::new(&whole), values: IdRuns::new(&values) }
@@ -167,6 +170,11 @@ impl Moves {
 impl Bridge {
     fn starts(&self, signal: SignalId) -> bool {
         self.started.binary_search(&signal).is_ok()
+    }
+
+    /// As [`Graph::replaced_price`]: each new signal, with the old one.
+    fn replaced_prices(&self) -> impl Iterator<Item = (SignalId, SignalId)> {
+        self.started.iter().filter_map(|&id| Some((id, self.new.graph.replaced_price(id, &self.old.graph)?)))
     }
 
     fn is_edit(&self) -> bool {
@@ -228,6 +236,7 @@ impl Bridge {
     /// Gives each new cell's patch. `contents` has each transfer for starting, and any of the others.
     pub fn patches(&self, contents: &[Option<SavedState>], work_ns: &mut u64) -> Result<Vec<Patch>, String> {
         let (mut known, mut for_starting, mut unread) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+        let (replaced, mut records) = (BTreeMap::from_iter(self.replaced_prices().map(|(id, was)| (was, id))), vec![]);
         for (number, (transfer, content)) in self.moves.transfers.iter().zip(contents).enumerate() {
             let Some(content) = content else {
                 unread.insert(transfer.cell, number);
@@ -239,10 +248,13 @@ impl Bridge {
                 Purpose::Judging | Purpose::Recollecting => continue,
             };
             let states = cell_state::open(content)?.states;
+            for (id, state) in states.iter().filter_map(|(was, state)| Some((*replaced.get(was)?, state))) {
+                records.push((id, self.new.graph.carry_record(id, state).map_err(|error| error.to_string())?));
+            }
             taken.extend(states.into_iter().filter_map(|(was, state)| Some((self.heirs[was.index()]?, state))));
         }
         *work_ns += WORK_NS_PER_SIGNAL * (known.len() + for_starting.len() + self.started.len()) as u64;
-        known.extend(self.start(for_starting)?);
+        known.extend(self.start(for_starting, records)?);
 
         let patch = |(cell, lacks): (CellId, &Vec<(SignalId, bool)>)| {
             let (graph, mut states, mut transfers) = (&self.new.graph, vec![], BTreeSet::new());
@@ -276,7 +288,11 @@ impl Bridge {
     }
 
     /// The first states of the new and the migrated signals.
-    fn start(&self, mut given: BTreeMap<SignalId, SignalState>) -> Result<Vec<(SignalId, SignalState)>, String> {
+    fn start(
+        &self,
+        mut given: BTreeMap<SignalId, SignalState>,
+        records: Vec<(SignalId, SignalState)>,
+    ) -> Result<Vec<(SignalId, SignalState)>, String> {
         let graph = &self.new.graph;
         for (&signal, state) in &mut given {
             if let Some(was) = self.converts(signal) {
@@ -285,6 +301,7 @@ impl Bridge {
             }
         }
         self.doubted.check(graph, &given).map_err(|error| error.to_string())?;
+        given.extend(records);
         let mut saved = |signal| given.get(&signal).cloned();
         let engine = Engine::new(graph.clone(), &self.started, &mut saved);
         let mut states = engine.map_err(|error| error.to_string())?.save();

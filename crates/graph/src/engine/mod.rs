@@ -26,7 +26,7 @@ pub(crate) use marks::Marks;
 pub(crate) use outputs::{Alarm, AlarmRun};
 pub use outputs::{Crossing, Outputs, Rise};
 pub use passing::Passed;
-pub(crate) use save::{put_facts, split_facts};
+pub(crate) use save::{only_record, put_facts, split_facts};
 pub(crate) use start::{Saved, evaluate_unsaved_imports, refusal, source_rules};
 pub(crate) use state::Borrowed;
 pub use state::{SignalState, Unsaved};

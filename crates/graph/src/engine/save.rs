@@ -22,6 +22,16 @@ pub(crate) fn split_facts(bytes: &[u8]) -> Result<(Option<SignalFacts>, &[u8])> 
     Ok(postcard::take_from_bytes(bytes).map(|(facts, rest)| (Some(facts), rest))?)
 }
 
+/// A state without a reactor's own bytes, from which one starts afresh and goes on with the record.
+pub(crate) fn only_record(saved: &SignalState) -> Result<SignalState> {
+    let (root, chunks) = scoped(&saved.chunks, || {
+        let (record, mut root) = (split_facts(&saved.state)?.0.and_then(|facts| facts.record), Vec::new());
+        put_facts(&mut root, &SignalFacts { record, record_begins: true, ..SignalFacts::default() });
+        Result::<_>::Ok(root)
+    });
+    Ok(SignalState { state: root?, chunks, ..SignalState::of_value(saved.value.clone()) })
+}
+
 /// A signal's saved bytes, with each value among its facts converted to another `Custom` type.
 pub(crate) fn convert_facts(
     root: &[u8],

@@ -83,13 +83,15 @@ impl Circuit {
     fn start_reactor(&mut self, slot: u32, saved: Option<SignalState>) -> Result<Value> {
         let (graph, id) = (self.held.graph.clone(), self.held.ids[slot as usize]);
         let place = self.place(id).expect("it is owned");
-        let Some(SignalState { value, state, outputs, chunks }) = saved else {
+        let is_unsaved = saved.is_none();
+        let SignalState { value, state, outputs, chunks } = saved.unwrap_or(SignalState::of_value(Value::Int(0)));
+        let (mut facts, own) = scoped(&chunks, || split_facts(&state)).0?;
+        if is_unsaved || (facts.is_some() && own.is_empty()) {
             self.evaluate(place, Moment::START);
             let value = self.board.signals[slot as usize].value.clone();
-            self.reactors[place].duties.has_facts = self.start_facts(slot, None, &value, 0);
+            self.reactors[place].duties.has_facts = self.start_facts(slot, facts, &value, 0);
             return Ok(value);
-        };
-        let (mut facts, own) = scoped(&chunks, || split_facts(&state)).0?;
+        }
         facts.iter_mut().for_each(|facts| facts.faults.review(&graph, id));
         let has_fault = facts.as_ref().is_some_and(|facts| facts.faults != Default::default());
         let has_facts = self.start_facts(slot, facts, &value, outputs.last_change);

@@ -2,7 +2,7 @@
 
 use super::Setup;
 use crate::author::keyed::Keys;
-use crate::engine::convert_state;
+use crate::engine::{convert_state, only_record, refusal};
 use crate::guard::{Activity, isolate_for_a_writer, name_subject, on_signal, watched};
 use crate::{EditDate, Error, Graph, GraphError, KeySpace, Part, SignalId, SignalState, Value};
 use serde::{Deserialize, Serialize};
@@ -97,6 +97,22 @@ impl Graph {
                 true => old.is_source(namesake) && self.converts(id, old, namesake),
                 false => self.setup(id).migration_from(old.shape(namesake)).is_some(),
             }
+    }
+
+    /// The price of the `old` graph that this reactor replaces, and whose values in the waves it keeps for its readers.
+    #[doc(hidden)]
+    pub fn replaced_price(&self, id: SignalId, old: &Graph) -> Option<SignalId> {
+        let is_plain =
+            |graph: &Graph, id: SignalId| id.index() < graph.len() && !graph.is_source(id) && graph.space(id).is_none();
+        let was = is_plain(self, id).then(|| old.find(self.name(id)))??;
+        let is_alike = is_plain(old, was) && old.value_type(was) == self.value_type(id);
+        (is_alike && !self.inherits(id, old, was) && old.is_price_by_waves(was)).then_some(was)
+    }
+
+    /// What such a reactor starts from, given the state of the one that it replaces.
+    #[doc(hidden)]
+    pub fn carry_record(&self, id: SignalId, replaced: &SignalState) -> Result<SignalState, GraphError> {
+        only_record(replaced).map_err(|error| refusal(self, id, &error))
     }
 
     /// Whether a [migration](crate::Kinds::type_migration) converts the values of the signal that this one `was`, or it

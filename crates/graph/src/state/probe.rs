@@ -206,10 +206,12 @@ impl<'de> Deserializer<'de> for Probe<'_, 'de> {
 
     fn deserialize_enum<V: Visitor<'de>>(
         self,
-        _: &str,
+        name: &str,
         variants: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Fault> {
+        // A `History` holds values, so stored shapes have these variants. No state holds a later one.
+        let variants = if name == "wavefront::Value" { &["Int", "Float", "Bool", "Json", "Error"] } else { variants };
         let (visitor, part) = self.arrive("enum", Parts::Named(variants), visitor)?;
         // The first variant may hold the enum again, so samples take the next ones as they go deeper.
         let part = part.unwrap_or(self.sample_depth / 8 % variants.len().max(1));

@@ -112,6 +112,9 @@ impl Rig {
         let (old, saved) = (&self.engine.graph().clone(), BTreeMap::from_iter(self.engine.save()));
         let all: Vec<_> = new.ids().collect();
         let mut carry = |id| {
+            if let Some(was) = new.replaced_price(id, old) {
+                return Some(new.carry_record(id, &saved[&was]).unwrap());
+            }
             let was = new.predecessor(id, old)?;
             Some(new.carry_state(id, old, was, saved.get(&was)?.clone()).unwrap())
         };

@@ -95,9 +95,12 @@ impl Truth {
         let used = |hour| rises(hour).sum::<f64>();
         let tariff = |hour: usize| if (6..22).contains(&(hour % 24)) { 10.0 } else { 4.0 };
         let spot = |hour: usize| hour.checked_sub(1).map_or(FIRST_PRICE, |before| self.prices[before]);
-        let bills = |hour| {
-            [power(hour) / 4.0 * tariff(hour), power(hour) * spot(hour), used(hour) * (spot(hour) + tariff(hour))]
+        // The rise to the next reading spans this hour, half of it at each spot price.
+        let gross = |hour: usize| match hour + 1 < HOURS as usize {
+            true => used(hour + 1) * (spot(hour).midpoint(spot(hour + 1)) + tariff(hour)),
+            false => 0.0,
         };
+        let bills = |hour| [power(hour) / 4.0 * tariff(hour), power(hour) * spot(hour), gross(hour)];
         let mut days = BTreeMap::new();
         for hour in hours() {
             *days.entry(self.first_ms + hour as u64 / 24 * DAY_MS).or_default() += bills(hour).iter().sum::<f64>();

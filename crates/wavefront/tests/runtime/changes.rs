@@ -76,11 +76,14 @@ fn apply_shows_a_plan_and_adds_removes_rewires_and_retunes_in_one_wave() {
     sink.frame();
 
     let plan = "add 2: c, new\nremove 1: old\nrewire 1: load\nretune 1: scaled\n";
-    assert_eq!(shell.ok("apply next.toml --dry-run"), plan);
+    let dates = "from the edit's wave: load\n\
+                 from the edit's wave, or for all times if the input has had no update: energy in scaled\n";
+    assert_eq!(shell.ok("apply next.toml --dry-run"), format!("{plan}{dates}"));
     assert_eq!(node.values("scaled"), json!({"scaled": 6}));
     let said = shell.ok("apply next.toml");
     let frame = sink.frame();
-    assert_eq!(said, format!("{plan}in force from wave {}\n", frame["wave"]));
+    let date = jiff::Timestamp::from_millisecond(frame["time_ms"].as_i64().unwrap()).unwrap();
+    assert_eq!(said, format!("{plan}from {date}: load, energy in scaled\nin force from wave {}\n", frame["wave"]));
     assert_eq!(frame["values"], json!({"c": 100, "new": 3, "load": 107, "scaled": 60}));
     assert_eq!(frame["removed"], json!(["old"]));
     cluster.node(2).write(4, "c", 0);
@@ -110,8 +113,13 @@ fn an_edit_names_only_what_differs() {
     node.write(1, "tx/0", 5);
     let edit = "edit --disconnect tx/0 feeder/a --connect tx/0 feeder/b --source tx/6 --reactor new max tx/0,tx/6";
     let plan = "add 2: tx/6, new\nrewire 2: feeder/a, feeder/b\n";
-    assert_eq!(shell.ok(&format!("{edit} --dry-run")), plan);
-    assert!(shell.ok(edit).starts_with(&format!("{plan}in force from wave ")));
+    let dated = ": tx/0 in feeder/a, tx/0 in feeder/b\n";
+    assert_eq!(shell.ok(&format!("{edit} --dry-run")), format!("{plan}from the edit's wave{dated}"));
+    let said = shell.ok(edit);
+    assert!(
+        said.starts_with(&format!("{plan}from 2")) && said.contains(&format!("Z{dated}in force from wave ")),
+        "{said}"
+    );
     assert!(shell.ok(edit).starts_with("no change\n"));
     assert_eq!(node.values("feeder/*,new"), json!({"feeder/a": 0, "feeder/b": 5, "new": 5}));
 

@@ -88,7 +88,11 @@ fn dates_outlast_the_leader_a_restart_a_replay_and_a_restore() {
     shell.ok("backup all.wfa");
     let dir = tempfile::tempdir().unwrap();
     let _up = Running::start(
-        Shell(dir.path().into()).command("up --nodes 2 --restore").arg(shell.0.join("all.wfa")).stdout(Stdio::null()),
+        Shell(dir.path().into())
+            .command("up --nodes 2")
+            .arg("--restore")
+            .arg(shell.0.join("all.wfa"))
+            .stdout(Stdio::null()),
     );
     let restored = Http(eventually("the cluster", || ClusterFile::load(dir.path()).ok()).nodes.remove(0).http);
     write(&restored, 4, json!([{"source": "spot", "value": 1, "at_ms": day(0)}]));

@@ -21,6 +21,9 @@ pub fn edited_engine(
     let new = Arc::new(old.edited_from(edit, from_ms)?.graph);
     new.settle_by(wave, time, old, |id| saved.get(&id).cloned())?;
     let carry = |id| {
+        if let Some(was) = new.replaced_price(id, old) {
+            return Some(new.carry_record(id, saved.get(&was)?).map(|state| (id, state)));
+        }
         let was = new.predecessor(id, old)?;
         Some(new.carry_state(id, old, was, saved.get(&was)?.clone()).map(|state| (id, state)))
     };

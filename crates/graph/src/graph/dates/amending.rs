@@ -137,7 +137,9 @@ impl<'a> Amending<'a> {
         if let Some(was) = was.filter(|&was| self.price_heir(was).is_some()) {
             (before.definition, amendment.definition) = self.redefine(id, was, naming);
         } else if let Some(replaced) = namesake.filter(|_| was.is_none()) {
-            let then = self.parts_without_state(replaced, &PricePart::Gone);
+            let has_record = self.price_heir(replaced).is_some();
+            let then =
+                self.parts_without_state(replaced, if has_record { &PricePart::Opaque } else { &PricePart::Gone });
             (before.definition, amendment.definition) =
                 self.if_changed(then, Succession::always(self.new.present_part(id)));
         }
@@ -287,7 +289,11 @@ impl<'a> Amending<'a> {
     /// The signal that goes on with a price's past. A migration of its type converts its values, but no formula.
     fn price_heir(&self, was: SignalId) -> Option<SignalId> {
         let has_formula = || self.old.dated().parts(was).values().any(|it| matches!(it, PricePart::Reactor { .. }));
-        self.heir(was).filter(|&id| !self.new.converts(id, self.old, was) || !has_formula())
+        let namesake = || (was.index() < self.old.len()).then(|| self.new.find(self.old.name(was)))?;
+        match self.heir(was) {
+            Some(id) => (!self.new.converts(id, self.old, was) || !has_formula()).then_some(id),
+            None => namesake().filter(|&id| self.new.replaced_price(id, self.old).is_some()),
+        }
     }
 
     /// The new id of a part of a price.

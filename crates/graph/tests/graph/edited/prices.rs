@@ -118,3 +118,15 @@ fn no_other_error_of_a_sum_hides_an_unknown_bill_from_its_close() {
     let error = site.reading("meter", 1000, NOW - HOUR).0.error("close");
     assert!(error.starts_with("bill: unknown"), "{error}");
 }
+
+#[test]
+fn a_replaced_price_with_state_still_prices_its_own_time() {
+    for kind in ["count", "max"] {
+        let mut site = Site::new(&["spot", "meter"], &[plain("price", "total", &["spot"]), bill("price")]);
+        (1..=300).for_each(|_| _ = site.write("spot", 2));
+        site.put(&[plain("price", kind, &["spot"])]).write("spot", 7).wave();
+        let (now, price) = (site.now(), if kind == "count" { 1.0 } else { 7.0 });
+        site.reading("meter", 1000, NOW + 5500).reading("meter", 1, now);
+        assert_eq!(site.numbers(["price", "bill"]), [price, 10_000.0 + price], "{kind}");
+    }
+}
