@@ -83,7 +83,7 @@ fn apply_shows_a_plan_and_adds_removes_rewires_and_retunes_in_one_wave() {
     let said = shell.ok("apply next.toml");
     let frame = sink.frame();
     let date = jiff::Timestamp::from_millisecond(frame["time_ms"].as_i64().unwrap()).unwrap();
-    assert_eq!(said, format!("{plan}from {date}: load, energy in scaled\nin force from wave {}\n", frame["wave"]));
+    assert_eq!(said, format!("{plan}from {date}: energy in scaled, load\nin force from wave {}\n", frame["wave"]));
     assert_eq!(frame["values"], json!({"c": 100, "new": 3, "load": 107, "scaled": 60}));
     assert_eq!(frame["removed"], json!(["old"]));
     cluster.node(2).write(4, "c", 0);
