@@ -94,7 +94,7 @@ impl Cell {
     }
 
     pub fn is_keyed(&self, signal: SignalId) -> bool {
-        self.program.graph().value_type(signal).is_keyed() && self.engine.slot(signal).is_some()
+        self.program.graph().is_keyed(signal) && self.engine.slot(signal).is_some()
     }
 
     pub fn save(&mut self) -> Result<SavedState, Unsaved> {

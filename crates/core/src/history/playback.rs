@@ -89,7 +89,8 @@ impl Scope {
             Self::All => graph.units().collect(),
             Self::Upstream(name) => cone(graph, graph.find(name)),
             Self::Selected(selection) => {
-                let wanted = selection.on(program).holders();
+                let keys = selection.keys.clone().filter(|_| selection.program.graph().has_keys());
+                let wanted = Selection { keys, ..selection.on(program) }.holders();
                 let reactors = cone(graph, wanted.iter().copied()).into_iter().filter(|&it| !graph.is_source(it));
                 reactors.chain(wanted).collect()
             }

@@ -64,7 +64,7 @@ impl Selection {
 
     pub(crate) fn wants_all_keys(&self) -> bool {
         let graph = self.program.graph();
-        self.keys.is_none() && self.signals.iter().any(|&signal| graph.value_type(signal).is_keyed())
+        self.keys.is_none() && self.signals.iter().any(|&signal| graph.is_keyed(signal))
     }
 
     /// Its plain signals, and those parts of its keyed ones that have the keys which it wants.
@@ -81,11 +81,19 @@ impl Selection {
         holders
     }
 
+    /// Whether its cells and its replays bring all keys that the other wants. Without key spaces, they bring every key.
+    pub(crate) fn has_keys_of(&self, other: &Self) -> bool {
+        let Some(own) = self.keys.as_ref().filter(|_| self.program.graph().has_keys()) else { return true };
+        other.keys.as_ref().is_some_and(|keys| keys.iter().all(|key| own.binary_search(key).is_ok()))
+    }
+
     /// With no signal left, any cell can tell that the waves go on.
     pub(crate) fn by_cell(&self) -> ByCell {
         let mut by_cell = BTreeMap::<CellId, Vec<SignalId>>::from_iter(self.signals.is_empty().then_some((0, vec![])));
-        for &signal in self.signals.iter() {
-            by_cell.entry(self.program.cell_of(signal)).or_default().push(signal);
+        for id in self.holders() {
+            let (signals, signal) =
+                (by_cell.entry(self.program.cell_of(id)).or_default(), self.program.graph().visible(id));
+            signals.extend((signals.last() != Some(&signal)).then_some(signal));
         }
         by_cell.into_iter().map(|(cell, signals)| (cell, signals.into())).collect()
     }
@@ -111,9 +119,12 @@ impl Selection {
         (signal, value): &(SignalId, Value),
         parts: &mut BTreeMap<SignalId, KeyedParts>,
     ) -> Option<(SignalId, Value)> {
-        match self.keys.as_ref().filter(|_| frame.program.graph().value_type(*signal).is_keyed()) {
-            Some(keys) => Some((*signal, parts.entry(*signal).or_insert_with(|| KeyedParts::of(value)).select(keys)?)),
-            None => Some((*signal, value.clone())),
+        match (self.keys.as_ref().filter(|_| frame.program.graph().is_keyed(*signal)), value) {
+            (Some(keys), Value::Keys(delta)) => Some((*signal, Value::Keys(delta.only(keys)?))),
+            (Some(keys), _) => {
+                Some((*signal, parts.entry(*signal).or_insert_with(|| KeyedParts::of(value)).select(keys)?))
+            }
+            (None, _) => Some((*signal, value.clone())),
         }
     }
 

@@ -179,6 +179,11 @@ impl Graph {
         self.spaces.all.get(self.spaces.parted(id)?.gathered? as usize)
     }
 
+    /// Whether its values have keys: it has `per`, or its kind's output is keyed.
+    pub fn is_keyed(&self, id: SignalId) -> bool {
+        self.value_type(id).is_keyed() || self.space(id).is_some()
+    }
+
     /// Whether it has `per`, or gathers over keys.
     #[doc(hidden)]
     #[inline]

@@ -41,6 +41,23 @@ impl KeyDelta {
         Self(bytes.into())
     }
 
+    /// The same where a key may come again, with a later value.
+    pub fn merged(deltas: &[Self]) -> Self {
+        let mut entries = Vec::from_iter(deltas.iter().flat_map(Self::iter));
+        entries.reverse();
+        entries.sort_by_key(|&(key, _)| key);
+        entries.dedup_by_key(|&mut (key, _)| key);
+        Self::whole(entries.iter().filter_map(|(key, value)| Some((*key, value.as_ref()?))))
+    }
+
+    /// The keys are rising. `None` if it holds no news for their reader.
+    pub fn only(&self, keys: &[u64]) -> Option<Self> {
+        let mut writer = DeltaWriter::new(self.is_whole());
+        let wanted = self.iter().filter(|(key, _)| keys.binary_search(key).is_ok());
+        wanted.for_each(|(key, value)| writer.push(key, value.as_ref()));
+        Some(writer.finish()).filter(|own| own.is_whole() || !own.is_empty())
+    }
+
     /// Whether it replaces what came before.
     pub fn is_whole(&self) -> bool {
         self.0.first() == Some(&WHOLE)

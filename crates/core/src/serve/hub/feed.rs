@@ -106,6 +106,7 @@ impl Feed {
     /// Whether it brings all that the group wants, in any graph.
     pub fn covers(&self, group: &Group) -> bool {
         group.selection.patterns.iter().all(|pattern| self.selection.patterns.binary_search(pattern).is_ok())
+            && self.selection.has_keys_of(&group.selection)
     }
 
     /// The group must be covered, and not be behind the feed.

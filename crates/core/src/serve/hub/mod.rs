@@ -320,8 +320,9 @@ impl Hub {
     }
 
     fn watch(&mut self, selection: &Selection, wish: Wish) -> FeedRequest {
-        let is_same =
-            |(last, _): &(Selection, _)| last.program == selection.program && last.signals == selection.signals;
+        let is_same = |(last, _): &(Selection, _)| {
+            (&last.program, &last.signals, &last.keys) == (&selection.program, &selection.signals, &selection.keys)
+        };
         let cells =
             self.last_wide.as_ref().filter(|it| is_same(it)).map_or_else(|| selection.by_cell(), |it| it.1.clone());
         if line::is_wide(selection) {
