@@ -5,8 +5,8 @@ use crate::context::bundle::describe_packet;
 use crate::context::{DiskOp, Input, Output};
 use crate::log::store::Stored;
 use crate::node::Node;
-use crate::program::Genesis;
 use crate::program::codec::put_bytes;
+use crate::program::{Genesis, cell_state};
 use crate::protocol::Request;
 use crate::protocol::block::Block;
 use crate::protocol::checkpoint::Checkpoint;
@@ -16,7 +16,7 @@ use crate::store::record::{Found, scan};
 use crate::types::{Config, NodeId, Now, Profile, Settings, encode};
 use bytes::Bytes;
 use std::collections::BTreeMap;
-use wavefront_graph::{Graph, GraphSpec, SignalId, Update, Value};
+use wavefront_graph::{Engine, Graph, GraphSpec, SignalId, Update, Value};
 
 const ADDRESSES: [&str; 3] = ["a:1", "b:1", "c:1"];
 const STEP_MS: u64 = 5;
@@ -36,9 +36,9 @@ const GRAPH: &str = r#"{
         {"name": "alarm", "kind": "threshold", "inputs": ["sum"], "params": {"on_above": 9, "off_below": 2}}]}"#;
 
 pub fn samples() -> Vec<Vec<u8>> {
-    let graph = Graph::new(&GraphSpec::from_json(GRAPH).unwrap(), &KINDS).unwrap();
-    let encoded = graph.encode();
-    let (packets, records) = run(Genesis::new(graph, ADDRESSES.len()).unwrap());
+    let new_graph = || Graph::new(&GraphSpec::from_json(GRAPH).unwrap(), &KINDS).unwrap();
+    let (graph, encoded) = (new_graph(), new_graph().encode());
+    let (packets, records) = run(Genesis::new(new_graph(), ADDRESSES.len()).unwrap());
     let mut samples = Vec::new();
     let mut add = |decoder: Decoder, bytes: &[u8]| samples.push([&[decoder as u8], bytes].concat());
     add(Decoder::Graph, &encoded);
@@ -61,11 +61,15 @@ pub fn samples() -> Vec<Vec<u8>> {
     let chunks = blocks.iter().filter_map(|block| block.chunk.as_ref().filter(|chunk| chunk.is_last));
     for (checkpoint, _) in chunks.filter_map(|chunk| Checkpoint::find(chunk.checkpoint, &blocks)) {
         add(Decoder::Checkpoint, &checkpoint.encode());
-        for cell in &checkpoint.cells {
-            let mut bytes = Vec::new();
-            put_bytes(&mut bytes, &encoded);
-            add(Decoder::State, &[&bytes[..], &cell.open(&Default::default()).unwrap().root].concat());
-        }
+    }
+    let (all, mut prefix) = (Vec::from_iter(graph.ids()), Vec::new());
+    put_bytes(&mut prefix, &encoded);
+    let mut engine = Engine::new(graph.into(), &all, &mut |_| None).unwrap();
+    for ms in (WRITE_EVERY_MS..RUN_MS).step_by(WRITE_EVERY_MS as usize) {
+        add(Decoder::State, &[&prefix[..], &cell_state::flat(&engine.save(), &[]).root].concat());
+        engine.begin(ms, ms);
+        updates(ms).into_iter().for_each(|update| engine.write_update(engine.slot(update.source).unwrap(), update));
+        engine.run(&mut |_, _| {});
     }
     samples
 }
@@ -116,6 +120,6 @@ fn run(genesis: Genesis) -> (BTreeMap<String, Bytes>, Vec<Bytes>) {
 fn updates(ms: u64) -> Vec<Update> {
     let int = |key| Update { at_ms: Some(ms), ..Update::new(SignalId(0), key, Value::Int((ms * key) as i64)) };
     let float = Update::new(SignalId(1), 0, Value::Float(0.1));
-    // So few keys leave the state inside the checkpoint. The last is one that a source holds in a table.
+    // So few keys leave all of the state in its root. The last is one that a source holds in a table.
     [0, 1, 7, 8].into_iter().map(int).chain(ms.is_multiple_of(2 * WRITE_EVERY_MS).then_some(float)).collect()
 }

@@ -217,9 +217,12 @@ impl Bucket {
         self.merge.as_ref().map_or(0, |merge| merge.runs.end)
     }
 
-    /// The lowest run that those above it have outgrown.
+    /// The lowest run that those above it have outgrown. Each run takes room in every save, so a short one bears none.
     fn outgrown(&self) -> Option<usize> {
-        let is_outgrown = |&index: &usize| (FAN_IN - 1) * self.runs[index].len <= len_of(&self.runs[index + 1..]);
+        let is_outgrown = |&index: &usize| match self.runs[index].len {
+            short if short < batch_len_max() as u64 / 4 => index + 1 < self.runs.len(),
+            len => (FAN_IN - 1) * len <= len_of(&self.runs[index + 1..]),
+        };
         (self.first_free()..self.runs.len()).find(is_outgrown)
     }
 

@@ -123,6 +123,12 @@ impl Books {
             (facts.definitions[id], facts.written[id], facts.shown[id], facts.first_values[id]) =
                 (definition, written, shown, first);
         }
+        for was in old.ids().filter(|was| heirs[was.index()].is_none()) {
+            if let Some(id) = new.find(old.name(was)) {
+                let form = self.facts.definitions[numbers[was.index()].index()].form.clone();
+                self.facts.definitions[id.index()] = Definition { is_replacement: true, form, ..Definition::default() };
+            }
+        }
         self.holders = self.holders.iter().filter_map(|was| heirs[was.index()]).collect();
         self.define(new, date, |id| new.predecessor(id, old).is_none());
         numbers

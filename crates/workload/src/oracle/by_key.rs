@@ -17,7 +17,8 @@ pub struct KeyTotals {
 }
 
 fn object<'a>(values: impl Iterator<Item = (&'a u64, &'a Value)>) -> String {
-    format!("{{{}}}", values.map(|(key, value)| format!("\"{key}\":{value}")).collect::<Vec<_>>().join(","))
+    let text = |value: &Value| serde_json::to_string(&value.as_json()).expect("a value is JSON");
+    format!("{{{}}}", values.map(|(key, value)| format!("\"{key}\":{}", text(value))).collect::<Vec<_>>().join(","))
 }
 
 impl KeyTotals {

@@ -69,6 +69,7 @@ impl Doubt {
             self.may_be_unknown |= books.repriced_from_ms[id.index()] < self.kept_from_ms
                 || reader.price_parts.iter().any(|part| {
                     is_forgetful(part)
+                        || facts.definitions[part.signal.index()].is_replacement
                         || is_removed(part.signal)
                         || (part.goes_by_waves && part.signal.index() >= graph.len())
                 });

@@ -19,6 +19,8 @@ pub struct Definition {
     pub was_lost: bool,
     /// The ways of metering it that began when a cluster may have lacked some of its updates.
     pub partial_tracks: Vec<Metering>,
+    /// It has taken the place of a signal of its name, whose forms it has for the times before.
+    pub is_replacement: bool,
     pub form: Steps<Form>,
     /// Every input that it has ever taken amounts from.
     pub listings: Vec<Listing>,

@@ -32,7 +32,12 @@ impl Facts {
         let (new, kind) = (self.timeless(graph, id), standard_kind(graph, id));
         let (form, old) = (new.form.newest().clone(), &mut self.definitions[id.index()]);
         if is_added {
-            *old = new;
+            let replaced = std::mem::replace(old, new);
+            old.is_replacement = replaced.is_replacement;
+            if old.is_replacement && old.role == Role::Other {
+                old.form = replaced.form;
+                old.form.set(date.onset(), form.clone());
+            }
         } else {
             let before = old.form.newest().clone();
             if before != form {

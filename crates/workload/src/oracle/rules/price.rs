@@ -23,7 +23,7 @@ impl Facts {
             let update = self.next_update(bill, scope, |update| at.sees(update));
             let edit = Some(self.next_definition(bill, at.time_ms)).filter(|&ms| ms != NEVER).map(Moment::dated);
             let Some(next) = update.into_iter().chain(edit).min() else { return Number::ZERO };
-            at = next;
+            at = Moment { is_before_waves: next.is_dated(), ..next };
         }
     }
 

@@ -13,15 +13,17 @@ pub struct Moment {
     pub wave: u64,
     /// What calendars go by: `at_ms` again, or the wave's clock.
     pub date_ms: u64,
+    /// It is a date that comes before the waves of its millisecond.
+    pub is_before_waves: bool,
 }
 
 impl Moment {
     pub fn dated(at_ms: u64) -> Self {
-        Self { time_ms: at_ms, wave: 0, date_ms: at_ms }
+        Self { time_ms: at_ms, wave: 0, date_ms: at_ms, is_before_waves: false }
     }
 
     pub fn of_wave(wave: u64, time: WaveTime) -> Self {
-        Self { time_ms: time.time_ms, wave, date_ms: time.clock_ms() }
+        Self { time_ms: time.time_ms, wave, date_ms: time.clock_ms(), is_before_waves: false }
     }
 
     pub fn is_dated(self) -> bool {
@@ -30,7 +32,8 @@ impl Moment {
 
     /// Whether an update of that moment is part of the price of this one. A date sees every wave of its millisecond.
     pub fn sees(self, update: Self) -> bool {
-        (update.time_ms, update.wave) <= (self.time_ms, if self.is_dated() { u64::MAX } else { self.wave })
+        (update.time_ms, update.wave)
+            <= (self.time_ms, if self.is_dated() && !self.is_before_waves { u64::MAX } else { self.wave })
     }
 }
 
