@@ -70,6 +70,25 @@ pub enum Tracking {
     Newest,
 }
 
+impl Tracking {
+    /// An earlier one, with the params that an edit names or changes from `then` to `now`.
+    pub(crate) fn amended(self, then: Self, now: Self, is_named: impl Fn(&str) -> bool) -> Self {
+        fn pick<T: PartialEq>([own, then, now]: [T; 3], is_named: bool) -> T {
+            if is_named || then != now { now } else { own }
+        }
+        let dial = |it| if let Self::Dial { rollover, is_net, .. } = it { Some((rollover, is_net)) } else { None };
+        match (dial(self).zip(dial(then)), now) {
+            (Some((own, then)), Self::Dial { rollover, is_net, is_float }) => Self::Dial {
+                rollover: pick([own.0, then.0, rollover], is_named("rollover")),
+                is_net: pick([own.1, then.1, is_net], is_named("net")),
+                is_float,
+            },
+            // These two exclude each other.
+            _ => pick([self, then, now], is_named("gap_ms") || is_named("interval_ms")),
+        }
+    }
+}
+
 impl Traits {
     pub const NONE: Self = Self::of(Sort::Level);
 

@@ -12,7 +12,11 @@ use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
 
+/// A signal that counts its reactor's runs.
+const RUNS: &str = "crowd/runs";
+
 struct Fixture {
+    format: u8,
     dir: PathBuf,
     program: PathBuf,
     expected: Value,
@@ -25,6 +29,11 @@ fn list(value: &Value) -> &[Value] {
 /// Without the signals that depend on the present time.
 fn timeless(values: &Value) -> Map<String, Value> {
     values.as_object().unwrap().clone().into_iter().filter(|(name, _)| !name.starts_with("clock/")).collect()
+}
+
+/// The upgrade runs users' reactors once if format 2 may have missed an edit of them, and a read may come before or after.
+fn settled(values: &Value) -> Map<String, Value> {
+    timeless(values).into_iter().filter(|(name, _)| name != RUNS).collect()
 }
 
 /// Writes a correction, a late reading and a new price for the day before a flat was moved and its prices were edited.
@@ -51,7 +60,12 @@ impl Fixture {
     fn named(format: u8, name: &str) -> Self {
         let dir = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/data/format-{format}/{name}"));
         let program = if format == 1 { WAVEFRONT.into() } else { std::env::current_exe().unwrap() };
-        Self { expected: serde_json::from_slice(&fs::read(dir.join("expected.json")).unwrap()).unwrap(), dir, program }
+        Self {
+            expected: serde_json::from_slice(&fs::read(dir.join("expected.json")).unwrap()).unwrap(),
+            format,
+            dir,
+            program,
+        }
     }
 
     fn node(&self, name: &str, dir: &Path, peers: &str) -> (Command, Http) {
@@ -85,14 +99,16 @@ impl Fixture {
         };
         let nodes: Vec<_> = (0..peers.len()).map(start).collect();
         let node = &nodes[lost.first().copied().unwrap_or(0)].1;
-        assert_eq!(timeless(&node.values("*")), timeless(&self.expected["last"]["values"]));
+        assert_eq!(settled(&node.values("*")), settled(&self.expected["last"]["values"]));
         self.assert_has_the_past(node);
         self.assert_knows(node, list(&self.expected["writes"]));
         let logs = || (0..peers.len()).map(|index| fs::read_to_string(scratch.path().join(format!("n{index}.log"))));
         eventually("the newest rules", || logs().flatten().find(|log| log.contains("rules_raised")));
         let then = &self.expected["then"];
         assert_eq!(node.call("POST", "/v1/write", &then["batch"].to_string()).0, 200);
-        assert_eq!(timeless(&node.values("*")), timeless(&then["values"]));
+        let mut expected = timeless(&then["values"]);
+        expected.entry(RUNS).and_modify(|runs| *runs = json!(runs.as_u64().unwrap() + u64::from(self.format == 2)));
+        assert_eq!(timeless(&node.values("*")), expected);
         let late = then["values"].get("flat/dial").map(|_| assert_yesterday_is_the_old_tenants(node));
         self.assert_has_the_past(&nodes[6].1);
         let export = scratch.path().join("export.wfa");
@@ -123,7 +139,7 @@ impl Fixture {
         let (saved, lost) = list(&self.expected["writes"]).split_at(backup["writes"].as_u64().unwrap() as usize);
         let (mut command, node) = self.node("n0", &dir.path().join("n0"), &common::free_addresses()[0]);
         let _running = Running::start(command.args(["--found", "--restore"]).arg(self.dir.join("backup.wfa")));
-        assert_eq!(timeless(&node.values("*")), timeless(&backup["values"]));
+        assert_eq!(settled(&node.values("*")), settled(&backup["values"]));
         self.assert_knows(&node, saved);
         assert_eq!(node.call("POST", "/v1/write", &lost[0]["batch"].to_string()).0, 200);
         self.assert_replays(&self.dir.join("export.wfa"), saved.iter());

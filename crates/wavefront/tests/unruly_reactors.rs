@@ -81,7 +81,9 @@ fn main() -> ExitCode {
         return App::new().kind::<Unruly>("unruly").kind::<Peeks>("peeks").main();
     }
     a_replay_that_differs_is_refused();
-    let sources: Vec<_> = (0..=6).map(|n| json!({"name": format!("order/{n}")})).collect();
+    let mut sources: Vec<_> = (0..=6).map(|n| json!({"name": format!("order/{n}")})).collect();
+    // A kind without state can pass on only the growth of a running total.
+    sources[6]["merge"] = "sum".into();
     let reactor = |n| json!({"name": format!("out/{n}"), "kind": "unruly", "inputs": [format!("order/{n}")]});
     // Dated changes are passed on only to a reader that wants them.
     let params = json!({"zone": "UTC", "period": "quarter_hour"});

@@ -43,6 +43,7 @@ def test(program: str, control: bool) -> str | None:
     old = dict.fromkeys(range(DAYS + 1), 0) | stated(cluster, 1, first_wave)
     if old != amounts(dial, not control):
         raise CannotRun(f"the first statements are {old}")
+    edit(cluster, reactor("later", "register", ["dial"]))
     upgrade(cluster, program)
     dial[24 * DAYS - 2] += 5
     right, bill = amounts(dial, False), sum(old.values()) + 5 * (10 - 4)

@@ -159,7 +159,7 @@ impl Circuit {
             let value = &self.board.signals[slot as usize].value;
             if let (true, Some(record)) = (std::mem::take(&mut facts.record_begins), &mut facts.record) {
                 let first = Stamp::start_of(arrival.time_ms.min(arrival.clock_ms()));
-                let stamp = if record.is_empty() { first } else { Stamp::start_of(arrival.time_ms) };
+                let stamp = if record.is_empty() { first } else { arrival.into() };
                 record.push(stamp, value, self.held.graph.record_room());
             }
             if let (true, Some(series)) = (std::mem::take(&mut facts.series_begins), &mut facts.series) {

@@ -219,7 +219,7 @@ impl Leader {
             Err(cause) => self.refuse_change(cx, Refusal::Invalid(cause)),
             Ok(bridge)
                 if self.changes.apply.is_none()
-                    && !bridge.raises_rules()
+                    && self.has_newest_rules()
                     && bridge.new.has_the_cut_of(&bridge.old)
                     && self.shards_for(cx, &bridge.new) == self.shards() =>
             {

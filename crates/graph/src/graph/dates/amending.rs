@@ -1,6 +1,6 @@
 //! Carries a graph's annals over to the graph that an edit makes of it, and notes what the edit changes.
 
-use super::chronicle::{Amendment, Chronicle, PricePart, Reseating, Timeless};
+use super::chronicle::{Amendment, Chronicle, PricePart, Reseating, Timeless, amended_params};
 use super::steps::Succession;
 use super::{Annals, Dates, Latest, Upgrade};
 use crate::{Graph, SignalId, Tracking, Value};
@@ -150,9 +150,8 @@ impl<'a> Amending<'a> {
         }
         if let Some(was) = was.filter(|_| !self.new.is_source(id)) {
             let (measures, now) = (self.old.dated().measures(was), self.new.present_measure(id));
-            let is_repeated = !naming.params.is_empty() && self.old.params(was) == self.new.params(id);
-            let is_set = is_repeated || self.old.present_measure(was) != now;
-            let amended = if is_set { Succession::always(now) } else { measures.clone() };
+            let then = self.old.present_measure(was);
+            let amended = measures.map(|own| own.amended(&then, &now, &naming.params));
             (before.measure, amendment.measure) = self.if_changed(measures, amended);
         }
         if amendment != (Amendment { goes_by_the_wave: amendment.goes_by_the_wave, ..Amendment::default() }) {
@@ -263,15 +262,12 @@ impl<'a> Amending<'a> {
         let setup = (parts[0] != parts[1] && !self.new.is_source(id)).then(|| self.new.setup(id))?;
         let [own, then, now] = parts.map(|part| match part {
             PricePart::Reactor { kind_hash, params, inputs, .. } if *kind_hash == setup.kind_hash => {
-                let params: Option<serde_json::Map<_, _>> = serde_json::from_str(params).ok()?;
-                Some((params.unwrap_or_default(), inputs))
+                Some((&**params, inputs))
             }
             _ => None,
         });
-        let ((mut params, own), (params_then, then), (params_now, now)) = (own?, then?, now?);
-        let is_set = |key: &String| params_then.get(key) != params_now.get(key) || naming.params.contains(key);
-        params.retain(|key, _| !is_set(key));
-        params.extend(params_now.clone().into_iter().filter(|(key, _)| is_set(key)));
+        let ((params, own), (params_then, then), (params_now, now)) = (own?, then?, now?);
+        let params = amended_params([params, params_then, params_now], &naming.params)?;
         let inputs = match setup.has_places() {
             true => by_place(own, then, now, naming)?,
             false => {

@@ -5,6 +5,7 @@ use super::steps::Succession;
 use crate::graph::limits::FORMULA_SIGNALS_MAX;
 use crate::{Graph, Merge, SignalId, Tracking, Value};
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value as Json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -89,6 +90,28 @@ pub(super) enum Timeless {
     IfUnused(SignalId),
 }
 
+/// The first params, with the keys that an edit names or changes from the second to the third. `None` for no objects.
+pub(super) fn amended_params(params: [&str; 3], named: &BTreeSet<String>) -> Option<Map<String, Json>> {
+    let [own, then, now] = params.map(|json| serde_json::from_str::<Option<Map<_, _>>>(json).ok());
+    let (mut own, then, now) = (own?.unwrap_or_default(), then?.unwrap_or_default(), now?.unwrap_or_default());
+    let is_set = |key: &String| then.get(key) != now.get(key) || named.contains(key);
+    own.retain(|key, _| !is_set(key));
+    own.extend(now.clone().into_iter().filter(|(key, _)| is_set(key)));
+    Some(own)
+}
+
+impl Measure {
+    /// An earlier one, with the params that an edit names or changes from `then` to `now`.
+    pub(super) fn amended(&self, then: &Self, now: &Self, named: &BTreeSet<String>) -> Self {
+        let params = amended_params([self, then, now].map(|it| &*it.params), named).expect("they are objects");
+        let tracking = match [self, then, now].map(|it| it.tracking) {
+            [Some(own), Some(then), Some(now)] => Some(own.amended(then, now, |param| named.contains(param))),
+            _ => now.tracking,
+        };
+        Self { params: Json::Object(params).to_string().into(), tracking }
+    }
+}
+
 impl Timeless {
     pub fn condition(self) -> Option<SignalId> {
         if let Self::IfUnused(was) = self { Some(was) } else { None }
@@ -154,9 +177,9 @@ impl Graph {
     pub(crate) fn present_measure(&self, reactor: SignalId) -> Measure {
         let setup = self.setup(reactor);
         let (names, tracking) = (setup.kind.traits.dated_params, setup.recipe.tracking());
-        let all = if names.is_empty() { serde_json::Value::Null } else { setup.params_json() };
+        let all = if names.is_empty() { Json::Null } else { setup.params_json() };
         let dated = names.iter().filter_map(|&name| Some((name.to_owned(), all.get(name)?.clone())));
-        Measure { params: serde_json::Value::Object(dated.collect()).to_string().into(), tracking }
+        Measure { params: Json::Object(dated.collect()).to_string().into(), tracking }
     }
 
     pub(crate) fn present_part(&self, id: SignalId) -> PricePart {

@@ -3,7 +3,7 @@
 use super::formula::{Barred, Formula, Unworked, barred};
 use super::schedule::{Basis, Schedule};
 use super::source::{Undone, next_after};
-use super::{Quote, Stamp, When};
+use super::{Quote, Record, Stamp, When};
 use crate::engine::Facts;
 use crate::metering::piece::{Arrival, Scalar};
 use crate::past::history::InheritedPrice;
@@ -215,6 +215,7 @@ impl<'a> Price<'a> {
     /// The times for which this wave's updates may have changed the signal's value, in any order.
     pub fn changed(&self) -> Vec<Range<Stamp>> {
         let mut changed = Vec::from_iter(self.inherited.and_then(InheritedPrice::changed));
+        let now = Stamp::from(self.arrival);
         for (basis, times) in self.schedule.stretches() {
             let mut note = |from: Stamp, until: Option<Stamp>| {
                 let until = until.unwrap_or(Stamp::NEVER).min(Stamp::start_of(times.end));
@@ -225,9 +226,13 @@ impl<'a> Price<'a> {
                 let series = self.series(source);
                 self.undone(source).stamps().for_each(|(key, stamp)| note(stamp, next_after(series, key, stamp)));
             }
-            let recorded = basis.recorded.filter(|&price| self.facts.record(price).is_some());
-            if recorded.is_some_and(|price| self.facts.value(price) != self.facts.previous(price)) {
-                note(self.arrival.into(), None);
+            // A price that replaces another has its first value already, and only its record shows the step.
+            let has_changed = |(price, record): (SignalId, &Record)| {
+                self.facts.value(price) != self.facts.previous(price)
+                    || (self.facts.is_edit_wave() && record.as_of(now).since == now)
+            };
+            if basis.recorded.and_then(|price| Some((price, self.facts.record(price)?))).is_some_and(has_changed) {
+                note(now, None);
             }
         }
         changed

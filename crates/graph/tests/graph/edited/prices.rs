@@ -130,3 +130,33 @@ fn a_replaced_price_with_state_still_prices_its_own_time() {
         assert_eq!(site.numbers(["price", "bill"]), [price, 10_000.0 + price], "{kind}");
     }
 }
+
+#[test]
+fn amounts_that_wait_for_a_quarantined_price_cost_that_of_its_replacement() {
+    let peak = reactor("price", "peak", &["spot"], json!({"empty": 5}));
+    for replacement in [plain("price", "max", &["spot"]), peak] {
+        let mut site = Site::new(&["spot", "meter"], &[plain("price", "total", &["spot"]), bill("price")]);
+        let price = site.0.id("price");
+        site.write("spot", 4).write("meter", 1000).0.engine.quarantine(price, "it hangs");
+        let at_ms = site.write("spot", 5).wave().now();
+        site.reading("meter", 100, at_ms).write("meter", 10).put(&[replacement]);
+        assert_eq!(site.numbers(["bill"]), [4550.0]);
+    }
+}
+
+#[test]
+fn a_back_dated_param_leaves_the_dates_of_the_others() {
+    let retune = |name, params| json!({"retune": [{"name": name, "params": params}]});
+    let signals = [
+        reactor("used", "register", &["meter"], json!({"rollover": 1000})),
+        reactor("scaled", "linear", &["used"], json!({"weights": [1], "offset": 1})),
+    ];
+    let mut site = Site::new(&["meter"], &signals);
+    site.reading("meter", 990, NOW - 3 * HOUR).reading("meter", 5, NOW - 2 * HOUR);
+    site.edit(retune("used", json!({"rollover": 100_000})), None).edit(retune("scaled", json!({"offset": 0})), None);
+    site.edit(retune("used", json!({"net": true})), Some(0)).edit(retune("scaled", json!({"divisor": 2})), Some(0));
+    assert_eq!(site.numbers(["used"]), [15.0]);
+    let dated = site.0.engine.graph().dated().params(site.0.id("scaled"));
+    let params = Vec::from_iter(dated.iter().map(|(_, json)| serde_json::from_str::<Json>(json).unwrap()));
+    assert_eq!(params, [json!({"offset": 1, "divisor": 2}), json!({"offset": 0, "divisor": 2})]);
+}
