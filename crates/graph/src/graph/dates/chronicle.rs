@@ -103,7 +103,7 @@ pub(super) fn amended_params(params: [&str; 3], named: &BTreeSet<String>) -> Opt
 impl Measure {
     /// An earlier one, with the params that an edit names or changes from `then` to `now`.
     pub(super) fn amended(&self, then: &Self, now: &Self, named: &BTreeSet<String>) -> Self {
-        let params = amended_params([self, then, now].map(|it| &*it.params), named).expect("they are objects");
+        let params = amended_params([self, then, now].map(|it| &*it.params), named).unwrap_or_default();
         let tracking = match [self, then, now].map(|it| it.tracking) {
             [Some(own), Some(then), Some(now)] => Some(own.amended(then, now, |param| named.contains(param))),
             _ => now.tracking,

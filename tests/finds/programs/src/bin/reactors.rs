@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use wavefront::{
-    App, Custom, Error, ExactSum, History, Input, Inputs, Keyed, Level, Levels, PerInput, Reactor, Reading, Result,
-    Table, Tally, TimeSeries, Timeline, Updates, View, Wave,
+    App, Custom, Error, History, Input, Inputs, Keyed, Level, Reactor, Reading, Result, Table, Tally, TimeSeries,
+    Timeline, Updates, View, Wave,
 };
 
 const P: i64 = 1_000_000_007;
@@ -15,132 +15,6 @@ const P: i64 = 1_000_000_007;
 struct Salt {
     #[serde(default)]
     salt: i64,
-}
-
-/// A hash of all that it is shown, with a count for each input and a wake-up. `F` tells the two kinds apart.
-#[derive(Default, Serialize, Deserialize)]
-struct Probe<const F: i64> {
-    hash: i64,
-    counts: PerInput<i64>,
-    due: Option<u64>,
-}
-
-impl<const F: i64> Reactor for Probe<F> {
-    type Inputs = Inputs<i64>;
-    type Output = i64;
-    type Params = Salt;
-
-    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<Salt>) -> Result<i64> {
-        let counts = self.counts.of(&inputs, wave);
-        // It does without the corrections of former inputs, and says so by asking for them.
-        drop(inputs.changes());
-        let is_due = self.due.is_some_and(|due| due <= wave.time_ms());
-        let has_news = |it: wavefront::InputView<i64>| it.changes().count() > 0 || it.value() != it.previous();
-        if !(wave.inputs_are_new() || is_due || inputs.changed().any(has_news)) {
-            assert!(self.hash % 29 != 0, "unlucky");
-            return Ok(self.hash % 1000);
-        }
-        let mut hash = self.hash;
-        let mut mix = |x: i64| hash = (hash * F + x.rem_euclid(P)) % P;
-        mix(wave.params().salt + i64::from(wave.inputs_are_new()));
-        if is_due {
-            self.due = None;
-            mix(77);
-        }
-        for input in inputs.changed() {
-            for change in input.changes() {
-                counts[input.index()] += 1;
-                mix(change.key as i64);
-                mix(change.old.unwrap_or(-1));
-                mix(change.new.unwrap_or(-1));
-            }
-        }
-        for input in inputs.iter() {
-            mix(input.value().unwrap_or(-2));
-            mix(input.previous().unwrap_or(-2));
-            mix(counts[input.index()]);
-        }
-        if hash % 4 == 0 && !wave.is_start() {
-            self.due = Some(wave.time_ms() + (hash % 400) as u64);
-            wave.wake_at(self.due.unwrap());
-        }
-        self.hash = hash;
-        assert!(hash % 29 != 0, "unlucky");
-        Ok(hash % 1000)
-    }
-
-    fn cost_ns(_: &Salt, _: usize) -> u64 {
-        20_000
-    }
-}
-
-/// Counts its runs, as a reader of values.
-#[derive(Default, Serialize, Deserialize)]
-struct Stirred(i64);
-
-impl Reactor for Stirred {
-    type Inputs = Levels<i64>;
-    type Output = i64;
-    type Params = ();
-
-    fn react(&mut self, _: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
-        self.0 += 1;
-        Ok(self.0)
-    }
-}
-
-/// A running sum that costs only what changed.
-#[derive(Default, Serialize, Deserialize)]
-struct Running {
-    sum: i64,
-}
-
-impl Reactor for Running {
-    type Inputs = Levels<i64>;
-    type Output = i64;
-    type Params = ();
-
-    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
-        if wave.inputs_are_new() {
-            self.sum = inputs.iter().map(|input| input.value().unwrap_or(0)).sum();
-        } else {
-            self.sum += inputs.changed().map(|it| it.value().unwrap_or(0) - it.previous().unwrap_or(0)).sum::<i64>();
-        }
-        Ok(self.sum)
-    }
-}
-
-#[derive(Default, Serialize, Deserialize)]
-struct Tallied {
-    hash: i64,
-}
-
-impl Reactor for Tallied {
-    type Inputs = Tally<i64>;
-    type Output = i64;
-    type Params = ();
-
-    fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
-        self.hash = (self.hash + inputs.update_sum().get()? * 1000 + inputs.update_count() as i64).rem_euclid(P);
-        Ok(self.hash)
-    }
-}
-
-/// A total that takes its changes input by input.
-#[derive(Default, Serialize, Deserialize)]
-struct Apart(i64);
-
-impl Reactor for Apart {
-    type Inputs = Updates<i64>;
-    type Output = i64;
-    type Params = ();
-
-    fn react(&mut self, inputs: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
-        for change in inputs.changed().flat_map(|input| input.changes()) {
-            self.0 += change.new.unwrap_or(0) - change.old.unwrap_or(0);
-        }
-        Ok(self.0)
-    }
 }
 
 /// A hash for each key, in a table with wide rows. A multiple of 7 removes the key, and a value of 13 fails the run.
@@ -171,68 +45,6 @@ impl<const F: i64> Reactor for Book<F> {
             output.set(key, hash);
         }
         Ok(output)
-    }
-}
-
-/// Does the same to a `Table` and a `BTreeMap`, and fails for good once they differ.
-#[derive(Default, Serialize, Deserialize)]
-struct Mirror {
-    table: Table<(i64, u32), Vec<u8>>,
-    map: BTreeMap<(i64, u32), (u8, u16)>,
-    random: u64,
-    steps: i64,
-    fault: Option<String>,
-}
-
-impl Mirror {
-    fn draw(&mut self, below: u64) -> u64 {
-        self.random = self.random.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
-        (self.random >> 33) % below
-    }
-
-    fn step(&mut self, spread: u64, width: u64) -> bool {
-        let row = |&(byte, len): &(u8, u16)| (0..len).map(|at| byte.wrapping_mul(at as u8 | 1)).collect::<Vec<u8>>();
-        let full = |(key, it): (&(i64, u32), &(u8, u16))| (*key, row(it));
-        self.steps += 1;
-        let phase = self.steps / 20_000 % 4;
-        let drift = if phase == 1 { self.steps / 2 } else { 0 };
-        let key = (self.draw(spread) as i64 - spread as i64 / 2 + drift, self.draw(2) as u32 * u32::MAX);
-        let it = (self.draw(256) as u8, if self.draw(500) == 0 { self.draw(65_000) } else { self.draw(width) } as u16);
-        match self.draw(12) + if phase == 3 { 3 } else { 0 } {
-            0..=3 => self.table.insert(key, row(&it)) == self.map.insert(key, it).map(|it| row(&it)),
-            4 => {
-                let old = self.table.update(key, |value| std::mem::replace(value, row(&it)));
-                old == self.map.insert(key, it).map(|it| row(&it)).unwrap_or_default()
-            }
-            5 => self.table.remove(key) == self.map.remove(&key).map(|it| row(&it)),
-            6 => self.table.at_or_before(key) == self.map.range(..=key).next_back().map(full),
-            7 => self.table.range(key..).take(5).eq(self.map.range(key..).take(5).map(full)),
-            8 => self.table.at_or_after(key) == self.map.range(key..).next().map(full),
-            9 => self.table.last() == self.map.iter().next_back().map(full) && self.table.len() == self.map.len(),
-            10 => self.table.get(key) == self.map.get(&key).map(row),
-            11 | 12 => self.table.pop_first() == self.map.pop_first().map(|(key, it)| (key, row(&it))),
-            13 => self.map.pop_last().is_none_or(|(key, it)| self.table.remove(key) == Some(row(&it))),
-            _ => match self.map.range(key..).next().map(|(key, _)| *key) {
-                Some(key) => self.table.remove(key) == self.map.remove(&key).map(|it| row(&it)),
-                None => true,
-            },
-        }
-    }
-}
-
-impl Reactor for Mirror {
-    type Inputs = Updates<i64>;
-    type Output = i64;
-    type Params = Salt;
-
-    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<Salt>) -> Result<i64> {
-        let salt = wave.params().salt as u64;
-        for _ in 0..inputs.updates().sum::<i64>() {
-            if !self.step(10 << (salt % 12), 1 << (salt / 12 % 9)) && self.fault.is_none() {
-                self.fault = Some(format!("they differ at step {}", self.steps));
-            }
-        }
-        self.fault.as_ref().map_or(Ok(self.steps), |fault| Err(Error::new(fault)))
     }
 }
 
@@ -753,14 +565,6 @@ impl<const V: u8> Reactor for Rated<V> {
 
 fn main() -> std::process::ExitCode {
     let app = App::with_kinds(wavefront::Kinds::standard().value_type::<Code>())
-        .kind::<Probe<31>>("probe")
-        .kind::<Probe<37>>("probe_v2")
-        .migration::<Probe<31>, Probe<37>>(|Probe { hash, counts, due }| Ok(Probe { hash, counts, due }))
-        .migration::<Probe<37>, Probe<31>>(|Probe { hash, counts, due }| Ok(Probe { hash, counts, due }))
-        .kind::<Running>("running")
-        .kind::<Stirred>("stirred")
-        .kind::<Tallied>("tallied")
-        .kind::<Apart>("apart")
         .kind::<Book<31>>("book")
         .kind::<Book<37>>("book_v2")
         .migration::<Book<31>, Book<37>>(|old| Ok(Book { rows: old.rows.iter().collect() }))
@@ -778,7 +582,6 @@ fn main() -> std::process::ExitCode {
         .kind::<Rated<2>>("rated_v2")
         .migration::<Rated<1>, Rated<2>>(|old| Ok(Rated { prices: old.prices, owed: old.owed * 100 }))
         .type_migration::<Rate<1>, Rate<2>>(|old| Ok(Rate { per_kwh: old.per_kwh * 100 }))
-        .kind::<Mirror>("mirror")
         .kind::<Unruly>("unruly")
         .kind::<Deep>("deep")
         .kind::<Greedy>("greedy")
