@@ -20,8 +20,9 @@ pub(crate) struct KeyedStore<const DAYS: u64 = 1> {
     heads: Table<u64, KeyHead>,
     /// Rising. They hide the sealed data of their places.
     open: Vec<Stretch>,
-    /// How many data were added to those.
+    /// How many data were added to those, and in how many writes.
     open_len: usize,
+    open_writes: usize,
     sealed: Buckets<DAYS>,
     /// Of all keys, without what has expired.
     len: u64,
@@ -185,16 +186,17 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     }
 
     fn put(&mut self, new: Stretch) {
-        self.open_len += new.len();
+        (self.open_len, self.open_writes) = (self.open_len + new.len(), self.open_writes + 1);
         stretch::insert(&mut self.open, new);
         let len_max = (OPEN_LEN_PER_KEY * self.heads.len().max(2)).min(batch_len_max());
-        if self.open.len() >= len_max || self.open_len >= OPEN_BATCHES_MAX * batch_len_max() {
+        if self.open_writes >= len_max || self.open_len >= OPEN_BATCHES_MAX * batch_len_max() {
             self.seal();
         }
     }
 
     #[inline(never)]
     fn seal(&mut self) {
+        self.open_writes = 0;
         self.open_len = 0;
         let Self { heads, open, sealed, len, expired, .. } = self;
         let has_expired = expired.is_some();

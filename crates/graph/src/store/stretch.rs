@@ -142,7 +142,13 @@ pub(super) fn insert(list: &mut Vec<Stretch>, new: Stretch) {
             let parts = [old.part(0..old.count_before(place, false)), Some(new), old.part(passed..old.len())];
             list.splice(index..=index, parts.into_iter().flatten());
         }
-        _ => list.insert(index, new),
+        _ => {
+            let apart = match list[..index].last_mut() {
+                Some(before) => before.join(new),
+                None => Some(new),
+            };
+            apart.into_iter().for_each(|apart| list.insert(index, apart));
+        }
     }
 }
 
