@@ -40,3 +40,23 @@ That is 5,100 s, or under 3 minutes of 32 cores and 43 of two. The longest chain
 
 Two mistakes showed. At `nice 19` the others' work starved the background steps, and the broker's build most of all, so they now run at 10 and that one at 0. And `cargo test` does not build the
 promise checker's program, so that step failed until the build named it.
+
+## With the finds: 27 minutes
+The scripts of `tests/finds` ran last, eight at a time, each on four cores of its own. Again no check was dropped or made smaller.
+- The runtime's tests link 8 programs, not 40, and the simulator's one, not 13. At most eight tests of real processes run at once. Before, a program's tests all did, which were up to 49.
+- Release builds have no debug information, and the three earlier releases are built beside the first steps, not after the last.
+- The scripts about storage, which are the longest, start first. Those that judge only values run three to each set of cores.
+
+**A wrong guess:** that those were most of the time. They are 279 of 437 cases, but a sample of 32 took 3 s each, so sharing saves about a minute. Five of the other 158 took 6 to 48 s,
+and the sample as a whole kept 1.3 of its 4 cores busy. They have faults, loads or limits on time, and keep their cores. They are what is left to shorten. The whole run was not timed again.
+
+## The program's size
+With the default features, installed from a checkout, on a busy machine:
+
+| release profile | MB | minutes to build |
+|---|---|---|
+| line tables, thin LTO (0.3.0) | 268 | |
+| stripped, thin LTO | 48.6 | 6 |
+| stripped, fat LTO | 40.7 | 12 |
+
+Thin left no room to grow under 50 MB, so users get fat, and CI builds thin. A package carries no profile, so a program installed from one keeps its symbols and has no LTO.
