@@ -163,7 +163,11 @@ impl Circuit {
                 record.push(stamp, value, self.held.graph.record_room());
             }
             if let (true, Some(series)) = (std::mem::take(&mut facts.series_begins), &mut facts.series) {
-                series.begin_after(0..arrival.time_ms.min(arrival.clock_ms()), None::<Sample>);
+                let unkept = 0..arrival.time_ms.min(arrival.clock_ms());
+                if self.held.graph.is_total(self.held.ids[slot as usize]) {
+                    series.dated.lose(unkept.clone());
+                }
+                series.begin_after(unkept, None::<Sample>);
             }
             self.unsaved.insert(slot);
         }

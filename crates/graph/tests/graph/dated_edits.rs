@@ -1,6 +1,7 @@
 //! An amount belongs to the wiring and params of its own date, whenever it arrives.
 
 use crate::rig::{Rig, graph, reactor, source};
+use crate::upgrades::raise;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use serde::{Deserialize, Serialize};
@@ -321,5 +322,18 @@ fn a_bill_that_is_added_for_all_times_charges_what_one_does_that_was_always_ther
             rig.reading(name, 0, random.random_range(0..20), Some(at_ms)).send("meter", &[(at, 2)], 40);
             assert!(rig.get("first").is_i64() && rig.get("later") == rig.get("first"), "seed {seed}, hour {at}");
         }
+    }
+}
+
+#[test]
+fn a_late_price_reaches_the_increments_of_a_users_kind_from_before_the_upgrade() {
+    for (inputs, expected) in [(&["spot", "mine"][..], Some(570)), (&["spot", "mine", "other"], None)] {
+        let sources = ["meter", "other", "spot"].map(|name| source(name, "last"));
+        let signals = [&sources[..], &[plain("mine", "own", &["meter"]), plain("bill", "bill", inputs)]].concat();
+        let mut rig = Rig::of(graph(&Kinds::standard().kind::<Own>("own"), &signals).unwrap().under(RuleSet::Three));
+        rig.send("spot", &[(0, 2)], 1).send("other", &[(1, 0)], 2).send("meter", &[(1, 100)], 3);
+        raise(rig.write("meter", 10).wave(hour(4))).wave(hour(5)).send("meter", &[(2, 4)], 6);
+        let bill = rig.send("spot", &[(0, 5)], 7).get("bill");
+        assert!(expected.map_or(bill.to_string().contains("unknown"), |it| bill == it), "{bill}");
     }
 }

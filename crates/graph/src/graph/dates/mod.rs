@@ -302,10 +302,11 @@ impl Graph {
         })
     }
 
-    /// The measures that a reactor has had, if they have changed.
+    /// The measures that a reactor has before or after the latest edit, if they have changed.
     pub(super) fn changed_measures(&self, id: SignalId) -> impl Iterator<Item = &Measure> {
-        let measure = self.dates.annals.chronicles.get(&id).and_then(|chronicle| chronicle.measure.as_ref());
-        measure.into_iter().flat_map(Succession::values)
+        let Annals { chronicles, amendments, .. } = &*self.dates.annals;
+        let measures = [chronicles.get(&id).map(|it| &it.measure), amendments.get(&id).map(|it| &it.measure)];
+        measures.into_iter().flatten().flatten().flat_map(Succession::values)
     }
 
     pub(super) fn changed_trackings(&self, id: SignalId) -> impl Iterator<Item = Tracking> {
