@@ -48,6 +48,7 @@ mod kinds;
 mod live;
 mod metering;
 mod past;
+mod rows;
 mod runner;
 mod series;
 mod source;
@@ -109,7 +110,7 @@ pub use graph::tables::Lists;
 pub use graph::uses::Use;
 pub use graph::{Graph, limits};
 #[doc(hidden)]
-pub use keys::{KeyDelta, KeyMap, Run, Shape};
+pub use keys::{KeyDelta, KeyIndex, KeyMap, Run, Shape};
 pub use kinds::Kinds;
 #[doc(hidden)]
 pub use kinds::{Code, check_code};
@@ -125,6 +126,9 @@ pub use past::instance::{Instance, Seen};
 pub use past::memory::Provenance;
 #[doc(hidden)]
 pub use past::upgrade::FormerWiring;
+pub use rows::SeriesRow;
+#[doc(hidden)]
+pub use rows::{Extract, Gathering, Holders, PagePlace, RowPage, SeriesQuery};
 #[doc(hidden)]
 pub use series::Steps;
 pub use spec::{GraphSpec, KeySpaceSpec, Merge, Origin, ReactorSpec, SourceOptions, SourceSpec};

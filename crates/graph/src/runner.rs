@@ -15,8 +15,11 @@ use crate::metering::prices::{Barred, barring};
 use crate::past::counted::Counted;
 use crate::past::history::converting_histories;
 use crate::state::{Codec, Form, NEW_KIND, Survey};
-use crate::{Chunk, Data, Error, History, Ports, Reactor, Result, SetAside, SignalState, Tracking, Value, Wave};
+use crate::{
+    Chunk, Data, Error, History, Ports, Reactor, Result, SeriesRow, SetAside, SignalState, Tracking, Value, Wave,
+};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use std::sync::Arc;
 
 const LOST: &str = "an earlier version of Wavefront saved its state in a form that cannot be read back";
@@ -42,6 +45,7 @@ pub(crate) trait Body: Send {
     fn react(&mut self, call: &mut Call<'_>, wake_ms: &mut Option<u64>) -> Outcome;
     fn save(&self, out: &mut Vec<u8>) -> Result<()>;
     fn set_aside(&self) -> Option<&SetAside>;
+    fn statements(&self, starts: Range<u64>, name: &str) -> Vec<SeriesRow>;
     fn history(&mut self) -> Option<&mut History>;
     fn note_no_amounts(&mut self);
     fn keys(&self) -> Option<&Keys>;
@@ -260,6 +264,10 @@ impl<R: Reactor> Body for Typed<R> {
         self.codec.call(Activity::Run, || Ok(self.state.set_aside())).ok()?
     }
 
+    fn statements(&self, starts: Range<u64>, name: &str) -> Vec<SeriesRow> {
+        self.state.statements(starts, name)
+    }
+
     fn history(&mut self) -> Option<&mut History> {
         self.codec.call(Activity::State, || Ok(self.state.history())).ok()?
     }
@@ -458,6 +466,11 @@ impl Runner {
 
     pub fn set_aside(&self) -> Option<&SetAside> {
         self.body.as_ref().ok()?.set_aside()
+    }
+
+    pub fn statements(&self, starts: Range<u64>, name: &str) -> Result<Vec<SeriesRow>> {
+        let body = self.body.as_ref().map_err(|_| Error::new("a reactor in quarantine has no statements"))?;
+        Ok(body.statements(starts, name))
     }
 
     /// One in quarantine has nothing to tell.

@@ -17,6 +17,8 @@ pub struct Traits {
     pub of_combined: OfCombined,
     /// Whether it must not come on for lack of a reading.
     pub is_alarm: bool,
+    /// Whether it closes periods, and keeps their [statements](crate::Reactor::statements).
+    pub has_statements: bool,
     pub keying: Keying,
     /// Whether it has a form for every type, which is that of its last port and of its output.
     pub takes_any_type: bool,
@@ -101,6 +103,7 @@ impl Traits {
             has_places: false,
             of_combined: OfCombined::Allowed,
             is_alarm: false,
+            has_statements: false,
             keying: Keying::EachKey,
             takes_any_type: false,
         }

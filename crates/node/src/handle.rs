@@ -156,6 +156,11 @@ impl Handle {
         )
     }
 
+    /// Ends a scan that has more pages, and waits for no answer.
+    pub(crate) fn give_up(&self, scan: u64) {
+        self.mailbox.send_request(Request::Inquire(Inquiry::GiveUp(scan)), oneshot::channel().0);
+    }
+
     pub fn command(&self, command: Command) -> Answer<()> {
         self.command_as_of(command, None)
     }

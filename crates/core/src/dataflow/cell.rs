@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use wavefront_graph::{Engine, FrozenKeys, SavedState, SignalId, Slot, Unsaved, Value};
+use wavefront_graph::{Engine, Extract, FrozenKeys, KeyMap, SavedState, SeriesQuery, SignalId, Slot, Unsaved, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
 const WORK_NS_PER_BYTE: u64 = 6;
@@ -91,6 +91,19 @@ impl Cell {
 
     pub fn frozen_keys(&self, signal: SignalId) -> Option<FrozenKeys> {
         self.engine.frozen_keys(signal)
+    }
+
+    /// Those of each part that it owns.
+    pub fn key_values(&self, signal: SignalId) -> impl Iterator<Item = &KeyMap<Value>> {
+        self.engine.key_values(signal).map(|(_, values)| values)
+    }
+
+    pub fn extract(&self, query: &SeriesQuery) -> Extract {
+        self.engine.extract(query)
+    }
+
+    pub fn has_per(&self, signal: SignalId) -> bool {
+        self.program.graph().space(signal).is_some()
     }
 
     pub fn is_keyed(&self, signal: SignalId) -> bool {

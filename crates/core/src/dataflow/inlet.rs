@@ -290,7 +290,7 @@ impl Inlet {
                 _ => continue,
             }
             (feed.state, feed.since_us) = (FeedState::Pulled, cx.mono_us());
-            let keys = self.keys.clone().filter(|_| self.received.is_none());
+            let keys = self.keys.clone();
             let (signals, parts) = (self.signals.clone(), parts.map(|parts| (parts.wave, parts.slices.len())));
             let pull = Pull { number: feed.pull, after: self.received, signals, keys, parts, is_crowded };
             cx.bus.send_by(route, feed.node, Message::Pull(self.stream, pull));

@@ -4,6 +4,8 @@
 pub mod cell;
 mod checkpoint_writer;
 pub mod deduplicator;
+pub mod extracts;
+mod frozen;
 pub mod inlet;
 pub mod outlet;
 pub mod record;
@@ -25,6 +27,7 @@ use crate::program::{Program, generation};
 use crate::protocol::blob::{Kept, Key};
 use crate::protocol::message::{FollowerMessage, Message, RunnerReport, Seed, WriteOrder};
 use crate::protocol::quarantine::Quarantine;
+use crate::protocol::scan::{Place, ScanReply, ScanRequest};
 use crate::protocol::state::{Found, hash_of};
 use crate::protocol::stream::{Flow, Producer, Pull, Stream};
 use crate::protocol::view::ClusterState;
@@ -58,6 +61,7 @@ pub struct Cells {
     /// The last states of runners that may have been dropped, until all cells have their seeds. Most chunks recur.
     spare: BTreeMap<(u64, CellId), Arc<SavedState>>,
     pub transfers: transfers::Transfers,
+    pub extracts: extracts::Extracts,
 }
 
 /// The cells that may have run waves that would differ with this quarantine.
@@ -205,6 +209,36 @@ impl Cells {
         self.runners.get_mut(&cell)
     }
 
+    pub fn on_scan(
+        &mut self,
+        cx: &mut Context,
+        cluster_state: Option<&ClusterState>,
+        asker: extracts::Asker,
+        request: ScanRequest,
+    ) {
+        match request {
+            ScanRequest::Open(order) => {
+                let is_on_course = cluster_state.is_some_and(|it| it.view.course() == order.course);
+                if !self.extracts.on_wanted(cx, (asker, order.cell), None, Place::default())
+                    && let Some(runner) = self.runners.get_mut(&order.cell).filter(|_| is_on_course)
+                {
+                    // A cell that has run no wave since it was restored does not know the time.
+                    runner.orders.add(cx, asker, *order, runner.taken.max(runner.base + 1));
+                }
+            }
+            ScanRequest::Page { cell, wave, place } => {
+                if !self.extracts.on_wanted(cx, (asker, cell), Some(wave), place) {
+                    cx.send(asker.0, Message::Scanned(asker.1, cell, ScanReply::Lost));
+                }
+            }
+            ScanRequest::Keep => self.extracts.keep(cx, asker),
+            ScanRequest::End => {
+                self.runners.values_mut().for_each(|runner| runner.orders.forget(asker));
+                self.extracts.forget(cx, asker);
+            }
+        }
+    }
+
     pub fn on_stop(&mut self, from: NodeId, stopped: Stream) {
         if let Some(runner) = self.producer(stopped) {
             runner.on_stop(from, stopped);
@@ -289,6 +323,7 @@ impl Cells {
     }
 
     pub fn tick(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
+        self.extracts.tick(cx);
         self.parked.retain(|(since_us, ..)| cx.since(*since_us) < OVERDUE.base_us);
         let late = self.seeding.iter().filter(|(_, asked_us)| cx.since(**asked_us) > OVERDUE.base_us);
         let mut unseeded: Vec<CellId> = late.map(|(&cell, _)| cell).collect();
@@ -317,7 +352,11 @@ impl Cells {
     }
 
     pub fn flush(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
-        self.runners.values_mut().for_each(|runner| runner.flush(cx, cluster_state));
+        for runner in self.runners.values_mut() {
+            runner.flush(cx, cluster_state);
+            runner.orders.hand_over(cx, runner.outlet.last(), &mut self.extracts);
+        }
+        self.extracts.flush(cx);
     }
 
     pub fn reports(&self, cx: &Context) -> Vec<RunnerReport> {

@@ -12,6 +12,7 @@ use crate::types::timeout::{GIVE_UP_US, LASTING_US};
 use crate::types::{Invariant, Micros, NodeId, Wave, holds};
 use fixedbitset::FixedBitSet;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use wavefront_graph::SignalId;
 
 /// Consumers that are further behind must ask for the rest. They share this, which bounds the work of one turn.
@@ -50,20 +51,25 @@ struct Puller {
 /// What of each record a consumer gets.
 pub enum Want {
     Part(usize),
-    Signals { set: FixedBitSet, has_sources: bool },
+    Signals { set: FixedBitSet, has_sources: bool, keys: Option<Arc<[u64]>> },
 }
 
 impl Want {
-    pub fn signals(program: &Program, signals: &[SignalId]) -> Self {
+    pub fn signals(program: &Program, signals: &[SignalId], pull: &Pull) -> Self {
         let has_sources = signals.first().is_some_and(|&first| program.graph().is_source(first));
-        Self::Signals { set: signals.iter().map(|signal| signal.index()).collect(), has_sources }
+        Self::Signals {
+            set: signals.iter().map(|signal| signal.index()).collect(),
+            has_sources,
+            keys: pull.keys.clone(),
+        }
     }
 
     pub fn cut(&self, record: &Record) -> Slice {
         record.slice(match self {
             Self::Part(index) => record.part(*index),
-            Self::Signals { set, has_sources } => {
-                codec::select(record.changes(*has_sources), |signal| set.contains(signal.index())).into()
+            Self::Signals { set, has_sources, keys } => {
+                codec::select(record.changes(*has_sources), |signal| set.contains(signal.index()), keys.as_deref())
+                    .into()
             }
         })
     }
@@ -253,7 +259,7 @@ mod tests {
         let course = Course { term: Default::default(), generation: 0, rewinds: 0 };
         let stream = Stream { course, producer: Producer::Cell(0), consumer: Consumer::Watch(1) };
         let pull = Pull { number: 1, after: Some(9999), signals: None, keys: None, parts: None, is_crowded: false };
-        let (me, want) = (cx.me, Want::Signals { set: FixedBitSet::new(), has_sources: false });
+        let (me, want) = (cx.me, Want::Signals { set: FixedBitSet::new(), has_sources: false, keys: None });
         outlet.on_pull(&mut cx, me, stream, want, 9999, &pull);
         cx.bus.local.clear();
         for now_s in 1..=10 {

@@ -2,14 +2,17 @@
 
 use super::cell::Cell;
 use super::deduplicator::{Answers, Deduplicator};
+use super::extracts::{Asker, Share};
+use super::frozen::Values;
 use super::record::Record;
 use super::shares;
-use super::snapshots::{self, Signals, Values};
+use super::snapshots::{self, Signals};
 use crate::context::job::Task;
 use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::protocol::blob::Key;
 use crate::protocol::carry::{Basis, StoredCell};
+use crate::protocol::scan::Sought;
 use crate::protocol::state::Found;
 use crate::protocol::stream::Slice;
 use crate::types::{Progress, Wave};
@@ -27,6 +30,7 @@ pub struct Run {
     pub is_patient: bool,
     /// Whose values are wanted after the last wave.
     pub snapshots: Vec<Signals>,
+    pub scans: Vec<(Asker, Sought)>,
 }
 
 pub enum CellBody {
@@ -46,6 +50,7 @@ pub struct Ran {
     pub unsaved: Unsaved,
     pub answers: Vec<(Wave, Key, Answers)>,
     pub snapshots: Vec<(Signals, Values)>,
+    pub scanned: Vec<(Asker, Share)>,
 }
 
 impl Task for Run {
@@ -73,8 +78,16 @@ impl Task for Run {
             restored = Some(basis);
         }
         let records = Vec::with_capacity(waves.len());
-        let mut ran =
-            Ran { body, restored, records, states: vec![], unsaved: vec![], answers: vec![], snapshots: vec![] };
+        let mut ran = Ran {
+            body,
+            restored,
+            records,
+            states: vec![],
+            unsaved: vec![],
+            answers: vec![],
+            snapshots: vec![],
+            scanned: vec![],
+        };
         for (wave, (share, frames)) in (first..).zip(&waves) {
             match &mut ran.body {
                 CellBody::Reactors(cell) => {
@@ -99,6 +112,7 @@ impl Task for Run {
         }
         if let CellBody::Reactors(cell) = &ran.body {
             ran.snapshots = snapshots::pack(cell, self.snapshots);
+            ran.scanned = self.scans.iter().map(|(asker, sought)| (*asker, Share::of(cell, sought))).collect();
         }
         Ok(ran)
     }

@@ -2,6 +2,7 @@
 
 use super::checkpoint_writer::CheckpointWriter;
 use super::deduplicator::Answers;
+use super::extracts::Orders;
 use super::inlet::Inlet;
 use super::outlet::{Outlet, Want};
 use super::run::{CellBody, Ran, Run};
@@ -56,6 +57,7 @@ pub struct CellRunner {
     pub outlet: Outlet,
     pub twins: Twins,
     pub snapshots: Snapshots,
+    pub orders: Orders,
     readings_set_aside: Option<u64>,
     pub sizes: Arc<Sizes>,
     /// Its place among the cell's runners.
@@ -108,6 +110,7 @@ impl CellRunner {
             outlet: Outlet::new(base, is_hub(cluster_state, Producer::Cell(id))),
             twins: Twins::new(id, base),
             snapshots: Snapshots::default(),
+            orders: Orders::default(),
             assignment: 0,
             readings_set_aside: None,
             sizes: Arc::default(),
@@ -130,7 +133,7 @@ impl CellRunner {
                 .map(Producer::Cell);
             let inlet = |producer| Inlet::new(Stream { course, producer, consumer }, Some(self.taken), None);
             self.inlets = [Producer::Log].into_iter().chain(upstream).map(inlet).collect();
-            self.snapshots = Snapshots::default();
+            (self.snapshots, self.orders) = Default::default();
         }
         let lane = view.assignments[self.id as usize].iter().position(|&node| node == cx.me);
         self.assignment = lane.unwrap_or(0);
@@ -187,7 +190,14 @@ impl CellRunner {
             }
             (_, Some(after), Some(signals)) => {
                 self.snapshots.forget(from, stream);
-                self.outlet.on_pull(cx, from, stream, Want::signals(&cluster_state.program, &signals), after, &pull);
+                self.outlet.on_pull(
+                    cx,
+                    from,
+                    stream,
+                    Want::signals(&cluster_state.program, &signals, &pull),
+                    after,
+                    &pull,
+                );
             }
             (_, None, Some(signals)) => self.snapshots.on_pull(cx, &mut self.outlet, (from, stream), signals, pull),
             _ => {}
@@ -205,7 +215,7 @@ impl CellRunner {
         ran: Result<Ran, String>,
         took_us: Micros,
     ) -> Vec<(Wave, Key, Answers)> {
-        let Ran { body, restored, records, states, unsaved, answers, snapshots } = match ran {
+        let Ran { body, restored, records, states, unsaved, answers, snapshots, scanned } = match ran {
             Ok(ran) => ran,
             Err(error) => {
                 // It read back when it was saved, so the code on this node is other code.
@@ -244,6 +254,7 @@ impl CellRunner {
             self.twins.push(Computed { record, state });
         }
         self.snapshots.put(snapshots, self.computed(), self.time);
+        self.orders.put(scanned, self.computed(), self.time.time_ms);
         self.release(cx, cluster_state);
         answers
     }
@@ -334,6 +345,7 @@ impl CellRunner {
 
     pub fn tick(&mut self, cx: &mut Context, cluster_state: &ClusterState, history_bytes: usize) {
         self.checkpoint_writer.send(cx, cluster_state, false);
+        self.orders.tick(cx);
         // Deduplicators wait for nothing but the log, so one that is waves behind most others has failed.
         let is_deduplicator = |inlet: &Inlet| inlet.stream.producer >= Producer::Cell(cluster_state.deduplicator(0));
         let mut reached: Vec<_> =
@@ -389,8 +401,12 @@ impl CellRunner {
         let count = self.runnable(cx).min(JOB_WAVES_MAX).min(1 + (JOB_US_MAX / (self.work_us + 1)) as usize);
         // Until its cost is known, a restored cell runs one wave at a time.
         let count = if is_live && self.turnaround_us > 0 { count } else { count.min(usize::from(is_live)) };
-        let snapshots = self.snapshots.wanted();
-        if count == 0 && is_live && (snapshots.is_empty() || !matches!(body, CellBody::Reactors(_))) {
+        let count = self.orders.stop().saturating_sub(self.taken).min(count as Wave) as usize;
+        let (snapshots, scans) = (self.snapshots.wanted(), self.orders.due(self.taken + count as Wave));
+        if count == 0
+            && is_live
+            && ((snapshots.is_empty() && scans.is_empty()) || !matches!(body, CellBody::Reactors(_)))
+        {
             return;
         }
         let Some((log, upstream)) = self.inlets.split_first_mut() else { return };
@@ -398,8 +414,16 @@ impl CellRunner {
         let waves: Vec<(Slice, Vec<Bytes>)> = (0..count).filter_map(|_| Some((log.pop()?, frames()))).collect();
         let State::Idle(body) = self.take_state() else { unreachable!("it was idle above") };
         let (first, is_patient) = (self.taken + 1, self.taken < self.patient_through);
-        let run =
-            Run { program: cluster_state.program.clone(), id: self.id, body, first, waves, is_patient, snapshots };
+        let run = Run {
+            program: cluster_state.program.clone(),
+            id: self.id,
+            body,
+            first,
+            waves,
+            is_patient,
+            snapshots,
+            scans,
+        };
         self.taken += count as Wave;
         match cluster_state.shard(self.id) {
             None => self.start(cx, run),
@@ -434,6 +458,7 @@ impl CellRunner {
     fn start(&mut self, cx: &mut Context, run: Run) {
         let is_typical = !matches!(run.body, CellBody::Saved(_))
             && !run.waves.is_empty()
+            && run.scans.is_empty()
             && run.waves.iter().all(|(share, _)| !share.checkpoint);
         self.state = State::Busy { job: cx.work(run), since_us: cx.mono_us(), is_typical };
     }

@@ -4,28 +4,26 @@
 //! *parts*, each when the watch asks for it. Parts are bulk, so heartbeats and waves pass them on a link.
 
 use super::cell::Cell;
+use super::frozen::{Portion, Values, freeze};
 use super::outlet::{Outlet, Want};
 use crate::context::Context;
 use crate::context::job::{JobId, Task};
-use crate::program::{Program, codec};
+use crate::program::Program;
 use crate::protocol::stream::{Consumer, Flow, Pull, Slice, Stream};
 use crate::types::timeout::{BEHIND, LASTING_US};
 use crate::types::{Class, Micros, NodeId, Progress, Wave};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use wavefront_graph::{FrozenKeys, SignalId, WaveTime};
+use wavefront_graph::{SignalId, WaveTime};
 
 const WAITING_MAX: usize = 4096;
 /// Keyed values, and more values than this, are left to the cell's next job.
 const FEW_SIGNALS_MAX: usize = 512;
-/// What that job encodes for one watch, and what a part holds unless it is a single signal.
-const PART_KEYS_MAX: usize = 10_000;
 const WORK_NS_PER_BYTE: u64 = 20;
 
 /// With the keys that are wanted of those that are keyed.
 pub type Signals = (Arc<[SignalId]>, Option<Arc<[u64]>>);
-type Part = Vec<(SignalId, FrozenKeys)>;
 
 /// Each waits for the cell to come back from a job, and then for the wave of its values to be released.
 #[derive(Default)]
@@ -49,12 +47,7 @@ enum Stage {
     Sent,
 }
 
-pub struct Values {
-    parts: Vec<Part>,
-    rest: Bytes,
-}
-
-pub struct EncodePart(Part, Option<Arc<[u64]>>);
+pub struct EncodePart(Portion, Option<Arc<[u64]>>);
 
 impl Task for EncodePart {
     type Outcome = Bytes;
@@ -62,45 +55,17 @@ impl Task for EncodePart {
     const IS_BACKGROUND: bool = true;
 
     fn run(self, _: &Progress, work_ns: &mut u64) -> Bytes {
-        let (Self(part, wanted), mut bytes) = (self, vec![]);
-        part.iter()
-            .for_each(|(signal, keys)| codec::put_change(&mut bytes, *signal, &keys.snapshot(wanted.as_deref())));
+        let bytes = self.0.encode(self.1.as_deref());
         *work_ns += bytes.len() as u64 * WORK_NS_PER_BYTE;
-        bytes.into()
+        bytes
     }
 }
 
 pub fn pack(cell: &Cell, wanted: Vec<Signals>) -> Vec<(Signals, Values)> {
-    wanted.into_iter().map(|wanted| (wanted.clone(), pack_one(cell, &wanted.0, wanted.1.as_deref()))).collect()
-}
-
-fn pack_one(cell: &Cell, signals: &[SignalId], wanted: Option<&[u64]>) -> Values {
-    let (mut parts, mut rest, mut rest_keys, mut part_keys) = (Vec::<Part>::new(), vec![], 0, 0);
-    let mut next = 0;
-    for &signal in signals {
-        if !cell.is_keyed(signal) {
-            cell.value_near(signal, &mut next)
-                .into_iter()
-                .for_each(|value| codec::put_change(&mut rest, signal, value));
-            continue;
-        }
-        let keys = cell.frozen_keys(signal);
-        let cost = keys.as_ref().map_or(0, |keys| keys.cost(wanted));
-        let Some(keys) = keys.filter(|_| rest_keys + cost > PART_KEYS_MAX) else {
-            rest_keys += cost;
-            cell.snapshot(signal, wanted).iter().for_each(|value| codec::put_change(&mut rest, signal, value));
-            continue;
-        };
-        part_keys += cost;
-        match parts.last_mut().filter(|_| part_keys <= PART_KEYS_MAX) {
-            Some(part) => part.push((signal, keys)),
-            None => {
-                parts.push(vec![(signal, keys)]);
-                part_keys = cost;
-            }
-        }
-    }
-    Values { parts, rest: rest.into() }
+    wanted
+        .into_iter()
+        .map(|wanted| (wanted.clone(), freeze(cell, wanted.0.iter().copied(), wanted.1.as_deref())))
+        .collect()
 }
 
 impl Snapshots {
@@ -174,7 +139,9 @@ impl Snapshots {
     pub fn send(&mut self, cx: &mut Context, program: &Program, outlet: &mut Outlet) {
         self.0.retain(|&(node, _), Snapshot { stream, signals, pull, pulled_us, values, stage }| {
             let is_wanted = cx.since(*pulled_us) < LASTING_US;
-            let Some((wave, time, Values { parts, rest })) = values.as_ref().filter(|it| it.0 <= outlet.last()) else {
+            let Some((wave, time, Values { portions: parts, rest })) =
+                values.as_ref().filter(|it| it.0 <= outlet.last())
+            else {
                 return is_wanted;
             };
             let (wave, slice) = (*wave, |bytes: &Bytes| Slice { time: *time, checkpoint: false, bytes: bytes.clone() });
@@ -185,7 +152,7 @@ impl Snapshots {
                 (None, _) => {
                     let flow = Flow::Values { wave, parts: parts.len(), values: slice(rest) };
                     outlet.answer(cx, node, *stream, pull, flow);
-                    outlet.on_pull(cx, node, *stream, Want::signals(program, signals), wave, pull);
+                    outlet.on_pull(cx, node, *stream, Want::signals(program, signals, pull), wave, pull);
                     return false;
                 }
                 (Some(part), Stage::Due) => {
@@ -206,9 +173,10 @@ impl Snapshots {
 mod tests {
     use super::*;
     use crate::context::Output;
+    use crate::dataflow::frozen::PORTION_KEYS_MAX;
     use crate::dataflow::inlet::Inlet;
     use crate::dataflow::shares;
-    use crate::program::{Genesis, batch, cell_state};
+    use crate::program::{Genesis, batch, cell_state, codec};
     use crate::protocol::message::Message;
     use crate::protocol::stream::Course;
     use crate::protocol::stream::Producer;
@@ -225,7 +193,7 @@ mod tests {
         let progress = Progress::default();
         let mut cell = Cell::restore(&program, 0, cell_state::open(&cells[0]).unwrap()).unwrap();
         let update = |key| Update::new(SignalId(0), key, Value::Int(7));
-        let batch = program.batch("w", 1, &Vec::from_iter((0..=PART_KEYS_MAX as u64).map(update)));
+        let batch = program.batch("w", 1, &Vec::from_iter((0..=PORTION_KEYS_MAX as u64).map(update)));
         let record = shares::deal_batches(&program, 1.into(), batch::entries(&batch.entry).collect());
         cell.step(1, &Want::Part(0).cut(&record), &[], &progress, &mut 0);
         (program, cell)
@@ -315,6 +283,6 @@ mod tests {
             snapshots.forget(reader, stream);
             queued.push(cx.bus.net.bytes());
         }
-        assert!(queued[0] > PART_KEYS_MAX && queued[9] == queued[0], "{queued:?}");
+        assert!(queued[0] > PORTION_KEYS_MAX && queued[9] == queued[0], "{queued:?}");
     }
 }

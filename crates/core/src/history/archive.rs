@@ -125,7 +125,7 @@ impl<R: Read> Archive<R> {
     pub fn explain(mut self, kinds: &Kinds, signal: &str, wave: Wave) -> Result<Explanation, ArchiveError> {
         let (first, last) = (self.first().wave + 1, self.last().wave);
         let (playback, quarantines) =
-            (self.playback(kinds, Scope::Upstream(signal.into())), self.contents.quarantines.clone());
+            (self.playback(kinds, Scope::Upstream(signal.into(), None)), self.contents.quarantines.clone());
         let (mut explainer, progress) = (Explainer { playback, signal: signal.into(), wave }, Progress::default());
         while (first..=last).contains(&wave)
             && let Some(blocks) = self.next_blocks()?

@@ -12,7 +12,7 @@ use crate::types::Progress;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use wavefront_graph::{Engine, Graph, SetAside, SignalId, SignalState, Slot, Table, Value};
+use wavefront_graph::{Engine, Extract, Graph, SeriesQuery, SetAside, SignalId, SignalState, Slot, Table, Value};
 
 const WORK_NS_PER_WAVE: u64 = 200;
 const WORK_NS_PER_BYTE: u64 = 4;
@@ -193,6 +193,10 @@ impl Evaluator {
     /// A signal with `per` has a list for each part.
     pub fn set_aside(&self, signal: SignalId) -> impl Iterator<Item = &SetAside> {
         self.engine.set_aside(signal).into_iter().chain(self.engine.set_aside_by_parts(signal))
+    }
+
+    pub fn extract(&self, query: &SeriesQuery) -> Extract {
+        self.engine.extract(query)
     }
 
     pub fn kept_out(&self, signal: SignalId) -> Option<&SetAside> {

@@ -15,6 +15,7 @@ pub(crate) mod playback;
 pub(crate) mod replay;
 pub(crate) mod restore;
 pub(crate) mod seek;
+pub(crate) mod series;
 mod verify;
 mod what_if;
 pub(crate) mod withheld;

@@ -40,8 +40,8 @@ pub struct Playback {
 pub enum Scope {
     All,
     Selected(Selection),
-    /// This one and all upstream of it, sources too.
-    Upstream(String),
+    /// This one and all upstream of it, sources too. With a key, only the parts that this needs.
+    Upstream(String, Option<u64>),
 }
 
 /// The state after one wave.
@@ -87,7 +87,9 @@ impl Scope {
         let graph = program.graph();
         match self {
             Self::All => graph.units().collect(),
-            Self::Upstream(name) => cone(graph, graph.find(name)),
+            Self::Upstream(name, key) => {
+                cone(graph, graph.find(name).map(|id| key.map_or(id, |key| graph.id_of_key(id, key))))
+            }
             Self::Selected(selection) => {
                 let keys = selection.keys.clone().filter(|_| selection.program.graph().has_keys());
                 let wanted = Selection { keys, ..selection.on(program) }.holders();

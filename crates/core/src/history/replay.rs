@@ -8,12 +8,13 @@ use super::frames::FrameReplay;
 use super::log_reader::{Haul, LogReader, blobs_of};
 use super::playback::Playback;
 use super::seek::Probed;
+use super::series::Tabulator;
 use crate::context::Context;
 use crate::context::blob_cache::Lost;
 use crate::context::job::{JobId, Task};
 use crate::protocol::Frame;
 use crate::protocol::block::Block;
-use crate::protocol::findings::{Explanation, Page, SetAsideReport};
+use crate::protocol::findings::{Explanation, Page, Scanned, SetAsideReport};
 use crate::protocol::quarantine::Quarantine;
 use crate::protocol::state::Reach;
 use crate::protocol::view::ClusterState;
@@ -39,6 +40,7 @@ pub enum Subject {
     /// Looks at one block.
     Probe,
     SetAside(Lister),
+    Series(Tabulator),
     Export(Pager),
     /// Its job met blocks whose blobs must be fetched first.
     Waiting(Box<Subject>, Vec<Block>),
@@ -51,6 +53,7 @@ pub enum Yield {
     Explanation(Explanation),
     Probed(Probed),
     SetAside(SetAsideReport),
+    Series(Scanned),
     Page(Page),
 }
 
@@ -145,6 +148,7 @@ impl Subject {
         match self {
             Self::Frames(FrameReplay { playback, .. })
             | Self::Explain(Explainer { playback, .. })
+            | Self::Series(Tabulator { playback, .. })
             | Self::SetAside(Lister { playback, .. }) => Some(playback),
             Self::Probe | Self::Export(_) | Self::Waiting(..) => None,
         }
@@ -180,6 +184,9 @@ impl Task for ReplayStep {
             }
             Subject::SetAside(lister) => {
                 lister.run(blocks, &mut bench).map(|found| found.map_or(Yield::Nothing, Yield::SetAside))
+            }
+            Subject::Series(tabulator) => {
+                tabulator.run(blocks, &mut bench).map(|found| found.map_or(Yield::Nothing, Yield::Series))
             }
             Subject::Probe | Subject::Waiting(..) => Ok(Yield::Nothing),
             Subject::Export(pager) => Ok(Yield::Page(pager.run(&blocks, &self.quarantines))),

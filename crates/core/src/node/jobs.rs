@@ -5,6 +5,7 @@ use crate::context::Output;
 use crate::context::blob_cache::Join;
 use crate::context::job::{Discard, Done};
 use crate::control::{Assemble, CarryOver, Pack, Recode};
+use crate::dataflow::extracts::MakePage;
 use crate::dataflow::run::Run;
 use crate::dataflow::snapshots::EncodePart;
 use crate::dataflow::transfers::FillTransfer;
@@ -38,6 +39,8 @@ impl Node {
             self.cells.on_packed(cx, job, packed);
         } else if let Some(part) = done.take::<EncodePart>() {
             self.cells.on_encoded(job, &part);
+        } else if let Some(page) = done.take::<MakePage>() {
+            self.cells.extracts.on_made(cx, job, page);
         } else if let Some(filled) = done.take::<FillTransfer>() {
             self.cells.transfers.on_filled(cx, job, filled);
         } else if let Some(replayed) = done.take::<ReplayStep>() {

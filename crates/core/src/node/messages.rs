@@ -151,6 +151,11 @@ impl Node {
                 _ => {}
             },
 
+            Message::Scan(id, request) => {
+                self.cells.on_scan(cx, self.follower.cluster_state.as_ref(), (from, id), request)
+            }
+            Message::Scanned(id, cell, reply) => self.inquiries.scans.on_reply(cx, from, id, cell, reply),
+
             Message::Pull(stream, pull) => self.on_pull(from, stream, pull),
             Message::Stop(stream) => self.cells.on_stop(from, stream),
             Message::Flow(stream, flow) => match stream.consumer {

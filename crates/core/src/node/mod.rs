@@ -149,7 +149,7 @@ impl Node {
                 }
             }
             Input::Request { id, request } => self.on_request(id, request),
-            Input::Cancel(id) => self.inquiries.cancel(id),
+            Input::Cancel(id) => self.inquiries.cancel(&mut self.cx, id),
             Input::FromHub(request) => self.on_feed_request(request),
         }
     }
@@ -227,7 +227,8 @@ impl Node {
         }
         let leader = self.follower.leader.filter(|_| self.election.has_leader());
         self.gateway.flush(&mut self.cx, leader, cluster.map(|(cluster_state, roster)| (cluster_state, &**roster)));
-        let is_watching = self.sinks.is_watching() || self.primaries.is_watching(&self.cx);
+        let is_watching =
+            self.sinks.is_watching() || self.inquiries.scans.is_watching() || self.primaries.is_watching(&self.cx);
         if self.follower.is_report_due(&self.cx, is_watching) {
             let runners = self.cells.reports(&self.cx);
             self.follower.report(&mut self.cx, &self.store, runners, is_watching, self.gateway.is_set_back());

@@ -102,17 +102,21 @@ pub fn news(bytes: &[u8]) -> impl Iterator<Item = (SignalId, News)> {
     })
 }
 
-/// Copies the changes of the wanted signals as they are, and neighbours together.
-pub fn select(changes: &[u8], is_wanted: impl Fn(SignalId) -> bool) -> Vec<u8> {
+/// Copies the changes of the wanted signals as they are, and neighbours together. Of those with `per`, it takes only
+/// these keys.
+pub fn select(changes: &[u8], is_wanted: impl Fn(SignalId) -> bool, keys: Option<&[u64]>) -> Vec<u8> {
     let (mut reader, mut selected) = (Reader(changes), vec![]);
     let (mut start, mut end) = (0, 0);
-    while let Some((label, _)) = reader.value() {
-        let next = changes.len() - reader.0.len();
-        if !is_wanted(SignalId(label as u32)) {
+    while let Some((label, delta)) = reader.skip_value() {
+        let (next, signal) = (changes.len() - reader.0.len(), SignalId(label as u32));
+        let narrowed = delta.zip(keys);
+        if !is_wanted(signal) || narrowed.is_some() {
             if start < end {
                 selected.extend_from_slice(&changes[start..end]);
             }
             start = next;
+            let own = narrowed.filter(|_| is_wanted(signal)).and_then(|(delta, keys)| KeyDelta::only(delta, keys));
+            own.into_iter().for_each(|own| put_change(&mut selected, signal, &Value::Keys(own)));
         }
         end = next;
     }
@@ -165,6 +169,21 @@ impl<'a> Reader<'a> {
         Some((head >> TAG_BITS, value))
     }
 
+    /// Gives its label, and its bytes if it is a [`KeyDelta`]. That may be too large to copy.
+    #[inline]
+    fn skip_value(&mut self) -> Option<(u64, Option<&'a [u8]>)> {
+        let head = self.varint()?;
+        let delta = match head & ((1 << TAG_BITS) - 1) {
+            INT => self.varint().map(|_| None)?,
+            FLOAT => self.word().map(|_| None)?,
+            FALSE | TRUE => None,
+            JSON | ERROR => self.bytes().map(|_| None)?,
+            KEYS => Some(self.bytes()?),
+            _ => return None,
+        };
+        Some((head >> TAG_BITS, delta))
+    }
+
     fn text(&mut self) -> Option<Arc<str>> {
         Some(str::from_utf8(self.bytes()?).ok()?.into())
     }
@@ -194,7 +213,7 @@ mod tests {
             written.iter().for_each(|(signal, value)| put_change(&mut bytes, *signal, value));
             let is_even = |signal: SignalId| signal.0.is_multiple_of(2);
             let even: Vec<_> = written.iter().filter(|(signal, _)| is_even(*signal)).cloned().collect();
-            prop_assert_eq!(changes(&select(&bytes, is_even)).collect::<Vec<_>>(), even);
+            prop_assert_eq!(changes(&select(&bytes, is_even, None)).collect::<Vec<_>>(), even);
             prop_assert_eq!(changes(&bytes).collect::<Vec<_>>(), written);
         }
 

@@ -3,10 +3,14 @@
 use super::blob::BlobMessage;
 use super::carry::StoredCell;
 use super::message::{FollowerMessage, LeaderMessage, Message, Question, Saving, Seed, ToPrimary, TransferNews};
+use super::scan::ScanReply;
 use super::state::{CellState, Top};
 use super::stream::Flow;
 use crate::types::Class;
 use bytes::Bytes;
+
+/// One meter's month need not wait behind bulk.
+const LIVE_PAGE_BYTES_MAX: usize = 64 << 10;
 
 impl Message {
     /// Messages that must stay in order have the same class.
@@ -19,6 +23,7 @@ impl Message {
             | Self::Blob(BlobMessage::Keep { is_bulk: true, .. } | BlobMessage::Fetched { .. })
             | Self::Fetched { .. }
             | Self::Flow(_, Flow::Frames { more: true, .. } | Flow::Part { .. }) => Class::Bulk,
+            Self::Scanned(.., ScanReply::Page(page)) if page.bytes.len() > LIVE_PAGE_BYTES_MAX => Class::Bulk,
             Self::FromLeader(
                 _,
                 LeaderMessage::Store { .. } | LeaderMessage::Spread(_) | LeaderMessage::Answers { .. },
@@ -27,6 +32,8 @@ impl Message {
             | Self::ToPrimary(..)
             | Self::FromPrimary { .. }
             | Self::Blob(BlobMessage::Keep { .. })
+            | Self::Scan(..)
+            | Self::Scanned(..)
             | Self::Flow(..) => Class::Live,
             _ => Class::Control,
         }

@@ -1,12 +1,13 @@
 //! What clients ask about the past, and what they are told.
 
 use super::Selection;
+use crate::program::{Program, codec};
 use crate::types::{Moment, Wave, json};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::sync::Arc;
-use wavefront_graph::{Cause, Value};
+use wavefront_graph::{Cause, RowPage, SeriesQuery, SignalId, Value};
 
 #[derive(Clone, Debug)]
 pub enum Inquiry {
@@ -31,6 +32,13 @@ pub enum Inquiry {
     NextPage(Cursor),
     /// The readings that these signals have set aside up to the present.
     SetAside(Selection),
+    /// The first pages of a series, as fresh as a read.
+    Series(Arc<Program>, SeriesQuery),
+    /// The same for the values of all keys.
+    Values(Selection),
+    /// These two name a scan that has [more](Scanned::more).
+    GoOn(u64),
+    GiveUp(u64),
 }
 
 #[derive(Clone, Debug)]
@@ -39,6 +47,7 @@ pub enum Finding {
     Wave(Wave),
     Page(Page),
     SetAside(SetAsideReport),
+    Scanned(Scanned),
 }
 
 impl fmt::Display for Finding {
@@ -48,6 +57,7 @@ impl fmt::Display for Finding {
             Self::SetAside(it) => {
                 write!(out, "{} signals have set readings aside by wave {}", it.signals.len(), it.wave)
             }
+            Self::Scanned(it) => write!(out, "{} pages of wave {}", it.pages.len(), it.wave),
             Self::Wave(wave) => write!(out, "wave {wave}"),
             Self::Page(page) => write!(out, "a page of {} bytes", page.bytes.len()),
         }
@@ -171,6 +181,30 @@ pub struct SetAsideReading {
     #[serde(with = "json")]
     pub value: Value,
     pub cause: Cause,
+}
+
+/// The next pages of a series or of values. They are opened on the client's thread.
+#[derive(Clone, Debug)]
+pub struct Scanned {
+    pub wave: Wave,
+    pub time_ms: u64,
+    pub(crate) pages: Vec<Bytes>,
+    pub more: Option<u64>,
+}
+
+impl Scanned {
+    pub fn bytes(&self) -> usize {
+        self.pages.iter().map(Bytes::len).sum()
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = Option<RowPage>> {
+        self.pages.iter().map(|page| postcard::from_bytes(page).ok())
+    }
+
+    /// Page by page. A signal with `per` comes any number of times in a row, each time with other keys.
+    pub fn values(&self) -> impl Iterator<Item = Vec<(SignalId, Value)>> {
+        self.pages.iter().map(|page| codec::changes(page).collect())
+    }
 }
 
 /// The pages' bytes in a row are an [`Archive`](crate::history::Archive).

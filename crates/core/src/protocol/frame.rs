@@ -28,6 +28,35 @@ impl Frame {
         Self { program: self.program.clone(), values, removed, ..*self }
     }
 
+    /// The bytes of its signals with `per`.
+    pub fn key_bytes(&self) -> usize {
+        let parted = self.program.graph().has_keys().then_some(&self.values).into_iter().flatten();
+        parted.map(|(_, value)| if let Value::Keys(keys) = value { keys.as_bytes().len() } else { 0 }).sum()
+    }
+
+    /// Its values from a place on, as far as about so many [`key_bytes`](Self::key_bytes) reach, and the place of the
+    /// rest. A signal with `per` may be split. The first place is the default.
+    pub fn part(
+        &self,
+        (mut nth, mut from): (usize, usize),
+        mut bytes: usize,
+    ) -> (Vec<(SignalId, Value)>, Option<(usize, usize)>) {
+        let mut values = vec![];
+        while let Some((signal, value)) = self.values.get(nth).filter(|_| bytes > 0) {
+            let (own, rest) = match value {
+                Value::Keys(keys) => {
+                    let (own, rest) = keys.piece(from, bytes);
+                    bytes = bytes.saturating_sub(own.as_bytes().len());
+                    (Value::Keys(own), rest)
+                }
+                other => (other.clone(), None),
+            };
+            values.push((*signal, own));
+            (nth, from) = rest.map_or((nth + 1, 0), |rest| (nth, rest));
+        }
+        (values, (nth < self.values.len()).then_some((nth, from)))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.values.is_empty() && self.removed.is_empty()
     }

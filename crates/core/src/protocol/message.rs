@@ -7,6 +7,7 @@ use super::carry::StoredCell;
 use super::erasure;
 use super::fragment::Fragment;
 use super::holdings::Holdings;
+use super::scan::{ScanId, ScanReply, ScanRequest};
 use super::sharding::{Shard, Stamp};
 use super::state::CellState;
 use super::stream::{Course, Flow, Pull, Stream};
@@ -97,6 +98,9 @@ pub enum Message {
     Pull(Stream, Pull),
     Stop(Stream),
     Flow(Stream, Flow),
+
+    Scan(ScanId, ScanRequest),
+    Scanned(ScanId, CellId, ScanReply),
 }
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]

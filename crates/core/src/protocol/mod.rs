@@ -16,6 +16,7 @@ pub mod holdings;
 pub mod message;
 pub mod quarantine;
 mod requests;
+pub mod scan;
 mod selection;
 pub mod sharding;
 pub mod state;

@@ -7,7 +7,7 @@ use crate::types::Wave;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
-use wavefront_graph::{GraphError, KeyedParts, PatternSet, SignalId, Value, WaveTime};
+use wavefront_graph::{GraphError, KeyIndex, KeyedParts, PatternSet, SignalId, Value, WaveTime};
 
 /// Some signals in each of their cells, in order of cell. Never empty.
 pub type ByCell = Vec<(CellId, Arc<[SignalId]>)>;
@@ -108,21 +108,23 @@ impl Selection {
             }
             rest.first().filter(|(next, _)| next == signal).cloned().inspect(|_| rest = &rest[1..])
         });
-        let parts = &mut BTreeMap::new();
+        let parts = &mut Default::default();
         snapshot.with(values.filter_map(|value| self.own_keys(snapshot, &value, parts)).collect(), vec![])
     }
 
-    /// Its own part of one of the frame's values, if it has one. `parts` is shared by all who cut this frame.
+    /// Its own part of one of the frame's values, if it has one. The last argument is shared by all who cut this frame.
     pub(crate) fn own_keys(
         &self,
         frame: &Frame,
         (signal, value): &(SignalId, Value),
-        parts: &mut BTreeMap<SignalId, KeyedParts>,
+        (outputs, deltas): &mut (BTreeMap<SignalId, KeyedParts>, BTreeMap<SignalId, KeyIndex>),
     ) -> Option<(SignalId, Value)> {
         match (self.keys.as_ref().filter(|_| frame.program.graph().is_keyed(*signal)), value) {
-            (Some(keys), Value::Keys(delta)) => Some((*signal, Value::Keys(delta.only(keys)?))),
+            (Some(keys), Value::Keys(delta)) => {
+                Some((*signal, Value::Keys(deltas.entry(*signal).or_insert_with(|| KeyIndex::of(delta)).select(keys)?)))
+            }
             (Some(keys), _) => {
-                Some((*signal, parts.entry(*signal).or_insert_with(|| KeyedParts::of(value)).select(keys)?))
+                Some((*signal, outputs.entry(*signal).or_insert_with(|| KeyedParts::of(value)).select(keys)?))
             }
             (None, _) => Some((*signal, value.clone())),
         }

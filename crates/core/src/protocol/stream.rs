@@ -47,7 +47,7 @@ pub struct Pull {
     pub after: Option<Wave>,
     /// What a watch wants, in rising order.
     pub signals: Option<Arc<[SignalId]>>,
-    /// Of keyed signals, the present values need have only these keys.
+    /// Of keyed signals, the present values need have only these keys. So do the changes of those with `per`.
     pub keys: Option<Arc<[u64]>>,
     /// It has so many parts of the present values in this wave, and asks for what follows.
     pub parts: Option<(Wave, usize)>,

@@ -1,6 +1,7 @@
 //! Clients' questions about the past. Each finds its checkpoint through the leader, and is then replayed on this node.
 
 use super::Surroundings;
+use super::scans::Scans;
 use crate::context::Context;
 use crate::context::job::JobId;
 use crate::history::aside::Lister;
@@ -8,18 +9,23 @@ use crate::history::explain::Explainer;
 use crate::history::export::Pager;
 use crate::history::playback::{Playback, Scope};
 use crate::history::replay::{Replay, Replayed, Subject, Yield};
-use crate::history::withheld::Withheld;
+use crate::history::series::Tabulator;
+use crate::history::withheld::{self, Withheld};
 use crate::ingest::gateway::Asker;
+use crate::program::Program;
 use crate::protocol::bookmark::{Bookmark, Bracket};
 use crate::protocol::findings::{Cursor, Explanation, Finding, Inquiry};
 use crate::protocol::fragment::Fragment;
 use crate::protocol::message::{Answer, Question};
+use crate::protocol::scan::Sought;
 use crate::protocol::view::ClusterState;
 use crate::protocol::{Reply, RequestId, Selection};
 use crate::types::timeout::{OPERATION_US, TICK_US};
 use crate::types::{Invariant, Micros, NodeId, Refusal, Wave};
 use rand::Rng;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use wavefront_graph::{Holders, SeriesQuery};
 
 /// Each may hold a copy of the whole graph's state.
 const OPEN_MAX: usize = 16;
@@ -28,6 +34,7 @@ const SEEKS_MAX: usize = 256;
 #[derive(Default)]
 pub struct Inquiries {
     open: BTreeMap<u64, Case>,
+    pub scans: Scans,
 }
 
 struct Case {
@@ -71,6 +78,12 @@ enum Goal {
         selection: Selection,
         wave: Option<Wave>,
     },
+    /// Likewise.
+    Series {
+        program: Arc<Program>,
+        query: SeriesQuery,
+        wave: Option<Wave>,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -106,6 +119,23 @@ fn found(finding: Finding) -> Step {
 
 impl Inquiries {
     pub fn open(&mut self, around: &mut Surroundings, request: RequestId, inquiry: Inquiry) {
+        match &inquiry {
+            Inquiry::Series(program, query) if let Holders::Owners(holders) = query.holders(program.graph()) => {
+                let cells = BTreeSet::from_iter(holders.into_iter().map(|holder| program.cell_of(holder)));
+                let cells = cells.into_iter().map(|cell| (cell, Sought::Series(query.clone()))).collect();
+                return self.scans.open(around, request, program.clone(), cells);
+            }
+            Inquiry::Values(selection) => {
+                let cells = selection.by_cell().into_iter().map(|(cell, own)| (cell, Sought::Values(own))).collect();
+                return self.scans.open(around, request, selection.program.clone(), cells);
+            }
+            &Inquiry::GoOn(token) => return self.scans.go_on(around.cx, request, token),
+            &Inquiry::GiveUp(token) => {
+                self.scans.end(around.cx, token, None);
+                return around.cx.reply(request, Reply::Done);
+            }
+            _ => {}
+        }
         if self.open.values().filter(|case| case.request.is_some()).count() >= OPEN_MAX {
             return around.cx.reply(request, Reply::Refused(Refusal::Overloaded));
         }
@@ -119,16 +149,18 @@ impl Inquiries {
         token
     }
 
-    pub fn cancel(&mut self, request: RequestId) {
+    pub fn cancel(&mut self, cx: &mut Context, request: RequestId) {
+        self.scans.cancel(cx, request);
         self.open.retain(|_, case| case.request != Some(request));
     }
 
     /// Whether an answer of the leader is to come here, and not to a watch.
     pub fn takes(&self, token: u64, answer: &Answer) -> bool {
-        self.open.contains_key(&token) || matches!(answer, Answer::Near(_))
+        self.open.contains_key(&token) || self.scans.has(token) || matches!(answer, Answer::Near(_))
     }
 
     pub fn refuse_all(&mut self, cx: &mut Context, refusal: &Refusal) {
+        self.scans.refuse_all(cx, refusal);
         let requests = std::mem::take(&mut self.open).into_values().filter_map(|case| case.request);
         requests.for_each(|request| cx.reply(request, Reply::Refused(refusal.clone())));
     }
@@ -160,6 +192,9 @@ impl Inquiries {
     }
 
     pub fn on_answer(&mut self, around: &mut Surroundings, token: u64, answer: Answer) {
+        if self.scans.has(token) {
+            return self.scans.on_answer(around.cx, token, answer);
+        }
         let Answer::Near(bracket) = answer else {
             return self.advance(around, token, |case, around| case.on_answer(around, answer));
         };
@@ -193,6 +228,7 @@ impl Inquiries {
     }
 
     pub fn flush(&mut self, around: &mut Surroundings) {
+        self.scans.flush(around);
         for token in self.open.keys().copied().collect::<Vec<_>>() {
             self.advance(around, token, Case::flush);
         }
@@ -207,7 +243,9 @@ impl Goal {
     /// The wave after which it needs the history, if it is about one.
     fn after(&self) -> Option<Wave> {
         match *self {
-            Self::Explain { wave, .. } | Self::SetAside { wave: Some(wave), .. } => Some(wave - 1),
+            Self::Explain { wave, .. }
+            | Self::SetAside { wave: Some(wave), .. }
+            | Self::Series { wave: Some(wave), .. } => Some(wave - 1),
             Self::Export { from: Since::Wave(wave), .. } => Some(wave),
             _ => None,
         }
@@ -239,6 +277,8 @@ impl Case {
                 self.pursue(around, Goal::Seal { from: after.map_or(Since::Oldest, Since::Wave), to })
             }
             Inquiry::SetAside(selection) => self.pursue(around, Goal::SetAside { selection, wave: None }),
+            Inquiry::Series(program, query) => self.pursue(around, Goal::Series { program, query, wave: None }),
+            Inquiry::Values(_) | Inquiry::GoOn(_) | Inquiry::GiveUp(_) => unreachable!("they are for scans"),
             Inquiry::Backup => self.pursue(around, Goal::Seal { from: Since::TheEnd, to: None }),
             Inquiry::NextPage(Cursor { after, first, last }) => {
                 self.replay(Subject::Export(Pager { ends: None, first, last }), after, last)
@@ -250,8 +290,12 @@ impl Case {
     fn pursue(&mut self, around: &mut Surroundings, goal: Goal) -> Step {
         (self.goal, self.replay) = (goal, None);
         let question = match self.goal {
-            Goal::Present { .. } | Goal::SetAside { wave: None, .. } => Question::Fresh { sink: None },
-            Goal::Explain { wave, .. } | Goal::SetAside { wave: Some(wave), .. } => Question::Locate(wave - 1),
+            Goal::Present { .. } | Goal::SetAside { wave: None, .. } | Goal::Series { wave: None, .. } => {
+                Question::Fresh { sink: None }
+            }
+            Goal::Explain { wave, .. }
+            | Goal::SetAside { wave: Some(wave), .. }
+            | Goal::Series { wave: Some(wave), .. } => Question::Locate(wave - 1),
             Goal::WaveAt(time_ms) => Question::Date(time_ms),
             Goal::Seal { to, .. } => Question::Seal(to),
             Goal::Export { from: Since::Wave(wave), .. } => Question::Locate(wave),
@@ -323,7 +367,7 @@ impl Case {
                 }
             }
             (Answer::Located(bookmark), Goal::Explain { signal, wave, .. }) => {
-                let (playback, wave) = (playback(bookmark, Scope::Upstream(signal.clone())), *wave);
+                let (playback, wave) = (playback(bookmark, Scope::Upstream(signal.clone(), None)), *wave);
                 let explainer = Explainer { playback, signal: signal.clone(), wave };
                 self.replay(Subject::Explain(explainer), bookmark.wave, wave.max(bookmark.end))
             }
@@ -336,6 +380,21 @@ impl Case {
                 let lister =
                     Lister { playback: playback(bookmark, Scope::Selected(selection.clone())), selection, wave };
                 self.replay(Subject::SetAside(lister), bookmark.wave, wave.max(bookmark.end))
+            }
+            (Answer::Fresh { wave, .. }, Goal::Series { program, query, .. }) => {
+                let wave = wave.max(around.cluster_state.view.since + 1).max(withheld::end(around.cluster_state));
+                let goal = Goal::Series { program: program.clone(), query: query.clone(), wave: Some(wave) };
+                self.pursue(around, goal)
+            }
+            (Answer::Located(bookmark), &mut Goal::Series { ref program, ref query, wave: Some(wave) }) => {
+                let scope = Scope::Upstream(program.graph().name(query.signal).into(), None);
+                let tabulator = Tabulator {
+                    playback: playback(bookmark, scope),
+                    graph_id: program.graph_id(),
+                    query: query.clone(),
+                    wave,
+                };
+                self.replay(Subject::Series(tabulator), bookmark.wave, wave.max(bookmark.end))
             }
             (Answer::Fresh { wave, .. }, Goal::Seal { to, .. }) => {
                 (*to, self.seal_us) = (Some(wave), Some(around.cx.mono_us() + 2 * TICK_US));
@@ -379,6 +438,7 @@ impl Case {
         match (replayed?, &mut self.goal) {
             ((_, Yield::Explanation(explanation)), _) => self.on_explained(around, explanation),
             ((_, Yield::SetAside(report)), _) => found(Finding::SetAside(report)),
+            ((_, Yield::Series(scanned)), _) => found(Finding::Scanned(scanned)),
             ((_, Yield::Page(page)), _) => found(Finding::Page(page)),
             ((_, Yield::Probed(probed)), Goal::Seek(_, bracket)) => {
                 bracket.narrow(&probed);

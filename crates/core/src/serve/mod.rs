@@ -7,6 +7,7 @@ pub mod hub;
 pub mod inquiries;
 mod lanes;
 mod rerun;
+mod scans;
 mod watch;
 
 use crate::context::job::JobId;

@@ -51,6 +51,12 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
         None
     }
 
+    /// The latest statement of each period that a standard kind has closed, and that begins in these times.
+    #[doc(hidden)]
+    fn statements(&self, _starts: std::ops::Range<u64>, _name: &str) -> Vec<crate::SeriesRow> {
+        Vec::new()
+    }
+
     /// The track that a standard kind reads of each input, in place of its updates.
     #[doc(hidden)]
     fn tracking(_params: &Self::Params) -> Option<Tracking> {

@@ -11,9 +11,11 @@ use std::ops::Range;
 /// A chain of sums may be as long as the graph.
 const STACK_BYTES: (usize, usize) = (64 << 10, 1 << 20);
 
+type Behind<'a> = &'a mut dyn FnMut(SignalId, Supply, &mut dyn FnMut(Piece)) -> Lost;
+
 impl Facts<'_> {
     /// Whether the engine itself knows what the signal's amounts consist of.
-    fn is_standard(self, id: SignalId) -> bool {
+    pub(super) fn is_standard(self, id: SignalId) -> bool {
         !self.graph().is_source(id) && !self.graph().is_users(id)
     }
 
@@ -50,7 +52,13 @@ impl Facts<'_> {
     }
 
     /// The kept amounts that touch these times, uncut. `None` if the signal has no series.
-    fn each_kept(self, slot: u32, supply: Supply, times: Range<u64>, each: &mut dyn FnMut(Piece)) -> Option<Lost> {
+    pub(super) fn each_kept(
+        self,
+        slot: u32,
+        supply: Supply,
+        times: Range<u64>,
+        each: &mut dyn FnMut(Piece),
+    ) -> Option<Lost> {
         let series = self.held.series(slot)?;
         match supply {
             Supply::Track(of) => Some(self.tracks(self.id(slot))?.amounts(of, series, times, each)),
@@ -63,6 +71,24 @@ impl Facts<'_> {
 
     /// All amounts that a reactor's inputs have in these times, as they are after the open wave, by its dated wiring.
     pub fn pull(self, reactor: SignalId, times: Range<u64>, each: &mut dyn FnMut(Piece)) -> Lost {
+        self.through_wires(reactor, times.clone(), each, &mut |input, supply, give| {
+            let slot = self.held.slot(input);
+            match slot.and_then(|slot| self.held.facts.get(&slot)?.quotient.as_ref()) {
+                Some(quotient) if supply == Supply::Own => quotient.amounts(times.clone(), self.graph(), input, give),
+                _ if supply == Supply::Own && self.is_standard(input) => self.pull(input, times.clone(), give),
+                _ => slot.and_then(|slot| self.each_kept(slot, supply, times.clone(), give)).unwrap_or_default(),
+            }
+        })
+    }
+
+    /// Lets through what `behind` gives of each input, as the reactor's dated wiring does.
+    pub(super) fn through_wires(
+        self,
+        reactor: SignalId,
+        times: Range<u64>,
+        each: &mut dyn FnMut(Piece),
+        behind: Behind,
+    ) -> Lost {
         let (graph, mut lost) = (self.graph(), Lost { dated: None, undated: None });
         widen(&mut lost.dated, Some(0..graph.dated().removed_until_ms(reactor)), &(0..u64::MAX));
         for wire in graph.dated().wires(reactor) {
@@ -71,22 +97,11 @@ impl Facts<'_> {
             if !touches(&tap.dated) && !touches(&tap.undated) {
                 continue;
             }
-            let slot = self.held.slot(wire.input);
             let mut give = |piece: Piece| {
                 let part = tap.part(&piece).and_then(|part| part.wired_in(times.clone()));
                 part.into_iter().for_each(|part| deeper(|| each(part)));
             };
-            let behind = match slot.and_then(|slot| self.held.facts.get(&slot)?.quotient.as_ref()) {
-                Some(quotient) if tap.supply == Supply::Own => {
-                    quotient.amounts(times.clone(), graph, wire.input, &mut give)
-                }
-                _ if tap.supply == Supply::Own && self.is_standard(wire.input) => {
-                    deeper(|| self.pull(wire.input, times.clone(), &mut give))
-                }
-                _ => slot
-                    .and_then(|slot| self.each_kept(slot, tap.supply, times.clone(), &mut give))
-                    .unwrap_or(Lost { dated: None, undated: None }),
-            };
+            let behind = deeper(|| behind(wire.input, tap.supply, &mut give));
             widen(&mut lost.dated, behind.dated, &tap.dated);
             widen(&mut lost.undated, behind.undated, &tap.undated);
         }

@@ -133,6 +133,7 @@ impl Holdings {
         }
         self.sources.end_wave();
         self.prices.end_wave();
+        self.is_edit_wave = false;
         self.pieces.clear();
         self.numerators.clear();
         self.rebased.clear();
@@ -214,17 +215,23 @@ pub(crate) struct Facts<'a> {
     pub(super) board: &'a Board,
     /// The inputs of the view that gave it.
     wires: Option<Wires<'a>>,
+    /// Between waves, the reactor for which it is read.
+    reader: Option<SignalId>,
 }
 
 impl<'a> Facts<'a> {
     pub(super) fn of(held: &'a Holdings, board: &'a Board) -> Self {
-        Self { held, board, wires: None }
+        Self { held, board, wires: None, reader: None }
+    }
+
+    pub(super) fn for_reactor(self, reactor: SignalId) -> Self {
+        Self { reader: Some(reactor), ..self }
     }
 
     /// `None` for a reactor that past rules run, or that is a part of a price.
     #[inline]
     pub fn behind(wires: Wires<'a>) -> Option<Self> {
-        Some(Self { held: wires.names.holdings()?, board: wires.board, wires: Some(wires) })
+        Some(Self { held: wires.names.holdings()?, board: wires.board, wires: Some(wires), reader: None })
     }
 
     pub fn graph(self) -> &'a Arc<Graph> {
@@ -233,7 +240,7 @@ impl<'a> Facts<'a> {
 
     /// The one that runs.
     pub fn reactor(self) -> SignalId {
-        self.held.running
+        self.reader.unwrap_or(self.held.running)
     }
 
     /// Whether this is the first wave of an edit.

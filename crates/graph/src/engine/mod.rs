@@ -13,6 +13,7 @@ mod outputs;
 mod passing;
 pub(crate) mod pieces;
 mod quarters;
+mod rows;
 mod save;
 mod start;
 mod state;

@@ -8,6 +8,7 @@ use super::{Borrowed, Outputs, SignalState, Unsaved, on_reactor, refusal};
 use crate::append::append;
 use crate::chunk::{scoped, set_chunk_bytes};
 use crate::{Chunk, GraphError, Result, SavedState, SignalId, Value};
+use std::collections::BTreeSet;
 
 /// Begins a signal's facts. No reactor's state begins so, as the version in its header fits 32 bits.
 const FACTS: [u8; 9] = [u8::MAX; 9];
@@ -56,6 +57,12 @@ impl Circuit {
         let unsaved = self.save_slots(0..self.held.ids.len() as u32, &mut each);
         self.keyed.save_each(&self.held.graph, false, &mut each);
         unsaved
+    }
+
+    /// Shows the states of those of these signals and parts that it holds.
+    pub fn save_some(&self, wanted: &BTreeSet<SignalId>, mut each: impl FnMut(SignalId, Borrowed)) {
+        self.save_slots(wanted.iter().filter_map(|&id| self.held.slot(id)), &mut each);
+        self.keyed.save_where(&self.held.graph, |id, _| wanted.contains(&id), &mut each);
     }
 
     pub fn save_changed(&mut self, mut each: impl FnMut(SignalId, Borrowed)) -> Unsaved {

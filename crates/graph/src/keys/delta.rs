@@ -41,21 +41,62 @@ impl KeyDelta {
         Self(bytes.into())
     }
 
-    /// The same where a key may come again, with a later value.
+    /// All keys that stand after these, rising. Where a key comes again, the later value stands.
     pub fn merged(deltas: &[Self]) -> Self {
-        let mut entries = Vec::from_iter(deltas.iter().flat_map(Self::iter));
-        entries.reverse();
+        let mut entries =
+            Vec::from_iter(deltas.iter().flat_map(|delta| Entries(delta.entries())).map(|it| (it.key, it.bytes)));
         entries.sort_by_key(|&(key, _)| key);
-        entries.dedup_by_key(|&mut (key, _)| key);
-        Self::whole(entries.iter().filter_map(|(key, value)| Some((*key, value.as_ref()?))))
+        let latest = entries.chunk_by(|one, next| one.0 == next.0).filter_map(|alike| Entries(alike.last()?.1).next());
+        Self::of_entries(true, latest.filter(|entry| entry.value.is_some()).map(|entry| entry.bytes))
     }
 
-    /// The keys are rising. `None` if it holds no news for their reader.
-    pub fn only(&self, keys: &[u64]) -> Option<Self> {
-        let mut writer = DeltaWriter::new(self.is_whole());
-        let wanted = self.iter().filter(|(key, _)| keys.binary_search(key).is_ok());
-        wanted.for_each(|(key, value)| writer.push(key, value.as_ref()));
-        Some(writer.finish()).filter(|own| own.is_whole() || !own.is_empty())
+    fn of_entries<'a>(is_whole: bool, entries: impl Iterator<Item = &'a [u8]>) -> Self {
+        let mut writer = DeltaWriter::new(is_whole);
+        entries.for_each(|entry| writer.0.extend_from_slice(entry));
+        writer.finish()
+    }
+
+    /// Of the delta that has these bytes, the keys that are listed, which are rising. `None` if their reader has no news.
+    pub fn only(bytes: &[u8], keys: &[u64]) -> Option<Self> {
+        let (&sort, entries) = bytes.split_first()?;
+        let wanted = Entries(entries).filter(|entry| keys.binary_search(&entry.key).is_ok());
+        Self::of_entries(sort == WHOLE, wanted.map(|entry| entry.bytes)).if_news()
+    }
+
+    fn if_news(self) -> Option<Self> {
+        (self.is_whole() || !self.is_empty()).then_some(self)
+    }
+
+    /// The keys from a place on that fill about so many bytes, and the place of the rest. The first is 0.
+    pub fn piece(&self, place: usize, bytes: usize) -> (Self, Option<usize>) {
+        let (all, mut entries) = (&self.entries()[place..], Entries(&self.entries()[place..]));
+        let has_rest = loop {
+            match entries.next() {
+                Some(_) if all.len() - entries.0.len() < bytes => {}
+                last => break last.is_some() && !entries.0.is_empty(),
+            }
+        };
+        let len = all.len() - entries.0.len();
+        (Self::of_entries(self.is_whole(), [&all[..len]].into_iter()), has_rest.then_some(place + len))
+    }
+
+    /// Appends its members of a JSON object, and notes whether that has any.
+    pub fn put_members(&self, json: &mut Vec<u8>, has_any: &mut bool) {
+        for Entry { key, value, .. } in Entries(self.entries()) {
+            json.extend_from_slice(if std::mem::replace(has_any, true) { b",\"" } else { b"\"" });
+            serde_json::to_writer(&mut *json, &key).expect("a number encodes");
+            json.extend_from_slice(b"\":");
+            match value {
+                Some(Shown::Json(text)) => json.extend_from_slice(text.as_bytes()),
+                other => serde_json::to_writer(&mut *json, &other.map(Shown::into_value).as_ref().map(Value::as_json))
+                    .expect("numbers and errors encode"),
+            }
+        }
+    }
+
+    /// The name under which clients get its keys.
+    pub fn field(&self) -> &'static str {
+        if self.is_whole() { "keys" } else { "changed" }
     }
 
     /// Whether it replaces what came before.
@@ -90,8 +131,8 @@ impl KeyDelta {
 
     /// As clients see a keyed signal.
     pub(crate) fn serialize_json<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        struct Entries<'a>(&'a KeyDelta);
-        impl Serialize for Entries<'_> {
+        struct Members<'a>(&'a KeyDelta);
+        impl Serialize for Members<'_> {
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
                 let mut map = serializer.serialize_map(None)?;
                 for (key, value) in self.0.iter() {
@@ -100,7 +141,75 @@ impl KeyDelta {
                 map.end()
             }
         }
-        serializer.collect_map([(if self.is_whole() { "keys" } else { "changed" }, Entries(self))])
+        serializer.collect_map([(self.field(), Members(self))])
+    }
+}
+
+/// A [`Value`] of one key, as it lies in the bytes.
+#[derive(Deserialize)]
+enum Shown<'a> {
+    Int(i64),
+    Float(f64),
+    Bool(bool),
+    Json(&'a str),
+    Error(&'a str),
+}
+
+impl Shown<'_> {
+    fn into_value(self) -> Value {
+        match self {
+            Self::Int(int) => Value::Int(int),
+            Self::Float(float) => Value::Float(float),
+            Self::Bool(flag) => Value::Bool(flag),
+            Self::Json(text) => Value::Json(text.into()),
+            Self::Error(cause) => Value::Error(cause.into()),
+        }
+    }
+}
+
+struct Entry<'a> {
+    key: u64,
+    value: Option<Shown<'a>>,
+    bytes: &'a [u8],
+}
+
+/// Goes through entries without an allocation.
+struct Entries<'a>(&'a [u8]);
+
+impl<'a> Iterator for Entries<'a> {
+    type Item = Entry<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Entry<'a>> {
+        let ((key, value), rest) = postcard::take_from_bytes(self.0).ok()?;
+        Some(Entry { key, value, bytes: self.0.split_off(..self.0.len() - rest.len())? })
+    }
+}
+
+/// A delta, taken apart once for readers who each want some of its keys.
+pub struct KeyIndex {
+    delta: KeyDelta,
+    /// Each key with the place of its entry, rising.
+    places: Vec<(u64, usize)>,
+}
+
+impl KeyIndex {
+    pub fn of(delta: &KeyDelta) -> Self {
+        let mut end = 0;
+        let place = |entry: Entry| {
+            end += entry.bytes.len();
+            (entry.key, end - entry.bytes.len())
+        };
+        let mut places = Vec::from_iter(Entries(delta.entries()).map(place));
+        places.sort_unstable();
+        Self { delta: delta.clone(), places }
+    }
+
+    /// `None` if it holds no news for a reader of these keys.
+    pub fn select(&self, keys: &[u64]) -> Option<KeyDelta> {
+        let found = keys.iter().filter_map(|key| self.places.binary_search_by_key(key, |&(key, _)| key).ok());
+        let entries = found.filter_map(|nth| Entries(&self.delta.entries()[self.places[nth].1..]).next());
+        KeyDelta::of_entries(self.delta.is_whole(), entries.map(|entry| entry.bytes)).if_news()
     }
 }
 
@@ -121,5 +230,54 @@ impl DeltaWriter {
 
     pub fn finish(self) -> KeyDelta {
         KeyDelta(self.0.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{Rng, SeedableRng};
+    use std::collections::BTreeMap;
+
+    fn any_keys(rng: &mut impl Rng) -> BTreeMap<u64, Option<Value>> {
+        let values = [
+            Value::Int(-7),
+            Value::Float(0.5),
+            Value::Bool(true),
+            Value::Json("{\"a\":[1]}".into()),
+            Value::Error("\"no\"".into()),
+        ];
+        let entry =
+            |_| (rng.random_range(0..30) << rng.random_range(0..2) * 58, values.get(rng.random_range(0..6)).cloned());
+        (0..20).map(entry).collect()
+    }
+
+    fn delta(keys: &BTreeMap<u64, Option<Value>>) -> KeyDelta {
+        KeyDelta::changed(keys.iter().rev().map(|(&key, value)| (key, value.as_ref())))
+    }
+
+    #[test]
+    fn its_bytes_are_merged_cut_and_printed_as_its_values_would_be() {
+        let mut rng = rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1);
+        for _ in 0..500 {
+            let (first, later) = (any_keys(&mut rng), any_keys(&mut rng));
+            let all = BTreeMap::from_iter(first.iter().chain(&later));
+            let whole = KeyDelta::whole(all.iter().filter_map(|(&&key, value)| Some((key, value.as_ref()?))));
+            assert_eq!(KeyDelta::merged(&[delta(&first), delta(&later)]), whole);
+
+            let (wanted, own) = (Vec::from_iter(later.keys().copied().take(3)), delta(&first));
+            let kept = BTreeMap::from_iter(own.iter().filter(|(key, _)| wanted.contains(key)));
+            for found in [KeyDelta::only(own.as_bytes(), &wanted), KeyIndex::of(&own).select(&wanted)] {
+                assert_eq!(found.map(|it| it.iter().collect()), Some(kept.clone()).filter(|it| !it.is_empty()));
+            }
+
+            let (mut json, mut next, mut has_any) = (b"{\"changed\":{".to_vec(), Some(0), false);
+            while let Some(place) = next {
+                let piece;
+                (piece, next) = own.piece(place, rng.random_range(1..60));
+                piece.put_members(&mut json, &mut has_any);
+            }
+            assert_eq!(String::from_utf8(json).unwrap() + "}}", Value::Keys(own).to_string());
+        }
     }
 }

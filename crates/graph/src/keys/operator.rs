@@ -2,6 +2,7 @@
 
 use super::{Amounts, KeyMap, KeyedWave, PartView};
 use crate::append::append;
+use crate::rows::{FORGOTTEN, Sheet};
 use crate::time::BY_CLOCKS;
 use crate::{Change, Error, Graph, Result, SetAside, SignalId, Value};
 use bytes::Bytes;
@@ -38,6 +39,12 @@ pub(crate) trait Operator: Send + 'static {
     /// Reads a part's state that a kind with another hash has saved.
     fn migrate(&self, _kind_hash: u32, _state: &[u8]) -> Result<Self::State> {
         Err(Error::new("it is that of another kind"))
+    }
+
+    /// Between waves, writes one key's statements or amounts for a client. A partial side is given each key of its
+    /// inputs, and writes that key's amounts under their groups, or only those of the group in the query.
+    fn write_rows(&self, _: &Self::State, _: PartView, key: u64, sheet: &mut Sheet) {
+        sheet.make_unknown(key, 0..u64::MAX, FORGOTTEN);
     }
 
     fn set_aside(_: &Self::State) -> Option<&SetAside> {
@@ -106,6 +113,7 @@ pub(super) trait AnyOperator: Send {
     fn begin(&mut self, wave: KeyedWave) -> Reach;
     fn run(&mut self, state: &mut AnyState, part: PartView, out: &mut Output);
     fn finish(&mut self, wave: KeyedWave) -> Option<Bytes>;
+    fn write_rows(&self, state: &AnyState, part: PartView, key: u64, sheet: &mut Sheet);
     fn create(&self) -> AnyState;
     fn restore(&self, other_kind: Option<u32>, state: &[u8]) -> Result<AnyState>;
     fn save(&self, state: &AnyState, out: &mut Vec<u8>);
@@ -125,6 +133,10 @@ impl<O: Operator> AnyOperator for O {
 
     fn finish(&mut self, wave: KeyedWave) -> Option<Bytes> {
         Operator::finish(self, wave)
+    }
+
+    fn write_rows(&self, state: &AnyState, part: PartView, key: u64, sheet: &mut Sheet) {
+        Operator::write_rows(self, state.downcast_ref().expect(OWN), part, key, sheet);
     }
 
     fn create(&self) -> AnyState {

@@ -7,7 +7,7 @@ use crate::metering::tracks::Tracks;
 use crate::source::Rules;
 use crate::source::dates::stamp;
 use crate::source::logbook::{Intake, Logbook, datum_of};
-use crate::store::Series;
+use crate::store::{Lost, Series};
 use crate::{
     Cause, Change, Data, ExactSum, Fact, FloatSum, Graph, IntSum, Kept, Merge, Number, Reading, Result, Sender,
     SetAside, SignalId, Tracking, Value, WaveTime,
@@ -93,6 +93,13 @@ impl SourcePart {
     /// What the open wave has added to a track, and taken back.
     pub fn tracked(&self, of: Tracking) -> Option<&Amounts> {
         self.tracked.iter().find(|(tracking, _)| *tracking == of).map(|(_, amounts)| amounts)
+    }
+
+    /// The times of the updates that its series lacks.
+    pub fn lost(&self) -> Lost {
+        let lost = self.series().lost();
+        let until_ms = self.unkept_until_ms.max(lost.undated.as_ref().map_or(0, |times| times.end));
+        Lost { undated: if self.unkept_until_ms > 0 { Some(0..until_ms) } else { lost.undated }, ..lost }
     }
 
     pub(super) fn aside(&self) -> Option<&SetAside> {

@@ -60,8 +60,19 @@ impl KeyedCircuit {
 
     /// Shows the state of each part that is held, rising. With `only_changed`, it may skip those that are [saved](Self::note_saved).
     pub fn save_each(&self, graph: &Graph, only_changed: bool, each: &mut dyn FnMut(SignalId, Borrowed)) {
+        self.save_where(graph, |_, is_unsaved| is_unsaved || !only_changed, each);
+    }
+
+    /// The test gets each part's id, and whether it has changed since it was saved.
+    pub fn save_where(
+        &self,
+        graph: &Graph,
+        is_wanted: impl Fn(SignalId, bool) -> bool,
+        each: &mut dyn FnMut(SignalId, Borrowed),
+    ) {
         let mut state = Vec::new();
-        for (id, signal, part) in self.parts(graph).into_iter().filter(|(.., part)| part.is_unsaved || !only_changed) {
+        for (id, signal, part) in self.parts(graph).into_iter().filter(|(id, _, part)| is_wanted(*id, part.is_unsaved))
+        {
             state.clear();
             let ((), chunks) = scoped(&[], || signal.save_part(graph, part, &mut state));
             each(id, SignalState { value: &Value::Int(0), state: &state, outputs: part.outputs.clone(), chunks });

@@ -6,7 +6,9 @@ use crate::metering::periods::{Calendar, Periods, RecentPeriods, Stated, Stateme
 use crate::metering::piece::{Phase, Piece};
 use crate::past::standard::periods::Opening;
 use crate::traits::{Sort, Traits};
-use crate::{Custom, Dated, Error, ExactSum, Feeds, Input, Number, Reactor, Result, SetAside, View, Wave};
+use crate::{
+    Custom, Data, Dated, Error, ExactSum, Feeds, Input, Number, Reactor, Result, SeriesRow, SetAside, View, Wave,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
@@ -218,7 +220,7 @@ where
     type Output = Closing<N>;
     type Params = P;
     const VERSION: u32 = 3;
-    const TRAITS: Traits = TRAITS;
+    const TRAITS: Traits = Traits { has_statements: true, ..TRAITS };
 
     fn react(&mut self, total: View<Self::Inputs>, wave: &mut Wave<P>) -> Result<Closing<N>> {
         if wave.is_start() {
@@ -241,6 +243,16 @@ where
             amount: self.follower.amount_of(start_ms..end_ms, &amount)?,
             revision: Some(revision),
         })
+    }
+
+    fn statements(&self, starts: Range<u64>, name: &str) -> Vec<SeriesRow> {
+        let stated = self.statements.stated.range(starts.start..).take_while(|(_, it)| it.start_ms < starts.end);
+        let row = |(end_ms, Stated { start_ms, amount, revision })| {
+            let amount = self.follower.amount_of(start_ms..end_ms, &amount).and_then(Data::into_value);
+            let value = amount.unwrap_or_else(|error| error.into_value(name));
+            SeriesRow { at_ms: start_ms, value, statement: Some((end_ms, revision)) }
+        };
+        stated.map(row).collect()
     }
 
     fn set_aside(&self) -> Option<&SetAside> {

@@ -101,6 +101,10 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         self.heads.get(key).unwrap_or_default()
     }
 
+    pub fn len(&self, key: Option<u64>) -> u64 {
+        key.map_or(self.len, |key| self.head(key).len)
+    }
+
     /// In order of key.
     pub fn heads(&self) -> impl Iterator<Item = (u64, KeyHead)> {
         self.heads.iter()

@@ -102,6 +102,11 @@ impl Series {
         self.sequence(key, u64::from(until_ms == 0)..=until_ms.saturating_sub(1), Direction::Falling)
     }
 
+    /// How many data it keeps of one key, or of all.
+    pub fn len(&self, key: Option<u64>) -> u64 {
+        self.dated.len(key) + self.undated().len(key)
+    }
+
     pub fn newest(&self, key: u64) -> Option<Sample> {
         self.before(key, u64::MAX).next()
     }

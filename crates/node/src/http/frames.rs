@@ -1,7 +1,8 @@
 //! `GET /v1/read` and `GET /v1/subscribe`.
 
-use super::{ApiError, ApiResult, event_source, shared_json_response, to_json};
+use super::{ApiError, ApiResult, event_source, frame_json, shared_json_response, streamed_json_response};
 use crate::access::Caller;
+use crate::parts::{self, Part, Read};
 use crate::past::{self, Time, WaveOrTime};
 use crate::selecting::Patterns;
 use crate::serving::aside_if;
@@ -14,11 +15,12 @@ use axum::http::HeaderMap;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize, Serializer};
-use std::convert::Infallible;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryStreamExt};
+use serde::Deserialize;
 use std::sync::Arc;
 use std::time::Duration;
-use wavefront_core::{Frame, Wave};
+use wavefront_core::{Refusal, Wave};
 
 /// How long the answer's head waits for the first frame, so that a refusal can still have its own status.
 const FIRST_FRAME_PATIENCE: Duration = Duration::from_secs(5);
@@ -43,6 +45,8 @@ pub struct SubscribeQuery {
     after: Option<Wave>,
     #[serde(default)]
     empty: bool,
+    #[serde(default)]
+    parts: bool,
     sink: Option<String>,
 }
 
@@ -55,11 +59,13 @@ pub async fn read(
     let patterns = Patterns::split(&signals)?;
     caller.check_read(patterns.iter())?;
     let wave = past::wave(&handle, WaveOrTime::either(wave, at)?).await?;
-    let (_, frame) =
-        crate::selecting::read(&handle.on_behalf_of(&caller), patterns, parse_keys(keys)?, wave, None).await?;
+    let frame = match parts::read(&handle.on_behalf_of(&caller), patterns, parse_keys(keys)?, wave).await?.1 {
+        Read::Whole(frame) => frame,
+        Read::InParts(parts) => return Ok(streamed_json_response(frame_json::joined(parts, "", ""))),
+    };
     let is_long = frame.json.get().is_none() && frame.is_long();
     Ok(shared_json_response(
-        aside_if(is_long, move || frame.json.get_or_init(|| frame_json(&frame).into()).clone()).await,
+        aside_if(is_long, move || frame.json.get_or_init(|| frame_json::whole(&frame).into()).clone()).await,
     ))
 }
 
@@ -69,7 +75,7 @@ pub async fn subscribe(
     headers: HeaderMap,
     query: Result<Query<SubscribeQuery>, QueryRejection>,
 ) -> ApiResult {
-    let Query(SubscribeQuery { signals, keys, after, empty, sink }) = query?;
+    let Query(SubscribeQuery { signals, keys, after, empty, parts, sink }) = query?;
     let start = crate::subscription::start(&caller, sink, last_event_id(&headers)?.or(after))?;
     let patterns = Patterns::split(&signals)?;
     caller.check_read(patterns.iter())?;
@@ -79,19 +85,22 @@ pub async fn subscribe(
     let first = tokio::time::timeout(FIRST_FRAME_PATIENCE, subscription.next()).await.ok().transpose()?;
 
     let is_event_source = event_source::is_asking(&headers);
-    let events = futures_util::stream::unfold((subscription, first), move |(mut subscription, first)| async move {
+    let events = stream::unfold((subscription, first), move |(mut subscription, first)| async move {
         // A refusal ends the stream. The sink learns the cause when it resumes.
         let frame = if let Some(frame) = first { frame } else { subscription.next().await.ok()? };
         let is_shown = empty || frame.snapshot || !frame.is_empty();
         let event = match is_shown {
+            true if parts::is_large(&frame) => {
+                return Some((large_event(frame, parts).right_stream(), (subscription, None)));
+            }
             true => event(frame).await,
             false if is_event_source => event_source::progress(frame.wave),
             false => KEEP_ALIVE,
         };
-        Some((Ok::<_, Infallible>(event), (subscription, None)))
+        Some((stream::iter([Ok(event)]).left_stream(), (subscription, None)))
     });
     let head = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
-    Ok((head, Body::from_stream(events)).into_response())
+    Ok((head, Body::from_stream(events.flatten())).into_response())
 }
 
 fn last_event_id(headers: &HeaderMap) -> Result<Option<Wave>, ApiError> {
@@ -110,38 +119,22 @@ async fn event(frame: Arc<SharedFrame>) -> Bytes {
         return event.clone();
     }
     aside_if(frame.is_long(), move || {
-        let encode = || [format!("id: {}\ndata: ", frame.wave).as_bytes(), &frame_json(&frame), b"\n\n"].concat();
+        let encode =
+            || [format!("id: {}\ndata: ", frame.wave).as_bytes(), &frame_json::whole(&frame), b"\n\n"].concat();
         frame.server_sent_event.get_or_init(|| encode().into()).clone()
     })
     .await
 }
 
-fn frame_json(frame: &Frame) -> Vec<u8> {
-    #[derive(Serialize)]
-    struct FrameJson<'a> {
-        wave: Wave,
-        time_ms: u64,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        clock_ms: Option<u64>,
-        #[serde(skip_serializing_if = "std::ops::Not::not")]
-        snapshot: bool,
-        #[serde(serialize_with = "by_name")]
-        values: &'a Frame,
-        #[serde(skip_serializing_if = "<[_]>::is_empty")]
-        removed: &'a [String],
+/// It is encoded as its reader takes it, as several events or as one.
+fn large_event(frame: Arc<SharedFrame>, is_in_parts: bool) -> BoxStream<'static, Result<Bytes, Refusal>> {
+    let id = format!("id: {}\ndata: ", frame.wave);
+    if !is_in_parts {
+        return frame_json::joined(parts::split(frame), &id, "\n\n").map_ok(Bytes::from).boxed();
     }
-
-    fn by_name<S: Serializer>(frame: &&Frame, serializer: S) -> Result<S::Ok, S::Error> {
-        let graph = frame.program.graph();
-        serializer.collect_map(frame.values.iter().map(|(signal, value)| (graph.name(*signal), value.as_json())))
-    }
-
-    to_json(&FrameJson {
-        wave: frame.wave,
-        time_ms: frame.time_ms,
-        clock_ms: frame.clock_ms,
-        snapshot: frame.snapshot,
-        values: frame,
-        removed: &frame.removed,
-    })
+    let event = move |part: Part| {
+        let head = if part.has_more { "data: ".to_owned() } else { id.clone() };
+        aside_if(true, move || Ok([head.as_bytes(), &frame_json::part(&part), b"\n\n"].concat().into()))
+    };
+    parts::split(frame).and_then(event).boxed()
 }

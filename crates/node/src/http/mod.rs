@@ -6,6 +6,7 @@ mod dashboard;
 mod drain;
 mod error;
 mod event_source;
+mod frame_json;
 mod frames;
 mod gate;
 mod graph;
@@ -14,6 +15,7 @@ mod lanes;
 mod monitor;
 mod pinning;
 mod routes;
+mod series;
 mod server;
 mod shares;
 mod write;
@@ -35,7 +37,9 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
 use body::{read_admins_body, read_body};
 use error::ApiError;
+use futures_util::Stream;
 use serde::{Deserialize, Serialize};
+use wavefront_core::Refusal;
 
 type ApiResult = Result<Response, ApiError>;
 
@@ -48,6 +52,7 @@ fn router(handle: Handle) -> Router {
             Role::ReadSome,
             get(frames::subscribe).layer(from_fn(event_source::keep_trying)),
         )
+        .route_with_query("/v1/series", Role::ReadSome, get(series::series))
         .route("/v1/status", Role::AnyToken, get(admin::status))
         .route_with_query("/v1/sinks/{name}", Role::ReadSome, delete(admin::drop_sink))
         .route_with_query("/v1/sinks/{name}/commit", Role::ReadSome, post(admin::commit_sink))
@@ -82,6 +87,11 @@ fn json_response(json: Vec<u8>) -> Response {
 
 fn shared_json_response(json: bytes::Bytes) -> Response {
     ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], Body::from(json)).into_response()
+}
+
+/// A refusal after the first piece breaks the connection, so that no client takes a part for the whole.
+fn streamed_json_response(pieces: impl Stream<Item = Result<Vec<u8>, Refusal>> + Send + 'static) -> Response {
+    ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], Body::from_stream(pieces)).into_response()
 }
 
 fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {

@@ -119,7 +119,7 @@ pub struct Http(pub String);
 
 impl Http {
     /// Sends the request until an answer settles it, as the manual tells clients to.
-    fn open(&self, method: &str, path: &str, header: (&str, &str), body: &str) -> (u16, BodyReader<'static>) {
+    pub fn open(&self, method: &str, path: &str, header: (&str, &str), body: &str) -> (u16, BodyReader<'static>) {
         let config = Agent::config_builder().proxy(None).http_status_as_error(false).timeout_global(Some(PATIENCE));
         let agent = Agent::from(config.build());
         eventually(path, || {
@@ -179,6 +179,21 @@ impl Http {
 pub struct Sink(Lines<BufReader<BodyReader<'static>>>);
 
 impl Sink {
+    /// The events of one frame that may come in parts. `None` if the stream breaks off.
+    pub fn parts(&mut self) -> Option<Vec<Value>> {
+        let (mut parts, mut id) = (Vec::<Value>::new(), None);
+        while parts.last().is_none_or(|part| part["more"] == true) {
+            assert_eq!(id, None, "only the last part has an id");
+            while let line = self.0.next()?.ok()?
+                && line.strip_prefix("data: ").map(|data| parts.extend(serde_json::from_str(data).ok())).is_none()
+            {
+                id = line.strip_prefix("id: ").map(str::to_owned).or(id);
+            }
+        }
+        assert!(parts.iter().all(|part| Some(part["wave"].to_string()) == id));
+        Some(parts)
+    }
+
     pub fn frame(&mut self) -> Value {
         let mut field = |name| self.0.find_map(|line| Some(line.unwrap().strip_prefix(name)?.to_owned())).unwrap();
         let id = field("id: ");

@@ -75,6 +75,15 @@ fn parts<const COUNT: usize>(
     })
 }
 
+/// What an amount costs at the present prices, part by part, or else the times of a part that has no price.
+pub(crate) fn priced(piece: &Piece, price: Price, is_exact: bool) -> impl Iterator<Item = Result<Piece, Range<u64>>> {
+    parts(piece, price, [Version::Present]).filter_map(move |(part, [cost])| match cost {
+        UnitCost::Known(price) => Some(Ok(part.times(if is_exact { price } else { Scalar::Float(price.to_float()) }))),
+        _ if if is_exact { is_nothing::<i64>(&part) } else { is_nothing::<f64>(&part) } => None,
+        _ => Some(Err(part.window())),
+    })
+}
+
 impl<N: Number> Account<N> {
     /// Whether a price that changes only from this wave on leaves it as it is.
     #[inline]

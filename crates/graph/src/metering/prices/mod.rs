@@ -10,7 +10,7 @@ mod record;
 mod schedule;
 mod source;
 
-pub(crate) use account::{Account, Pricing, Pull};
+pub(crate) use account::{Account, Pricing, Pull, priced};
 pub(crate) use formula::{Barred, Unworked, barring, run_afresh};
 pub(crate) use price::{Price, Version};
 pub(crate) use record::Record;
@@ -128,6 +128,11 @@ impl Prices {
     /// Of one of the inputs that a reactor reads over time.
     pub fn schedule(&self, graph: &Graph, reader: SignalId, nth: usize) -> Arc<Schedule> {
         self.schedules.borrow_mut().of(graph, reader, nth)
+    }
+
+    /// What is worked out between two waves must not reach the next.
+    pub fn forget(&self) {
+        self.worked.take();
     }
 
     #[inline]

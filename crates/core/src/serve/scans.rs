@@ -1,0 +1,266 @@
+//! The clients' end of [scans](crate::protocol::scan). It holds one page of each cell, and opens none.
+
+use super::Surroundings;
+use crate::context::Context;
+use crate::history::withheld;
+use crate::program::Program;
+use crate::program::plan::CellId;
+use crate::protocol::findings::{Finding, Scanned};
+use crate::protocol::message::{Answer, Message, Question};
+use crate::protocol::scan::{Order, Place, ScanId, ScanPage, ScanReply, ScanRequest, Sought};
+use crate::protocol::stream::{Course, Producer};
+use crate::protocol::{Reply, RequestId};
+use crate::types::timeout::{GIVE_UP_US, OPERATION_US, RETRY, Retry};
+use crate::types::{Micros, NodeId, Refusal, Wave};
+use bytes::Bytes;
+use rand::Rng;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+const OPEN_MAX: usize = 4096;
+/// Of scans that read several cells. Each keeps their state of its wave in memory.
+const WIDE_MAX: usize = 32;
+
+#[derive(Default)]
+pub struct Scans(BTreeMap<u64, Scan>);
+
+struct Scan {
+    id: ScanId,
+    program: Arc<Program>,
+    /// That of a client who waits for pages.
+    request: Option<RequestId>,
+    answered_us: Micros,
+    kept_us: Micros,
+    /// The wave that is asked for, or else that of the pages. `None` until the leader has told the present.
+    wave: Option<Wave>,
+    time_ms: u64,
+    course: Option<Course>,
+    /// Every cell has answered, and the wave is saved.
+    is_settled: bool,
+    /// Some runner may keep a share for it.
+    has_shares: bool,
+    sources: Vec<Source>,
+}
+
+struct Source {
+    cell: CellId,
+    sought: Sought,
+    /// The runners that may have its share. The first has sent the last page.
+    nodes: Vec<NodeId>,
+    /// With its rank.
+    page: Option<(u32, Bytes)>,
+    /// Of the page after that.
+    next: Option<Place>,
+    asked: Option<Retry>,
+}
+
+impl Source {
+    fn new(cell: CellId, sought: Sought) -> Self {
+        Self { cell, sought, nodes: vec![], page: None, next: Some(Place::default()), asked: None }
+    }
+
+    fn has_begun(&self) -> bool {
+        self.next != Some(Place::default())
+    }
+
+    /// Of the first page that the client has yet to get.
+    fn rank(&self) -> Option<u32> {
+        self.page.as_ref().map(|&(rank, _)| rank).or(self.next.map(|next| next.rank))
+    }
+}
+
+fn unavailable(cause: &str) -> Refusal {
+    Refusal::Unavailable(cause.into())
+}
+
+impl Scans {
+    pub fn open(
+        &mut self,
+        around: &mut Surroundings,
+        request: RequestId,
+        program: Arc<Program>,
+        cells: Vec<(CellId, Sought)>,
+    ) {
+        let wide = || self.0.values().filter(|scan| scan.sources.len() > 1).count();
+        if self.0.len() >= OPEN_MAX || (cells.len() > 1 && wide() >= WIDE_MAX) {
+            return around.cx.reply(request, Reply::Refused(Refusal::Overloaded));
+        }
+        let (id, now_us) = (ScanId { token: around.cx.rng.random(), attempt: 0 }, around.cx.mono_us());
+        around.ask(id.token, Question::Fresh { sink: None });
+        let scan = Scan {
+            id,
+            program,
+            request: Some(request),
+            answered_us: now_us,
+            kept_us: now_us,
+            wave: None,
+            time_ms: 0,
+            course: None,
+            is_settled: false,
+            has_shares: false,
+            sources: cells.into_iter().map(|(cell, sought)| Source::new(cell, sought)).collect(),
+        };
+        self.0.insert(id.token, scan);
+    }
+
+    pub fn go_on(&mut self, cx: &mut Context, request: RequestId, token: u64) {
+        match self.0.get_mut(&token) {
+            Some(scan) => scan.request = Some(request),
+            None => cx.reply(request, Reply::Refused(unavailable("the read was given up"))),
+        }
+    }
+
+    pub fn has(&self, token: u64) -> bool {
+        self.0.contains_key(&token)
+    }
+
+    /// Whether some wait to hear that a wave is saved.
+    pub fn is_watching(&self) -> bool {
+        self.0.values().any(|scan| !scan.is_settled)
+    }
+
+    pub fn end(&mut self, cx: &mut Context, token: u64, refusal: Option<Refusal>) {
+        let Some(scan) = self.0.remove(&token) else { return };
+        scan.request.zip(refusal).into_iter().for_each(|(request, refusal)| cx.reply(request, Reply::Refused(refusal)));
+        if scan.has_shares || !scan.is_settled {
+            scan.tell_runners(cx, ScanRequest::End);
+        }
+    }
+
+    pub fn cancel(&mut self, cx: &mut Context, request: RequestId) {
+        let found = self.0.values().find(|scan| scan.request == Some(request)).map(|scan| scan.id.token);
+        found.into_iter().for_each(|token| self.end(cx, token, None));
+    }
+
+    pub fn refuse_all(&mut self, cx: &mut Context, refusal: &Refusal) {
+        Vec::from_iter(self.0.keys().copied()).into_iter().for_each(|token| self.end(cx, token, Some(refusal.clone())));
+    }
+
+    pub fn on_answer(&mut self, cx: &mut Context, token: u64, answer: Answer) {
+        match (answer, self.0.get_mut(&token)) {
+            (Answer::Refused(refusal), _) => self.end(cx, token, Some(refusal)),
+            (Answer::Fresh { wave, .. }, Some(scan)) => _ = scan.wave.get_or_insert(wave),
+            _ => {}
+        }
+    }
+
+    pub fn on_reply(&mut self, cx: &mut Context, from: NodeId, id: ScanId, cell: CellId, reply: ScanReply) {
+        let Some(scan) = self.0.get_mut(&id.token).filter(|scan| scan.id == id) else {
+            if matches!(reply, ScanReply::Page(ScanPage { next: Some(_), .. })) {
+                cx.send(from, Message::Scan(id, ScanRequest::End));
+            }
+            return;
+        };
+        if let Err(refusal) = scan.on_reply(cx, from, cell, reply) {
+            self.end(cx, id.token, Some(refusal));
+        }
+    }
+
+    pub fn flush(&mut self, around: &mut Surroundings) {
+        let ended = self.0.values_mut().filter_map(|scan| Some((scan.id.token, scan.flush(around).err()?)));
+        Vec::from_iter(ended).into_iter().for_each(|(token, refusal)| self.end(around.cx, token, refusal));
+    }
+}
+
+impl Scan {
+    fn tell_runners(&self, cx: &mut Context, request: ScanRequest) {
+        let nodes = BTreeSet::from_iter(self.sources.iter().flat_map(|source| &source.nodes));
+        nodes.into_iter().for_each(|&node| cx.send(node, Message::Scan(self.id, request.clone())));
+    }
+
+    fn start_anew(&mut self, cx: &mut Context, wave: Wave) {
+        self.tell_runners(cx, ScanRequest::End);
+        (self.id.attempt, self.wave) = (self.id.attempt + 1, Some(wave));
+        self.sources.iter_mut().for_each(|source| *source = Source::new(source.cell, source.sought.clone()));
+    }
+
+    fn on_reply(&mut self, cx: &mut Context, from: NodeId, cell: CellId, reply: ScanReply) -> Result<(), Refusal> {
+        let Ok(nth) = self.sources.binary_search_by_key(&cell, |source| source.cell) else { return Ok(()) };
+        let source = &mut self.sources[nth];
+        match reply {
+            ScanReply::Page(ScanPage { wave, time_ms, place, next, bytes }) => {
+                if source.page.is_none() && source.next == Some(place) {
+                    (source.page, source.next, source.asked) = (Some((place.rank, bytes)), next, None);
+                    source.nodes.sort_by_key(|&node| node != from);
+                    (self.wave, self.time_ms, self.has_shares) =
+                        (Some(wave), time_ms, self.has_shares || next.is_some());
+                }
+            }
+            // Each try aims further ahead, until its orders reach every cell in time.
+            ScanReply::Passed(reached) if !source.has_begun() => {
+                self.start_anew(cx, reached + (1 << self.id.attempt.min(10)))
+            }
+            ScanReply::Passed(_) | ScanReply::Lost => source.nodes.retain(|&node| node != from),
+            ScanReply::Failed(cause) => return Err(Refusal::Invalid(cause)),
+        }
+        Ok(())
+    }
+
+    /// An error ends it.
+    fn flush(&mut self, around: &mut Surroundings) -> Result<(), Option<Refusal>> {
+        let (cx, cluster_state) = (&mut *around.cx, around.cluster_state);
+        let Some(wave) = self.wave else { return Ok(()) };
+        if !self.is_settled {
+            if cluster_state.program != self.program {
+                return Err(Some(unavailable("the graph has changed")));
+            }
+            // The waves of another course may be others.
+            if self.course.replace(cluster_state.view.course()) != self.course {
+                self.start_anew(cx, wave.max(cluster_state.view.since + 1).max(withheld::end(cluster_state)));
+            }
+            self.is_settled =
+                self.sources.iter().all(Source::has_begun) && self.wave <= Some(cluster_state.marks.saved);
+        }
+        if self.is_settled {
+            self.answer(cx)?;
+        }
+        if self.request.is_none() && cx.since(self.answered_us) > OPERATION_US {
+            return Err(None);
+        }
+        if cx.since(self.kept_us) > GIVE_UP_US {
+            self.kept_us = cx.mono_us();
+            self.tell_runners(cx, ScanRequest::Keep);
+        }
+        self.ask(around)
+    }
+
+    fn answer(&mut self, cx: &mut Context) -> Result<(), Option<Refusal>> {
+        let Some(request) = self.request else { return Ok(()) };
+        let rank = self.sources.iter().filter_map(Source::rank).min();
+        let due = self.sources.iter_mut().filter_map(|source| source.page.take_if(|(own, _)| Some(*own) == rank));
+        let pages = Vec::from_iter(due.map(|(_, bytes)| bytes));
+        if pages.is_empty() {
+            return Ok(());
+        }
+        let more = self.sources.iter().any(|source| source.rank().is_some()).then_some(self.id.token);
+        let scanned = Scanned { wave: self.wave.unwrap_or(0), time_ms: self.time_ms, pages, more };
+        cx.reply(request, Reply::Found(Finding::Scanned(scanned)));
+        (self.request, self.answered_us) = (None, cx.mono_us());
+        more.map(drop).ok_or(None)
+    }
+
+    fn ask(&mut self, Surroundings { cx, cluster_state, .. }: &mut Surroundings) -> Result<(), Option<Refusal>> {
+        let (view, wave, is_exact) = (&cluster_state.view, self.wave.unwrap_or(0), self.sources.len() > 1);
+        for source in self.sources.iter_mut().filter(|source| source.page.is_none()) {
+            let (Some(place), cell) = (source.next, source.cell) else { continue };
+            let is_due = source.asked.as_mut().is_none_or(|asked| asked.try_again(cx.mono_us(), cx.allow(RETRY)));
+            let repeats = source.asked.get_or_insert(Retry::after(cx.mono_us())).repeats;
+            if !is_due {
+                continue;
+            }
+            let (request, count) = if source.has_begun() {
+                source.nodes.retain(|&node| view.is_up(node));
+                (ScanRequest::Page { cell, wave, place }, if repeats < 2 { 1 } else { usize::MAX })
+            } else {
+                source.nodes = view.producers(&Producer::Cell(cell)).to_vec();
+                let order = Order { course: view.course(), cell, sought: source.sought.clone(), wave, is_exact };
+                (ScanRequest::Open(order.into()), usize::MAX)
+            };
+            if source.nodes.is_empty() && source.has_begun() {
+                return Err(Some(unavailable("the nodes that held the wave of this read are gone")));
+            }
+            source.nodes.iter().take(count).for_each(|&node| cx.send(node, Message::Scan(self.id, request.clone())));
+        }
+        Ok(())
+    }
+}

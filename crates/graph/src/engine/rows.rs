@@ -1,0 +1,136 @@
+//! The [rows](crate::rows) of the signals that an engine owns, between two waves.
+
+use super::circuit::Circuit;
+use super::facts::Facts;
+use super::taps::Supply;
+use crate::metering::piece::Piece;
+use crate::metering::prices::{Price, priced};
+use crate::rows::{FORGOTTEN, RowPage, SeriesQuery, Sheet, UNPRICED};
+use crate::store::Lost;
+use crate::{Data, Result, SignalId, WaveTime};
+use std::cell::RefCell;
+use std::ops::Range;
+
+impl Circuit {
+    pub fn last_wave(&self) -> (u64, WaveTime) {
+        (self.held.wave, self.held.time)
+    }
+
+    /// For an engine that was restored and runs no wave.
+    pub fn set_last_wave(&mut self, wave: (u64, WaveTime)) {
+        (self.held.wave, self.held.time) = wave;
+    }
+
+    /// False only for another engine's part.
+    pub fn has_part_or_plain(&self, holder: SignalId) -> bool {
+        self.held.graph.part(holder).is_none_or(|part| self.keyed.owns(part))
+    }
+
+    /// No fewer than [`Self::rows`] goes through.
+    pub fn updates_behind(&self, query: &SeriesQuery, holder: SignalId) -> u64 {
+        let (graph, series) = (&self.held.graph, Facts::of(&self.held, &self.board).series(holder));
+        match (graph.part(holder), query.key) {
+            (Some(part), Some(key)) if !part.is_partial => self.keyed.updates_of(part.index, key),
+            (Some(_), _) => u64::MAX,
+            (None, key) => series.map_or(0, |series| series.len(key)),
+        }
+    }
+
+    /// One page of a plain signal or a part, from this key on. Also gives the key with which the next begins.
+    pub fn rows(&self, query: &SeriesQuery, holder: SignalId, first_key: u64) -> Result<(RowPage, Option<u64>)> {
+        let (graph, facts) = (&self.held.graph, Facts::of(&self.held, &self.board).for_reactor(query.signal));
+        let (mut sheet, mut next_key) = (Sheet::new(query, graph), None);
+        match graph.part(holder) {
+            Some(part) => next_key = self.keyed.write_rows(part, facts, first_key, &mut sheet),
+            None if graph.is_source(holder) => facts.write_updates(&mut sheet),
+            None if query.step_ms.is_some() => {
+                let shown = self.runner(holder).and_then(|runner| runner.keys());
+                facts.write_growth(
+                    shown.into_iter().flat_map(|keys| keys.table().iter()).map(|(key, _)| key),
+                    &mut sheet,
+                );
+            }
+            None => {
+                let runner = self.runner(holder).expect("its owner is asked");
+                runner
+                    .statements(query.times.clone(), graph.name(holder))?
+                    .into_iter()
+                    .for_each(|row| sheet.push(0, row));
+            }
+        }
+        facts.prices().forget();
+        Ok((sheet.finish()?, next_key))
+    }
+}
+
+impl Facts<'_> {
+    fn write_updates(self, sheet: &mut Sheet) {
+        let slot = self.held.slot(sheet.query.signal).expect("its owner is asked");
+        let series = self.held.sources.series(slot);
+        let keys = sheet.query.key.map_or_else(|| series.keys().collect(), |key| vec![key]);
+        keys.into_iter().for_each(|key| sheet.read_source(series, key, 0));
+        sheet.lose(0, self.with_unkept(slot, series.lost()));
+    }
+
+    /// A source keeps its undated updates only if some reader needs them.
+    fn with_unkept(self, slot: u32, lost: Lost) -> Lost {
+        let sources = &self.held.sources;
+        let has_unkept = (slot as usize) < sources.len() && !sources.series(slot).has_undated();
+        Lost { undated: if has_unkept { sources.undated_times(slot) } else { lost.undated }, ..lost }
+    }
+
+    /// `shown` has the keys of a keyed output.
+    fn write_growth(self, shown: impl Iterator<Item = u64>, sheet: &mut Sheet) {
+        let (query, unknown) = (sheet.query, RefCell::new(Vec::new()));
+        let (has_keys, mut keys) = (self.graph().is_keyed(query.signal), std::collections::BTreeSet::new());
+        let lost = self.growth(query.signal, Supply::Own, sheet.times(), &unknown, &mut |piece| {
+            if query.key.is_none_or(|key| key == piece.key) {
+                keys.insert(if has_keys { piece.key } else { 0 });
+                sheet.add_piece(if has_keys { piece.key } else { 0 }, &piece);
+            }
+        });
+        keys.extend(query.key.or((!has_keys).then_some(0)));
+        keys.extend(shown.filter(|_| query.key.is_none()));
+        for key in keys {
+            sheet.lose(key, lost.clone());
+            unknown.borrow().iter().for_each(|(times, cause)| sheet.make_unknown(key, times.clone(), cause));
+        }
+    }
+
+    /// Unlike [`Self::pull`], it prices what passes a bill, and takes nothing for granted of what is kept.
+    fn growth(
+        self,
+        id: SignalId,
+        supply: Supply,
+        times: Range<u64>,
+        unknown: &Unknown,
+        each: &mut dyn FnMut(Piece),
+    ) -> Lost {
+        let (graph, all) = (self.graph(), Lost { dated: Some(0..u64::MAX), undated: None });
+        let Some(slot) = self.held.slot(id).filter(|_| !graph.has_parts(id)) else { return all };
+        if supply != Supply::Own || !self.is_standard(id) {
+            return self.each_kept(slot, supply, times, each).map_or(all, |lost| self.with_unkept(slot, lost));
+        }
+        if let Some(quotient) = self.held.facts.get(&slot).and_then(|facts| facts.quotient.as_ref()) {
+            return quotient.amounts(times, graph, id, each);
+        }
+        let behind =
+            &mut |input, supply, give: &mut dyn FnMut(Piece)| self.growth(input, supply, times.clone(), unknown, give);
+        if graph.read_over_time(id).next().is_none() {
+            return self.through_wires(id, times.clone(), each, behind);
+        }
+        // Only the bill itself knows the prices by which an earlier release went.
+        unknown.borrow_mut().extend(graph.upgrade().map(|upgrade| (0..upgrade.at_ms, FORGOTTEN)));
+        let (schedule, is_exact) = (self.prices().schedule(graph, id, 0), graph.value_type(id) == i64::TYPE);
+        let price = Price::new(self.for_reactor(id), &schedule);
+        let charge = &mut |piece| {
+            for cost in priced(&piece, price, is_exact) {
+                cost.map_or_else(|times| unknown.borrow_mut().push((times, UNPRICED)), &mut *each);
+            }
+        };
+        self.through_wires(id, times.clone(), charge, behind)
+    }
+}
+
+/// Times whose growth nobody can tell, each with the cause.
+type Unknown = RefCell<Vec<(Range<u64>, &'static str)>>;

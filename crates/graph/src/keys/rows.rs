@@ -1,0 +1,79 @@
+//! The [rows](crate::rows) of one part.
+
+use super::circuit::{KeyedSignal, Role};
+use super::part::{Body, HeldPart};
+use super::{KeyedCircuit, KeyedWave};
+use crate::Part;
+use crate::engine::Facts;
+use crate::metering::prices::barring;
+use crate::rows::Sheet;
+use itertools::Itertools;
+
+impl HeldPart {
+    /// Rising. A key whose readings are all withdrawn has no value, but may still have a past.
+    fn all_keys(&self) -> impl Iterator<Item = u64> {
+        let source = if let Body::Source(source) = &self.body { Some(source) } else { None };
+        self.values.keys().merge(source.into_iter().flat_map(|source| source.series().keys())).dedup()
+    }
+}
+
+impl KeyedCircuit {
+    pub fn owns(&self, Part { signal, index, is_partial }: Part) -> bool {
+        let place = KeyedSignal::place(&self.signals, signal, is_partial);
+        place.is_some_and(|place| self.signals[place].owned.binary_search(&index).is_ok())
+    }
+
+    /// How many updates of this key the sources keep.
+    pub fn updates_of(&self, index: u32, key: u64) -> u64 {
+        let parts = self.signals.iter().filter_map(|signal| signal.parts.get(index as usize)?.as_deref());
+        parts.map(|part| if let Body::Source(source) = &part.body { source.series().len(Some(key)) } else { 0 }).sum()
+    }
+
+    /// Writes an owned part's keys from this one on. Gives the first for which the sheet has no room.
+    pub fn write_rows(&self, part: Part, facts: Facts, first_key: u64, sheet: &mut Sheet) -> Option<u64> {
+        let place = KeyedSignal::place(&self.signals, part.signal, part.is_partial).expect("its owner is asked");
+        let (before, signal) = (&self.signals[..place], &self.signals[place]);
+        let own = signal.parts[part.index as usize].as_deref().expect("its owner is asked");
+        // A running total that is 0 may be absent, and yet have steps that are not.
+        let aligned = if let Role::Reactor(reactor) = &signal.role { &reactor.aligned[..] } else { &[] };
+        let inputs = aligned.iter().filter_map(|&place| before[place].parts[part.index as usize].as_deref());
+        let keys = match sheet.query.key.filter(|_| !part.is_partial) {
+            Some(key) => vec![key],
+            None => inputs
+                .clone()
+                .chain([own])
+                .map(HeldPart::all_keys)
+                .kmerge()
+                .dedup()
+                .filter(|&key| key >= first_key)
+                .collect(),
+        };
+        let is_known = |&key: &u64| {
+            let has_key = |part: &HeldPart| match &part.body {
+                Body::Source(source) if source.series().len(Some(key)) > 0 => true,
+                _ => part.values.get(key).is_some(),
+            };
+            sheet.query.key.is_none() || part.is_partial || inputs.clone().chain([own]).any(has_key)
+        };
+        let mut keys = Vec::from_iter(keys.into_iter().filter(is_known)).into_iter();
+        for key in keys.by_ref() {
+            match (&signal.role, &own.body) {
+                (_, Body::Source(source)) => {
+                    sheet.read_source(source.series(), key, key);
+                    sheet.lose(key, source.lost());
+                }
+                (Role::Reactor(reactor), Body::Reactor(running)) => {
+                    let view = KeyedWave { facts, signals: before, plain: &reactor.plain }.part(part.index);
+                    barring(&running.quarantine.price_kinds, || {
+                        reactor.operator.write_rows(&running.state, view, key, sheet)
+                    });
+                }
+                _ => unreachable!("its owner is asked"),
+            }
+            if !sheet.end_key() {
+                break;
+            }
+        }
+        keys.next()
+    }
+}

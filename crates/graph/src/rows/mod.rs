@@ -1,0 +1,13 @@
+//! A signal's past as rows: a source's readings, a running total's growth by steps, or a `close`'s statements.
+//!
+//! An engine sets an [`Extract`] aside between two waves. Its pages can then be made on any thread.
+
+mod extract;
+mod query;
+mod sheet;
+mod steps;
+
+pub use extract::{Extract, PagePlace};
+pub use query::{Holders, SeriesQuery};
+pub(crate) use sheet::{FORGOTTEN, Sheet, UNPRICED};
+pub use sheet::{Gathering, RowPage, SeriesRow};

@@ -1,0 +1,90 @@
+//! What a client asks of one signal's past, and who can answer.
+
+use crate::error::excerpt;
+use crate::{Graph, GraphError, SignalId};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+const STEPS_MAX: u64 = 100_000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SeriesQuery {
+    pub signal: SignalId,
+    pub key: Option<u64>,
+    pub times: Range<u64>,
+    /// Only for growth.
+    pub step_ms: Option<u64>,
+}
+
+/// The engines that have what a query needs.
+pub enum Holders {
+    /// The owners of these signals or parts.
+    Owners(Vec<SignalId>),
+    /// One that owns all upstream of the signal.
+    Upstream,
+}
+
+impl SeriesQuery {
+    /// A running total that is no source has one step, unless `step_ms` is given.
+    pub fn new(
+        graph: &Graph,
+        signal: SignalId,
+        key: Option<u64>,
+        times: Range<u64>,
+        step_ms: Option<u64>,
+    ) -> Result<Self, GraphError> {
+        let refuse = |cause: &str| Err(GraphError::new(format!("{:?} {cause}", excerpt(graph.name(signal)))));
+        let (is_source, is_total) = (graph.is_source(signal), graph.is_total(signal));
+        if times.start > times.end {
+            return Err(GraphError::new(format!("from_ms {} is after to_ms {}", times.start, times.end)));
+        }
+        let length_ms = times.end - times.start;
+        if !is_source && !is_total && !graph.closes_periods(signal) {
+            return refuse("is a level, which has no series: ask for a source, a running total or a close");
+        }
+        if key.is_some() && !is_source && !graph.is_keyed(signal) {
+            return refuse("has no keys: leave the key out");
+        }
+        match step_ms {
+            Some(_) if !is_total => refuse("is no running total, so it has no steps: leave step_ms out"),
+            Some(0) => Err(GraphError::new("step_ms must be at least 1")),
+            Some(step_ms) if length_ms.div_ceil(step_ms) > STEPS_MAX => Err(GraphError::new(format!(
+                "a series may have {STEPS_MAX} steps, not {}: ask for longer steps or a shorter time",
+                length_ms.div_ceil(step_ms)
+            ))),
+            _ => Ok(Self {
+                signal,
+                key,
+                times,
+                step_ms: step_ms.or((is_total && !is_source).then_some(length_ms.max(1))),
+            }),
+        }
+    }
+
+    /// Whether its answer has rows for each key.
+    pub fn is_by_key(&self, graph: &Graph) -> bool {
+        self.key.is_none() && graph.is_keyed(self.signal)
+    }
+
+    /// Whether its pages have only shares of its rows, which a [`Gathering`](super::Gathering) adds up.
+    pub fn is_gathered(&self, graph: &Graph) -> bool {
+        graph.gathers(self.signal)
+    }
+
+    pub fn holders(&self, graph: &Graph) -> Holders {
+        Holders::Owners(match self.key {
+            _ if self.is_gathered(graph) => graph.parts_of(self.signal, true).collect(),
+            _ if self.step_ms.is_some() && !graph.is_source(self.signal) && graph.space(self.signal).is_none() => {
+                return Holders::Upstream;
+            }
+            Some(key) => vec![graph.id_of_key(self.signal, key)],
+            None => graph.holders_of(self.signal).collect(),
+        })
+    }
+}
+
+impl Graph {
+    fn closes_periods(&self, reactor: SignalId) -> bool {
+        self.setup(reactor).kind.traits.has_statements
+    }
+}

@@ -1,0 +1,208 @@
+//! Rows as they are written, sent and gathered.
+
+use super::SeriesQuery;
+use super::steps::{Ruler, Steps};
+use crate::engine::pieces;
+use crate::metering::amounts::Amounts;
+use crate::metering::piece::Piece;
+use crate::store::{Lost, Sample, Series};
+use crate::{Data, Error, Graph, Result, Value};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+pub(crate) const FORGOTTEN: &str = "the amounts of this time are not kept";
+pub(crate) const UNPRICED: &str = "an amount of this time has no price";
+/// Of one key, and of all groups together.
+const ROWS_MAX: usize = 2_000_000;
+/// A page ends with the key that brings it to so many rows, or to so many amounts that were added up.
+const PAGE_ROWS: usize = 8192;
+const PAGE_AMOUNTS: usize = 2_000_000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SeriesRow {
+    /// A reading's time, or the start of a step or a period.
+    pub at_ms: u64,
+    pub value: Value,
+    /// The period's end, and the revision.
+    pub statement: Option<(u64, u64)>,
+}
+
+/// Some keys' rows. A key is in only one page, and in none if it has no rows.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct RowPage {
+    pub keys: Vec<(u64, Vec<SeriesRow>)>,
+    /// Updates from before this time, and within the query's, are missing since they are not kept.
+    pub forgotten_until_ms: Option<u64>,
+    sums: Sums,
+}
+
+/// By key. A signal has only one sort.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Sums {
+    ints: BTreeMap<u64, Steps<i64>>,
+    floats: BTreeMap<u64, Steps<f64>>,
+}
+
+impl Sums {
+    fn take_rows(&mut self, ruler: &Ruler, name: &str) -> Option<(u64, Vec<SeriesRow>)> {
+        let of_ints = self.ints.pop_first().map(|(key, steps)| (key, steps.into_rows(ruler, name)));
+        of_ints.or_else(|| self.floats.pop_first().map(|(key, steps)| (key, steps.into_rows(ruler, name))))
+    }
+
+    fn len(&self) -> usize {
+        self.ints.values().map(Steps::len).chain(self.floats.values().map(Steps::len)).sum()
+    }
+}
+
+fn ruler(query: &SeriesQuery) -> Ruler {
+    Ruler { times: query.times.clone(), step_ms: query.step_ms.unwrap_or(u64::MAX) }
+}
+
+fn too_long() -> Error {
+    Error::new(format!("the series has more than {ROWS_MAX} rows: ask for one key, longer steps or a shorter time"))
+}
+
+/// A page that is being written.
+pub(crate) struct Sheet<'a> {
+    pub query: &'a SeriesQuery,
+    graph: &'a Graph,
+    ruler: Ruler,
+    is_float: bool,
+    page: RowPage,
+    rows: usize,
+    amounts: usize,
+}
+
+macro_rules! with_steps {
+    ($sheet:expr, $key:expr, |$steps:ident| $body:expr) => {{
+        let is_float = $sheet.is_float;
+        if is_float {
+            let $steps = $sheet.page.sums.floats.entry($key).or_default();
+            $body
+        } else {
+            let $steps = $sheet.page.sums.ints.entry($key).or_default();
+            $body
+        }
+    }};
+}
+
+impl<'a> Sheet<'a> {
+    pub fn new(query: &'a SeriesQuery, graph: &'a Graph) -> Self {
+        let is_float = [f64::TYPE, crate::Keyed::<f64>::TYPE].contains(&graph.value_type(query.signal));
+        Self { query, graph, ruler: ruler(query), is_float, page: RowPage::default(), rows: 0, amounts: 0 }
+    }
+
+    pub fn times(&self) -> Range<u64> {
+        self.query.times.clone()
+    }
+
+    /// A plain signal's amounts are all of key 0.
+    pub fn add_piece(&mut self, key: u64, piece: &Piece) {
+        self.amounts += 16;
+        with_steps!(self, key, |steps| steps.add_piece(piece, &self.ruler));
+    }
+
+    pub fn add_amounts(&mut self, key: u64, amounts: &Amounts) {
+        for run in amounts.runs() {
+            self.amounts += run.ints.len();
+            with_steps!(self, key, |steps| steps.add_run(run, &self.ruler));
+        }
+        amounts.pieces.iter().for_each(|piece| self.add_piece(key, piece));
+    }
+
+    /// The steps that these times touch show an error.
+    pub fn make_unknown(&mut self, key: u64, times: Range<u64>, cause: &str) {
+        if times.start.max(self.query.times.start) < times.end.min(self.query.times.end) {
+            with_steps!(self, key, |steps| steps.make_unknown(times, cause));
+        }
+    }
+
+    pub fn lose(&mut self, key: u64, Lost { dated, undated }: Lost) {
+        for times in dated.into_iter().chain(undated) {
+            if self.query.step_ms.is_some() {
+                self.make_unknown(key, times, FORGOTTEN);
+            } else if times.start.max(self.query.times.start) < times.end.min(self.query.times.end) {
+                self.page.forgotten_until_ms = self.page.forgotten_until_ms.max(Some(times.end));
+            }
+        }
+    }
+
+    /// Each key's must come together.
+    pub fn push(&mut self, key: u64, row: SeriesRow) {
+        self.rows += 1;
+        match self.page.keys.last_mut().filter(|(last, _)| *last == key) {
+            _ if !self.query.times.contains(&row.at_ms) => {}
+            Some((_, rows)) if rows.len() <= ROWS_MAX => rows.push(row),
+            Some(_) => {}
+            None => self.page.keys.push((key, vec![row])),
+        }
+    }
+
+    /// Adds a source's updates of one key to the rows of another.
+    pub fn read_source(&mut self, series: &Series, of_key: u64, key: u64) {
+        series.kept_of(of_key, self.times(), &mut |kept| match (kept, self.query.step_ms) {
+            (Ok(run), Some(_)) => {
+                self.amounts += run.ints.len();
+                with_steps!(self, key, |steps| steps.add_run(run, &self.ruler));
+            }
+            (Err(sample), Some(_)) => self.add_piece(key, &pieces::of_sample(sample)),
+            (Ok(run), None) => (0..run.ints.len()).for_each(|step| self.push(key, reading(run.sample(step)))),
+            (Err(sample), None) => self.push(key, reading(sample)),
+        });
+    }
+
+    /// To be called after each key. Tells whether the page has room for another.
+    pub fn end_key(&mut self) -> bool {
+        self.amounts += 256;
+        while !self.query.is_gathered(self.graph)
+            && let Some((key, rows)) = self.page.sums.take_rows(&self.ruler, self.graph.name(self.query.signal))
+        {
+            self.rows += rows.len();
+            self.page.keys.extend((!rows.is_empty()).then_some((key, rows)));
+        }
+        self.rows < PAGE_ROWS && self.amounts < PAGE_AMOUNTS
+    }
+
+    pub fn finish(mut self) -> Result<RowPage> {
+        self.end_key();
+        self.page.keys.iter_mut().for_each(|(_, rows)| rows.sort_by_key(|row| row.at_ms));
+        if self.page.keys.iter().any(|(_, rows)| rows.len() > ROWS_MAX) { Err(too_long()) } else { Ok(self.page) }
+    }
+}
+
+fn reading(Sample { time_ms, value, .. }: Sample) -> SeriesRow {
+    SeriesRow { at_ms: time_ms, value, statement: None }
+}
+
+/// Adds up the shares that the parts of a [gathered](SeriesQuery::is_gathered) signal's input have in its rows.
+pub struct Gathering {
+    ruler: Ruler,
+    name: Arc<str>,
+    sums: Sums,
+}
+
+impl Gathering {
+    pub fn new(query: &SeriesQuery, graph: &Graph) -> Self {
+        Self { ruler: ruler(query), name: graph.name(query.signal).into(), sums: Sums::default() }
+    }
+
+    pub fn add(&mut self, RowPage { sums, .. }: RowPage) -> Result<()> {
+        sums.ints.into_iter().for_each(|(key, steps)| self.sums.ints.entry(key).or_default().add(steps));
+        sums.floats.into_iter().for_each(|(key, steps)| self.sums.floats.entry(key).or_default().add(steps));
+        if self.sums.len() > ROWS_MAX { Err(too_long()) } else { Ok(()) }
+    }
+
+    /// Once all shares are in.
+    pub fn next_page(&mut self) -> Option<RowPage> {
+        let (mut page, mut count) = (RowPage::default(), 0);
+        while count < PAGE_ROWS
+            && let Some((key, rows)) = self.sums.take_rows(&self.ruler, &self.name)
+        {
+            count += rows.len();
+            page.keys.extend((!rows.is_empty()).then_some((key, rows)));
+        }
+        (count > 0).then_some(page)
+    }
+}

@@ -1,0 +1,93 @@
+//! `GET /v1/series`.
+
+use super::{ApiResult, json_response, streamed_json_response};
+use crate::Handle;
+use crate::access::Caller;
+use crate::series::{self, Asked, Series};
+use crate::serving::aside_if;
+use axum::Extension;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize, Serializer};
+use wavefront_graph::{RowPage, SeriesRow};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SeriesParams {
+    signal: String,
+    key: Option<u64>,
+    from_ms: u64,
+    to_ms: u64,
+    step_ms: Option<u64>,
+}
+
+pub async fn series(
+    State(handle): State<Handle>,
+    Extension(caller): Extension<Caller>,
+    query: Result<Query<SeriesParams>, QueryRejection>,
+) -> ApiResult {
+    let Query(SeriesParams { signal, key, from_ms, to_ms, step_ms }) = query?;
+    let asked = Asked { signal, key, times: from_ms..to_ms, step_ms };
+    asked.check(&caller)?;
+    let Series { wave, is_by_key, pages } = series::read(&handle, asked).await?;
+    let head = format!("{{\"wave\":{wave},{}", if is_by_key { "\"keys\":{" } else { "\"rows\":" });
+    let writer = Writer { is_by_key, has_keys: false, forgotten_until_ms: None };
+    let pieces = stream::try_unfold(Some((pages, writer)), |state| async move {
+        let Some((mut pages, mut writer)) = state else { return Ok(None) };
+        let Some(page) = pages.try_next().await? else { return Ok(Some((writer.end(), None))) };
+        let (json, writer) = aside_if(series::is_long(&page), move || (writer.add(&page), writer)).await;
+        Ok(Some((json, Some((pages, writer)))))
+    });
+    let pieces = stream::iter([Ok(head.into())]).chain(pieces.try_filter(|json| std::future::ready(!json.is_empty())));
+    Ok(if is_by_key { streamed_json_response(pieces) } else { json_response(pieces.try_concat().await?) })
+}
+
+struct Writer {
+    is_by_key: bool,
+    has_keys: bool,
+    forgotten_until_ms: Option<u64>,
+}
+
+impl Writer {
+    fn add(&mut self, page: &RowPage) -> Vec<u8> {
+        let mut json = vec![];
+        self.forgotten_until_ms = self.forgotten_until_ms.max(page.forgotten_until_ms);
+        for (key, rows) in &page.keys {
+            let comma = if std::mem::replace(&mut self.has_keys, true) { "," } else { "" };
+            json.extend(self.is_by_key.then(|| format!("{comma}\"{key}\":").into_bytes()).unwrap_or_default());
+            let rows = serde_json::Serializer::new(&mut json).collect_seq(rows.iter().map(RowJson));
+            rows.expect("rows have only strings for keys");
+        }
+        json
+    }
+
+    fn end(self) -> Vec<u8> {
+        let rows = match (self.is_by_key, self.has_keys) {
+            (true, _) => "}",
+            (false, true) => "",
+            (false, false) => "[]",
+        };
+        let forgotten = self.forgotten_until_ms.map(|until_ms| format!(",\"forgotten_until_ms\":{until_ms}"));
+        format!("{rows}{}}}", forgotten.unwrap_or_default()).into()
+    }
+}
+
+struct RowJson<'a>(&'a SeriesRow);
+
+impl Serialize for RowJson<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct Statement<A> {
+            start_ms: u64,
+            end_ms: u64,
+            amount: A,
+            revision: u64,
+        }
+        let (start_ms, amount) = (self.0.at_ms, self.0.value.as_json());
+        match self.0.statement {
+            Some((end_ms, revision)) => Statement { start_ms, end_ms, amount, revision }.serialize(serializer),
+            None => (start_ms, amount).serialize(serializer),
+        }
+    }
+}

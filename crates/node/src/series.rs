@@ -1,0 +1,85 @@
+//! A signal's past as rows, whatever protocol asks for them.
+
+use crate::Handle;
+use crate::access::{Caller, Denial};
+use crate::scanning::{self, Scan};
+use crate::serving::aside_if;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryStreamExt};
+use std::ops::Range;
+use wavefront_core::history::{Inquiry, Scanned};
+use wavefront_core::{Program, Refusal, Wave};
+use wavefront_graph::{Gathering, RowPage, SeriesQuery};
+
+/// Opening or printing more would hold up other clients.
+const FEW_BYTES_MAX: usize = 64 << 10;
+const FEW_ROWS_MAX: usize = 4096;
+
+pub struct Asked {
+    pub signal: String,
+    pub key: Option<u64>,
+    pub times: Range<u64>,
+    pub step_ms: Option<u64>,
+}
+
+pub struct Series {
+    pub wave: Wave,
+    /// Otherwise its pages have at most one key between them.
+    pub is_by_key: bool,
+    pub pages: BoxStream<'static, Result<RowPage, Refusal>>,
+}
+
+impl Asked {
+    pub fn check(&self, caller: &Caller) -> Result<(), Denial> {
+        caller.check_read([self.signal.as_str()])
+    }
+
+    fn query(&self, program: &Program) -> Result<SeriesQuery, Refusal> {
+        let graph = program.graph();
+        if graph.rule_set().is_past() {
+            return Err(Refusal::Unavailable(wavefront_core::RULES_UNRAISED.into()));
+        }
+        let unknown = || Refusal::Invalid(format!("the graph has no signal {:?}", self.signal));
+        SeriesQuery::new(
+            graph,
+            graph.find(&self.signal).ok_or_else(unknown)?,
+            self.key,
+            self.times.clone(),
+            self.step_ms,
+        )
+        .map_err(|error| Refusal::Invalid(error.to_string()))
+    }
+}
+
+pub async fn read(handle: &Handle, asked: Asked) -> Result<Series, Refusal> {
+    let mut tries = 0;
+    loop {
+        let program = handle.program()?;
+        let query = handle.stand_by(&program, asked.query(&program)).await?;
+        let inquiry = Inquiry::Series(program.clone(), query.clone());
+        let Some(Scan { wave, pages, .. }) = scanning::begin(handle, &program, inquiry, &mut tries).await? else {
+            continue;
+        };
+        let mut pages = pages.and_then(open).try_flatten().boxed();
+        if query.is_gathered(program.graph()) {
+            let mut gathering = Gathering::new(&query, program.graph());
+            while let Some(page) = pages.try_next().await? {
+                let add = move || gathering.add(page).map(|()| gathering);
+                gathering = aside_if(true, add).await.map_err(|error| Refusal::Invalid(error.to_string()))?;
+            }
+            pages = stream::iter(std::iter::from_fn(move || gathering.next_page().map(Ok))).boxed();
+        }
+        return Ok(Series { wave, is_by_key: query.is_by_key(program.graph()), pages });
+    }
+}
+
+async fn open(scanned: Scanned) -> Result<impl futures_util::Stream<Item = Result<RowPage, Refusal>>, Refusal> {
+    let unreadable = || Refusal::Unavailable("a node has sent rows that cannot be read".into());
+    let is_long = scanned.bytes() > FEW_BYTES_MAX;
+    let pages = move || Vec::from_iter(scanned.rows().map(|page| page.ok_or_else(unreadable)));
+    Ok(stream::iter(aside_if(is_long, pages).await))
+}
+
+pub fn is_long(page: &RowPage) -> bool {
+    page.keys.iter().map(|(_, rows)| rows.len()).sum::<usize>() > FEW_ROWS_MAX
+}

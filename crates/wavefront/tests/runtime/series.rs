@@ -1,0 +1,107 @@
+//! `GET /v1/series`.
+
+use crate::common::{Cluster, Http, WAVEFRONT, eventually};
+use serde_json::{Value, json};
+use std::time::UNIX_EPOCH;
+
+const HOUR: u64 = 3_600_000;
+const DAY: u64 = 24 * HOUR;
+
+/// The midnight three days ago.
+pub fn start_ms() -> u64 {
+    (UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 / DAY - 3) * DAY
+}
+
+fn write(node: &Http, seq: u64, updates: Value) {
+    let (status, body) = node.try_write(seq, updates);
+    assert_eq!(status, 200, "{body}");
+}
+
+/// Without the wave.
+fn series(node: &Http, query: &str, from_ms: u64, to_ms: u64) -> Value {
+    let mut answer = node.get(&format!("/v1/series?signal={query}&from_ms={from_ms}&to_ms={to_ms}"));
+    assert!(answer.as_object_mut().unwrap().remove("wave").unwrap().is_u64());
+    answer
+}
+
+#[test]
+fn plain_signals_tell_their_readings_growth_and_statements() {
+    let graph = json!({
+        "sources": [{"name": "dial"}, {"name": "spot", "initial": 2}, {"name": "events", "merge": "sum"}],
+        "reactors": [
+            {"name": "used", "kind": "register", "inputs": ["dial"]},
+            {"name": "bill", "kind": "bill", "inputs": ["spot", "used"]},
+            {"name": "net", "kind": "linear", "inputs": ["bill", "events"], "params": {"weights": [1, -2]}},
+            {"name": "each", "kind": "total_by_key", "inputs": ["events"]},
+            {"name": "daily", "kind": "close", "inputs": ["bill"], "params": {"zone": "UTC", "period": "day"}},
+            {"name": "level", "kind": "sum", "inputs": ["dial"]}]
+    });
+    let cluster = Cluster::of(WAVEFRONT.into(), 3, Some(&graph), &[]);
+    let (node, t) = (cluster.node(0), start_ms());
+    let dial = json!({"source": "dial", "at_ms": t, "step_ms": 12 * HOUR, "values": [0, 120, 360, 480]});
+    let event = |key, at_ms, value| json!({"source": "events", "key": key, "at_ms": at_ms, "value": value});
+    let spot = json!({"source": "spot", "at_ms": t + 18 * HOUR, "value": 3});
+    write(&node, 1, json!([dial, spot, event(1, t + HOUR, 5), event(2, t, 7), event(1, t + DAY, 1)]));
+    let rows = |query: &str, from_ms, to_ms| series(&cluster.node(1), query, from_ms, to_ms)["rows"].take();
+
+    assert_eq!(rows("dial", t + 1, t + 36 * HOUR), json!([[t + 12 * HOUR, 120], [t + DAY, 360]]));
+    assert_eq!(rows("events", t, t + DAY), json!([[t, 7], [t + HOUR, 5]]));
+    assert_eq!(rows("events&key=1", t, t + DAY), json!([[t + HOUR, 5]]));
+    assert_eq!(rows("events&key=9", t, t + DAY), json!([]));
+    assert_eq!(rows(&format!("events&step_ms={DAY}"), t, t + 2 * DAY), json!([[t, 12], [t + DAY, 1]]));
+    let steps = json!([[t + 6 * HOUR, 60 + 80], [t + 16 * HOUR, 160 + 10]]);
+    assert_eq!(rows(&format!("used&step_ms={}", 10 * HOUR), t + 6 * HOUR, t + 25 * HOUR), steps);
+    assert_eq!(rows(&format!("bill&step_ms={DAY}"), t, t + 3 * DAY), json!([[t, 840], [t + DAY, 360]]));
+    assert_eq!(rows("net", t, t + 3 * DAY), json!([[t, 1200 - 26]]));
+    assert_eq!(rows("each&key=2", t, t + 3 * DAY), json!([[t, 7]]));
+    assert_eq!(series(&node, "each", t, t + 3 * DAY), json!({"keys": {"1": [[t, 6]], "2": [[t, 7]]}}));
+
+    let statement = |start_ms, amount, revision| json!({"start_ms": start_ms, "end_ms": start_ms + DAY, "amount": amount, "revision": revision});
+    let closed = |want: Value| eventually("statements", || (rows("daily", t, t + 2 * DAY) == want).then_some(()));
+    closed(json!([statement(t, 840, 0), statement(t + DAY, 360, 0)]));
+    write(&node, 2, json!([{"source": "spot", "at_ms": t + DAY, "value": 1}]));
+    closed(json!([statement(t, 840, 0), statement(t + DAY, 120, 1)]));
+    assert_eq!(rows("daily", t + 1, t + DAY + 1), json!([statement(t + DAY, 120, 1)]));
+
+    // Nothing here needs an undated event again, so it is not kept.
+    node.write(3, "events", 9);
+    assert!(series(&node, "events", t, t + 5 * DAY)["forgotten_until_ms"].as_u64() > Some(t + 3 * DAY));
+    let error = rows("net", t + 3 * DAY, t + 5 * DAY)[0][1]["error"].take();
+    assert!(error.as_str().unwrap().contains("not kept"), "{error}");
+
+    for (query, cause) in [
+        ("level&from_ms=0&to_ms=9", "is a level"),
+        ("nobody&from_ms=0&to_ms=9", "no signal"),
+        ("dial&from_ms=0&to_ms=9&step_ms=1", "no running total"),
+        ("used&from_ms=0&to_ms=9&key=1", "has no keys"),
+        ("used&from_ms=0&to_ms=100001&step_ms=1", "100000 steps"),
+        ("used&from_ms=0&to_ms=9&step_ms=0", "at least 1"),
+        ("used&from_ms=9&to_ms=0", "is after"),
+        ("used&from_ms=0", "to_ms"),
+    ] {
+        let (status, body) = node.call("GET", &format!("/v1/series?signal={query}"), "");
+        assert!(status == 400 && body["message"].as_str().unwrap().contains(cause), "{query}: {body}");
+    }
+}
+
+#[test]
+fn a_keyed_source_tells_one_key_or_streams_all_while_a_node_is_lost() {
+    const METERS: u64 = 9_000;
+    let mut cluster = Cluster::of(WAVEFRONT.into(), 3, Some(&crate::keyed_reads::graph(100)), &[]);
+    let (node, t) = (cluster.node(0), start_ms());
+    let values = |key: u64| Vec::from_iter((0..24).map(|hour| key + hour));
+    let day =
+        |key| json!({"source": "m", "key": key, "at_ms": t, "step_ms": HOUR, "values": values(key), "intervals": true});
+    write(&node, 1, (0..METERS).map(day).collect());
+    let rows = |key| Value::from_iter((0..).zip(values(key)).map(|(hour, value)| json!([t + hour * HOUR, value])));
+    for _ in 0..2 {
+        assert_eq!(series(&node, "m&key=7", t, t + DAY), json!({"rows": rows(7)}));
+        assert_eq!(series(&node, "m&key=9999", t, t + DAY), json!({"rows": []}));
+        let halves = json!({"rows": [[t + HOUR / 2, 5 + 5], [t + 3 * HOUR / 2, 6]]});
+        assert_eq!(series(&node, &format!("m&key=10&step_ms={HOUR}"), t + HOUR / 2, t + 2 * HOUR), halves);
+        let all = Value::from_iter((0..METERS).map(|key| (key.to_string(), rows(key))));
+        assert!(series(&node, "m", t, t + DAY) == json!({"keys": all}));
+        assert_eq!(series(&node, "m", 0, t), json!({"keys": {}}));
+        cluster.kill(2);
+    }
+}
