@@ -38,7 +38,8 @@ pub async fn series(
         let Some(page) = pages.try_next().await? else { return Ok(Some((writer.end(), None))) };
         let (json, writer) = aside_if(series::is_long(&page), move || (writer.add(&page), writer)).await;
         Ok(Some((json, Some((pages, writer)))))
-    });
+    })
+    .boxed();
     let pieces = stream::iter([Ok(head.into())]).chain(pieces.try_filter(|json| std::future::ready(!json.is_empty())));
     Ok(if is_by_key { streamed_json_response(pieces) } else { json_response(pieces.try_concat().await?) })
 }
