@@ -21,7 +21,6 @@ The simulator's operator commits for a sink that a refusal names, since writes a
 
 **Cost.** One forgotten sink stops all writers, after the warning. So does one that leaves its last frames uncommitted for as long as no more come, on disks of under about five times the share.
 
-**Left.** Waves without writes, and other programs, can take the rest of the disks. The history then goes, as a cluster without room could not even save `drop_sink`.
-`OTHERS=15` shows that, and is expected to fail. A quiet sink that commits no empty frames loses its position as before.
+**Left.** Other programs could still take the history, until [nodes had a reserve](../owed-history.md). A quiet sink that commits no empty frames loses its position as before.
 
 **Still open.** With state on nearly half of each disk and a sink that commits only once, writes stayed stopped in 8 of 20 runs. The traced ones were documented refusals. `STATE=once` keeps that first form of the test.

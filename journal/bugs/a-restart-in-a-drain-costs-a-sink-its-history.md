@@ -1,4 +1,4 @@
-# A restart during a drain costs a named sink its history (open)
+# A restart during a drain costs a named sink its history
 
 **Found by** a model tester of the clients' record.
 
@@ -9,5 +9,7 @@ The sink's wave then gets 410.
 In one traced run the log had reached 95% of the setting, with none of the old code left. The oldest history goes at 7/8 of it, as the manual says.
 
 **Tried.** On the guess that the old code and the new lay side by side, segments that were about to be replaced did not count against the setting. All of 6 runs still failed, and that was undone.
+
+**Fix.** A sink's history [goes only once the setting is exceeded](../owed-history.md), without the segments that are about to be replaced. Those checkpoints still count.
 
 **Test.** `storage/drain_still_costs_a_sink_its_history`.

@@ -1,4 +1,4 @@
-# A node with a small disk was no replica after a restart (partly open)
+# A node with a small disk was no replica after a restart
 
 **Found by** a model tester of the operator's tools. It came with [the guard on refills](a-refill-cost-a-sink-its-history.md), and was in no release.
 
@@ -12,5 +12,4 @@
 
 **Tests.** `storage/small_disk_is_no_replica_after_restart`, and `a_small_disk_knows_after_a_start_what_it_has_left_to_the_others`.
 
-**Left.** An emptied small disk is refilled oldest first, so what it lacks is not the beginning. It is no replica until the sink commits, where on 7880328 it is one after 10 s. `EVENT=wipe` shows that.
-Only the leader could tell such a node that it is one of a few, and no such change was tried.
+**Since then.** [Nothing owed is deleted](../owed-history.md) any more, and this fix is gone. Such a disk is full until the sink commits, and says so.

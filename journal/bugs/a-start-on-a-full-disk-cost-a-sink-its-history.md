@@ -13,4 +13,4 @@ A node that starts on a full disk deletes up to that wave at once, and the rest 
 
 **Cost.** Up to 11 bytes in a segment of format 3. Such a start takes 10 s longer if all history is owed.
 
-**Left.** Folders of formats 1 and 2 do not say what is owed, so the first start after an upgrade still deletes at once if the disk is full.
+**Since then.** [Nothing owed is deleted](../owed-history.md) any more. A start draws on its reserve, and the summary names no such wave.

@@ -1,4 +1,4 @@
-# After an eviction beside a named sink, every node fails `/readyz` (open)
+# After an eviction beside a named sink, every node fails `/readyz`
 
 **Found by** a model tester of the operator's tools. It came with [the guard on refills](a-refill-cost-a-sink-its-history.md). 7880328 passes within 8 s, but loses the sink's history.
 
@@ -7,7 +7,7 @@ They serve reads and commits if asked directly, but a load balancer that goes by
 
 **Cause.** Each turns down the rest of its larger share, which leaves a gap. `own_footing` calls a node no replica for a gap before its `since`, which an election or a restart raises.
 
-**No fix was tried,** for lack of time. `/readyz` also tells a rolling restart that a node may go, and `replica` feeds `can_lose`. Such a node holds its history only in the old code, so calling it whole would overstate both.
-The probe for clients would have to differ from that for restarts.
+**Fix.** A node that has every wave in some code, and has turned down a refill for a sink, passes `/readyz`. It is still no `replica`, so `can_lose` shows the lack.
+One that also missed waves fails the probe, which stops a rolling restart at its first node.
 
 **Test.** `storage/waiting_refill_fails_every_probe`.

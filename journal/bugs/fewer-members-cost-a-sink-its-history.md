@@ -15,7 +15,7 @@ In the count that gives up a sink's history, members that were evicted since the
 
 **Cost.** One more kind of drain waits for a sink. After such an eviction, writes stop where they went on without the sink's history.
 
-**Left.** For the reason above, the history still goes once a quarter of each of those disks cannot be deleted without a checkpoint. That takes a large state, or a long time of waves without writes.
+**Since then.** [Nothing owed is deleted](../owed-history.md) any more, which replaced this fix and closed the following. For the reason above, the history still goes once a quarter of each of those disks cannot be deleted without a checkpoint. That takes a large state, or a long time of waves without writes.
 Nothing warns while only a minority has dropped it.
 A model tester of the fixes showed this with 200,000 keys on 11 disks of 16 MB, from `healthy`. The state need not be large, since the keepers hold the log since it in whole copies.
 `storage/eviction_beside_large_state_costs_a_sink` showed it in 7 of 8 runs.

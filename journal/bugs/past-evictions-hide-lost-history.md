@@ -1,4 +1,4 @@
-# Past evictions hid the loss of a sink's history (open)
+# Past evictions hid the loss of a sink's history
 
 **Found by** a model tester of the fixes. It came with [the count of evicted members](fewer-members-cost-a-sink-its-history.md), and was in no release.
 
@@ -6,6 +6,6 @@
 
 **Cause.** All evictions since the history began raise the number of disks that must have dropped it, here to all three. A node that is down reports nothing.
 
-**No fix was tried.** The change was kept, since without it one eviction takes a sink's history.
+**Fix.** [Nothing owed is deleted](../owed-history.md) any more, so the count of evicted members is gone. With `history_disk_bytes`, half of the present members decide.
 
 **Tests.** `storage/past_evictions_hide_lost_history`, also with `EVENT=budget`.

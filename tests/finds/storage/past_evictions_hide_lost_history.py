@@ -1,9 +1,11 @@
 #!/usr/bin/env python3
-"""After two evictions and with one node down, history that all running nodes have deleted is still on offer.
+"""After two evictions and with one node down, a named sink must get its history or 410, and never 503.
 
 Needs root or user namespaces. Usage: SCRIPT PROGRAM [--control]
-Five nodes; two die and are evicted, and a third is down. Other programs then take a part of the two disks for good.
+Five nodes; two die and are evicted, and a third is down. Other programs then take nearly all that is free on the two disks for good.
+The sink must then keep its history, and writes get 429 with its name until it is dropped.
 In the control the cluster had three nodes from the start. EVENT=budget: history_disk_bytes is set, and no other program writes.
+Writes must then go on, and the sink gets 410.
 """
 
 # Also: EVENT=budget
@@ -36,16 +38,24 @@ def test(control: bool) -> "str | None":
     log(percents())
     if EVENT == "others":
         for i in c.members:
+            disk = os.statvfs(f"{c.dir}/n{i}")
             with open(f"{c.dir}/n{i}/other", "wb") as file:
-                file.write(bytes(DISK - c.used(i) - DISK // 100))
+                file.write(bytes(disk.f_bavail * disk.f_frsize - DISK // 100))
         sleep(14)
-    is_written = c.write("w", seq + 1, [{"source": "acc", "value": 1}], 15)
     log(percents()), c.show()
-    write = c.request(0, "POST", "/v1/write", {"writer": "z", "seq": 1, "updates": []})
     read = c.request(0, "GET", f"/v1/read?signals=v/acc&wave={held}", timeout=10)
-    log("the sink gets:", next(c.frames(0, "signals=v/acc&sink=billing", 12), None))
-    if not is_written or read[0] not in (200, 410):
-        return f"expected: writes go on, and the sink gets its history or 410. Got: write {write}, read {read}"
+    frame = next(c.frames(0, "signals=v/acc&sink=billing", 12), (0, None))
+    expected = 200 if EVENT == "others" else 410
+    if (read[0], frame[0]) != (expected, expected):
+        return f"expected: {expected} for the sink's history. Got: {read} and {frame}"
+    if EVENT == "others":
+        code, answer = c.request(0, "POST", "/v1/write", {"writer": "z", "seq": 1, "updates": []})
+        if code != 429 or "billing" not in str(answer):
+            return f"expected: 429 with the sink's name. Got: {code} {answer}"
+        if (answer := c.request(0, "DELETE", "/v1/sinks/billing"))[0] != 200:
+            return f"expected: the sink can be dropped. Got: {answer}"
+    is_written = c.write("w", seq + 1, [{"source": "acc", "value": 1}], 15)
+    return None if is_written else "expected: writes go on. Got: they do not"
 
 
 main(test)

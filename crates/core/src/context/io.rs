@@ -89,6 +89,8 @@ pub enum DiskOp {
         offset: u64,
         bytes: Bytes,
         anchor: AnchorWrite,
+        /// Whether a disk that has no other room gives up as much of its [reserve](Measure::reserve).
+        may_use_reserve: bool,
     },
     Read {
         token: u64,
@@ -105,8 +107,17 @@ pub enum DiskOp {
 pub struct Measure {
     /// The bytes that the segments take and those that are free beside them, if the disk tells.
     pub room: Option<u64>,
+    /// What the node holds beside that, so that no other program can take it. Each measure first fills it up.
+    pub reserve: u64,
     /// Those that have a file, in rising order.
     pub segments: Vec<u64>,
+}
+
+impl Measure {
+    /// What the reserve is to be, given the room and the reserve together.
+    pub fn reserve_of(bytes: u64) -> u64 {
+        (bytes / 32).min(4 << 20)
+    }
 }
 
 pub struct DiskRead {

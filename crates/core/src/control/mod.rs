@@ -39,6 +39,7 @@ use broadcast::views::Announced;
 use bytes::Bytes;
 use changes::Changes;
 use checkpoints::Checkpoints;
+use disks::reserves::Reserves;
 use disks::retention::Retention;
 use disks::room::Room;
 use disks::write_budget::WriteBudget;
@@ -84,6 +85,7 @@ pub struct Leader {
     announced: Announced,
     heartbeats: Heartbeats,
     retention: Retention,
+    reserves: Reserves,
     room: Room,
     write_budget: WriteBudget,
 }
@@ -233,16 +235,11 @@ impl Leader {
         self.order_writes(cx);
         self.review_change(cx);
         self.send_seeds(cx);
-        self.retention.count(&self.membership.roster, self.checkpoints.history_ms());
+        self.retention.count(&self.membership.roster);
+        self.review_reserves(cx);
         self.review_room(cx);
         self.review_space(cx);
-        self.retention.review(
-            cx,
-            &mut self.checkpoints,
-            &self.dedup_table.sinks,
-            &self.sequencer,
-            self.replicator.saved,
-        );
+        self.review_retention(cx);
         self.review_write_budget(cx);
         self.sequencer.lineage.forget_before(self.checkpoints.kept());
         self.review_membership(cx);

@@ -257,10 +257,11 @@ impl Index {
         (start <= end).then_some((start, end))
     }
 
-    /// The first wave after this one of which anything is on the disk, useful or not.
-    pub fn first_stored_after(&self, wave: Wave) -> Option<Wave> {
-        let extents = self.segments.values().flat_map(|segment| &segment.extents);
-        extents.filter(|it| it.last > wave).map(|it| it.first.max(wave + 1)).min()
+    /// Whether some fragment of each of these waves is on the disk, useful or not.
+    pub fn has_in_any_code(&self, first: Wave, last: Wave) -> bool {
+        let mut stored = BTreeMap::new();
+        self.segments.values().flat_map(|it| &it.extents).for_each(|it| hold(&mut stored, it.first, it.last));
+        stored.range(..=first).next_back().is_some_and(|(_, &end)| end >= last)
     }
 
     pub fn bytes(&self) -> u64 {

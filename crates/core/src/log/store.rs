@@ -16,7 +16,7 @@ pub use scrub::CheckSegments;
 pub use stored::Stored;
 pub use sweep::Sift;
 
-use crate::context::{Context, DiskError, DiskOp, DiskRange, Output};
+use crate::context::{Context, DiskError, DiskFault, DiskOp, DiskRange, Output};
 use crate::protocol::blob::BlobFragment;
 use crate::protocol::fragment::Fragment;
 use crate::protocol::view::View;
@@ -70,7 +70,7 @@ pub struct Store {
     first_vote: Option<RosterVersion>,
     history_k: Option<usize>,
     offset: u64,
-    /// Since the last segment began, some were replaced, or named sinks have come to need more.
+    /// Since the last segment began, some were replaced.
     owes_summary: bool,
     /// The largest useful `k`, the floor and the segment when it last looked for outdated segments.
     reviewed: (usize, Wave, u64),
@@ -84,6 +84,8 @@ pub struct Store {
     turn: Turn,
     appending: Option<Appending>,
     failed_us: Option<Micros>,
+    /// Whether the last append did.
+    has_failed: bool,
     reads: BTreeMap<u64, Reading>,
     budget: Budget,
     sweep: sweep::Sweep,
@@ -115,6 +117,7 @@ impl Store {
             turn: Turn::Live,
             appending: None,
             failed_us: None,
+            has_failed: false,
             reads: BTreeMap::new(),
             budget: Budget::default(),
             sweep: Default::default(),
@@ -225,7 +228,7 @@ impl Store {
     /// Whether something waits for a disk that hangs or fails.
     pub fn is_stuck(&self, cx: &Context) -> bool {
         let hangs = self.appending.as_ref().is_some_and(|append| cx.since(append.since_us) > OVERDUE.base_us);
-        hangs || (self.budget.shed_due_us.is_some() && !self.is_current())
+        hangs || (self.has_failed && !self.is_current())
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
@@ -234,6 +237,7 @@ impl Store {
             return;
         }
         self.turn = self.next_turn(cx);
+        let may_use_reserve = self.turn == Turn::Live && self.admit_queue(cx);
         let (fragments, blob_fragments, acks) = match self.turn {
             Turn::Opening(_) => Default::default(),
             Turn::Bulk(Bulk::State) => {
@@ -249,7 +253,6 @@ impl Store {
                 (fragments, blob_fragments, vec![])
             }
             Turn::Live => {
-                self.keep_reserve(cx);
                 let is_owed = self.must_record_checkpoint() || self.state.anchors.are_overdue(cx);
                 if self.is_current() && self.queued_acks.is_empty() && !is_owed {
                     return;
@@ -264,7 +267,8 @@ impl Store {
         };
         let Stored { promised, checkpoint, damaged, segment, expired_through, floor, .. } = self.state;
         let identity = self.state.identity.clone().filter(|_| self.offset == 0 || self.synced.roster != roster);
-        let summary = if self.offset == 0 { self.next_summary() } else { Bytes::new() };
+        let summary = if self.offset == 0 { self.state.summary() } else { Bytes::new() };
+        self.owes_summary &= self.offset > 0;
         let record = Record {
             promised,
             checkpoint,
@@ -287,13 +291,13 @@ impl Store {
             acks,
             synced: Synced { promised, roster, is_sound: !self.state.may_have_lost(), checkpoint, floor },
         });
-        cx.output(Output::Disk(DiskOp::Append { segment, offset: self.offset, bytes, anchor }));
+        cx.output(Output::Disk(DiskOp::Append { segment, offset: self.offset, bytes, anchor, may_use_reserve }));
     }
 
     /// Gives the attempts that are now synced, each with its term.
     pub fn on_appended(&mut self, cx: &mut Context, outcome: Result<(), DiskError>) -> Vec<(Term, u64)> {
         let Some(Appending { at, since_us, record, acks, synced }) = self.appending.take() else { return vec![] };
-        self.awaits_anchor = false;
+        (self.awaits_anchor, self.has_failed) = (false, outcome.is_err());
         if let Err(error) = outcome {
             self.on_failure(cx, &error.text);
             self.state.blob_index.on_failed();
@@ -303,12 +307,14 @@ impl Store {
                 cx.output(Output::Disk(DiskOp::Delete { segment: at.segment }));
             }
             self.start_segment();
-            self.shed(cx, error.fault);
+            self.budget.is_full |= error.fault == DiskFault::NoSpace;
             return vec![];
         }
         let is_copy = self.turn == Turn::Bulk(Bulk::Swept);
-        self.budget.is_full &= record.fragments.is_empty() || is_copy;
-        self.budget.on_synced(cx, at.len, record.fragments.len());
+        if !record.fragments.is_empty() && !is_copy {
+            self.on_block_synced();
+        }
+        self.budget.on_synced(at.len, record.fragments.len());
         (self.offset, self.synced) = (at.offset + at.len, synced);
         self.sync_us = cx.since(since_us);
         self.state.anchors.on_synced();
@@ -351,6 +357,16 @@ impl Store {
         Some((start, end))
     }
 
+    /// Whether it has all waves after `kept`, and lacks only the room for a larger share of them.
+    pub fn awaits_larger_share(&self, kept: Wave) -> bool {
+        let Stored { index, inventory, scrub, checkpoint, .. } = &self.state;
+        let first = kept.max(self.budget.dropped_through()) + 1;
+        self.budget.awaits_sinks
+            && scrub.damaged.is_subset(&self.outdated)
+            && inventory.gap(first, *checkpoint).is_none()
+            && index.has_in_any_code(first, *checkpoint)
+    }
+
     /// The most nodes that it takes to rebuild anything that this node counts as held.
     pub fn widest_k(&self) -> usize {
         self.state.index.widest_k
@@ -359,7 +375,7 @@ impl Store {
     pub fn follow(&mut self, view: &View) {
         self.state.index.follow(&view.lineage);
         self.history_k = view.history_k;
-        self.set_reserve(view.reserve_bytes);
+        self.keep_for_renewal(view.renewal_bytes);
         self.limit_k();
     }
 

@@ -264,6 +264,7 @@ impl Node {
                 self.primaries.on_heartbeat(heartbeat);
                 self.store.advance_checkpoint(heartbeat.marks.checkpoint);
                 self.store.advance_floor(heartbeat.marks.floor);
+                self.store.on_grant(cx, (term, heartbeat.sent_us), heartbeat.disk_grant);
             }
             LeaderMessage::Roster { roster, checkpoint, floor } => {
                 self.store.adopt(cx, roster, checkpoint);

@@ -286,7 +286,7 @@ impl Node {
             }
             return self.cx.reply(id, Reply::Done);
         }
-        if let Some(refusal) = self.cut_off() {
+        if let Some(refusal) = self.cut_off().filter(|_| !(self.are_waves_held() && request.is_for_a_sink())) {
             let is_write = matches!(request, Request::Write(_) | Request::WriteMany(_));
             let refusal = if is_write && self.lacks_disks() { Refusal::OutOfDisk } else { refusal };
             return self.cx.reply(id, Reply::Refused(refusal));

@@ -8,6 +8,7 @@ use crate::types::{Micros, Now, Refusal, Status};
 
 const LOST_STATE: &str = "the state of the last checkpoint, of which too little is left on the disks: \
                           bring the lost folders back, or restore a backup";
+const HELD: &str = "the disks are full: give them more room, or commit or drop a named sink that is behind";
 
 impl Node {
     pub fn has_leader(&self) -> bool {
@@ -21,7 +22,15 @@ impl Node {
     /// Clients may wait through an election, but not on a node that has long been out of touch.
     pub(super) fn cut_off(&self) -> Option<Refusal> {
         let is_useful = self.follower.cluster_state.is_some() && self.is_flowing(self.cx.now);
-        (!is_useful).then(|| Refusal::Unavailable("this node is not in touch with a leader and a majority".into()))
+        let cause = if self.are_waves_held() { HELD } else { "this node is not in touch with a leader and a majority" };
+        (!is_useful).then(|| Refusal::Unavailable(cause.into()))
+    }
+
+    /// Whether the leader is there, and keeps the last room of the disks for commits and drops of named sinks.
+    pub(super) fn are_waves_held(&self) -> bool {
+        self.has_leader()
+            && self.follower.is_heard()
+            && self.follower.current().is_some_and(|it| it.view.warnings.holds_waves)
     }
 
     /// Why the leader wants no writes, though waves are saved.
@@ -133,6 +142,7 @@ impl Node {
             checkpoint_wave: marks.checkpoint,
             history_wave: marks.history,
             missing_history,
+            awaits_larger_share: self.store.awaits_larger_share(marks.kept),
             time_ahead_ms: self.follower.time.ahead_ms,
             usage,
             ..cluster

@@ -11,7 +11,7 @@ use super::scan::{ScanId, ScanReply, ScanRequest};
 use super::sharding::{Shard, Stamp};
 use super::state::CellState;
 use super::stream::{Course, Flow, Pull, Stream};
-use super::view::{Footing, Marks, View};
+use super::view::{DiskGrant, Footing, Marks, View};
 use crate::health::Symptoms;
 use crate::program::moves::Transfer;
 use crate::program::plan::CellId;
@@ -345,6 +345,7 @@ pub struct Promise {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub marks: Marks,
+    pub disk_grant: DiskGrant,
     /// The newest saved wave that all cells have released, and how long ago it was closed, if by this leader.
     pub output: Option<(Wave, Micros)>,
     pub clock: ClockReading,
@@ -409,8 +410,9 @@ pub struct DiskReport {
     /// Beside the waves up to the first there is no room to write all state again, and beside the second none for more writes.
     pub tight_through: Wave,
     pub full_through: Wave,
-    /// The waves up to this one are deleted, or about to be.
+    /// The waves up to this one are deleted. Those up to the second went for `history_disk_bytes`, whoever needed them.
     pub dropped_through: Wave,
+    pub exceeded_through: Wave,
     /// Some leader has let go of the waves up to this one, so any node may have deleted them.
     pub expired_through: Wave,
     /// It has no room for old history before a checkpoint of this wave or a later one.
@@ -420,11 +422,17 @@ pub struct DiskReport {
     /// So much of it is kept for the latest checkpoint's blobs that those should be renewed sooner.
     pub wants_renewal: bool,
     /// Little more room is left than it is to keep for a renewal that is put off.
-    pub nears_reserve: bool,
+    pub crowds_renewal: bool,
     /// It has lately refused a write, or is frozen.
     pub is_failing: bool,
     /// It had no room for the last block that it was sent.
     pub is_full: bool,
+    /// It is full, and has less than half of its reserve left.
+    pub is_reserve_low: bool,
+    /// Its last append has failed, or hangs.
+    pub is_stuck: bool,
+    /// What named sinks are owed leaves it no room to write all state again.
+    pub is_tight: bool,
     /// The latest that the node knows, and how many 255ths of the usable room are then empty or hold only history.
     pub checkpoint: Wave,
     pub free_part: u8,
@@ -437,7 +445,7 @@ pub struct DiskReport {
 }
 
 impl DiskReport {
-    /// The rest of a disk's room is kept for the record of a later checkpoint.
+    /// The rest of a disk's room is kept for the record of a later checkpoint, and as its reserve.
     pub fn usable_of(room: u64) -> u64 {
         room / 16 * 15
     }

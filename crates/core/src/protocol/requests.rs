@@ -25,6 +25,14 @@ pub enum Request {
     Apply(Apply),
 }
 
+impl Request {
+    /// Whether it commits or drops a named sink.
+    pub(crate) fn is_for_a_sink(&self) -> bool {
+        let (Self::Command(command) | Self::CommandAsOf(command, _)) = self else { return false };
+        matches!(command, Command::CommitSink { .. } | Command::DropSink { .. })
+    }
+}
+
 /// What a client asks of the [`Hub`](crate::Hub).
 pub enum Reading {
     /// Gets one snapshot frame: a fresh one, or the one of wave `at`.

@@ -48,7 +48,7 @@ pub struct View {
     /// While a node is drained beside absent ones: the largest `k` with which history counts as held.
     pub history_k: Option<usize>,
     /// What each disk keeps free to renew the state, while that waits for absent members.
-    pub reserve_bytes: u64,
+    pub renewal_bytes: u64,
     pub warnings: Warnings,
 }
 
@@ -79,6 +79,8 @@ pub struct Warnings {
     pub refuses_writes: bool,
     /// Writes are refused, to keep room for the next checkpoint.
     pub lacks_room: bool,
+    /// The reserves are half used, so a wave is made only to commit or drop a named sink.
+    pub holds_waves: bool,
     /// Writes are refused, to keep this named sink's history.
     pub blocking_sink: Option<String>,
     /// No runner of some cell can start, as more disks are lost than its state was to outlive.
@@ -206,8 +208,7 @@ pub struct Marks {
     /// How many quarantines are saved.
     pub quarantines: usize,
     pub given_up: GivenUp,
-    /// These two may fall.
-    pub owed: Option<Owed>,
+    /// This may fall.
     pub recut: Recut,
 }
 
@@ -218,12 +219,15 @@ pub struct Recut {
     pub through: Wave,
 }
 
-/// What named sinks need of the log.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Owed {
-    pub after: Wave,
-    /// Most disks have little room beside it, so a node cannot leave it to the others.
-    pub is_scarce: bool,
+/// What a disk that is short of room may do, for as long as this is news.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct DiskGrant {
+    /// No named sink is owed the log up to here, so the disk may leave it to the others. A sink's first commit may lower it.
+    pub unowed_through: Wave,
+    /// No wave can be saved without full disks, so those take blocks into their reserves. Writes are refused meanwhile.
+    pub may_use_reserve: bool,
+    /// What a whole checkpoint would add to a disk.
+    pub state_bytes: u64,
 }
 
 /// No leader will ever save a checkpoint of a wave between these two.
@@ -249,7 +253,7 @@ impl Marks {
         self.saved = self.saved.max(other.saved);
         self.quarantines = self.quarantines.max(other.quarantines);
         self.given_up = self.given_up.max(other.given_up);
-        (self.owed, self.recut) = (other.owed.or(self.owed), other.recut);
+        self.recut = other.recut;
     }
 }
 

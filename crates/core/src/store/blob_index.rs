@@ -184,12 +184,6 @@ impl BlobIndex {
         bytes
     }
 
-    /// What the blobs of the checkpoints from the first to the last take.
-    pub fn state_bytes(&self, first: Wave, last: Wave) -> u64 {
-        let later = self.states.range((Key::first_after(first), DiskRange::default())..);
-        later.take_while(|((key, _), _)| key.checkpoint() <= last).map(|((_, at), _)| at.len).sum()
-    }
-
     /// Whether anyone has fetched a blob since the last call.
     pub fn take_was_read(&mut self) -> bool {
         take(&mut self.was_read)

@@ -51,6 +51,8 @@ pub enum Bug {
     FloorIgnored,
     /// Twins save large states that differ in a way that no output shows.
     StatesDiffer,
+    /// A node that is past its budget deletes its oldest history, though a named sink is owed it.
+    OwedHistoryDeleted,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -33,7 +33,10 @@ pub struct Status {
     pub history_wave: Wave,
     /// The first and last wave of the oldest run of history of which this node has yet to get its share.
     pub missing_history: Option<(Wave, Wave)>,
-    /// Named sinks whose history is the next to go, as the disks are filling. At most 100.
+    /// It has all of the history, and takes a larger share of it once named sinks leave room for that.
+    #[serde(skip)]
+    pub awaits_larger_share: bool,
+    /// Named sinks whose history is filling the disks. At most 100.
     #[serde(default)]
     pub sinks_at_risk: Vec<String>,
     /// Named sinks whose position is before `history_wave`. At most 100.

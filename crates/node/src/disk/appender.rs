@@ -4,6 +4,7 @@
 //! zeros beyond itself, and the next ones only overwrite.
 
 use super::Folder;
+use super::reserve::is_lack_of_room;
 use rustix::fs::{Advice, fadvise};
 use std::fs::File;
 use std::io;
@@ -35,7 +36,26 @@ impl Appender {
         Self { folder, open: None }
     }
 
-    pub fn append(&mut self, segment: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    pub fn append(&mut self, segment: u64, offset: u64, bytes: &[u8], may_use_reserve: bool) -> io::Result<()> {
+        let outcome = self.attempt(segment, offset, bytes);
+        if !outcome.as_ref().is_err_and(is_lack_of_room) {
+            return outcome;
+        }
+        // What it wrote, and the zeros ahead of it, would count as room that the node has.
+        if offset > 0 {
+            self.folder.open_at(segment, offset)?;
+        }
+        // The lock keeps a measure from taking the room back meanwhile.
+        let folder = self.folder.clone();
+        let mut reserve = folder.reserve();
+        reserve.was_refused = true;
+        match may_use_reserve && reserve.release(bytes.len() as u64).is_ok() {
+            true => self.attempt(segment, offset, bytes),
+            false => outcome,
+        }
+    }
+
+    fn attempt(&mut self, segment: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.write(segment, offset, bytes).inspect_err(|_| self.folder.drop_unnamed())
     }
 
@@ -96,7 +116,7 @@ mod tests {
                     appender = Appender::new(folder.clone());
                 }
                 let bytes = vec![index as u8 + 1; len];
-                appender.append(3, expected.len() as u64, &bytes).unwrap();
+                appender.append(3, expected.len() as u64, &bytes, false).unwrap();
                 expected.extend(bytes);
             }
             let stored = std::fs::read(folder.path_of(3)).unwrap();

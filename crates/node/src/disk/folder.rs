@@ -1,5 +1,6 @@
-//! A node's data folder: one file for each segment, and at most one for a segment that is being begun.
+//! A node's data folder: one file for each segment, at most one for a segment that is being begun, and the reserve.
 
+use super::reserve::Reserve;
 use bytes::Bytes;
 use rustix::fs::{Advice, fadvise};
 use std::fs::{self, DirBuilder, File, Permissions};
@@ -7,15 +8,18 @@ use std::io::{self, ErrorKind};
 use std::num::NonZeroU64;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use wavefront_core::{DiskRange, Measure};
 
 const SUFFIX: &str = ".segment";
 const UNNAMED: &str = "next.segment.part";
+const RESERVE: &str = "reserve";
 
 pub struct Folder {
     path: PathBuf,
     /// The lock is on the folder itself, so no lock file can be copied or deleted by mistake.
     locked: File,
+    reserve: Mutex<Reserve>,
 }
 
 impl Folder {
@@ -24,7 +28,8 @@ impl Folder {
         create_durably(&std::path::absolute(path)?)?;
         let locked = File::open(path)?;
         locked.try_lock()?;
-        let folder = Self { path: path.into(), locked };
+        let reserve = Mutex::new(Reserve { path: path.join(RESERVE), was_refused: false });
+        let folder = Self { path: path.into(), locked, reserve };
         folder.drop_unnamed();
         // A process that was killed may have named a segment that the node is about to rely on.
         folder.locked.sync_all()?;
@@ -35,6 +40,7 @@ impl Folder {
     /// Leaves a folder that holds other things as it is, since it may be `/tmp` or a home. The segments have the data.
     fn make_private(&self) -> io::Result<()> {
         let mut paths: Vec<_> = self.segments()?.into_iter().map(|segment| self.path_of(segment)).collect();
+        paths.extend(Some(self.path.join(RESERVE)).filter(|path| path.exists()));
         paths.extend((fs::read_dir(&self.path)?.count() == paths.len()).then(|| self.path.clone()));
         for path in paths {
             let mode = fs::metadata(&path)?.permissions().mode();
@@ -64,14 +70,23 @@ impl Folder {
         self.segments()?.into_iter().map(|segment| Ok((segment, fs::metadata(self.path_of(segment))?.len()))).collect()
     }
 
+    pub(super) fn reserve(&self) -> MutexGuard<'_, Reserve> {
+        self.reserve.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     pub fn measure(&self) -> io::Result<Measure> {
         is_at(&self.locked, &self.path)?;
-        let (segments, system) = (self.segments()?, rustix::fs::fstatvfs(&self.locked).ok());
+        let segments = self.segments()?;
         let sizes = segments.iter().filter_map(|&segment| fs::metadata(self.path_of(segment)).ok());
         let used = sizes.map(|file| file.len()).sum::<u64>();
         // Some file systems in user space do not say.
-        let room = system.filter(|it| it.f_blocks > 0).map(|it| used + it.f_bavail * it.f_frsize);
-        Ok(Measure { room, segments })
+        let system = rustix::fs::fstatvfs(&self.locked).ok().filter(|it| it.f_blocks > 0);
+        let (free, mut reserve) = (system.map(|it| it.f_bavail * it.f_frsize), self.reserve());
+        let all = free.map(|free| used + free + reserve.bytes());
+        // A folder without segments is to stay empty.
+        let has_room = segments.is_empty() || reserve.fill(Measure::reserve_of(all.unwrap_or(u64::MAX)));
+        let room = all.map(|all| if has_room { all.saturating_sub(reserve.bytes()) } else { used });
+        Ok(Measure { room, reserve: reserve.bytes(), segments })
     }
 
     /// Fails unless the next start would find this file as the segment. One that is deleted still takes writes.

@@ -4,6 +4,7 @@ mod anchors;
 mod appender;
 mod folder;
 mod membership;
+mod reserve;
 
 pub use anchors::{Anchors, default_anchor};
 pub use folder::Folder;
@@ -24,6 +25,7 @@ struct Append {
     offset: u64,
     bytes: Bytes,
     anchor: AnchorWrite,
+    may_use_reserve: bool,
 }
 
 type Errand = Box<dyn FnOnce(&Folder) + Send>;
@@ -40,8 +42,8 @@ impl Disk {
     pub fn new(folder: Folder, mut anchors: Anchors, mailbox: Arc<Mailbox>) -> io::Result<Self> {
         let folder = Arc::new(folder);
         let (mut appender, answers) = (Appender::new(folder.clone()), mailbox.clone());
-        let appends = serve("disk-append", move |Append { segment, offset, bytes, anchor }| {
-            let outcome = appender.append(segment, offset, &bytes);
+        let appends = serve("disk-append", move |Append { segment, offset, bytes, anchor, may_use_reserve }| {
+            let outcome = appender.append(segment, offset, &bytes, may_use_reserve);
             let outcome = outcome.map_err(|error| described(&format!("cannot write segment {segment}"), &error));
             // It may lie on another disk, where no segment's deletion would make room.
             let of_anchor =
@@ -55,8 +57,8 @@ impl Disk {
     /// Fails only if a thread cannot be started. The disk's own errors go to the node.
     pub fn submit(&mut self, operation: DiskOp) -> io::Result<()> {
         match operation {
-            DiskOp::Append { segment, offset, bytes, anchor } => {
-                self.appends.send(Append { segment, offset, bytes, anchor }).map_err(io::Error::other)
+            DiskOp::Append { segment, offset, bytes, anchor, may_use_reserve } => {
+                self.appends.send(Append { segment, offset, bytes, anchor, may_use_reserve }).map_err(io::Error::other)
             }
             DiskOp::Read { token, ranges } => {
                 let mailbox = self.mailbox.clone();
@@ -102,7 +104,7 @@ fn described(what: &str, error: &io::Error) -> DiskError {
 
 fn fault_of(error: &io::Error) -> DiskFault {
     match (error.kind(), Errno::from_io_error(error)) {
-        (ErrorKind::StorageFull | ErrorKind::QuotaExceeded, _) => DiskFault::NoSpace,
+        _ if reserve::is_lack_of_room(error) => DiskFault::NoSpace,
         (ErrorKind::NotFound | ErrorKind::UnexpectedEof, _) => DiskFault::Missing,
         // The others are how file systems tell of a bad checksum.
         (_, Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN)) => DiskFault::Device,
@@ -125,7 +127,7 @@ mod tests {
     use wavefront_core::DiskRange;
 
     fn append(segment: u64, offset: u64, bytes: &'static [u8]) -> DiskOp {
-        DiskOp::Append { segment, offset, bytes: bytes.into(), anchor: AnchorWrite::default() }
+        DiskOp::Append { segment, offset, bytes: bytes.into(), anchor: AnchorWrite::default(), may_use_reserve: false }
     }
 
     #[test]

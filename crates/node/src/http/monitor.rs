@@ -28,7 +28,9 @@ pub async fn readiness(State(handle): State<Handle>) -> ApiResult {
         _ if !status.ready => "this node is not in touch with a leader and a majority",
         Some(me) if me.draining => "this node is leaving the cluster",
         Some(me) if me.disk_failing => "this node's disk is full, failing or frozen",
-        Some(me) if me.replica => return Ok(json_response(to_json(&json!({ "cluster_id": cluster_id })))),
+        Some(me) if me.replica || (me.votes && status.awaits_larger_share) => {
+            return Ok(json_response(to_json(&json!({ "cluster_id": cluster_id }))));
+        }
         _ => "this node's vote does not count yet, or it is getting its history back",
     }))
 }

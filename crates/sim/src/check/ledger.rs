@@ -222,10 +222,8 @@ impl Ledger {
         if pinned && stage.counters.get("sink_history_gone") == 0 {
             stage.violate(Promise::InOrder, format!("n{node} has lost a named sink's history, and no leader said so"));
         }
-        if health.history_is_owed(wanted, pinned)
-            && self.history_ms > 0
-            && (pinned || age_ms + TIME_ERROR_MS_MAX < self.history_ms)
-        {
+        let is_recent = self.history_ms > 0 && age_ms + TIME_ERROR_MS_MAX < self.history_ms;
+        if (pinned && health.sinks_are_owed_history()) || (is_recent && health.history_is_owed(wanted)) {
             let whose = if pinned { ", which a named sink holds" } else { "" };
             let message =
                 format!("n{node} offers history only after wave {oldest}, not {wanted} of {age_ms} ms ago{whose}");

@@ -7,7 +7,7 @@ use crate::hostile;
 use crate::report::Promise;
 use crate::time::{Micros, SECOND, seconds};
 use crate::world::history::Blame;
-use crate::world::{ClientEnv, Due};
+use crate::world::{ClientEnv, Due, Health, Stage};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::sync::Arc;
@@ -58,8 +58,8 @@ pub(super) struct Sink {
     offered: Option<Wave>,
     /// The first and the last of a run of refusals that named it while it had nothing to commit.
     blamed: Option<(Micros, Micros)>,
-    /// Whether a commit was confirmed while the history after it was still on offer.
-    pins_history: bool,
+    /// When a commit was first confirmed while the history after it was still on offer.
+    pinned_since: Option<Micros>,
 }
 
 /// What the next frame of the open subscription may be.
@@ -151,7 +151,7 @@ impl Clients<'_> {
                 commits: vec![],
                 blamed: None,
                 offered: None,
-                pins_history: false,
+                pinned_since: None,
             });
             self.poll_sink(env, sink);
             if habit != Habit::Steady {
@@ -223,7 +223,7 @@ impl Clients<'_> {
             }
             Response::Reply(Reply::Refused(Refusal::HistoryGone { oldest })) => {
                 let wanted = sink.expected.after.map(|(first, _)| first);
-                let pinned = sink.pins_history;
+                let pinned = sink.pinned_since.is_some();
                 env.ledger.on_history_gone(env.stage, env.health, node, wanted, pinned, oldest);
                 if sink.habit == Habit::Named {
                     sink.habit = Habit::Steady;
@@ -321,7 +321,7 @@ impl Clients<'_> {
             }
             (Habit::Named, _) if now < first + LAG_MAX => {}
             (habit, position) => {
-                (sink.habit, sink.pins_history) = (Habit::Steady, false);
+                (sink.habit, sink.pinned_since) = (Habit::Steady, None);
                 let call = Call::Command(Command::DropSink { sink: sink.name() });
                 self.call(env, VISITOR, node, call, Purpose::Visit(Visit::Drop));
                 if habit == Habit::Named {
@@ -366,7 +366,21 @@ impl Clients<'_> {
     pub(super) fn on_committed(&mut self, env: &ClientEnv, index: usize, wave: Wave) {
         let sink = &mut self.sinks[index];
         sink.commits.extend((Some(wave) > sink.committed()).then_some((env.stage.now, wave)));
-        sink.pins_history |= sink.habit == Habit::Named && env.health.view.history_wave <= wave;
+        if sink.habit == Habit::Named && env.health.view.history_wave <= wave {
+            sink.pinned_since.get_or_insert(env.stage.now);
+        }
+    }
+
+    /// A node has deleted its share of the waves up to `last`. News of a sink's first commit may take a while to reach it.
+    pub fn check_deletion(&self, stage: &mut Stage, health: &Health, node: usize, last: Wave) {
+        let is_owed = |sink: &&Sink| {
+            sink.pinned_since.is_some_and(|since| since + LAG_MAX < stage.now) && sink.offered < Some(last)
+        };
+        if let Some(sink) = self.sinks.iter().find(is_owed).filter(|_| health.sinks_are_owed_history()) {
+            let (name, position) = (sink.name(), sink.offered.unwrap_or(0));
+            let message = format!("n{node} deleted the waves up to {last}, though the sink {name:?} is at {position}");
+            stage.violate(Promise::InOrder, message);
+        }
     }
 
     /// Any wave that a client has heard of, recent ones more often.

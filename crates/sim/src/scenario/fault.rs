@@ -115,6 +115,8 @@ pub enum Action {
     DiskError,
     /// Segments are deleted under the running node, which is restarted when the fault ends.
     RemoveFiles,
+    /// Another program takes all that is free on a disk of limited size.
+    DiskCrowd,
 }
 
 impl Action {

@@ -10,7 +10,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
-use wavefront_core::DiskRange;
+use wavefront_core::{DiskRange, Measure};
 
 /// How many old copies a rollback chooses from.
 const BACKUPS_MAX: usize = 8;
@@ -21,7 +21,10 @@ type Segments = BTreeMap<u64, Rc<Vec<u8>>>;
 #[derive(Default)]
 pub(crate) struct Disk {
     /// Its size in bytes, if that has a limit.
-    pub room: Option<u64>,
+    size: Option<u64>,
+    /// What another program has taken of that, and what the node holds as its reserve.
+    others: Option<u64>,
+    reserve: u64,
     /// What was appended since any leader last saved a checkpoint.
     unreplaced_bytes: u64,
     /// The same since the newest checkpoint began, which does not replace them.
@@ -49,8 +52,34 @@ struct Append {
 }
 
 impl Disk {
-    pub fn of_size(room: Option<u64>) -> Self {
-        Self { room, ..Self::default() }
+    pub fn of_size(size: Option<u64>) -> Self {
+        Self { size, ..Self::default() }
+    }
+
+    /// What the segments and the reserve may take together.
+    pub fn room(&self) -> Option<u64> {
+        self.size.map(|size| size - self.others.unwrap_or(0))
+    }
+
+    fn free(&self) -> Option<u64> {
+        self.room().map(|room| room.saturating_sub(self.reserve + self.bytes()))
+    }
+
+    pub fn crowd(&mut self, is_crowded: bool) {
+        self.others = self.others.or_else(|| self.free()).filter(|_| is_crowded);
+    }
+
+    pub fn measure(&mut self) -> Measure {
+        let lacking = self.room().map_or(0, Measure::reserve_of).saturating_sub(self.reserve);
+        self.reserve += lacking.min(self.free().unwrap_or(0));
+        let segments = self.segments.keys().copied().collect();
+        Measure { room: self.room().map(|room| room - self.reserve), reserve: self.reserve, segments }
+    }
+
+    /// Gives up as much of the reserve as an append of this size needs.
+    pub fn release_for(&mut self, bytes: usize) {
+        let lacking = self.free().map_or(0, |free| (bytes as u64).saturating_sub(free));
+        self.reserve = self.reserve.checked_sub(lacking).unwrap_or(self.reserve);
     }
 
     /// Fails if the node breaks the rules of [`wavefront_core::DiskOp::Append`].
@@ -68,9 +97,7 @@ impl Disk {
 
     /// Whether the unfinished append has no room.
     pub fn overflows(&self) -> bool {
-        let bytes =
-            self.segments.values().map(|content| content.len()).chain(self.unfinished.iter().map(|it| it.bytes.len()));
-        self.room.is_some_and(|room| bytes.sum::<usize>() as u64 > room)
+        self.unfinished.as_ref().zip(self.free()).is_some_and(|(append, free)| append.bytes.len() as u64 > free)
     }
 
     pub fn bytes(&self) -> u64 {
@@ -82,7 +109,7 @@ impl Disk {
     pub fn grow_for(&mut self, bytes: usize) -> bool {
         self.unreplaced_bytes += bytes as u64;
         self.newest_bytes += bytes as u64;
-        self.room.as_mut().filter(|room| self.unreplaced_bytes > **room / 2).map(|room| *room *= 2).is_some()
+        self.size.as_mut().filter(|size| self.unreplaced_bytes > **size / 2).map(|size| *size *= 2).is_some()
     }
 
     pub fn on_checkpoint_started(&mut self) {
@@ -194,6 +221,7 @@ impl Disk {
     }
 
     pub fn wipe(&mut self) {
+        self.reserve = 0;
         self.segments.clear();
         self.unsynced_deletions.clear();
     }

@@ -243,6 +243,7 @@ impl World<'_> {
                     Action::Slow => condition.slowed_by = fault.by.or(Some(SLOW_FACTOR)),
                     Action::DiskStall => condition.disk_stalled = true,
                     Action::DiskFull => condition.disk_full = true,
+                    Action::DiskCrowd => condition.disk_crowded = true,
                     Action::DiskError => condition.disk_failing = true,
                     action if action.rots() => condition.disk_rotten = true,
                     Action::ClockJump => jump_s += fault.by.unwrap_or(CLOCK_JUMP_S),
@@ -251,7 +252,7 @@ impl World<'_> {
             }
             let machine = &mut self.machines[node];
             machine.clock.jump_ms = (jump_s * 1e3) as i64;
-            machine.full_since = machine.full_since.or(Some(self.stage.now)).filter(|_| condition.disk_full);
+            machine.disk.crowd(condition.disk_crowded);
             let before = std::mem::replace(&mut machine.condition, condition);
             match machine.process {
                 Some(_) if before != condition => {

@@ -250,19 +250,32 @@ impl Health {
         self.count(|node| node.member)
     }
 
-    pub fn history_is_owed(&self, after: Wave, is_pinned: bool) -> bool {
-        self.clocks_trusted && self.history.is_owed_after(after, is_pinned)
+    /// For a client that is no named sink.
+    pub fn history_is_owed(&self, after: Wave) -> bool {
+        self.clocks_trusted && self.history.is_owed_after(after)
     }
 
-    /// Whether at least half of the members' disks have been full enough for that since then.
+    /// Whether named sinks are owed theirs. No lack of room ends that, but only the loss of more than a minority of
+    /// the disks, or `history_disk_bytes`.
+    pub fn sinks_are_owed_history(&self) -> bool {
+        !self.history.is_forfeit && !self.history.exceeds_setting
+    }
+
+    /// Whether at least half of the members' disks have been full enough for that since then. Writes need a
+    /// majority that has room, so for their refusal a member that has been away counts beside a full one.
     pub fn were_disks_short(&self, blame: Blame, since: Micros) -> bool {
-        let short = self.history.count_justifying(blame, since);
+        let short = Vec::from_iter(self.history.justifying(blame, since));
+        let was_away = |&node: &usize| {
+            let standing = &self.nodes[node];
+            standing.member && !short.contains(&node) && standing.back_since.is_none_or(|back| back > since)
+        };
+        let away = if matches!(blame, Blame::Refusal) { (0..self.nodes.len()).filter(was_away).count() } else { 0 };
         // Those that stay count for a drain.
         let members = match blame {
             Blame::DrainRefusal => self.count(|node| node.member && !node.draining),
             _ => self.members(),
         };
-        short > 0 && 2 * short >= members
+        !short.is_empty() && 2 * (short.len() + away) >= members
     }
 
     /// Whether sinks and nodes may have to wait for history that only an absent member can still have.

@@ -7,9 +7,9 @@ use crate::time::{Micros, SECOND};
 use std::collections::{BTreeMap, BTreeSet};
 use wavefront_core::Wave;
 
-/// How full a disk is at least when history goes, and when that of a named sink does. A node's budget is five eighths
-/// of its disk or more, and it reaches those steps at 3/4 and 15/16 of that, less a checkpoint that is under way.
-const FULL_PERCENT: [u64; 2] = [40, 55];
+/// How full a disk is at least when history goes that no named sink holds. A node's budget is five eighths of its disk
+/// or more, and it reaches that step at 3/4 of it, less a checkpoint that is under way.
+const FULL_PERCENT: u64 = 40;
 /// A node's budget in eighths of its disk, and the least that is left of it once the disk has failed for lack of room.
 const BUDGET_EIGHTHS: [u64; 2] = [7, 5];
 /// For this long after a disk was so full, history may still go for it.
@@ -37,8 +37,9 @@ pub(super) struct History {
     lost: BTreeSet<usize>,
     staying_min: usize,
     pub is_forfeit: bool,
-    /// One for each of [`FULL_PERCENT`].
-    shortages: [Shortage; 2],
+    /// Whether a log has ever been larger than `history_disk_bytes`.
+    pub exceeds_setting: bool,
+    shortage: Shortage,
     /// The disks that have justified each [`Blame`].
     warnings: Spells,
     refusals: Spells,
@@ -94,12 +95,10 @@ impl History {
     }
 
     pub fn on_append(&mut self, now: Micros, node: usize, bytes: u64, room: u64) {
-        let is_over = |percent: u64| 100 * bytes > percent * room;
-        for (shortage, percent) in self.shortages.iter_mut().zip(FULL_PERCENT) {
-            shortage.spells.note(now, node, is_over(percent));
-        }
+        let is_short = 100 * bytes > FULL_PERCENT * room;
+        self.shortage.spells.note(now, node, is_short);
         let sixteenth = room * BUDGET_EIGHTHS[usize::from(self.overrun.contains(&node))] / 8 / 16;
-        let is_tight = is_over(FULL_PERCENT[0]) && bytes + self.state_bytes > sixteenth * STEPS[1];
+        let is_tight = is_short && bytes + self.state_bytes > sixteenth * STEPS[1];
         self.refusals.note(now, node, is_tight);
         self.warnings.note(now, node, is_tight || bytes > sixteenth * STEPS[0]);
         // At worst a whole copy comes beside each fragment. The leader knows of rooms and logs only to about a percent.
@@ -108,18 +107,18 @@ impl History {
         self.drain_refusals.note(now, node, drained > sixteenth * STEPS[0]);
     }
 
-    /// How many disks have been full enough for that since then.
-    pub fn count_justifying(&self, blame: Blame, since: Micros) -> usize {
+    /// The disks that have been full enough for that since then.
+    pub fn justifying(&self, blame: Blame, since: Micros) -> impl Iterator<Item = usize> {
         match blame {
-            Blame::Warning => self.warnings.disks(since).count(),
-            Blame::Refusal => self.refusals.disks(since).count(),
-            Blame::DrainRefusal => self.drain_refusals.disks(since).count(),
+            Blame::Warning => self.warnings.disks(since),
+            Blame::Refusal => self.refusals.disks(since),
+            Blame::DrainRefusal => self.drain_refusals.disks(since),
         }
     }
 
     /// The nodes whose disks have been short of room since then.
     pub fn crowded(&self, since: Micros) -> impl Iterator<Item = usize> {
-        self.shortages[0].spells.disks(since)
+        self.shortage.spells.disks(since)
     }
 
     pub fn on_lost(&mut self, node: usize) {
@@ -135,27 +134,25 @@ impl History {
 
     /// `floor` is the wave after which the leader says that it has history.
     pub fn on_floor(&mut self, floor: Wave) {
-        for shortage in &mut self.shortages {
-            if std::mem::replace(&mut shortage.was_on, shortage.is_on) {
-                shortage.given_up = shortage.given_up.max(floor);
-            }
+        let shortage = &mut self.shortage;
+        if std::mem::replace(&mut shortage.was_on, shortage.is_on) {
+            shortage.given_up = shortage.given_up.max(floor);
         }
     }
 
-    pub fn is_owed_after(&self, wave: Wave, is_pinned: bool) -> bool {
-        let shortage = &self.shortages[usize::from(is_pinned)];
-        !self.is_forfeit && !shortage.was_on && wave >= shortage.given_up
+    /// For a client that is no named sink.
+    pub fn is_owed_after(&self, wave: Wave) -> bool {
+        !self.is_forfeit && !self.shortage.was_on && wave >= self.shortage.given_up
     }
 
     pub fn reassess(&mut self, now: Micros, staying: impl Iterator<Item = usize> + Clone) {
         let count = staying.clone().count();
         (self.staying_min, self.staying_max) = (self.staying_min.min(count), self.staying_max.max(count));
-        for shortage in &mut self.shortages {
-            let mut lacking = BTreeSet::from_iter(shortage.spells.disks(now.saturating_sub(NEWS_MAX)));
-            lacking.extend(self.lost.iter().filter(|_| !shortage.spells.0.is_empty()));
-            shortage.is_on = is_beyond_minority(lacking.len(), self.staying_min);
-            shortage.was_on |= shortage.is_on;
-        }
+        let shortage = &mut self.shortage;
+        let mut lacking = BTreeSet::from_iter(shortage.spells.disks(now.saturating_sub(NEWS_MAX)));
+        lacking.extend(self.lost.iter().filter(|_| !shortage.spells.0.is_empty()));
+        shortage.is_on = is_beyond_minority(lacking.len(), self.staying_min);
+        shortage.was_on |= shortage.is_on;
         self.is_forfeit |= is_beyond_minority(self.lost.len(), self.staying_min);
         if staying.into_iter().all(|node| self.whole.contains(&node)) {
             (self.lost, self.staying_min) = (BTreeSet::new(), count);
@@ -173,7 +170,7 @@ mod tests {
             let mut history = History { state_bytes, ..History::default() };
             history.overrun.extend(is_overrun.then_some(0));
             history.on_append(0, 0, bytes << 10, 100 << 10);
-            [Blame::Warning, Blame::Refusal].map(|blame| history.count_justifying(blame, 0))
+            [Blame::Warning, Blame::Refusal].map(|blame| history.justifying(blame, 0).count())
         };
         assert_eq!([41, 65, 66, 71, 72].map(|kb| justified(kb, 0, false)), [[0, 0], [0, 0], [1, 0], [1, 0], [1, 1]]);
         assert_eq!([61, 62].map(|kb| justified(kb, 10 << 10, false)), [[0, 0], [1, 1]]);
@@ -186,7 +183,7 @@ mod tests {
         let justified = |kb: u64| {
             let mut history = History { staying_max: 4, ..History::default() };
             history.on_append(0, 0, kb << 10, 100 << 10);
-            history.count_justifying(Blame::DrainRefusal, 0)
+            history.justifying(Blame::DrainRefusal, 0).count()
         };
         assert_eq!([21, 22].map(justified), [0, 1]);
     }

@@ -34,7 +34,6 @@ pub(super) struct Machine {
     pub retired: bool,
     /// Whether packets to the machine vanish, rather than being refused.
     pub dark: bool,
-    pub full_since: Option<Micros>,
     /// Whether it may be part of a fork: it was cut off, or yet to come, when a disk went back beyond the promises.
     pub is_outgrown: bool,
 }
@@ -47,6 +46,7 @@ pub(super) struct Condition {
     pub slowed_by: Option<f64>,
     pub disk_stalled: bool,
     pub disk_full: bool,
+    pub disk_crowded: bool,
     pub disk_failing: bool,
     pub disk_rotten: bool,
 }
@@ -117,7 +117,6 @@ impl World<'_> {
             condition: Condition::default(),
             retired: false,
             dark: false,
-            full_since: None,
             is_outgrown: self.machines.iter().any(|machine| machine.is_outgrown),
         });
         self.network.add_machine(node % self.scenario.zones);

@@ -12,8 +12,8 @@ use crate::trace::{Actor, Kind};
 use rand::Rng;
 use std::sync::Arc;
 use wavefront_core::{
-    DiskError, DiskFault, DiskOp, DiskRead, Event, HubInput, Input, Job, Level, Measure, Node, NodeId, Output, Program,
-    Refusal, Reply, RequestId, Settings, describe_packet,
+    DiskError, DiskFault, DiskOp, DiskRead, Event, HubInput, Input, Job, Level, Node, NodeId, Output, Program, Refusal,
+    Reply, RequestId, Settings, describe_packet,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -24,8 +24,6 @@ const OUTPUT_US: Micros = 3;
 const JOB_US: Micros = 10;
 /// For this long, the reactors of `slow_replays` are slow on a node that has started.
 const STARTING: Micros = 15 * SECOND;
-/// A disk that has been full for this long may give up old history to make room.
-const FULL_FOR_GOOD: Micros = 10 * SECOND;
 /// A node that does not read loses packets beyond this many, as its peers' drivers would drop them.
 const INBOX_PACKETS_MAX: usize = 20_000;
 /// This many steps in a row, each asking for the next at once, with no input and no output, are a busy loop.
@@ -329,12 +327,15 @@ impl World<'_> {
         let (actor, machine) = (Actor::Node(node), &mut self.machines[node]);
         let run = machine.run;
         match op {
-            DiskOp::Append { segment, offset, bytes, anchor } => {
+            DiskOp::Append { segment, offset, bytes, anchor, may_use_reserve } => {
                 machine.disk.anchors.on_append(anchor);
                 self.stage.record(actor, Kind::Disk, [segment << 40 ^ offset, xxh3_64(&bytes)], || {
                     format!("append: {} bytes to segment {segment} at {offset}", bytes.len())
                 });
-                if let Some(room) = machine.disk.room {
+                if let Some(limit) = self.scenario.settings.history_disk_bytes {
+                    self.health.history.exceeds_setting |= machine.disk.bytes() + bytes.len() as u64 > limit;
+                }
+                if let Some(room) = machine.disk.room() {
                     self.health.history.on_append(
                         self.stage.now,
                         node,
@@ -344,6 +345,9 @@ impl World<'_> {
                 }
                 if !self.scenario.machines.fixed_disks && machine.disk.grow_for(bytes.len()) {
                     self.stage.note("disk_enlarged", || node_name(node));
+                }
+                if may_use_reserve {
+                    machine.disk.release_for(bytes.len());
                 }
                 let transfer = bytes.len() as u64 / self.scenario.machines.disk_mb_s;
                 match machine.disk.begin_append(segment, offset, bytes) {
@@ -364,8 +368,7 @@ impl World<'_> {
                 self.stage.after(latency + transfer, Due::Input { node, run, input: Input::Read { token, chunks } });
             }
             DiskOp::Measure => {
-                let segments = machine.disk.files().map(|(segment, _)| segment).collect();
-                let input = Input::Measured(Ok(Measure { room: machine.disk.room, segments }));
+                let input = Input::Measured(Ok(machine.disk.measure()));
                 self.stage.after(latency, Due::Input { node, run, input })
             }
             DiskOp::Delete { segment } => {
@@ -485,10 +488,9 @@ impl World<'_> {
         self.stage.record(Actor::Node(node), Kind::Event, [xxh3_64(name.as_bytes()), 0], || {
             format!("{name}: {}{detail}", if level == Level::Warn { "[warning] " } else { "" })
         });
-        if name == "history_shed"
-            && self.machines[node].full_since.is_some_and(|since| self.stage.now > since + FULL_FOR_GOOD)
-        {
-            self.health.history.on_lost(node);
+        if name == "history_deleted" && !self.machines[node].is_outgrown {
+            let last = detail.rsplit(' ').next().and_then(|last| last.parse().ok()).expect("the event tells the wave");
+            self.clients.check_deletion(&mut self.stage, &self.health, node, last);
         }
         if name == "disk_small" && self.health.history.crowded(0).any(|crowded| crowded == node) {
             self.health.history.shed.insert(node);

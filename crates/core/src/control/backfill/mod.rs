@@ -239,10 +239,10 @@ impl Backfill {
 }
 
 fn plan(cx: &Context, audience: Audience, gaps: &BTreeMap<NodeId, (Wave, Wave)>) -> Plan {
-    let Audience { roster, peers, keepers, .. } = audience;
+    let Audience { roster, peers, .. } = audience;
     let takers = (0..).zip(&roster.members).filter_map(|(position, &Member { id, .. })| {
         let peer = peers.get(id).filter(|peer| can_take(cx, peer))?;
-        Some(Taker { id, position, is_keeper: keepers.contains(&id), gap: peer.gap.and(gaps.get(&id).copied()) })
+        Some(Taker { id, position, is_keeper: audience.gets_whole_copy(id), gap: peer.gap.and(gaps.get(&id).copied()) })
     });
     let (code, k_max) = (audience.code(cx, usize::MAX), history_k(roster, peers).unwrap_or(roster.k_max()));
     let code = Code { k: code.k.min(k_max as u16), ..code };

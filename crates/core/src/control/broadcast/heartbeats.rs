@@ -5,7 +5,7 @@ use crate::control::Leader;
 use crate::control::overview::overview;
 use crate::control::sequencing::replicator::audience;
 use crate::protocol::message::{Heartbeat, IDLE_WAVE_US, LeaderMessage, Message, Tempo};
-use crate::protocol::view::{Marks, Owed};
+use crate::protocol::view::{DiskGrant, Marks};
 use crate::types::roster::bolder_k;
 use crate::types::timeout::{OVERDUE, TICK_US, Timeout};
 use crate::types::{Micros, NodeId, Wave};
@@ -105,7 +105,6 @@ impl Leader {
     }
 
     fn next_heartbeat(&self, cx: &Context) -> Heartbeat {
-        let is_scarce = self.write_budget.is_scarce || self.changes.is_holding();
         let marks = Marks {
             history: self.checkpoints.history(),
             checkpoint: self.checkpoints.saved(),
@@ -119,11 +118,15 @@ impl Leader {
                 .partition_point(|quarantine| quarantine.logged <= self.replicator.saved),
             given_up: self.given_up(),
             recut: self.backfill.recut,
-            owed: self.retention.sink_backlog.owed_after.map(|after| Owed { after, is_scarce }),
         };
         let marks = match crate::types::planted!(cx, FloorIgnored) {
             true => Marks { kept: marks.history, floor: marks.checkpoint, ..marks },
             false => marks,
+        };
+        let disk_grant = DiskGrant {
+            unowed_through: self.checkpoints.unowed_through(),
+            may_use_reserve: self.reserves.are_in_use(),
+            state_bytes: self.write_budget.state_bytes,
         };
         let (sent_us, next_us) =
             (cx.mono_us(), self.heartbeats.due_us.saturating_sub(cx.mono_us()) + self.start_up_us(cx));
@@ -132,6 +135,7 @@ impl Leader {
             is_to_all: false,
             down_in: None,
             marks,
+            disk_grant,
             output: self.pace.output(cx, self.replicator.saved),
             serial: self.heartbeats.serial,
             clock,

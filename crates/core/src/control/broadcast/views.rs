@@ -83,17 +83,18 @@ impl Leader {
             first_checkpoint: told.map_or(self.checkpoints.latest.wave, |view| view.first_checkpoint),
             awaits_absent: self.peers.all().any(|(_, peer)| !peer.is_up()),
             history_k: crate::control::backfill::history_k(roster, &self.peers),
-            reserve_bytes: self.room.reserve_bytes,
+            renewal_bytes: self.room.renewal_bytes,
             warnings: Warnings {
                 footings: self.peers.footings(cx),
                 wrong_clocks: self.clock.wrong.clone(),
                 failing_disks: self.retention.failing_disks.clone(),
-                has_full_disk: self.retention.has_full_disk,
+                has_full_disk: self.retention.has_full_disk || self.reserves.are_in_use(),
                 short_of_memory: crate::control::runners::memory::shortages(&self.peers),
                 refuses_writes: crate::control::runners::memory::refuses_writes(
                     &self.peers,
                     &self.placement.assignments,
                 ),
+                holds_waves: self.reserves.are_low(),
                 lacks_room: self.room.refuses_writes || self.write_budget.is_full,
                 blocking_sink: self
                     .retention

@@ -150,7 +150,7 @@ impl Checkpoints {
             written: (0, 0),
             wanted: 0,
             chunk_wave: 0,
-            pinned: 0,
+            pinned: Wave::MAX,
             next_pinned: None,
         }
     }
@@ -437,10 +437,6 @@ impl Checkpoints {
         self.bookmarks[0].wave
     }
 
-    pub fn history_ms(&self) -> u64 {
-        self.bookmarks[0].time_ms
-    }
-
     /// That one's floor. The disks keep and repair the log after it.
     pub fn kept(&self) -> Wave {
         self.bookmarks[0].floor
@@ -455,6 +451,19 @@ impl Checkpoints {
         let (next, _) = self.next_pinned.get_or_insert((named, last));
         *next = named.min(*next);
         settled.is_some()
+    }
+
+    /// Keeps the history after a named sink's position from now on. A sink that has lost its history holds on to none.
+    pub fn hold(&mut self, position: Wave) {
+        if position >= self.history() {
+            self.pinned = self.pinned.min(position);
+            self.next_pinned.iter_mut().for_each(|(next, _)| *next = position.min(*next));
+        }
+    }
+
+    /// No named sink needs the log up to here.
+    pub fn unowed_through(&self) -> Wave {
+        self.locate(self.pinned).map_or(self.kept(), |bookmark| bookmark.floor)
     }
 
     /// Lets go of history that is dropped, and of what no named sink needs if it is older than `time_ms` or crowds the disks.

@@ -42,9 +42,9 @@ impl Leader {
     }
 
     /// The sink that is furthest behind, if it holds more than the latest checkpoint does.
-    fn sink_behind_floor(&self) -> Option<&String> {
-        let sink_backlog = &self.retention.sink_backlog;
-        sink_backlog.furthest.as_ref().filter(|_| sink_backlog.owed_after < Some(self.checkpoints.floor()))
+    pub(super) fn sink_behind_floor(&self) -> Option<&String> {
+        let furthest = self.retention.sink_backlog.furthest.as_ref();
+        furthest.filter(|_| self.checkpoints.unowed_through() < self.checkpoints.floor())
     }
 
     /// That of the fullest disk among those that it takes to save a blob. If a minority has no room, the rest do without it.
@@ -59,11 +59,11 @@ impl Leader {
         let (latest, renewer) = (&self.checkpoints.latest, &self.checkpoints.renewer);
         let (state, top) = (latest.blob_bytes().max(renewer.least_whole), latest.log_bytes() as u64);
         let (is_put_off, minority) = (renewer.is_put_off && state > 0, minority(roster.members.len()));
-        // History outlasts any minority of the disks, so the smallest few decide nothing.
+        // Writes need a majority of the disks, so those that they can do without decide nothing.
         let spare = self.sink_behind_floor().and_then(|_| {
             let mut spares: Vec<_> = self.disks().map(|disk| disk.spare()).collect();
             spares.sort_unstable();
-            spares.get(minority).or(spares.last()).copied()
+            spares.get(spares.len().saturating_sub(roster.holders_needed(1))).copied()
         });
         let with = |k: usize| {
             let of_state = |bytes: u64| usize::try_from(bytes).unwrap_or(usize::MAX).saturating_mul(k);
@@ -96,7 +96,8 @@ impl Leader {
     /// Whether the next checkpoint has no room before a named sink commits, members return, or someone makes some.
     pub(in crate::control) fn awaits_room(&self) -> bool {
         let renewer = &self.checkpoints.renewer;
-        renewer.wants_whole && (renewer.is_in_vain || renewer.is_stuck(self.space()))
+        let would_waste_reserves = self.reserves.are_in_use() && self.sink_behind_floor().is_some();
+        would_waste_reserves || renewer.wants_whole && (renewer.is_in_vain || renewer.is_stuck(self.space()))
     }
 
     /// Why a change of the graph has no room.
@@ -122,7 +123,9 @@ impl Leader {
             return Ok(());
         }
         let disks = || up().filter_map(|id| Some((id, self.retention.disk(id)?)));
-        if self.retention.sink_backlog.owed_after.is_none() || 2 * disks().count() < up().count() {
+        if self.retention.sink_backlog.furthest.is_none() && !self.has_saved_a_wave()
+            || 2 * disks().count() < up().count()
+        {
             return Err(Refusal::Unavailable("the leader has yet to hear how full the disks are".into()));
         }
         let state = self.space().state as u64;
@@ -130,12 +133,10 @@ impl Leader {
         let widest = up().filter_map(|id| self.peers.get(id)).map(|peer| peer.widest_k).fold(1, usize::max);
         let k_max = after.k_max().min(k_up);
         let recut = (widest > k_max).then(|| [widest, roster.code_k(|_, _| true).min(k_max)].map(|k| k as u64));
-        // Those that have left the sink's history to the others may be no minority afterwards.
-        let has_dropped = |disk: &DiskReport| self.retention.sink_backlog.owed_after < Some(disk.dropped_through);
         let are_all_keepers = up().count() <= KEEPERS_MAX;
         let lacks_room = |(id, disk): &(NodeId, DiskReport)| {
             let is_keeper = are_all_keepers || self.placement.keepers.contains(id);
-            has_dropped(disk) || !fits_drain(disk, state, state_ks, recut, is_keeper)
+            !fits_drain(disk, state, state_ks, recut, is_keeper)
         };
         match self.sink_behind_floor().filter(|_| disks().filter(lacks_room).count() > minority) {
             Some(sink) => Err(Refusal::SinkBehind(sink.clone())),

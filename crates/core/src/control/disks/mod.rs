@@ -1,6 +1,7 @@
 //! What the disks keep, and whether they have room for more.
 
 mod forecast;
+pub mod reserves;
 pub mod retention;
 pub mod room;
 mod sink_backlog;

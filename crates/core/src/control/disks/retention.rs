@@ -2,6 +2,7 @@
 
 use super::sink_backlog::SinkBacklog;
 use crate::context::Context;
+use crate::control::Leader;
 use crate::control::checkpoints::Checkpoints;
 use crate::control::sequencing::sequencer::Sequencer;
 use crate::protocol::message::DiskReport;
@@ -19,14 +20,14 @@ const WAVE_BYTES_CHARGED: u64 = 512;
 #[derive(Default)]
 pub struct Retention {
     disks: BTreeMap<NodeId, DiskReport>,
-    /// The roster and the evictions for which `most` was worked out, unless a disk has changed since.
-    counted: Option<(RosterVersion, usize)>,
-    /// What more than a minority say: the waves that they would like to be rid of, and those that they have no room for.
-    most: (Wave, Wave),
+    /// The roster for which the next three were worked out, unless a disk has changed since.
+    counted: Option<RosterVersion>,
+    /// More than a minority would like to be rid of the waves up to here, or have no room for them.
+    crowded_through: Wave,
     /// The same for the waves that are in the way of a renewal, and of any writes.
     blocked: (Wave, Wave),
-    /// The waves that go for lack of room even if a named sink needs them.
-    forfeit_through: Wave,
+    /// The same for the waves that exceed `history_disk_bytes`, and so go even if a named sink needs them.
+    exceeded_through: Wave,
     pub sink_backlog: SinkBacklog,
     /// The last wave that no member had enough of, and the last that an earlier leader let go of.
     lost_through: Wave,
@@ -67,45 +68,39 @@ impl Retention {
     }
 
     /// History outlasts any minority of the disks, so the smallest few decide nothing.
-    pub fn count(&mut self, roster: &Roster, history_ms: u64) {
-        let evicted = roster.evicted.iter().filter(|evicted| evicted.time_ms >= history_ms).count();
-        if self.counted.replace((roster.version, evicted)) == Some((roster.version, evicted)) {
+    pub fn count(&mut self, roster: &Roster) {
+        if self.counted.replace(roster.version) == Some(roster.version) {
             return;
         }
         self.disks.retain(|&id, _| roster.member(id).is_some());
-        let beyond = |few: usize, wave: fn(&DiskReport) -> Wave| {
+        let most = |wave: fn(&DiskReport) -> Wave| {
             let mut waves: Vec<Wave> = self.disks.values().map(wave).collect();
             waves.sort_unstable();
-            waves.into_iter().nth_back(few).unwrap_or(0)
+            waves.into_iter().nth_back(minority(roster.members.len())).unwrap_or(0)
         };
-        let members = roster.members.len();
-        let most = |wave| beyond(minority(members), wave);
-        // An eviction must not turn a few full disks into most, since the others still have that history. But a disk
-        // that needs a renewal cannot wait for a sink.
-        self.forfeit_through = beyond(minority(members + evicted).min(members - 1), |disk| disk.dropped_through)
-            .max(most(|disk| if disk.wants_renewal { disk.dropped_through } else { 0 }));
-        self.most = (most(|disk| disk.crowded_through), most(|disk| disk.dropped_through));
+        self.crowded_through = most(|disk| disk.crowded_through.max(disk.dropped_through));
+        self.exceeded_through = most(|disk| disk.exceeded_through);
         self.blocked = (most(|disk| disk.tight_through), most(|disk| disk.full_through));
         self.wants_renewal = self.disks.values().any(|disk| disk.wants_renewal);
         self.has_full_disk = self.disks.values().any(|disk| disk.is_failing && disk.is_full);
         self.failing_disks = self.disks.iter().filter(|(_, disk)| disk.is_failing).map(|(&id, _)| id).collect();
     }
 
-    pub fn review(
+    fn review(
         &mut self,
         cx: &mut Context,
         checkpoints: &mut Checkpoints,
         sinks: &BTreeMap<String, Wave>,
         &Sequencer { last, time_ms, .. }: &Sequencer,
         saved: Wave,
+        is_blocked: bool,
     ) {
-        let (crowded, dropped) = self.most;
-        // A sink that has lost its history holds on to none.
-        let held = sinks.values().copied().filter(|&wave| wave >= checkpoints.history()).min();
+        let crowded = self.crowded_through;
+        let held = self.sink_backlog.held(checkpoints, sinks, self.blocked.0, is_blocked);
         let is_pin_saved = checkpoints.pin(held, last, saved);
         let oldest_ms = time_ms.saturating_sub(cx.settings.history_s * 1000);
         let too_many = last.saturating_sub(cx.settings.history_bytes() / WAVE_BYTES_CHARGED);
-        let (unwanted, gone) = (crowded.max(too_many).max(dropped), self.forfeit_through.max(self.lost_through));
+        let (unwanted, gone) = (crowded.max(too_many), self.exceeded_through.max(self.lost_through));
         checkpoints.expire(oldest_ms, unwanted, gone, self.expired_through);
         if is_pin_saved {
             checkpoints.thin(cx.settings.bookmarks_max);
@@ -140,6 +135,13 @@ impl Retention {
                 format!("the sink {sink:?} is behind the history, which now begins after wave {history}"),
             );
         }
+    }
+}
+
+impl Leader {
+    pub(in crate::control) fn review_retention(&mut self, cx: &mut Context) {
+        let (sinks, is_blocked) = (&self.dedup_table.sinks, self.write_budget.blocking_sink.is_some());
+        self.retention.review(cx, &mut self.checkpoints, sinks, &self.sequencer, self.replicator.saved, is_blocked);
     }
 }
 

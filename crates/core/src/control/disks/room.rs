@@ -18,8 +18,8 @@ const LEAST_PERCENT: u64 = 150;
 #[derive(Default)]
 pub struct Room {
     /// What each disk keeps free for a renewal that is put off.
-    pub reserve_bytes: u64,
-    /// Waves that the disks refused would pile up, and take the reserve as soon as it is released.
+    pub renewal_bytes: u64,
+    /// Waves that the disks refused would pile up, and take that room as soon as it is released.
     pub refuses_writes: bool,
     /// How many nodes are up, and since when.
     up: (usize, Micros),
@@ -44,18 +44,18 @@ impl Leader {
         let k = roster.state_k(|_, member| view.is_up(member.id));
         let present = || members().filter(|member| view.is_up(member.id)).map(|member| self.retention.disk(member.id));
         // With a lower `k` it takes every one of them to save a blob.
-        let keeps_reserve = k < usual_k && present().flatten().any(|disk| disk.room < state * percent / 100 / k as u64);
-        self.checkpoints.renewer.is_put_off = keeps_reserve || (k < usual_k && present().any(|disk| disk.is_none()));
+        let keeps_room = k < usual_k && present().flatten().any(|disk| disk.room < state * percent / 100 / k as u64);
+        self.checkpoints.renewer.is_put_off = keeps_room || (k < usual_k && present().any(|disk| disk.is_none()));
         // Waves are written in whole copies until the nodes that return count again.
-        let awaits_resync = keeps_reserve || self.membership.wants_checkpoint || !cx.is_past(self.room.up.1, BEHIND);
+        let awaits_resync = keeps_room || self.membership.wants_checkpoint || !cx.is_past(self.room.up.1, BEHIND);
         self.room.refuses_writes =
-            present().flatten().any(|disk| disk.nears_reserve) || (self.room.refuses_writes && awaits_resync);
-        if keeps_reserve && self.room.reserve_bytes == 0 {
+            present().flatten().any(|disk| disk.crowds_renewal) || (self.room.refuses_writes && awaits_resync);
+        if keeps_room && self.room.renewal_bytes == 0 {
             let text = "the disks lack room for the share of the state that they would have without the absent nodes: \
                         until more are back, no node joins, leaves or becomes a replica, and the log only grows";
             cx.warn("renewal_put_off", text.into());
         }
         // Nothing old may be deletable until all is written anew.
-        self.room.reserve_bytes = if keeps_reserve { state.div_ceil(usual_k as u64) } else { 0 };
+        self.room.renewal_bytes = if keeps_room { state.div_ceil(usual_k as u64) } else { 0 };
     }
 }

@@ -6,11 +6,8 @@
 use super::space::Space;
 use crate::context::Context;
 use crate::control::Leader;
-use crate::types::roster::minority;
+use crate::protocol::message::DiskReport;
 use crate::types::timeout::BEHIND;
-
-/// Room is scarce with less than this part of a disk left after the next checkpoint.
-const SCARCE_PART: u64 = 4;
 
 /// All is in bytes of one disk.
 #[derive(Default)]
@@ -22,8 +19,8 @@ pub struct WriteBudget {
     /// Writes are refused for the disks, or for this sink.
     pub is_full: bool,
     pub blocking_sink: Option<String>,
-    /// Whether most disks have little room beside what named sinks are owed, or soon may.
-    pub is_scarce: bool,
+    /// What a whole checkpoint would add.
+    pub state_bytes: u64,
 }
 
 /// How things were as the last checkpoint began.
@@ -80,21 +77,16 @@ impl Leader {
             true => 0,
             false => space.for_log(drawn, renewer.is_whole),
         };
-        let (left, is_full) = (for_log(space) / space.k, for_log(space.without_sinks()) == 0);
+        let (mut left, mut is_full) = (for_log(space) / space.k, for_log(space.without_sinks()) == 0);
+        if self.reserves.are_in_use() {
+            let holds_history = |disk: DiskReport| disk.is_full && disk.is_tight;
+            left = 0;
+            is_full |= self.sink_behind_floor().is_none() || !self.disks().any(holds_history);
+        }
         let unreported = self.replicator.bytes() + self.sequencer.assembly.bytes;
         self.write_budget.logged_max = Some(self.write_budget.logged.saturating_add(left).saturating_sub(unreported));
         self.write_budget.blocking_sink =
             self.retention.sink_backlog.furthest.clone().filter(|_| left == 0 && !is_full);
-        self.write_budget.is_full = is_full;
-        let coming = (space.state.max(drawn) / space.k) as u64;
-        let crowded = self.disks().filter(|disk| disk.spare() < disk.usable() / SCARCE_PART + coming).count();
-        // A new leader has yet to hear of most.
-        let unheard = self.peers.up().filter(|&(id, _)| self.retention.disk(id).is_none()).count();
-        // A refill can fill the disks between two reports.
-        let refilled = self.peers.up().filter(|(_, peer)| peer.gap.is_some()).count();
-        let is_scarce = (crowded + unheard).max(refilled) > minority(self.membership.roster.members.len());
-        if !std::mem::replace(&mut self.write_budget.is_scarce, is_scarce) && is_scarce {
-            self.heartbeats.hasten();
-        }
+        (self.write_budget.is_full, self.write_budget.state_bytes) = (is_full, (space.state / space.k) as u64);
     }
 }

@@ -146,11 +146,19 @@ impl Leader {
         }
         let (mut dedup_table, shards) = (DedupTable::decode(&latest.dedup_table)?, latest.deduplicators.len());
         let (term, mut lineage) = (roster.version.0, latest.lineage.clone());
+        let mut checkpoints = Checkpoints::new(cx, latest, bookmark, known, &blocks);
+        let first_unsaved = blocks.iter().map(|block| block.wave).find(|&wave| wave > saved);
         for block in &blocks {
+            // A commit or a drop releases nothing while it may yet be lost.
+            if Some(block.wave) == first_unsaved {
+                dedup_table.sinks.values().for_each(|&position| checkpoints.hold(position));
+            }
             dedup_table.replay(block);
             lineage.extend(block.wave, block.origin);
         }
-        let (last, time) = blocks.last().map_or((checkpoint, latest.time_ms.into()), |it| (it.wave, it.time()));
+        dedup_table.sinks.values().for_each(|&position| checkpoints.hold(position));
+        let (last, time) =
+            blocks.last().map_or((checkpoint, checkpoints.latest.time_ms.into()), |it| (it.wave, it.time()));
         lineage.extend(last + 1, term);
 
         let view = view.filter(|view| view.epoch == program.epoch());
@@ -171,7 +179,7 @@ impl Leader {
             replicator: Replicator::new(saved),
             pace: Default::default(),
             clock: Clock::new(cx, (last, time), &clocks, &roster),
-            checkpoints: Checkpoints::new(cx, latest, bookmark, known, &blocks),
+            checkpoints,
             changes: Changes::new(&program),
             membership: Membership::new(roster, last + 1),
             peers,
@@ -184,6 +192,7 @@ impl Leader {
             announced: Default::default(),
             heartbeats: Heartbeats::new(cx),
             retention: Default::default(),
+            reserves: Default::default(),
             room: Default::default(),
             write_budget: Default::default(),
         };

@@ -56,6 +56,7 @@ pub struct Peer {
     pub is_damaged: bool,
     pub footing: Footing,
     pub disk_waves: Option<Wave>,
+    pub is_disk_tight: bool,
     /// Whether its disk has taken anything in this run.
     pub has_synced: bool,
 }
@@ -200,7 +201,7 @@ impl Peers {
         (peer.widest_k, peer.is_set_back) = (report.widest_k, report.is_set_back);
         (peer.whole_through, peer.is_damaged, peer.footing) = (report.whole_through, report.is_damaged, report.footing);
         peer.lacks_program = report.view > 0 && report.generation.is_none();
-        peer.disk_waves = Some(report.disk_waves.into());
+        (peer.disk_waves, peer.is_disk_tight) = (Some(report.disk_waves.into()), report.disk.is_tight);
         peer.has_synced = report.roster != RosterVersion::default();
         self.has_changed |= peer.uptime_us.replace(report.uptime_us).is_none() || is_new;
         is_new

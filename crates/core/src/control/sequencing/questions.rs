@@ -50,6 +50,10 @@ impl Questions {
         }
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Question> {
+        self.asked.iter().map(|asked| &asked.question)
+    }
+
     /// The place of the next question. Writes that are not taken keep their order.
     fn next(&self, takes_writes: bool) -> Option<usize> {
         self.asked.iter().position(|asked| takes_writes || !matches!(asked.question, Question::Writes { .. }))

@@ -104,6 +104,11 @@ impl Audience<'_> {
         Code::fitting(bytes, k, self.roster.members.len())
     }
 
+    /// A keeper's disk fills first. Whole copies only save time, so they give way to what named sinks are owed.
+    pub fn gets_whole_copy(&self, node: NodeId) -> bool {
+        self.keepers.contains(&node) && self.peers.get(node).is_none_or(|peer| !peer.is_disk_tight)
+    }
+
     pub fn are_cut_by_roots(&self, cx: &Context) -> bool {
         !cx.bus.tree.is_empty() && cx.bus.groups.len() <= ROOTS_MAX
     }
@@ -216,7 +221,7 @@ impl Replicator {
             if !audience.peers.is_up(member.id) || quorum.holds(place.into()) || is_on_its_way || is_skipped {
                 continue;
             }
-            let place = (!audience.keepers.contains(&member.id)).then_some(place);
+            let place = (!audience.gets_whole_copy(member.id)).then_some(place);
             if let Some(root) = root.filter(|_| is_first && are_cut_by_roots) {
                 spreads
                     .entry(root)

@@ -62,6 +62,7 @@ impl Leader {
         let gap_us = self.pace.gap_us * if self.offers.is_any_missing() { 5 } else { 4 } / 4;
         match cx.settings.fixed_tick_us {
             _ if self.replicator.is_full(cx, &self.sequencer.assembly) || self.changes.is_holding() => Micros::MAX,
+            _ if self.spares_reserves() => Micros::MAX,
             Some(tick_us) => closed_us + tick_us.clamp(1, IDLE_WAVE_US),
             // A full wave is worth its packets, and only the cells need their time.
             None if self.questions.has_leftovers => closed_us + self.pace.cells_us.max(1),
@@ -280,6 +281,9 @@ impl Leader {
 
     fn decree(&mut self, draft: &mut Draft, log_command: LogCommand) {
         self.dedup_table.enact(&log_command);
+        if let LogCommand::CommitSink { sink, .. } = &log_command {
+            self.checkpoints.hold(self.dedup_table.sinks[sink]);
+        }
         draft.log_commands.push(log_command);
     }
 

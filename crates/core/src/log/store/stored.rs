@@ -44,8 +44,6 @@ pub struct Stored {
     pub(super) scrub: Scrub,
     /// The segments that were deleted ahead of their waves, since a refill or a sweep had replaced them. Each with its last wave.
     pub(super) replaced: BTreeMap<u64, Wave>,
-    /// Named sinks need at most the log after this wave, as the newest summary says. Formats 1 and 2 do not say.
-    pub(super) owed_after: Option<Wave>,
     /// The roster in the folder, if the anchors show it to be outgrown.
     pub(super) acquaintances: Option<Arc<Roster>>,
 }

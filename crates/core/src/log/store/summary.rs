@@ -48,10 +48,8 @@ impl Stored {
             let Some((first, secret)) = first_record(file, &mut read)? else { continue };
             if let Ok((summary, rest)) = postcard::take_from_bytes::<Summary>(&first.summary) {
                 summaries.insert(summary.id, summary);
-                // Format 2 has neither.
-                let (replaced, rest) = postcard::take_from_bytes::<BTreeMap<u64, Wave>>(rest).unwrap_or_default();
-                self.replaced.extend(replaced);
-                self.owed_after = postcard::from_bytes(rest).unwrap_or_default();
+                // Format 2 has none.
+                self.replaced.extend(postcard::from_bytes::<BTreeMap<u64, Wave>>(rest).unwrap_or_default());
             }
             self.scrub.on_begun(id, first.checkpoint);
             let standing = Record { fragments: vec![], blob_fragments: vec![], summary: Bytes::new(), ..first };
@@ -95,8 +93,7 @@ impl Stored {
         Ok(())
     }
 
-    /// Of the newest segment with a record, for the first record of the next. The replaced segments follow it,
-    /// and what named sinks are owed.
+    /// Of the newest segment with a record, for the first record of the next. The replaced segments follow it.
     pub(super) fn summary(&self) -> Bytes {
         let summary = |id| {
             let (blocks, blobs) = (self.index.segment(id)?.clone(), self.blob_index.segment(id));
@@ -105,6 +102,6 @@ impl Stored {
         self.index
             .newest_segment()
             .and_then(summary)
-            .map_or_else(Bytes::new, |it| crate::types::encode(&(it, &self.replaced, self.owed_after)).into())
+            .map_or_else(Bytes::new, |it| crate::types::encode(&(it, &self.replaced)).into())
     }
 }

@@ -1,6 +1,7 @@
 //! A store on a disk in memory.
 
 mod lives;
+mod owed;
 
 use super::*;
 use crate::context::{DiskFault, DiskRead, Measure};
@@ -8,7 +9,7 @@ use crate::protocol::blob::{BlobMessage, Key};
 use crate::protocol::block::samples::block;
 use crate::protocol::erasure::Code;
 use crate::protocol::message::Message;
-use crate::protocol::view::{GivenUp, Marks, Owed};
+use crate::protocol::view::{DiskGrant, GivenUp, Marks};
 use crate::types::rules::continues;
 use proptest::prelude::*;
 
@@ -26,6 +27,10 @@ struct Machine {
     /// Waves this old are checkpointed.
     tail_waves: Option<u64>,
     room: Option<u64>,
+    /// Beside the room.
+    reserve: u64,
+    /// What a leader tells it on each tick.
+    grant: Option<DiskGrant>,
     /// What reads and appends fail with.
     fault: Option<DiskFault>,
     bytes_read: std::cell::Cell<u64>,
@@ -76,6 +81,7 @@ impl Machine {
         for _ in 0..ticks {
             cx.now.mono_us += TICK_US;
             let marks = Marks { saved: 1, ..Marks::default() };
+            self.grant.into_iter().for_each(|grant| store.on_grant(cx, (Term::default(), cx.mono_us()), grant));
             store.trim(cx, marks);
             store.scrub(cx, marks);
             self.serve(cx, store);
@@ -110,8 +116,12 @@ impl Machine {
 
     fn carry_out(&mut self, cx: &mut Context, store: &mut Store, operation: DiskOp) {
         match operation {
-            DiskOp::Append { segment, bytes, anchor, .. } => {
-                let is_full = self.room.is_some_and(|room| self.bytes() + bytes.len() as u64 > room);
+            DiskOp::Append { segment, bytes, anchor, may_use_reserve, .. } => {
+                let lack = self.room.map_or(0, |room| (self.bytes() + bytes.len() as u64).saturating_sub(room));
+                let is_full = lack > if may_use_reserve { self.reserve } else { 0 };
+                if !is_full {
+                    (self.room, self.reserve) = (self.room.map(|room| room + lack), self.reserve - lack);
+                }
                 if let Some(fault) = self.fault.or(is_full.then_some(DiskFault::NoSpace)) {
                     return drop(store.on_appended(cx, Err(DiskError { fault, text: String::new() })));
                 }
@@ -131,8 +141,10 @@ impl Machine {
                 store.on_read(cx, token, ranges.into_iter().map(read).collect());
             }
             DiskOp::Delete { segment } => drop(self.segments.remove(&segment)),
-            DiskOp::Measure => store
-                .on_measured(cx, Ok(Measure { room: self.room, segments: self.segments.keys().copied().collect() })),
+            DiskOp::Measure => {
+                let (room, reserve, segments) = (self.room, self.reserve, self.segments.keys().copied().collect());
+                store.on_measured(cx, Ok(Measure { room, reserve, segments }))
+            }
         }
     }
 
@@ -319,56 +331,6 @@ fn a_damaged_segment_goes_once_a_refill_has_replaced_it_and_no_sooner() {
 }
 
 #[test]
-fn a_node_that_starts_on_a_full_disk_makes_room() {
-    let mut machine = Machine::with_history();
-    machine.room = Some(machine.bytes());
-    let (mut cx, mut store) = machine.start(2);
-    store.promise(Term::default().next(1));
-    machine.pass(&mut cx, &mut store, SECOND);
-    assert!(store.synced.promised == store.promised());
-}
-
-#[test]
-fn a_node_that_starts_on_a_full_disk_keeps_what_is_owed_until_that_lasts() {
-    for (after, is_kept) in [(0, true), (2500, false)] {
-        let mut machine = Machine::with_history();
-        let (mut cx, mut store) = machine.start(2);
-        for (wave, after) in [(5001, Wave::MAX), (5002, after)] {
-            store.trim(&mut cx, Marks { owed: Some(Owed { after, is_scarce: false }), ..Marks::default() });
-            machine.write(&mut cx, &mut store, wave);
-        }
-        machine.room = Some(machine.bytes());
-        let (mut cx, mut store) = machine.start(3);
-        store.promise(Term::default().next(1));
-        machine.pass(&mut cx, &mut store, 9 * SECOND);
-        assert!(store.disk_report(&cx).dropped_through <= after);
-        assert_eq!(store.synced.promised != store.promised(), is_kept);
-        machine.pass(&mut cx, &mut store, 3 * SECOND);
-        assert!(store.synced.promised == store.promised());
-    }
-}
-
-#[test]
-fn owed_history_goes_only_if_others_have_it_or_the_lack_of_room_lasts() {
-    for (is_scarce, has_shrunk, is_kept) in [(true, false, true), (false, true, true), (false, false, false)] {
-        let mut machine = Machine::with_history();
-        let (all, marks) = (machine.bytes(), Marks { owed: Some(Owed { after: 0, is_scarce }), ..Marks::default() });
-        machine.room = Some(if has_shrunk { 2 * all } else { all });
-        let (mut cx, mut store) = machine.start(2);
-        for tick in 0..14 * SECOND {
-            cx.now.mono_us += TICK_US;
-            store.trim(&mut cx, marks);
-            machine.serve(&mut cx, &mut store);
-            machine.room = Some(all);
-            if tick == 9 * SECOND {
-                assert_eq!(machine.bytes() == all && store.disk_report(&cx).dropped_through == 0, is_kept);
-            }
-        }
-        assert!(machine.bytes() < all);
-    }
-}
-
-#[test]
 fn fetches_of_blobs_do_not_keep_a_scrub_from_ending() {
     let (mut machine, key) = (Machine::with_history(), Key { until: 5001, id: 1 });
     let (mut cx, mut store) = machine.start(2);
@@ -378,57 +340,6 @@ fn fetches_of_blobs_do_not_keep_a_scrub_from_ending() {
         machine.pass(&mut cx, &mut store, 1);
     }
     assert!(store.is_scrubbed());
-}
-
-#[test]
-fn a_refill_does_not_take_the_room_of_what_is_owed() {
-    let mut machine = Machine::with_history();
-    let (all, owed) = (machine.bytes(), Some(Owed { after: 0, is_scarce: true }));
-    machine.room = Some(all / 4 * 5);
-    let (mut cx, mut store) = machine.start(2);
-    machine.write(&mut cx, &mut store, 5001);
-    for tick in 0..30 * SECOND {
-        cx.now.mono_us += TICK_US;
-        store.trim(&mut cx, Marks { owed, ..Marks::default() });
-        machine.serve(&mut cx, &mut store);
-        let old = (1..=50).map(|wave| fragment(50 * (tick % 90) + wave)).collect();
-        store.accept_refill(&cx, old, vec![], (Term::default(), tick));
-        machine.serve(&mut cx, &mut store);
-    }
-    assert!(machine.bytes() > all && store.has_room(&cx));
-    assert_eq!(store.disk_report(&cx).dropped_through, 0);
-}
-
-#[test]
-fn a_small_disk_knows_after_a_start_what_it_has_left_to_the_others() {
-    let mut machine = Machine::with_history();
-    machine.room = Some(machine.bytes() / 2);
-    let dropped = [(2, false), (3, true)].map(|(incarnation, is_scarce)| {
-        let (mut cx, mut store) = machine.start(incarnation);
-        machine.write(&mut cx, &mut store, 5000 + incarnation - 1);
-        for _ in 0..3 * SECOND {
-            cx.now.mono_us += TICK_US;
-            store.trim(&mut cx, Marks { owed: Some(Owed { after: 0, is_scarce }), ..Marks::default() });
-            machine.serve(&mut cx, &mut store);
-        }
-        assert_eq!(store.gap(0), None);
-        store.disk_report(&cx).dropped_through
-    });
-    assert!(0 < dropped[0] && dropped[0] <= dropped[1]);
-}
-
-#[test]
-fn a_sink_that_comes_and_goes_begins_one_segment() {
-    let mut machine = Machine { tail_waves: Some(10), ..Machine::default() };
-    let (mut cx, mut store) = machine.start(1);
-    cx.settings.segment_bytes = 1 << 20;
-    for wave in 1..=100 {
-        let after = if wave % 2 == 0 { wave / 2 } else { Wave::MAX };
-        store.trim(&mut cx, Marks { owed: Some(Owed { after, is_scarce: false }), ..Marks::default() });
-        machine.write(&mut cx, &mut store, wave);
-    }
-    assert!(machine.segments.len() <= 2);
-    assert_eq!(machine.start(2).1.state.owed_after, Some(1));
 }
 
 #[test]

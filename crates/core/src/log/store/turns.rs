@@ -65,7 +65,8 @@ impl Store {
         let payloads = fragments.iter().map(|it| &it.bytes).chain(blob_fragments.iter().map(|it| &it.bytes));
         let (bytes, queued) = (payloads.map(Bytes::len).sum::<usize>(), self.queue_bytes + self.refills.bytes);
         let unsynced = queued + self.appending.as_ref().map_or(0, |append| append.at.len as usize);
-        if queued > QUEUE_BYTES_MAX || !self.fits_beside_owed(cx, unsynced + bytes) || !self.admits_refill(cx) {
+        self.budget.awaits_sinks = !self.has_room_for_refill(cx, unsynced + bytes);
+        if queued > QUEUE_BYTES_MAX || self.budget.awaits_sinks || !self.admits_refill(cx) {
             return;
         }
         self.queued_acks.push(ack);
