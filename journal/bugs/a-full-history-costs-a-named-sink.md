@@ -21,6 +21,6 @@ The simulator's operator commits for a sink that a refusal names, since writes a
 
 **Cost.** One forgotten sink stops all writers, after the warning. So does one that leaves its last frames uncommitted for as long as no more come, on disks of under about five times the share.
 
-**Left.** Other programs could still take the history, until [nodes had a reserve](../owed-history.md). A quiet sink that commits no empty frames loses its position as before.
+**Left.** Other programs could still take the history, until [nodes had a reserve](../owed-history.md). That entry also keeps the position of a quiet sink.
 
 **Still open.** With state on nearly half of each disk and a sink that commits only once, writes stayed stopped in 8 of 20 runs. The traced ones were documented refusals. `STATE=once` keeps that first form of the test.

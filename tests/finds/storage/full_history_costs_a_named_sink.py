@@ -7,7 +7,7 @@ STATE=fifth: a fifth of each disk is state, and the sink catches up and keeps up
 STATE=1: likewise, but the state grows to half. Writes may then be refused for that, and must go on once there is room.
 STATE=once: as STATE=1, but the sink commits once, and writes must then go on with no more room.
 QUIET=1: the sink is connected, and none of its signals changes. It has nothing to commit, so writes must go on.
-Its position goes with the history, as the status says, and it still gets the next change.
+It gets the next change, also when it connects again. A reader of other signals under its name gets 410, and skips nothing.
 LIMIT=1: `history_disk_bytes` is 2 MB, so writes go first. The sink's history goes, as the status says.
 OTHERS=1: while writes are refused, another program takes the rest of each disk for 3 s. OTHERS=15: for 15 s.
 """
@@ -103,7 +103,15 @@ def test(control: bool) -> "str | None":
             sleep(0.1)
         if changes() != [(200, wave, {"v/acc": 3})]:
             return f"expected: the sink gets the change of wave {wave}, and no other. Got: {changes()}"
-        return untold_loss(c, first)
+        if c.status(0)["history_wave"] <= first or c.status(0)["sinks_without_history"]:
+            return f"expected: old history goes, and the sink loses none. Got: {c.status(0)}"
+        c.kill(*c.members), [c.start(i) for i in c.members], c.whole(30)
+        again = (it for it in c.frames(1, "signals=v/acc&sink=billing", 10) if it[1].get("values") != {})
+        code, frame = next(again, (0, {}))
+        if (code, frame.get("wave"), frame.get("values")) != (200, wave, {"v/acc": 3}):
+            return f"expected: the change of wave {wave}, which it has not committed. Got: {code} {frame}"
+        other = next(c.frames(1, "signals=v/sum&sink=billing", 10), (0, {}))
+        return None if other[0] == 410 else f"expected: 410 for other signals. Got: {other}"
 
     if "OTHERS" in os.environ:
         others = [f"{c.dir}/n{i}/other" for i in c.members]

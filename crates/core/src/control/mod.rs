@@ -124,7 +124,7 @@ impl Leader {
     pub fn on_follower_message(&mut self, cx: &mut Context, from: NodeId, message: FollowerMessage) {
         match message {
             FollowerMessage::Report(report) => self.on_report(cx, from, report),
-            FollowerMessage::QuietSink { sink, span } => self.retention.sink_backlog.on_quiet(cx, sink, span),
+            FollowerMessage::QuietSink(quiet) => self.on_quiet_sink(quiet),
             FollowerMessage::WantProgram => _ = self.announced.lacking_program.insert(from),
             FollowerMessage::WantSeed(cell, process) => {
                 if self.seeding.on_want_seed(cx, overview!(self), from, cell, process) {
@@ -239,7 +239,8 @@ impl Leader {
         self.review_reserves(cx);
         self.review_room(cx);
         self.review_space(cx);
-        self.review_retention(cx);
+        let (sinks, saved) = (&self.dedup_table.sinks, self.replicator.saved);
+        self.retention.review(cx, &mut self.checkpoints, sinks, &self.sequencer, saved);
         self.review_write_budget(cx);
         self.sequencer.lineage.forget_before(self.checkpoints.kept());
         self.review_membership(cx);

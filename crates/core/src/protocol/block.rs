@@ -78,6 +78,23 @@ pub enum LogCommand {
     Signpost(Bookmark),
     /// See [`WaveTime::outage_ms`].
     Outage(u64),
+    QuietSink(Quiet),
+}
+
+/// A named sink, as one reader follows it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NamedReader {
+    pub sink: String,
+    /// A hash of all that decides which frames it is owed.
+    pub interest: u64,
+}
+
+/// A named sink's reader has had no frame to commit in a span of waves.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Quiet {
+    pub reader: NamedReader,
+    pub after: Wave,
+    pub through: Wave,
 }
 
 impl LogCommand {

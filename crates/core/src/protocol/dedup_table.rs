@@ -1,7 +1,7 @@
 //! The log's own state: which batches each writer has had saved, named sinks' positions, and quarantines.
 //! It is a function of the blocks, so a new leader arrives at the same.
 
-use super::block::{Block, LogCommand};
+use super::block::{Block, LogCommand, NamedReader, Quiet};
 use super::message::Answer;
 use super::quarantine::Quarantine;
 use super::writers::{Busy, Kept, Writers, has_ended};
@@ -25,7 +25,10 @@ pub const SINKS_MAX: usize = 10_000;
 #[derive(Clone, Default)]
 pub struct DedupTable {
     writers: Writers,
+    /// The wave after which each named sink is owed frames.
     pub sinks: BTreeMap<String, Wave>,
+    /// For those that are past their last commit by being quiet: the reader's interest, and that commit.
+    quiet_sinks: BTreeMap<String, (u64, Wave)>,
     pub quarantines: Vec<Quarantine>,
     /// Whether the wave in hand is of format 1, and must let in what it did then.
     has_old_rules: bool,
@@ -121,11 +124,12 @@ impl DedupTable {
         }
     }
 
-    /// Format 1 ends before the resting writers, and a table without notes before those.
+    /// Format 1 ends before the resting writers, and a table without notes or quiet sinks before those.
     pub fn encode(&self) -> Bytes {
         let Writers { busy, resting, notes } = &self.writers;
         let bytes = crate::types::encode(&(busy, &self.sinks, &self.quarantines, resting));
-        if notes.is_empty() { bytes } else { crate::types::encode_onto(notes, bytes) }.into()
+        let is_plain = notes.is_empty() && self.quiet_sinks.is_empty();
+        if is_plain { bytes } else { crate::types::encode_onto(&(notes, &self.quiet_sinks), bytes) }.into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, String> {
@@ -134,10 +138,10 @@ impl DedupTable {
             postcard::take_from_bytes(bytes).map_err(unreadable)?;
         let (resting, rest) =
             if rest.is_empty() { Default::default() } else { postcard::take_from_bytes(rest).map_err(unreadable)? };
-        let notes =
+        let (notes, quiet_sinks) =
             if rest.is_empty() { Default::default() } else { postcard::from_bytes(rest).map_err(unreadable)? };
         let writers = Writers { busy, resting, notes };
-        Ok(Self { writers, sinks, quarantines, has_old_rules: false, work_us: 0 })
+        Ok(Self { writers, sinks, quiet_sinks, quarantines, has_old_rules: false, work_us: 0 })
     }
 
     /// As a deduplicator's state, with the resting writers in chunks.
@@ -161,14 +165,38 @@ impl DedupTable {
         shares.into_iter().map(|writers| Self { writers, ..Self::default() }.save()).collect()
     }
 
+    /// Where a named sink goes on. What was quiet for one reader may not be for another, who gets the last commit.
+    pub fn position(&self, NamedReader { sink, interest }: &NamedReader) -> Option<Wave> {
+        match self.quiet_sinks.get(sink) {
+            Some(&(quiet_for, committed)) if quiet_for != *interest => Some(committed),
+            _ => self.sinks.get(sink).copied(),
+        }
+    }
+
+    /// Whether the span leaves no gap after the reader's position, and reaches past the sink's.
+    pub fn is_advanced_by(&self, Quiet { reader, after, through }: &Quiet) -> bool {
+        self.position(reader).is_some_and(|position| *after <= position && self.sinks[&reader.sink] < *through)
+    }
+
     pub fn enact(&mut self, log_command: &LogCommand) {
         match log_command {
             LogCommand::CommitSink { sink, wave } => {
                 let position = self.sinks.entry(sink.clone()).or_default();
                 *position = (*position).max(*wave);
+                if *position == *wave {
+                    self.quiet_sinks.remove(sink);
+                } else if let Some((_, committed)) = self.quiet_sinks.get_mut(sink) {
+                    *committed = (*committed).max(*wave);
+                }
             }
+            LogCommand::QuietSink(quiet) if self.is_advanced_by(quiet) => {
+                let NamedReader { sink, interest } = &quiet.reader;
+                let before = self.sinks.insert(sink.clone(), quiet.through).expect("it has a position");
+                self.quiet_sinks.entry(sink.clone()).or_insert((*interest, before)).0 = *interest;
+            }
+            LogCommand::QuietSink(_) => {}
             LogCommand::Clocks(_) | LogCommand::Signpost(_) | LogCommand::Outage(_) => {}
-            LogCommand::DropSink { sink } => _ = self.sinks.remove(sink),
+            LogCommand::DropSink { sink } => _ = (self.sinks.remove(sink), self.quiet_sinks.remove(sink)),
             LogCommand::Quarantine(quarantine) => self.quarantines.push(quarantine.clone()),
             LogCommand::Enrol(_) => {}
         }
@@ -214,6 +242,39 @@ mod tests {
             Verdict::New => Ok(0),
             Verdict::Repeat(receipt) => Ok(receipt.wave),
             Verdict::Refused(refusal) => Err(refusal),
+        }
+    }
+
+    proptest::proptest! {
+        #![proptest_config(crate::types::seeded_cases())]
+
+        /// Each step is a commit, or a true span of one of two readers. Those come late, twice and in any order.
+        #[test]
+        fn a_quiet_sink_never_skips_a_frame_that_it_has_not_committed(
+            frames in proptest::collection::vec((0..2u64, 1..60u64), 0..6),
+            steps in proptest::collection::vec((0..5u64, 0..60u64, 0..60u64), 0..40),
+        ) {
+            let reader = |interest| NamedReader { sink: "s".into(), interest };
+            let next_frame = |interest, after| frames.iter().filter(|it| it.0 == interest && it.1 > after).map(|it| it.1).min();
+            let (mut table, mut committed) = (DedupTable::default(), 0);
+            table.enact(&LogCommand::CommitSink { sink: "s".into(), wave: 0 });
+            for (kind, after, length) in steps {
+                let (interest, after) = (kind % 2, if length % 2 == 0 { committed } else { after });
+                let through = next_frame(interest, after).map_or(Wave::MAX, |wave| wave - 1).min(after + length);
+                let is_next = table.position(&reader(interest)) >= Some(after);
+                if kind == 4 {
+                    committed = committed.max(after);
+                    table.enact(&LogCommand::CommitSink { sink: "s".into(), wave: after });
+                } else {
+                    table.enact(&LogCommand::QuietSink(Quiet { reader: reader(interest), after, through }));
+                    assert!(!is_next || table.sinks["s"] >= through);
+                }
+                table = DedupTable::decode(&table.encode()).unwrap();
+                for interest in 0..2 {
+                    let position = table.position(&reader(interest)).unwrap();
+                    assert!(position >= committed && next_frame(interest, committed).is_none_or(|wave| position < wave));
+                }
+            }
         }
     }
 

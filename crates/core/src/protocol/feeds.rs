@@ -2,6 +2,7 @@
 //!
 //! A *feed* is one selection of signals on its way from the node to the hub, which shares it among readers.
 
+use super::block::{NamedReader, Quiet};
 use super::stream::Slice;
 use super::{ByCell, Frame, Selection};
 use crate::program::Program;
@@ -38,9 +39,8 @@ pub enum FeedRequest {
     /// The hub is ready for a replay's next frames, or has dealt out [`HANDFUL_BYTES`] more of a watch's.
     More,
     /// Asks what this named sink has committed.
-    Position(String),
-    /// Tells that this named sink has no frame to commit after the first wave, up to the second.
-    Quiet(String, (Wave, Wave)),
+    Position(NamedReader),
+    Quiet(Quiet),
     Cancel,
 }
 

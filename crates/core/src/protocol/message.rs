@@ -2,6 +2,7 @@
 
 use super::Command;
 use super::blob::{BlobFragment, BlobMessage, BlobRef};
+use super::block::{NamedReader, Quiet};
 use super::bookmark::{Bookmark, Bracket};
 use super::carry::StoredCell;
 use super::erasure;
@@ -148,11 +149,7 @@ pub enum LeaderMessage {
 pub enum FollowerMessage {
     Report(Report),
     WantProgram,
-    /// A named sink has no frame to commit after the first wave, up to the second.
-    QuietSink {
-        sink: String,
-        span: (Wave, Wave),
-    },
+    QuietSink(Quiet),
     /// Whether the node can run the program of this epoch.
     Fit(u64, Result<(), String>),
     WantSeed(CellId, Incarnation),
@@ -552,7 +549,7 @@ pub enum Question {
     Apply(Apply),
     /// Asks for a wave that is later than all that were saved before, and for a named sink's position.
     Fresh {
-        sink: Option<String>,
+        sink: Option<NamedReader>,
     },
     /// Asks for the last wave that is not after this time.
     Date(u64),

@@ -92,10 +92,10 @@ impl Feeds {
                 }
                 return;
             }
-            (FeedRequest::Quiet(sink, span), Ok(around)) => {
-                if !around.cluster_state.view.warnings.sinks_at_risk.is_empty() {
-                    let quiet = FollowerMessage::QuietSink { sink: sink.clone(), span: *span };
-                    around.cx.tell_leader(around.cluster_state, quiet);
+            (FeedRequest::Quiet(quiet), Ok(around)) => {
+                let warnings = &around.cluster_state.view.warnings;
+                if !warnings.sinks_at_risk.is_empty() || warnings.has_full_disk {
+                    around.cx.tell_leader(around.cluster_state, FollowerMessage::QuietSink(quiet.clone()));
                 }
                 return;
             }

@@ -5,6 +5,7 @@ use crate::context::Context;
 use crate::control::Leader;
 use crate::control::checkpoints::Checkpoints;
 use crate::control::sequencing::sequencer::Sequencer;
+use crate::protocol::block::Quiet;
 use crate::protocol::message::DiskReport;
 use crate::types::roster::{Roster, RosterVersion, minority};
 use crate::types::{NodeId, Wave};
@@ -29,6 +30,8 @@ pub struct Retention {
     /// The same for the waves that exceed `history_disk_bytes`, and so go even if a named sink needs them.
     exceeded_through: Wave,
     pub sink_backlog: SinkBacklog,
+    /// By sink, for the next wave to log.
+    pub quiet: BTreeMap<String, Quiet>,
     /// The last wave that no member had enough of, and the last that an earlier leader let go of.
     lost_through: Wave,
     expired_through: Wave,
@@ -86,17 +89,17 @@ impl Retention {
         self.failing_disks = self.disks.iter().filter(|(_, disk)| disk.is_failing).map(|(&id, _)| id).collect();
     }
 
-    fn review(
+    pub fn review(
         &mut self,
         cx: &mut Context,
         checkpoints: &mut Checkpoints,
         sinks: &BTreeMap<String, Wave>,
         &Sequencer { last, time_ms, .. }: &Sequencer,
         saved: Wave,
-        is_blocked: bool,
     ) {
         let crowded = self.crowded_through;
-        let held = self.sink_backlog.held(checkpoints, sinks, self.blocked.0, is_blocked);
+        // A sink that has lost its history holds on to none.
+        let held = sinks.values().copied().filter(|&wave| wave >= checkpoints.history()).min();
         let is_pin_saved = checkpoints.pin(held, last, saved);
         let oldest_ms = time_ms.saturating_sub(cx.settings.history_s * 1000);
         let too_many = last.saturating_sub(cx.settings.history_bytes() / WAVE_BYTES_CHARGED);
@@ -139,9 +142,16 @@ impl Retention {
 }
 
 impl Leader {
-    pub(in crate::control) fn review_retention(&mut self, cx: &mut Context) {
-        let (sinks, is_blocked) = (&self.dedup_table.sinks, self.write_budget.blocking_sink.is_some());
-        self.retention.review(cx, &mut self.checkpoints, sinks, &self.sequencer, self.replicator.saved, is_blocked);
+    /// A sink that gets no frames has nothing to commit, and would stop writes for good. So its position moves on
+    /// without a commit, whenever that takes it past a checkpoint.
+    pub(in crate::control) fn on_quiet_sink(&mut self, quiet: Quiet) {
+        let checkpoint = |wave| self.checkpoints.locate(wave).map(|bookmark| bookmark.wave);
+        let sink = &quiet.reader.sink;
+        if self.dedup_table.is_advanced_by(&quiet)
+            && checkpoint(self.dedup_table.sinks[sink]) < checkpoint(quiet.through)
+        {
+            self.retention.quiet.insert(sink.clone(), quiet);
+        }
     }
 }
 

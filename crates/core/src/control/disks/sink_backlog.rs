@@ -5,15 +5,12 @@
 
 use crate::context::Context;
 use crate::control::checkpoints::Checkpoints;
-use crate::types::timeout::{BEHIND, PROMISE};
+use crate::types::timeout::PROMISE;
 use crate::types::{Micros, Wave};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub struct SinkBacklog {
-    /// By sink: a node has found nothing for it after the first wave, up to the second. And when it said so,
-    /// which it does again and again while the sink is connected.
-    quiet: BTreeMap<String, ((Wave, Wave), Micros)>,
     /// The sink that is furthest behind. And since when any has been overdue.
     pub furthest: Option<String>,
     since_us: Option<Micros>,
@@ -21,10 +18,6 @@ pub struct SinkBacklog {
 }
 
 impl SinkBacklog {
-    pub fn on_quiet(&mut self, cx: &Context, sink: String, span: (Wave, Wave)) {
-        self.quiet.insert(sink, (span, cx.mono_us()));
-    }
-
     pub fn has_any(&self) -> bool {
         self.since_us.is_some()
     }
@@ -32,28 +25,6 @@ impl SinkBacklog {
     /// The sink for which writes are refused.
     pub fn blocker(&self) -> Option<String> {
         self.furthest.clone().filter(|_| self.refuses_writes)
-    }
-
-    /// The wave after which a sink is owed frames.
-    fn owed_after(&self, sink: &str, position: Wave) -> Wave {
-        match self.quiet.get(sink) {
-            Some(&((after, through), _)) if after <= position => position.max(through),
-            _ => position,
-        }
-    }
-
-    /// The wave after which the history must stay. A sink that gets no frames has nothing to commit, and would stop
-    /// writes for good. So once its position is in their way, it holds only what it is owed.
-    pub fn held(
-        &self,
-        checkpoints: &Checkpoints,
-        sinks: &BTreeMap<String, Wave>,
-        tight_through: Wave,
-        is_blocked: bool,
-    ) -> Option<Wave> {
-        let is_in_the_way = is_blocked || checkpoints.unowed_through() < tight_through.min(checkpoints.floor());
-        let holding = sinks.iter().filter(|(_, position)| **position >= checkpoints.history());
-        holding.map(|(sink, &position)| if is_in_the_way { self.owed_after(sink, position) } else { position }).min()
     }
 
     /// Takes the waves up to which history must go for the state to fit once more, and for the log to grow at all.
@@ -64,9 +35,8 @@ impl SinkBacklog {
         sinks: &BTreeMap<String, Wave>,
         (tight_through, full_through): (Wave, Wave),
     ) {
-        self.quiet.retain(|sink, (_, told_us)| sinks.contains_key(sink) && !cx.is_past(*told_us, BEHIND));
         let holding = sinks.iter().filter(|(_, position)| **position >= checkpoints.history());
-        let worst = holding.map(|(sink, &position)| (self.owed_after(sink, position), sink)).min();
+        let worst = holding.map(|(sink, &position)| (position, sink)).min();
         let floor = worst.and_then(|(wave, _)| checkpoints.locate(wave)).map_or(Wave::MAX, |bookmark| bookmark.floor);
         // Nothing after the latest floor could go anyway.
         let is_in_the_way = |through: Wave| floor < through.min(checkpoints.floor());

@@ -106,6 +106,9 @@ impl Leader {
             cx.warn("quarantined", format!("{}: {}", verdict.reactor, verdict.cause));
             self.decree(&mut draft, LogCommand::Quarantine(verdict));
         }
+        for quiet in std::mem::take(&mut self.retention.quiet).into_values() {
+            self.decree(&mut draft, LogCommand::QuietSink(quiet));
+        }
         draft.log_commands.extend(self.seeding.enrol(cx, overview!(self), receipt.wave));
         let offered = self.offers.take(receipt.wave, self.stamp());
         let bytes = draft.bytes + offered.iter().map(|(_, blob_ref)| blob_ref.len).sum::<usize>();
@@ -212,7 +215,7 @@ impl Leader {
             Question::Apply(_) => unreachable!("a change waits among the changes"),
             Question::Fresh { sink } => Answer::Fresh {
                 wave: draft.receipt.wave,
-                position: sink.and_then(|sink| self.dedup_table.sinks.get(&sink).copied()),
+                position: sink.and_then(|sink| self.dedup_table.position(&sink)),
             },
             Question::Locate(wave) | Question::Seal(Some(wave)) if wave > self.sequencer.last => {
                 Answer::Refused(Refusal::yet_to_come(wave, self.sequencer.last))

@@ -1,9 +1,11 @@
 //! Readers that wait for one feed or share it, in groups that get the very same frames.
 
 use super::readers::InterestId;
+use crate::protocol::block::NamedReader;
 use crate::protocol::{Frame, RequestId, Selection};
 use crate::types::Wave;
 use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64;
 
 pub struct Reader {
     pub id: RequestId,
@@ -29,6 +31,16 @@ impl Group {
     /// Whether it is owed all that a feed brings. That has the changes of all keys.
     pub fn takes_all(&self, whole: Option<InterestId>) -> bool {
         Some(self.interest) == whole && self.selection.keys.is_none()
+    }
+
+    pub fn as_reader_of(&self, sink: String) -> NamedReader {
+        let Selection { patterns, keys, .. } = &self.selection;
+        let interest = xxh3_64(&crate::types::encode(&(&patterns[..], keys.as_deref(), self.wants_every_wave())));
+        NamedReader { sink, interest }
+    }
+
+    pub fn wants_every_wave(&self) -> bool {
+        self.quiet_ms == Some(0)
     }
 
     pub fn with(&self, readers: Vec<Reader>) -> Self {

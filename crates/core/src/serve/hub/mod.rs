@@ -20,6 +20,7 @@ pub use snapshot::Snapshot;
 
 use crate::program::Program;
 use crate::program::plan::CellId;
+use crate::protocol::block::Quiet;
 use crate::protocol::feeds::{
     End, FeedId, FeedReply, FeedRequest, FromHub, Goal, HANDFUL_BYTES, Notice, ToHub, Wish, weight_bytes,
 };
@@ -154,7 +155,7 @@ impl Hub {
         while self.asked.len() < LOOKUPS_MAX
             && let Some(lookup) = self.unasked.pop_front()
         {
-            let id = self.request(FeedRequest::Position(lookup.sink.clone()));
+            let id = self.request(FeedRequest::Position(lookup.group.as_reader_of(lookup.sink.clone())));
             self.asked.insert(id, lookup);
         }
         while let Some((plan, audience)) = self.lines.next(now_us) {
@@ -178,12 +179,14 @@ impl Hub {
         }
         self.quiet_due_us = now_us + crate::types::timeout::REVIEW_US / 2;
         for (&id, feed) in &self.feeds {
-            for reader in feed.audience.groups().iter().flat_map(|group| &group.readers) {
+            // A sink that asks for every wave always has a frame to commit.
+            let groups = feed.audience.groups().iter().filter(|group| !group.wants_every_wave());
+            for (group, reader) in groups.flat_map(|group| group.readers.iter().map(move |reader| (group, reader))) {
                 if let Some(through) = reader.after.filter(|&after| after > reader.quiet_after)
                     && let Some(sink) = self.readers.sink(reader.id)
                 {
-                    let quiet = FeedRequest::Quiet(sink, (reader.quiet_after, through));
-                    self.outputs.push(HubOutput::ToNode(FromHub(id, quiet)));
+                    let quiet = Quiet { reader: group.as_reader_of(sink), after: reader.quiet_after, through };
+                    self.outputs.push(HubOutput::ToNode(FromHub(id, FeedRequest::Quiet(quiet))));
                 }
             }
         }
