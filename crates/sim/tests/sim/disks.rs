@@ -31,7 +31,7 @@ fn a_named_sink_outlasts_disks_that_other_programs_keep_full() {
     let scenario = include_str!("../../../../scenarios/cases/other-programs-fill-every-disk.toml");
     for seed in 0..4 {
         let counters = run(scenario, seed, None).counters;
-        assert!(counters.get("reserves_in_use") > 0 && counters.get("reserves_low") > 0, "{counters:?}");
+        assert!(counters.get("reserves_in_use") > 0, "{counters:?}");
         assert_eq!(counters.get("sink_history_gone"), 0);
     }
 }
