@@ -50,3 +50,19 @@ hidden signal with a cell, which `--drop-state` says the user does not want. So 
 ## Inputs whose place has a meaning
 Removing a bill's price and adding another used to make the meter the price. The first mend paired removed and added inputs in order. That guesses: a list of a meter and a price, given in the other order,
 again bills by the meter. So such a rewire is refused, and `replace` names both inputs.
+
+## Replaced signals
+A signal that takes another's name with another kind was first a new signal, with its definition for all times. A bill that was added later then priced earlier readings by the new `initial`:
+7 where 20 had held. And replacing a quarantined price, which is the remedy that the manual gives, dropped its values in the waves and made its bills unknown.
+So the name keeps its past as a price: the old formula, or the record of its values if the type is the same. A replaced source's readings are dropped, and its times are a named error.
+
+## What the first run on real processes showed
+The engine's tests passed while three things kept a released cluster from coming through. Each lay between the graph and the rest.
+
+- The leader gathers the dates of format 3's edits in a hold of its own. That looked like a new cut that changes nothing, and was skipped, so an edited cluster never raised its rules.
+- A variant that was added to `Value` changed the shape of every user's state with a `History`, and nodes refused their own code. The shape now lists the released variants only.
+- A node planned an edit by the rules that it had, and before the raise those knew no date. It now waits.
+
+## An earlier release's edits cannot be told afterwards
+Migration by difference takes the graph of the upgrade for the graph of all earlier times, and puts the rest into opening balances. We hoped that an operator could repeat a move by 7880328 with its date,
+so that old corrections find their tenant. The bills then showed 22,000 and −20,000 for 2,000 and 0, since the balances had the move already. So such a correction stays set aside.
