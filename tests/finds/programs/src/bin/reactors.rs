@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use wavefront::{
-    App, Custom, Error, History, Input, Inputs, Keyed, Level, Reactor, Reading, Result, Table, Tally, TimeSeries,
-    Timeline, Updates, View, Wave,
+    App, Custom, Error, ExactSum, History, Input, Inputs, Keyed, Level, Reactor, Reading, Result, Table, Tally,
+    TimeSeries, Timeline, Updates, View, Wave,
 };
 
 const P: i64 = 1_000_000_007;
