@@ -234,6 +234,8 @@ impl<'a, P> Wave<'a, P> {
 const MISSING: &str = "no value, for lack of a reading";
 const UNKNOWN: &str = "give it a fallback_price to go on with an estimate";
 const WITHOUT_DATES: &str = "it has no right value, since dated readings move ";
+const UNPRICED: &str = "unknown, since an amount has no price: send the price or the mapping of its time";
+const IN_DOUBT: &str = "unknown, since an amount in it has no price, or was forgotten before it could be counted anew";
 const LEFT_OUT: &str = "give it leave_out_forgotten to go on without that";
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -277,7 +279,19 @@ impl Error {
         Self::forgotten(at_ms, UNKNOWN)
     }
 
-    /// The same for a `register` or an `energy`.
+    /// A keyed bill has an amount whose time has no price.
+    #[cold]
+    pub(crate) fn unpriced() -> Self {
+        Self::new(UNPRICED)
+    }
+
+    /// The same for the total or the period of which that amount is a part.
+    #[cold]
+    pub(crate) fn in_doubt() -> Self {
+        Self::new(IN_DOUBT)
+    }
+
+    /// What [`unknown`](Self::unknown) is for a `register` or an `energy`.
     #[cold]
     pub(crate) fn left_out(at_ms: u64) -> Self {
         Self::forgotten(at_ms, LEFT_OUT)
@@ -296,7 +310,8 @@ impl Error {
     }
 
     pub(crate) fn is_unknown(&self) -> bool {
-        self.cause.ends_with(UNKNOWN) || self.cause.ends_with(LEFT_OUT) || self.cause.contains(WITHOUT_DATES)
+        [UNKNOWN, LEFT_OUT, UNPRICED, IN_DOUBT].iter().any(|cause| self.cause.ends_with(cause))
+            || self.cause.contains(WITHOUT_DATES)
     }
 
     /// Whether it is an input's error in whose place that of an unknown input should show.

@@ -36,6 +36,27 @@ impl Facts<'_> {
         }
     }
 
+    /// The same by a signal's id.
+    pub fn each_change_of(self, id: SignalId, supply: Supply, each: &mut dyn FnMut(&Piece)) {
+        self.each_change(self.held.slot(id).expect("what a reactor uses is held"), supply, each);
+    }
+
+    /// A signal's amounts that touch these times, uncut. `None` if they follow from those of its inputs.
+    pub fn own_amounts(
+        self,
+        id: SignalId,
+        supply: Supply,
+        times: Range<u64>,
+        each: &mut dyn FnMut(Piece),
+    ) -> Option<Lost> {
+        let slot = self.held.slot(id);
+        match slot.and_then(|slot| self.held.facts.get(&slot)?.quotient.as_ref()) {
+            Some(quotient) if supply == Supply::Own => Some(quotient.amounts(times, self.graph(), id, each)),
+            _ if supply == Supply::Own && self.is_standard(id) => None,
+            _ => Some(slot.and_then(|slot| self.each_kept(slot, supply, times, each)).unwrap_or_default()),
+        }
+    }
+
     /// All amounts from this time on, as they are after the first wave of an edit, and the times for which some are lost.
     pub(super) fn each_restated(self, slot: u32, supply: Supply, from_ms: u64, each: &mut dyn FnMut(Piece)) {
         let mut give = |piece: Piece| piece.wired_in(from_ms..u64::MAX).into_iter().for_each(&mut *each);
@@ -72,12 +93,8 @@ impl Facts<'_> {
     /// All amounts that a reactor's inputs have in these times, as they are after the open wave, by its dated wiring.
     pub fn pull(self, reactor: SignalId, times: Range<u64>, each: &mut dyn FnMut(Piece)) -> Lost {
         self.through_wires(reactor, times.clone(), each, &mut |input, supply, give| {
-            let slot = self.held.slot(input);
-            match slot.and_then(|slot| self.held.facts.get(&slot)?.quotient.as_ref()) {
-                Some(quotient) if supply == Supply::Own => quotient.amounts(times.clone(), self.graph(), input, give),
-                _ if supply == Supply::Own && self.is_standard(input) => self.pull(input, times.clone(), give),
-                _ => slot.and_then(|slot| self.each_kept(slot, supply, times.clone(), give)).unwrap_or_default(),
-            }
+            self.own_amounts(input, supply, times.clone(), give)
+                .unwrap_or_else(|| self.pull(input, times.clone(), give))
         })
     }
 
@@ -109,12 +126,12 @@ impl Facts<'_> {
     }
 }
 
-fn deeper<T>(work: impl FnOnce() -> T) -> T {
+pub(crate) fn deeper<T>(work: impl FnOnce() -> T) -> T {
     stacker::maybe_grow(STACK_BYTES.0, STACK_BYTES.1, work)
 }
 
 /// Adds to a hull the part of `more` that lies `within`.
-fn widen(hull: &mut Option<Range<u64>>, more: Option<Range<u64>>, within: &Range<u64>) {
+pub(crate) fn widen(hull: &mut Option<Range<u64>>, more: Option<Range<u64>>, within: &Range<u64>) {
     let part = more.map(|more| more.start.max(within.start)..more.end.min(within.end)).filter(|it| !it.is_empty());
     *hull = hull.take().into_iter().chain(part).reduce(|one, other| one.start.min(other.start)..one.end.max(other.end));
 }

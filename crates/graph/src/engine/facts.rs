@@ -122,6 +122,8 @@ impl Holdings {
     pub(super) fn begin(&mut self, wave: u64, time: WaveTime) {
         (self.wave, self.time, self.is_edit_wave) = (wave, time, self.graph.edit_wave() == Some(wave));
         self.sources.begin(wave, time);
+        // A read between waves may have asked for prices.
+        self.prices.end_wave();
     }
 
     /// Nothing expires before this, since tracks and reactors read what a wave's changes lie next to.
@@ -287,7 +289,11 @@ impl<'a> Facts<'a> {
     /// Whether it has a new value, an update or a dated change in the open wave.
     pub fn has_news(self, id: SignalId) -> bool {
         let signal = self.signal(id);
-        signal.has_changed() || signal.is_moved || signal.has_passed || signal.update_count > 0
+        signal.has_changed()
+            || signal.is_moved
+            || signal.has_passed
+            || signal.update_count > 0
+            || self.changes(id).next().is_some()
     }
 
     /// What the partial sides of the gathering reactor that runs have told, in no order.

@@ -17,9 +17,10 @@ mod rows;
 mod save;
 mod start;
 mod state;
-mod taps;
+pub(crate) mod taps;
 mod write;
 
+pub(crate) use amounts::{deeper, widen};
 pub(crate) use facts::{Facts, Holdings, SignalFacts};
 pub(crate) use gather::Intake;
 pub(crate) use layout::wiring_hash;

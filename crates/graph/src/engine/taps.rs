@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Which of a signal's amounts are meant.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Supply {
+pub(crate) enum Supply {
     /// A source's updates, or what a reactor passes on.
     Own,
     /// A reactor's new values.
@@ -17,14 +17,14 @@ pub(super) enum Supply {
 
 /// One listing of an input, for one stretch of time.
 #[derive(Clone, PartialEq)]
-pub(super) struct Tap {
+pub(crate) struct Tap {
     pub supply: Supply,
     pub dated: Range<u64>,
     /// An undated amount goes by its wave's time, which never falls.
     pub undated: Range<u64>,
-    factor: Option<Scalar>,
+    pub factor: Option<Scalar>,
     /// A hash of the input's name, if the reader must tell meters apart, or else 0.
-    via: u64,
+    pub via: u64,
 }
 
 /// What an edge carries.

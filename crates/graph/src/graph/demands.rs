@@ -269,6 +269,9 @@ impl Demands {
         let (own, sort, natures) = (self.by_signal[id.index()], setup.kind.traits.sort, graph.natures());
         let keeps_amounts = graph.divides_by(id, setup) || (graph.gathers(id) && natures[id.index()].is_total);
         let (mut pulls, mut is_priced) = (own.is_pulled && !keeps_amounts, own.is_priced);
+        // Edits, reads and new keys all work a keyed total's amounts out again.
+        let is_keyed = graph.has_parts(id) && !setup.has_own_kind() && sort != Sort::Counting;
+        pulls |= is_keyed;
         let is_mapped = setup.kind.traits.keying != Keying::EachKey && setup.kind.ports[0].reads_past;
         for price in if is_mapped { self.add_mapped(graph, id) } else { Vec::new() } {
             pulls |= self.add_price(graph, id, price) && keeps_amounts;
@@ -290,7 +293,7 @@ impl Demands {
             self.by_signal[input.index()].wants_pieces |= natures[input.index()].is_total;
         }
         let rounds_each = setup.kind.traits.weights.is_some() && setup.kind.output == f64::TYPE;
-        if setup.has_own_kind() || rounds_each || (sort == Sort::Relaying && own.wants_each_amount) {
+        if setup.has_own_kind() || rounds_each || is_keyed || (sort == Sort::Relaying && own.wants_each_amount) {
             let all = inputs.iter().copied().chain(graph.reseated(id));
             all.for_each(|input| self.by_signal[input.index()].wants_each_amount = true);
         }
@@ -298,7 +301,7 @@ impl Demands {
             (self.by_signal[source.index()].is_price_source, pulls) = (true, pulls || sort == Sort::Adding);
         }
         if !setup.has_dated_wiring(natures[id.index()])
-            || (sort == Sort::Relaying && !own.wants_pieces && !keeps_amounts)
+            || (sort == Sort::Relaying && !own.wants_pieces && !keeps_amounts && !is_keyed)
         {
             return;
         }

@@ -115,7 +115,11 @@ impl Walk<'_> {
             for input in graph.meters(id).chain(graph.reseated(id)) {
                 if graph.is_source(input) || graph.has_own_amounts(input) || graph.keeps_series(input) {
                     self.add_facts(input, reach);
-                } else if graph.feed(id, input) == Feed::Amounts && !graph.has_own_kind(input) {
+                }
+                // A keyed total that divides keeps only its numerators.
+                let is_kept = graph.is_source(input) || graph.gathers(input) || graph.has_own_kind(input);
+                let is_kept = is_kept || (graph.divides(input) && graph.space(input).is_none());
+                if !is_kept && graph.feed(id, input) == Feed::Amounts {
                     unvisited.extend(self.pulled.insert((input, reach)).then_some(input));
                 }
             }

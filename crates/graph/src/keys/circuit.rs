@@ -116,6 +116,16 @@ impl KeyedSignal {
         }
     }
 
+    /// Once all its parts, owned or mirrored, have their news.
+    fn keep_ledgers(&mut self, facts: Facts) {
+        for &index in &self.touched {
+            if let Some(HeldPart { ledger: Some(ledger), news, values, .. }) = self.parts[index as usize].as_deref_mut()
+            {
+                ledger.follow(news, values, facts);
+            }
+        }
+    }
+
     /// The owned parts that must run, rising.
     fn to_run(&mut self, before: &[Self], facts: Facts, time: WaveTime) -> Vec<u32> {
         let mut indexes = self.due(time);
@@ -245,6 +255,7 @@ impl KeyedCircuit {
         let indexes =
             if matches!(signal.role, Role::Reactor(_)) { signal.to_run(before, facts, self.time) } else { Vec::new() };
         if indexes.is_empty() && (signal.touched.is_empty() || !matches!(signal.role, Role::Source(_))) {
+            signal.keep_ledgers(facts);
             return Ran::default();
         }
         let (mut delta, mut ran) = (DeltaWriter::new(false), Ran::default());
@@ -254,6 +265,7 @@ impl KeyedCircuit {
             part.settle(&mut self.given, self.wave, &mut delta);
             ran.told.extend((part.is_told && part.news.has_dated()).then(|| part.news.told(index)));
         }
+        signal.keep_ledgers(facts);
         match &mut signal.role {
             Role::Reactor(Reactor { operator, plain, .. }) => {
                 ran.gathered = operator.finish(KeyedWave { facts, signals: before, plain });
@@ -268,6 +280,7 @@ impl KeyedCircuit {
             for index in touched.drain(..) {
                 let part = parts[index as usize].as_mut().expect("it has been touched");
                 (part.news, part.is_touched) = (News::default(), false);
+                part.ledger.iter_mut().for_each(|ledger| ledger.changes.clear());
                 if let (Role::Source(source), Body::Source(part)) = (&*role, &mut part.body) {
                     part.end_wave(source, self.time);
                 }

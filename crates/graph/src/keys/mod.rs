@@ -6,6 +6,7 @@
 mod circuit;
 mod delta;
 mod key_map;
+mod ledger;
 pub(crate) mod metering;
 mod operator;
 mod part;
@@ -21,6 +22,7 @@ pub use crate::metering::amounts::{Run, Shape};
 pub(crate) use circuit::KeyedCircuit;
 pub use delta::{KeyDelta, KeyIndex};
 pub use key_map::KeyMap;
+pub(crate) use ledger::Ledger;
 pub(crate) use operator::{Operator, Output, Reach};
 pub use operator::{Operators, Site};
 pub(crate) use part::{News, Told};

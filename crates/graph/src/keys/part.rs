@@ -3,13 +3,15 @@
 use super::delta::DeltaWriter;
 use super::operator::AnyState;
 use super::quarantine::Quarantine;
-use super::{Amounts, KeyMap, SourcePart};
+use super::{Amounts, KeyMap, Ledger, SourcePart};
 use crate::{Change, Outputs, Value};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) struct HeldPart {
     pub values: KeyMap<Value>,
+    /// Of a reactor whose past its inputs' facts do not tell.
+    pub ledger: Option<Box<Ledger>>,
     pub body: Body,
     pub news: News,
     pub outputs: Outputs,
@@ -83,6 +85,7 @@ impl HeldPart {
     pub fn new(values: KeyMap<Value>, body: Body, outputs: Outputs, is_owned: bool) -> Self {
         Self {
             values,
+            ledger: None,
             body,
             news: News::default(),
             outputs,

@@ -3,6 +3,7 @@
 use super::{Amounts, KeyMap, News, Run, Shape};
 use crate::engine::source_rules;
 use crate::metering::piece::Arrival;
+use crate::metering::prices::NewestReadings;
 use crate::metering::tracks::Tracks;
 use crate::source::Rules;
 use crate::source::dates::stamp;
@@ -79,6 +80,8 @@ pub(crate) struct SourcePart {
     /// and how many of its changes the tracks have followed.
     #[serde(skip)]
     followed: usize,
+    #[serde(skip)]
+    pub(super) newest: NewestReadings,
 }
 
 impl SourcePart {
@@ -212,6 +215,7 @@ impl SourcePart {
         given.extend(news.amounts.runs().map(|run| (run.key, run.ints.last().copied().map(Value::Int))));
         for changes in news.changes.chunk_by(|one, next| one.key == next.key) {
             let key = changes[0].key;
+            self.newest.forget(key);
             given.push((
                 key,
                 match source.merge {

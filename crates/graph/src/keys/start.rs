@@ -1,12 +1,12 @@
 //! Starts an engine's parts from their saved states, and saves them.
 //!
-//! A part's state begins with its values, which are all that a mirror needs of it.
+//! A part's state begins with its values and a reactor's ledger, which are all that a mirror needs of it.
 
 use super::circuit::{KeyedSignal, Reactor, Role};
 use super::part::{Body, HeldPart, Running};
 use super::quarantine::Quarantine;
 use super::source::SourceRules;
-use super::{KeyMap, KeyedCircuit, Operators, Site, SourcePart};
+use super::{KeyMap, KeyedCircuit, Ledger, Operators, Site, SourcePart};
 use crate::append::append;
 use crate::chunk::scoped;
 use crate::engine::{Borrowed, Saved, refusal};
@@ -147,6 +147,12 @@ impl KeyedSignal {
         let restore = || {
             let (values, rest) =
                 if state.is_empty() { (KeyMap::default(), &[][..]) } else { postcard::take_from_bytes(&state)? };
+            let (kept, rest) = if rest.is_empty() || graph.is_source(self.id) {
+                (None, rest)
+            } else {
+                postcard::take_from_bytes(rest)?
+            };
+            let ledger = Ledger::start(kept, graph, self.id).filter(|_| !self.is_partial);
             let body = match &mut self.role {
                 Role::Source(source) => {
                     let mut part = if rest.is_empty() { SourcePart::default() } else { postcard::from_bytes(rest)? };
@@ -174,14 +180,20 @@ impl KeyedSignal {
                 }
                 _ => Body::Mirror,
             };
-            Result::<_>::Ok((values, body))
+            Result::<_>::Ok((values, ledger, body))
         };
-        let (values, body) = scoped(&chunks, restore).0?;
-        Ok(HeldPart::new(values, body, if is_owned { outputs } else { Outputs::default() }, is_owned))
+        let (values, ledger, body) = scoped(&chunks, restore).0?;
+        Ok(HeldPart {
+            ledger,
+            ..HeldPart::new(values, body, if is_owned { outputs } else { Outputs::default() }, is_owned)
+        })
     }
 
     fn save_part(&self, graph: &Graph, part: &HeldPart, out: &mut Vec<u8>) {
         append(out, &part.values).expect("values encode");
+        if !graph.is_source(self.id) {
+            append(out, &part.ledger).expect("numbers and values encode");
+        }
         match (&self.role, &part.body) {
             (_, Body::Source(source)) => append(out, source).expect("numbers and values encode"),
             (Role::Reactor(reactor), Body::Reactor(Running { state, wakes, has_run, quarantine })) => {

@@ -3,8 +3,10 @@
 use super::circuit::KeyedSignal;
 use super::part::{Body, HeldPart};
 use super::quarantine::Quarantine;
-use super::{KeyMap, News, SourcePart};
+use super::{KeyMap, Ledger, News, SourcePart};
 use crate::engine::Facts;
+use crate::metering::prices::{KeyedFacts, KeyedSource};
+use crate::store::Series;
 use crate::{Graph, SignalId, Value};
 use bytes::Bytes;
 use std::sync::Arc;
@@ -76,8 +78,27 @@ impl<'a> PartView<'a> {
         &self.held(id).news
     }
 
+    pub fn ledger(self, id: SignalId) -> Option<&'a Ledger> {
+        self.held(id).ledger.as_deref()
+    }
+
     /// `None` for a reactor.
     pub fn source(self, id: SignalId) -> Option<&'a SourcePart> {
         if let Body::Source(source) = &self.held(id).body { Some(source) } else { None }
+    }
+}
+
+impl KeyedFacts for KeyedWave<'_> {
+    fn source(&self, id: SignalId, key: u64) -> KeyedSource<'_> {
+        let signal = self.signal(id);
+        let part = signal.space.part_of(key);
+        let held = signal.parts[part as usize].as_deref().expect("what a part uses is held");
+        match (&held.body, &held.ledger) {
+            (Body::Source(source), _) => {
+                KeyedSource { part, series: source.series(), changes: &held.news.changes, newest: Some(&source.newest) }
+            }
+            (_, Some(ledger)) => KeyedSource { part, series: &ledger.values, changes: &ledger.changes, newest: None },
+            _ => KeyedSource { part, series: Series::empty(), changes: &[], newest: None },
+        }
     }
 }

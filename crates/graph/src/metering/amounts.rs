@@ -1,7 +1,7 @@
 //! The dated amounts of many keys: columns of ints where they are regular, and pieces where they are not.
 
 use crate::metering::piece::{Original, Piece, Scalar};
-use crate::{Change, ExactSum, Fact, Number, Reading, Value};
+use crate::{Change, ExactSum, Fact, IntSum, Number, Reading, Value};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -73,6 +73,31 @@ impl<'a> Run<'a> {
             .map(move |step| self.piece(step))
     }
 
+    /// The steps that lie wholly in these times.
+    pub(crate) fn steps_in(&self, times: &Range<u64>) -> Range<usize> {
+        let own = self.times();
+        if times.start <= own.start && own.end <= times.end {
+            return 0..self.ints.len();
+        }
+        let steps = |count: u64| count.min(self.ints.len() as u64) as usize;
+        let [start_ms, end_ms] = [times.start, times.end].map(|time_ms| time_ms.saturating_sub(self.start_ms));
+        let end = if self.shape == Shape::Point { end_ms.div_ceil(self.step_ms) } else { end_ms / self.step_ms };
+        steps(start_ms.div_ceil(self.step_ms).min(end))..steps(end)
+    }
+
+    /// Gives what lies in these times: the whole steps as a run, and the parts of those at either end as pieces.
+    pub(crate) fn clip(self, times: Range<u64>, mut each: impl FnMut(Result<Self, Piece>)) {
+        let whole = self.steps_in(&times);
+        if !whole.is_empty() {
+            each(Ok(self.steps(whole.clone())));
+        }
+        for step in whole.start.checked_sub(1).into_iter().chain([whole.end]) {
+            if self.ints.get(step).is_some_and(|&int| int != 0) && self.time_ms(step) < times.end {
+                self.piece(step).clip(times.clone()).into_iter().for_each(|part| each(Err(part)));
+            }
+        }
+    }
+
     pub(crate) fn add_to<N: Number>(&self, sum: &mut N::Sum) {
         let total: i128 = self.ints.iter().map(|&int| i128::from(int)).sum();
         match N::sum_of_tally(|| if self.is_taken_back { -total } else { total }) {
@@ -99,11 +124,15 @@ pub(crate) struct Amounts {
     heads: Vec<Head>,
     ints: Vec<i64>,
     pub pieces: Vec<Piece>,
+    /// Ints that are taken back, cut and summed like amounts. A key's amounts are known in the times in which these add up to 0.
+    pub doubts: Vec<Piece>,
+    /// Of a total that divides: for each key that has changed, the sum of all that it has divided.
+    pub numerators: Vec<(u64, IntSum)>,
 }
 
 impl Amounts {
     pub fn is_empty(&self) -> bool {
-        self.heads.is_empty() && self.pieces.is_empty()
+        self.heads.is_empty() && self.pieces.is_empty() && self.doubts.is_empty() && self.numerators.is_empty()
     }
 
     pub fn runs(&self) -> impl Iterator<Item = Run<'_>> {
@@ -152,10 +181,25 @@ impl Amounts {
         self.heads.clear();
         self.ints.clear();
         self.pieces.clear();
+        self.doubts.clear();
+        self.numerators.clear();
     }
 
     pub fn extend(&mut self, other: &Self) {
         other.runs().for_each(|run| self.push(run));
         self.pieces.extend_from_slice(&other.pieces);
+        self.doubts.extend_from_slice(&other.doubts);
+    }
+
+    /// Turns the sign of each.
+    pub fn undo(&mut self) {
+        self.heads.iter_mut().for_each(|head| head.is_taken_back ^= true);
+        self.pieces.iter_mut().chain(&mut self.doubts).for_each(|piece| piece.is_taken_back ^= true);
+    }
+
+    /// The hull of the times by which they are [wired](Piece::wired_in). It is empty if there are none.
+    pub fn times(&self) -> Range<u64> {
+        let all = self.runs().map(|run| run.times()).chain(self.pieces.iter().map(Piece::wired_times));
+        all.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end)).unwrap_or_default()
     }
 }

@@ -3,7 +3,7 @@
 pub(crate) mod amounts;
 pub(crate) mod periods;
 pub(crate) mod piece;
-mod pile;
+pub(crate) mod pile;
 pub(crate) mod prices;
 pub(crate) mod quotient;
 pub(crate) mod tracks;
@@ -19,7 +19,7 @@ fn step_at<T>(steps: &[(u64, T)], time_ms: u64) -> (&T, Range<u64>) {
 }
 
 /// The first time at which other steps hold.
-fn first_difference<T: PartialEq>(one: &[(u64, T)], other: &[(u64, T)]) -> Option<u64> {
+pub(crate) fn first_difference<T: PartialEq>(one: &[(u64, T)], other: &[(u64, T)]) -> Option<u64> {
     let times = one.iter().chain(other).map(|(from_ms, _)| *from_ms);
     times.filter(|&time_ms| step_at(one, time_ms).0 != step_at(other, time_ms).0).min()
 }

@@ -248,6 +248,11 @@ impl Piece {
         (from_ms < to_ms).then(|| Self { from_ms, to_ms, ..self.clone() })
     }
 
+    /// Its window, or an undated one's millisecond of wave time.
+    pub fn wired_times(&self) -> Range<u64> {
+        self.arrival.map_or(self.window(), |arrival| arrival.time_ms..arrival.time_ms + 1)
+    }
+
     /// The same by the times for which wiring holds, where an undated amount has its wave's time and not its clock.
     pub fn wired_in(&self, times: Range<u64>) -> Option<Self> {
         match self.arrival {

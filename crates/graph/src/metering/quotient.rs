@@ -47,13 +47,13 @@ impl Default for Division {
 }
 
 /// Each from its time on.
-struct Divisions {
+pub(crate) struct Divisions {
     dated: Vec<(u64, Division)>,
     undated: Vec<(u64, Division)>,
 }
 
 impl Divisions {
-    fn of(graph: &Graph, dated: Dated, id: SignalId) -> Self {
+    pub fn of(graph: &Graph, dated: Dated, id: SignalId) -> Self {
         let read = |(from_ms, json): (u64, Arc<str>)| (from_ms, graph.read_params(&json).unwrap_or_default());
         let [dated, undated] = [dated, dated.for_undated()].map(|it| it.params(id).into_iter().map(read).collect());
         Self { dated, undated }
@@ -93,7 +93,7 @@ impl Quotient {
         let before = is_edit.then(|| Divisions::of(graph, graph.dated_before(), id));
         let before = before.as_ref().unwrap_or(&after);
         let restated_ms = graph.restates_from(id).filter(|_| is_edit);
-        let cuts = [restated_ms, super::first_difference(&before.dated, &after.dated)].into_iter().flatten();
+        let cuts = [restated_ms, before.differs_from(&after)].into_iter().flatten();
         let Some(first_ms) = numerator
             .iter()
             .map(|piece| piece.from_ms)
@@ -150,11 +150,22 @@ impl Quotient {
         }
     }
 
-    /// The quotient's amounts from this time's quarter hour on, in order. A span ends wherever a term begins or ends.
+    /// The quotient's amounts from this time's quarter hour on, in order.
     fn since(&self, from_ms: u64, divisions: &Divisions) -> Vec<Piece> {
         let is_exact = self.kept.is_some_and(|kept| kept.exact_from_ms <= from_ms);
-        let mut now_ms = if is_exact { from_ms } else { quarter_hour_of(from_ms).start };
-        let (terms, mut base, mut amounts) = (self.terms.since(now_ms), self.numerator, Vec::new());
+        divisions
+            .divide(self.terms.since(if is_exact { from_ms } else { quarter_hour_of(from_ms).start }), self.numerator)
+    }
+}
+
+impl Divisions {
+    pub fn differs_from(&self, other: &Self) -> Option<u64> {
+        super::first_difference(&self.dated, &other.dated)
+    }
+
+    /// The amounts that the last terms of a numerator make. Both are in order. A span ends wherever a term begins or ends.
+    pub fn divide(&self, terms: Vec<Piece>, numerator: IntSum) -> Vec<Piece> {
+        let (mut now_ms, mut base, mut amounts) = (terms.first().map_or(0, |term| term.from_ms), numerator, Vec::new());
         terms.iter().for_each(|term| base.remove_sum(&term.sum::<i64>()));
         let (mut terms, mut open) = (terms.into_iter().peekable(), Vec::<Piece>::new());
         loop {
@@ -164,8 +175,8 @@ impl Quotient {
                     continue;
                 }
                 let (division, _) = match term.arrival {
-                    Some(arrival) => step_at(&divisions.undated, arrival.time_ms),
-                    None => step_at(&divisions.dated, now_ms),
+                    Some(arrival) => step_at(&self.undated, arrival.time_ms),
+                    None => step_at(&self.dated, now_ms),
                 };
                 let before = division.with_offset(base).quotient(division.divisor);
                 term.add_to::<i64>(&mut base);
@@ -174,7 +185,7 @@ impl Quotient {
                 Piece::of_sum::<i64>(&term, &growth, |piece| amounts.push(piece));
             }
             let next_ms = open.iter().map(|term| term.to_ms).chain(terms.peek().map(|term| term.from_ms)).min();
-            let (division, times) = step_at(&divisions.dated, now_ms);
+            let (division, times) = step_at(&self.dated, now_ms);
             let Some(next_ms) = next_ms.map(|next_ms| next_ms.min(times.end)) else { return amounts };
             let parts = Vec::from_iter(open.iter().filter_map(|term| term.clip(now_ms..next_ms)));
             if let Some(&Piece { is_rise, .. }) = parts.first() {
@@ -203,7 +214,7 @@ fn stretch_of(cuts: &BTreeSet<u64>, time_ms: u64) -> Range<u64> {
 }
 
 /// Takes back the old amounts and gives the new ones, but for those that stay. Both are in order.
-fn replace(old: Vec<Piece>, new: impl Iterator<Item = Piece>, out: &mut Vec<Piece>) {
+pub(crate) fn replace(old: Vec<Piece>, new: impl Iterator<Item = Piece>, out: &mut Vec<Piece>) {
     let mut old = old.into_iter().peekable();
     for piece in new {
         while let Some(gone) = old.next_if(|it| it.from_ms <= piece.from_ms && *it != piece) {

@@ -1,5 +1,7 @@
 //! Amounts at the price of their own time.
 
+use crate::keys::metering::KeyedBill;
+use crate::keys::{Operators, Site};
 use crate::metering::piece::Piece;
 use crate::metering::prices::{Account, Price, Pricing};
 use crate::past::standard::bill::Legacy;
@@ -74,6 +76,10 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
         price.check()?;
         meters.check()?;
         self.account.owed.get()
+    }
+
+    fn operators(_: &P, _: Site) -> Result<Operators> {
+        Ok(Operators::of(KeyedBill::<N>::default()))
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {

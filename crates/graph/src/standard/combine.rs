@@ -1,5 +1,7 @@
 //! Functions of the inputs' present values. They save nothing: each keeps a cache, so as to visit only what changed.
 
+use crate::keys::metering::KeyedLinear;
+use crate::keys::{Operators, Site};
 use crate::{Error, ExactSum, Levels, Number, Reactor, Result, Sort, Traits, View, Wave};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +43,10 @@ impl<N: Number> Reactor for Sum<N> {
             rebase(&inputs, &LinearParams::weights(vec![one(); inputs.len()]), wave);
         }
         self.of(&inputs)
+    }
+
+    fn operators(_: &(), Site { graph, id }: Site) -> Result<Operators> {
+        Ok(Operators::of(KeyedLinear::<N>::new(LinearParams::weights(vec![one(); graph.input_count(id)]))))
     }
 }
 
@@ -96,6 +102,10 @@ impl<N: Number> Reactor for Linear<N> {
         sum.divided_by(wave.params().divisor)
     }
 
+    fn operators(params: &Self::Params, _: Site) -> Result<Operators> {
+        Ok(Operators::of(KeyedLinear::new(params.clone())))
+    }
+
     fn check(params: &Self::Params, inputs: usize) -> Result<()> {
         if params.weights.len() != inputs {
             return Err(Error::new(format!("weights has {} entries for {inputs} inputs", params.weights.len())));
@@ -125,7 +135,7 @@ impl<N: Number> LinearParams<N> {
         Self { weights: weights.into(), offset: N::default(), divisor: one() }
     }
 
-    fn numerator(&self, values: impl IntoIterator<Item = N>) -> N::Sum {
+    pub(crate) fn numerator(&self, values: impl IntoIterator<Item = N>) -> N::Sum {
         let mut sum = N::Sum::default();
         sum.add(self.offset);
         values.into_iter().zip(&self.weights).for_each(|(value, &weight)| sum.add_product(weight, value));

@@ -1,6 +1,8 @@
 //! Energy from samples of power.
 
 use super::metered::{Metering, TrackedTotal};
+use crate::keys::metering::KeyedTotal;
+use crate::keys::{Operators, Site};
 use crate::{Error, OfCombined, Reactor, Result, SetAside, Sort, Tracking, Traits, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
@@ -79,6 +81,10 @@ impl<P: Metering<EnergyParams>> Reactor for Energy<P> {
             (Some(0), _) | (_, Some(0)) => Err(Error::new("a sample must hold for at least 1 ms")),
             _ => Ok(()),
         }
+    }
+
+    fn operators(params: &P, _: Site) -> Result<Operators> {
+        Ok(Operators::of(KeyedTotal::<f64>::new(params.leaves_out_forgotten())))
     }
 
     fn set_aside(&self) -> Option<&SetAside> {

@@ -2,6 +2,8 @@
 
 use super::calendar::{Period, Zone};
 use crate::engine::Facts;
+use crate::keys::metering::{KeyedClose, KeyedSoFar, by_periods};
+use crate::keys::{Operators, Site};
 use crate::metering::periods::{Calendar, Periods, RecentPeriods, Stated, Statements};
 use crate::metering::piece::{Phase, Piece};
 use crate::past::standard::periods::Opening;
@@ -110,11 +112,9 @@ fn calendar_of(facts: Facts, dated: Dated, present: &impl Settling) -> Result<Ca
     let (graph, id) = (facts.graph(), facts.reactor());
     // Reading params anew would give each reactor its own copy of the zone's rules.
     let newest = graph.dated().params(id).pop().map(|(_, json)| json);
-    let read = |json| if Some(&json) == newest.as_ref() { Ok(present.calendar()) } else { graph.read_params(&json) };
-    let params = dated.params(id).into_iter().map(|(from_ms, json)| Ok((from_ms, read(json)?)));
-    let wires = dated.wires(id).into_iter().filter(|wire| wire.from_ms < wire.until_ms);
-    let first_ms = wires.map(|wire| wire.from_ms).min().filter(|_| dated.removed_until_ms(id) == 0);
-    Calendar::new(params.collect::<Result<Vec<_>>>()?, first_ms.unwrap_or(0))
+    Calendar::of(dated, id, |json| {
+        if Some(json) == newest.as_deref() { Ok(present.calendar()) } else { graph.read_params(json) }
+    })
 }
 
 impl<N: Number> Follower<N> {
@@ -190,6 +190,10 @@ impl<N: Number> Reactor for SoFar<N> {
         self.follower.amount_of(present, &amount?)
     }
 
+    fn operators(_: &PeriodParams, _: Site) -> Result<Operators> {
+        Ok(by_periods::<N, _>(KeyedSoFar))
+    }
+
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
         let new = |(opening, periods)| Self { follower: Follower::after(opening), periods };
         Some(Opening::of_so_far(version, state)?.map(new))
@@ -253,6 +257,10 @@ where
             SeriesRow { at_ms: start_ms, value, statement: Some((end_ms, revision)) }
         };
         stated.map(row).collect()
+    }
+
+    fn operators(params: &P, _: Site) -> Result<Operators> {
+        Ok(by_periods::<N, _>(KeyedClose { settle_after_ms: params.settle_after_ms() }))
     }
 
     fn set_aside(&self) -> Option<&SetAside> {

@@ -1,6 +1,8 @@
 //! Consumption from meters that report a running total.
 
 use super::metered::{Metering, TrackedTotal};
+use crate::keys::metering::KeyedTotal;
+use crate::keys::{Operators, Site};
 use crate::{Error, Number, Reactor, Result, SetAside, Sort, Tracking, Traits, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
@@ -87,6 +89,10 @@ impl<N: Number, P: Metering<Option<i64>>> Reactor for Register<N, P> {
         } else {
             Ok(())
         }
+    }
+
+    fn operators(params: &P, _: Site) -> Result<Operators> {
+        Ok(Operators::of(KeyedTotal::<N>::new(params.leaves_out_forgotten())))
     }
 
     fn set_aside(&self) -> Option<&SetAside> {

@@ -42,7 +42,7 @@ impl<N: Number> Reactor for Total<N> {
     }
 
     fn operators(_: &(), _: Site) -> Result<Operators> {
-        Ok(Operators::of(KeyedTotal::<N>::default()))
+        Ok(Operators::of(KeyedTotal::<N>::new(false)))
     }
 }
 

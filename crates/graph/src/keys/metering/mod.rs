@@ -1,5 +1,28 @@
 //! The kinds that add up, price and divide amounts, by key.
+//!
+//! No kind keeps an amount. A wave's amounts are first booked as the wave before would have booked them. Where a price,
+//! a mapping or a wiring has changed, the key's amounts are then [pulled](Puller) from the facts, and moved.
 
+mod bill;
+mod close;
+mod costs;
+mod grain;
+mod intake;
+mod linear;
+mod mapping;
+mod periods;
+mod pull;
+mod so_far;
 mod total;
+mod wiring;
 
+pub(crate) use bill::KeyedBill;
+pub(crate) use close::KeyedClose;
+pub(crate) use grain::{Bounds, Grain, Teller};
+pub(crate) use intake::Intake;
+pub(crate) use linear::KeyedLinear;
+pub(crate) use mapping::Mapping;
+pub(crate) use periods::by_periods;
+pub(crate) use pull::{Puller, Sought};
+pub(crate) use so_far::KeyedSoFar;
 pub(crate) use total::KeyedTotal;

@@ -1,28 +1,83 @@
-//! `total`, by key.
+//! `total`, `register` and `energy`, by key.
 
-use crate::engine::pieces;
-use crate::keys::{KeyMap, Operator, Output, PartView};
-use crate::{Data, ExactSum, Number};
+use super::intake::doubts_of;
+use super::{Grain, Intake, Teller};
+use crate::keys::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach};
+use crate::metering::piece::Piece;
+use crate::{Aside, Cause, Data, Error, ExactSum, Number, SetAside};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::marker::PhantomData;
 
-#[derive(Default)]
-pub(crate) struct KeyedTotal<N>(PhantomData<fn(N)>);
+/// Of the readings that one part has left out.
+const LISTED_MAX: usize = 100;
+
+pub(crate) struct KeyedTotal<N> {
+    leaves_out_forgotten: bool,
+    setup: Option<(Intake, Grain)>,
+    number: PhantomData<fn(N)>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(crate) struct Totals<N: Number> {
+    sums: KeyMap<N::Sum>,
+    /// For each key that it could not count all amounts of, the doubts that it has told.
+    unknown: BTreeMap<u64, Vec<Piece>>,
+    aside: SetAside,
+}
+
+impl<N> KeyedTotal<N> {
+    pub fn new(leaves_out_forgotten: bool) -> Self {
+        Self { leaves_out_forgotten, setup: None, number: PhantomData }
+    }
+}
 
 impl<N: Number> Operator for KeyedTotal<N> {
-    type State = KeyMap<N::Sum>;
+    type State = Totals<N>;
 
-    fn run(&mut self, totals: &mut Self::State, part: PartView, out: &mut Output) {
-        let (graph, id, arrival) = (part.wave.graph(), part.wave.facts.reactor(), part.wave.facts.arrival());
-        for news in graph.inputs(id).iter().map(|&input| part.news(input)) {
-            out.amounts.extend(&news.amounts);
-            out.amounts.pieces.extend(news.changes.iter().flat_map(|change| pieces::of_change(change, arrival)));
+    fn begin(&mut self, wave: KeyedWave) -> Reach {
+        let (intake, _) = self.setup.get_or_insert_with(|| (Intake::of(wave), Grain::of(wave, wave.facts.reactor())));
+        if intake.has_plain_amounts(wave) || intake.has_plain_values(wave, true) { Reach::All } else { Reach::None }
+    }
+
+    fn run(&mut self, Totals { sums, unknown, aside }: &mut Totals<N>, part: PartView, out: &mut Output) {
+        let (intake, grain) = self.setup.as_ref().expect("the wave has begun");
+        let (wave, shown, name) = (part.wave, out.shown, part.wave.graph().name(intake.id));
+        let mut left_out = BTreeMap::new();
+        for change in intake.left_out(part) {
+            if let (Some(at_ms), Some(value)) = (change.at_ms, change.new.clone().or(change.old.clone())) {
+                let wave = wave.facts.arrival().wave;
+                aside.push(Aside { wave, key: change.key, at_ms, value, cause: Cause::Forgotten }, LISTED_MAX);
+                left_out.insert(change.key, Piece::point(at_ms, 1));
+            }
         }
-        out.amounts.runs().for_each(|run| run.add_to::<N>(totals.entry(run.key)));
-        out.amounts.pieces.iter().for_each(|piece| piece.add_to::<N>(totals.entry(piece.key)));
-        let keys = out.amounts.runs().map(|run| run.key).chain(out.amounts.pieces.iter().map(|piece| piece.key));
-        for key in Vec::from_iter(keys) {
-            let total = totals.entry(key).get().and_then(Data::into_value);
-            out.set(key, total.unwrap_or_else(|error| error.into_value(graph.name(id))));
-        }
+        let has_errors = intake.has_plain_values(wave, true);
+        let more = Vec::from_iter(shown.keys().take_while(|_| has_errors).chain(left_out.keys().copied()));
+        let mut untold = Amounts::default();
+        intake.each_key(part, shown, more, |mut news| {
+            let (key, sum) = (news.key, sums.entry(news.key));
+            grain.with_bounds(wave, key, |bounds| {
+                intake.rewire(part, bounds, &mut news);
+                for doubt in doubts_of(&news.lost, wave).chain(left_out.remove(&key)) {
+                    news.amounts.doubts.push(doubt.clone());
+                    unknown.entry(key).or_default().push(doubt);
+                }
+                if self.leaves_out_forgotten {
+                    news.amounts.doubts.extend(unknown.remove(&key).into_iter().flatten().map(Piece::undone));
+                }
+                untold.clear();
+                let mut teller = Teller::<N>::new(key, bounds, if grain.is_wanted { out.amounts } else { &mut untold });
+                teller.amounts(news.amounts);
+                sum.add_sum(&teller.finish());
+            });
+            let known = unknown.get(&key).map_or(Ok(()), |doubts| Err(Error::left_out(doubts[0].from_ms)));
+            let total = known.and_then(|()| intake.check(part, key)).and_then(|()| sum.get());
+            out.set(key, total.and_then(Data::into_value).unwrap_or_else(|error| error.into_value(name)));
+        });
+    }
+
+    fn set_aside(state: &Totals<N>) -> Option<&SetAside> {
+        Some(&state.aside)
     }
 }

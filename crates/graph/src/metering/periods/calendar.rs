@@ -3,7 +3,7 @@
 use super::Booked;
 use crate::metering::{first_difference, step_at};
 use crate::standard::PeriodParams;
-use crate::{ExactSum, Number, Result};
+use crate::{Dated, ExactSum, Number, Result, SignalId};
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -27,6 +27,14 @@ impl Calendar {
             calendar.stretches.push((start_ms, params));
         }
         Ok(Self { first_ms, ..calendar })
+    }
+
+    /// That of a reactor, whose params `read` takes from their JSON.
+    pub fn of(dated: Dated, id: SignalId, read: impl Fn(&str) -> Result<PeriodParams>) -> Result<Self> {
+        let params = dated.params(id).into_iter().map(|(from_ms, json)| Ok((from_ms, read(&json)?)));
+        let wires = dated.wires(id).into_iter().filter(|wire| wire.from_ms < wire.until_ms);
+        let first_ms = wires.map(|wire| wire.from_ms).min().filter(|_| dated.removed_until_ms(id) == 0);
+        Self::new(params.collect::<Result<Vec<_>>>()?, first_ms.unwrap_or(0))
     }
 
     #[inline]

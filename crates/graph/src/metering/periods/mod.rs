@@ -3,10 +3,12 @@
 
 mod calendar;
 mod recent;
+mod stated;
 mod statements;
 
 pub(crate) use calendar::Calendar;
 pub(crate) use recent::RecentPeriods;
+pub(crate) use stated::{PackedStatements, StatedPeriods};
 pub(crate) use statements::{Stated, Statements};
 
 use super::piece::{Phase, Piece};

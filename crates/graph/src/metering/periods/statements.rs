@@ -1,6 +1,6 @@
 //! Closes periods when they are due, and again whenever they change.
 
-use super::{Booked, Calendar, Periods, book};
+use super::{Booked, Calendar, Periods, StatedPeriods, book};
 use crate::metering::piece::Piece;
 use crate::{ExactSum, Number, Result, Table};
 use serde::{Deserialize, Serialize};
@@ -9,9 +9,9 @@ use std::ops::Range;
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(bound = "")]
-pub(crate) struct Statements<N: Number> {
+pub(crate) struct Statements<N: Number, L: StatedPeriods<N::Sum> = Table<u64, Stated<<N as Number>::Sum>>> {
     /// The latest statement of each period, by its end.
-    pub stated: Table<u64, Stated<N::Sum>>,
+    pub stated: L,
     /// What periods have grown by since then, or in all.
     pub unstated: BTreeMap<u64, Booked<N::Sum>>,
     /// From this period on, each is yet to close, even with nothing in it. It is empty before the first wave.
@@ -31,7 +31,7 @@ pub(crate) struct Stated<S> {
     pub revision: u64,
 }
 
-impl<N: Number> Periods<N> for Statements<N> {
+impl<N: Number, L: StatedPeriods<N::Sum>> Periods<N> for Statements<N, L> {
     fn begin(&mut self, calendar: &Calendar, clock_ms: u64) -> Result<()> {
         let has_new_rules = std::mem::replace(&mut self.zone_updates, calendar.zone_updates()) < self.zone_updates;
         if self.next.is_empty() {
@@ -79,7 +79,7 @@ impl<N: Number> Periods<N> for Statements<N> {
 
     fn amounts(&self) -> BTreeMap<u64, Booked<N::Sum>> {
         let stated =
-            self.stated.iter().map(|(end_ms, Stated { start_ms, amount, .. })| (end_ms, Booked { start_ms, amount }));
+            self.stated.all().map(|(end_ms, Stated { start_ms, amount, .. })| (end_ms, Booked { start_ms, amount }));
         let mut amounts = stated.collect();
         merge::<N>(&mut amounts, &self.unstated);
         amounts
@@ -94,7 +94,7 @@ fn merge<N: Number>(periods: &mut BTreeMap<u64, Booked<N::Sum>>, more: &BTreeMap
     }
 }
 
-impl<N: Number> Statements<N> {
+impl<N: Number, L: StatedPeriods<N::Sum>> Statements<N, L> {
     /// Closes at most one period, since a signal has one value a wave. Tells by the clocks when the next is due.
     pub fn close_one(&mut self, calendar: &Calendar, clock_ms: u64, settle_after_ms: u64) -> Result<u64> {
         let settled_ms = clock_ms.saturating_sub(settle_after_ms);
@@ -113,6 +113,13 @@ impl<N: Number> Statements<N> {
         }
         let end_ms = self.unstated.keys().next().map_or(self.next.end, |&end_ms| end_ms.min(self.next.end));
         Ok(end_ms.saturating_add(settle_after_ms))
+    }
+
+    /// Closes a period that is past, whether it has changed or not.
+    pub fn close_again(&mut self, period: Range<u64>) {
+        let unchanged = Booked { start_ms: period.start, ..Booked::default() };
+        let growth = self.unstated.remove(&period.end).unwrap_or(unchanged);
+        self.state(period.end, growth);
     }
 
     /// Periods take turns, so that none waits for ever behind older ones that keep changing.

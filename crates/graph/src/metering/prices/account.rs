@@ -50,7 +50,7 @@ pub(crate) struct Pricing<'a, N> {
 pub(crate) type Pull<'a> = &'a dyn Fn(Range<u64>, &mut dyn FnMut(Piece)) -> Lost;
 
 /// Cuts a piece wherever its cost changes by one of these versions.
-fn parts<const COUNT: usize>(
+pub(crate) fn parts<const COUNT: usize>(
     piece: &Piece,
     price: Price,
     versions: [Version; COUNT],
@@ -261,7 +261,7 @@ impl<N: Number> Account<N> {
 }
 
 /// Whether it costs nothing at any price, however it is cut later.
-fn is_nothing<N: Number>(part: &Piece) -> bool {
+pub(crate) fn is_nothing<N: Number>(part: &Piece) -> bool {
     !matches!(part.original, Original::Divided(_)) && part.sum::<N>() == N::Sum::default()
 }
 

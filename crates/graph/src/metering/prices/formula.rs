@@ -7,7 +7,7 @@ use crate::guard::as_a_price;
 use crate::live::{Board, Live, Role, SlotNames, Wires};
 use crate::runner::{Call, Outcome, Runner};
 use crate::time::BY_CLOCKS;
-use crate::{Graph, RuleSet, Term, Value};
+use crate::{Graph, RuleSet, SignalId, Term, Value};
 use std::cell::RefCell;
 use std::sync::Arc;
 
@@ -17,8 +17,9 @@ const STEP_MS_MIN: u64 = 1000;
 /// A signal and all upstream of it, each after its inputs.
 pub(super) struct Formula(Vec<(String, Operand)>, RuleSet);
 
-enum Operand {
+pub(super) enum Operand {
     Source(SourceTerm),
+    Lookup(SignalId),
     /// With the places of its inputs.
     Reactor(Setup, Vec<u32>),
 }
@@ -63,7 +64,7 @@ impl Formula {
             Term::Reactor { name, kind, kind_hash, params, inputs } => {
                 Some((name, Operand::Reactor(graph.reopen(&kind, kind_hash, &params)?, inputs)))
             }
-            Term::Lookup(_) => None,
+            Term::Lookup(id) => Some((graph.name(id).to_owned(), Operand::Lookup(id))),
         };
         terms.iter().map(operand).collect::<Option<_>>().map(|operands| Self(operands, graph.rule_set()))
     }
@@ -72,11 +73,24 @@ impl Formula {
         self.0.iter().filter_map(|(_, operand)| if let Operand::Source(source) = operand { Some(source) } else { None })
     }
 
+    pub fn lookups(&self) -> impl Iterator<Item = SignalId> {
+        self.operands().filter_map(|operand| if let Operand::Lookup(id) = operand { Some(*id) } else { None })
+    }
+
+    pub fn operands(&self) -> impl Iterator<Item = &Operand> {
+        self.0.iter().map(|(_, operand)| operand)
+    }
+
+    /// Its operand, if it has only one.
+    pub fn sole(&self) -> Option<&Operand> {
+        if let [(_, operand)] = &self.0[..] { Some(operand) } else { None }
+    }
+
     pub fn has_authors(&self) -> bool {
         self.0.iter().any(|(_, operand)| matches!(operand, Operand::Reactor(it, _) if it.kind.codec.is_authors()))
     }
 
-    /// Its value at that time for these values of its sources, and when time alone may change that.
+    /// Its value at that time for these values of its sources and lookups, and when time alone may change that.
     pub fn at(&self, sources: Vec<Value>, clock_ms: u64) -> Result<(Value, u64), Unworked> {
         let (mut board, mut sources) = (Board { rule_set: self.1, ..Board::default() }, sources.into_iter());
         let mut wakes = Vec::<u64>::new();

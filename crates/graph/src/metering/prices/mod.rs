@@ -4,15 +4,19 @@
 //! its values. So all readers in an engine share one history, and none saves a part of it.
 
 mod account;
+mod columns;
 mod formula;
+mod keyed;
 mod price;
 mod record;
 mod schedule;
 mod source;
 
-pub(crate) use account::{Account, Pricing, Pull, priced};
+pub(crate) use account::{Account, Pricing, Pull, is_nothing, parts, priced};
+pub(crate) use columns::IRREGULAR;
 pub(crate) use formula::{Barred, Unworked, barring, run_afresh};
-pub(crate) use price::{Price, Version};
+pub(crate) use keyed::{KeyedFacts, KeyedSource, Mapped, NewestReadings};
+pub(crate) use price::{Price, UnitCost, Version};
 pub(crate) use record::Record;
 pub(crate) use schedule::Schedule;
 
@@ -122,6 +126,7 @@ pub(crate) struct Prices {
     schedules: RefCell<schedule::Schedules>,
     /// What this wave has worked out so far.
     worked: RefCell<Option<Box<price::Worked>>>,
+    columns: RefCell<columns::Columns>,
 }
 
 impl Prices {

@@ -1,8 +1,9 @@
 //! One reader's price in one wave.
 
-use super::formula::{Barred, Formula, Unworked, barred};
+use super::formula::{Barred, Formula, Operand, Unworked, barred};
+use super::keyed::{KeyedFacts, is_unmapped};
 use super::schedule::{Basis, Schedule};
-use super::source::{Undone, next_after};
+use super::source::{SourceTerm, Undone, next_after};
 use super::{Quote, Record, Stamp, When};
 use crate::engine::Facts;
 use crate::metering::piece::{Arrival, Scalar};
@@ -31,9 +32,9 @@ pub(crate) enum Version {
 
 /// What a unit of some time costs.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum UnitCost {
+pub(crate) enum UnitCost {
     Known(Scalar),
-    /// The price has been an error ever since.
+    /// The price has been an error ever since, or a mapping names none.
     Awaited,
     Forgotten,
 }
@@ -43,25 +44,29 @@ pub(super) enum UnitCost {
 pub(super) struct Worked {
     /// Readers that have given up other kinds than these get other results.
     barred: Option<Barred>,
-    undone: BTreeMap<SignalId, Arc<Undone>>,
+    /// By source and part.
+    undone: BTreeMap<(SignalId, u32), Arc<Undone>>,
     /// By basis, by whether it is before the wave, by whether it is for one moment only, and by the time asked.
     quotes: BTreeMap<(usize, bool, bool, u64), Quote>,
     /// By schedule: the last run of errors that was gone through, and what follows it.
     errors: BTreeMap<(usize, Version, bool), (Range<Stamp>, UnitCost)>,
     shifts: BTreeMap<usize, Arc<[Range<Stamp>]>>,
+    moves: BTreeMap<usize, Arc<[Range<u64>]>>,
 }
 
 #[derive(Clone, Copy)]
 pub(crate) struct Price<'a> {
     pub facts: Facts<'a>,
-    schedule: &'a Schedule,
+    pub(super) schedule: &'a Schedule,
+    /// Only of a price that differs from key to key. Nothing that is worked out for it is shared.
+    pub(super) key: Option<(&'a dyn KeyedFacts, u64)>,
     pub arrival: Arrival,
     inherited: Option<&'a InheritedPrice<'a>>,
 }
 
 impl<'a> Price<'a> {
     pub fn new(facts: Facts<'a>, schedule: &'a Schedule) -> Self {
-        Self { facts, schedule, arrival: facts.arrival(), inherited: None }
+        Self { facts, schedule, key: None, arrival: facts.arrival(), inherited: None }
     }
 
     /// With what only this reader knows of the times before an upgrade.
@@ -86,13 +91,43 @@ impl<'a> Price<'a> {
         })
     }
 
-    fn series(&self, source: SignalId) -> &'a Series {
-        self.facts.series(source).unwrap_or(Series::empty())
+    /// The key that it reads of this signal, if that is a keyed one.
+    fn key_of(&self, id: SignalId) -> Option<(&'a dyn KeyedFacts, u64)> {
+        self.key.filter(|_| self.facts.graph().space(id).is_some())
     }
 
-    fn undone(&self, source: SignalId) -> Arc<Undone> {
-        let new = || Arc::new(Undone::new(self.series(source), self.facts.changes(source), self.arrival.into()));
-        self.worked().undone.entry(source).or_insert_with(new).clone()
+    pub(super) fn series(&self, source: SignalId) -> &'a Series {
+        let plain = || self.facts.series(source).unwrap_or(Series::empty());
+        self.key_of(source).map_or_else(plain, |(keyed, key)| keyed.source(source, key).series)
+    }
+
+    pub(super) fn undone(&self, source: SignalId) -> Arc<Undone> {
+        let (keyed, now) = (self.key_of(source).map(|(keyed, key)| keyed.source(source, key)), self.arrival.into());
+        let new = || match &keyed {
+            Some(keyed) => Arc::new(Undone::new(keyed.series, keyed.changes.iter(), now)),
+            None => Arc::new(Undone::new(self.series(source), self.facts.changes(source), now)),
+        };
+        self.worked().undone.entry((source, keyed.as_ref().map_or(0, |it| it.part))).or_insert_with(new).clone()
+    }
+
+    pub(super) fn source_as_of(&self, source: &SourceTerm, stamp: Stamp, is_before: bool) -> Quote {
+        let (series, undone) = (self.series(source.id), is_before.then(|| self.undone(source.id)));
+        let undone = undone.as_deref().unwrap_or(Undone::NOTHING);
+        match self.key_of(source.id) {
+            Some((_, key)) => source.as_of(series, [key], undone, stamp),
+            None => source.as_of(series, series.keys(), undone, stamp),
+        }
+    }
+
+    /// The times for which this wave's updates of one source hold.
+    fn each_change(&self, source: SignalId, mut note: impl FnMut(Stamp, Option<Stamp>)) {
+        let mut note = |(key, stamp)| note(stamp, next_after(self.series(source), key, stamp));
+        match self.key_of(source) {
+            Some((keyed, key)) if keyed.source(source, key).changes.is_empty() => {}
+            Some((_, key)) => self.undone(source).stamps_of(key).for_each(|stamp| note((key, stamp))),
+            None if self.facts.changes(source).next().is_none() => {}
+            None => self.undone(source).stamps().for_each(note),
+        }
     }
 
     /// From when this wave gives the signal another definition.
@@ -107,16 +142,16 @@ impl<'a> Price<'a> {
             return quote;
         }
         let (basis, times) = self.schedule.at(when.stamp.time_ms, when.clock_ms.is_some(), is_former);
-        let mut quote = self.remembered(basis, when, version != Version::Present);
+        let mut quote = self.remembered(basis, when, version);
         let start_ms = times.start.max(self.inherited.map_or(0, |inherited| inherited.until_ms));
         quote.narrow(Stamp::start_of(start_ms), Some(Stamp::start_of(times.end)).filter(|&end| end < Stamp::NEVER));
         quote
     }
 
-    fn remembered(&self, basis: &Basis, when: When, is_before: bool) -> Quote {
-        let time_ms = when.stamp.time_ms;
-        if when.clock_ms.is_some_and(|clock_ms| clock_ms != time_ms) {
-            return self.work_out(basis, when, is_before);
+    fn remembered(&self, basis: &Basis, when: When, version: Version) -> Quote {
+        let (time_ms, is_before) = (when.stamp.time_ms, version != Version::Present);
+        if basis.is_keyed || when.clock_ms.is_some_and(|clock_ms| clock_ms != time_ms) {
+            return self.work_out(basis, when, version);
         }
         let is_momentary = when.is_point && basis.formula.as_ref().is_some_and(Formula::has_authors);
         let place = |time_ms| (basis.number, is_before, is_momentary, time_ms);
@@ -127,24 +162,29 @@ impl<'a> Price<'a> {
         {
             return quote.clone();
         }
-        let quote = self.work_out(basis, when, is_before);
+        let quote = self.work_out(basis, when, version);
         self.worked().quotes.insert(place(time_ms), quote.clone());
         quote
     }
 
-    fn work_out(&self, basis: &Basis, when: When, is_before: bool) -> Quote {
+    fn work_out(&self, basis: &Basis, when: When, version: Version) -> Quote {
+        let is_before = version != Version::Present;
         let Some(formula) = &basis.formula else { return self.shown(basis, when.stamp, is_before) };
         let (mut quote, mut values, mut has_dates) = (Quote::FORGOTTEN, Vec::new(), false);
-        for source in formula.sources() {
-            let undone = is_before.then(|| self.undone(source.id));
-            let own = source.as_of(self.series(source.id), undone.as_deref().unwrap_or(Undone::NOTHING), when.stamp);
+        for operand in formula.operands() {
+            let own = match operand {
+                Operand::Source(source) => self.source_as_of(source, when.stamp, is_before),
+                Operand::Lookup(lookup) => self.looked_up(*lookup, when, version),
+                Operand::Reactor(..) => continue,
+            };
+            quote.wake_ms = quote.wake_ms.min(own.wake_ms);
             has_dates |= own.since.wave == 0 && own.since.time_ms > 0;
             quote.narrow(own.since, own.next);
             values.push(own.value);
         }
         let Some(values) = values.into_iter().collect::<Option<Vec<_>>>() else { return quote };
         match value_at(formula, values, quote.since, when) {
-            Ok((value, wake_ms)) => Quote { value: Some(value), wake_ms, ..quote },
+            Ok((value, wake_ms)) => Quote { value: Some(value), wake_ms: wake_ms.min(quote.wake_ms), ..quote },
             // What it showed is its value only if no reading can have come late.
             Err(Unworked::Barred) if has_dates => quote,
             Err(_) => {
@@ -156,6 +196,9 @@ impl<'a> Price<'a> {
     }
 
     fn shown(&self, basis: &Basis, stamp: Stamp, is_before: bool) -> Quote {
+        if basis.is_unlisted || basis.is_keyed {
+            return self.shown_for_key(basis, stamp, is_before);
+        }
         let Some(record) = basis.recorded.and_then(|price| self.facts.record(price)) else { return Quote::FORGOTTEN };
         let Some(last) = Stamp::from(self.arrival).before().filter(|_| is_before) else { return record.as_of(stamp) };
         let quote = record.as_of(stamp.min(last));
@@ -172,7 +215,7 @@ impl<'a> Price<'a> {
     }
 
     /// The price then, or the next good one if that was an error. It holds until the time that comes with it.
-    pub(super) fn cost(&self, when: When, version: Version) -> (UnitCost, u64) {
+    pub fn cost(&self, when: When, version: Version) -> (UnitCost, u64) {
         let (time_ms, is_undated) = (when.stamp.time_ms, when.clock_ms.is_some());
         let edited_ms = self.edited_ms(is_undated).filter(|&from_ms| version == Version::Edited && time_ms < from_ms);
         let version = if edited_ms.is_some() { Version::Former } else { version };
@@ -197,8 +240,12 @@ impl<'a> Price<'a> {
 
     #[cold]
     fn next_good(&self, when: When, mut quote: Quote, version: Version) -> UnitCost {
+        if quote.value.as_ref().is_some_and(is_unmapped) {
+            return UnitCost::Awaited;
+        }
         let place = (self.number(), version, when.clock_ms.is_some());
-        if let Some(&(_, cost)) = self.worked().errors.get(&place).filter(|(run, _)| run.contains(&when.stamp)) {
+        let is_known = |run: &Range<Stamp>| self.key.is_none() && run.contains(&when.stamp);
+        if let Some(&(_, cost)) = self.worked().errors.get(&place).filter(|(run, _)| is_known(run)) {
             return cost;
         }
         let (end, cost) = loop {
@@ -222,9 +269,10 @@ impl<'a> Price<'a> {
                 changed.extend(Some(from.max(Stamp::start_of(times.start))..until).filter(|it| !it.is_empty()));
             };
             let sources = basis.formula.iter().flat_map(Formula::sources).map(|source| source.id);
-            for source in sources.filter(|&source| self.facts.changes(source).next().is_some()) {
-                let series = self.series(source);
-                self.undone(source).stamps().for_each(|(key, stamp)| note(stamp, next_after(series, key, stamp)));
+            let keyed = basis.recorded.filter(|_| basis.is_keyed);
+            sources.chain(keyed).for_each(|source| self.each_change(source, &mut note));
+            for lookup in basis.formula.iter().flat_map(Formula::lookups) {
+                self.each_move_behind(lookup, |it| note(Stamp::start_of(it.start), Some(Stamp::start_of(it.end))));
             }
             // A price that replaces another has its first value already, and only its record shows the step.
             let has_changed = |(price, record): (SignalId, &Record)| {
@@ -250,17 +298,38 @@ impl<'a> Price<'a> {
 
     /// The times whose present cost may differ from the edited one, rising and apart. Each ends with a millisecond.
     pub(super) fn shifted(&self) -> Arc<[Range<Stamp>]> {
-        if let Some(shifted) = self.worked().shifts.get(&self.number()) {
+        if let Some(shifted) = self.worked().shifts.get(&self.number()).filter(|_| self.key.is_none()) {
             return shifted.clone();
         }
         let edited = self.edited_ms(false).map(Stamp::start_of).map(|from| from..from);
-        let changed = joined(self.changed()).into_iter().filter(|times| !self.stays_an_error(times)).chain(edited);
+        let matters = |times: &Range<Stamp>| self.key.is_some() || !self.stays_an_error(times);
+        let changed = joined(self.changed()).into_iter().filter(matters).chain(edited);
         let widen = |Range { start, end }: Range<Stamp>| {
             self.borrowing_from(start)..Stamp::start_of(end.time_ms + u64::from(end.wave > 0))
         };
         let shifted = Arc::<[_]>::from(joined(changed.map(widen).collect()));
         self.worked().shifts.insert(self.number(), shifted.clone());
         shifted
+    }
+
+    /// Times that hold all whose present cost may differ from the former one, rising and far apart.
+    pub fn moved(&self) -> Arc<[Range<u64>]> {
+        /// Reading a key's amounts for this long takes less than finding its place again.
+        const GAP_MS: u64 = 12 * 60 * MINUTE_MS;
+        if let Some(moved) = self.worked().moves.get(&self.number()).filter(|_| self.key.is_none()) {
+            return moved.clone();
+        }
+        let edited = [false, true].into_iter().filter_map(|is| self.edited_ms(is)).map(|from_ms| from_ms..u64::MAX);
+        let mut moved = Vec::from_iter(self.shifted().iter().map(|it| it.start.time_ms..it.end.time_ms).chain(edited));
+        moved.sort_unstable_by_key(|times| times.start);
+        moved.dedup_by(|later, earlier| {
+            let is_near = later.start <= earlier.end.saturating_add(GAP_MS);
+            earlier.end = if is_near { earlier.end.max(later.end) } else { earlier.end };
+            is_near
+        });
+        let moved = Arc::<[_]>::from(moved);
+        self.worked().moves.insert(self.number(), moved.clone());
+        moved
     }
 
     /// An error that only gives way to another leaves the amounts that wait as they are, however many.
@@ -273,6 +342,9 @@ impl<'a> Price<'a> {
 
     /// The start of the errors before this stamp, whose amounts have a later price.
     fn borrowing_from(&self, mut stamp: Stamp) -> Stamp {
+        if self.key.is_some() && self.schedule.all_bases().all(|it| matches!(it.sole(), Some(Operand::Lookup(_)))) {
+            return stamp;
+        }
         while let Some(before) = stamp.before() {
             let quote = self.quote(When::at(before), Version::Present);
             let goes_by_time = quote.wake_ms < u64::MAX;
@@ -290,6 +362,9 @@ impl<'a> Price<'a> {
 
 /// With the time until which it holds, if no source changes. The sources have had these values `since` then.
 fn value_at(formula: &Formula, sources: Vec<Value>, since: Stamp, when: When) -> Result<(Value, u64), Unworked> {
+    if let (Some(_), [value]) = (formula.sole(), &sources[..]) {
+        return Ok((value.clone(), u64::MAX));
+    }
     let time_ms = when.stamp.time_ms;
     if when.is_point || when.clock_ms.is_some() || !formula.has_authors() {
         let clock_ms = when.clock_ms.unwrap_or(time_ms);
@@ -314,7 +389,7 @@ fn cost_of(value: &Option<Value>) -> UnitCost {
 }
 
 /// The same times as few ranges, rising, of which no two share a millisecond.
-fn joined(mut ranges: Vec<Range<Stamp>>) -> Vec<Range<Stamp>> {
+pub(super) fn joined(mut ranges: Vec<Range<Stamp>>) -> Vec<Range<Stamp>> {
     ranges.retain(|range| !range.is_empty());
     ranges.sort_unstable_by_key(|range| range.start);
     ranges.dedup_by(|later, earlier| {

@@ -1,6 +1,6 @@
 //! What a reader's price rests on at each time.
 
-use super::formula::Formula;
+use super::formula::{Formula, Operand};
 use crate::metering::{first_difference, step_at};
 use crate::{Dated, Graph, PriceForm, SignalId};
 use std::collections::BTreeMap;
@@ -14,6 +14,19 @@ pub(super) struct Basis {
     pub formula: Option<Formula>,
     /// The price, if its recorded values may be needed.
     pub recorded: Option<SignalId>,
+    /// Whether it differs from key to key.
+    pub is_keyed: bool,
+    /// It is a place that a lookup's list does not have.
+    pub is_unlisted: bool,
+}
+
+/// Stands for the price in such a place.
+const UNLISTED: SignalId = SignalId(u32::MAX);
+
+impl Basis {
+    pub fn sole(&self) -> Option<&Operand> {
+        self.formula.as_ref()?.sole()
+    }
 }
 
 impl PartialEq for Basis {
@@ -31,6 +44,8 @@ pub(crate) struct Schedule {
     pub(super) number: usize,
     /// By the graph in force and by the one before, each for dated and for undated amounts.
     bases: [[Bases; 2]; 2],
+    /// Whether any of them differs from key to key.
+    pub is_keyed: bool,
 }
 
 impl Schedule {
@@ -44,6 +59,11 @@ impl Schedule {
         let [dated, undated] = &self.bases[0];
         let distinct = [dated].into_iter().chain((dated != undated).then_some(undated));
         distinct.flat_map(|bases| bases.iter().map(|(from_ms, _)| step_at(bases, *from_ms)))
+    }
+
+    /// With those of the graph before. They may repeat.
+    pub(super) fn all_bases(&self) -> impl Iterator<Item = &Basis> {
+        self.bases.iter().flatten().flatten().map(|(_, basis)| &**basis)
     }
 
     /// From when the latest edit has given it another definition.
@@ -69,18 +89,39 @@ pub(super) struct Schedules {
     by_prices: BTreeMap<[[DatedPrices; 2]; 2], Arc<Schedule>>,
     bases: BTreeMap<SignalId, Vec<(PriceForm, Arc<Basis>)>>,
     basis_count: usize,
+    /// The most inputs that each lookup has had.
+    list_lens: BTreeMap<SignalId, usize>,
+}
+
+/// A place that a lookup's list gains holds for all times.
+fn prices_of(graph: &Graph, dated: Dated, reader: SignalId, nth: usize) -> DatedPrices {
+    if !graph.looks_up(reader) {
+        return dated.prices(reader, nth);
+    }
+    let lists = dated.price_lists(reader);
+    let latest = lists.last().and_then(|(_, list)| list.get(nth)).unwrap_or(&UNLISTED);
+    lists.iter().map(|(from_ms, list)| (*from_ms, *list.get(nth).unwrap_or(latest))).collect()
 }
 
 impl Schedules {
+    pub fn list_len(&mut self, graph: &Graph, lookup: SignalId) -> usize {
+        *self.list_lens.entry(lookup).or_insert_with(|| {
+            let lists = [graph.dated(), graph.dated_before()].into_iter().flat_map(|dated| dated.price_lists(lookup));
+            lists.map(|(_, list)| list.len()).max().unwrap_or(0)
+        })
+    }
+
     pub fn of(&mut self, graph: &Graph, reader: SignalId, nth: usize) -> Arc<Schedule> {
         if let Some(schedule) = self.by_reader.get(&(reader, nth)) {
             return schedule.clone();
         }
         let views = [graph.dated(), graph.dated_before()].map(|dated| [dated, dated.for_undated()]);
-        let prices = views.map(|views| views.map(|dated| dated.prices(reader, nth)));
+        let prices = views.map(|views| views.map(|dated| prices_of(graph, dated, reader, nth)));
         let schedule = self.by_prices.get(&prices).cloned().unwrap_or_else(|| {
-            let bases = views.map(|views| views.map(|dated| self.bases(graph, dated, &dated.prices(reader, nth))));
-            let schedule = Arc::new(Schedule { number: self.by_prices.len(), bases });
+            let bases =
+                views.map(|views| views.map(|dated| self.bases(graph, dated, &prices_of(graph, dated, reader, nth))));
+            let is_keyed = bases.iter().flatten().flatten().any(|(_, basis)| basis.is_keyed);
+            let schedule = Arc::new(Schedule { number: self.by_prices.len(), bases, is_keyed });
             self.by_prices.insert(prices, schedule.clone());
             schedule
         });
@@ -91,7 +132,8 @@ impl Schedules {
     fn bases(&mut self, graph: &Graph, dated: Dated, prices: &[(u64, SignalId)]) -> Bases {
         let mut bases = Bases::new();
         for (&price, times) in prices.iter().map(|(from_ms, _)| step_at(prices, *from_ms)) {
-            let (forms, mut from_ms) = (dated.price_forms(price), times.start);
+            let forms = if price == UNLISTED { vec![(0, PriceForm::Forgotten)] } else { dated.price_forms(price) };
+            let mut from_ms = times.start;
             while from_ms < times.end {
                 let (form, held) = step_at(&forms, from_ms);
                 bases.push((from_ms, self.basis(graph, price, form)));
@@ -110,7 +152,9 @@ impl Schedules {
         let formula = if let PriceForm::Formula(terms) = form { Formula::new(graph, terms) } else { None };
         let is_recorded = *form == PriceForm::ByWaves || formula.as_ref().is_some_and(Formula::has_authors);
         let recorded = Some(price).filter(|price| is_recorded && price.index() < graph.len());
-        let basis = Arc::new(Basis { number: self.basis_count, formula, recorded });
+        let is_keyed = form.sources().chain(form.lookups()).chain(recorded).any(|id| graph.space(id).is_some());
+        let basis =
+            Arc::new(Basis { number: self.basis_count, formula, recorded, is_keyed, is_unlisted: price == UNLISTED });
         self.basis_count += 1;
         known.push((form.clone(), basis.clone()));
         basis

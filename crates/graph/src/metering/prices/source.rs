@@ -54,6 +54,10 @@ impl Undone {
         self.0.keys().copied()
     }
 
+    pub fn stamps_of(&self, key: u64) -> impl Iterator<Item = Stamp> {
+        self.0.range((key, Stamp::default())..=(key, Stamp::NEVER)).map(|(&(_, stamp), _)| stamp)
+    }
+
     fn standing(&self, series: &Series, key: u64, stamp: Stamp) -> Option<Standing> {
         let kept = series.before(key, stamp.time_ms.saturating_add(1)).find(|sample| stamp_of(sample) <= stamp);
         match self.0.range((key, Stamp::default())..=(key, stamp)).next_back() {
@@ -69,10 +73,11 @@ impl Undone {
 }
 
 impl SourceTerm {
-    pub fn as_of(&self, series: &Series, undone: &Undone, stamp: Stamp) -> Quote {
+    /// By these of the series' keys.
+    pub fn as_of(&self, series: &Series, keys: impl IntoIterator<Item = u64>, undone: &Undone, stamp: Stamp) -> Quote {
         // Some update before this time may be missing.
         let (mut quote, mut standing, mut whole_from_ms) = (Quote::FORGOTTEN, Vec::new(), series.gap_ms());
-        for key in series.keys() {
+        for key in keys {
             let own = undone.standing(series, key, stamp);
             let since = own.as_ref().map_or(Stamp::default(), |((since, _), _)| *since);
             quote.narrow(since, next_after(series, key, stamp));

@@ -184,7 +184,7 @@ where
             let Close { growth, amounts, next, closed, past, mut pending, first_ms, aside, zone_updates, .. } = old;
             let next = next.map_or(0..0, |(start_ms, end_ms)| start_ms..end_ms);
             let (fixed, last_ms) = (next.clone(), closed.end_ms);
-            let mut new = Statements { next, fixed, last_ms, zone_updates, ..Statements::default() };
+            let mut new = Statements::<N> { next, fixed, last_ms, zone_updates, ..Statements::default() };
             if last_ms > 0 {
                 new.stated.insert(last_ms, Stated { start_ms: closed.start_ms, amount: closed.amount, revision: 0 });
             }

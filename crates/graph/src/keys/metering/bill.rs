@@ -1,0 +1,220 @@
+//! `bill`, by key.
+
+use super::costs::{Charging, Costs, Unpriced};
+use super::grain::common;
+use super::intake::{doubts_of, first_error, value_of};
+use super::pull::{ALWAYS, join};
+use super::{Grain, Intake, Sought, Teller};
+use crate::engine::widen;
+use crate::keys::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach};
+use crate::metering::piece::Piece;
+use crate::metering::pile::Pile;
+use crate::metering::prices::{Price, Schedule, UnitCost, Version, parts};
+use crate::store::Lost;
+use crate::{Error, ExactSum, IntSum, Number, Result, SignalId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// A key keeps this many amounts whose price is forgotten with their own dates.
+const PRICELESS_MAX: usize = 256;
+
+#[derive(Default)]
+pub(crate) struct KeyedBill<N> {
+    setup: Option<Setup>,
+    /// From when the open wave may have changed the price of every key.
+    moved_ms: u64,
+    /// By part, how far its amounts reach, as far as is known here.
+    until_ms: Vec<u64>,
+    number: PhantomData<fn(N)>,
+}
+
+struct Setup {
+    intake: Intake,
+    grain: Grain,
+    costs: Costs,
+    plans: Vec<Arc<Schedule>>,
+    /// Whether the price rests on nothing but those and mappings.
+    has_only_plans: bool,
+    /// The keyed signals on which it may rest, of the bill's own space and of others.
+    own: Vec<SignalId>,
+    foreign: Vec<SignalId>,
+    /// The present price, if its error is the bill's. A lookup matters only at the times of amounts.
+    shown_price: Option<SignalId>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(crate) struct Accounts<N: Number> {
+    all: KeyMap<Account<N::Sum>>,
+    until_ms: u64,
+    /// The doubts of the amounts that wait for a price, for the keys that have some.
+    awaited: KeyMap<IntSum>,
+    unknown: BTreeMap<u64, Unknown<N>>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Account<S> {
+    owed: S,
+    /// All its amounts lie in these.
+    times: Range<u64>,
+}
+
+/// Why a key has no right value, whatever price comes.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+struct Unknown<N: Number> {
+    /// The amounts whose price is forgotten.
+    priceless: Pile<N>,
+    /// A time for which it needed amounts that were forgotten.
+    lost_ms: Option<u64>,
+    /// The times of both, for which it has told a doubt.
+    doubted: Option<Range<u64>>,
+}
+
+impl Setup {
+    fn of(wave: KeyedWave) -> Self {
+        let (graph, id) = (wave.graph(), wave.facts.reactor());
+        let (costs, price) = (Costs::of(wave, id), graph.inputs(id)[0]);
+        let (plans, has_only_plans) = wave.facts.prices().plans(graph, &costs.schedule);
+        let is_in_price = |&held: &SignalId| graph.is_price_source(held) || graph.is_price_by_waves(held);
+        let keyed = graph.held(id).into_iter().filter(|&held| graph.space(held).is_some()).filter(is_in_price);
+        let (own, foreign) = keyed.partition(|&held| graph.space(held) == graph.space(id));
+        let (intake, grain, shown_price) =
+            (Intake::of(wave), Grain::of(wave, id), Some(price).filter(|&it| !graph.looks_up(it)));
+        Self { intake, grain, costs, plans, has_only_plans, own, foreign, shown_price }
+    }
+
+    /// Prices anew a key's amounts of the times whose price this wave has changed, and tells which were lost.
+    fn reprice<N: Number>(&self, sought: &Sought, charging: &mut Charging<N>, amounts: &mut Amounts) -> Lost {
+        let (price, mut lost) = (charging.price, Lost::default());
+        for times in price.moved().iter().map(|it| common(it.clone(), sought.times.clone())).filter(|it| !it.is_empty())
+        {
+            amounts.clear();
+            let gone =
+                self.intake.puller.pull_inputs(self.intake.id, Version::Present, &Sought { times, ..*sought }, amounts);
+            charging.charge_anew(amounts);
+            for times in gone.dated.into_iter().chain(gone.undated) {
+                let all = Piece::span(times.start, times.end, 0);
+                let changed =
+                    parts(&all, price, [Version::Former, Version::Present]).filter(|(_, [old, new])| old != new);
+                changed.for_each(|(part, _)| widen(&mut lost.dated, Some(part.window()), &ALWAYS));
+            }
+        }
+        lost
+    }
+}
+
+impl<N: Number> Operator for KeyedBill<N> {
+    type State = Accounts<N>;
+
+    fn begin(&mut self, wave: KeyedWave) -> Reach {
+        let is_first = self.setup.is_none();
+        let setup = self.setup.get_or_insert_with(|| Setup::of(wave));
+        if is_first {
+            self.until_ms = vec![u64::MAX; wave.graph().parts_of(setup.intake.id, false).len()];
+        }
+        let (is_edit, has_plain_news) = (wave.facts.is_edit_wave(), wave.has_plain_news());
+        let has_news = has_plain_news || setup.foreign.iter().any(|&id| !wave.touched(id).is_empty());
+        self.moved_ms = if is_edit || (has_news && !setup.has_only_plans) { 0 } else { u64::MAX };
+        for plan in setup.plans.iter().take_while(|_| is_first || has_plain_news) {
+            let plan = Price::new(wave.facts, plan);
+            plan.keep_columns();
+            self.moved_ms = plan.moved().first().map_or(u64::MAX, |times| times.start).min(self.moved_ms);
+        }
+        if setup.intake.has_plain_amounts(wave) || setup.intake.has_plain_values(wave, true) {
+            return Reach::All;
+        }
+        let parts = (0..).zip(&self.until_ms).take_while(|_| self.moved_ms < u64::MAX);
+        Reach::Parts(parts.filter(|&(_, &until_ms)| until_ms > self.moved_ms).map(|(index, _)| index).collect())
+    }
+
+    fn run(&mut self, accounts: &mut Accounts<N>, part: PartView, out: &mut Output) {
+        let setup @ Setup { intake, grain, costs, .. } = self.setup.as_ref().expect("the wave has begun");
+        let (wave, shown, name) = (part.wave, out.shown, part.wave.graph().name(intake.id));
+        let mut remapped = Vec::new();
+        for news in setup.own.iter().map(|&id| part.news(id)) {
+            remapped
+                .extend(news.changes.iter().map(|change| change.key).chain(news.changed.iter().map(|&(key, _)| key)));
+        }
+        remapped.sort_unstable();
+        let has_errors = intake.has_plain_values(wave, true);
+        let all = accounts.all.iter().take_while(|_| has_errors || accounts.until_ms > self.moved_ms);
+        let moved = all.filter(|(_, account)| has_errors || account.times.end > self.moved_ms).map(|(key, _)| key);
+        let (more, [mut pulled, mut untold]) = (
+            Vec::from_iter(moved.chain(remapped.iter().copied().filter(|&key| shown.get(key).is_some()))),
+            <[Amounts; 2]>::default(),
+        );
+        intake.each_key(part, shown, more, |mut news| {
+            let (key, account) = (news.key, accounts.all.entry(news.key));
+            intake.rewire(part, None, &mut news);
+            let mut times = Some(account.times.clone()).filter(|times| !times.is_empty());
+            widen(&mut times, Some(news.amounts.times()), &ALWAYS);
+            account.times = times.unwrap_or_default();
+            accounts.until_ms = accounts.until_ms.max(account.times.end);
+            untold.clear();
+            let told = if grain.is_wanted { &mut *out.amounts } else { &mut untold };
+            grain.with_bounds(wave, key, |bounds| {
+                let mut charging = costs.charging(&wave, key, Teller::<N>::new(key, bounds, told));
+                charging.charge(news.amounts, Version::Former);
+                if account.times.end > self.moved_ms || remapped.binary_search(&key).is_ok() {
+                    let sought = Sought { part, key, times: account.times.clone(), bounds: None };
+                    join(&mut news.lost, setup.reprice(&sought, &mut charging, &mut pulled));
+                }
+                let Unpriced { awaited, priceless } = std::mem::take(&mut charging.unpriced);
+                if !priceless.is_empty() || news.lost != Lost::default() || accounts.unknown.contains_key(&key) {
+                    let mut unknown = accounts.unknown.remove(&key).unwrap_or_default();
+                    unknown.follow(priceless, Vec::from_iter(doubts_of(&news.lost, wave)), &mut charging);
+                    accounts.unknown.extend(unknown.doubted.is_some().then_some((key, unknown)));
+                }
+                if awaited != IntSum::default() {
+                    accounts.awaited.entry(key).add_sum(&awaited);
+                    (accounts.awaited.get(key) == Some(&IntSum::default())).then(|| accounts.awaited.remove(key));
+                }
+                account.owed.add_sum(&charging.teller.finish());
+            });
+            let value = || {
+                accounts.unknown.get(&key).map_or(Ok(()), Unknown::check)?;
+                first_error(setup.shown_price.map(|price| value_of(part, price, key)).as_deref().into_iter())?;
+                intake.check(part, key)?;
+                accounts.awaited.get(key).map_or(Ok(()), |_| Err(Error::unpriced()))?;
+                account.owed.get()?.into_value()
+            };
+            out.set(key, value().unwrap_or_else(|error| error.into_value(name)));
+        });
+        self.until_ms[part.index as usize] = accounts.until_ms;
+    }
+}
+
+impl<N: Number> Unknown<N> {
+    fn check(&self) -> Result<()> {
+        self.lost_ms.or(self.priceless.first_ms()).map_or(Ok(()), |at_ms| Err(Error::unknown(at_ms)))
+    }
+
+    /// Takes what a wave could not price or find, and tells by how much the times in doubt have changed.
+    fn follow(&mut self, priceless: Vec<Piece>, lost: Vec<Piece>, charging: &mut Charging<N>) {
+        let (before, key) = (self.doubted.clone(), charging.teller.key());
+        priceless.iter().chain(&lost).for_each(|piece| widen(&mut self.doubted, Some(piece.window()), &ALWAYS));
+        self.lost_ms = self.lost_ms.or(lost.first().map(|lost| lost.from_ms));
+        for piece in priceless {
+            let from_ms = piece.from_ms;
+            // Amounts of different prices could cancel in a lump.
+            if !self.priceless.add_within(piece, PRICELESS_MAX) {
+                self.lost_ms.get_or_insert(from_ms);
+            }
+        }
+        if charging.costs.fallback.is_some() {
+            let priceless = std::mem::take(&mut self.priceless).since(0);
+            priceless.into_iter().for_each(|piece| charging.book(piece.of_key(key), UnitCost::Forgotten));
+            self.lost_ms = None;
+        }
+        self.doubted = self.doubted.take().filter(|_| self.check().is_err());
+        if self.doubted != before {
+            let doubt = |times: &Range<u64>| Piece::span(times.start, times.end, (times.end - times.start) as i64);
+            let doubts = before.iter().map(|times| doubt(times).undone()).chain(self.doubted.iter().map(doubt));
+            doubts.for_each(|doubt| charging.teller.doubt(&doubt));
+        }
+    }
+}

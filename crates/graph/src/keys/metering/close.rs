@@ -1,0 +1,102 @@
+//! `close`, by key. A period with an amount that nobody knows closes as an error, and again once that is known.
+
+use super::periods::{Doubts, Now, PeriodKind, Rows, Settled};
+use crate::metering::periods::{Booked, PackedStatements, Periods, Stated, StatedPeriods, Statements};
+use crate::standard::{Closing, Statement};
+use crate::{Custom, Data, Error, ExactSum, Number, Result, Value};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::LazyLock;
+
+pub(crate) struct KeyedClose {
+    pub settle_after_ms: u64,
+}
+
+fn statement<N: Number>(end_ms: u64, stated: Stated<N::Sum>, doubts: Option<&Doubts>) -> Result<Value>
+where
+    Statement<N>: Custom,
+{
+    if doubts.is_some_and(|doubts| doubts.closed.contains_key(&end_ms)) {
+        return Err(Error::in_doubt());
+    }
+    let Stated { start_ms, amount, revision } = stated;
+    Closing { start_ms, end_ms, amount: amount.get()?, revision: Some(revision) }.into_value()
+}
+
+/// What all keys share until their first statement.
+fn no_statement<N: Number>() -> Result<Value> {
+    static OF_INTS: LazyLock<Result<Value>> = LazyLock::new(|| Closing::<i64>::default().into_value());
+    static OF_FLOATS: LazyLock<Result<Value>> = LazyLock::new(|| Closing::<f64>::default().into_value());
+    if N::IS_EXACT { OF_INTS.clone() } else { OF_FLOATS.clone() }
+}
+
+impl Doubts {
+    /// The periods that have come into doubt or out of it since they were closed, or that were not closed yet.
+    fn unshown(&self) -> impl Iterator<Item = Range<u64>> {
+        let new = self.periods.iter().filter(|(end_ms, _)| !self.closed.contains_key(end_ms));
+        let old = self.closed.iter().filter(|(end_ms, _)| !self.periods.contains_key(end_ms));
+        old.map(|(&end_ms, &start_ms)| start_ms..end_ms).chain(new.map(|(&end_ms, it)| it.start_ms..end_ms))
+    }
+}
+
+impl<N: Number> PeriodKind<N> for KeyedClose
+where
+    Statement<N>: Custom,
+{
+    type Periods = Statements<N, PackedStatements>;
+
+    fn sums(statements: &mut Self::Periods) -> &mut BTreeMap<u64, Booked<N::Sum>> {
+        &mut statements.unstated
+    }
+
+    fn settle(&self, statements: &mut Self::Periods, doubts: &mut Doubts, now: Now) -> Result<Settled> {
+        let (Now { calendar, clock_ms, input, last_ms }, settle_after_ms) = (now, self.settle_after_ms);
+        // A statement would lack an amount that nobody knows, so periods wait until the input is known again.
+        input.err().filter(Error::is_unknown).map_or(Ok(()), Err)?;
+        let stated = |statements: &Self::Periods, end_ms| StatedPeriods::<N::Sum>::get(&statements.stated, end_ms);
+        let due_ms_of = |statements: &Self::Periods, period: &Range<u64>| match stated(statements, period.end) {
+            Some(_) => 0,
+            None if period.end <= statements.next.start => period.end.saturating_add(settle_after_ms),
+            None => u64::MAX,
+        };
+        let again = doubts.unshown().find(|period| due_ms_of(statements, period) <= clock_ms);
+        let due_ms = match again {
+            Some(period) => {
+                statements.close_again(period);
+                0
+            }
+            None => statements.close_one(calendar, clock_ms, settle_after_ms)?,
+        };
+        let (end_ms, last) = (statements.last_ms, stated(statements, statements.last_ms));
+        match doubts.periods.get(&end_ms) {
+            Some(doubt) => doubts.closed.insert(end_ms, doubt.start_ms),
+            None => doubts.closed.remove(&end_ms),
+        };
+        let due_ms = doubts.unshown().map(|period| due_ms_of(statements, &period)).fold(due_ms, u64::min);
+        let open = statements.around(last_ms.unwrap_or(clock_ms), calendar)?;
+        let is_later = open.end.saturating_add(settle_after_ms) >= due_ms && stated(statements, open.end).is_none();
+        let value = last.map_or_else(no_statement::<N>, |last| statement::<N>(end_ms, last, Some(doubts)));
+        Ok(Settled { value, due_ms, open: is_later.then_some(open) })
+    }
+
+    fn grown(_: i64) -> Option<Value> {
+        None
+    }
+}
+
+impl Rows {
+    /// Of a `close`: the latest statement of each of a key's periods that begins in these times, with its start. Rising.
+    pub fn statements<N: Number>(&self, key: u64, times: Range<u64>) -> Vec<(u64, Result<Value>)>
+    where
+        Statement<N>: Custom,
+    {
+        let Some(Statements { stated, .. }) = self.all.get(key).map(|row| row.unpack::<N, KeyedClose>()) else {
+            return Vec::new();
+        };
+        let all = StatedPeriods::<N::Sum>::all(&stated).filter(|(_, stated)| times.contains(&stated.start_ms));
+        let mut all =
+            Vec::from_iter(all.map(|(end_ms, it)| (it.start_ms, statement::<N>(end_ms, it, self.doubts.get(key)))));
+        all.sort_by_key(|&(start_ms, _)| start_ms);
+        all
+    }
+}

@@ -1,0 +1,148 @@
+//! What one key's amounts cost.
+
+use super::Teller;
+use crate::keys::{Amounts, KeyedWave, Run};
+use crate::metering::piece::{Factor, Original, Piece, Scalar};
+use crate::metering::prices::{IRREGULAR, Price, Schedule, UnitCost, Version, is_nothing, parts};
+use crate::{ExactSum, IntSum, Number, SignalId};
+use std::cell::RefCell;
+use std::sync::Arc;
+
+/// The price of one bill.
+pub(super) struct Costs {
+    pub schedule: Arc<Schedule>,
+    pub fallback: Option<Scalar>,
+    /// Room for the former and the present prices of a run.
+    columns: RefCell<[Vec<i64>; 2]>,
+}
+
+/// What has got no price, beside what is told.
+#[derive(Default)]
+pub(super) struct Unpriced {
+    /// The doubts of the amounts that wait for one.
+    pub awaited: IntSum,
+    /// The amounts whose price is forgotten.
+    pub priceless: Vec<Piece>,
+}
+
+/// Prices one key's amounts.
+pub(super) struct Charging<'a, N: Number> {
+    pub costs: &'a Costs,
+    pub price: Price<'a>,
+    pub teller: Teller<'a, N>,
+    pub unpriced: Unpriced,
+}
+
+impl Costs {
+    pub fn of(wave: KeyedWave, bill: SignalId) -> Self {
+        let params = serde_json::from_str::<serde_json::Value>(wave.graph().params(bill)).unwrap_or_default();
+        let fallback =
+            params.get("fallback_price").and_then(|it| it.as_i64().map(Scalar::Int).or(it.as_f64().map(Scalar::Float)));
+        Self { schedule: wave.facts.prices().schedule(wave.graph(), bill, 0), fallback, columns: RefCell::default() }
+    }
+
+    pub fn charging<'a, N: Number>(&'a self, wave: &'a KeyedWave, key: u64, teller: Teller<'a, N>) -> Charging<'a, N> {
+        let price = Price::new(wave.facts, &self.schedule).of_key(wave, key);
+        Charging { costs: self, price, teller, unpriced: Unpriced::default() }
+    }
+}
+
+impl<N: Number> Charging<'_, N> {
+    fn is_of_this_wave(&self, piece: &Piece) -> bool {
+        piece.arrival.is_some_and(|arrival| arrival.wave == self.price.arrival.wave)
+    }
+
+    /// This wave's undated amounts have the present price in any version.
+    pub fn charge(&mut self, amounts: &Amounts, version: Version) {
+        for run in amounts.runs() {
+            let [column, _] = &mut *self.costs.columns.borrow_mut();
+            self.column(run, version, column);
+            self.take_run(run, column, |this, piece| this.charge_piece(piece, version));
+        }
+        amounts.pieces.iter().for_each(|piece| self.charge_piece(piece, version));
+        amounts.doubts.iter().for_each(|doubt| self.teller.doubt(doubt));
+    }
+
+    /// Brings amounts from their former price to their present one.
+    pub fn charge_anew(&mut self, amounts: &Amounts) {
+        for run in amounts.runs() {
+            let [former, steps] = &mut *self.costs.columns.borrow_mut();
+            self.column(run, Version::Former, former);
+            self.column(run, Version::Present, steps);
+            for (new, &old) in steps.iter_mut().zip(&*former) {
+                *new = new.checked_sub(old).filter(|_| *new != IRREGULAR && old != IRREGULAR).unwrap_or(IRREGULAR);
+            }
+            self.take_run(run, steps, Self::charge_piece_anew);
+        }
+        amounts.pieces.iter().for_each(|piece| self.charge_piece_anew(piece));
+    }
+
+    fn column(&self, run: Run, version: Version, column: &mut Vec<i64>) {
+        if N::IS_EXACT { self.price.column(run, version, column) } else { *column = vec![IRREGULAR; run.ints.len()] }
+    }
+
+    fn take_run(&mut self, run: Run, prices: &[i64], irregular: impl Fn(&mut Self, &Piece)) {
+        if !prices.contains(&IRREGULAR) {
+            return self.teller.priced_run(run, prices);
+        }
+        let mut step = 0;
+        for alike in prices.chunk_by(|one, next| (*one == IRREGULAR) == (*next == IRREGULAR)) {
+            let steps = run.steps(step..step + alike.len());
+            match alike[0] {
+                IRREGULAR => steps.pieces().for_each(|piece| irregular(self, &piece)),
+                _ => self.teller.priced_run(steps, alike),
+            }
+            step += alike.len();
+        }
+    }
+
+    fn charge_piece(&mut self, piece: &Piece, version: Version) {
+        let version = if self.is_of_this_wave(piece) { Version::Present } else { version };
+        parts(piece, self.price, [version]).for_each(|(part, [cost])| self.book(part, cost));
+    }
+
+    fn charge_piece_anew(&mut self, piece: &Piece) {
+        if self.is_of_this_wave(piece) {
+            return;
+        }
+        for (part, [old, new]) in parts(piece, self.price, [Version::Former, Version::Present]) {
+            if old != new {
+                self.book(part.clone().undone(), old);
+                self.book(part, new);
+            }
+        }
+    }
+
+    pub fn book(&mut self, part: Piece, cost: UnitCost) {
+        let is_cut_lump = matches!(part.original, Original::Lump(_)) && part.window() != (part.at_ms..part.until_ms);
+        let price = match (cost, self.costs.fallback) {
+            _ if is_cut_lump && self.costs.fallback.is_none() => return self.unpriced.priceless.push(part),
+            _ if is_nothing::<N>(&part) => return,
+            (UnitCost::Known(price), _) | (UnitCost::Forgotten, Some(price)) => price,
+            (UnitCost::Forgotten, None) => return self.unpriced.priceless.push(part),
+            (UnitCost::Awaited, _) => {
+                let doubt = doubt_of(part);
+                doubt.add_to::<i64>(&mut self.unpriced.awaited);
+                return self.teller.doubt(&doubt);
+            }
+        };
+        if price.to_float() != 0.0 {
+            self.teller.piece(&part.times(if N::IS_EXACT { price } else { Scalar::Float(price.to_float()) }));
+        }
+    }
+}
+
+/// A measure of a part that is above 0 unless the part is 0, and adds up however the amount is cut.
+fn doubt_of(part: Piece) -> Piece {
+    let size = |int: i64| Scalar::Int(int.saturating_abs());
+    let (original, factor) = match part.original {
+        Original::Even(Scalar::Int(int)) => (Original::Even(size(int)), Factor::ONE),
+        Original::Lump(Scalar::Int(int)) => (Original::Lump(size(int)), Factor::ONE),
+        Original::Divided(_) => {
+            let whole = Piece { factor: Factor::ONE, is_taken_back: false, ..part.clone() }.sum::<i64>();
+            (part.original.clone(), Factor::Int(i128::from(whole.get().unwrap_or(1).signum()).into()))
+        }
+        _ => (Original::Even(size((part.until_ms - part.at_ms) as i64)), Factor::ONE),
+    };
+    Piece { original, factor, ..part }
+}

@@ -1,0 +1,275 @@
+//! How finely a running total must tell its amounts.
+
+use super::Mapping;
+use crate::keys::{Amounts, KeyedWave, Run, Shape};
+use crate::metering::periods::Calendar;
+use crate::metering::piece::Piece;
+use crate::metering::pile::quarter_hour_of;
+use crate::metering::prices::Version;
+use crate::{Data, ExactSum, Feed, Graph, IntSum, Number, SignalId, Sort};
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+/// Gives the times around one whose amounts may be told as one sum. `None` if each amount must stay as it is.
+pub(crate) type Bounds<'a> = Option<&'a dyn Fn(u64) -> Range<u64>>;
+
+/// What the readers of a total need, before and after the latest edit, also through others that pass its amounts on.
+#[derive(Default)]
+pub(crate) struct Grain {
+    /// Some reader takes its amounts.
+    pub is_wanted: bool,
+    /// Some reader can tell them from their sum over any time.
+    pub is_each: bool,
+    calendars: Vec<Calendar>,
+    cuts: Vec<u64>,
+    /// Some calendar keeps bounds that its zone's present rules do not tell.
+    is_by_quarter_hours: bool,
+    mappings: Vec<Mapping>,
+    /// Stretches that have been asked for, by their end, and the last of those.
+    known: RefCell<BTreeMap<u64, u64>>,
+    last: Cell<(u64, u64)>,
+}
+
+const KNOWN_MAX: usize = 100_000;
+
+impl Grain {
+    /// Of any total, also a plain one or one that gathers. The graph has been settled.
+    pub fn of(wave: KeyedWave, total: SignalId) -> Self {
+        let (graph, mut grain) = (wave.graph(), Self::default());
+        // Each with whether it lies beyond a reactor that gathers.
+        let (mut unvisited, mut seen) = (vec![(total, graph.gathers(total))], BTreeSet::new());
+        while let Some((id, is_gathered)) = unvisited.pop() {
+            for &reader in graph.readers(id).iter().filter(|&&reader| takes_amounts(graph, reader, id)) {
+                grain.is_wanted = true;
+                let (traits, has_price) =
+                    (graph.setup(reader).kind.traits, graph.read_over_time(reader).next().is_some());
+                let rounds =
+                    graph.divides(reader) || (traits.weights.is_some() && graph.value_type(reader) == f64::TYPE);
+                match traits.sort {
+                    _ if !seen.insert((reader, is_gathered)) => {}
+                    Sort::Following => grain.add_calendars(graph, reader),
+                    // A group's sums cannot be cut later, when its own mapping changes.
+                    Sort::Relaying if graph.gathers(reader) && !(has_price && is_gathered) => {
+                        grain.mappings.extend(has_price.then(|| Mapping::of(wave, reader)));
+                        unvisited.push((reader, true));
+                    }
+                    Sort::Adding | Sort::Relaying if !has_price && !rounds => unvisited.push((reader, is_gathered)),
+                    _ => grain.is_each = true,
+                }
+            }
+        }
+        Self { cuts: graph.cuts().to_vec(), ..grain }
+    }
+
+    fn add_calendars(&mut self, graph: &Graph, reader: SignalId) {
+        for dated in [graph.dated_before(), graph.dated()] {
+            self.calendars.extend(Calendar::of(dated, reader, |json| graph.read_params(json)));
+        }
+        self.is_by_quarter_hours |= graph.setup(reader).zone_updates > 0;
+    }
+
+    /// The times around this one that no reader's calendar or wiring cuts.
+    #[inline]
+    pub fn stretch(&self, time_ms: u64) -> Range<u64> {
+        let (start_ms, end_ms) = self.last.get();
+        if (start_ms..end_ms).contains(&time_ms) {
+            return start_ms..end_ms;
+        }
+        let known = self.known.borrow().range(time_ms + 1..).next().map(|(&end_ms, &start_ms)| start_ms..end_ms);
+        let stretch = known.filter(|known| known.start <= time_ms).unwrap_or_else(|| self.find(time_ms));
+        self.last.set((stretch.start, stretch.end));
+        stretch
+    }
+
+    fn find(&self, time_ms: u64) -> Range<u64> {
+        let next = self.cuts.partition_point(|&cut_ms| cut_ms <= time_ms);
+        let uncut = *self.cuts[..next].last().unwrap_or(&0)..*self.cuts.get(next).unwrap_or(&u64::MAX);
+        let periods = self.calendars.iter().map(|calendar| period_of(calendar, time_ms));
+        let stretch = periods.chain(self.is_by_quarter_hours.then(|| quarter_hour_of(time_ms))).fold(uncut, common);
+        let mut known = self.known.borrow_mut();
+        if known.len() >= KNOWN_MAX {
+            known.clear();
+        }
+        known.insert(stretch.end, stretch.start);
+        stretch
+    }
+
+    /// Gives one key's bounds, which include its changes of mapping, before and after the open wave.
+    pub fn with_bounds<T>(&self, wave: KeyedWave, key: u64, work: impl FnOnce(Bounds) -> T) -> T {
+        let unmoved = Cell::new((0, 0));
+        let bounds = |time_ms: u64| {
+            if !(unmoved.get().0..unmoved.get().1).contains(&time_ms) {
+                let versions = self.mappings.iter().flat_map(|it| [(it, Version::Former), (it, Version::Present)]);
+                let times =
+                    versions.map(|(it, version)| it.at(wave, key, time_ms, version).times).fold(0..u64::MAX, common);
+                unmoved.set((times.start, times.end));
+            }
+            common(self.stretch(time_ms), unmoved.get().0..unmoved.get().1)
+        };
+        work(if self.is_each { None } else { Some(&bounds) })
+    }
+}
+
+fn takes_amounts(graph: &Graph, reader: SignalId, id: SignalId) -> bool {
+    let is_wired =
+        || [graph.dated_before(), graph.dated()].iter().any(|it| it.wires(reader).iter().any(|it| it.input == id));
+    let reads_updates = |(input, port): (_, &crate::author::ports::Port)| {
+        input == id && (port.reads_each_update || graph.has_own_kind(reader))
+    };
+    let is_fed = graph.feed(reader, id) == Feed::Amounts;
+    is_fed && ((graph.has_dated_wiring(reader) && is_wired()) || graph.ported(reader).any(reads_updates))
+}
+
+/// A time that no calendar has is an error for its reader, whatever the bounds.
+pub(super) fn period_of(calendar: &Calendar, time_ms: u64) -> Range<u64> {
+    calendar.around(time_ms).unwrap_or(time_ms..u64::MAX)
+}
+
+pub(super) fn common(one: Range<u64>, other: Range<u64>) -> Range<u64> {
+    one.start.max(other.start)..one.end.min(other.end)
+}
+
+/// Tells one key's amounts. Those that follow each other between two bounds become one sum, which lies at the time of the first.
+pub(crate) struct Teller<'a, N: Number> {
+    key: u64,
+    bounds: Bounds<'a>,
+    out: &'a mut Amounts,
+    stretch: Range<u64>,
+    first_ms: u64,
+    sum: N::Sum,
+    doubt: IntSum,
+    total: N::Sum,
+}
+
+impl<'a, N: Number> Teller<'a, N> {
+    pub fn new(key: u64, bounds: Bounds<'a>, out: &'a mut Amounts) -> Self {
+        let (sum, doubt, total) = Default::default();
+        Self { key, bounds, out, stretch: 0..0, first_ms: 0, sum, doubt, total }
+    }
+
+    pub fn key(&self) -> u64 {
+        self.key
+    }
+
+    pub fn amounts(&mut self, amounts: &Amounts) {
+        amounts.runs().for_each(|run| self.run(run));
+        amounts.pieces.iter().for_each(|piece| self.piece(piece));
+        amounts.doubts.iter().for_each(|doubt| self.doubt(doubt));
+    }
+
+    pub fn run(&mut self, run: Run) {
+        if self.bounds.is_none() {
+            run.add_to::<N>(&mut self.total);
+            return self.out.push(run);
+        }
+        self.cut(run, |sum, steps| run.steps(steps).add_to::<N>(sum), |step| run.piece(step));
+    }
+
+    /// Each step times its price. `N` is `i64`.
+    pub fn priced_run(&mut self, run: Run, prices: &[i64]) {
+        let piece = |step: usize| run.piece(step).times(prices[step]);
+        if self.bounds.is_none() {
+            let steps = (0..prices.len()).filter(|&step| run.ints[step] != 0 && prices[step] != 0);
+            return steps.for_each(|step| self.piece(&piece(step)));
+        }
+        let add = |sum: &mut N::Sum, steps: Range<usize>| {
+            let cost = dot(&run.ints[steps.clone()], &prices[steps.clone()]);
+            match cost.and_then(|cost| N::sum_of_tally(|| cost)) {
+                Some(cost) if run.is_taken_back => sum.remove_sum(&cost),
+                Some(cost) => sum.add_sum(&cost),
+                None => steps.for_each(|step| piece(step).add_to::<N>(sum)),
+            }
+        };
+        self.cut(run, add, piece);
+    }
+
+    /// Takes the steps between two bounds together, and one that a bound cuts as a piece.
+    fn cut(&mut self, run: Run, add: impl Fn(&mut N::Sum, Range<usize>), piece: impl Fn(usize) -> Piece) {
+        let mut step = 0;
+        while step < run.ints.len() {
+            self.move_to(run.time_ms(step));
+            let end = run.steps_in(&(0..self.stretch.end)).end;
+            if end > step {
+                add(&mut self.sum, step..end)
+            } else {
+                self.piece(&piece(step))
+            }
+            step = end.max(step + 1);
+        }
+    }
+
+    pub fn piece(&mut self, piece: &Piece) {
+        if self.bounds.is_none() || piece.arrival.is_some() {
+            piece.add_to::<N>(&mut self.total);
+            return self.out.pieces.push(piece.clone());
+        }
+        self.each_part(piece, |teller, part| part.add_to::<N>(&mut teller.sum));
+    }
+
+    pub fn doubt(&mut self, doubt: &Piece) {
+        if self.bounds.is_none() || doubt.arrival.is_some() {
+            return self.out.doubts.push(doubt.clone().of_key(self.key));
+        }
+        self.each_part(doubt, |teller, part| part.add_to::<i64>(&mut teller.doubt));
+    }
+
+    fn each_part(&mut self, piece: &Piece, add: impl Fn(&mut Self, Piece)) {
+        let mut from_ms = piece.from_ms;
+        while from_ms < piece.to_ms {
+            self.move_to(from_ms);
+            piece.clip(from_ms..self.stretch.end).into_iter().for_each(|part| add(self, part));
+            from_ms = self.stretch.end;
+        }
+    }
+
+    #[inline]
+    fn move_to(&mut self, time_ms: u64) {
+        if let Some(bounds) = self.bounds.filter(|_| !self.stretch.contains(&time_ms)) {
+            self.flush();
+            (self.stretch, self.first_ms) = (bounds(time_ms), time_ms);
+        }
+    }
+
+    fn flush(&mut self) {
+        let (key, start_ms, sum) = (self.key, self.first_ms, std::mem::take(&mut self.sum));
+        let place = || Piece::point(start_ms, 0).of_key(key);
+        self.total.add_sum(&sum);
+        match as_int::<N>(&sum) {
+            Some(0) => {}
+            Some(int) => {
+                self.out.push(Run {
+                    key,
+                    start_ms,
+                    step_ms: 1,
+                    shape: Shape::Point,
+                    is_taken_back: false,
+                    ints: &[int],
+                });
+            }
+            None => Piece::of_sum::<N>(&place(), &sum, |piece| self.out.pieces.push(piece)),
+        }
+        if self.doubt != IntSum::default() {
+            Piece::of_sum::<i64>(&place(), &std::mem::take(&mut self.doubt), |doubt| self.out.doubts.push(doubt));
+        }
+    }
+
+    /// Gives the sum of all that it has taken.
+    pub fn finish(mut self) -> N::Sum {
+        self.flush();
+        self.total
+    }
+}
+
+/// `None` for floats, and for a sum that fits no value.
+#[inline]
+pub(super) fn as_int<N: Number>(sum: &N::Sum) -> Option<i64> {
+    let number = N::IS_EXACT.then(|| sum.get().ok())??;
+    if let crate::metering::piece::Scalar::Int(int) = number.into() { Some(int) } else { None }
+}
+
+/// `None` if it overflows.
+#[inline]
+fn dot(one: &[i64], other: &[i64]) -> Option<i128> {
+    one.iter().zip(other).try_fold(0i128, |sum, (&one, &other)| sum.checked_add(i128::from(one) * i128::from(other)))
+}

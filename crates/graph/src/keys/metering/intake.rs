@@ -1,0 +1,212 @@
+//! Collects what a keyed reactor is to count in a wave, key by key.
+
+use super::pull::{ALWAYS, join};
+use super::wiring::{Lead, Wiring};
+use super::{Bounds, Puller, Sought};
+use crate::engine::pieces;
+use crate::engine::taps::Supply;
+use crate::keys::{Amounts, KeyMap, KeyedWave, PartView, Run};
+use crate::metering::piece::Piece;
+use crate::metering::prices::Version;
+use crate::store::Lost;
+use crate::{Change, Error, Result, SignalId, Value};
+use std::borrow::Cow;
+use std::sync::Arc;
+
+/// Of one reactor. It may be kept from wave to wave.
+pub(crate) struct Intake {
+    pub id: SignalId,
+    pub puller: Puller,
+    wiring: Arc<Wiring>,
+    /// Its present inputs.
+    keyed: Vec<SignalId>,
+    plain: Vec<SignalId>,
+    /// Those of its meters that can show an error.
+    fallible: Vec<SignalId>,
+}
+
+/// One reason to visit a key, with the place of its lead.
+enum Item<'a> {
+    Nothing,
+    Run(usize, Run<'a>),
+    Piece(usize, &'a Piece),
+    Doubt(usize, &'a Piece),
+    Change(usize, &'a Change<Value>),
+}
+
+/// What a key has in the open wave.
+pub(crate) struct KeyNews<'a> {
+    pub key: u64,
+    /// By the wiring before this wave.
+    pub amounts: &'a mut Amounts,
+    /// A new key gets all amounts of its plain inputs, and these were gone.
+    pub lost: Lost,
+}
+
+impl Intake {
+    /// Of the reactor that runs.
+    pub fn of(wave: KeyedWave) -> Self {
+        let (graph, id, puller) = (wave.graph(), wave.facts.reactor(), Puller::default());
+        let (keyed, plain) = graph.inputs(id).iter().partition(|&&input| graph.space(input).is_some());
+        let meters = graph.ported(id).filter(|(_, port)| !port.reads_past).map(|(input, _)| input);
+        let fallible = meters.filter(|&input| !graph.is_source(input)).collect();
+        Self { id, wiring: puller.wiring(wave, id), puller, keyed, plain, fallible }
+    }
+
+    fn leads(&self, wave: KeyedWave) -> &[Lead] {
+        self.wiring.leads(if wave.facts.is_edit_wave() { Version::Former } else { Version::Present })
+    }
+
+    /// Whether a plain signal has amounts for all keys.
+    pub fn has_plain_amounts(&self, wave: KeyedWave) -> bool {
+        self.leads(wave).iter().any(|lead| !lead.is_keyed && wave.facts.has_news(lead.input))
+    }
+
+    /// Whether a plain input has another value, as far as errors or as far as numbers matter.
+    pub fn has_plain_values(&self, wave: KeyedWave, only_errors: bool) -> bool {
+        let values = self.plain.iter().map(|&id| (wave.facts.value(id), wave.facts.previous(id)));
+        values.filter(|(new, old)| new != old).any(|(new, old)| !only_errors || new.is_error() || old.is_error())
+    }
+
+    /// Visits, rising, each key that has amounts or another value on an input, and those among `more`.
+    /// In an edit's wave, and if a plain input has amounts, those are all keys. `known` are those that it has had.
+    pub fn each_key<T>(
+        &self,
+        part: PartView,
+        known: &KeyMap<T>,
+        more: impl IntoIterator<Item = u64>,
+        mut each: impl FnMut(KeyNews),
+    ) {
+        let (wave, leads) = (part.wave, self.leads(part.wave));
+        let (mut items, arrival) =
+            (Vec::from_iter(more.into_iter().map(|key| (key, Item::Nothing))), wave.facts.arrival());
+        for &input in &self.keyed {
+            items.extend(part.news(input).changed.iter().map(|&(key, _)| (key, Item::Nothing)));
+        }
+        if wave.facts.is_edit_wave() || part.is_new {
+            items
+                .extend(self.keyed.iter().flat_map(|&input| part.values(input).keys()).map(|key| (key, Item::Nothing)));
+        }
+        let mut plain = Amounts::default();
+        for (place, lead) in leads.iter().enumerate() {
+            if !lead.is_keyed {
+                wave.facts
+                    .each_change_of(lead.input, lead.tap.supply, &mut |it| lead.pass_piece(0, it, &ALWAYS, &mut plain));
+                continue;
+            }
+            let news = part.news(lead.input);
+            let amounts = match lead.tap.supply {
+                Supply::Track(of) => part.source(lead.input).and_then(|source| source.tracked(of)),
+                _ => {
+                    items.extend(news.changes.iter().map(|change| (change.key, Item::Change(place, change))));
+                    Some(&news.amounts)
+                }
+            };
+            for amounts in amounts.into_iter() {
+                items.extend(amounts.runs().map(|run| (run.key, Item::Run(place, run))));
+                items.extend(amounts.pieces.iter().map(|piece| (piece.key, Item::Piece(place, piece))));
+                items.extend(amounts.doubts.iter().map(|doubt| (doubt.key, Item::Doubt(place, doubt))));
+            }
+        }
+        if wave.facts.is_edit_wave() || !plain.is_empty() {
+            items.extend(known.keys().map(|key| (key, Item::Nothing)));
+        }
+        items.sort_by_key(|&(key, _)| key);
+        let (amounts, has_plain) = (&mut Amounts::default(), leads.iter().any(|lead| !lead.is_keyed));
+        for items in items.chunk_by(|one, next| one.0 == next.0) {
+            let (key, mut lost) = (items[0].0, Lost::default());
+            amounts.clear();
+            for (_, item) in items {
+                match *item {
+                    Item::Nothing => {}
+                    Item::Run(place, run) => leads[place].pass_run(run, &ALWAYS, amounts),
+                    Item::Piece(place, piece) => leads[place].pass_piece(key, piece, &ALWAYS, amounts),
+                    Item::Doubt(place, doubt) => leads[place].pass_doubt(key, doubt, &ALWAYS, amounts),
+                    Item::Change(place, change) => {
+                        pieces::of_change(change, arrival)
+                            .for_each(|it| leads[place].pass_piece(key, &it, &ALWAYS, amounts));
+                    }
+                }
+            }
+            if has_plain && known.get(key).is_none() {
+                let sought = Sought { part, key, times: ALWAYS, bounds: None };
+                let leads = leads.iter().filter(|lead| !lead.is_keyed);
+                leads.for_each(|lead| join(&mut lost, self.puller.pull_lead(lead, &sought, amounts)));
+            } else {
+                amounts.pieces.extend(plain.pieces.iter().map(|piece| piece.clone().of_key(key)));
+            }
+            each(KeyNews { key, amounts, lost });
+        }
+    }
+
+    /// In an edit's wave, adds what the former or the present wiring lets through, from where the two differ and at
+    /// least from the start of the times on.
+    pub fn restate(&self, version: Version, sought: &Sought, out: &mut Amounts) -> Lost {
+        let mut lost = Lost::default();
+        for lead in self.wiring.leads(version).iter().take_while(|_| sought.part.wave.facts.is_edit_wave()) {
+            let changed = self.wiring.changed.iter().find(|&&(input, _)| input == lead.input);
+            let times = changed.map_or(u64::MAX, |&(_, from_ms)| from_ms).min(sought.times.start)..u64::MAX;
+            join(&mut lost, self.puller.pull_lead(lead, &Sought { times, ..*sought }, out));
+        }
+        lost
+    }
+
+    /// Brings a key's news from the former wiring to the present one.
+    pub fn rewire(&self, part: PartView, bounds: Bounds, KeyNews { key, amounts, lost }: &mut KeyNews) {
+        if part.wave.facts.is_edit_wave() && !self.wiring.changed.is_empty() {
+            let (sought, mut former) =
+                (Sought { part, key: *key, times: u64::MAX..u64::MAX, bounds }, Amounts::default());
+            join(lost, self.restate(Version::Former, &sought, &mut former));
+            former.undo();
+            amounts.extend(&former);
+            join(lost, self.restate(Version::Present, &sought, amounts));
+        }
+    }
+
+    /// Fails if one of its present meters shows an error for the key.
+    pub fn check(&self, part: PartView, key: u64) -> Result<()> {
+        let value = |&id: &SignalId| match self.plain.contains(&id) {
+            true => Some(part.wave.facts.value(id)),
+            false => part.values(id).get(key),
+        };
+        first_error(self.fallible.iter().filter_map(value))
+    }
+
+    /// The samples that came after their tracks had forgotten their time.
+    pub(super) fn left_out<'a>(&self, part: PartView<'a>) -> impl Iterator<Item = &'a Change<Value>> {
+        self.wiring.leads(Version::Present).iter().filter(|lead| lead.is_keyed).flat_map(move |lead| {
+            let of = if let Supply::Track(of) = lead.tap.supply { Some(of) } else { None };
+            let all = of.zip(part.source(lead.input)).into_iter().flat_map(|(of, source)| source.tracks().left_out(of));
+            all.filter(|change| change.at_ms.is_some_and(|at_ms| lead.tap.dated.contains(&at_ms)))
+        })
+    }
+}
+
+/// An unknown input shows before any other error.
+pub(super) fn first_error<'a>(values: impl Iterator<Item = &'a Value>) -> Result<()> {
+    let errors = values
+        .filter_map(|value| if let Value::Error(cause) = value { Some(Error::passed_on(cause.clone())) } else { None });
+    errors.min_by_key(Error::gives_way).map_or(Ok(()), Err)
+}
+
+/// What a reactor reads of an input for one key. An absent total is 0, and an absent level an error.
+pub(super) fn value_of(part: PartView<'_>, id: SignalId, key: u64) -> Cow<'_, Value> {
+    let graph = part.wave.graph();
+    let absent = || match graph.is_source(id) {
+        true => graph.source_setup(id).unwritten(graph.name(id)),
+        false if graph.is_total(id) => Value::Int(0),
+        false => Error::missing().into_value(graph.name(id)),
+    };
+    match graph.space(id) {
+        Some(_) => part.values(id).get(key).map_or_else(|| Cow::Owned(absent()), Cow::Borrowed),
+        None => Cow::Borrowed(part.wave.facts.value(id)),
+    }
+}
+
+/// Doubts that stay, for the times in which amounts that were needed are lost.
+pub(crate) fn doubts_of(lost: &Lost, wave: KeyedWave) -> impl Iterator<Item = Piece> {
+    // Only what is over can be lost.
+    let until_ms = wave.facts.arrival().time_ms.max(wave.facts.arrival().clock_ms()) + 1;
+    let all = lost.dated.iter().chain(&lost.undated).map(move |it| it.start..it.end.min(until_ms.max(it.start + 1)));
+    all.map(|times| Piece::span(times.start, times.end, (times.end - times.start) as i64))
+}

@@ -1,0 +1,106 @@
+//! `sum` and `linear`, by key. The value is that of the present inputs. Of running totals, the amounts are passed on.
+
+use super::intake::{KeyNews, doubts_of, first_error, value_of};
+use super::{Grain, Intake, Sought, Teller};
+use crate::engine::pieces::condense;
+use crate::keys::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Run};
+use crate::metering::piece::Piece;
+use crate::metering::prices::Version;
+use crate::metering::quotient::replace;
+use crate::standard::LinearParams;
+use crate::{ExactSum, IntSum, Number, Result, Value};
+
+pub(crate) struct KeyedLinear<N> {
+    params: LinearParams<N>,
+    setup: Option<Setup>,
+}
+
+struct Setup {
+    intake: Intake,
+    grain: Grain,
+    is_total: bool,
+    /// It divides ints, or an edit may make it do so.
+    keeps_numerators: bool,
+    divides: bool,
+}
+
+impl<N: Number> KeyedLinear<N> {
+    pub fn new(params: LinearParams<N>) -> Self {
+        Self { params, setup: None }
+    }
+
+    fn value(&self, part: PartView, key: u64) -> Result<Value> {
+        let inputs = part.wave.graph().inputs(part.wave.facts.reactor());
+        let values = Vec::from_iter(inputs.iter().map(|&input| value_of(part, input, key)));
+        first_error(values.iter().map(|value| &**value))?;
+        let numerator = self.params.numerator(values.iter().flat_map(|value| N::from_value(value)));
+        numerator.divided_by(self.params.divisor)?.into_value()
+    }
+}
+
+impl<N: Number> Operator for KeyedLinear<N> {
+    /// The sum of all that each key has divided.
+    type State = KeyMap<IntSum>;
+
+    fn begin(&mut self, wave: KeyedWave) -> Reach {
+        let Setup { intake, .. } = self.setup.get_or_insert_with(|| {
+            let (graph, id) = (wave.graph(), wave.facts.reactor());
+            let (is_total, divides) = (graph.is_total(id), graph.divides(id));
+            let keeps_numerators = is_total && N::IS_EXACT && graph.setup(id).kind.traits.divisor.is_some();
+            Setup { intake: Intake::of(wave), grain: Grain::of(wave, id), is_total, keeps_numerators, divides }
+        });
+        if intake.has_plain_amounts(wave) || intake.has_plain_values(wave, false) { Reach::All } else { Reach::None }
+    }
+
+    fn run(&mut self, numerators: &mut Self::State, part: PartView, out: &mut Output) {
+        let Setup { intake, grain, is_total, keeps_numerators, divides } =
+            self.setup.as_ref().expect("the wave has begun");
+        let (wave, graph, shown) = (part.wave, part.wave.graph(), out.shown);
+        let has_values = intake.has_plain_values(wave, false);
+        intake.each_key(part, shown, shown.keys().take_while(|_| has_values), |mut news| {
+            let key = news.key;
+            if *is_total {
+                grain.with_bounds(wave, key, |bounds| {
+                    intake.rewire(part, bounds.filter(|_| !divides), &mut news);
+                    if *keeps_numerators {
+                        let numerator = numerators.entry(key);
+                        let before = *numerator;
+                        news.amounts.runs().for_each(|run| run.add_to::<i64>(numerator));
+                        news.amounts.pieces.iter().for_each(|piece| piece.add_to::<i64>(numerator));
+                        if *divides {
+                            out.amounts.numerators.push((key, *numerator));
+                            divide(intake, part, [before, *numerator], &mut news);
+                        }
+                    }
+                    if grain.is_wanted {
+                        let mut teller = Teller::<N>::new(key, bounds, out.amounts);
+                        teller.amounts(news.amounts);
+                        doubts_of(&news.lost, wave).for_each(|doubt| teller.doubt(&doubt));
+                        teller.finish();
+                    }
+                });
+            }
+            let has_key = |&input| graph.space(input).is_some() && part.values(input).get(key).is_some();
+            let value = || self.value(part, key).unwrap_or_else(|error| error.into_value(graph.name(intake.id)));
+            out.set(key, (*is_total || graph.inputs(intake.id).iter().any(has_key)).then(value));
+        });
+    }
+}
+
+/// Turns the growth of a key's numerator into that of its quotient. Each amount can change the rounding of all later ones.
+fn divide(intake: &Intake, part: PartView, [before, after]: [IntSum; 2], KeyNews { key, amounts, .. }: &mut KeyNews) {
+    let (Intake { id, puller, .. }, is_edit) = (intake, part.wave.facts.is_edit_wave());
+    let growth = Vec::from_iter(amounts.runs().flat_map(Run::pieces).chain(amounts.pieces.iter().cloned()));
+    let divisions = puller.divisions(part.wave, *id);
+    let edited_ms = is_edit.then(|| divisions[0].differs_from(&divisions[1])).flatten();
+    let firsts = growth.iter().map(|piece| piece.from_ms.min(piece.wired_times().start));
+    let Some(first_ms) = firsts.chain(edited_ms).min() else { return };
+    let sought = Sought { part, key: *key, times: first_ms..u64::MAX, bounds: None };
+    let (terms, _) = puller.terms(*id, &sought, &mut Amounts::default());
+    let former = condense(terms.iter().cloned().chain(growth.into_iter().map(Piece::undone)).collect(), true);
+    let old = puller.divided(*id, if is_edit { Version::Former } else { Version::Present }, &sought, former, before);
+    let doubts = std::mem::take(&mut amounts.doubts);
+    amounts.clear();
+    amounts.doubts = doubts;
+    replace(old.collect(), puller.divided(*id, Version::Present, &sought, terms, after), &mut amounts.pieces);
+}

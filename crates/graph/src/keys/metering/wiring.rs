@@ -1,0 +1,130 @@
+//! A keyed reactor's dated wiring, before and after the latest edit.
+
+use crate::engine::taps::{Supply, Tap};
+use crate::keys::{Amounts, Run, Shape};
+use crate::metering::piece::{Phase, Piece, Scalar};
+use crate::metering::prices::Version;
+use crate::{Dated, Graph, SignalId};
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+/// One listing of an input, for one stretch of time.
+#[derive(Clone)]
+pub(crate) struct Lead {
+    pub input: SignalId,
+    pub is_keyed: bool,
+    pub tap: Tap,
+}
+
+pub(crate) struct Wiring {
+    former: Vec<Lead>,
+    present: Vec<Lead>,
+    /// The inputs that the latest edit wires in another way, each from a time.
+    pub changed: Vec<(SignalId, u64)>,
+}
+
+fn leads(graph: &Graph, dated: Dated, id: SignalId) -> Vec<Lead> {
+    if !graph.has_dated_wiring(id) {
+        return Vec::new();
+    }
+    let lead = |wire: crate::Wire| Lead {
+        input: wire.input,
+        is_keyed: graph.space(wire.input).is_some(),
+        tap: Tap::of(graph, id, &wire),
+    };
+    let all = Vec::from_iter(dated.wires(id).into_iter().map(lead).filter(|it| it.tap.supply != Supply::Values));
+    // Meters need telling apart only while there are several, and a run has no room for that.
+    let bounds = |it: &Lead| [it.times().start, it.times().end];
+    let (bounds, mut leads) = (Vec::from_iter(BTreeSet::from_iter(all.iter().flat_map(bounds))), Vec::<Lead>::new());
+    for lead in &all {
+        let first = leads.len();
+        for times in bounds.windows(2).map(|pair| pair[0]..pair[1]).filter(|it| lead.times().contains(&it.start)) {
+            let is_alone = all.iter().all(|other| other.input == lead.input || !other.times().contains(&times.start));
+            let via = if is_alone { 0 } else { lead.tap.via };
+            let start_ms = (leads.len() > first).then(|| leads.pop_if(|last| last.tap.via == via)).flatten();
+            let times = start_ms.map_or(times.start, |last| last.times().start)..times.end;
+            let [dated, undated] =
+                [&lead.tap.dated, &lead.tap.undated].map(|own| if own.is_empty() { 0..0 } else { times.clone() });
+            leads.push(Lead { tap: Tap { dated, undated, via, ..lead.tap.clone() }, ..*lead });
+        }
+    }
+    leads
+}
+
+/// How an input's dated and undated amounts of this time count.
+fn counting(leads: &[Lead], input: SignalId, time_ms: u64) -> [Vec<Tap>; 2] {
+    [false, true].map(|is_undated| {
+        let taps = leads.iter().filter(|lead| lead.input == input).map(|lead| &lead.tap);
+        let holding = taps.filter(|tap| if is_undated { &tap.undated } else { &tap.dated }.contains(&time_ms));
+        holding.map(|tap| Tap { dated: 0..0, undated: 0..0, ..tap.clone() }).collect()
+    })
+}
+
+impl Wiring {
+    pub fn of(graph: &Graph, id: SignalId) -> Self {
+        let [former, present] = [graph.dated_before(), graph.dated()].map(|dated| leads(graph, dated, id));
+        let bounds =
+            former.iter().chain(&present).flat_map(|it| [(it.input, it.times().start), (it.input, it.times().end)]);
+        let mut changed = Vec::from_iter(BTreeSet::from_iter(bounds));
+        changed.retain(|&(input, at_ms)| counting(&former, input, at_ms) != counting(&present, input, at_ms));
+        changed.dedup_by_key(|&mut (input, _)| input);
+        Self { former, present, changed }
+    }
+
+    /// The former ones are those before the latest edit, in any wave.
+    pub fn leads(&self, version: Version) -> &[Lead] {
+        if version == Version::Former { &self.former } else { &self.present }
+    }
+}
+
+impl Lead {
+    /// All of a signal's own amounts.
+    pub fn whole(input: SignalId, is_keyed: bool) -> Self {
+        let tap = Tap { supply: Supply::Own, dated: 0..u64::MAX, undated: 0..u64::MAX, factor: None, via: 0 };
+        Self { input, is_keyed, tap }
+    }
+
+    /// If dated and undated amounts have other times, each sort has a lead of its own.
+    pub fn times(&self) -> Range<u64> {
+        if self.tap.dated.is_empty() { self.tap.undated.clone() } else { self.tap.dated.clone() }
+    }
+
+    /// Lets through what lies in these times.
+    pub fn pass(&self, key: u64, amounts: &Amounts, times: &Range<u64>, out: &mut Amounts) {
+        amounts.runs().for_each(|run| self.pass_run(Run { key, ..run }, times, out));
+        amounts.pieces.iter().for_each(|piece| self.pass_piece(key, piece, times, out));
+        amounts.doubts.iter().for_each(|doubt| self.pass_doubt(key, doubt, times, out));
+    }
+
+    pub fn pass_run(&self, run: Run, times: &Range<u64>, out: &mut Amounts) {
+        let times = times.start.max(self.tap.dated.start)..times.end.min(self.tap.dated.end);
+        if times.is_empty() {
+            return;
+        }
+        run.clip(times.clone(), |part| match (part, self.tap.factor) {
+            (Ok(run), None) if self.tap.via == 0 => out.push(run),
+            // A span is cut before it is weighed, but rounding toward zero treats both signs alike.
+            (Ok(run), Some(Scalar::Int(by)))
+                if self.tap.via == 0
+                    && (run.shape == Shape::Point || by == -1)
+                    && run.ints.iter().all(|int| int.checked_mul(by).is_some()) =>
+            {
+                out.push_with(run, run.ints.iter().map(|int| int * by));
+            }
+            (Ok(run), _) => run.pieces().for_each(|piece| self.pass_piece(run.key, &piece, &times, out)),
+            (Err(piece), _) => self.pass_piece(run.key, &piece, &times, out),
+        });
+    }
+
+    pub fn pass_piece(&self, key: u64, piece: &Piece, times: &Range<u64>, out: &mut Amounts) {
+        let part = self.tap.part(piece).filter(|it| !it.is_unknown()).and_then(|part| part.wired_in(times.clone()));
+        // A plain input's keys are meters of their own.
+        let via = |part: &Piece| part.via ^ if self.is_keyed { 0 } else { part.key };
+        out.pieces.extend(part.map(|part| Piece { key, via: via(&part), phase: Phase::Now, ..part }));
+    }
+
+    pub fn pass_doubt(&self, key: u64, doubt: &Piece, times: &Range<u64>, out: &mut Amounts) {
+        let part = Tap { factor: None, via: 0, ..self.tap.clone() }.part(doubt);
+        out.doubts.extend(part.and_then(|part| part.wired_in(times.clone())).map(|part| part.of_key(key)));
+    }
+}
