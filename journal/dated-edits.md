@@ -65,4 +65,4 @@ The engine's tests passed while three things kept a released cluster from coming
 
 ## An earlier release's edits cannot be told afterwards
 Migration by difference takes the graph of the upgrade for the graph of all earlier times, and puts the rest into opening balances. We hoped that an operator could repeat a move by 7880328 with its date,
-so that old corrections find their tenant. The bills then showed 22,000 and −20,000 for 2,000 and 0, since the balances had the move already. So such a correction stays set aside.
+so that old corrections find their tenant. The bills then showed 22,000 and −20,000 for 2,000 and 0, since the balances had the move already. So such an edit is refused, and the correction stays set aside.

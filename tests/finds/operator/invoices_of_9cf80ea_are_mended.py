@@ -3,7 +3,9 @@ until one changes or the changelog's edit mends it.
 
 Usage: invoices_of_9cf80ea_are_mended.py PROGRAM [--control]. Needs the program of 9cf80ea in WAVEFRONT_9CF80EA.
 The control founds the cluster on PROGRAM, whose invoices are right from the start.
+With --edited, 9cf80ea has also changed the graph, so a correction only adds its own cost.
 """
+# Also: --edited
 
 from lib import *
 
@@ -43,17 +45,19 @@ def test(program: str, control: bool) -> str | None:
     old = dict.fromkeys(range(DAYS + 1), 0) | stated(cluster, 1, first_wave)
     if old != amounts(dial, not control):
         raise CannotRun(f"the first statements are {old}")
-    edit(cluster, reactor("later", "register", ["dial"]))
+    if is_edited := "--edited" in sys.argv:
+        edit(cluster, reactor("later", "register", ["dial"]))
     upgrade(cluster, program)
     dial[24 * DAYS - 2] += 5
     right, bill = amounts(dial, False), sum(old.values()) + 5 * (10 - 4)
+    corrected = old | {DAYS - 1: old[DAYS - 1] + 5 * (10 - 4) if is_edited else right[DAYS - 1]}
     for case, each in {"upgraded": cluster, "restored": restored(cluster, program)}.items():
         since = first_wave if each is cluster else each.ask("GET", "/v1/read?signals=bill")[1]["wave"]
         if (got := old | stated(each, 2, since)) != old:
             return f"{case}: the statements have changed from {old} to {got}"
         each.write("w", 2, reading(24 * DAYS - 2, dial[24 * DAYS - 2]))
-        if (got := old | stated(each, 3, since)) != old | {DAYS - 1: right[DAYS - 1]}:
-            return f"{case}: after a correction, only the last day should be as in {right}; got {got}"
+        if (got := old | stated(each, 3, since)) != corrected:
+            return f"{case}: after a correction, expected {corrected}, got {got}"
         code, text = each.command("edit", "--from", str(START + DAY))
         print(text)
         if code or (got := old | stated(each, 4, since)) != right | {0: old[0]}:

@@ -22,7 +22,9 @@ def test(control: bool) -> "str | None":
     seq = 1
     while c.used(0) < DISK // 3:
         seq += 1
-        if not (receipt := c.write("w", seq, [{"source": "acc", "value": random.getrandbits(44)} for _ in range(2000)])):
+        if not (
+            receipt := c.write("w", seq, [{"source": "acc", "value": random.getrandbits(44)} for _ in range(2000)])
+        ):
             raise CannotRun("no write")
         sleep(0.02)
     segments = [set(c.segments(i)) for i in c.members]

@@ -16,7 +16,10 @@ DISK, SMALL, PERCENT = 24 << 20, int(os.environ.get("SMALL", 12)) << 20, int(os.
 
 
 def test(control: bool) -> "str | None":
-    c, has_sink = Cluster(3, [], prepare=lambda c, i: small_disk(DISK if i < 2 else SMALL)(c, i)), "SINK" not in os.environ
+    c, has_sink = (
+        Cluster(3, [], prepare=lambda c, i: small_disk(DISK if i < 2 else SMALL)(c, i)),
+        "SINK" not in os.environ,
+    )
     held = c.write("w", 1, [{"source": "acc", "value": 1}])["wave"]
     commit = lambda wave: c.request(0, "POST", "/v1/sinks/billing/commit", {"wave": wave})[0] == 200
     if has_sink and not commit(held):

@@ -1,7 +1,7 @@
 //! An amount belongs to the wiring and params of its own date, whenever it arrives.
 
 use crate::rig::{Rig, graph, reactor, source};
-use crate::upgrades::raise;
+use crate::upgrades::{raise, raise_after_edits};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use serde::{Deserialize, Serialize};
@@ -336,4 +336,19 @@ fn a_late_price_reaches_the_increments_of_a_users_kind_from_before_the_upgrade()
         let bill = rig.send("spot", &[(0, 5)], 7).get("bill");
         assert!(expected.map_or(bill.to_string().contains("unknown"), |it| bill == it), "{bill}");
     }
+}
+
+#[test]
+fn a_move_that_rule_set_two_may_have_made_cannot_be_dated() {
+    let held_by = |holder| {
+        let total = |name| plain(name, "total", &["other", "meter"][..1 + usize::from(name == holder)]);
+        let signals = [source("meter", "last"), source("other", "last"), total("a"), total("b")];
+        graph(&Kinds::standard(), &signals).unwrap().under(RuleSet::Two)
+    };
+    let mut rig = Rig::of(held_by("a"));
+    rig.send("meter", &[(1, 100)], 1).switch_to(held_by("b").into()).send("meter", &[(3, 7)], 3);
+    raise_after_edits(&mut rig, Some(hour(2))).wave(hour(4));
+    rig.refuses(moving("meter", "b", "a"), 0, 5, r#""meter", and kept no record: date it 2027-01-06T02:00:00Z"#);
+    rig.change(json!({"reactors": [plain("all", "total", &["meter"])]}), Some(0), 5);
+    assert_eq!(rig.change(moving("meter", "b", "a"), Some(2), 6).numbers(["a", "b", "all"]), [107.0, 0.0, 107.0]);
 }

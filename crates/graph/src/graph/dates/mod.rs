@@ -45,6 +45,8 @@ pub struct Upgrade {
     pub at_ms: u64,
     /// An earlier release may have edited the graph until then.
     pub edited_ms: Option<u64>,
+    /// Those of its edits that were made before this time left no record.
+    pub untraced_ms: u64,
     /// The least `from_ms` of the edits since.
     pub mended_from_ms: Option<u64>,
 }
@@ -132,11 +134,12 @@ impl Dates {
     /// Of a graph that is about to come under the present rules.
     pub fn of_upgrade(
         edited_ms: Option<u64>,
+        untraced_ms: u64,
         chronicles: BTreeMap<SignalId, Chronicle>,
         inherited_prices: BTreeSet<(SignalId, SignalId)>,
     ) -> Self {
         let Settlement { wave, clock_ms, .. } = Settlement::FAR_AHEAD;
-        let upgrade = Some(Upgrade { wave, at_ms: clock_ms, edited_ms, mended_from_ms: None });
+        let upgrade = Some(Upgrade { wave, at_ms: clock_ms, edited_ms, untraced_ms, mended_from_ms: None });
         Self::new(
             Annals { latest: Latest::Upgrade, upgrade, chronicles, inherited_prices, ..Annals::default() }.into(),
             None,

@@ -1,5 +1,6 @@
 //! The facts that an edit needs, and whether the signals still have them.
 
+use super::chronicle::Amendment;
 use super::steps::Steps;
 use super::{Dated, Era, PriceForm, Settlement};
 use crate::error::excerpt;
@@ -47,6 +48,8 @@ enum Needed {
     Waves(SignalId),
     /// The amounts of this signal of the old graph, which the edit removes.
     Removed(SignalId),
+    /// How it counted this input, which an earlier release may have changed unrecorded until that time.
+    Untraced(SignalId, u64),
     /// What no state has, for this reason.
     Unknowable(&'static str),
 }
@@ -62,7 +65,7 @@ impl Graph {
     pub fn asked(&self, old: &Graph) -> Vec<SignalId> {
         let mut asked = self.maybe_unused();
         self.each_need(|Need { of, .. }| {
-            if let Needed::Kept(id) | Needed::Unkept(id) | Needed::Waves(id) = of {
+            if let Needed::Kept(id) | Needed::Unkept(id) | Needed::Waves(id) | Needed::Untraced(id, _) = of {
                 asked.extend(self.predecessor(id, old));
             }
         });
@@ -145,6 +148,12 @@ impl Graph {
                 let name = excerpt(old.name(was));
                 format!("that needs the past of {name:?}: disconnect that first, and remove it in a later edit")
             }),
+            Needed::Untraced(id, until_ms) => {
+                let lack =
+                    format!("an earlier release may have changed how it counted {:?}, and kept no record", name(id));
+                let has_counted = self.predecessor(need.reactor, old).is_some() && kept_of(id)?.has_updates;
+                has_counted.then(|| format!("{lack}: date it {} or later", date(until_ms)))
+            }
             Needed::Unknowable(reason) => Some(format!("{reason}: {UNDATED}")),
         }
     }
@@ -152,6 +161,7 @@ impl Graph {
     fn each_need(&self, mut each: impl FnMut(Need)) {
         let Some(date_ms) = self.edited_from_ms() else { return };
         let (dated, mut forms) = (self.dated_in(Era::Unsettled), <[BTreeMap<_, _>; 2]>::default());
+        let untraced_ms = self.upgrade().map_or(0, |upgrade| upgrade.untraced_ms);
         for (&reactor, restated) in &dated.restating().restated {
             let mut need = |from_ms, of| each(Need { reactor, from_ms, of });
             let amendment = self.dates.annals.amendments.get(&reactor).filter(|it| !it.goes_by_the_wave);
@@ -176,6 +186,10 @@ impl Graph {
                 need(from_ms, Needed::Unknowable(REMOVED_INPUT));
             }
             for &(input, from_ms) in restated {
+                let is_reseated = |it: &Amendment| it.seats.binary_search_by_key(&input, |it| it.input).is_ok();
+                if from_ms < untraced_ms && amendment.is_some_and(|it| it.measure.is_some() || is_reseated(it)) {
+                    need(from_ms, Needed::Untraced(input, untraced_ms));
+                }
                 if self.is_source(input) || self.is_tracking(reactor) {
                     need(from_ms, Needed::Kept(input));
                 } else if self.feed(reactor, input) == Feed::Values {

@@ -55,6 +55,7 @@ impl Graph {
     pub(super) fn raised_to_four(mut self) -> Self {
         let Traces { formers, former_prices, untraced, changed_ms, recollections, .. } = std::mem::take(&mut self.past);
         let edited_ms = changed_ms.filter(|_| self.edits() > 0).or(untraced.as_ref().map(|it| it.until_ms));
+        let untraced_ms = untraced.as_ref().map_or(0, |it| it.until_ms);
         // Cells convert their sources by it.
         self.past.untraced = untraced;
         let (mut graph, mut chronicles) = (self.under(RuleSet::Four), BTreeMap::<_, Chronicle>::new());
@@ -73,7 +74,7 @@ impl Graph {
             chronicles.entry(id).or_default().definition = Some(Succession::of([0].into_iter().chain(ends).zip(parts)));
         }
         let inherited = former_prices.into_iter().map(|(reader, source, _)| (reader, source)).collect();
-        graph.dates = Dates::of_upgrade(edited_ms, chronicles, inherited);
+        graph.dates = Dates::of_upgrade(edited_ms, untraced_ms, chronicles, inherited);
         graph.under(RuleSet::Four)
     }
 
