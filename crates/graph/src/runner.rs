@@ -238,6 +238,9 @@ impl<R: Reactor> Body for Typed<R> {
                 values.try_for_each(|value| R::Output::TYPE.check_output(value)).inspect_err(|_| passed.clear())?;
             }
             let output = output?;
+            if let Some(value) = self.state.relayed() {
+                return Ok(if value == call.shown { Outcome::Same } else { call.give(Ok(value.clone())) });
+            }
             if let Some(keys) = self.keys.as_mut().filter(|_| R::Output::TYPE.is_keyed()) {
                 let mut changes = output.into_changes();
                 if let Some(of_keys) = R::Output::TYPE.of_keys().filter(|it| checks_outputs && it.is_open()) {

@@ -69,6 +69,13 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
         Ok(Default::default())
     }
 
+    /// What a kind that [takes any type](Traits::takes_any_type) shows in place of its output.
+    #[doc(hidden)]
+    #[inline]
+    fn relayed(&self) -> Option<&Value> {
+        None
+    }
+
     /// Lets a standard kind learn the past of the sources that a change of the graph puts behind its first input.
     #[doc(hidden)]
     fn history(&mut self) -> Option<&mut History> {
@@ -312,6 +319,11 @@ impl Error {
     pub(crate) fn is_unknown(&self) -> bool {
         [UNKNOWN, LEFT_OUT, UNPRICED, IN_DOUBT].iter().any(|cause| self.cause.ends_with(cause))
             || self.cause.contains(WITHOUT_DATES)
+    }
+
+    /// Whether only amounts cause it, whose doubts have been passed on with their dates.
+    pub(crate) fn has_doubts(&self) -> bool {
+        [UNPRICED, IN_DOUBT].iter().any(|cause| self.cause.ends_with(cause))
     }
 
     /// Whether it is an input's error in whose place that of an unknown input should show.

@@ -4,6 +4,7 @@ use super::facts::Facts;
 use super::pieces;
 use super::taps::{Supply, Tap};
 use crate::SignalId;
+use crate::metering::amounts::Amounts;
 use crate::metering::piece::{Phase, Piece};
 use crate::store::Lost;
 use std::ops::Range;
@@ -49,6 +50,12 @@ impl Facts<'_> {
         times: Range<u64>,
         each: &mut dyn FnMut(Piece),
     ) -> Option<Lost> {
+        if let Some(ledger) = self.ledger(id).filter(|_| supply == Supply::Own) {
+            let mut kept = Amounts::default();
+            let lost = ledger.pull(0, times, &mut kept);
+            kept.pieces.into_iter().for_each(each);
+            return Some(lost);
+        }
         let slot = self.held.slot(id);
         match slot.and_then(|slot| self.held.facts.get(&slot)?.quotient.as_ref()) {
             Some(quotient) if supply == Supply::Own => Some(quotient.amounts(times, self.graph(), id, each)),

@@ -4,6 +4,7 @@
 
 use super::circuit::Circuit;
 use super::faults::Faults;
+use crate::keys::Ledger;
 use crate::live::{Board, Role, SlotNames, Wires};
 use crate::metering::piece::{Arrival, Piece};
 use crate::metering::prices::{Prices, Record, Stamp};
@@ -31,6 +32,8 @@ pub(crate) struct SignalFacts {
     /// Its values, if it is a price that goes by the waves.
     pub record: Option<Record>,
     pub quotient: Option<Quotient>,
+    /// Of a running total that gathers over keys.
+    pub ledger: Option<Box<Ledger>>,
     /// Its series or its record begins with the next wave, since it had changed before anything kept that.
     pub series_begins: bool,
     pub record_begins: bool,
@@ -43,7 +46,11 @@ pub(crate) struct SignalFacts {
 impl SignalFacts {
     /// Whether every wave with news of the signal adds to it.
     pub(super) fn is_kept_up(&self) -> bool {
-        self.series.is_some() || self.tracks.is_some() || self.record.is_some() || self.quotient.is_some()
+        self.series.is_some()
+            || self.tracks.is_some()
+            || self.record.is_some()
+            || self.quotient.is_some()
+            || self.ledger.is_some()
     }
 
     pub(super) fn is_blank(&self) -> bool {
@@ -184,6 +191,9 @@ impl Circuit {
         if let Some(record) = facts.record.as_mut().filter(|_| signal.has_changed()) {
             record.push(arrival.into(), &signal.value, held.graph.record_room());
         }
+        if let Some((ledger, pieces)) = facts.ledger.as_mut().zip(held.pieces.get(&slot)) {
+            ledger.keep(pieces.iter().cloned(), &held.graph, held.ids[slot as usize], arrival);
+        }
         if facts.series.is_none() && facts.tracks.is_none() {
             return;
         }
@@ -272,6 +282,10 @@ impl<'a> Facts<'a> {
 
     pub fn record(self, id: SignalId) -> Option<&'a Record> {
         self.held.facts.get(&self.held.slot(id)?)?.record.as_ref()
+    }
+
+    pub fn ledger(self, id: SignalId) -> Option<&'a Ledger> {
+        self.held.facts.get(&self.held.slot(id)?)?.ledger.as_deref()
     }
 
     fn signal(self, id: SignalId) -> &'a crate::live::Live {

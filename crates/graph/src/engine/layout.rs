@@ -173,7 +173,7 @@ impl Graph {
 
 /// Whether a reactor tells of its amounts.
 fn passes_on(graph: &Graph, id: SignalId) -> bool {
-    graph.wants_pieces(id) || graph.has_increments(id) || graph.divides(id)
+    graph.wants_pieces(id) || graph.has_increments(id) || graph.has_own_amounts(id)
 }
 
 fn role(graph: &Graph, id: SignalId) -> Role {

@@ -6,7 +6,7 @@ use super::save::split_facts;
 use super::{Engine, SignalState, on_reactor};
 use crate::author::reactor::Moment;
 use crate::chunk::{scoped, set_chunk_bytes};
-use crate::keys::KeyedCircuit;
+use crate::keys::{KeyedCircuit, Ledger};
 use crate::metering::prices::{Record, Stamp};
 use crate::source::Rules;
 use crate::{Error, Graph, GraphError, Result, SignalId, Use, Value};
@@ -110,7 +110,7 @@ impl Circuit {
         let (id, held) = (self.held.ids[slot as usize], &mut self.held);
         let (graph, wanted) = (&held.graph, held.graph.tracks(id));
         let (has_series, has_record) = (!graph.is_source(id) && graph.keeps_series(id), graph.is_price_by_waves(id));
-        if saved.is_none() && wanted.is_empty() && !has_series && !has_record && !graph.divides(id) {
+        if saved.is_none() && wanted.is_empty() && !has_series && !has_record && !graph.has_own_amounts(id) {
             return false;
         }
         let mut facts = saved.unwrap_or_default();
@@ -120,6 +120,8 @@ impl Circuit {
             (facts.series_begins & has_series, facts.record_begins & has_record);
         facts.series = has_series.then(|| facts.series.take().unwrap_or_default());
         facts.quotient = graph.divides(id).then(|| facts.quotient.take().unwrap_or_default());
+        let is_gathered = graph.gathers(id) && graph.is_total(id);
+        facts.ledger = is_gathered.then(|| Ledger::start(facts.ledger.take(), graph, id)).flatten();
         facts.record = has_record.then(|| facts.record.take().unwrap_or_else(Record::default));
         if let Some(record) = facts.record.as_mut().filter(|record| record.is_empty() && !facts.record_begins) {
             record.push(Stamp::default(), value, graph.record_room());

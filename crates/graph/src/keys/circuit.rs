@@ -148,7 +148,7 @@ impl KeyedSignal {
 
     fn run_part(&mut self, index: u32, before: &[Self], facts: Facts, values: &mut Vec<(u64, Option<Value>)>) {
         self.touch(index);
-        let (Role::Reactor(reactor), Some(HeldPart { body: Body::Reactor(running), values: shown, news, .. })) =
+        let (Role::Reactor(reactor), Some(HeldPart { body: Body::Reactor(running), values: shown, ledger, news, .. })) =
             (&mut self.role, self.parts[index as usize].as_deref_mut())
         else {
             unreachable!("only owned reactors run")
@@ -158,7 +158,11 @@ impl KeyedSignal {
         let view = PartView { wave, index, is_new, quarantine: Some(&running.quarantine) };
         let (News { amounts, changes, .. }, wakes) = (news, &mut Vec::new());
         if !running.quarantine.stops_all() {
-            reactor.operator.run(&mut running.state, view, &mut Output { shown, amounts, changes, values, wakes });
+            reactor.operator.run(
+                &mut running.state,
+                view,
+                &mut Output { shown, ledger: ledger.as_deref(), amounts, changes, values, wakes },
+            );
         }
         let inputs = reactor.aligned.iter().filter_map(|&place| before[place].parts[index as usize].as_deref());
         running.quarantine.overrule(shown, inputs.map(|input| &input.news), values);

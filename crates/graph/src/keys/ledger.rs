@@ -1,12 +1,12 @@
-//! What is kept of a keyed reactor whose past its inputs' facts do not tell.
+//! What is kept of a keyed or a gathering reactor whose past its inputs' facts do not tell.
 //!
 //! It belongs to the signal, like a source's series: every engine that holds the part keeps the same.
 
 use super::{Amounts, KeyMap, News};
 use crate::engine::{Facts, pieces, widen};
-use crate::metering::piece::{Original, Phase, Piece, Scalar};
+use crate::metering::piece::{Arrival, Original, Phase, Piece, Scalar};
 use crate::store::{Lost, Series};
-use crate::{Change, Data, Error, ExactSum, Graph, IntSum, Number, Reading, SignalId, Table, Value};
+use crate::{Change, Data, Error, ExactSum, Graph, IntSum, KeySpace, Number, Reading, SignalId, Table, Value};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -80,7 +80,7 @@ impl Entry {
 
 impl Ledger {
     /// `None` if the graph needs none of this signal.
-    pub(super) fn start(kept: Option<Box<Self>>, graph: &Graph, id: SignalId) -> Option<Box<Self>> {
+    pub fn start(kept: Option<Box<Self>>, graph: &Graph, id: SignalId) -> Option<Box<Self>> {
         if graph.is_source(id) {
             return None;
         }
@@ -115,17 +115,23 @@ impl Ledger {
         }
         let changes = news.changes.iter().flat_map(|change| pieces::of_change(change, arrival));
         let runs = news.amounts.runs().flat_map(|run| run.pieces());
-        for piece in runs.chain(news.amounts.pieces.iter().cloned()).chain(changes).filter(|it| !it.is_unknown()) {
+        news.amounts.doubts.iter().for_each(|doubt| self.add::<i64>(doubt.clone(), true));
+        self.keep(runs.chain(news.amounts.pieces.iter().cloned()).chain(changes), graph, id, arrival);
+    }
+
+    /// Adds a wave's amounts.
+    pub fn keep(&mut self, pieces: impl Iterator<Item = Piece>, graph: &Graph, id: SignalId, arrival: Arrival) {
+        for piece in pieces.filter(|it| !it.is_unknown()) {
             if graph.value_type(id) == f64::TYPE {
                 self.add::<f64>(piece, false)
             } else {
                 self.add::<i64>(piece, false)
             }
         }
-        news.amounts.doubts.iter().for_each(|doubt| self.add::<i64>(doubt.clone(), true));
-        let first_day = arrival.clock_ms().saturating_sub(graph.retain_ms(id).unwrap_or(u64::MAX)) / DAY_MS;
+        let retain_ms = graph.retain_ms(id).max(graph.gathered_space(id).map(KeySpace::retain_ms));
+        let first_day = arrival.clock_ms().saturating_sub(retain_ms.unwrap_or(u64::MAX)) / DAY_MS;
         if first_day > self.first_day {
-            self.expire(first_day);
+            self.expire(first_day, graph.gathers(id));
         }
     }
 
@@ -178,11 +184,16 @@ impl Ledger {
         };
     }
 
-    fn expire(&mut self, first_day: u64) {
+    /// A group's sums stay, since each may stand for much later amounts too.
+    fn expire(&mut self, first_day: u64, keeps_sums: bool) {
         self.first_day = first_day;
-        let is_old = |((_, end_ms), _): &((u64, u64), _)| *end_ms <= first_day * DAY_MS;
-        for (place @ (_, end_ms), _) in Vec::from_iter(self.amounts.iter().filter(is_old)) {
-            self.amounts.remove(place);
+        let stays = |piece: Piece| keeps_sums && piece.is_point() && piece.arrival.is_none();
+        let is_old = |((_, end_ms), entries): &((u64, u64), Vec<Entry>)| {
+            *end_ms <= first_day * DAY_MS && !entries.iter().all(|entry| stays(entry.piece(*end_ms).0))
+        };
+        for (place @ (_, end_ms), mut entries) in Vec::from_iter(self.amounts.iter().filter(is_old)) {
+            entries.retain(|entry| stays(entry.piece(end_ms).0));
+            _ = if entries.is_empty() { self.amounts.remove(place) } else { self.amounts.insert(place, entries) };
             widen(&mut self.lost, Some(0..end_ms), &(0..u64::MAX));
         }
     }

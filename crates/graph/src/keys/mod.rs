@@ -5,6 +5,7 @@
 
 mod circuit;
 mod delta;
+pub(crate) mod groups;
 mod key_map;
 mod ledger;
 pub(crate) mod metering;

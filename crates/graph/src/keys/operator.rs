@@ -1,6 +1,6 @@
 //! What a kind implements to run by key.
 
-use super::{Amounts, KeyMap, KeyedWave, PartView};
+use super::{Amounts, KeyMap, KeyedWave, Ledger, PartView};
 use crate::append::append;
 use crate::rows::{FORGOTTEN, Sheet};
 use crate::time::BY_CLOCKS;
@@ -62,6 +62,8 @@ pub(crate) enum Reach {
 pub(crate) struct Output<'a> {
     /// The part's values before this wave.
     pub shown: &'a KeyMap<Value>,
+    /// And its ledger, if it has one.
+    pub ledger: Option<&'a Ledger>,
     pub amounts: &'a mut Amounts,
     /// What a user's kind passes on.
     pub changes: &'a mut Vec<Change<Value>>,

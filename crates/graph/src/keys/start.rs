@@ -50,7 +50,9 @@ impl KeyedCircuit {
             for index in indexes {
                 let is_read_elsewhere = |&reader: &Part| !is_owned(Part { index, ..reader });
                 let mut held = signal.start_part(graph, index, saved(graph.part_id(part(index)))).map_err(fail)?;
-                held.is_told = graph.is_users(id) || readers.get(&id).into_iter().flatten().any(is_read_elsewhere);
+                held.is_told = graph.is_users(id)
+                    || graph.gathers(id)
+                    || readers.get(&id).into_iter().flatten().any(is_read_elsewhere);
                 signal.parts[index as usize] = Some(held.into());
             }
             circuit.signals.push(signal);

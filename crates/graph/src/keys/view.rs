@@ -41,6 +41,11 @@ impl<'a> KeyedWave<'a> {
         &self.signal(id).touched
     }
 
+    /// All parts of a keyed signal that are here.
+    pub fn held(self, id: SignalId) -> impl Iterator<Item = PartView<'a>> {
+        (0..).zip(&self.signal(id).parts).filter(|(_, part)| part.is_some()).map(move |(index, _)| self.part(index))
+    }
+
     pub fn part(self, index: u32) -> PartView<'a> {
         PartView { wave: self, index, is_new: false, quarantine: None }
     }

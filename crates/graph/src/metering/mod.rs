@@ -12,7 +12,7 @@ pub(crate) use crate::standard::calendar::QUARTER_HOUR_MS;
 use std::ops::Range;
 
 /// What holds at a time, and for how long. Each step holds from its time until the next one's, and the first from 0.
-fn step_at<T>(steps: &[(u64, T)], time_ms: u64) -> (&T, Range<u64>) {
+pub(crate) fn step_at<T>(steps: &[(u64, T)], time_ms: u64) -> (&T, Range<u64>) {
     let next = steps.partition_point(|(from_ms, _)| *from_ms <= time_ms);
     let (from_ms, step) = &steps[next - 1];
     (step, *from_ms..steps.get(next).map_or(u64::MAX, |(from_ms, _)| *from_ms))

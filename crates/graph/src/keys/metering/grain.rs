@@ -21,6 +21,8 @@ pub(crate) struct Grain {
     pub is_wanted: bool,
     /// Some reader can tell them from their sum over any time.
     pub is_each: bool,
+    /// No edit has one date for dated amounts and another for undated ones.
+    pub has_one_time: bool,
     calendars: Vec<Calendar>,
     cuts: Vec<u64>,
     /// Some calendar keeps bounds that its zone's present rules do not tell.
@@ -44,8 +46,9 @@ impl Grain {
                 grain.is_wanted = true;
                 let (traits, has_price) =
                     (graph.setup(reader).kind.traits, graph.read_over_time(reader).next().is_some());
-                let rounds =
-                    graph.divides(reader) || (traits.weights.is_some() && graph.value_type(reader) == f64::TYPE);
+                // A quotient's growth between two bounds follows from the sums before them, which a group keeps.
+                let rounds = (graph.divides(reader) && !is_gathered)
+                    || (traits.weights.is_some() && graph.value_type(reader) == f64::TYPE);
                 match traits.sort {
                     _ if !seen.insert((reader, is_gathered)) => {}
                     Sort::Following => grain.add_calendars(graph, reader),
@@ -59,7 +62,7 @@ impl Grain {
                 }
             }
         }
-        Self { cuts: graph.cuts().to_vec(), ..grain }
+        Self { cuts: graph.cuts().to_vec(), has_one_time: graph.has_one_time(), ..grain }
     }
 
     fn add_calendars(&mut self, graph: &Graph, reader: SignalId) {
@@ -126,7 +129,7 @@ pub(super) fn period_of(calendar: &Calendar, time_ms: u64) -> Range<u64> {
     calendar.around(time_ms).unwrap_or(time_ms..u64::MAX)
 }
 
-pub(super) fn common(one: Range<u64>, other: Range<u64>) -> Range<u64> {
+pub(crate) fn common(one: Range<u64>, other: Range<u64>) -> Range<u64> {
     one.start.max(other.start)..one.end.min(other.end)
 }
 

@@ -190,7 +190,7 @@ pub(super) fn first_error<'a>(values: impl Iterator<Item = &'a Value>) -> Result
 }
 
 /// What a reactor reads of an input for one key. An absent total is 0, and an absent level an error.
-pub(super) fn value_of(part: PartView<'_>, id: SignalId, key: u64) -> Cow<'_, Value> {
+pub(crate) fn value_of(part: PartView<'_>, id: SignalId, key: u64) -> Cow<'_, Value> {
     let graph = part.wave.graph();
     let absent = || match graph.is_source(id) {
         true => graph.source_setup(id).unwritten(graph.name(id)),

@@ -18,8 +18,8 @@ mod wiring;
 
 pub(crate) use bill::KeyedBill;
 pub(crate) use close::KeyedClose;
-pub(crate) use grain::{Bounds, Grain, Teller};
-pub(crate) use intake::Intake;
+pub(crate) use grain::{Bounds, Grain, Teller, common};
+pub(crate) use intake::{Intake, KeyNews, doubts_of, value_of};
 pub(crate) use linear::KeyedLinear;
 pub(crate) use mapping::Mapping;
 pub(crate) use periods::by_periods;

@@ -1,0 +1,156 @@
+//! Gives each amount of a running total to the group of its own date.
+
+use super::report::Report;
+use super::routing::{Routes, Routing};
+use crate::keys::metering::{Grain, Intake, KeyNews, Sought, common, doubts_of};
+use crate::keys::{Amounts, KeyMap, KeyedWave, PartView, Run};
+use crate::metering::piece::{Phase, Piece};
+use crate::metering::prices::Version;
+use crate::{Graph, IntSum, Number, SignalId};
+use std::ops::Range;
+
+pub(super) struct Grouping {
+    routing: Routing,
+    intake: Intake,
+    grain: Grain,
+}
+
+/// From when the open wave tells all of a gathering total's amounts again.
+pub(super) fn restated_ms(graph: &Graph, id: SignalId, is_edit_wave: bool) -> Option<u64> {
+    is_edit_wave.then(|| graph.restated(id).iter().map(|&(_, from_ms)| from_ms).min())?
+}
+
+/// Books the amounts of one key.
+struct Booker<'a, N: Number> {
+    grouping: &'a Grouping,
+    part: PartView<'a>,
+    key: u64,
+    former: Routes<'a>,
+    present: Routes<'a>,
+    report: &'a mut Report<N>,
+    /// All that it has booked of those.
+    doubt: IntSum,
+}
+
+impl Grouping {
+    /// Of the reactor that runs.
+    pub fn of(wave: KeyedWave) -> Self {
+        let grain = Grain::of(wave, wave.facts.reactor());
+        Self { routing: Routing::of(wave), intake: Intake::of(wave), grain }
+    }
+
+    /// Reports a part's news. Gives each key whose doubts have changed, with by how much.
+    pub fn run<N: Number>(&self, part: PartView, report: &mut Report<N>) -> Vec<(u64, IntSum)> {
+        let (wave, graph, id) = (part.wave, part.wave.graph(), self.intake.id);
+        let space = graph.gathered_space(id).expect("it gathers");
+        if !self.routing.concerns(|key| space.part_of(key) == part.index) {
+            return Vec::new();
+        }
+        let mappings = if let Routing::Mapped(_, sources) = &self.routing { &sources[..] } else { &[] };
+        let mut remapped = Vec::from_iter(mappings.iter().flat_map(|&it| &part.news(it).changes).map(|it| it.key));
+        remapped.sort_unstable();
+        let restated_ms = restated_ms(graph, id, wave.facts.is_edit_wave());
+        let inputs = graph.restated(id).iter().take_while(|_| restated_ms.is_some());
+        let more = inputs.flat_map(|&(input, _)| part.values(input).keys()).chain(remapped.iter().copied());
+        let (mut pulled, mut doubted) = (Amounts::default(), Vec::new());
+        self.intake.each_key(part, &KeyMap::<()>::default(), more, |KeyNews { key, amounts, .. }| {
+            if !self.routing.concerns(|other| other == key) {
+                return;
+            }
+            let [former, present] = [Version::Former, Version::Present].map(|it| self.routing.routes(wave, key, it));
+            let mut booker = Booker { grouping: self, part, key, former, present, report, doubt: IntSum::default() };
+            booker.book(amounts, Version::Former, Phase::Now);
+            if let (Routing::Mapped(mapping, _), Ok(_)) = (&self.routing, remapped.binary_search(&key)) {
+                let unrestated = |times| common(times, 0..restated_ms.unwrap_or(u64::MAX));
+                mapping.changed(wave, key).into_iter().for_each(|times| booker.remap(unrestated(times), &mut pulled));
+            }
+            restated_ms.into_iter().for_each(|from_ms| booker.restate(from_ms, &mut pulled));
+            doubted.extend((booker.doubt != IntSum::default()).then_some((key, booker.doubt)));
+        });
+        doubted
+    }
+}
+
+impl<N: Number> Booker<'_, N> {
+    /// Moves the amounts of these times whose group the wave has changed.
+    fn remap(&mut self, mut times: Range<u64>, amounts: &mut Amounts) {
+        while !times.is_empty() {
+            let [(old, former), (new, present)] = [&self.former, &self.present].map(|routes| routes.at(times.start));
+            let alike = common(times.clone(), common(former, present));
+            times.start = alike.end;
+            if old != new {
+                let lost = self.pull(Version::Present, alike, amounts);
+                self.book(amounts, Version::Present, Phase::Now);
+                amounts.undo();
+                self.book(amounts, Version::Former, Phase::Now);
+                self.book(&lost, Version::Former, Phase::Now);
+                self.book(&lost, Version::Present, Phase::Now);
+            }
+        }
+    }
+
+    fn restate(&mut self, from_ms: u64, amounts: &mut Amounts) {
+        let lost = self.pull(Version::Former, from_ms..u64::MAX, amounts);
+        amounts.undo();
+        self.book(amounts, Version::Former, Phase::Former);
+        self.book(&lost, Version::Former, Phase::Restated);
+        let lost = self.pull(Version::Present, from_ms..u64::MAX, amounts);
+        self.book(amounts, Version::Present, Phase::Restated);
+        self.book(&lost, Version::Present, Phase::Restated);
+    }
+
+    /// Gives doubts for those that are lost.
+    fn pull(&self, wiring: Version, times: Range<u64>, amounts: &mut Amounts) -> Amounts {
+        let (Grouping { intake, grain, .. }, &Self { part, key, .. }) = (self.grouping, self);
+        let bounds = |at_ms| common(grain.stretch(at_ms), common(self.former.at(at_ms).1, self.present.at(at_ms).1));
+        let sought = Sought { part, key, times, bounds: if grain.is_each { None } else { Some(&bounds) } };
+        amounts.clear();
+        let mut lost = Amounts::default();
+        lost.doubts.extend(doubts_of(&intake.puller.pull_inputs(intake.id, wiring, &sought, amounts), part.wave));
+        lost
+    }
+
+    fn book(&mut self, amounts: &Amounts, mapping: Version, phase: Phase) {
+        let (grain, key) = (&self.grouping.grain, self.key);
+        let routes = if mapping == Version::Former { &self.former } else { &self.present };
+        let bounds = |time_ms| if grain.is_each { 0..u64::MAX } else { grain.stretch(time_ms) };
+        let add = |report: &mut Report<N>, piece: &Piece| {
+            routes.cut(piece, bounds, |group, part| report.of(group).amounts.add(Piece { key, phase, ..part }, grain));
+        };
+        for run in amounts.runs() {
+            match grain.is_each {
+                true => run.pieces().for_each(|piece| add(self.report, &piece)),
+                false => add_run(run, routes, grain, phase, self.report, add),
+            }
+        }
+        amounts.pieces.iter().for_each(|piece| add(self.report, piece));
+        for doubt in &amounts.doubts {
+            routes.cut(doubt, bounds, |group, part| {
+                part.add_to::<i64>(&mut self.doubt);
+                self.report.of(group).doubts.add(Piece { key, phase, ..part }, grain);
+            });
+        }
+    }
+}
+
+/// Takes the steps between two bounds together, and one that a bound cuts as a piece.
+fn add_run<N: Number>(
+    run: Run,
+    routes: &Routes,
+    grain: &Grain,
+    phase: Phase,
+    report: &mut Report<N>,
+    add_piece: impl Fn(&mut Report<N>, &Piece),
+) {
+    let mut step = 0;
+    while step < run.ints.len() {
+        let (time_ms, (group, times)) = (run.time_ms(step), routes.at(run.time_ms(step)));
+        let end = run.steps_in(&(0..times.end.min(grain.stretch(time_ms).end))).end;
+        match group {
+            _ if end <= step => add_piece(report, &run.piece(step)),
+            Some(group) => run.steps(step..end).add_to::<N>(report.of(group).amounts.around(time_ms, phase, grain)),
+            None => {}
+        }
+        step = end.max(step + 1);
+    }
+}
