@@ -17,6 +17,7 @@ mod history;
 mod http;
 mod import;
 mod import_histories;
+mod key_spaces;
 mod keyed_reads;
 mod lagging_node;
 mod large_state;
