@@ -16,7 +16,7 @@ use crate::protocol::Frame;
 use crate::protocol::block::Block;
 use crate::protocol::findings::{Explanation, Page, Scanned, SetAsideReport};
 use crate::protocol::quarantine::Quarantine;
-use crate::protocol::state::Reach;
+use crate::protocol::state::{CellState, Reach};
 use crate::protocol::view::ClusterState;
 use crate::store::StateFetch;
 use crate::types::{Invariant, Progress, Refusal, Wave, holds};
@@ -110,6 +110,7 @@ impl Replay {
         }
         if let Some(playback) = subject.playback() {
             if let Some((states, found)) = playback.take_awaited() {
+                check_size(cx, cluster_state, &states)?;
                 self.state_fetch = Some(StateFetch::new(cx, states, Reach::Chunks, found).into());
             }
             if let Some(fetch) = &mut self.state_fetch {
@@ -131,6 +132,15 @@ impl Replay {
         }
         Ok(())
     }
+}
+
+fn check_size(cx: &Context, cluster_state: &ClusterState, states: &[CellState]) -> Result<(), Refusal> {
+    let (bytes, limit) = (states.iter().map(|state| state.bytes).sum::<usize>(), cx.settings.replay_state_bytes);
+    if bytes <= limit || !cluster_state.program.graph().has_keys() {
+        return Ok(());
+    }
+    let problem = format!("that needs a replay with {bytes} bytes of state, and replay_state_bytes is {limit}");
+    Err(Refusal::Invalid(format!("{problem}: ask for fewer keys or signals, or for the present")))
 }
 
 /// For a replay from this checkpoint, whose fetch has failed.

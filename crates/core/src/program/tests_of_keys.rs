@@ -15,7 +15,7 @@ use wavefront_graph::standard::Sum;
 use wavefront_graph::{Edit, Graph, GraphSpec, Kinds, SignalId, Update, Value};
 use wavefront_workload::{Shape, Size};
 
-fn national(meters: u64) -> GraphSpec {
+pub fn national(meters: u64) -> GraphSpec {
     let keyed = |name, kind, per, inputs: &[&str]| json!({"name": name, "kind": kind, "per": per, "inputs": inputs});
     let month = json!({"zone": "UTC", "period": "month"});
     let spec = json!({
@@ -43,7 +43,7 @@ fn kinds() -> Kinds {
 }
 
 /// It starts no engine.
-fn program(spec: &GraphSpec, nodes: usize) -> Arc<Program> {
+pub fn program(spec: &GraphSpec, nodes: usize) -> Arc<Program> {
     let graph = Arc::new(Graph::new(spec, &kinds()).unwrap());
     Arc::new(Program::new(0, graph.clone(), &plan::cut(&graph, nodes), nodes, vec![]))
 }

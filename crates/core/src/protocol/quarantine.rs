@@ -207,3 +207,48 @@ impl From<StoredMarks> for Marks {
         Self { is_lifted, is_withheld, extent }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::program::tests_of_keys::{national, program};
+    use crate::types::encode;
+
+    #[test]
+    fn one_of_a_plain_reactor_is_stored_as_it_always_was() {
+        for flags in 0..4_u8 {
+            let stored = encode(&("bill", 5_u64, 9_u64, "it hung", flags));
+            let read: Quarantine = postcard::from_bytes(&stored).unwrap();
+            assert_eq!((read.is_lifted(), read.is_withheld(), encode(&read)), (flags & 1 > 0, flags & 2 > 0, stored));
+        }
+    }
+
+    #[test]
+    fn one_of_a_keyed_reactor_strikes_no_cell_that_may_have_released_the_wave() {
+        let program = program(&national(100_000), 3);
+        let (graph, id) = (program.graph(), |name| program.graph().find(name).unwrap());
+        let cell = program.cell_of_key(id("owed"), 7);
+        let of = |name: &str, extent| Quarantine::new(name.into(), 5, 9, "it hung".into(), false).of(extent);
+        let in_cell = |name| of(name, Extent::in_cell(&program, id(name), cell));
+        let cells = |it: &Quarantine| {
+            let it: Quarantine = postcard::from_bytes(&encode(it)).unwrap();
+            std::collections::BTreeSet::from_iter(it.struck(&program, 5).into_iter().map(|id| program.cell_of(id)))
+        };
+        let (key, parts) = (of("owed", Extent::Key(7)), in_cell("owed"));
+        assert_eq!([cells(&key), cells(&parts)], [[cell].into(), [cell].into()]);
+        assert_eq!(cells(&in_cell("all")), [cell, program.cell_of(id("all"))].into());
+        let covers = |one: &Quarantine, extent| one.covers(graph, id("owed"), &extent);
+        assert!(
+            covers(&parts, Extent::Key(7)) && covers(&key, Extent::Key(7)) && !covers(&key, parts.extent().clone())
+        );
+        let [neighbour, stranger] = [true, false].map(|is_near| {
+            (8..)
+                .find(|&other| {
+                    (graph.id_of_key(id("owed"), other) == graph.id_of_key(id("owed"), 7)) == is_near
+                        && (program.cell_of_key(id("owed"), other) == cell) == is_near
+                })
+                .unwrap()
+        });
+        assert!(!covers(&key, Extent::Key(neighbour)) && !covers(&parts, Extent::Key(stranger)));
+    }
+}

@@ -35,6 +35,9 @@ impl Rerun {
     ) -> Self {
         around.ask(token, Question::Locate(goal.wave()));
         let (withheld, moved_us) = (Withheld::default(), around.cx.mono_us());
+        // Each lane would hold all those keys again.
+        let has_keys = selection.signals.iter().any(|&signal| selection.program.graph().rests_on_keys(signal));
+        let lanes_max = if has_keys { 1 } else { lanes_max };
         Self { token, id, selection, goal, lanes_max, lanes: None, may_send: true, withheld, moved_us }
     }
 

@@ -64,6 +64,8 @@ pub struct Settings {
     pub large_state_bytes: usize,
     /// A cell with more state than this is split, so that it restores quickly.
     pub cell_state_bytes: usize,
+    /// One node holds all that a replay depends on. In a graph with keys, one that needs more state than this is refused.
+    pub replay_state_bytes: usize,
     /// The size of the blobs that states are written in.
     pub blob_bytes: usize,
     /// State that does not change is written again once for this much other data, as a percentage of its size. More
@@ -118,6 +120,7 @@ impl Default for Settings {
             huge_pages: false,
             large_state_bytes: 512 << 10,
             cell_state_bytes: 128 << 20,
+            replay_state_bytes: 4 << 30,
             blob_bytes: 1 << 20,
             garbage_percent: 100,
             history_s: u32::MAX.into(),

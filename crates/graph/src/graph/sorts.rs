@@ -23,7 +23,6 @@ pub(super) struct Nature {
     pub has_own_kind: bool,
     /// It is a running total, or downstream of one.
     pub rests_on_total: bool,
-    /// It has `per`, or is downstream of a signal that has.
     rests_on_keys: bool,
     /// It is no function of readings and time alone, so as a price it goes by the waves.
     has_memory: bool,
@@ -88,8 +87,10 @@ impl Graph {
         self.natures()[id.index()].is_total
     }
 
-    pub(super) fn rests_on_keys(&self, id: SignalId) -> bool {
-        self.natures()[id.index()].rests_on_keys
+    /// Whether it has `per`, or is downstream of a signal that has.
+    #[doc(hidden)]
+    pub fn rests_on_keys(&self, id: SignalId) -> bool {
+        self.has_keys() && self.natures()[id.index()].rests_on_keys
     }
 
     /// Tells so of most such prices, and opens no section for it.

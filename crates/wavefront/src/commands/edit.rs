@@ -19,6 +19,9 @@ pub struct Args {
     /// Add a reactor, or define one anew; its inputs are separated by commas
     #[arg(long, num_args = 3, value_names = ["NAME", "KIND", "INPUTS"])]
     reactor: Vec<String>,
+    /// Make the sources and reactors of the two options above one for each key of this space
+    #[arg(long, value_name = "SPACE")]
+    per: Option<String>,
     /// Remove these signals
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     remove: Vec<String>,
@@ -39,13 +42,14 @@ pub struct Args {
 }
 
 pub fn run(
-    Args { file, source, reactor, remove, connect, disconnect, replace, retune, change }: Args,
+    Args { file, source, reactor, per, remove, connect, disconnect, replace, retune, change }: Args,
 ) -> Result<ExitCode> {
     let mut edit = file.map(|file| Edit::load(&file)).transpose()?.unwrap_or_default();
-    edit.sources.extend(source.iter().map(|name| SourceSpec::new(name, "int", Merge::Last, Value::Null)));
+    let of_ints = |name| SourceSpec { per: per.clone(), ..SourceSpec::new(name, "int", Merge::Last, Value::Null) };
+    edit.sources.extend(source.iter().map(of_ints));
     for [name, kind, inputs] in reactor.as_chunks().0.iter().cloned() {
         let inputs = inputs.split_terminator(',').map(String::from).collect();
-        edit.reactors.push(ReactorSpec { name, kind, per: None, inputs, params: Value::Null });
+        edit.reactors.push(ReactorSpec { name, kind, per: per.clone(), inputs, params: Value::Null });
     }
     edit.remove.extend(remove);
     for [input, name] in disconnect.as_chunks().0.iter().cloned() {

@@ -42,12 +42,6 @@ fn used(node: &Http) -> Value {
     node.values("used")["used"]["keys"].take()
 }
 
-fn edit(node: &Http, request: Value) -> Value {
-    let (status, answer) = node.call("POST", "/v1/graph", &request.to_string());
-    assert_eq!(status, 200, "{answer}");
-    answer
-}
-
 #[test]
 fn keys_outlast_the_leader_a_restart_an_edit_a_replay_and_a_restore() {
     let (mut cluster, start_ms) = (Cluster::of(WAVEFRONT.into(), 3, Some(&graph()), &[]), two_days_ago());
@@ -63,7 +57,7 @@ fn keys_outlast_the_leader_a_restart_an_edit_a_replay_and_a_restore() {
     (0..3).for_each(|index| cluster.restart(index).unwrap());
     let mut added = node.subscribe("signals=*e*");
     added.frame();
-    edit(&node, json!({"edit": {"sources": [{"name": "reactive", "per": "meter"}]}}));
+    shell.ok("edit --source reactive --per meter");
     assert_eq!(added.frame()["values"], json!({"reactive": {"keys": {}}}));
     write_all(&node, 3, start_ms + 2 * HOUR_MS);
     assert_eq!(added.frame()["values"], json!({"used": {"changed": each_meter(9)}}));
@@ -136,4 +130,17 @@ fn a_keyed_signal_spreads_over_the_nodes_that_join() {
     write_all(&node, 2, start_ms + HOUR_MS);
     assert_eq!(sink.frame()["values"], json!({"used": {"changed": {key(7).to_string(): 42}}}));
     assert_eq!(used(&node), each_meter(6));
+}
+
+#[test]
+fn a_replay_past_its_limit_is_refused_and_one_of_a_single_key_is_not() {
+    let cluster = Cluster::of(WAVEFRONT.into(), 2, Some(&graph()), &["replay_state_bytes=20000"]);
+    let node = cluster.node(0);
+    write_all(&node, 1, two_days_ago());
+    // It takes a checkpoint.
+    node.download("/v1/backup");
+    let past = format!("/v1/read?signals=used&wave={}", node.write(2, "plain", 1));
+    let (status, refusal) = node.call("GET", &past, "");
+    assert!(status == 400 && refusal.to_string().contains("replay_state_bytes is 20000"), "{refusal}");
+    assert_eq!(node.get(&format!("{past}&keys={}", key(7)))["values"]["used"]["keys"][key(7).to_string()], 21);
 }

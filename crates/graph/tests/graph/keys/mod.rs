@@ -1,4 +1,6 @@
 //! Signals with `per`.
 
+mod edited;
 mod frame;
 pub mod rig;
+mod stopped;

@@ -146,15 +146,9 @@ impl KeyedRig {
         let new = old.edited_from(&serde_json::from_value::<Edit>(edit).unwrap(), from_ms)?.graph;
         new.settle_by(self.wave + 1, time, &old, |was| saved.get(&was).cloned())?;
         let new = Arc::new(Graph::decode(&new.encode(), new.kinds()).unwrap());
-        let carry = |id| match new.part(id) {
-            Some(part) => {
-                let was = new.predecessor(part.signal, &old)?;
-                Some((id, saved.get(&old.parts_of(was, part.is_partial).nth(part.index as usize)?)?.clone()))
-            }
-            None => {
-                let was = new.predecessor(id, &old)?;
-                Some((id, new.carry_state(id, &old, was, saved.get(&was)?.clone()).unwrap()))
-            }
+        let carry = |id| {
+            let was = new.predecessor(id, &old)?;
+            Some((id, new.carry_state(id, &old, was, saved.get(&was)?.clone()).unwrap()))
         };
         (self.whole, self.apart) = Self::engines(&new, &all_ids(&new).into_iter().filter_map(carry).collect());
         Ok(self)
