@@ -22,6 +22,7 @@ impl Catalog {
     #[cfg(test)]
     pub fn with(sources: &[(&str, &str, wavefront_graph::Merge)], graph: u64) -> Self {
         let signals = (0..).zip(sources).map(|(id, &(name, value_type, merge))| SignalInfo {
+            per: None,
             id: wavefront_graph::SignalId(id),
             name: name.into(),
             value_type: value_type.into(),

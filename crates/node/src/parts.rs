@@ -45,6 +45,22 @@ pub fn split(whole: Arc<SharedFrame>) -> Parts {
     stream::iter(parts).boxed()
 }
 
+/// The selection of a read, if that is to be a scan.
+pub async fn to_scan(
+    handle: &Handle,
+    patterns: &Patterns,
+    keys: &[u64],
+    at: Option<Wave>,
+) -> Result<Option<Selection>, Refusal> {
+    if !keys.is_empty() || at.is_some() || !handle.program()?.graph().has_keys() {
+        return Ok(None);
+    }
+    let selection = selecting::select(handle, patterns.clone(), false).await?;
+    let spaces = selection.signals.iter().filter_map(|&signal| selection.program.graph().space(signal));
+    let expected = spaces.fold(0, |keys: u64, space| keys.saturating_add(space.expected));
+    Ok((expected > FEW_KEYS_MAX).then_some(selection))
+}
+
 /// One snapshot, and the selection in the graph of its wave.
 pub async fn read(
     handle: &Handle,
@@ -53,12 +69,7 @@ pub async fn read(
     at: Option<Wave>,
 ) -> Result<(Selection, Read), Refusal> {
     let mut tries = 0;
-    while keys.is_empty() && at.is_none() && handle.program()?.graph().has_keys() {
-        let selection = selecting::select(handle, patterns.clone(), false).await?;
-        let spaces = selection.signals.iter().filter_map(|&signal| selection.program.graph().space(signal));
-        if spaces.fold(0, |keys: u64, space| keys.saturating_add(space.expected)) <= FEW_KEYS_MAX {
-            break;
-        }
+    while let Some(selection) = to_scan(handle, &patterns, &keys, at).await? {
         if let Some(scan) =
             scanning::begin(handle, &selection.program, Inquiry::Values(selection.clone()), &mut tries).await?
         {

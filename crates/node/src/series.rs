@@ -15,6 +15,8 @@ use wavefront_graph::{Gathering, RowPage, SeriesQuery};
 const FEW_BYTES_MAX: usize = 64 << 10;
 const FEW_ROWS_MAX: usize = 4096;
 
+type Pages = BoxStream<'static, Result<RowPage, Refusal>>;
+
 pub struct Asked {
     pub signal: String,
     pub key: Option<u64>,
@@ -26,7 +28,7 @@ pub struct Series {
     pub wave: Wave,
     /// Otherwise its pages have at most one key between them.
     pub is_by_key: bool,
-    pub pages: BoxStream<'static, Result<RowPage, Refusal>>,
+    pub pages: Pages,
 }
 
 impl Asked {
@@ -47,30 +49,57 @@ impl Asked {
             self.times.clone(),
             self.step_ms,
         )
-        .map_err(|error| Refusal::Invalid(error.to_string()))
+        .map_err(invalid)
     }
 }
 
 pub async fn read(handle: &Handle, asked: Asked) -> Result<Series, Refusal> {
-    let mut tries = 0;
+    let (mut tries, mut is_cut) = (0, false);
     loop {
         let program = handle.program()?;
-        let query = handle.stand_by(&program, asked.query(&program)).await?;
+        let (graph, query) = (program.graph(), handle.stand_by(&program, asked.query(&program)).await?);
+        let query = SeriesQuery { is_scattered: is_cut && graph.gathers(query.signal), ..query };
         let inquiry = Inquiry::Series(program.clone(), query.clone());
         let Some(Scan { wave, pages, .. }) = scanning::begin(handle, &program, inquiry, &mut tries).await? else {
             continue;
         };
         let mut pages = pages.and_then(open).try_flatten().boxed();
-        if query.is_gathered(program.graph()) {
-            let mut gathering = Gathering::new(&query, program.graph());
-            while let Some(page) = pages.try_next().await? {
-                let add = move || gathering.add(page).map(|()| gathering);
-                gathering = aside_if(true, add).await.map_err(|error| Refusal::Invalid(error.to_string()))?;
-            }
-            pages = stream::iter(std::iter::from_fn(move || gathering.next_page().map(Ok))).boxed();
+        if query.is_scattered {
+            pages = gather(pages, Gathering::new(&query, graph)).await?;
+        } else if graph.gathers(query.signal) {
+            let Some(whole) = unless_cut(pages).await? else {
+                is_cut = true;
+                continue;
+            };
+            pages = whole;
         }
-        return Ok(Series { wave, is_by_key: query.is_by_key(program.graph()), pages });
+        return Ok(Series { wave, is_by_key: query.is_by_key(graph), pages });
     }
+}
+
+/// Any page may show that a group's own sums will not do, so none is sent before the last.
+async fn unless_cut(mut pages: Pages) -> Result<Option<Pages>, Refusal> {
+    let (mut all, mut rows) = (vec![], 0);
+    while let Some(page) = pages.try_next().await? {
+        if page.is_cut {
+            return Ok(None);
+        }
+        rows += page.row_count();
+        RowPage::check_count(rows).map_err(invalid)?;
+        all.push(Ok(page));
+    }
+    Ok(Some(stream::iter(all).boxed()))
+}
+
+async fn gather(mut pages: Pages, mut gathering: Gathering) -> Result<Pages, Refusal> {
+    while let Some(page) = pages.try_next().await? {
+        gathering = aside_if(true, move || gathering.add(page).map(|()| gathering)).await.map_err(invalid)?;
+    }
+    Ok(stream::iter(std::iter::from_fn(move || gathering.next_page().map(Ok))).boxed())
+}
+
+fn invalid(error: impl ToString) -> Refusal {
+    Refusal::Invalid(error.to_string())
 }
 
 async fn open(scanned: Scanned) -> Result<impl futures_util::Stream<Item = Result<RowPage, Refusal>>, Refusal> {
@@ -81,5 +110,5 @@ async fn open(scanned: Scanned) -> Result<impl futures_util::Stream<Item = Resul
 }
 
 pub fn is_long(page: &RowPage) -> bool {
-    page.keys.iter().map(|(_, rows)| rows.len()).sum::<usize>() > FEW_ROWS_MAX
+    page.row_count() > FEW_ROWS_MAX
 }

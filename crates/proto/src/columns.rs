@@ -24,6 +24,9 @@ impl Updates {
         put_column(&mut out, 21, self.further_counts.iter().map(|&count| count.into()));
         put_column(&mut out, 22, self.step_ms.iter().copied());
         put_column(&mut out, 23, self.further_ints.iter().map(zigzag));
+        if self.is_keyless {
+            uint64::encode(24, &1, &mut out);
+        }
         if !self.note.is_empty() {
             prost::encoding::bytes::encode(16, &self.note, &mut out);
         }
@@ -83,6 +86,7 @@ mod tests {
     fn the_generated_code_reads_numbers_of_every_length_back() {
         let edges = || (0..64).flat_map(|bits| [(1_u64 << bits) - 1, 1 << bits]).chain([u64::MAX]);
         let full = Updates {
+            is_keyless: true,
             graph: u64::MAX,
             sources: edges().map(|number| number as u32).collect(),
             keys: edges().collect(),

@@ -2,6 +2,7 @@
 
 mod codec;
 mod columns;
+mod rows;
 
 use wavefront_graph::{self as graph, SignalId, Update};
 
@@ -270,13 +271,40 @@ impl Frame {
         frame
     }
 
-    /// In rising order of signal.
+    /// Adds the next part of the same frame.
+    pub fn append(&mut self, part: Self) {
+        self.int_signals.extend(part.int_signals);
+        self.ints.extend(part.ints);
+        self.other_signals.extend(part.other_signals);
+        self.others.extend(part.others);
+        self.removed.extend(part.removed);
+    }
+
+    /// In rising order of signal. If the parts of a frame were merged into it, each signal has all its keys.
     pub fn unpack(&self) -> Vec<(SignalId, graph::Value)> {
         let ints = self.int_signals.iter().zip(self.ints.iter().map(|&int| graph::Value::Int(int)));
         let others = self.other_signals.iter().zip(self.others.iter().map(graph::Value::from));
         let mut values: Vec<_> = ints.chain(others).map(|(&signal, value)| (SignalId(signal), value)).collect();
         values.sort_by_key(|(signal, _)| *signal);
-        values
+        if values.windows(2).all(|pair| pair[0].0 != pair[1].0) {
+            return values;
+        }
+        values.chunk_by(|one, next| one.0 == next.0).map(|parts| (parts[0].0, joined(parts))).collect()
+    }
+}
+
+/// Each part is `{"keys":{…}}`, or each is `{"changed":{…}}`.
+fn joined(parts: &[(SignalId, graph::Value)]) -> graph::Value {
+    fn split(value: &graph::Value) -> Option<(&str, &str)> {
+        if let graph::Value::Json(text) = value { text.strip_suffix("}}")?.split_once(":{") } else { None }
+    }
+    match parts.iter().map(|(_, value)| split(value)).collect::<Option<Vec<_>>>() {
+        _ if parts.len() == 1 => parts[0].1.clone(),
+        Some(split) => {
+            let members = Vec::from_iter(split.iter().map(|&(_, members)| members).filter(|it| !it.is_empty()));
+            graph::Value::Json([split[0].0, ":{", &members.join(","), "}}"].concat().into())
+        }
+        None => graph::Value::Error("the parts of its value do not fit together".into()),
     }
 }
 
@@ -287,6 +315,17 @@ mod tests {
     fn values() -> [graph::Value; 5] {
         use graph::Value::*;
         [Int(i64::MIN), Int(7), Float(-0.0), Bool(true), Json("{\"a\":1}".into())]
+    }
+
+    #[test]
+    fn the_parts_of_a_frame_are_joined_by_merging_their_bytes() {
+        let json = |text: &str| graph::Value::Json(text.into());
+        let part = |values: &[_]| prost::Message::encode_to_vec(&Frame::pack(1, 1, true, values));
+        let (plain, keyed) = ((SignalId(2), json("{}")), |text| (SignalId(1), json(text)));
+        let parts =
+            [keyed(r#"{"keys":{"1":{"a":{}}}}"#), keyed(r#"{"keys":{}}"#), plain.clone(), keyed(r#"{"keys":{"2":3}}"#)];
+        let frame: Frame = prost::Message::decode(&Vec::from_iter(parts.chunks(1).flat_map(part))[..]).unwrap();
+        assert_eq!(frame.unpack(), [keyed(r#"{"keys":{"1":{"a":{}},"2":3}}"#), plain]);
     }
 
     #[test]

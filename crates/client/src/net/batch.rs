@@ -18,6 +18,7 @@ pub struct Source<T> {
     graph: u64,
     id: SignalId,
     name: Arc<str>,
+    has_per: bool,
     takes: PhantomData<fn(T)>,
 }
 
@@ -27,7 +28,13 @@ impl<T: Data> Source<T> {
         if found != wanted {
             return Err(Error::Invalid(format!("the source {name:?} takes {found}, not {wanted}")));
         }
-        Ok(Self { graph, id: SignalId(signal.number), name: name.into(), takes: PhantomData })
+        Ok(Self {
+            graph,
+            id: SignalId(signal.number),
+            name: name.into(),
+            has_per: !signal.per.is_empty(),
+            takes: PhantomData,
+        })
     }
 
     pub fn name(&self) -> &str {
@@ -108,8 +115,18 @@ impl Batch {
         self.flaw = None;
     }
 
-    /// Adds an update with key 0.
+    /// Says that none of its updates was given a key, so that a source with `per` refuses it. It holds until the batch
+    /// is emptied.
+    pub fn without_keys(mut self) -> Self {
+        self.updates.is_keyless = true;
+        self
+    }
+
+    /// Adds an update with key 0, to a source without `per`.
     pub fn with<T: Data>(mut self, source: &Source<T>, value: T) -> Self {
+        if source.has_per {
+            self.spoil(source, "it needs a key, so use `push`");
+        }
         self.push(source, 0, value);
         self
     }

@@ -36,7 +36,7 @@ pub struct Client {
     pub(super) cluster: Arc<Cluster>,
     pump: Pump,
     sinks_made: Arc<AtomicU64>,
-    keys: Vec<u64>,
+    pub(super) keys: Vec<u64>,
 }
 
 impl Client {
@@ -110,7 +110,7 @@ impl Client {
         self.pump.writer(name, next_seq)
     }
 
-    /// A clone whose reads and sinks get only these keys of [`Keyed`](wavefront_graph::Keyed) signals, or all with none.
+    /// A clone whose reads and sinks get only these keys of keyed signals, or all with none.
     #[must_use]
     pub fn with_keys(&self, keys: impl IntoIterator<Item = u64>) -> Self {
         Self { keys: keys.into_iter().collect(), ..self.clone() }
@@ -161,8 +161,12 @@ impl Client {
     }
 
     async fn snapshot(&self, request: ReadRequest) -> Result<Frame, Error> {
-        let request = &ReadRequest { keys: self.keys.clone(), ..request };
+        let request = &ReadRequest { keys: self.keys.clone(), takes_parts: true, ..request };
         let response = self.cluster.call(|mut stub: Stub| async move { stub.read(request.clone()).await }).await?;
+        let response = match response.more {
+            true => self.cluster.call_large(|stub| super::parts::read_whole(stub, request.clone())).await?,
+            false => response,
+        };
         Ok(Frame::new(&response.frame.unwrap_or_default(), Names::new(response.signals.unwrap_or_default())))
     }
 
@@ -176,6 +180,6 @@ impl Client {
     }
 }
 
-fn strings(items: impl IntoIterator<Item: Into<String>>) -> Vec<String> {
+pub(super) fn strings(items: impl IntoIterator<Item: Into<String>>) -> Vec<String> {
     items.into_iter().map(Into::into).collect()
 }

@@ -13,6 +13,9 @@ pub enum Error {
     Denied(String),
     #[error("no node served the request in time; the last one tried was {0}")]
     Unreachable(String),
+    /// A node failed after a long answer had begun. Ask again, and all of it will be of a later wave.
+    #[error("the answer broke off: {0}")]
+    BrokeOff(String),
     /// Another cluster has taken over every address that the client was given, as after a restore. Connect anew.
     #[error("{0}")]
     OtherCluster(String),

@@ -68,9 +68,10 @@ impl Frame {
         Some(&self.values[at].1)
     }
 
-    /// `int`, `float`, `bool`, `keyed` or the name of a user's type, in this wave's graph.
+    /// `int`, `float`, `bool`, `keyed` or the name of a user's type, in this wave's graph. A signal with `per` is `keyed`.
     pub fn value_type(&self, name: &str) -> Option<&str> {
-        Some(&self.names.signal(self.names.find(name)?)?.r#type)
+        let signal = self.names.signal(self.names.find(name)?)?;
+        Some(if signal.per.is_empty() { &signal.r#type } else { "keyed" })
     }
 
     /// Each signal's name and value.

@@ -19,6 +19,8 @@ pub struct SignalInfo {
     pub is_source: bool,
     /// Of a source.
     pub merge: Option<Merge>,
+    /// Its key space.
+    pub per: Option<String>,
 }
 
 impl Client {
@@ -33,6 +35,7 @@ impl Client {
             is_source: signal.is_source,
             merge: signal.is_source.then(|| signal.merge().into()),
             name: signal.name,
+            per: Some(signal.per).filter(|per| !per.is_empty()),
             value_type: signal.r#type,
         };
         Ok((found.signals.into_iter().map(describe).collect(), found.graph))

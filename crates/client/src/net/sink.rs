@@ -71,7 +71,7 @@ async fn next_event(open: Option<&mut Open>) -> Event {
 
 impl Sink {
     pub(super) fn new(cluster: Arc<Cluster>, key: u64, patterns: Vec<String>, keys: Vec<u64>) -> Self {
-        let request = SubscribeRequest { patterns, keys, ..SubscribeRequest::default() };
+        let request = SubscribeRequest { patterns, keys, takes_parts: true, ..SubscribeRequest::default() };
         let (names, stream, former, packed) = Default::default();
         Self { cluster, key, logic: SinkLogic::new(key, None), request, names, stream, former, packed }
     }
@@ -165,7 +165,7 @@ impl Sink {
         let pulse = Pulse::default();
         let mut stub = self.cluster.lock().dial_with(next.node, pulse.clone());
         let opening = async move { stub.subscribe(request).await.map(tonic::Response::into_inner) };
-        let responses = stream::once(opening).try_flatten().boxed();
+        let responses = super::parts::whole_frames(stream::once(opening).try_flatten()).boxed();
         let silent = self.stream.replace(Open {
             round: next.round,
             node: next.node,

@@ -122,11 +122,22 @@ impl<R: Read> Archive<R> {
         self.last_checkpoint().map(drop)
     }
 
-    pub fn explain(mut self, kinds: &Kinds, signal: &str, wave: Wave) -> Result<Explanation, ArchiveError> {
+    pub fn explain(self, kinds: &Kinds, signal: &str, wave: Wave) -> Result<Explanation, ArchiveError> {
+        self.explain_key(kinds, signal, None, wave)
+    }
+
+    /// A signal with `per` needs a key.
+    pub fn explain_key(
+        mut self,
+        kinds: &Kinds,
+        signal: &str,
+        key: Option<u64>,
+        wave: Wave,
+    ) -> Result<Explanation, ArchiveError> {
         let (first, last) = (self.first().wave + 1, self.last().wave);
         let (playback, quarantines) =
-            (self.playback(kinds, Scope::Upstream(signal.into(), None)), self.contents.quarantines.clone());
-        let (mut explainer, progress) = (Explainer { playback, signal: signal.into(), wave }, Progress::default());
+            (self.playback(kinds, Scope::Upstream(signal.into(), key)), self.contents.quarantines.clone());
+        let (mut explainer, progress) = (Explainer::new(playback, signal.into(), key, wave), Progress::default());
         while (first..=last).contains(&wave)
             && let Some(blocks) = self.next_blocks()?
         {

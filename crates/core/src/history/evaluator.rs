@@ -12,7 +12,9 @@ use crate::types::Progress;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use wavefront_graph::{Engine, Extract, Graph, SeriesQuery, SetAside, SignalId, SignalState, Slot, Table, Value};
+use wavefront_graph::{
+    Engine, Extract, Graph, KeyMap, SeriesQuery, SetAside, SignalId, SignalState, Slot, Table, Value,
+};
 
 const WORK_NS_PER_WAVE: u64 = 200;
 const WORK_NS_PER_BYTE: u64 = 4;
@@ -184,6 +186,11 @@ impl Evaluator {
     /// Of a signal with `per`.
     pub fn key_values(&self, signal: SignalId) -> impl Iterator<Item = (u64, &Value)> {
         self.engine.key_values(signal).flat_map(|(_, values)| values.iter())
+    }
+
+    /// A clone of each part, by its number.
+    pub fn frozen_parts(&self, signal: SignalId) -> BTreeMap<u32, KeyMap<Value>> {
+        self.engine.key_values(signal).map(|(index, values)| (index, values.clone())).collect()
     }
 
     pub fn key_value(&self, signal: SignalId, key: u64) -> Option<&Value> {

@@ -1,6 +1,7 @@
 //! Why a signal changed in a wave: the inputs that changed, down to the updates and their writers.
 
-use super::playback::{Bench, Playback, PlaybackState};
+use super::explain_keys::ByKey;
+use super::playback::{Bench, Evaluator, Playback, PlaybackState};
 use crate::program::batch;
 use crate::protocol::block::Block;
 use crate::protocol::findings::{Account, Alarm, Crossing, Explanation, Steady, Written};
@@ -18,39 +19,80 @@ const UPDATES_MAX: usize = 100_000;
 /// Its playback starts before the wave, and covers all upstream of the signal.
 pub struct Explainer {
     pub playback: Playback,
-    pub signal: String,
-    pub wave: Wave,
+    signal: String,
+    key: Option<u64>,
+    wave: Wave,
+    /// Of a key: its last change in the playback, and that of its part before the playback.
+    last_change: Option<Wave>,
+    unsearched: Option<Wave>,
 }
 
 impl Explainer {
+    pub fn new(playback: Playback, signal: String, key: Option<u64>, wave: Wave) -> Self {
+        Self { playback, signal, key, wave, last_change: None, unsearched: None }
+    }
+
     pub fn run(&mut self, blocks: Vec<Block>, bench: &mut Bench) -> Result<Option<Explanation>, String> {
         self.playback.feed(blocks)?;
         while bench.has_time()
             && let Some((block, state)) = self.playback.advance()?
         {
+            let (graph, evaluator) = (state.program.graph(), &mut state.evaluator);
+            let followed = self.key.and_then(|key| Some((graph.find(&self.signal)?, key)));
+            let of_part = || followed.and_then(|(signal, key)| evaluator.outputs(graph.id_of_key(signal, key)));
+            self.unsearched.get_or_insert_with(|| of_part().map_or(0, |outputs| outputs.last_change));
             if block.wave == self.wave {
-                return explain(&self.signal, &block, state, bench).map(Some);
+                let mut found = explain(&self.signal, self.key, &block, state, bench)?;
+                if self.key.is_some() {
+                    found.last_change = found.changed.then_some(block.wave).or(self.last_change);
+                    found.unsearched = self.unsearched.filter(|&wave| wave > 0 && found.last_change.is_none());
+                }
+                return Ok(Some(found));
             }
-            state.evaluator.step(&block, bench, |_| {});
+            let value =
+                |evaluator: &Evaluator| followed.and_then(|(signal, key)| evaluator.key_value(signal, key).cloned());
+            let before = value(evaluator);
+            evaluator.step(&block, bench, |_| {});
+            self.last_change = (value(evaluator) != before).then_some(block.wave).or(self.last_change);
         }
         Ok(None)
     }
 }
 
-fn explain(name: &str, block: &Block, state: &mut PlaybackState, bench: &mut Bench) -> Result<Explanation, String> {
+fn explain(
+    name: &str,
+    key: Option<u64>,
+    block: &Block,
+    state: &mut PlaybackState,
+    bench: &mut Bench,
+) -> Result<Explanation, String> {
     let graph = state.program.graph().clone();
     let target = graph.find(name).ok_or_else(|| format!("the graph had no signal {name:?} in wave {}", block.wave))?;
+    match (graph.per(target), key) {
+        (Some(per), None) => return Err(format!("{name:?} has a value for each {per}: name one key")),
+        (None, Some(_)) => return Err(format!("{name:?} has no `per`: leave the key out")),
+        _ => {}
+    }
+    let mut by_key = ByKey::before_wave(&graph, &state.evaluator);
     let before: Vec<Option<Value>> = graph.ids().map(|signal| state.evaluator.value(signal).cloned()).collect();
     let keys_before = state.evaluator.keys(target).cloned();
     let mut has_news = vec![false; graph.len()];
     state.evaluator.step(block, bench, |signal| has_news[signal.index()] = true);
-    let changed = has_news[target.index()];
-    updates(block, state).for_each(|(source, ..)| has_news[source.index()] = true);
+    let changed = key.map_or(has_news[target.index()], |key| by_key.has_changed(&state.evaluator, target, key));
+    for (source, _, update) in updates(block, state) {
+        has_news[source.index()] = true;
+        by_key.note_update(source, update.key);
+    }
+    // Only the key itself matters of the signals that are read key by key.
+    let mut keys = BTreeMap::from_iter(key.map(|key| (target, key)));
 
     let backdated = state.evaluator.backdated();
 
     const HELD: &str = "the scope holds all upstream of the signal";
-    let value = |signal| state.evaluator.value(signal).expect(HELD).clone();
+    let values = |signal: SignalId, key: Option<u64>| match graph.space(signal) {
+        Some(_) => by_key.values(&state.evaluator, signal, key),
+        None => (before[signal.index()].clone().expect(HELD), state.evaluator.value(signal).expect(HELD).clone()),
+    };
     let mut accounts = IndexMap::<SignalId, Account, FxBuildHasher>::default();
     let mut listed = IndexSet::<SignalId, FxBuildHasher>::from_iter([target]);
     while let Some(&signal) = listed.get_index(accounts.len()) {
@@ -58,8 +100,13 @@ fn explain(name: &str, block: &Block, state: &mut PlaybackState, bench: &mut Ben
         let mut inputs: IndexSet<SignalId, FxBuildHasher> = graph.inputs(signal).iter().copied().collect();
         // A former input may have had a correction.
         let amending = IndexSet::<SignalId, FxBuildHasher>::from_iter(state.evaluator.amended_by(signal));
+        let own_key = keys.get(&signal).copied();
+        let key_of = |input| own_key.filter(|_| by_key.is_aligned(signal, input));
         // A reactor's past can change while its value stays.
         let is_cause = |input: SignalId| {
+            if let Some(key) = key_of(input) {
+                return by_key.is_moved(&state.evaluator, input, key, &has_news);
+            }
             has_news[input.index()]
                 || backdated.contains(&(input, signal))
                 || (amending.contains(&input) && !graph.is_source(input))
@@ -67,18 +114,21 @@ fn explain(name: &str, block: &Block, state: &mut PlaybackState, bench: &mut Ben
         inputs.extend(amending.iter().filter(|&&input| is_cause(input)));
         for &input in &inputs {
             if !is_cause(input) {
-                let shown = || Steady { name: graph.name(input).into(), value: value(input) };
+                let shown = || Steady { name: graph.name(input).into(), value: values(input, key_of(input)).1 };
                 steady.extend((steady.len() < STEADY_MAX).then(shown));
             } else if listed.len() < SIGNALS_MAX || listed.contains(&input) {
-                listed.insert(input);
+                if listed.insert(input) {
+                    keys.extend(key_of(input).map(|key| (input, key)));
+                }
                 causes.push(graph.name(input).into());
             }
         }
+        let (before, value) = values(signal, own_key);
         let account = Account {
             name: graph.name(signal).into(),
             kind: graph.kind(signal).into(),
-            before: before[signal.index()].clone().expect(HELD),
-            value: value(signal),
+            before,
+            value,
             left_out: inputs.len() - causes.len() - steady.len(),
             causes,
             steady,
@@ -87,14 +137,14 @@ fn explain(name: &str, block: &Block, state: &mut PlaybackState, bench: &mut Ben
         accounts.insert(signal, account);
     }
 
-    // No reactor reads a keyed signal, so only the one that is explained can be such.
+    // No reactor reads a keyed output, so only the one that is explained can be such.
     if let Some(keys) = keys_before {
         show_same_keys(&mut accounts[0], &keys, changed);
     }
 
     let mut room = UPDATES_MAX;
     for (source, (writer, seq, index), update) in updates(block, state) {
-        match accounts.get_mut(&source) {
+        match accounts.get_mut(&source).filter(|_| keys.get(&source).is_none_or(|&key| key == update.key)) {
             Some(account) if room == 0 => account.left_out += 1,
             Some(account) => {
                 let writer = String::from_utf8_lossy(writer).into();
@@ -105,11 +155,13 @@ fn explain(name: &str, block: &Block, state: &mut PlaybackState, bench: &mut Ben
         }
     }
     let signals = accounts.into_values().collect();
-    let outputs = state.evaluator.outputs(target).expect(HELD);
+    let outputs = state.evaluator.outputs(target).filter(|_| key.is_none()).unwrap_or_default();
     let (last_change, alarm) =
         (Some(outputs.last_change).filter(|&wave| wave > 0), alarm(&graph, target, block.wave, outputs.rise));
     Ok(Explanation {
         signal: name.into(),
+        key,
+        unsearched: None,
         wave: block.wave,
         time_ms: block.time_ms,
         changed,
@@ -135,7 +187,7 @@ fn show_same_keys(account: &mut Account, before: &Table<u64, Value>, has_changed
 }
 
 fn alarm(graph: &Graph, signal: SignalId, wave: Wave, rise: Option<Box<Rise>>) -> Option<Box<Alarm>> {
-    if graph.is_source(signal) || graph.value_type(signal).name() != "bool" {
+    if graph.is_source(signal) || graph.space(signal).is_some() || graph.value_type(signal).name() != "bool" {
         return None;
     }
     let rose = rise.as_ref().and_then(|rise| rise.rose).map(|(wave, time_ms)| Moment { wave, time_ms });

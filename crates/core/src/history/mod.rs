@@ -8,6 +8,7 @@ pub(crate) mod aside;
 mod evaluator;
 pub(crate) mod examiner;
 pub(crate) mod explain;
+mod explain_keys;
 pub(crate) mod export;
 pub(crate) mod frames;
 mod log_reader;

@@ -13,11 +13,14 @@ use wavefront_graph::{Cause, RowPage, SeriesQuery, SignalId, Value};
 pub enum Inquiry {
     Explain {
         signal: String,
+        /// A signal with `per` needs one.
+        key: Option<u64>,
         wave: Wave,
     },
     /// Explains the signal's last change up to this wave or the present. If that change is gone, it explains that wave.
     ExplainLast {
         signal: String,
+        key: Option<u64>,
         through: Option<Wave>,
     },
     /// The last wave that is not after this time.
@@ -68,11 +71,16 @@ impl fmt::Display for Finding {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Explanation {
     pub signal: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<u64>,
     pub wave: Wave,
     pub time_ms: u64,
     pub changed: bool,
-    /// The last wave up to this one in which it changed, however long ago.
+    /// The last wave up to this one in which it changed, however long ago. Of a key, only if that was found.
     pub last_change: Option<Wave>,
+    /// Of a key whose last change was not found: the last wave in which it may have been.
+    #[serde(skip)]
+    pub unsearched: Option<Wave>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub alarm: Option<Box<Alarm>>,
     /// The signal itself, then its causes and theirs, each once.

@@ -30,6 +30,8 @@ use wavefront_graph::{Holders, SeriesQuery};
 /// Each may hold a copy of the whole graph's state.
 const OPEN_MAX: usize = 16;
 const SEEKS_MAX: usize = 256;
+/// No key records its last change. It is looked for between so many checkpoints at which its part had changed.
+const SEARCHES_MAX: usize = 16;
 
 #[derive(Default)]
 pub struct Inquiries {
@@ -52,11 +54,13 @@ enum Goal {
     /// Waits to hear which wave is the present.
     Present {
         signal: String,
+        key: Option<u64>,
         wave: Option<Wave>,
         round: Round,
     },
     Explain {
         signal: String,
+        key: Option<u64>,
         wave: Wave,
         round: Round,
     },
@@ -100,6 +104,8 @@ enum Round {
     Only,
     /// The same, to learn of the last change before it.
     First,
+    /// Of an earlier stretch in which a key may have changed, with how many have been searched.
+    Search(Box<Explanation>, usize),
     Change(Box<Explanation>),
     /// Of the wave in which an alarm's delay began.
     Crossing(Box<Explanation>),
@@ -255,7 +261,7 @@ impl Goal {
 impl Case {
     fn begin(&mut self, around: &mut Surroundings, inquiry: Inquiry) -> Step {
         match inquiry {
-            Inquiry::ExplainLast { signal, through: None }
+            Inquiry::ExplainLast { signal, through: None, .. }
                 if around.cluster_state.program.graph().find(&signal).is_none() =>
             {
                 Err(Refusal::Invalid(format!("the graph has no signal {signal:?}")))
@@ -263,11 +269,11 @@ impl Case {
             Inquiry::Explain { wave: 0, .. } | Inquiry::ExplainLast { through: Some(0), .. } => {
                 Err(Refusal::Invalid("the first wave is 1, not 0".into()))
             }
-            Inquiry::Explain { signal, wave } => {
-                self.pursue(around, Goal::Present { signal, wave: Some(wave), round: Round::Only })
+            Inquiry::Explain { signal, key, wave } => {
+                self.pursue(around, Goal::Present { signal, key, wave: Some(wave), round: Round::Only })
             }
-            Inquiry::ExplainLast { signal, through } => {
-                self.pursue(around, Goal::Present { signal, wave: through, round: Round::First })
+            Inquiry::ExplainLast { signal, key, through } => {
+                self.pursue(around, Goal::Present { signal, key, wave: through, round: Round::First })
             }
             Inquiry::WaveAt(time_ms) => self.pursue(around, Goal::WaveAt(time_ms)),
             Inquiry::Export { after: Some(after), to: Some(to) } if after > to => {
@@ -332,11 +338,11 @@ impl Case {
 
     /// Each explanation tells which wave the next must be of, so however old a change is, nothing is searched.
     fn on_explained(&mut self, around: &mut Surroundings, explanation: Explanation) -> Step {
-        let Goal::Explain { signal, wave, round } = &mut self.goal else { return Ok(None) };
+        let Goal::Explain { signal, key, wave, round } = &mut self.goal else { return Ok(None) };
         let signals = around.cluster_state.program.graph().find(signal);
         Withheld::default().check(around.cluster_state, || signals.as_slice(), *wave, false)?;
         let crossed = explanation.alarm.as_ref().and_then(|alarm| Some(alarm.crossed.as_ref()?.wave));
-        let signal = signal.clone();
+        let (signal, key) = (signal.clone(), *key);
         let (wave, round) = match (std::mem::replace(round, Round::Only), explanation.last_change, crossed) {
             (Round::Crossing(mut change), ..) => {
                 let crossed = change.alarm.as_mut().and_then(|alarm| alarm.crossed.as_mut());
@@ -344,12 +350,22 @@ impl Case {
                 return found(Finding::Explanation(change.into()));
             }
             (Round::First, Some(wave), _) if !explanation.changed => (wave, Round::Change(Box::new(explanation))),
+            (Round::First, None, _) if let Some(wave) = explanation.unsearched => {
+                (wave, Round::Search(explanation.into(), 1))
+            }
+            (Round::Search(first, _), Some(wave), _) if !explanation.changed => (wave, Round::Change(first)),
+            (Round::Search(first, searched), None, _) => {
+                match explanation.unsearched.filter(|_| searched < SEARCHES_MAX) {
+                    Some(wave) => (wave, Round::Search(first, searched + 1)),
+                    None => return found(Finding::Explanation(first.into())),
+                }
+            }
             (.., Some(wave)) if explanation.changed && wave < explanation.wave => {
                 (wave, Round::Crossing(Box::new(explanation)))
             }
             _ => return found(Finding::Explanation(explanation.into())),
         };
-        self.pursue(around, Goal::Explain { signal, wave, round })
+        self.pursue(around, Goal::Explain { signal, key, wave, round })
     }
 
     fn on_answer(&mut self, around: &mut Surroundings, answer: Answer) -> Step {
@@ -359,16 +375,16 @@ impl Case {
         match (answer, &mut self.goal) {
             (Answer::Refused(refusal), _) => Err(refusal),
             (Answer::Dated(wave), _) => found(Finding::Wave(wave)),
-            (Answer::Fresh { wave: present, .. }, Goal::Present { signal, wave, round }) => {
-                let (signal, wave, round) = (signal.clone(), wave.unwrap_or(present), round.clone());
+            (Answer::Fresh { wave: present, .. }, Goal::Present { signal, key, wave, round }) => {
+                let (signal, key, wave, round) = (signal.clone(), *key, wave.unwrap_or(present), round.clone());
                 match wave > present {
                     true => Err(Refusal::yet_to_come(wave, present)),
-                    false => self.pursue(around, Goal::Explain { signal, wave, round }),
+                    false => self.pursue(around, Goal::Explain { signal, key, wave, round }),
                 }
             }
-            (Answer::Located(bookmark), Goal::Explain { signal, wave, .. }) => {
-                let (playback, wave) = (playback(bookmark, Scope::Upstream(signal.clone(), None)), *wave);
-                let explainer = Explainer { playback, signal: signal.clone(), wave };
+            (Answer::Located(bookmark), Goal::Explain { signal, key, wave, .. }) => {
+                let (playback, wave) = (playback(bookmark, Scope::Upstream(signal.clone(), *key)), *wave);
+                let explainer = Explainer::new(playback, signal.clone(), *key, wave);
                 self.replay(Subject::Explain(explainer), bookmark.wave, wave.max(bookmark.end))
             }
             (Answer::Fresh { wave, .. }, Goal::SetAside { selection, .. }) => {
@@ -411,9 +427,12 @@ impl Case {
     fn on_refusal(&mut self, around: &mut Surroundings, refusal: Refusal) -> Step {
         match (&refusal, &self.goal) {
             (_, Goal::Seek(asker, bracket)) => Ok(Some(Outcome::Refined(*asker, bracket.give_up(refusal)))),
-            (_, Goal::Explain { round: Round::Change(known) | Round::Crossing(known), .. }) => {
-                found(Finding::Explanation(known.clone().into()))
-            }
+            (
+                _,
+                Goal::Explain {
+                    round: Round::Search(known, _) | Round::Change(known) | Round::Crossing(known), ..
+                },
+            ) => found(Finding::Explanation(known.clone().into())),
             (&Refusal::HistoryGone { oldest }, &Goal::Export { from: from @ Since::Oldest, last })
                 if oldest <= last.wave =>
             {

@@ -5,7 +5,7 @@ use super::facts::Facts;
 use super::taps::Supply;
 use crate::metering::piece::Piece;
 use crate::metering::prices::{Price, priced};
-use crate::rows::{FORGOTTEN, RowPage, SeriesQuery, Sheet, UNPRICED};
+use crate::rows::{CUT, FORGOTTEN, RowPage, SeriesQuery, Sheet, UNPRICED};
 use crate::store::Lost;
 use crate::{Data, Result, SignalId, WaveTime};
 use std::cell::RefCell;
@@ -107,7 +107,12 @@ impl Facts<'_> {
         each: &mut dyn FnMut(Piece),
     ) -> Lost {
         let (graph, all) = (self.graph(), Lost { dated: Some(0..u64::MAX), undated: None });
-        let Some(slot) = self.held.slot(id).filter(|_| !graph.has_parts(id)) else { return all };
+        let Some(slot) = self.held.slot(id) else { return all };
+        if graph.gathers(id) {
+            let kept = self.own_amounts(id, supply, times.clone(), each);
+            unknown.borrow_mut().extend(kept.is_none().then_some((times, CUT)));
+            return kept.unwrap_or_default();
+        }
         if supply != Supply::Own || !self.is_standard(id) {
             return self.each_kept(slot, supply, times, each).map_or(all, |lost| self.with_unkept(slot, lost));
         }

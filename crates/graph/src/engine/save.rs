@@ -118,6 +118,9 @@ impl Circuit {
     }
 
     pub fn outputs(&self, id: SignalId) -> Option<Outputs> {
+        if let Some(part) = self.held.graph.part(id) {
+            return self.keyed.outputs_of(part);
+        }
         let slot = self.held.slot(id)?;
         Some(self.place(id).map_or_else(|| self.source_outputs(slot), |place| self.reactors[place].outputs.clone()))
     }

@@ -290,7 +290,7 @@ impl Graph {
         self.ids().filter(|&id| self.space(id).is_none()).chain(self.part_ids())
     }
 
-    pub(super) fn per(&self, id: SignalId) -> Option<&str> {
+    pub fn per(&self, id: SignalId) -> Option<&str> {
         self.space(id).map(|space| space.name.as_str())
     }
 

@@ -2,13 +2,13 @@
 
 use super::{Amounts, KeyMap, KeyedWave, Ledger, PartView};
 use crate::append::append;
-use crate::rows::{FORGOTTEN, Sheet};
 use crate::time::BY_CLOCKS;
-use crate::{Change, Error, Graph, Result, SetAside, SignalId, Value};
+use crate::{Change, Error, Graph, Result, SeriesRow, SetAside, SignalId, Value};
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::any::Any;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// The reactor for which operators are made.
@@ -41,10 +41,9 @@ pub(crate) trait Operator: Send + 'static {
         Err(Error::new("it is that of another kind"))
     }
 
-    /// Between waves, writes one key's statements or amounts for a client. A partial side is given each key of its
-    /// inputs, and writes that key's amounts under their groups, or only those of the group in the query.
-    fn write_rows(&self, _: &Self::State, _: PartView, key: u64, sheet: &mut Sheet) {
-        sheet.make_unknown(key, 0..u64::MAX, FORGOTTEN);
+    /// Of a kind that closes periods: the latest statement of each of a key's periods that begins in these times.
+    fn statements(_: &Self::State, _key: u64, _starts: Range<u64>, _name: &str) -> Vec<SeriesRow> {
+        Vec::new()
     }
 
     fn set_aside(_: &Self::State) -> Option<&SetAside> {
@@ -115,7 +114,7 @@ pub(super) trait AnyOperator: Send {
     fn begin(&mut self, wave: KeyedWave) -> Reach;
     fn run(&mut self, state: &mut AnyState, part: PartView, out: &mut Output);
     fn finish(&mut self, wave: KeyedWave) -> Option<Bytes>;
-    fn write_rows(&self, state: &AnyState, part: PartView, key: u64, sheet: &mut Sheet);
+    fn statements(&self, state: &AnyState, key: u64, starts: Range<u64>, name: &str) -> Vec<SeriesRow>;
     fn create(&self) -> AnyState;
     fn restore(&self, other_kind: Option<u32>, state: &[u8]) -> Result<AnyState>;
     fn save(&self, state: &AnyState, out: &mut Vec<u8>);
@@ -137,8 +136,8 @@ impl<O: Operator> AnyOperator for O {
         Operator::finish(self, wave)
     }
 
-    fn write_rows(&self, state: &AnyState, part: PartView, key: u64, sheet: &mut Sheet) {
-        Operator::write_rows(self, state.downcast_ref().expect(OWN), part, key, sheet);
+    fn statements(&self, state: &AnyState, key: u64, starts: Range<u64>, name: &str) -> Vec<SeriesRow> {
+        O::statements(state.downcast_ref().expect(OWN), key, starts, name)
     }
 
     fn create(&self) -> AnyState {

@@ -1,6 +1,7 @@
 //! The [rows](crate::rows) of one part.
 
 use super::circuit::{KeyedSignal, Role};
+use super::metering::Tabulator;
 use super::part::{Body, HeldPart};
 use super::{KeyedCircuit, KeyedWave};
 use crate::Part;
@@ -56,18 +57,25 @@ impl KeyedCircuit {
             sheet.query.key.is_none() || part.is_partial || inputs.clone().chain([own]).any(has_key)
         };
         let mut keys = Vec::from_iter(keys.into_iter().filter(is_known)).into_iter();
+        let plain = if let Role::Reactor(reactor) = &signal.role { &reactor.plain[..] } else { &[] };
+        // A group's own sums are among the parts that it sees.
+        let view = KeyedWave { facts, signals: &self.signals[..=place], plain }.part(part.index);
+        let tabulator = std::cell::LazyCell::new(|| Tabulator::new(view));
         for key in keys.by_ref() {
             match (&signal.role, &own.body) {
                 (_, Body::Source(source)) => {
                     sheet.read_source(source.series(), key, key);
                     sheet.lose(key, source.lost());
                 }
-                (Role::Reactor(reactor), Body::Reactor(running)) => {
-                    let view = KeyedWave { facts, signals: before, plain: &reactor.plain }.part(part.index);
-                    barring(&running.quarantine.price_kinds, || {
-                        reactor.operator.write_rows(&running.state, view, key, sheet)
-                    });
+                (Role::Reactor(reactor), Body::Reactor(running)) if sheet.query.step_ms.is_none() => {
+                    let name = facts.graph().name(part.signal);
+                    let rows = reactor.operator.statements(&running.state, key, sheet.times(), name);
+                    rows.into_iter().for_each(|row| sheet.push(key, row));
                 }
+                (_, Body::Reactor(running)) => barring(&running.quarantine.price_kinds, || match part.is_partial {
+                    true => tabulator.write_shares(key, sheet),
+                    false => tabulator.write_own(key, sheet),
+                }),
                 _ => unreachable!("its owner is asked"),
             }
             if !sheet.end_key() {

@@ -85,6 +85,11 @@ impl KeyedCircuit {
         self.signals.iter_mut().flat_map(|signal| &mut signal.parts).flatten().for_each(|part| part.is_unsaved = false);
     }
 
+    pub fn outputs_of(&self, Part { signal, index, is_partial }: Part) -> Option<Outputs> {
+        let signal = &self.signals[KeyedSignal::place(&self.signals, signal, is_partial)?];
+        Some(signal.parts[index as usize].as_ref().filter(|part| part.is_owned)?.outputs.clone())
+    }
+
     /// Of each owned part of a reactor, rising.
     pub fn outputs(&self, graph: &Graph) -> impl Iterator<Item = (SignalId, &Outputs)> {
         let running = self.parts(graph).into_iter().filter(|(.., part)| matches!(part.body, Body::Reactor(_)));

@@ -11,3 +11,4 @@ pub use extract::{Extract, PagePlace};
 pub use query::{Holders, SeriesQuery};
 pub(crate) use sheet::{FORGOTTEN, Sheet, UNPRICED};
 pub use sheet::{Gathering, RowPage, SeriesRow};
+pub(crate) use steps::CUT;

@@ -14,6 +14,8 @@ pub struct SeriesQuery {
     pub times: Range<u64>,
     /// Only for growth.
     pub step_ms: Option<u64>,
+    /// It asks a gathering kind's input, and not that kind's own sums. A [`Gathering`](super::Gathering) adds up its pages.
+    pub is_scattered: bool,
 }
 
 /// The engines that have what a query needs.
@@ -53,6 +55,7 @@ impl SeriesQuery {
                 length_ms.div_ceil(step_ms)
             ))),
             _ => Ok(Self {
+                is_scattered: false,
                 signal,
                 key,
                 times,
@@ -66,15 +69,10 @@ impl SeriesQuery {
         self.key.is_none() && graph.is_keyed(self.signal)
     }
 
-    /// Whether its pages have only shares of its rows, which a [`Gathering`](super::Gathering) adds up.
-    pub fn is_gathered(&self, graph: &Graph) -> bool {
-        graph.gathers(self.signal)
-    }
-
     pub fn holders(&self, graph: &Graph) -> Holders {
         Holders::Owners(match self.key {
-            _ if self.is_gathered(graph) => graph.parts_of(self.signal, true).collect(),
-            _ if self.step_ms.is_some() && !graph.is_source(self.signal) && graph.space(self.signal).is_none() => {
+            _ if self.is_scattered => graph.parts_of(self.signal, true).collect(),
+            _ if self.step_ms.is_some() && !graph.is_source(self.signal) && !graph.has_parts(self.signal) => {
                 return Holders::Upstream;
             }
             Some(key) => vec![graph.id_of_key(self.signal, key)],

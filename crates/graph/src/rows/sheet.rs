@@ -19,6 +19,10 @@ const ROWS_MAX: usize = 2_000_000;
 /// A page ends with the key that brings it to so many rows, or to so many amounts that were added up.
 const PAGE_ROWS: usize = 8192;
 const PAGE_AMOUNTS: usize = 2_000_000;
+/// What a key counts as, beside those.
+const KEY_AMOUNTS: usize = 256;
+const USUAL_STEP_MS: u64 = 900_000;
+const USUAL_STEPS_MAX: u64 = 40_000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SeriesRow {
@@ -29,12 +33,30 @@ pub struct SeriesRow {
     pub statement: Option<(u64, u64)>,
 }
 
+impl SeriesRow {
+    /// The form that clients see: `[at_ms, value]`, or a statement.
+    pub fn as_json(&self) -> impl Serialize + '_ {
+        #[derive(Serialize)]
+        #[serde(untagged)]
+        enum Json<V> {
+            Pair(u64, V),
+            Statement { start_ms: u64, end_ms: u64, amount: V, revision: u64 },
+        }
+        match (self.at_ms, self.value.as_json(), self.statement) {
+            (start_ms, amount, Some((end_ms, revision))) => Json::Statement { start_ms, end_ms, amount, revision },
+            (at_ms, value, None) => Json::Pair(at_ms, value),
+        }
+    }
+}
+
 /// Some keys' rows. A key is in only one page, and in none if it has no rows.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct RowPage {
     pub keys: Vec<(u64, Vec<SeriesRow>)>,
     /// Updates from before this time, and within the query's, are missing since they are not kept.
     pub forgotten_until_ms: Option<u64>,
+    /// Some step is finer than the sums that are kept. A [scattered](SeriesQuery::is_scattered) query may do better.
+    pub is_cut: bool,
     sums: Sums,
 }
 
@@ -60,8 +82,17 @@ fn ruler(query: &SeriesQuery) -> Ruler {
     Ruler { times: query.times.clone(), step_ms: query.step_ms.unwrap_or(u64::MAX) }
 }
 
-fn too_long() -> Error {
-    Error::new(format!("the series has more than {ROWS_MAX} rows: ask for one key, longer steps or a shorter time"))
+impl RowPage {
+    pub fn row_count(&self) -> usize {
+        self.keys.iter().map(|(_, rows)| rows.len()).sum()
+    }
+
+    /// For rows that must be in memory together.
+    pub fn check_count(rows: usize) -> Result<()> {
+        let cause =
+            || format!("the series has more than {ROWS_MAX} rows: ask for one key, longer steps or a shorter time");
+        if rows > ROWS_MAX { Err(Error::new(cause())) } else { Ok(()) }
+    }
 }
 
 /// A page that is being written.
@@ -98,6 +129,16 @@ impl<'a> Sheet<'a> {
         self.query.times.clone()
     }
 
+    /// Gives the times around one that no step cuts.
+    pub fn bounds(&self) -> impl Fn(u64) -> Range<u64> + use<> {
+        let ruler = self.ruler.clone();
+        move |time_ms| match time_ms {
+            _ if time_ms < ruler.times.start => 0..ruler.times.start,
+            _ if time_ms >= ruler.times.end => ruler.times.end..u64::MAX,
+            _ => ruler.around(time_ms),
+        }
+    }
+
     /// A plain signal's amounts are all of key 0.
     pub fn add_piece(&mut self, key: u64, piece: &Piece) {
         self.amounts += 16;
@@ -105,11 +146,15 @@ impl<'a> Sheet<'a> {
     }
 
     pub fn add_amounts(&mut self, key: u64, amounts: &Amounts) {
+        // A bill gives sums, and does not tell how many amounts it has priced for them.
+        self.amounts +=
+            (self.query.times.end.saturating_sub(self.query.times.start) / USUAL_STEP_MS).min(USUAL_STEPS_MAX) as usize;
         for run in amounts.runs() {
             self.amounts += run.ints.len();
             with_steps!(self, key, |steps| steps.add_run(run, &self.ruler));
         }
         amounts.pieces.iter().for_each(|piece| self.add_piece(key, piece));
+        amounts.doubts.iter().for_each(|doubt| with_steps!(self, key, |steps| steps.add_doubt(doubt, &self.ruler)));
     }
 
     /// The steps that these times touch show an error.
@@ -155,8 +200,11 @@ impl<'a> Sheet<'a> {
 
     /// To be called after each key. Tells whether the page has room for another.
     pub fn end_key(&mut self) -> bool {
-        self.amounts += 256;
-        while !self.query.is_gathered(self.graph)
+        self.amounts += KEY_AMOUNTS;
+        let Sums { ints, floats } = &self.page.sums;
+        self.page.is_cut |=
+            !self.query.is_scattered && (ints.values().any(Steps::is_cut) || floats.values().any(Steps::is_cut));
+        while !self.query.is_scattered
             && let Some((key, rows)) = self.page.sums.take_rows(&self.ruler, self.graph.name(self.query.signal))
         {
             self.rows += rows.len();
@@ -168,7 +216,7 @@ impl<'a> Sheet<'a> {
     pub fn finish(mut self) -> Result<RowPage> {
         self.end_key();
         self.page.keys.iter_mut().for_each(|(_, rows)| rows.sort_by_key(|row| row.at_ms));
-        if self.page.keys.iter().any(|(_, rows)| rows.len() > ROWS_MAX) { Err(too_long()) } else { Ok(self.page) }
+        self.page.keys.iter().try_for_each(|(_, rows)| RowPage::check_count(rows.len())).map(|()| self.page)
     }
 }
 
@@ -176,7 +224,7 @@ fn reading(Sample { time_ms, value, .. }: Sample) -> SeriesRow {
     SeriesRow { at_ms: time_ms, value, statement: None }
 }
 
-/// Adds up the shares that the parts of a [gathered](SeriesQuery::is_gathered) signal's input have in its rows.
+/// Adds up the shares that the parts of a gathering kind's input have in the rows of a [scattered](SeriesQuery::is_scattered) query.
 pub struct Gathering {
     ruler: Ruler,
     name: Arc<str>,
@@ -191,7 +239,7 @@ impl Gathering {
     pub fn add(&mut self, RowPage { sums, .. }: RowPage) -> Result<()> {
         sums.ints.into_iter().for_each(|(key, steps)| self.sums.ints.entry(key).or_default().add(steps));
         sums.floats.into_iter().for_each(|(key, steps)| self.sums.floats.entry(key).or_default().add(steps));
-        if self.sums.len() > ROWS_MAX { Err(too_long()) } else { Ok(()) }
+        RowPage::check_count(self.sums.len())
     }
 
     /// Once all shares are in.

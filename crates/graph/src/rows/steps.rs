@@ -3,13 +3,13 @@
 use super::SeriesRow;
 use crate::metering::amounts::{Run, Shape};
 use crate::metering::piece::{Original, Piece};
-use crate::{Data, ExactSum, Number, Value};
+use crate::{Data, Error, ExactSum, IntSum, Number, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-const CUT: &str = "its amounts are kept only as sums over longer times";
+pub(crate) const CUT: &str = "its amounts are kept only as sums over longer times";
 
 /// The last step ends with the times.
 #[derive(Clone)]
@@ -19,7 +19,7 @@ pub(super) struct Ruler {
 }
 
 impl Ruler {
-    fn around(&self, time_ms: u64) -> Range<u64> {
+    pub fn around(&self, time_ms: u64) -> Range<u64> {
         let start_ms = time_ms - (time_ms - self.times.start) % self.step_ms;
         start_ms..start_ms.saturating_add(self.step_ms).min(self.times.end)
     }
@@ -37,6 +37,8 @@ impl Ruler {
 pub(super) struct Steps<N: Number> {
     /// By start.
     sums: BTreeMap<u64, N::Sum>,
+    /// A step whose [doubts](crate::metering::amounts::Amounts::doubts) do not add up to 0 is an error.
+    doubts: BTreeMap<u64, IntSum>,
     /// Each with its cause.
     unknown: Vec<(Range<u64>, Arc<str>)>,
 }
@@ -62,6 +64,16 @@ impl<N: Number> Steps<N> {
                 _ => part.add_to::<N>(self.sums.entry(step.start).or_default()),
             }
         }
+    }
+
+    pub fn add_doubt(&mut self, doubt: &Piece, ruler: &Ruler) {
+        let mut own = Steps::<i64>::default();
+        own.add_piece(doubt, ruler);
+        self.add(Self { sums: BTreeMap::new(), doubts: own.sums, unknown: own.unknown });
+    }
+
+    pub fn is_cut(&self) -> bool {
+        self.unknown.iter().any(|(_, cause)| **cause == *CUT)
     }
 
     /// Its values that lie within one step are added by columns.
@@ -93,15 +105,18 @@ impl<N: Number> Steps<N> {
 
     pub fn add(&mut self, other: Self) {
         other.sums.iter().for_each(|(&start_ms, sum)| self.sums.entry(start_ms).or_default().add_sum(sum));
+        other.doubts.iter().for_each(|(&start_ms, sum)| self.doubts.entry(start_ms).or_default().add_sum(sum));
         other.unknown.into_iter().for_each(|(times, cause)| self.make_unknown(times, &cause));
     }
 
     /// Without the steps of 0.
     pub fn into_rows(mut self, ruler: &Ruler, name: &str) -> Vec<SeriesRow> {
-        let mut errors = BTreeMap::new();
+        let doubted = self.doubts.into_iter().filter(|(_, sum)| *sum != IntSum::default());
+        let mut errors =
+            BTreeMap::from_iter(doubted.map(|(start_ms, _)| (start_ms, Error::in_doubt().into_value(name))));
         self.unknown.sort_by(|one, other| one.1.cmp(&other.1));
         for (times, cause) in self.unknown {
-            let error = crate::Error::new(&*cause).into_value(name);
+            let error = Error::new(&*cause).into_value(name);
             errors.extend(ruler.over(times).map(|step| (step.start, error.clone())));
         }
         let known =

@@ -1,12 +1,12 @@
-//! `Resolve`, `Read` and `Subscribe`.
+//! `Resolve`, `Read`, `ReadInParts` and `Subscribe`.
 
 use super::encoding::{self, NextIsLong};
 use super::status;
+use crate::parts::{self, Part, Parts, Read};
 use crate::past::{self, Time, WaveOrTime};
 use crate::selecting::Patterns;
 use crate::serving::{FEW_SIGNALS_MAX, aside_if};
 use crate::{Handle, Subscription, selecting};
-use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use prost::Message;
@@ -33,6 +33,7 @@ pub async fn describe(selection: &Selection) -> proto::Signals {
             number: id.0,
             name: graph.name(id).into(),
             r#type: graph.value_type(id).name().into(),
+            per: graph.per(id).unwrap_or_default().into(),
             is_source: graph.is_source(id),
             merge: if graph.is_source(id) { proto::Merge::from(graph.merge(id)).into() } else { 0 },
         });
@@ -46,15 +47,41 @@ pub async fn read(
     patterns: Patterns,
     request: proto::ReadRequest,
 ) -> Result<Response<proto::ReadResponse>, Refusal> {
-    let proto::ReadRequest { wave, numbers, known_graph, at_ms, keys, .. } = request;
+    let proto::ReadRequest { wave, numbers, known_graph, at_ms, keys, takes_parts, .. } = request;
     let wave = past::wave(handle, WaveOrTime::either(wave, at_ms.map(Time))?).await?;
+    if takes_parts && numbers.is_none() && parts::to_scan(handle, &patterns, &keys, wave).await?.is_some() {
+        return Ok(Response::new(proto::ReadResponse { more: true, ..Default::default() }));
+    }
     let numbers = numbers.map(|numbers| SignalId(numbers.first)..SignalId(numbers.first.saturating_add(numbers.count)));
     let (selection, frame) = selecting::read(handle, patterns, keys, wave, numbers).await?;
     let is_known = known_graph == Some(selection.program.graph_id());
     let signals = if is_known { None } else { Some(describe(&selection).await) };
     let is_long = frame.is_long() || encoding::are_many(signals.as_ref());
     let frame = Some(aside_if(is_long, move || pack(&frame)).await);
-    Ok(encoding::response(is_long, proto::ReadResponse { signals, frame }))
+    Ok(encoding::response(is_long, proto::ReadResponse { signals, frame, more: false }))
+}
+
+pub async fn read_in_parts(
+    handle: &Handle,
+    patterns: Patterns,
+    proto::ReadRequest { wave, numbers, known_graph, at_ms, keys, .. }: proto::ReadRequest,
+) -> Result<BoxStream<'static, Result<proto::ReadResponse, Status>>, Refusal> {
+    if numbers.is_some() {
+        return Err(Refusal::Invalid("only `Read` takes `numbers`".into()));
+    }
+    let wave = past::wave(handle, WaveOrTime::either(wave, at_ms.map(Time))?).await?;
+    let (selection, read) = parts::read(handle, patterns, keys, wave).await?;
+    let is_known = known_graph == Some(selection.program.graph_id());
+    let mut signals = if is_known { None } else { Some(describe(&selection).await) };
+    let parts = match read {
+        Read::Whole(frame) => parts::split(frame),
+        Read::InParts(parts) => parts,
+    };
+    let respond = move |Part { frame, has_more }| {
+        let signals = signals.take();
+        aside_if(true, move || Ok(proto::ReadResponse { signals, frame: Some(pack(&frame)), more: has_more }))
+    };
+    Ok(parts.and_then(respond).map_err(status).boxed())
 }
 
 pub fn subscribe(
@@ -89,17 +116,18 @@ async fn open(
     handle: Handle,
     patterns: Patterns,
     start: Start,
-    SubscribeRequest { every_wave, known_graph, keys, .. }: SubscribeRequest,
+    SubscribeRequest { every_wave, known_graph, keys, takes_parts, .. }: SubscribeRequest,
 ) -> Result<impl Stream<Item = Result<SubscribeResponse, Refusal>>, Refusal> {
     let quiet_ms = if handle.sinks.load(Relaxed) < CROWD { QUIET_MS_MAX.0 } else { QUIET_MS_MAX.1 };
     let (subscription, selection) =
         handle.subscribe(patterns, keys, start, if every_wave { 0 } else { quiet_ms }).await?;
     let is_known = known_graph == Some(selection.program.graph_id());
     let signals = if is_known { None } else { Some(describe(&selection).await) };
-    let frames = stream::try_unfold(Feed { handle, subscription, selection }, move |mut feed| async move {
-        feed.next().await.map(|response| Some((response, feed)))
-    });
-    Ok(stream::iter(signals.map(|signals| Ok(SubscribeResponse { signals: Some(signals), frame: Bytes::new() })))
+    let frames = stream::try_unfold(
+        Feed { handle, subscription, selection, takes_parts, rest: None },
+        move |mut feed| async move { feed.next().await.map(|response| Some((response, feed))) },
+    );
+    Ok(stream::iter(signals.map(|signals| Ok(SubscribeResponse { signals: Some(signals), ..Default::default() })))
         .chain(frames))
 }
 
@@ -108,19 +136,39 @@ struct Feed {
     subscription: Subscription,
     /// In the graph whose numbers the client knows.
     selection: Selection,
+    takes_parts: bool,
+    /// Of a frame that has begun.
+    rest: Option<Parts>,
 }
 
 impl Feed {
     async fn next(&mut self) -> Result<SubscribeResponse, Refusal> {
+        if let Some(rest) = self.rest.take() {
+            return self.next_part(rest, None).await;
+        }
         let frame = self.subscription.next().await?;
         let mut signals = None;
         if frame.program.graph_id() != self.selection.program.graph_id() {
             self.selection = selecting::moved(&self.handle, &self.selection, &frame.program).await;
             signals = Some(describe(&self.selection).await);
         }
+        if self.takes_parts && parts::is_large(&frame) {
+            return self.next_part(parts::split(frame), signals).await;
+        }
         let is_long = frame.protobuf.get().is_none() && frame.is_long();
         let encode = move || frame.protobuf.get_or_init(|| pack(&frame).encode_to_vec().into()).clone();
-        Ok(SubscribeResponse { signals, frame: aside_if(is_long, encode).await })
+        Ok(SubscribeResponse { signals, frame: aside_if(is_long, encode).await, more: false })
+    }
+
+    async fn next_part(
+        &mut self,
+        mut parts: Parts,
+        signals: Option<proto::Signals>,
+    ) -> Result<SubscribeResponse, Refusal> {
+        let Part { frame, has_more } = parts.try_next().await?.expect("the part before had more");
+        self.rest = has_more.then_some(parts);
+        let frame = aside_if(true, move || pack(&frame).encode_to_vec().into()).await;
+        Ok(SubscribeResponse { signals, frame, more: has_more })
     }
 }
 

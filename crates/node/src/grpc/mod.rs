@@ -5,6 +5,7 @@ mod arrivals;
 mod encoding;
 mod frames;
 mod intake;
+mod series;
 mod usable;
 mod write;
 
@@ -36,6 +37,8 @@ const METHODS: &[(&str, Role)] = &[
     ("Write", Role::WriteSome),
     ("Subscribe", Role::ReadSome),
     ("Read", Role::ReadSome),
+    ("ReadInParts", Role::ReadSome),
+    ("ReadSeries", Role::ReadSome),
     ("CommitSink", Role::ReadSome),
     ("DropSink", Role::ReadSome),
     ("ListNodes", Role::AnyToken),
@@ -68,6 +71,8 @@ struct Service {
 impl Wavefront for Service {
     type WriteStream = write::WriteStream;
     type SubscribeStream = BoxStream<'static, Result<proto::SubscribeResponse, Status>>;
+    type ReadInPartsStream = BoxStream<'static, Result<proto::ReadResponse, Status>>;
+    type ReadSeriesStream = BoxStream<'static, Result<proto::SeriesPage, Status>>;
 
     async fn resolve(&self, request: Request<proto::ResolveRequest>) -> Reply<proto::Signals> {
         let (caller, request) = open(request);
@@ -97,6 +102,23 @@ impl Wavefront for Service {
         let patterns = Patterns::new(take(&mut request.patterns)).map_err(status)?;
         caller.check_read(patterns.iter())?;
         frames::read(&self.handle.on_behalf_of(&caller), patterns, request).await.map_err(status)
+    }
+
+    async fn read_in_parts(&self, request: Request<proto::ReadRequest>) -> Reply<Self::ReadInPartsStream> {
+        let (caller, mut request) = open(request);
+        let patterns = Patterns::new(take(&mut request.patterns)).map_err(status)?;
+        caller.check_read(patterns.iter())?;
+        frames::read_in_parts(&self.handle.on_behalf_of(&caller), patterns, request)
+            .await
+            .map(Response::new)
+            .map_err(status)
+    }
+
+    async fn read_series(&self, request: Request<proto::SeriesRequest>) -> Reply<Self::ReadSeriesStream> {
+        let (caller, proto::SeriesRequest { signal, key, from_ms, to_ms, step_ms }) = open(request);
+        let asked = crate::series::Asked { signal, key, times: from_ms..to_ms, step_ms };
+        asked.check(&caller)?;
+        series::read(&self.handle, asked).await.map(Response::new).map_err(status)
     }
 
     async fn commit_sink(&self, request: Request<proto::CommitSinkRequest>) -> Reply<proto::Done> {

@@ -165,7 +165,8 @@ impl WriteStream {
         }
         packed.check_note().map_err(Refusal::Invalid)?;
         let (graph, is_current) = (program.graph(), packed.graph == program.graph_id());
-        if !is_current && !packed.sources.is_empty() || packed.check_dating().is_err() {
+        let is_keyless = packed.is_keyless && graph.has_keys();
+        if !is_current && !packed.sources.is_empty() || is_keyless || packed.check_dating().is_err() {
             let name = |update: Update| match is_current {
                 true => {
                     Some((if update.source.index() < graph.len() { graph.name(update.source) } else { "" }, update))
@@ -178,7 +179,8 @@ impl WriteStream {
             if !named.iter().all(|(name, _)| self.caller.may_write(name)) {
                 return Err(forbidden(&self.caller));
             }
-            let Packed { batch, misfit } = naming::pack(program, writer, seq, &named, std::iter::empty());
+            let keyless = named.iter().map(|&(name, _)| name).take_while(|_| is_keyless);
+            let Packed { batch, misfit } = naming::pack(program, writer, seq, &named, keyless);
             return Ok(Packed { batch: marked(batch, packed), misfit });
         }
         check_sources(&self.caller, program, &packed.sources)?;

@@ -24,6 +24,7 @@ const PAGE_AGAIN: Duration = Duration::from_millis(200);
 #[serde(deny_unknown_fields)]
 pub struct ExplainQuery {
     signal: String,
+    key: Option<u64>,
     wave: Option<Wave>,
     through: Option<Wave>,
     at: Option<Time>,
@@ -38,12 +39,12 @@ pub struct ExportQuery {
 }
 
 pub async fn explain(State(handle): State<Handle>, query: Result<Query<ExplainQuery>, QueryRejection>) -> ApiResult {
-    let Query(ExplainQuery { signal, wave, through, at }) = query?;
+    let Query(ExplainQuery { signal, key, wave, through, at }) = query?;
     let program = handle.program()?;
     let inquiry = match (wave, WaveOrTime::either(through, at)?) {
         (Some(_), Some(_)) => return Err(Refusal::Invalid("give only one of wave, through and at".into()).into()),
-        (Some(wave), None) => Inquiry::Explain { signal, wave },
-        (None, through) => Inquiry::ExplainLast { signal, through: past::wave(&handle, through).await? },
+        (Some(wave), None) => Inquiry::Explain { signal, key, wave },
+        (None, through) => Inquiry::ExplainLast { signal, key, through: past::wave(&handle, through).await? },
     };
     let finding = in_time(handle.inquire(inquiry)).await;
     let Finding::Explanation(explanation) = handle.stand_by(&program, finding).await? else {

@@ -39,7 +39,8 @@ impl Use {
     /// `sinks` counts the node's subscriptions.
     pub fn of(path: &str, sinks: u32) -> Option<Self> {
         match path.rsplit_once('/')? {
-            ("/v1", "read" | "explain" | "alarms" | "signals" | "signal") | (_, "Read") => Some(Self::Reads),
+            ("/v1", "read" | "series" | "explain" | "alarms" | "signals" | "signal")
+            | (_, "Read" | "ReadInParts" | "ReadSeries") => Some(Self::Reads),
             ("/v1", "subscribe") | (_, "Subscribe") => Some(if sinks < CROWD { Self::Sinks } else { Self::Crowd }),
             ("/v1", "write") | (_, "Write") => Some(Self::Writes),
             _ => None,

@@ -9,7 +9,7 @@ use axum::Extension;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serializer};
 use wavefront_graph::{RowPage, SeriesRow};
 
 #[derive(Deserialize)]
@@ -57,7 +57,7 @@ impl Writer {
         for (key, rows) in &page.keys {
             let comma = if std::mem::replace(&mut self.has_keys, true) { "," } else { "" };
             json.extend(self.is_by_key.then(|| format!("{comma}\"{key}\":").into_bytes()).unwrap_or_default());
-            let rows = serde_json::Serializer::new(&mut json).collect_seq(rows.iter().map(RowJson));
+            let rows = serde_json::Serializer::new(&mut json).collect_seq(rows.iter().map(SeriesRow::as_json));
             rows.expect("rows have only strings for keys");
         }
         json
@@ -71,24 +71,5 @@ impl Writer {
         };
         let forgotten = self.forgotten_until_ms.map(|until_ms| format!(",\"forgotten_until_ms\":{until_ms}"));
         format!("{rows}{}}}", forgotten.unwrap_or_default()).into()
-    }
-}
-
-struct RowJson<'a>(&'a SeriesRow);
-
-impl Serialize for RowJson<'_> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        #[derive(Serialize)]
-        struct Statement<A> {
-            start_ms: u64,
-            end_ms: u64,
-            amount: A,
-            revision: u64,
-        }
-        let (start_ms, amount) = (self.0.at_ms, self.0.value.as_json());
-        match self.0.statement {
-            Some((end_ms, revision)) => Statement { start_ms, end_ms, amount, revision }.serialize(serializer),
-            None => (start_ms, amount).serialize(serializer),
-        }
     }
 }

@@ -178,6 +178,8 @@ mod tests {
             }
         };
         let found = Arc::new(Explanation {
+            key: None,
+            unsearched: None,
             signal: chain[0].into(),
             wave: 1,
             time_ms: time.time_ms,

@@ -31,7 +31,8 @@ pub(super) struct Errand {
 impl Clients<'_> {
     pub(super) fn draw_inquiry(&mut self, env: &ClientEnv) -> Option<(Call, Visit)> {
         let (wave, heard) = (Some(self.draw_old_wave(env)).filter(|&wave| wave > 0)?, env.ledger.heard);
-        let signal = self.setup.graph.name(self.setup.graph.ids().choose(&mut self.random)?).into();
+        let drawn = self.setup.graph.ids().choose(&mut self.random).filter(|&id| self.setup.graph.space(id).is_none());
+        let signal = self.setup.graph.name(drawn?).into();
         let has_room = (env.ledger.archives.len() as Micros) < (env.stage.now / ARCHIVE_EVERY).min(ARCHIVES_MAX);
         let first = match self.random.random_range(0..10) {
             0 if has_room => Inquiry::Backup,
@@ -40,9 +41,9 @@ impl Clients<'_> {
                     (self.random.random_bool(0.7).then_some(wave), self.random.random_range(wave..=heard));
                 Inquiry::Export { after, to: after.and(self.random.random_bool(0.5).then_some(to)) }
             }
-            0..4 => Inquiry::ExplainLast { signal, through: None },
-            4 => Inquiry::ExplainLast { signal, through: Some(wave) },
-            5..8 => Inquiry::Explain { signal, wave },
+            0..4 => Inquiry::ExplainLast { signal, key: None, through: None },
+            4 => Inquiry::ExplainLast { signal, key: None, through: Some(wave) },
+            5..8 => Inquiry::Explain { signal, key: None, wave },
             _ => {
                 let time_ms = env.ledger.time_near(wave)? + self.random.random_range(0..3) * 20;
                 env.ledger.waves_around(time_ms).map(|_| Inquiry::WaveAt(time_ms))?
@@ -75,15 +76,16 @@ impl Clients<'_> {
                 };
                 env.ledger.on_history_gone(env.stage, env.health, node, Some(after), false, oldest);
             }
-            (Response::Reply(Reply::Found(Finding::Explanation(found))), Inquiry::Explain { signal, wave })
+            (Response::Reply(Reply::Found(Finding::Explanation(found))), Inquiry::Explain { signal, wave, .. })
                 if found.signal == *signal && *wave == found.wave =>
             {
                 env.stage.counters.add("wave_explained");
                 on_explained(env, node, found, 0);
             }
-            (Response::Reply(Reply::Found(Finding::Explanation(found))), Inquiry::ExplainLast { signal, through })
-                if found.signal == *signal && through.is_none_or(|through| found.wave <= through) =>
-            {
+            (
+                Response::Reply(Reply::Found(Finding::Explanation(found))),
+                Inquiry::ExplainLast { signal, through, .. },
+            ) if found.signal == *signal && through.is_none_or(|through| found.wave <= through) => {
                 let is_gone = !found.changed && found.last_change.is_some();
                 env.stage.counters.add(if is_gone { "last_change_outlived_history" } else { "last_change_explained" });
                 on_explained(env, node, found, through.unwrap_or(errand.heard));

@@ -22,6 +22,9 @@ const INDENTS_MAX: usize = 32;
 pub struct Args {
     /// The signal's name
     signal: String,
+    /// The key to explain, of a signal with `per`
+    #[arg(long)]
+    key: Option<u64>,
     /// The wave to explain [default: the last in which the signal changed]
     #[arg(long)]
     wave: Option<Wave>,
@@ -41,13 +44,14 @@ pub struct Args {
     target: Target,
 }
 
-pub fn run(Args { signal, wave, at, archive, all, json, target }: Args, app: &App) -> Result<ExitCode> {
+pub fn run(Args { signal, key, wave, at, archive, all, json, target }: Args, app: &App) -> Result<ExitCode> {
     let explanation: Explanation = match archive {
-        Some(file) => from_archive(&Rereadable::new(&file)?.path, app, &signal, wave, at)?,
+        Some(file) => from_archive(&Rereadable::new(&file)?.path, app, (&signal, key), wave, at)?,
         None => {
             let (node, _) = target.find()?;
             let moment = wave.map(|wave| ("wave", wave)).or(at.map(|Time(time_ms)| ("at", time_ms)));
-            let request = node.get("explain").query("signal", &signal);
+            let request =
+                node.get("explain").query("signal", &signal).query_pairs(key.map(|key| ("key", key.to_string())));
             node.answer(request.query_pairs(moment.map(|(key, number)| (key, number.to_string()))).call())?
         }
     };
@@ -58,8 +62,14 @@ pub fn run(Args { signal, wave, at, archive, all, json, target }: Args, app: &Ap
     super::print::finish(io::stdout().write_all(text.as_bytes()))
 }
 
-fn from_archive(file: &Path, app: &App, signal: &str, wave: Option<Wave>, at: Option<Time>) -> Result<Explanation> {
-    let explain = |wave| archive::read(file, |archive| archive.explain(app.kinds(), signal, wave));
+fn from_archive(
+    file: &Path,
+    app: &App,
+    (signal, key): (&str, Option<u64>),
+    wave: Option<Wave>,
+    at: Option<Time>,
+) -> Result<Explanation> {
+    let explain = |wave| archive::read(file, |archive| archive.explain_key(app.kinds(), signal, key, wave));
     let (first, last) = archive::read(file, |archive| Ok((archive.first().wave, archive.last().wave)))?;
     let dated = at.map(|Time(time_ms)| archive::read(file, |archive| archive.wave_at(time_ms))).transpose()?;
     let mut found = explain(wave.or(dated).unwrap_or(last))?;
@@ -83,6 +93,7 @@ fn story(explanation: &Explanation, is_searched: bool, shown_max: usize) -> Resu
         (Some(last), true) => {
             writeln!(out, "{signal} last changed in wave {last}, which cannot be had; this is {when}")?
         }
+        (None, true) if explanation.key.is_some() => writeln!(out, "{signal} has no recent change; this is {when}")?,
         (None, true) => writeln!(out, "{signal} has no change on record; this is {when}")?,
     }
     let Some(Alarm { params, params_wave, present_params, rose, crossed }) = alarm.as_deref() else {

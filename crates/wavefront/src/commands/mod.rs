@@ -20,6 +20,7 @@ mod print;
 mod read;
 mod recover;
 mod replay;
+mod series;
 mod settings;
 mod sim;
 mod status;
@@ -57,6 +58,8 @@ enum Command {
     Read(read::Args),
     /// Print signals' values as they change, until interrupted
     Watch(watch::Args),
+    /// Print a source's readings, a running total's growth by steps, or a close's statements
+    Series(series::Args),
     /// Write the readings of a CSV file; safe to interrupt and to run again
     Import(import::Args),
     /// Carry messages and values between a cluster and MQTT, Kafka or PostgreSQL, until interrupted
@@ -108,6 +111,7 @@ impl Cli {
             Command::Write(args) => write::run(args),
             Command::Read(args) => read::run(args),
             Command::Watch(args) => watch::run(args),
+            Command::Series(args) => series::run(args),
             Command::Import(args) => import::run(args),
             Command::Connect(args) => connect::run(args, app),
             Command::Apply(args) => apply::run(args, app),

@@ -18,7 +18,7 @@ pub struct Args {
     /// Read the values at this time: 2027-01-05T13:02:11Z, "90m ago" or Unix milliseconds
     #[arg(long, value_name = "TIME", conflicts_with = "wave")]
     at: Option<Time>,
-    /// Of keyed outputs, read only these keys
+    /// Of keyed signals, read only these keys
     #[arg(long, value_delimiter = ',')]
     keys: Vec<u64>,
     #[command(flatten)]

@@ -17,7 +17,7 @@ pub struct Args {
     /// Have the cluster keep the position under this name, so that the next run goes on from there
     #[arg(long, value_name = "NAME")]
     sink: Option<String>,
-    /// Of keyed outputs, follow only these keys
+    /// Of keyed signals, follow only these keys
     #[arg(long, value_delimiter = ',')]
     keys: Vec<u64>,
     /// End after this many frames

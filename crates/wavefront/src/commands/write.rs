@@ -21,9 +21,9 @@ pub struct Args {
     /// Sources, each followed by its value as JSON; all land in one wave. With --at, null withdraws a reading
     #[arg(required = true, value_names = ["SOURCE", "VALUE"], num_args = 2.., allow_negative_numbers = true)]
     updates: Vec<String>,
-    /// The key of the updates, for sources that sum by key
-    #[arg(long, default_value_t = 0)]
-    key: u64,
+    /// The key of the updates, which a source with `per` needs [default: 0]
+    #[arg(long)]
+    key: Option<u64>,
     /// When the reading was taken, such as 2027-01-05T14:30:00+01:00
     #[arg(long, value_name = "TIME")]
     at: Option<Timestamp>,
@@ -61,8 +61,9 @@ pub fn run(Args { updates, key, at, until, revision, writer, seq, timeout_s, jso
     ensure!(rest.is_empty(), "{:?} has no value: follow each source with one", rest[0]);
     let ms = |time: Option<Timestamp>| time.map(|time| u64::try_from(time.as_millisecond())).transpose();
     let (at_ms, until_ms) = (ms(at).context("--at is before 2000")?, ms(until).context("--until is before 2000")?);
-    let blank = Update { at_ms, until_ms, revision, ..Update::new(SignalId(0), key, None) };
+    let blank = Update { at_ms, until_ms, revision, ..Update::new(SignalId(0), key.unwrap_or(0), None) };
     let batch = Batch::of_names(pairs.iter().map(|pair| named(pair, blank.clone())).collect::<Result<_>>()?);
+    let batch = if key.is_some() { batch } else { batch.without_keys() };
     let (timeout, started) = (Duration::from_secs(timeout_s.into()), Instant::now());
     target.with_client_of(Options { call_timeout: timeout, ..Options::default() }, async |client: Client| {
         let mut writer = match writer.zip(seq) {

@@ -17,6 +17,7 @@ struct Flags {
 pub(super) fn signals() -> Vec<SignalInfo> {
     let sources = [("live", "int"), ("tx", "int"), ("kwh", "float"), ("m/A", "int"), ("m/B", "int"), ("events", "int")];
     let describe = |(id, (name, value_type)): (u32, (&str, &str))| SignalInfo {
+        per: None,
         id: SignalId(id),
         name: name.into(),
         value_type: value_type.into(),

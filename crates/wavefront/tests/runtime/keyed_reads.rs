@@ -1,11 +1,12 @@
 //! Reads and subscriptions of signals with `per`.
 
-use crate::common::{Cluster, Http, WAVEFRONT};
+use crate::common::{Cluster, Http, WAVEFRONT, run};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::io::Read;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use wavefront_client::{Batch, Client, Error, Frame};
 
 /// `all` is written with every meter, so in each wave it is the sum of the keys of `m` and of `used`.
 pub fn graph(expected: u64) -> Value {
@@ -167,4 +168,38 @@ fn a_named_sink_stays_exact_through_edits_and_a_drain() {
             copy.take(&sink.parts().unwrap()).check(METERS);
         }
     }
+}
+
+#[test]
+fn the_rust_client_joins_parts_or_hands_them_out() {
+    const METERS: u64 = 60_000;
+    let mut cluster = Cluster::of(WAVEFRONT.into(), 3, Some(&graph(100_000)), &[]);
+    let (node, leader) = (cluster.node((cluster.leader() + 1) % 3), cluster.leader());
+    add(&node, 1, 0..METERS);
+    let json = |frame: &Frame| {
+        let values = frame.iter().map(|(name, value)| (name, json!(value.as_json())));
+        json!({"wave": frame.wave, "values": Value::from_iter(values)})
+    };
+    run(async {
+        let client = Client::connect([node.0.clone()]).await.unwrap();
+        let whole = client.read(["*"]).await.unwrap();
+        Copy::default().take(&[json(&whole)]).check(METERS);
+        assert_eq!(whole.value_type("used"), Some("keyed"));
+        let (mut parts, mut all) = (client.read_in_parts(["*"]).await.unwrap(), vec![]);
+        while let Some(part) = parts.next().await.unwrap() {
+            all.push(json(&part));
+        }
+        assert!(all.len() > 1);
+        Copy::default().take(&all).check(METERS);
+
+        let (mut sink, mut copy) = (client.sink(["*"]), Copy::default());
+        for seq in 2..5 {
+            copy.take(&[json(&sink.next().await.unwrap())]).check(METERS);
+            assert_eq!(copy.all as u64, (seq - 1) * METERS);
+            add(&node, seq, 0..METERS);
+            cluster.kill(leader);
+        }
+        let keyless = Batch::new().with(&client.source::<i64>("m").await.unwrap(), 1);
+        assert!(matches!(client.writer().write(keyless).await, Err(Error::Invalid(cause)) if cause.contains("key")));
+    });
 }

@@ -1,7 +1,9 @@
 //! `GET /v1/series`.
 
+use crate::common::shell::Shell;
 use crate::common::{Cluster, Http, WAVEFRONT, eventually};
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 use std::time::UNIX_EPOCH;
 
 const HOUR: u64 = 3_600_000;
@@ -104,4 +106,103 @@ fn a_keyed_source_tells_one_key_or_streams_all_while_a_node_is_lost() {
         assert_eq!(series(&node, "m", 0, t), json!({"keys": {}}));
         cluster.kill(2);
     }
+}
+
+/// Meter *k* uses *k* an hour for two days, at a price of 2 and from the second noon on of 3.
+pub fn billed_meters(nodes: usize, meters: u64, more: Vec<Value>) -> (Cluster, u64) {
+    let keyed = |name, kind, inputs: &[&str]| json!({"name": name, "kind": kind, "per": "meter", "inputs": inputs});
+    let mut reactors = vec![
+        keyed("used", "register", &["dial"]),
+        keyed("bill", "bill", &["spot", "used"]),
+        keyed("daily", "close", &["bill"]),
+    ];
+    reactors[2]["params"] = json!({"zone": "UTC", "period": "day"});
+    let graph = json!({
+        "keys": {"meter": {"expected": 100_000, "retain_days": 30}, "feeder": {"expected": 10, "retain_days": 30}},
+        "sources": [{"name": "dial", "per": "meter"}, {"name": "feeder_of", "per": "meter"}, {"name": "spot", "initial": 2}],
+        "reactors": ([reactors, more].concat())
+    });
+    let (cluster, t) = (Cluster::of(WAVEFRONT.into(), nodes, Some(&graph), &[]), start_ms());
+    let dial = |key| json!({"source": "dial", "key": key, "at_ms": t, "step_ms": HOUR, "values": Vec::from_iter((0..=48).map(|hour| hour * key))});
+    let spot = json!({"source": "spot", "at_ms": t + 36 * HOUR, "value": 3});
+    write(&cluster.node(0), 1, (1..=meters).map(dial).chain([spot]).collect());
+    (cluster, t)
+}
+
+#[test]
+fn keyed_totals_and_closes_tell_one_key_or_all() {
+    const METERS: u64 = 2_000;
+    let (cluster, t) = billed_meters(3, METERS, vec![]);
+    let node = cluster.node(1);
+    let all = |rows: &dyn Fn(u64) -> Value| json!({"keys": Value::from_iter((1..=METERS).map(|key| (key.to_string(), rows(key))))});
+    let used = json!({"rows": [[t + HOUR / 2, 20], [t + 5 * HOUR / 2, 5]]});
+    assert_eq!(series(&node, &format!("used&key=10&step_ms={}", 2 * HOUR), t + HOUR / 2, t + 3 * HOUR), used);
+    assert_eq!(series(&node, "bill&key=0", t, t + DAY), json!({"rows": []}));
+    let bills = |key| json!([[t, 48 * key], [t + DAY, 60 * key]]);
+    assert_eq!(series(&node, &format!("bill&key=7&step_ms={DAY}"), t, t + 3 * DAY), json!({"rows": bills(7)}));
+    assert!(series(&node, &format!("bill&step_ms={DAY}"), t, t + 3 * DAY) == all(&bills));
+
+    let second_day = |amount, revision| json!([{"start_ms": t + DAY, "end_ms": t + 2 * DAY, "amount": amount, "revision": revision}]);
+    let closed = |rows: &dyn Fn(u64) -> Value| {
+        eventually("statements", || (series(&node, "daily", t + 1, t + 2 * DAY) == all(rows)).then_some(()));
+    };
+    closed(&|key| second_day(60 * key, 0));
+    // What those reads have worked out of the prices must not reach this wave.
+    write(&node, 2, json!([{"source": "spot", "at_ms": t + DAY, "value": 1}]));
+    closed(&|key| second_day(48 * key, 1));
+    assert_eq!(series(&node, "daily&key=5", t + 1, t + 2 * DAY), json!({"rows": second_day(240, 1)}));
+    assert_eq!(series(&node, "bill&key=5", t, t + 3 * DAY), json!({"rows": [[t, 480]]}));
+    assert_eq!(node.values("bill&keys=5"), json!({"bill": {"keys": {"5": 480}}}));
+}
+
+#[test]
+fn one_key_is_explained_down_to_its_own_updates() {
+    let (cluster, t) = billed_meters(3, 50, vec![]);
+    let (node, shell) = (cluster.node(0), Shell::of(&cluster));
+    let reading = |key, hour, value| json!({"source": "dial", "key": key, "at_ms": t + hour * HOUR, "value": value});
+    // It moves 1 to the dearer hour, and leaves the dial and the total as they are.
+    write(&node, 2, json!([reading(7, 36, 36 * 7 - 1), reading(8, 49, 1000)]));
+    write(&node, 3, json!([reading(8, 50, 2000)]));
+    node.download("/v1/backup");
+    write(&node, 4, (9..50).map(|key| reading(key, 49, 5000)).collect());
+    let found = node.get("/v1/explain?signal=bill&key=7");
+    let courses = found["signals"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|it| json!([it["name"], it["before"], it["value"], it["causes"]]));
+    assert_eq!(
+        Value::from_iter(courses),
+        json!([["bill", 756, 757, ["used"]], ["used", 336, 336, ["dial"]], ["dial", 336, 336, []]])
+    );
+    let updates = found["signals"][2]["updates"].as_array().unwrap();
+    assert_eq!((updates.len(), &updates[0]["seq"], &found["key"]), (1, &json!(2), &json!(7)));
+    assert!(shell.ok("explain bill --key 7").contains("756 → 757"));
+    shell.fails("explain bill", "name one key");
+    shell.fails("explain spot --key 7", "leave the key out");
+}
+
+#[test]
+fn the_shell_prints_series_and_keys() {
+    let (cluster, t) = billed_meters(1, 2, vec![]);
+    let (shell, time) = (Shell::of(&cluster), |ms: u64| jiff::Timestamp::from_millisecond(ms as i64).unwrap());
+    let (first, second, times) = (time(t), time(t + DAY), format!("--from {t} --to {}", t + DAY));
+    assert_eq!(
+        shell.ok(&format!("series bill --key 2 --step 24h --from {first}")),
+        format!("time,value\n{first},96\n{second},120\n")
+    );
+    let sorted = |arguments: &str| BTreeSet::from_iter(shell.ok(arguments).lines().map(str::to_owned));
+    let statements = [1, 2].map(|key| format!("{key},{first},{second},{},0", 48 * key));
+    let want = BTreeSet::from_iter(statements.into_iter().chain(["key,start,end,amount,revision".into()]));
+    eventually("statements", || (sorted(&format!("series daily {times}")) == want).then_some(()));
+    let line = |line: String| serde_json::from_str::<Value>(&line).map(|it| json!([it["key"], it["rows"]])).unwrap();
+    let lines = Vec::from_iter(sorted(&format!("series used {times} --json")).into_iter().map(line));
+    assert_eq!(lines, [1, 2].map(|key| json!([key, [[t, 24 * key]]])));
+    shell.fails(&format!("series dial {times} --step 1h"), "no running total");
+
+    shell.fails("write feeder_of 3", "key");
+    shell.ok("write feeder_of 3 --key 0");
+    shell.ok("write spot 4");
+    assert!(shell.ok("read feeder_of").ends_with("feeder_of\t{\"keys\":{\"0\":3}}\n"));
+    assert!(shell.ok("watch used --keys 2 --frames 1").ends_with("used\t{\"keys\":{\"2\":96}}\n"));
 }

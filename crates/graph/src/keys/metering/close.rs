@@ -1,9 +1,9 @@
 //! `close`, by key. A period with an amount that nobody knows closes as an error, and again once that is known.
 
-use super::periods::{Doubts, Now, PeriodKind, Rows, Settled};
+use super::periods::{Doubts, Now, PeriodKind, Settled};
 use crate::metering::periods::{Booked, PackedStatements, Periods, Stated, StatedPeriods, Statements};
 use crate::standard::{Closing, Statement};
-use crate::{Custom, Data, Error, ExactSum, Number, Result, Value};
+use crate::{Custom, Data, Error, ExactSum, Number, Result, SeriesRow, Value};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -12,13 +12,15 @@ pub(crate) struct KeyedClose {
     pub settle_after_ms: u64,
 }
 
+fn check_known(end_ms: u64, doubts: Option<&Doubts>) -> Result<()> {
+    if doubts.is_some_and(|doubts| doubts.closed.contains_key(&end_ms)) { Err(Error::in_doubt()) } else { Ok(()) }
+}
+
 fn statement<N: Number>(end_ms: u64, stated: Stated<N::Sum>, doubts: Option<&Doubts>) -> Result<Value>
 where
     Statement<N>: Custom,
 {
-    if doubts.is_some_and(|doubts| doubts.closed.contains_key(&end_ms)) {
-        return Err(Error::in_doubt());
-    }
+    check_known(end_ms, doubts)?;
     let Stated { start_ms, amount, revision } = stated;
     Closing { start_ms, end_ms, amount: amount.get()?, revision: Some(revision) }.into_value()
 }
@@ -82,21 +84,13 @@ where
     fn grown(_: i64) -> Option<Value> {
         None
     }
-}
 
-impl Rows {
-    /// Of a `close`: the latest statement of each of a key's periods that begins in these times, with its start. Rising.
-    pub fn statements<N: Number>(&self, key: u64, times: Range<u64>) -> Vec<(u64, Result<Value>)>
-    where
-        Statement<N>: Custom,
-    {
-        let Some(Statements { stated, .. }) = self.all.get(key).map(|row| row.unpack::<N, KeyedClose>()) else {
-            return Vec::new();
+    fn statements(statements: &Self::Periods, doubts: Option<&Doubts>, name: &str) -> Vec<SeriesRow> {
+        let row = |(end_ms, Stated { start_ms, amount, revision }): (u64, Stated<N::Sum>)| {
+            let amount = check_known(end_ms, doubts).and_then(|()| amount.get()?.into_value());
+            let value = amount.unwrap_or_else(|error| error.into_value(name));
+            SeriesRow { at_ms: start_ms, value, statement: Some((end_ms, revision)) }
         };
-        let all = StatedPeriods::<N::Sum>::all(&stated).filter(|(_, stated)| times.contains(&stated.start_ms));
-        let mut all =
-            Vec::from_iter(all.map(|(end_ms, it)| (it.start_ms, statement::<N>(end_ms, it, self.doubts.get(key)))));
-        all.sort_by_key(|&(start_ms, _)| start_ms);
-        all
+        StatedPeriods::<N::Sum>::all(&statements.stated).map(row).collect()
     }
 }

@@ -8,7 +8,7 @@ use crate::keys::{Amounts, KeyMap, KeyedWave, Operator, Operators, Output, PartV
 use crate::metering::periods::{Booked, Calendar, Periods, book};
 use crate::metering::piece::Phase;
 use crate::metering::prices::Version;
-use crate::{Error, ExactSum, IntSum, Number, Result, Value};
+use crate::{Error, ExactSum, IntSum, Number, Result, SeriesRow, Value};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +27,11 @@ pub(crate) trait PeriodKind<N: Number>: Send + 'static {
 
     /// The key's value once its open period has grown to this sum. `None` if that changes nothing.
     fn grown(sum: i64) -> Option<Value>;
+
+    /// All that it has closed, each with its amount.
+    fn statements(_: &Self::Periods, _: Option<&Doubts>, _name: &str) -> Vec<SeriesRow> {
+        Vec::new()
+    }
 }
 
 pub(crate) struct Now<'a> {
@@ -186,6 +191,11 @@ impl<N: Number, K: PeriodKind<N>> Operator for ByPeriods<N, K> {
             (Intake::of(wave), calendar(graph.dated_before()).and_then(|it| Ok([it, calendar(graph.dated())?])))
         });
         Reach::None
+    }
+
+    fn statements(rows: &Rows, key: u64, starts: Range<u64>, name: &str) -> Vec<SeriesRow> {
+        let all = rows.all.get(key).map(|row| K::statements(&row.unpack::<N, K>(), rows.doubts.get(key), name));
+        all.into_iter().flatten().filter(|row| starts.contains(&row.at_ms)).collect()
     }
 
     fn run(&mut self, rows: &mut Rows, part: PartView, out: &mut Output) {
