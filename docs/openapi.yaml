@@ -64,6 +64,31 @@ paths:
         "410": {$ref: "#/components/responses/HistoryGone"}
         default: {$ref: "#/components/responses/Refused"}
 
+  /v1/series:
+    get:
+      operationId: series
+      summary: A source's readings, a running total's growth, or a close's statements
+      x-role: ReadSome
+      parameters:
+        - {name: signal, in: query, required: true, schema: {type: string}, example: tx/17}
+        - name: key
+          in: query
+          description: Without it, a keyed signal has rows for each key.
+          schema: {$ref: "#/components/schemas/Count"}
+        - {name: from_ms, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 0}
+        - {name: to_ms, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 4102444800000}
+        - name: step_ms
+          in: query
+          description: For a running total, which may have 100,000 steps.
+          schema: {$ref: "#/components/schemas/Count"}
+      responses:
+        "200":
+          description: The rows that begin in those times, as of a wave that is as fresh as a read's.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Series"}
+        default: {$ref: "#/components/responses/Refused"}
+
   /v1/subscribe:
     get:
       operationId: subscribe
@@ -83,6 +108,10 @@ paths:
         - name: empty
           in: query
           description: Send a frame for every wave, even without values.
+          schema: {type: boolean, default: false}
+        - name: parts
+          in: query
+          description: A frame with many keys may come as several events. All but the last have `more`, and no `id`.
           schema: {type: boolean, default: false}
         - name: sink
           in: query
@@ -228,6 +257,10 @@ paths:
       x-role: ReadAll
       parameters:
         - {name: signal, in: query, required: true, schema: {type: string}, example: grid/load}
+        - name: key
+          in: query
+          description: A signal with `per` needs it.
+          schema: {$ref: "#/components/schemas/Count"}
         - name: wave
           in: query
           description: By default, that of the signal's last change.
@@ -697,6 +730,27 @@ components:
         snapshot: {type: boolean, default: false}
         values: {type: object, additionalProperties: {$ref: "#/components/schemas/Value"}}
         removed: {$ref: "#/components/schemas/Names", description: The signals that a change of the graph took away.}
+        more: {type: boolean, default: false, description: The frame goes on in the next event.}
+
+    Series:
+      type: object
+      required: [wave]
+      oneOf: [{required: [rows]}, {required: [keys]}]
+      properties:
+        wave: {$ref: "#/components/schemas/Count"}
+        rows: {$ref: "#/components/schemas/Rows"}
+        keys: {type: object, additionalProperties: {$ref: "#/components/schemas/Rows"}}
+        forgotten_until_ms: {$ref: "#/components/schemas/Count", description: Updates from before this may be missing.}
+    Rows:
+      type: array
+      items:
+        oneOf:
+          - description: A reading's time and value, or a step's start and growth.
+            type: array
+            prefixItems: [{$ref: "#/components/schemas/Count"}, {$ref: "#/components/schemas/Value"}]
+          - description: A statement.
+            type: object
+            required: [start_ms, end_ms, amount, revision]
 
     Graph:
       description: "`graphs.md` has the kinds and their params."
@@ -931,6 +985,7 @@ components:
       required: [signal, wave, time_ms, changed, signals]
       properties:
         signal: {type: string}
+        key: {$ref: "#/components/schemas/Count"}
         wave: {$ref: "#/components/schemas/Count"}
         time_ms: {$ref: "#/components/schemas/Count"}
         changed: {type: boolean}

@@ -1,10 +1,12 @@
-"""Keyed outputs."""
+"""Keyed outputs, and signals with `per`."""
 
+import time
 from collections.abc import Callable
 
+import pytest
 from conftest import LocalCluster
 
-from wavefront import Keyed, SignalError, Update
+from wavefront import Invalid, Keyed, Series, SignalError, Statement, Update
 
 GRAPH = {
     "sources": [{"name": "meters"}],
@@ -36,3 +38,29 @@ def test_a_copy_that_missed_its_snapshot_keeps_saying_so(start: Callable[..., Lo
             for later in [next(sink).values["used"], SignalError("it failed"), {"changed": {}, "error": None}]:
                 assert "260000 keys" in used.apply(later).error.cause
         assert used.apply(client.read("used", keys=[0]).values["used"]) == Keyed({0: 1})
+
+
+def test_meters_are_read_followed_and_asked_for_their_past(start: Callable[..., LocalCluster]) -> None:
+    day, meters = 86_400_000, range(1, 30_000)
+    first_ms = (int(time.time() * 1000) // day - 2) * day
+    days = {"zone": "UTC", "period": "day"}
+    graph = {
+        "keys": {"meter": {"expected": 100_000, "retain_days": 9}},
+        "sources": [{"name": "dial", "per": "meter"}],
+        "reactors": [
+            {"name": "used", "kind": "register", "per": "meter", "inputs": ["dial"]},
+            {"name": "daily", "kind": "close", "per": "meter", "inputs": ["used"], "params": days},
+        ],
+    }
+    with start(1, graph=graph).connect() as client, client.sink("daily") as sink:
+        daily = Keyed().apply(next(sink).values["daily"])
+        client.writer().write([Series("dial", [0, 2 * key], first_ms, day, key) for key in meters])
+        assert Keyed().apply(client.read("used").values["used"]).values == {key: 2 * key for key in meters}
+        assert len(daily.apply(next(sink).values["daily"]).values) == len(meters)
+        times = first_ms, first_ms + day
+        assert client.series("dial", *times, key=7).rows == [(first_ms, 0)]
+        halves = {key: [(first_ms, key), (first_ms + day // 2, key)] for key in meters}
+        assert client.series("used", *times, step_ms=day // 2).keys == halves
+        assert client.series("daily", *times, key=7).rows == [Statement(*times, 14, 0)]
+        with pytest.raises(Invalid, match="no running total"):
+            client.series("dial", *times, step_ms=day)

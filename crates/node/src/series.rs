@@ -54,11 +54,10 @@ impl Asked {
 }
 
 pub async fn read(handle: &Handle, asked: Asked) -> Result<Series, Refusal> {
-    let (mut tries, mut is_cut) = (0, false);
+    let mut tries = 0;
     loop {
         let program = handle.program()?;
         let (graph, query) = (program.graph(), handle.stand_by(&program, asked.query(&program)).await?);
-        let query = SeriesQuery { is_scattered: is_cut && graph.gathers(query.signal), ..query };
         let inquiry = Inquiry::Series(program.clone(), query.clone());
         let Some(Scan { wave, pages, .. }) = scanning::begin(handle, &program, inquiry, &mut tries).await? else {
             continue;
@@ -66,29 +65,9 @@ pub async fn read(handle: &Handle, asked: Asked) -> Result<Series, Refusal> {
         let mut pages = pages.and_then(open).try_flatten().boxed();
         if query.is_scattered {
             pages = gather(pages, Gathering::new(&query, graph)).await?;
-        } else if graph.gathers(query.signal) {
-            let Some(whole) = unless_cut(pages).await? else {
-                is_cut = true;
-                continue;
-            };
-            pages = whole;
         }
         return Ok(Series { wave, is_by_key: query.is_by_key(graph), pages });
     }
-}
-
-/// Any page may show that a group's own sums will not do, so none is sent before the last.
-async fn unless_cut(mut pages: Pages) -> Result<Option<Pages>, Refusal> {
-    let (mut all, mut rows) = (vec![], 0);
-    while let Some(page) = pages.try_next().await? {
-        if page.is_cut {
-            return Ok(None);
-        }
-        rows += page.row_count();
-        RowPage::check_count(rows).map_err(invalid)?;
-        all.push(Ok(page));
-    }
-    Ok(Some(stream::iter(all).boxed()))
 }
 
 async fn gather(mut pages: Pages, mut gathering: Gathering) -> Result<Pages, Refusal> {

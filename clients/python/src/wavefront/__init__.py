@@ -15,7 +15,7 @@ from ._errors import (
     Unsettled,
 )
 from ._sink import Sink
-from ._values import Frame, Json, Keyed, Receipt, Series, SignalError, Update
+from ._values import Frame, Json, Keyed, Receipt, Rows, Series, SignalError, Statement, Update
 from ._writer import Writer
 
 __all__ = [
@@ -33,9 +33,11 @@ __all__ = [
     "OtherCluster",
     "Receipt",
     "Rejected",
+    "Rows",
     "Series",
     "SignalError",
     "Sink",
+    "Statement",
     "Unreachable",
     "Unsettled",
     "Update",

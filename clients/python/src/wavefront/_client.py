@@ -11,7 +11,7 @@ from ._cluster import STATUS, Cluster
 from ._errors import Invalid
 from ._sink import Sink, sink_path
 from ._transport import Request, Transport, get
-from ._values import Frame
+from ._values import Frame, Rows
 from ._writer import Writer
 
 
@@ -96,6 +96,16 @@ class Client:
         """
         request = get("/v1/read", signals=_joined(patterns), wave=wave, at=at_ms, keys=_listed(keys))
         return Frame.from_json(self._cluster.call(request))
+
+    def series(
+        self, signal: str, from_ms: int, to_ms: int, *, key: int | None = None, step_ms: int | None = None
+    ) -> Rows:
+        """A source's readings, a running total's growth or a `close`'s statements, as fresh as a read.
+
+        The rows begin from `from_ms` up to, but not including, `to_ms`. Steps of 0 are left out.
+        """
+        request = get("/v1/series", signal=signal, key=key, from_ms=from_ms, to_ms=to_ms, step_ms=step_ms)
+        return Rows.from_json(self._cluster.call(request))
 
     def drop_sink(self, name: str) -> None:
         """Forgets a named sink's position, and lets go of the history that was kept for it."""

@@ -131,6 +131,43 @@ class Keyed:
         return self
 
 
+@dataclass(frozen=True, slots=True)
+class Statement:
+    """How much a running total grew in one period."""
+
+    start_ms: int
+    end_ms: int
+    amount: "Json | SignalError"
+    revision: int
+
+
+Row: TypeAlias = "tuple[int, Json | SignalError] | Statement"
+
+
+@dataclass(frozen=True, slots=True)
+class Rows:
+    """A signal's past, all of one wave. A row is a time with a value, or a `Statement`."""
+
+    wave: int
+    rows: Sequence[Row]
+    """Of a plain signal, or of the key that was named."""
+    keys: Mapping[int, Sequence[Row]]
+    """Otherwise, those of each key that has some."""
+    forgotten_until_ms: int | None = None
+    """A source's updates from before this time may be missing, since they are not kept."""
+
+    @classmethod
+    def from_json(cls, answer: dict[str, Any]) -> Self:
+        keys = {int(key): list(map(_row, rows)) for key, rows in answer.get("keys", {}).items()}
+        return cls(answer["wave"], list(map(_row, answer.get("rows", ()))), keys, answer.get("forgotten_until_ms"))
+
+
+def _row(row: list[Any] | dict[str, Any]) -> Row:
+    if isinstance(row, dict):
+        return Statement(row["start_ms"], row["end_ms"], _value(row["amount"]), row["revision"])
+    return row[0], _value(row[1])
+
+
 def _value(value: Json) -> "Json | SignalError":
     if isinstance(value, dict) and len(value) == 1 and isinstance(value.get("error"), str):
         return SignalError(value["error"])

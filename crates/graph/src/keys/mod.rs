@@ -6,6 +6,7 @@
 mod circuit;
 mod delta;
 pub(crate) mod groups;
+mod growth;
 mod key_map;
 mod ledger;
 pub(crate) mod metering;

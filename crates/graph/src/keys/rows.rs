@@ -1,7 +1,7 @@
 //! The [rows](crate::rows) of one part.
 
 use super::circuit::{KeyedSignal, Role};
-use super::metering::Tabulator;
+use super::growth::Tabulator;
 use super::part::{Body, HeldPart};
 use super::{KeyedCircuit, KeyedWave};
 use crate::Part;

@@ -2,6 +2,7 @@
 //!
 //! An engine sets an [`Extract`] aside between two waves. Its pages can then be made on any thread.
 
+mod coarse;
 mod extract;
 mod query;
 mod sheet;

@@ -1,5 +1,7 @@
 //! What a client asks of one signal's past, and who can answer.
 
+use super::coarse::has_own_sums;
+use super::steps::Ruler;
 use crate::error::excerpt;
 use crate::{Graph, GraphError, SignalId};
 use serde::{Deserialize, Serialize};
@@ -14,7 +16,7 @@ pub struct SeriesQuery {
     pub times: Range<u64>,
     /// Only for growth.
     pub step_ms: Option<u64>,
-    /// It asks a gathering kind's input, and not that kind's own sums. A [`Gathering`](super::Gathering) adds up its pages.
+    /// It asks a gathering kind's input, since that kind's own sums are too coarse. A [`Gathering`](super::Gathering) adds up its pages.
     pub is_scattered: bool,
 }
 
@@ -54,14 +56,19 @@ impl SeriesQuery {
                 "a series may have {STEPS_MAX} steps, not {}: ask for longer steps or a shorter time",
                 length_ms.div_ceil(step_ms)
             ))),
-            _ => Ok(Self {
-                is_scattered: false,
-                signal,
-                key,
-                times,
-                step_ms: step_ms.or((is_total && !is_source).then_some(length_ms.max(1))),
-            }),
+            _ => {
+                let step_ms = step_ms.or((is_total && !is_source).then_some(length_ms.max(1)));
+                let query = Self { signal, key, times, step_ms, is_scattered: false };
+                Ok(Self {
+                    is_scattered: graph.gathers(signal) && !has_own_sums(graph, signal, &query.ruler()),
+                    ..query
+                })
+            }
         }
+    }
+
+    pub(super) fn ruler(&self) -> Ruler {
+        Ruler { times: self.times.clone(), step_ms: self.step_ms.unwrap_or(u64::MAX) }
     }
 
     /// Whether its answer has rows for each key.

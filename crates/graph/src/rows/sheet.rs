@@ -1,7 +1,7 @@
 //! Rows as they are written, sent and gathered.
 
-use super::SeriesQuery;
 use super::steps::{Ruler, Steps};
+use super::{CUT, SeriesQuery, coarse};
 use crate::engine::pieces;
 use crate::metering::amounts::Amounts;
 use crate::metering::piece::Piece;
@@ -55,8 +55,6 @@ pub struct RowPage {
     pub keys: Vec<(u64, Vec<SeriesRow>)>,
     /// Updates from before this time, and within the query's, are missing since they are not kept.
     pub forgotten_until_ms: Option<u64>,
-    /// Some step is finer than the sums that are kept. A [scattered](SeriesQuery::is_scattered) query may do better.
-    pub is_cut: bool,
     sums: Sums,
 }
 
@@ -78,17 +76,13 @@ impl Sums {
     }
 }
 
-fn ruler(query: &SeriesQuery) -> Ruler {
-    Ruler { times: query.times.clone(), step_ms: query.step_ms.unwrap_or(u64::MAX) }
-}
-
 impl RowPage {
     pub fn row_count(&self) -> usize {
         self.keys.iter().map(|(_, rows)| rows.len()).sum()
     }
 
     /// For rows that must be in memory together.
-    pub fn check_count(rows: usize) -> Result<()> {
+    fn check_count(rows: usize) -> Result<()> {
         let cause =
             || format!("the series has more than {ROWS_MAX} rows: ask for one key, longer steps or a shorter time");
         if rows > ROWS_MAX { Err(Error::new(cause())) } else { Ok(()) }
@@ -101,6 +95,8 @@ pub(crate) struct Sheet<'a> {
     graph: &'a Graph,
     ruler: Ruler,
     is_float: bool,
+    /// Steps that are finer than what is kept.
+    untold: Vec<Range<u64>>,
     page: RowPage,
     rows: usize,
     amounts: usize,
@@ -122,7 +118,13 @@ macro_rules! with_steps {
 impl<'a> Sheet<'a> {
     pub fn new(query: &'a SeriesQuery, graph: &'a Graph) -> Self {
         let is_float = [f64::TYPE, crate::Keyed::<f64>::TYPE].contains(&graph.value_type(query.signal));
-        Self { query, graph, ruler: ruler(query), is_float, page: RowPage::default(), rows: 0, amounts: 0 }
+        let reads_inputs = query.step_ms.is_some() && (query.is_scattered || !graph.gathers(query.signal));
+        let untold = if reads_inputs && graph.has_keys() {
+            coarse::untold(graph, query.signal, &query.ruler())
+        } else {
+            Vec::new()
+        };
+        Self { query, graph, untold, ruler: query.ruler(), is_float, page: RowPage::default(), rows: 0, amounts: 0 }
     }
 
     pub fn times(&self) -> Range<u64> {
@@ -164,7 +166,9 @@ impl<'a> Sheet<'a> {
         }
     }
 
+    /// Follows each key's amounts or readings.
     pub fn lose(&mut self, key: u64, Lost { dated, undated }: Lost) {
+        self.untold.clone().into_iter().for_each(|times| self.make_unknown(key, times, CUT));
         for times in dated.into_iter().chain(undated) {
             if self.query.step_ms.is_some() {
                 self.make_unknown(key, times, FORGOTTEN);
@@ -201,9 +205,6 @@ impl<'a> Sheet<'a> {
     /// To be called after each key. Tells whether the page has room for another.
     pub fn end_key(&mut self) -> bool {
         self.amounts += KEY_AMOUNTS;
-        let Sums { ints, floats } = &self.page.sums;
-        self.page.is_cut |=
-            !self.query.is_scattered && (ints.values().any(Steps::is_cut) || floats.values().any(Steps::is_cut));
         while !self.query.is_scattered
             && let Some((key, rows)) = self.page.sums.take_rows(&self.ruler, self.graph.name(self.query.signal))
         {
@@ -233,7 +234,7 @@ pub struct Gathering {
 
 impl Gathering {
     pub fn new(query: &SeriesQuery, graph: &Graph) -> Self {
-        Self { ruler: ruler(query), name: graph.name(query.signal).into(), sums: Sums::default() }
+        Self { ruler: query.ruler(), name: graph.name(query.signal).into(), sums: Sums::default() }
     }
 
     pub fn add(&mut self, RowPage { sums, .. }: RowPage) -> Result<()> {

@@ -25,7 +25,7 @@ impl Ruler {
     }
 
     /// The steps that these times touch.
-    fn over(&self, times: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    pub fn over(&self, times: Range<u64>) -> impl Iterator<Item = Range<u64>> {
         let end_ms = times.end.min(self.times.end);
         let from = move |time_ms| (time_ms < end_ms).then(|| self.around(time_ms));
         std::iter::successors(from(times.start.max(self.times.start)), move |step| from(step.end))
@@ -70,10 +70,6 @@ impl<N: Number> Steps<N> {
         let mut own = Steps::<i64>::default();
         own.add_piece(doubt, ruler);
         self.add(Self { sums: BTreeMap::new(), doubts: own.sums, unknown: own.unknown });
-    }
-
-    pub fn is_cut(&self) -> bool {
-        self.unknown.iter().any(|(_, cause)| **cause == *CUT)
     }
 
     /// Its values that lie within one step are added by columns.

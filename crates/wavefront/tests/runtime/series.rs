@@ -206,3 +206,47 @@ fn the_shell_prints_series_and_keys() {
     assert!(shell.ok("read feeder_of").ends_with("feeder_of\t{\"keys\":{\"0\":3}}\n"));
     assert!(shell.ok("watch used --keys 2 --frames 1").ends_with("used\t{\"keys\":{\"2\":96}}\n"));
 }
+
+#[test]
+fn a_group_tells_any_steps_by_the_mappings_of_their_times() {
+    const METERS: u64 = 600;
+    let days = json!({"zone": "UTC", "period": "day"});
+    let more = vec![
+        json!({"name": "feeder", "kind": "group_sum", "per": "feeder", "inputs": ["feeder_of", "bill"]}),
+        json!({"name": "feeder/daily", "kind": "close", "per": "feeder", "inputs": ["feeder"], "params": days}),
+        json!({"name": "twice", "kind": "sum", "per": "feeder", "inputs": ["feeder", "feeder"]}),
+        json!({"name": "all", "kind": "group_sum", "inputs": ["bill"]}),
+        json!({"name": "all/daily", "kind": "close", "inputs": ["all"], "params": days}),
+        json!({"name": "seventh", "kind": "pick", "inputs": ["used"], "params": {"key": 7}}),
+    ];
+    let (cluster, t) = billed_meters(3, METERS, more);
+    let node = cluster.node(1);
+    let moved = |key, to, hour| json!({"source": "feeder_of", "key": key, "at_ms": t + hour * HOUR, "value": to});
+    write(&node, 2, (2..=METERS).map(|key| moved(key, key % 2, 0)).chain([moved(4, 1, 30)]).collect());
+    let group = |key: u64, hour| [[key % 2, 1][usize::from(key == 4 && hour >= 30)], u64::MAX][usize::from(key == 1)];
+    let rows = |wanted: Option<u64>, hours: u64, times: u64| {
+        let cost = |hour| {
+            (1..=METERS).filter(|&key| wanted.is_none_or(|it| it == group(key, hour))).sum::<u64>() * (2 + hour / 36)
+        };
+        let step = |first| json!([t + first * HOUR, times * (first..48.min(first + hours)).map(cost).sum::<u64>()]);
+        Value::from_iter((0..48).step_by(hours as usize).map(step))
+    };
+    // Days are kept for the closes, and other steps are not.
+    for hours in [24, 7] {
+        let ask = |signal: &str| series(&node, &format!("{signal}&step_ms={}", hours * HOUR), t, t + 2 * DAY);
+        assert_eq!(ask("feeder&key=1"), json!({"rows": rows(Some(1), hours, 1)}));
+        assert_eq!(ask("feeder&key=5"), json!({"rows": []}));
+        let groups = [0, 1, u64::MAX].map(|group| (group.to_string(), rows(Some(group), hours, 1)));
+        assert_eq!(ask("feeder"), json!({"keys": Value::from_iter(groups)}));
+        assert_eq!(ask("all"), json!({"rows": rows(None, hours, 1)}));
+        assert_eq!(ask("seventh")["rows"][1], json!([t + hours * HOUR, 7 * hours]));
+        let twice = ask("twice&key=0")["rows"].take();
+        match hours {
+            24 => assert_eq!(twice, rows(Some(0), hours, 2)),
+            _ => assert!(
+                twice.as_array().unwrap().iter().all(|row| row[1]["error"].is_string()) && twice[6].is_array(),
+                "{twice}"
+            ),
+        }
+    }
+}
