@@ -15,7 +15,9 @@ use crate::store::record::Record;
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
-use wavefront_graph::{Engine, Graph, Kinds, SignalId};
+use wavefront_graph::{
+    Engine, Gathering, Graph, GraphSpec, KeyDelta, KeyIndex, Kinds, RowPage, SeriesQuery, SignalId, Value,
+};
 
 static KINDS: LazyLock<Kinds> = LazyLock::new(Kinds::standard);
 
@@ -34,6 +36,10 @@ enum Decoder {
     State,
     /// Of a source's readings.
     Page,
+    /// Of a signal with `per`.
+    Keys,
+    /// A page of a series.
+    Rows,
 }
 
 /// The first byte picks the decoder. Tells whether that accepted the rest.
@@ -49,6 +55,8 @@ pub fn decode(input: &[u8]) -> bool {
             Decoder::Checkpoint => checkpoint(bytes),
             Decoder::Graph => graph(bytes),
             Decoder::Page => wavefront_graph::fuzz_page(bytes),
+            Decoder::Keys => keys(bytes),
+            Decoder::Rows => rows(bytes),
             Decoder::State => {
                 let mut reader = codec::Reader(bytes);
                 state(&Arc::new(Graph::decode(reader.bytes()?, &KINDS).ok()?), reader.0)
@@ -86,6 +94,31 @@ fn batches(bytes: &[u8]) -> Option<()> {
     let updates = runs.flat_map(|run| batch::updates(run.updates)).count();
     assert!(updates <= bytes.len() && codec::changes(bytes).count() <= bytes.len());
     (updates > 0).then_some(())
+}
+
+fn keys(bytes: &[u8]) -> Option<()> {
+    let (selected, mut json) = (codec::select(bytes, |_| true, Some(&[1, 7])), vec![]);
+    assert!(codec::changes(&selected).count() <= bytes.len());
+    let (_, Value::Keys(delta)) = codec::changes(bytes).next()? else { return None };
+    let mut next = Some(0);
+    while let Some(place) = next {
+        let piece;
+        (piece, next) = delta.piece(place, 8);
+        piece.put_members(&mut json, &mut false);
+    }
+    KeyIndex::of(&KeyDelta::merged(&[delta.clone(), delta])).select(&[1, 7]).map(drop)
+}
+
+fn rows(bytes: &[u8]) -> Option<()> {
+    static GRAPH: LazyLock<Graph> = LazyLock::new(|| {
+        Graph::new(&GraphSpec::from_json(r#"{"sources": [{"name": "a", "merge": "sum"}]}"#).unwrap(), &KINDS).unwrap()
+    });
+    let page = postcard::from_bytes::<RowPage>(bytes).ok()?;
+    page.keys.iter().flat_map(|(_, rows)| rows).for_each(|row| _ = serde_json::to_vec(&row.as_json()));
+    let mut gathering = Gathering::new(&SeriesQuery::new(&GRAPH, SignalId(0), None, 5..5000, Some(70)).ok()?, &GRAPH);
+    [page.clone(), page].into_iter().try_for_each(|page| gathering.add(page)).ok()?;
+    while gathering.next_page().is_some() {}
+    Some(())
 }
 
 fn checkpoint(bytes: &[u8]) -> Option<()> {

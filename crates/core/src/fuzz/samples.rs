@@ -5,7 +5,7 @@ use crate::context::bundle::describe_packet;
 use crate::context::{DiskOp, Input, Output};
 use crate::log::store::Stored;
 use crate::node::Node;
-use crate::program::codec::put_bytes;
+use crate::program::codec::{put_bytes, put_change};
 use crate::program::{Genesis, cell_state};
 use crate::protocol::Request;
 use crate::protocol::block::Block;
@@ -16,7 +16,7 @@ use crate::store::record::{Found, scan};
 use crate::types::{Config, NodeId, Now, Profile, Settings, encode};
 use bytes::Bytes;
 use std::collections::BTreeMap;
-use wavefront_graph::{Engine, Graph, GraphSpec, SignalId, Update, Value};
+use wavefront_graph::{Engine, Graph, GraphSpec, KeyDelta, SeriesQuery, SignalId, Update, Value};
 
 const ADDRESSES: [&str; 3] = ["a:1", "b:1", "c:1"];
 const STEP_MS: u64 = 5;
@@ -70,6 +70,16 @@ pub fn samples() -> Vec<Vec<u8>> {
         engine.begin(ms, ms);
         updates(ms).into_iter().for_each(|update| engine.write_update(engine.slot(update.source).unwrap(), update));
         engine.run(&mut |_, _| {});
+    }
+    let shown = [Value::Int(-3), Value::Float(0.5), Value::Json("[1]".into()), Value::Error("no".into())];
+    let mut keys = Vec::new();
+    put_change(&mut keys, SignalId(1), &Value::Keys(KeyDelta::whole((1..).step_by(2).zip(&shown))));
+    add(Decoder::Keys, &keys);
+    for (name, step_ms, is_scattered) in [("in/a", None, false), ("bill", Some(700), false), ("in/c", Some(700), true)]
+    {
+        let query = SeriesQuery::new(engine.graph(), engine.graph().find(name).unwrap(), None, 0..RUN_MS, step_ms);
+        let page = engine.extract(&SeriesQuery { is_scattered, ..query.unwrap() }).page(Default::default());
+        add(Decoder::Rows, &encode(&page.unwrap().0));
     }
     samples
 }

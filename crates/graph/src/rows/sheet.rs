@@ -117,7 +117,10 @@ macro_rules! with_steps {
 
 impl<'a> Sheet<'a> {
     pub fn new(query: &'a SeriesQuery, graph: &'a Graph) -> Self {
-        let is_float = [f64::TYPE, crate::Keyed::<f64>::TYPE].contains(&graph.value_type(query.signal));
+        let own = graph.value_type(query.signal);
+        let is_keyed_output = own.is_keyed() && !graph.is_source(query.signal);
+        let is_float =
+            if is_keyed_output { graph.setup(query.signal).kind.ports[0].value_type } else { own } == f64::TYPE;
         let reads_inputs = query.step_ms.is_some() && (query.is_scattered || !graph.gathers(query.signal));
         let untold = if reads_inputs && graph.has_keys() {
             coarse::untold(graph, query.signal, &query.ruler())

@@ -63,6 +63,12 @@ impl<'a> Meters<'a> {
             })?),
             None => parsed(key_cell, "key", |text| numbers.whole(text))?,
         };
+        if let Some(per) = source.per.as_ref().filter(|_| key.is_none()) {
+            bail!(
+                "{:?} is per {per:?}, so each row needs a key: give it a column, or use --key or --hash-keys",
+                source.name
+            );
+        }
         if key.is_none() && self.without_key.is_none() && self.needs_key(name, source) {
             self.without_key = Some((name.into(), &source.name));
         }

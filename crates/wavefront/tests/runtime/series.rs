@@ -201,6 +201,8 @@ fn the_shell_prints_series_and_keys() {
     shell.fails(&format!("series dial {times} --step 1h"), "no running total");
 
     shell.fails("write feeder_of 3", "key");
+    std::fs::write(cluster.dir.path().join("keyless.csv"), "source,value\nfeeder_of,3\n").unwrap();
+    shell.fails("import keyless.csv", "each row needs a key");
     shell.ok("write feeder_of 3 --key 0");
     shell.ok("write spot 4");
     assert!(shell.ok("read feeder_of").ends_with("feeder_of\t{\"keys\":{\"0\":3}}\n"));
