@@ -3,13 +3,16 @@
 use super::circuit::Circuit;
 use super::facts::Facts;
 use super::taps::Supply;
+use crate::metering::amounts::Amounts;
 use crate::metering::piece::Piece;
 use crate::metering::prices::{Price, priced};
-use crate::rows::{CUT, FORGOTTEN, RowPage, SeriesQuery, Sheet, UNPRICED};
+use crate::rows::{FORGOTTEN, RowPage, SeriesQuery, Sheet, UNPRICED};
 use crate::store::Lost;
 use crate::{Data, Result, SignalId, WaveTime};
 use std::cell::RefCell;
 use std::ops::Range;
+
+const DOUBTED: &str = "an amount of this time is not known";
 
 impl Circuit {
     pub fn last_wave(&self) -> (u64, WaveTime) {
@@ -109,9 +112,11 @@ impl Facts<'_> {
         let (graph, all) = (self.graph(), Lost { dated: Some(0..u64::MAX), undated: None });
         let Some(slot) = self.held.slot(id) else { return all };
         if graph.gathers(id) {
-            let kept = self.own_amounts(id, supply, times.clone(), each);
-            unknown.borrow_mut().extend(kept.is_none().then_some((times, CUT)));
-            return kept.unwrap_or_default();
+            let mut kept = Amounts::default();
+            let lost = self.ledger(id).map_or(all, |ledger| ledger.pull(0, times, &mut kept));
+            unknown.borrow_mut().extend(kept.doubts.iter().map(|doubt| (doubt.window(), DOUBTED)));
+            kept.pieces.into_iter().for_each(each);
+            return lost;
         }
         if supply != Supply::Own || !self.is_standard(id) {
             return self.each_kept(slot, supply, times, each).map_or(all, |lost| self.with_unkept(slot, lost));

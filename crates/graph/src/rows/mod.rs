@@ -12,4 +12,3 @@ pub use extract::{Extract, PagePlace};
 pub use query::{Holders, SeriesQuery};
 pub(crate) use sheet::{FORGOTTEN, Sheet, UNPRICED};
 pub use sheet::{Gathering, RowPage, SeriesRow};
-pub(crate) use steps::CUT;

@@ -1,7 +1,7 @@
 //! Rows as they are written, sent and gathered.
 
-use super::steps::{Ruler, Steps};
-use super::{CUT, SeriesQuery, coarse};
+use super::steps::{CUT, Ruler, Steps};
+use super::{SeriesQuery, coarse};
 use crate::engine::pieces;
 use crate::metering::amounts::Amounts;
 use crate::metering::piece::Piece;

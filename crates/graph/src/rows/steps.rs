@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-pub(crate) const CUT: &str = "its amounts are kept only as sums over longer times";
+pub(super) const CUT: &str = "its amounts are kept only as sums over longer times";
 
 /// The last step ends with the times.
 #[derive(Clone)]
