@@ -23,7 +23,6 @@ mod write;
 pub(crate) use amounts::{deeper, widen};
 pub(crate) use facts::{Facts, Holdings, SignalFacts};
 pub(crate) use gather::Intake;
-pub(crate) use layout::wiring_hash;
 pub(crate) use marks::Marks;
 pub(crate) use outputs::{Alarm, AlarmRun};
 pub use outputs::{Crossing, Outputs, Rise};

@@ -129,11 +129,16 @@ impl Graph {
 
     pub(super) fn divides_by(&self, reactor: SignalId, setup: &Setup) -> bool {
         let Some(name) = setup.kind.traits.divisor else { return false };
-        let has_divisor = |params: &str| {
-            serde_json::from_str(params).is_ok_and(|all: serde_json::Value| all.get(name).is_some_and(|it| it != 1))
-        };
         (setup.kind.output == i64::TYPE && self.is_total(reactor))
-            && (has_divisor(&setup.params) || self.changed_measures(reactor).any(|it| has_divisor(&it.params)))
+            && (has_divisor(&setup.params, name)
+                || self.changed_measures(reactor).any(|it| has_divisor(&it.params, name)))
+    }
+
+    /// Whether the latest edit gives it its first divisor. It then needs all its earlier amounts, since those decide
+    /// how the later ones round.
+    pub(crate) fn begins_to_divide(&self, id: SignalId) -> bool {
+        let had_one = |name| self.dated_before().params(id).iter().any(|(_, params)| has_divisor(params, name));
+        self.divides(id) && !self.setup(id).kind.traits.divisor.is_some_and(had_one)
     }
 
     /// Whether its wiring holds from an edit's wave, whatever date that has.
@@ -173,4 +178,8 @@ impl Graph {
             natures
         })
     }
+}
+
+fn has_divisor(params: &str, name: &str) -> bool {
+    serde_json::from_str(params).is_ok_and(|all: serde_json::Value| all.get(name).is_some_and(|it| it != 1))
 }

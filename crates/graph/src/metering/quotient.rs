@@ -86,7 +86,11 @@ impl Quotient {
         out: &mut Vec<Piece>,
     ) {
         out.extend(numerator.extract_if(.., |piece| piece.is_unknown()));
-        if numerator.is_empty() && (!is_edit || self.kept.is_none()) {
+        if is_edit && self.kept.is_none() && graph.begins_to_divide(id) {
+            // These were passed on as they were.
+            out.extend(numerator.extract_if(.., |piece| piece.phase == Phase::Former));
+        }
+        if numerator.is_empty() && !is_edit {
             return;
         }
         let after = Divisions::of(graph, graph.dated(), id);
@@ -94,6 +98,9 @@ impl Quotient {
         let before = before.as_ref().unwrap_or(&after);
         let restated_ms = graph.restates_from(id).filter(|_| is_edit);
         let cuts = [restated_ms, before.differs_from(&after)].into_iter().flatten();
+        if numerator.is_empty() && self.kept.is_none() {
+            return self.cuts.extend(cuts);
+        }
         let Some(first_ms) = numerator
             .iter()
             .map(|piece| piece.from_ms)

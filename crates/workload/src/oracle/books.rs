@@ -10,6 +10,7 @@ use super::rules::tracks::{Metering, Quantity};
 use super::rules::{Facts, News};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use wavefront_graph::{Graph, SignalId, Update, Value};
 
 /// A cluster keeps at least so many of the values that a level has had.
@@ -40,10 +41,11 @@ pub struct Books {
     /// The sources that hold readings, and the signals that this wave has touched.
     holders: BTreeSet<SignalId>,
     touched: Vec<SignalId>,
-    /// By signal: how its readers meter it, whether its values are facts, and from when this wave has changed a price behind it.
+    /// By signal: how its readers meter it, whether its values are facts, and the times, rising and apart, for which this
+    /// wave has changed a price behind it.
     meterings: Vec<Vec<Metering>>,
     is_recorded: Vec<bool>,
-    pub repriced_from_ms: Vec<u64>,
+    pub repriced: Vec<Vec<Range<u64>>>,
     /// By signal: each reactor that lists it, with the listing's place, and whether those have been told of its news.
     listers: Vec<Vec<(SignalId, u32)>>,
     has_news: Vec<bool>,
@@ -75,8 +77,7 @@ impl Books {
         graph.ids().for_each(|id| self.facts.define(graph, id, date, is_added(id)));
         graph.ids().for_each(|id| self.facts.find_price_parts(id, &self.onsets));
         let len = self.facts.definitions.len();
-        (self.meterings, self.is_recorded, self.repriced_from_ms) =
-            (vec![vec![]; len], vec![false; len], vec![NEVER; len]);
+        (self.meterings, self.is_recorded, self.repriced) = (vec![vec![]; len], vec![false; len], vec![vec![]; len]);
         (self.listers, self.has_news) = (vec![vec![]; len], vec![false; len]);
         self.facts.news = News { listings: vec![vec![]; len], updates: vec![], runs: vec![0..0; len] };
         for (id, reader) in (0..).map(SignalId).zip(&self.facts.definitions) {
@@ -242,23 +243,32 @@ impl Books {
         let (facts, definition) = (&self.facts, &self.facts.definitions[id.index()]);
         let with_news = &facts.news.listings[id.index()];
         let totals = with_news.iter().map(|&place| &definition.listings[place as usize]).filter(|it| it.takes_growth);
-        let mut from_ms = totals.map(|it| self.repriced_from_ms[it.input.index()]).fold(NEVER, u64::min);
+        let mut repriced = Vec::from_iter(totals.flat_map(|it| self.repriced[it.input.index()].clone()));
         for part in &definition.price_parts {
             facts.updates_of_part(part).each_meter(Scope::News, |_, meter| {
-                let mut changed_ms = NEVER;
-                meter.entries.each(Scope::News, |_| false, |entry, _| changed_ms = changed_ms.min(entry.at.time_ms));
-                // Earlier amounts may have waited for this price.
-                let before = [
-                    Moment::dated(changed_ms.max(1) - 1),
-                    Moment { wave: u64::MAX, ..Moment::dated(changed_ms.max(1) - 1) },
-                ];
-                let had_none = || before.iter().any(|&at| facts.price(id, at, Scope::Old).is_none());
-                from_ms = if changed_ms < NEVER && had_none() { 0 } else { from_ms.min(changed_ms) };
+                let mut note = |changed_ms: u64| {
+                    // Earlier amounts may have waited for this price.
+                    let before = Moment::dated(changed_ms.max(1) - 1);
+                    let before = [before, Moment { wave: u64::MAX, ..before }];
+                    let had_none = before.iter().any(|&at| facts.price(id, at, Scope::Old).is_none());
+                    // It holds until the key's next.
+                    let next =
+                        |scope| meter.next(scope, |at| at.time_ms <= changed_ms).map_or(NEVER, |at| at.time_ms + 1);
+                    repriced.push(if had_none { 0 } else { changed_ms }..next(Scope::Old).max(next(Scope::All)));
+                };
+                meter.entries.each(Scope::News, |_| false, |entry, _| note(entry.at.time_ms));
             });
         }
-        let has_news = from_ms < NEVER || !with_news.is_empty();
+        let has_news = !repriced.is_empty() || !with_news.is_empty();
         // A quotient is no sum over the facts.
-        self.repriced_from_ms[id.index()] = if has_news && definition.divides() { 0 } else { from_ms };
+        repriced.extend((has_news && definition.divides()).then_some(0..NEVER));
+        repriced.sort_by_key(|times| times.start);
+        repriced.dedup_by(|later, earlier| {
+            let touches = later.start <= earlier.end;
+            earlier.end = if touches { earlier.end.max(later.end) } else { earlier.end };
+            touches
+        });
+        self.repriced[id.index()] = repriced;
         if has_news {
             self.announce(id);
         }
@@ -267,7 +277,7 @@ impl Books {
     /// Gives the parts by which its growth differs from that of the wave before, or all parts if this wave starts afresh.
     /// `reach_ms` is the caller's to keep: none of its amounts lasts beyond it.
     pub fn new_growth(&self, id: SignalId, reach_ms: &mut u64, cuts: Cuts, mut each: impl FnMut(Part)) {
-        let from_ms = Some(self.repriced_from_ms[id.index()]).filter(|from_ms| from_ms <= reach_ms).unwrap_or(NEVER);
+        let (mut done_ms, reached_ms) = (0, *reach_ms);
         let mut give = |scope, from_ms, until_ms| {
             self.facts.growth(id, Stretch { scope, from_ms, until_ms }, cuts, &mut |part| {
                 *reach_ms = part.end_ms.max(*reach_ms);
@@ -277,12 +287,16 @@ impl Books {
         if self.is_afresh {
             return give(Scope::All, 0, NEVER);
         }
-        if from_ms > 0 && self.has_news[id.index()] {
-            give(Scope::News, 0, from_ms);
-        }
-        if from_ms < NEVER {
-            give(Scope::Old, from_ms, NEVER);
-            give(Scope::All, from_ms, NEVER);
+        let repriced = self.repriced[id.index()].iter().filter(|times| times.start <= reached_ms).cloned();
+        for Range { start, end } in repriced.chain(std::iter::once(NEVER..NEVER)) {
+            if done_ms < start && self.has_news[id.index()] {
+                give(Scope::News, done_ms, start);
+            }
+            if start < end {
+                give(Scope::Old, start, end);
+                give(Scope::All, start, end);
+            }
+            done_ms = end;
         }
     }
 

@@ -66,13 +66,14 @@ impl Doubt {
                 id.index() >= graph.len()
                     && !matches!(facts.definitions[id.index()].form.newest().rule, Rule::Stateless(_) | Rule::Tariff(_))
             };
-            self.may_be_unknown |= books.repriced_from_ms[id.index()] < self.kept_from_ms
-                || reader.price_parts.iter().any(|part| {
-                    is_forgetful(part)
-                        || facts.definitions[part.signal.index()].is_replacement
-                        || is_removed(part.signal)
-                        || (part.goes_by_waves && part.signal.index() >= graph.len())
-                });
+            self.may_be_unknown |=
+                books.repriced[id.index()].first().is_some_and(|times| times.start < self.kept_from_ms)
+                    || reader.price_parts.iter().any(|part| {
+                        is_forgetful(part)
+                            || facts.definitions[part.signal.index()].is_replacement
+                            || is_removed(part.signal)
+                            || (part.goes_by_waves && part.signal.index() >= graph.len())
+                    });
             self.is_open |= self.may_be_unknown && reader.form.newest().params.get("fallback_price").is_some();
         }
         self

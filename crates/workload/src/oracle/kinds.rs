@@ -208,8 +208,12 @@ impl Model {
 
     pub fn judge(&mut self, view: &View) -> Verdict {
         let mut values = view.inputs().iter().map(|input| &view.values[input.index()]);
+        let mut grave = values.clone().filter(|it| it.is_error() && !says(it, "for lack of a reading"));
         match (self, view.memory) {
             (Self::Quarantined(cause), _) => Verdict::Is(view.error(cause)),
+            (Self::Stateless(Stateless::SumKnown | Stateless::CountKnown), _) if grave.clone().next().is_some() => {
+                Verdict::Is(grave.clone().find(|it| is_unknown(it)).or(grave.next()).expect("there is one").clone())
+            }
             (Self::Stateless(kind), _) => match kind.of(values.map(Number::of)) {
                 Some(number) => Verdict::Comes(number),
 

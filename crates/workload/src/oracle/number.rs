@@ -73,6 +73,14 @@ impl Number {
         }
     }
 
+    /// A float may then differ by the roundings of that other number too.
+    pub fn rounded_like(self, other: Self) -> Self {
+        match self {
+            Self::Float { value, size } => Self::Float { value, size: size.max(other.as_f64().abs()) },
+            int => int,
+        }
+    }
+
     pub fn is_none(self) -> bool {
         matches!(self, Self::Float { value, .. } if value.is_nan())
     }

@@ -92,6 +92,7 @@ pub(crate) struct Dates {
     pub(super) settlement: OnceLock<Settlement>,
     /// By [`Era`], but for the first.
     outcomes: [OnceLock<Amended>; 3],
+    has_new_divider: OnceLock<bool>,
 }
 
 struct Amended {
@@ -252,7 +253,13 @@ impl Graph {
 
     /// Whether its first wave may count amounts of earlier waves anew.
     pub(super) fn may_restate_the_past(&self) -> bool {
-        self.edited_from_ms().is_some() || self.dates.annals.latest == Latest::Upgrade
+        let has_divider = || *self.dates.has_new_divider.get_or_init(|| self.new_dividers().next().is_some());
+        self.edited_from_ms().is_some() || self.dates.annals.latest == Latest::Upgrade || has_divider()
+    }
+
+    fn new_dividers(&self) -> impl Iterator<Item = SignalId> {
+        let retuned = self.dates.annals.amendments.iter().filter(|(_, amendment)| amendment.measure.is_some());
+        retuned.map(|(&id, _)| id).filter(|&id| self.begins_to_divide(id))
     }
 
     #[doc(hidden)]
@@ -340,7 +347,7 @@ impl<'a> Dated<'a> {
     }
 
     fn amended(self) -> Option<&'a Amended> {
-        let Dates { annals, settlement, outcomes } = &self.graph.dates;
+        let Dates { annals, settlement, outcomes, .. } = &self.graph.dates;
         Some(outcomes.get(self.era as usize)?.get_or_init(|| {
             let (from_ms, settlement) = match (self.era, settlement.get()) {
                 (Era::Settled, Some(settlement)) => (annals.from_ms, settlement),

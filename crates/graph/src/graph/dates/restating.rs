@@ -85,6 +85,9 @@ impl<'a> Dated<'a> {
         if let Some(from_ms) = mended_ms.filter(|_| self.era == Era::Settled) {
             graph.reactors_of(Sort::Following).into_iter().for_each(|id| lower(&mut found.recounted, (id, from_ms)));
         }
+        // Nor is this, which only decides how amounts round.
+        let dividing = graph.new_dividers().filter(|_| self.era == Era::Settled);
+        dividing.for_each(|id| lower(&mut found.recounted, (id, 0)));
         let mut unvisited = BTreeSet::from_iter(graph.dates.annals.amendments.keys().copied());
         unvisited.extend(found.recounted.keys());
         // Readers come after their inputs, so all that is asked of a reactor is known when it is visited.

@@ -10,7 +10,7 @@ use crate::metering::piece::{Arrival, Scalar};
 use crate::past::history::InheritedPrice;
 use crate::standard::calendar::MINUTE_MS;
 use crate::store::Series;
-use crate::{SignalId, Value};
+use crate::{Data, SignalId, Value};
 use std::cell::RefMut;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -221,7 +221,20 @@ impl<'a> Price<'a> {
         let version = if edited_ms.is_some() { Version::Former } else { version };
         let quote = self.quote(when, version);
         let until_ms = quote.until_ms().min(edited_ms.unwrap_or(u64::MAX)).max(time_ms + 1);
-        (if quote.is_error() { self.next_good(when, quote, version) } else { cost_of(&quote.value) }, until_ms)
+        let cost = if quote.is_error() { self.next_good(when, quote, version) } else { cost_of(&quote.value) };
+        (self.fitted(cost), until_ms)
+    }
+
+    /// A reader of ints may have had a price of floats before an edit, and cannot go by a fraction.
+    fn fitted(&self, cost: UnitCost) -> UnitCost {
+        let is_exact = || self.facts.graph().setup(self.facts.reactor()).kind.output == i64::TYPE;
+        match cost {
+            UnitCost::Known(Scalar::Float(price)) if is_exact() => match price as i64 {
+                whole if whole as f64 == price && whole < i64::MAX => UnitCost::Known(Scalar::Int(whole)),
+                _ => UnitCost::Forgotten,
+            },
+            cost => cost,
+        }
     }
 
     /// The edited and the present cost in the waves of these times, from each time at which one of them may change.

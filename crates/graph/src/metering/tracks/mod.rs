@@ -146,7 +146,7 @@ impl Tracks {
     ) -> Lost {
         let mut give = |piece: Piece| {
             if piece.clip(times.clone()).is_some() || piece.arrival.is_some_and(|it| times.contains(&it.time_ms)) {
-                each(piece);
+                each(Piece { final_ms: 0, ..piece });
             }
         };
         if matches!(of, Tracking::Mean { .. } | Tracking::Held { .. }) {

@@ -141,10 +141,23 @@ fn patched(then: &Form, before: &Form, after: &Form, kind: &str, is_float: bool)
     let mut params = then.params.as_object().cloned().unwrap_or_default();
     params.retain(|name, _| new.contains_key(name) || !old.contains_key(name));
     params.extend(new.clone().into_iter().filter(|(name, value)| old.get(name) != Some(value)));
-    let inputs = if before.inputs == after.inputs { &then.inputs } else { &after.inputs };
-    if params.get("weights").and_then(|weights| weights.as_array()).is_some_and(|it| it.len() != inputs.len()) {
+    let [own, old, new] = [then, before, after].map(|form| &form.inputs);
+    let is_set = |id: &&SignalId| old.iter().filter(|it| it == id).count() != new.iter().filter(|it| it == id).count();
+    let inputs: Vec<_> = match kind {
+        _ if old == new => own.clone(),
+        "linear" if own.len() != old.len() || old.len() != new.len() => return after.clone(),
+        "linear" => (0..own.len()).map(|at| if old[at] == new[at] { own[at] } else { new[at] }).collect(),
+        "sum" | "min" | "max" | "sum_known" | "count_known" => {
+            own.iter().filter(|it| !is_set(it)).chain(new.iter().filter(is_set)).copied().collect()
+        }
+        _ => new.clone(),
+    };
+    let weights = params.get("weights").and_then(|weights| weights.as_array());
+    let is_unfit =
+        (inputs.is_empty() && !new.is_empty()) || ["interval_ms", "gap_ms"].iter().all(|it| params.contains_key(*it));
+    if is_unfit || weights.is_some_and(|it| it.len() != inputs.len()) {
         return after.clone();
     }
     let params = params.into();
-    Form { rule: Rule::new(kind, &params, is_float), params, inputs: inputs.clone() }
+    Form { rule: Rule::new(kind, &params, is_float), params, inputs }
 }

@@ -17,6 +17,15 @@ pub struct Part {
     /// Of the whole amount.
     pub end_ms: u64,
     pub value: Number,
+    /// What it is cut from, which bounds how a float may be rounded.
+    pub whole: Number,
+}
+
+impl Part {
+    fn times(self, factor: Number) -> Self {
+        let whole = self.whole * factor;
+        Self { value: (self.value * factor).rounded_like(whole), whole, ..self }
+    }
 }
 
 /// The facts of a scope, for the times from `from_ms` up to `until_ms`.
@@ -44,14 +53,14 @@ fn spread(key: u64, amount: &Quantity, is_gone: bool, stretch: Stretch, cuts: Cu
     let (Quantity { at, length_ms, value, .. }, end_ms) = (*amount, amount.end_ms());
     let mut each = |part: Part| each(Part { value: if is_gone { -part.value } else { part.value }, ..part });
     if length_ms == 0 && stretch.has(at) && !value.is_none() {
-        return each(Part { key, at, end_ms, value });
+        return each(Part { key, at, end_ms, value, whole: value });
     }
     let share = |whole: Number, ms: u64| whole * i128::from(ms - at.time_ms).into() / i128::from(length_ms).into();
     let before = |ms| increments(value).fold(Number::ZERO, |sum, whole| sum + share(whole, ms));
     let (mut from_ms, last_ms) = (at.time_ms.max(stretch.from_ms), end_ms.min(stretch.until_ms));
     while from_ms < last_ms {
         let until_ms = cuts(from_ms).min(last_ms);
-        each(Part { key, at: Moment::dated(from_ms), end_ms, value: before(until_ms) - before(from_ms) });
+        each(Part { key, at: Moment::dated(from_ms), end_ms, value: before(until_ms) - before(from_ms), whole: value });
         from_ms = until_ms;
     }
 }
@@ -120,7 +129,7 @@ impl Facts {
         } else if definition.price.is_some() {
             let cuts = |ms| cuts(ms).min(self.next_price_change(id, ms, stretch.scope));
             self.weighted_inputs(id, stretch, &cuts, &mut |part| {
-                each(Part { value: part.value * self.good_price(id, part.at, stretch.scope), ..part });
+                each(part.times(self.good_price(id, part.at, stretch.scope)));
             });
         } else if definition.divides() {
             self.quotient(id, stretch, cuts, each);
@@ -137,7 +146,7 @@ impl Facts {
             let mut take = |metering: Option<&Metering>, part: Part| {
                 let weights =
                     listing.weights.at(part.at).iter().filter(|_| reader.form.at(part.at).metering() == metering);
-                weights.for_each(|&weight| each(Part { value: part.value * weight, ..part }));
+                weights.for_each(|&weight| each(part.times(weight)));
             };
             if listing.takes_growth {
                 self.growth(listing.input, stretch, &cuts, &mut |part| take(None, part));

@@ -32,7 +32,7 @@ impl Facts {
         let price = *self.price_signals(bill).at(at);
         let has_formula = self.definitions[bill.index()].price_parts.iter().any(|part| !part.goes_by_waves);
         if has_formula && self.is_formula(price, at, &mut Vec::new()) {
-            return self.as_of(price, at, scope);
+            return self.as_of(price, at, scope).ok()?;
         }
         Number::of(self.shown[price.index()].last(at, scope).unwrap_or(&self.first_values[price.index()]))
     }
@@ -55,23 +55,25 @@ impl Facts {
         is_formula && signals.len() <= FORMULA_SIGNALS_MAX
     }
 
-    fn as_of(&self, id: SignalId, at: Moment, scope: Scope) -> Option<Number> {
+    /// `None` for lack of a reading, and an error for an overflow.
+    fn as_of(&self, id: SignalId, at: Moment, scope: Scope) -> Result<Option<Number>, ()> {
         let (definition, written) = (&self.definitions[id.index()], &self.written[id.index()]);
-        let form = definition.form.at(at);
+        let (form, mut overflow) = (definition.form.at(at), Ok(()));
         let number = match &form.rule {
-            Rule::Source { initial, starts_empty } => {
-                let initial = Number::of(initial)?;
+            Rule::Source { initial, starts_empty } => Number::of(initial).and_then(|initial| {
                 let updated = match definition.role {
                     Role::Source(Merge::Last) => written.last(at, scope).and_then(Number::of),
                     _ => written.sum_by_key(at, scope).map(|sum| initial + sum),
                 };
-                updated.or((!starts_empty).then_some(initial))?
-            }
-            Rule::Tariff(tariff) => tariff.at(at.date_ms),
-            Rule::Stateless(kind) => kind.of(form.inputs.iter().map(|&input| self.as_of(input, at, scope)))?,
+                updated.or((!starts_empty).then_some(initial))
+            }),
+            Rule::Tariff(tariff) => Some(tariff.at(at.date_ms)),
+            Rule::Stateless(kind) => kind
+                .of(form.inputs.iter().map(|&it| self.as_of(it, at, scope).map_err(|()| overflow = Err(())).ok()?)),
             _ => unreachable!("it is part of a formula"),
         };
-        Some(number.to_float_if(definition.is_float)).filter(|number| number.to_value().is_some())
+        let number = overflow.map(|()| number.map(|it| it.to_float_if(definition.is_float)))?;
+        if number.is_some_and(|it| it.to_value().is_none()) { Err(()) } else { Ok(number) }
     }
 
     /// The first later time at which the price may be another.

@@ -38,7 +38,7 @@ impl Stateless {
         })
     }
 
-    /// `None` stands for an error.
+    /// `None` stands for an error. The caller deals with those that are no lack of a reading.
     #[inline]
     pub fn of(&self, mut values: impl Iterator<Item = Option<Number>>) -> Option<Number> {
         match self {
