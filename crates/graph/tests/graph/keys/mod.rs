@@ -2,5 +2,6 @@
 
 mod edited;
 mod frame;
+mod regrouped;
 pub mod rig;
 mod stopped;
