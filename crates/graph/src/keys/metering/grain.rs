@@ -126,7 +126,9 @@ fn takes_amounts(graph: &Graph, reader: SignalId, id: SignalId) -> bool {
 
 /// A time that no calendar has is an error for its reader, whatever the bounds.
 pub(super) fn period_of(calendar: &Calendar, time_ms: u64) -> Range<u64> {
-    calendar.around(time_ms).unwrap_or(time_ms..u64::MAX)
+    let period = calendar.around(time_ms).unwrap_or(time_ms..u64::MAX);
+    // A reader's first period begins with its wiring.
+    if time_ms < period.start { 0..period.start } else { period }
 }
 
 pub(crate) fn common(one: Range<u64>, other: Range<u64>) -> Range<u64> {

@@ -2,6 +2,7 @@
 
 mod edited;
 mod frame;
+mod groups;
 mod regrouped;
 pub mod rig;
 mod stopped;

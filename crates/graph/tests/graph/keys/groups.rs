@@ -1,0 +1,274 @@
+//! `lookup`, `group_sum`, `pick` and `top`, case by case.
+
+use super::rig::{KeyedRig, per};
+use crate::rig::{reactor, source};
+use rand::{Rng, SeedableRng};
+use serde_json::{Value as Json, json};
+use std::collections::BTreeMap;
+use wavefront_graph::{Clocks, WaveTime};
+
+const HOUR: u64 = 3_600_000;
+const DAY: u64 = 24 * HOUR;
+/// A midnight, and noon three days later.
+const THEN: u64 = 20_830 * DAY;
+const NOW: u64 = THEN + 3 * DAY + 12 * HOUR;
+const NONE: &str = "18446744073709551615";
+
+fn plain(name: &str, kind: &str, inputs: &[&str]) -> Json {
+    reactor(name, kind, inputs, Json::Null)
+}
+
+fn daily(name: &str, kind: &str, input: &str) -> Json {
+    reactor(name, kind, &[input], json!({"zone": "UTC", "period": "day"}))
+}
+
+/// Dials by feeder, and these signals.
+fn feeders(more: &[Json]) -> KeyedRig {
+    let signals = [
+        per("meter", json!({"name": "dial"})),
+        per("meter", json!({"name": "feeder_of"})),
+        per("meter", plain("used", "register", &["dial"])),
+        per("group", plain("energy", "group_sum", &["feeder_of", "used"])),
+        plain("all", "group_sum", &["used"]),
+    ];
+    KeyedRig::new(&[&signals, more].concat())
+}
+
+/// What a `close` states until it has no more, by key and by the day after `THEN`. An error is `null`, and has no day.
+fn stated(rig: &mut KeyedRig, name: &str, now_ms: u64) -> Json {
+    let mut all = Vec::new();
+    while rig.wave(now_ms).changes.keys().any(|&(id, _)| id == rig.id(name)) {
+        for ((_, key), value) in rig.changes.iter().filter(|((id, _), _)| *id == rig.id(name)) {
+            match json!(value.as_ref().unwrap().as_json()) {
+                json if json.get("error").is_some() => all.push(json!([key, null])),
+                json if json["end_ms"] == 0 => {}
+                json => all.push(json!([key, (json["start_ms"].as_u64().unwrap() - THEN) / DAY, json["amount"]])),
+            }
+        }
+    }
+    all.into()
+}
+
+fn error(json: &Json) -> &str {
+    json["error"].as_str().unwrap_or_else(|| panic!("{json} is no error"))
+}
+
+#[test]
+fn each_part_of_a_rise_goes_to_the_group_of_its_date() {
+    let mut rig = feeders(&[]);
+    rig.series("dial", 7, THEN, 3 * HOUR, &[0, 100, 200]).write("feeder_of", 7, 1, Some(THEN + HOUR)).wave(NOW);
+    assert_eq!(rig.json("energy"), json!({"1": 167, NONE: 33}));
+    rig.write("feeder_of", 7, 2, Some(THEN + 2 * HOUR)).write("feeder_of", 7, -1, Some(THEN + 5 * HOUR)).wave(NOW);
+    assert_eq!(rig.json("energy"), json!({"1": 33, "2": 100, NONE: 67}));
+    rig.write("feeder_of", 7, Json::Null, Some(THEN + 2 * HOUR)).wave(NOW);
+    assert_eq!([rig.json("energy"), rig.json("all")], [json!({"1": 133, "2": 0, NONE: 67}), json!(200)]);
+    assert!(rig.changes.keys().all(|&(id, _)| id == rig.id("energy")), "a move changes no total");
+}
+
+#[test]
+fn a_level_goes_by_the_present_mapping_and_an_empty_group_is_gone() {
+    let mut rig = feeders(&[per("group", plain("shown", "group_sum", &["feeder_of", "dial"]))]);
+    rig.write("dial", 1, 5, None).write("dial", 2, 7, None).write("feeder_of", 1, 4, None);
+    rig.write("feeder_of", 2, 4, Some(NOW + DAY)).write("feeder_of", 3, 9, None).wave(NOW);
+    assert_eq!(rig.json("shown"), json!({"4": 5, NONE: 7}));
+    assert_eq!(rig.wave(NOW + DAY).json("shown"), json!({"4": 12}));
+}
+
+#[test]
+fn an_amount_without_a_price_spoils_only_its_own_group_and_period() {
+    let mut rig = feeders(&[
+        per("meter", json!({"name": "plan_of"})),
+        json!({"name": "plan", "initial": 2}),
+        per("meter", plain("price", "lookup", &["plan_of", "plan"])),
+        per("meter", plain("bill", "bill", &["price", "used"])),
+        per("group", plain("cost", "group_sum", &["feeder_of", "bill"])),
+        per("group", daily("invoice", "close", "cost")),
+        plain("all/cost", "group_sum", &["bill"]),
+    ]);
+    rig.series("dial", 7, THEN, DAY, &[0, 10, 30, 60]).write("plan_of", 7, 0, Some(THEN + DAY));
+    rig.write("feeder_of", 7, 1, Some(THEN)).write("feeder_of", 7, 2, Some(THEN + 2 * DAY));
+    assert_eq!(stated(&mut rig, "invoice", NOW), json!([[1, null], [2, 2, 60], [1, 1, 40]]));
+    assert!(error(&rig.json("cost")["1"]).contains("has no price") && rig.json("cost")["2"] == 60);
+    assert!(error(&rig.json("all/cost")).starts_with("key 7 of bill: unknown, since an amount has no price"));
+    assert_eq!(stated(rig.write("plan_of", 7, 0, Some(THEN)), "invoice", NOW), json!([[1, 0, 20]]));
+    assert_eq!([rig.json("cost"), rig.json("all/cost")], [json!({"1": 60, "2": 60}), json!(120)]);
+}
+
+#[test]
+fn any_other_error_follows_its_key() {
+    let mut rig = KeyedRig::new(&[
+        per("meter", source("event", "sum")),
+        per("meter", json!({"name": "feeder_of", "initial": 1})),
+        per("group", plain("sum", "group_sum", &["feeder_of", "event"])),
+        reactor("best", "top", &["event"], json!({"n": 5})),
+    ]);
+    rig.write("event", 7, i64::MAX, None).write("event", 7, 1, None).write("event", 8, -9, None).wave(NOW);
+    assert!(error(&rig.json("sum")["1"]).starts_with("key 7 of event: overflow"));
+    assert_eq!(rig.json("best"), json!([[8, -9]]));
+    rig.write("feeder_of", 7, 2, None).wave(NOW + 1);
+    assert!(rig.json("sum")["1"] == i64::MAX - 8 && error(&rig.json("sum")["2"]).contains("overflow"));
+    assert_eq!(rig.write("event", 7, -1, None).wave(NOW + 2).json("sum"), json!({"1": i64::MAX - 8, "2": -1}));
+}
+
+#[test]
+fn a_move_of_amounts_that_have_expired_gives_no_wrong_number() {
+    let mut rig = feeders(&[]);
+    rig.series("dial", 7, THEN, DAY, &[0, 10, 30]).write("feeder_of", 7, 1, Some(THEN)).wave(NOW);
+    rig.write("dial", 7, 90, Some(NOW + 90 * DAY)).wave(NOW + 90 * DAY);
+    rig.write("feeder_of", 7, 2, Some(THEN + DAY)).wave(NOW + 90 * DAY);
+    let (energy, is_set_aside) = (rig.json("energy"), rig.whole.set_aside_count() == 1);
+    assert!(if is_set_aside { energy == json!({"1": 90}) } else { energy["1"].is_object() && energy["2"].is_object() });
+}
+
+#[test]
+fn plain_readers_get_the_amounts_of_all_keys() {
+    let mut rig = feeders(&[
+        reactor("kwh", "linear", &["all"], json!({"weights": [1], "divisor": 1000})),
+        daily("kwh/day", "close", "kwh"),
+        daily("today", "so_far", "all"),
+    ]);
+    rig.series("dial", 1, THEN, DAY, &[0, 700, 1400]).series("dial", 2, THEN + 2 * DAY, 18 * HOUR, &[0, 600, 1200]);
+    assert_eq!(stated(&mut rig, "kwh/day", NOW), json!([[0, 1, 1], [0, 2, 1]]));
+    assert_eq!([rig.json("kwh"), rig.json("today")], [2, 400]);
+    let zoned = json!({"retune": [{"name": "today", "params": {"zone": "Asia/Tokyo"}}]});
+    rig.edit(zoned, Some(0), NOW).unwrap().wave(NOW);
+    assert_eq!(rig.json("today"), 700);
+    assert_eq!(stated(rig.write("dial", 1, 1000, Some(THEN + DAY)), "kwh/day", NOW), json!([[0, 0, 1], [0, 1, 0]]));
+}
+
+#[test]
+fn a_plain_bill_prices_each_amount_of_all_keys_anew() {
+    let mut rig = feeders(&[
+        json!({"name": "price", "initial": 1}),
+        plain("bill", "bill", &["price", "all"]),
+        plain("rises", "count", &["all"]),
+    ]);
+    for key in 0..3 {
+        rig.series("dial", key, THEN, 3 * HOUR, &[0, 10, 20]);
+    }
+    assert_eq!(rig.wave(NOW).json("bill"), 60);
+    rig.write("price", 0, 100, Some(THEN + HOUR)).wave(NOW);
+    assert_eq!([rig.json("bill"), rig.json("rises")], [3 * (3 + 1700), 6]);
+    rig.edit(json!({"reactors": [daily("day", "close", "all")]}), Some(THEN + 2 * HOUR), NOW).unwrap();
+    assert_eq!(stated(&mut rig, "day", NOW), json!([[0, 0, 42]]));
+    assert_eq!([rig.json("bill"), rig.json("rises")], [3 * (3 + 1700), 6]);
+}
+
+#[test]
+fn a_sum_of_all_keys_is_a_price_that_goes_by_the_waves() {
+    let mut rig = KeyedRig::new(&[
+        per("meter", json!({"name": "load"})),
+        source("event", "sum"),
+        plain("price", "group_sum", &["load"]),
+        plain("bill", "bill", &["price", "event"]),
+    ]);
+    rig.write("load", 1, 2, None).write("load", 2, 3, None).wave(NOW).write("load", 2, 8, None).wave(NOW + 10);
+    rig.write("event", 0, 1, Some(NOW + 5)).write("event", 0, 100, None).wave(NOW + 20);
+    assert_eq!(rig.json("bill"), 1005);
+}
+
+#[test]
+fn an_undated_amount_lies_where_the_clocks_stood() {
+    let mut rig = KeyedRig::new(&[
+        per("meter", source("event", "sum")),
+        plain("all", "group_sum", &["event"]),
+        daily("today", "so_far", "all"),
+    ]);
+    let behind = |time_ms| WaveTime { time_ms, clocks: Some(Clocks { behind_ms: DAY as i64, ..Clocks::default() }) };
+    rig.write("event", 1, 1, None).wave(NOW).write("event", 1, 10, None).write("event", 2, 20, None).wave(behind(NOW));
+    assert_eq!(rig.json("today"), 30);
+    assert_eq!(rig.wave(NOW + 1).json("today"), 1);
+}
+
+#[test]
+fn a_group_sum_that_is_added_fills_itself_from_its_date() {
+    for (from_ms, sum) in [(None, json!({})), (Some(THEN + 12 * HOUR), json!({"1": 25})), (Some(0), json!({"1": 30}))] {
+        let mut rig = feeders(&[]);
+        rig.series("dial", 7, THEN, DAY, &[0, 10, 30]).write("feeder_of", 7, 1, Some(THEN)).wave(NOW);
+        let added = [
+            per("group", plain("sum", "group_sum", &["feeder_of", "used"])),
+            plain("total", "group_sum", &["used"]),
+            reactor("best", "top", &["used"], json!({"n": 1})),
+            reactor("one", "pick", &["dial"], json!({"key": 7})),
+        ];
+        rig.edit(json!({"reactors": added}), from_ms, NOW + 1).unwrap().wave(NOW + 1);
+        assert_eq!(
+            ["sum", "total", "best", "one"].map(|it| rig.json(it)),
+            [sum, json!(30), json!([[7, 30]]), json!(30)]
+        );
+    }
+}
+
+#[test]
+fn a_group_sum_may_go_from_a_total_to_a_level_and_back() {
+    let mut rig = feeders(&[]);
+    rig.series("dial", 7, THEN, DAY, &[100, 110, 130]).write("feeder_of", 7, 1, Some(THEN)).wave(NOW);
+    for (old, new, sum) in [("used", "dial", 130), ("dial", "used", 30)] {
+        let rewire = ["energy", "all"].map(|name| json!({"name": name, "replace": {old: new}}));
+        rig.edit(json!({"rewire": rewire}), Some(0), NOW).unwrap().wave(NOW);
+        assert_eq!([rig.json("energy"), rig.json("all")], [json!({"1": sum}), json!(sum)]);
+    }
+}
+
+#[test]
+fn a_lookup_shows_what_its_mapping_names() {
+    let mut rig = KeyedRig::new(&[
+        per("meter", json!({"name": "plan_of"})),
+        json!({"name": "int", "initial": 1}),
+        json!({"name": "float", "type": "float", "initial": 0.5}),
+        per("meter", plain("price", "lookup", &["plan_of", "int", "float"])),
+    ]);
+    [0, 1, 2, -1].into_iter().zip(0..).for_each(|(plan, key)| _ = rig.write("plan_of", key, plan, Some(THEN)));
+    let prices = rig.wave(NOW).json("price");
+    assert_eq!([&prices["0"], &prices["1"]], [1.0, 0.5]);
+    assert_eq!(error(&prices["2"]), "price: its mapping names signal 2, but the last is 1");
+    assert_eq!(error(&prices["3"]), "price: its mapping names nothing");
+    rig.write("int", 0, 3, None).wave(NOW);
+    assert_eq!(Vec::from_iter(rig.changes.keys().copied()), [(rig.id("int"), 0), (rig.id("price"), 0)]);
+    rig.write("plan_of", 0, Json::Null, Some(THEN)).write("plan_of", 2, 0, None).write("int", 0, 4, None).wave(NOW);
+    assert_eq!([&rig.json("price")["0"], &rig.json("price")["2"]], [&Json::Null, &json!(4.0)]);
+}
+
+#[test]
+fn pick_and_lookup_take_any_type() {
+    let mut rig = feeders(&[
+        per("group", daily("day", "close", "energy")),
+        per("meter", plain("own", "lookup", &["feeder_of", "day"])),
+        reactor("statement", "pick", &["own"], json!({"key": 7})),
+        reactor("none", "pick", &["used"], json!({"key": 8})),
+    ]);
+    assert!(error(&rig.wave(NOW).json("statement")).ends_with("for lack of a reading"));
+    rig.series("dial", 7, THEN, DAY, &[0, 10]).write("feeder_of", 7, 1, Some(THEN)).wave(NOW);
+    assert_eq!(rig.json("statement"), json!({"start_ms": THEN, "end_ms": THEN + DAY, "amount": 10, "revision": 0}));
+    assert_eq!(rig.json("none"), 0);
+}
+
+#[test]
+fn top_has_the_highest_values_and_the_lower_keys_among_equals() {
+    let best = |name, input| reactor(name, "top", &[input], json!({"n": 3}));
+    let mut rig = KeyedRig::new(&[
+        per("meter", json!({"name": "int"})),
+        per("meter", json!({"name": "float", "type": "float"})),
+        best("ints", "int"),
+        best("floats", "float"),
+    ]);
+    let (mut random, mut values, mut n) = (rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1), BTreeMap::new(), 3);
+    for wave in 0..300 {
+        if wave % 50 == 49 {
+            n = n * 5 % 11;
+            let retune = ["ints", "floats"].map(|name| json!({"name": name, "params": {"n": n}}));
+            rig.edit(json!({"retune": retune}), None, NOW).unwrap();
+        }
+        for key in Vec::from_iter((0..30u64).filter(|_| random.random_ratio(1, 10))) {
+            let (key, all) = (key.wrapping_sub(2), [i64::MIN, -2, -1, 0, 1, 2, 3, i64::MAX]);
+            let value = all.get(random.random_range(0..10)).copied();
+            rig.write("int", key, value, Some(THEN)).write("float", key, value.map(|it| it as f64 / 4.0), Some(THEN));
+            _ = if let Some(value) = value { values.insert(key, value) } else { values.remove(&key) };
+        }
+        let mut best = Vec::from_iter(values.clone());
+        best.sort_by_key(|&(key, value)| (std::cmp::Reverse(value), key));
+        best.truncate(n);
+        assert_eq!(rig.wave(NOW).json("ints"), json!(best));
+        assert_eq!(rig.json("floats"), json!(Vec::from_iter(best.iter().map(|&(key, it)| (key, it as f64 / 4.0)))));
+    }
+}
