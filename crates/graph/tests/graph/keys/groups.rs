@@ -36,9 +36,9 @@ fn feeders(more: &[Json]) -> KeyedRig {
 
 /// What a `close` states until it has no more, by key and by the day after `THEN`. An error is `null`, and has no day.
 fn stated(rig: &mut KeyedRig, name: &str, now_ms: u64) -> Json {
-    let mut all = Vec::new();
-    while rig.wave(now_ms).changes.keys().any(|&(id, _)| id == rig.id(name)) {
-        for ((_, key), value) in rig.changes.iter().filter(|((id, _), _)| *id == rig.id(name)) {
+    let (mut all, close) = (Vec::new(), rig.id(name));
+    while rig.wave(now_ms).changes.keys().any(|&(id, _)| id == close) {
+        for ((_, key), value) in rig.changes.iter().filter(|((id, _), _)| *id == close) {
             match json!(value.as_ref().unwrap().as_json()) {
                 json if json.get("error").is_some() => all.push(json!([key, null])),
                 json if json["end_ms"] == 0 => {}
@@ -174,8 +174,8 @@ fn an_undated_amount_lies_where_the_clocks_stood() {
         plain("all", "group_sum", &["event"]),
         daily("today", "so_far", "all"),
     ]);
-    let behind = |time_ms| WaveTime { time_ms, clocks: Some(Clocks { behind_ms: DAY as i64, ..Clocks::default() }) };
-    rig.write("event", 1, 1, None).wave(NOW).write("event", 1, 10, None).write("event", 2, 20, None).wave(behind(NOW));
+    let behind = WaveTime { clocks: Some(Clocks { behind_ms: DAY as i64, fell: true }), ..NOW.into() };
+    rig.write("event", 1, 1, None).wave(NOW).write("event", 1, 10, None).write("event", 2, 20, None).wave(behind);
     assert_eq!(rig.json("today"), 30);
     assert_eq!(rig.wave(NOW + 1).json("today"), 1);
 }
