@@ -321,9 +321,10 @@ impl Error {
             || self.cause.contains(WITHOUT_DATES)
     }
 
-    /// Whether only amounts cause it, whose doubts have been passed on with their dates.
-    pub(crate) fn has_doubts(&self) -> bool {
-        [UNPRICED, IN_DOUBT].iter().any(|cause| self.cause.ends_with(cause))
+    /// Whether it has arisen in this keyed total, which has passed on the dates of the amounts that cause it.
+    pub(crate) fn is_dated_by(&self, total: &str) -> bool {
+        let own = self.cause.strip_prefix(total).and_then(|rest| rest.strip_prefix(": "));
+        own.is_some_and(|own| [UNPRICED, IN_DOUBT].contains(&own))
     }
 
     /// Whether it is an input's error in whose place that of an unknown input should show.

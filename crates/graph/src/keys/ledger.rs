@@ -9,12 +9,13 @@ use crate::store::{Lost, Series};
 use crate::{Change, Data, Error, ExactSum, Graph, IntSum, KeySpace, Number, Reading, SignalId, Table, Value};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
+use xxhash_rust::xxh3::xxh3_64;
 
 const DAY_MS: u64 = 86_400_000;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Ledger {
-    /// What a group or a user's kind has told, by key and by the end of each amount's [times](Piece::wired_times).
+    /// What a group or a user's kind has told, by key and [slot].
     amounts: Table<(u64, u64), Vec<Entry>>,
     length_ms_max: u64,
     /// What lay before this day has expired.
@@ -45,35 +46,45 @@ enum Entry {
         length_ms: u64,
         int: i64,
     },
-    Piece(Box<Piece>),
-    Doubt(Box<Piece>),
+    Piece {
+        piece: Box<Piece>,
+        is_doubt: bool,
+        count: u64,
+    },
 }
 
-/// Whether it can be added to others of its window.
+/// Many keys of a group may have amounts that end together. So a slot is the end of an amount's
+/// [times](Piece::wired_times), and then a hash of the amount, or 0 for sums.
+fn slot(end_ms: u64, hash: u16) -> u64 {
+    end_ms.min(u64::MAX >> u16::BITS) << u16::BITS | u64::from(hash)
+}
+
+/// Whether it can be added to others of its window. One that names its meter is priced by itself, which rounds floats.
 fn is_summable(piece: &Piece) -> bool {
     let is_whole_lump = matches!(piece.original, Original::Lump(_)) && piece.window() == (piece.at_ms..piece.until_ms);
-    is_whole_lump || piece.is_point()
+    piece.via == 0 && (is_whole_lump || piece.is_point())
 }
 
 impl Entry {
     fn of(piece: Piece, is_doubt: bool) -> Self {
         match piece.original {
-            _ if is_doubt => Self::Doubt(piece.into()),
             Original::Even(Scalar::Int(int)) | Original::Lump(Scalar::Int(int))
-                if piece == Piece::lump(piece.window(), int.into()) =>
+                if !is_doubt
+                    && piece.to_ms <= crate::limits::AT_MS_MAX
+                    && piece == Piece::lump(piece.window(), int.into()) =>
             {
                 Self::Sum { length_ms: piece.to_ms - piece.from_ms, int }
             }
-            _ => Self::Piece(piece.into()),
+            _ => Self::Piece { piece: piece.into(), is_doubt, count: 1 },
         }
     }
 
-    /// With whether it is a doubt.
-    fn piece(&self, end_ms: u64) -> (Piece, bool) {
-        match self {
-            &Self::Sum { length_ms, int } => (Piece::lump(end_ms - length_ms..end_ms, int.into()), false),
-            Self::Piece(piece) => ((**piece).clone(), false),
-            Self::Doubt(piece) => ((**piece).clone(), true),
+    /// With whether it is a doubt, and how many like it there are.
+    fn piece(&self, slot: u64) -> (Piece, bool, u64) {
+        let end_ms = slot >> u16::BITS;
+        match *self {
+            Self::Sum { length_ms, int } => (Piece::lump(end_ms - length_ms..end_ms, int.into()), false, 1),
+            Self::Piece { ref piece, is_doubt, count } => ((**piece).clone(), is_doubt, count),
         }
     }
 }
@@ -95,10 +106,11 @@ impl Ledger {
 
     /// Adds the key's amounts that touch these times, uncut.
     pub fn pull(&self, key: u64, times: Range<u64>, out: &mut Amounts) -> Lost {
-        let ends = (key, times.start.saturating_add(1))..=(key, times.end.saturating_add(self.length_ms_max));
-        for ((_, end_ms), entries) in self.amounts.range(ends) {
-            for (piece, is_doubt) in entries.iter().map(|entry| entry.piece(end_ms)) {
-                if is_doubt { &mut out.doubts } else { &mut out.pieces }.push(piece.of_key(key));
+        let last = slot(times.end.saturating_add(self.length_ms_max), u16::MAX);
+        for ((_, slot), entries) in self.amounts.range((key, slot(times.start.saturating_add(1), 0))..=(key, last)) {
+            for (piece, is_doubt, count) in entries.iter().map(|entry| entry.piece(slot)) {
+                let list = if is_doubt { &mut out.doubts } else { &mut out.pieces };
+                list.extend(std::iter::repeat_n(piece.of_key(key), count as usize));
             }
         }
         Lost { dated: self.lost.clone(), undated: None }
@@ -153,17 +165,20 @@ impl Ledger {
 
     /// What is taken back leaves no trace.
     fn add<N: Number>(&mut self, piece: Piece, is_doubt: bool) {
-        let (times, key) = (piece.wired_times(), piece.key);
+        let (times, key, is_sum) = (piece.wired_times(), piece.key, is_summable(&piece));
         let piece = Piece { key: 0, via: 0, final_ms: 0, phase: Phase::Now, ..piece };
         self.length_ms_max = self.length_ms_max.max(times.end - times.start);
-        let mut entries = self.amounts.get((key, times.end)).unwrap_or_default();
-        if is_summable(&piece) {
+        let unsigned = |piece: &Piece| Piece { is_taken_back: false, ..piece.clone() };
+        let hash = || (xxh3_64(&postcard::to_stdvec(&unsigned(&piece)).expect("numbers encode")) as u16).max(1);
+        let slot = slot(times.end, if is_sum { 0 } else { hash() });
+        let mut entries = self.amounts.get((key, slot)).unwrap_or_default();
+        if is_sum {
             let mut sum = piece.sum::<N>();
             entries.retain(|entry| {
-                let (other, is_other_doubt) = entry.piece(times.end);
+                let (other, is_other_doubt, _) = entry.piece(slot);
                 let is_alike =
                     (other.window(), other.arrival, is_other_doubt) == (piece.window(), piece.arrival, is_doubt);
-                (is_alike && is_summable(&other)).then(|| other.add_to::<N>(&mut sum)).is_none()
+                is_alike.then(|| other.add_to::<N>(&mut sum)).is_none()
             });
             if sum != N::Sum::default() {
                 sum.products(|value, factor, is_taken_back| {
@@ -172,29 +187,33 @@ impl Ledger {
                 });
             }
         } else {
-            let opposite = Entry::of(piece.clone().undone(), is_doubt);
-            match entries.iter().position(|entry| *entry == opposite) {
-                Some(place) => _ = entries.remove(place),
-                None => entries.push(Entry::of(piece, is_doubt)),
-            }
+            let signed = |piece: &Piece, count: u64| if piece.is_taken_back { -(count as i64) } else { count as i64 };
+            let mut count = signed(&piece, 1);
+            entries.retain(|entry| {
+                let (other, is_other_doubt, more) = entry.piece(slot);
+                let is_alike = (unsigned(&other), is_other_doubt) == (unsigned(&piece), is_doubt);
+                is_alike.then(|| count += signed(&other, more)).is_none()
+            });
+            let piece = Piece { is_taken_back: count < 0, ..piece }.into();
+            entries.extend((count != 0).then_some(Entry::Piece { piece, is_doubt, count: count.unsigned_abs() }));
         }
         match entries.is_empty() {
-            true => self.amounts.remove((key, times.end)),
-            false => self.amounts.insert((key, times.end), entries),
+            true => self.amounts.remove((key, slot)),
+            false => self.amounts.insert((key, slot), entries),
         };
     }
 
-    /// A group's sums stay, since each may stand for much later amounts too.
+    /// A group's dated sums stay, since each may stand for much later amounts too.
     fn expire(&mut self, first_day: u64, keeps_sums: bool) {
         self.first_day = first_day;
-        let stays = |piece: Piece| keeps_sums && piece.is_point() && piece.arrival.is_none();
-        let is_old = |((_, end_ms), entries): &((u64, u64), Vec<Entry>)| {
-            *end_ms <= first_day * DAY_MS && !entries.iter().all(|entry| stays(entry.piece(*end_ms).0))
+        let stays = |entry: &Entry, slot: u64| keeps_sums && slot as u16 == 0 && entry.piece(slot).0.arrival.is_none();
+        let is_old = |((_, slot), entries): &((u64, u64), Vec<Entry>)| {
+            slot >> u16::BITS <= first_day * DAY_MS && !entries.iter().all(|entry| stays(entry, *slot))
         };
-        for (place @ (_, end_ms), mut entries) in Vec::from_iter(self.amounts.iter().filter(is_old)) {
-            entries.retain(|entry| stays(entry.piece(end_ms).0));
+        for (place @ (_, slot), mut entries) in Vec::from_iter(self.amounts.iter().filter(is_old)) {
+            entries.retain(|entry| stays(entry, slot));
             _ = if entries.is_empty() { self.amounts.remove(place) } else { self.amounts.insert(place, entries) };
-            widen(&mut self.lost, Some(0..end_ms), &(0..u64::MAX));
+            widen(&mut self.lost, Some(0..slot >> u16::BITS), &(0..u64::MAX));
         }
     }
 }

@@ -216,7 +216,10 @@ impl<N: Number, K: PeriodKind<N>> Operator for ByPeriods<N, K> {
             }
             let (mut periods, mut doubts) = (row.unpack::<N, K>(), rows.doubts.remove(key).unwrap_or_default());
             let settled = self.follow(part, &mut news, &mut periods, &mut doubts).and_then(|calendar| {
-                let is_dated = !doubts.periods.is_empty() && input.as_ref().is_err_and(Error::is_unknown);
+                // Its doubts may all lie before this reactor's wiring.
+                let total = facts.graph().name(facts.graph().inputs(intake.id)[0]);
+                let is_dated = |it: &Error| it.is_dated_by(total) || (it.is_unknown() && !doubts.periods.is_empty());
+                let is_dated = input.as_ref().is_err_and(is_dated);
                 let last_ms = news.amounts.times().end.checked_sub(1);
                 let now = Now { calendar, clock_ms, input: if is_dated { Ok(()) } else { input }, last_ms };
                 self.kind.settle(&mut periods, &mut doubts, now)

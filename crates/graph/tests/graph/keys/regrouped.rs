@@ -250,9 +250,6 @@ impl Model {
         self.rig.wave(self.now_ms);
         for (&(id, key), value) in &self.rig.changes {
             let (name, json) = (self.rig.whole.graph().name(id), json!(value.as_ref().map(|it| it.as_json())));
-            if std::env::var("SHOW").is_ok_and(|it| name.starts_with(&it)) {
-                println!("{} {name} {key} {json}", self.rig.wave);
-            } // DEBUG
             if let Some(end_ms) = json["end_ms"].as_u64() {
                 self.statements.insert((name.to_owned(), key, end_ms), json);
             }
