@@ -209,9 +209,14 @@ impl<'a> Price<'a> {
     pub fn is_as_shown(&self) -> bool {
         let now = Stamp::from(self.arrival);
         let (basis, times) = self.schedule.at(now.time_ms, true, false);
-        let mut sources = basis.formula.iter().flat_map(Formula::sources).map(|source| self.series(source.id));
-        let is_ahead = |series: &Series, key| series.newest(key).is_some_and(|newest| newest.time_ms > now.time_ms);
-        times.end == u64::MAX && !sources.any(|series| series.keys().any(|key| is_ahead(series, key)))
+        let is_ahead = |source: &SourceTerm| {
+            let series = self.series(source.id);
+            let is_ahead = |key| series.newest(key).is_some_and(|newest| newest.time_ms > now.time_ms);
+            self.key_of(source.id).map_or_else(|| series.keys().any(is_ahead), |(_, key)| is_ahead(key))
+        };
+        // A lookup shows an error where its plan has a later price.
+        let differs = |formula: &Formula| formula.lookups().next().is_some() || formula.sources().any(is_ahead);
+        times.end == u64::MAX && !basis.formula.as_ref().is_some_and(differs)
     }
 
     /// The price then, or the next good one if that was an error. It holds until the time that comes with it.
