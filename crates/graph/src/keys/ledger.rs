@@ -160,7 +160,7 @@ impl Ledger {
             self.values.push_undated(key, value.clone(), arrival);
             self.changes.push(Reading { value, key, at_ms: None }.into());
         }
-        self.values.expire(u32::MAX, crate::WaveTime::from(arrival.time_ms));
+        self.values.expire(u32::MAX, arrival.time_ms);
     }
 
     /// What is taken back leaves no trace.

@@ -23,6 +23,8 @@ pub(crate) struct Intake {
     plain: Vec<SignalId>,
     /// Those of its meters that can show an error.
     fallible: Vec<SignalId>,
+    /// Its present value, which changes for very many keys at once, is no part of the reactor's.
+    price_lookup: Option<SignalId>,
 }
 
 /// One reason to visit a key, with the place of its lead.
@@ -50,7 +52,9 @@ impl Intake {
         let (keyed, plain) = graph.inputs(id).iter().partition(|&&input| graph.space(input).is_some());
         let meters = graph.ported(id).filter(|(_, port)| !port.reads_past).map(|(input, _)| input);
         let fallible = meters.filter(|&input| !graph.is_source(input)).collect();
-        Self { id, wiring: puller.wiring(wave, id), puller, keyed, plain, fallible }
+        let price_lookup =
+            graph.read_over_time(id).find(|&it| graph.looks_up(it) && !graph.inputs(id)[1..].contains(&it));
+        Self { id, price_lookup, wiring: puller.wiring(wave, id), puller, keyed, plain, fallible }
     }
 
     fn leads(&self, wave: KeyedWave) -> &[Lead] {
@@ -81,7 +85,9 @@ impl Intake {
         let (mut items, arrival) =
             (Vec::from_iter(more.into_iter().map(|key| (key, Item::Nothing))), wave.facts.arrival());
         for &input in &self.keyed {
-            items.extend(part.news(input).changed.iter().map(|&(key, _)| (key, Item::Nothing)));
+            let changed = part.news(input).changed.iter();
+            let only_new = self.price_lookup == Some(input);
+            items.extend(changed.filter(|it| !only_new || it.1.is_none()).map(|&(key, _)| (key, Item::Nothing)));
         }
         if wave.facts.is_edit_wave() || part.is_new {
             items

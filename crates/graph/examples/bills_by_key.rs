@@ -1,0 +1,116 @@
+//! The measurements of `journal/bills-by-key.md`: one engine bills a month for many meters.
+//!
+//! `cargo run --release -p wavefront-graph --example bills_by_key -- METERS KINDS`, where `KINDS` is how many of the
+//! reactors below take part. What one of them costs is the difference between two runs.
+
+use serde_json::json;
+use std::ops::Range;
+use std::time::Instant;
+use wavefront_graph::{Engine, Graph, Kinds, Run, Shape};
+
+const QUARTER_MS: u64 = 900_000;
+/// Midnight in Oslo on 1 January 2027.
+const START_MS: u64 = 1_798_758_000_000;
+const MONTH: u64 = 31 * 96;
+
+struct Site {
+    engine: Engine,
+    meters: u64,
+    wave: u64,
+}
+
+/// One key's readings, from a quarter hour on.
+struct Series(&'static str, u64, u64, Vec<i64>);
+
+fn key_of(meter: u64) -> u64 {
+    meter.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
+fn dials(meter: u64, quarters: Range<u64>, revision: u64) -> Series {
+    let dial = |quarter: u64| (quarter * 400 + (key_of(meter ^ (quarter + revision)) >> 56)) as i64;
+    Series("dial", key_of(meter), quarters.start, quarters.map(dial).collect())
+}
+
+impl Site {
+    fn new(meters: u64, kinds: usize) -> Self {
+        let keyed = |name, kind, inputs: &[&str]| json!({"name": name, "kind": kind, "per": "meter", "inputs": inputs});
+        let night =
+            json!({"zone": "Europe/Oslo", "price": 30, "rates": [{"price": 11, "from": "22:00", "to": "06:00"}]});
+        let mut invoice = keyed("invoice", "close", &["bill"]);
+        invoice["params"] = json!({"zone": "Europe/Oslo", "period": "month"});
+        let reactors = [
+            keyed("used", "register", &["dial"]),
+            json!({"name": "tariff", "kind": "tariff", "params": night}),
+            json!({"name": "hedged", "kind": "linear", "inputs": ["spot"], "params": {"weights": [3], "offset": 5}}),
+            keyed("price", "lookup", &["plan_of", "tariff", "hedged"]),
+            keyed("bill", "bill", &["price", "used"]),
+            invoice,
+        ];
+        let spec = json!({
+            "keys": {"meter": {"expected": meters, "retain_days": 440, "parts": meters.div_ceil(4000)}},
+            "sources": [{"name": "dial", "per": "meter"}, {"name": "plan_of", "per": "meter"}, {"name": "spot", "initial": 1}],
+            "reactors": reactors[..kinds],
+        });
+        let graph = Graph::new(&serde_json::from_value(spec).unwrap(), &Kinds::standard()).unwrap();
+        let all = Vec::from_iter(graph.ids().chain(graph.part_ids()));
+        Self { engine: Engine::new(graph.into(), &all, &mut |_| None).unwrap(), meters, wave: 0 }
+    }
+
+    /// Gives the nanoseconds that the writes took, and those that the reactors took.
+    fn wave(&mut self, quarter: u64, revision: u64, all: &[Series]) -> [f64; 2] {
+        let (engine, start) = (&mut self.engine, Instant::now());
+        self.wave += 1;
+        engine.begin(self.wave, (START_MS + quarter * QUARTER_MS).into());
+        let slot = all.first().and_then(|series| engine.slot(engine.graph().find(series.0)?));
+        for (&Series(_, key, first, ref ints), slot) in all.iter().zip(std::iter::from_fn(|| slot)) {
+            let start_ms = START_MS + first * QUARTER_MS;
+            let run = Run { key, start_ms, step_ms: QUARTER_MS, shape: Shape::Point, is_taken_back: false, ints };
+            engine.write_run(slot, run, revision);
+        }
+        let written = start.elapsed();
+        engine.run(&mut |_, _| {});
+        [written, start.elapsed() - written].map(|time| time.as_nanos() as f64)
+    }
+
+    /// Each meter sends one series, in waves of 1,000.
+    fn round(&mut self, quarter: u64, revision: u64, series: impl Fn(u64) -> Series) -> [f64; 2] {
+        let all = Vec::from_iter((0..self.meters).map(series));
+        all.chunks(1000).map(|some| self.wave(quarter, revision, some)).fold([0.0; 2], add)
+    }
+}
+
+fn add(one: [f64; 2], other: [f64; 2]) -> [f64; 2] {
+    [one[0] + other[0], one[1] + other[1]]
+}
+
+fn report(what: &str, [writing, running]: [f64; 2], count: u64) {
+    println!("{what:<44}{:>10.1} ns to write {:>10.1} ns to run", writing / count as f64, running / count as f64);
+}
+
+fn resident_bytes() -> u64 {
+    let pages = std::fs::read_to_string("/proc/self/statm").unwrap();
+    pages.split(' ').nth(1).unwrap().parse::<u64>().unwrap() * 4096
+}
+
+fn main() {
+    let arg = |nth, default| std::env::args().nth(nth).map_or(default, |it| it.parse().unwrap());
+    let (meters, before) = (arg(1, 20_000), resident_bytes());
+    let mut site = Site::new(meters, arg(2, 6) as usize);
+    let spot = |revision| [Series("spot", 0, 0, (0..MONTH).map(|it| (key_of(it + revision) >> 57) as i64).collect())];
+    let plan = |meter, quarter, plan: u64| Series("plan_of", key_of(meter), quarter, vec![plan as i64 % 2]);
+    let now = MONTH - 24;
+    site.wave(MONTH - 1, 0, &spot(0));
+    report("a first mapping, for each meter", site.round(MONTH - 1, 0, |meter| plan(meter, 0, meter)), meters);
+    site.round(MONTH - 1, 0, |meter| dials(meter, 0..24, 0));
+    println!("{} bytes for each meter, after one series", (resident_bytes() - before) / meters);
+    let rounds =
+        (24..now).step_by(24).map(|first| site.round(MONTH - 1, 0, |meter| dials(meter, first..first + 24, 0)));
+    report("series of 24, for each reading", rounds.fold([0.0; 2], add), meters * (now - 24));
+    let rounds = (now..MONTH).map(|first| site.round(MONTH - 1, 0, |meter| dials(meter, first..first + 1, 0)));
+    report("single readings", rounds.fold([0.0; 2], add), meters * 24);
+    report("the month closes, for each meter", site.wave(MONTH, 0, &[]), meters);
+    let corrected = site.round(MONTH, 1, |meter| dials(meter, meter % 2000..meter % 2000 + 1, 1));
+    report("corrections in the closed month", corrected, meters);
+    report("spot prices anew, for each reading at those", site.wave(MONTH, 1, &spot(1)), meters / 2 * MONTH);
+    report("other plans, back-dated, for each reading", site.round(MONTH, 0, |it| plan(it, 1, it + 1)), meters * MONTH);
+}

@@ -1,0 +1,172 @@
+//! What only keyed bills and periods have: mappings that name no price, and errors of one key and one period.
+
+use super::rig::{KeyedRig, per};
+use crate::rig::reactor;
+use serde_json::{Value as Json, json};
+
+const HOUR: u64 = 3_600_000;
+const DAY: u64 = 24 * HOUR;
+/// Midnight in UTC.
+const START: u64 = 20_000 * DAY;
+
+fn keyed(name: &str, kind: &str, inputs: &[&str], params: Json) -> Json {
+    per("meter", reactor(name, kind, inputs, params))
+}
+
+fn days() -> Json {
+    json!({"zone": "UTC", "period": "day"})
+}
+
+/// Bills `volume` at the last of these signals, which is named `price`.
+fn billing(prices: &[Json]) -> KeyedRig {
+    let own = [
+        per("meter", json!({"name": "volume"})),
+        per("meter", json!({"name": "plan_of"})),
+        keyed("bill", "bill", &["price", "volume"], Json::Null),
+        keyed("today", "so_far", &["bill"], days()),
+        keyed("invoice", "close", &["bill"], days()),
+    ];
+    KeyedRig::new(&[prices, &own].concat())
+}
+
+fn plans() -> KeyedRig {
+    billing(&[
+        json!({"name": "flat", "initial": 10}),
+        json!({"name": "spot", "starts_empty": true}),
+        keyed("price", "lookup", &["plan_of", "flat", "spot"], Json::Null),
+    ])
+}
+
+fn error(rig: &KeyedRig, name: &str, key: &str) -> String {
+    let shown = &rig.json(name)[key];
+    shown["error"].as_str().unwrap_or_else(|| panic!("{name} of {key} is {shown}")).into()
+}
+
+fn statement(day: u64, amount: i64, revision: u64) -> Json {
+    json!({"start_ms": START + day * DAY, "end_ms": START + (day + 1) * DAY, "amount": amount, "revision": revision})
+}
+
+#[test]
+fn an_amount_without_a_plan_is_an_error_of_its_key_until_it_has_one() {
+    let mut rig = plans();
+    rig.write("plan_of", 1, 0, Some(START + HOUR)).write("plan_of", 2, 0, Some(START));
+    rig.series("volume", 1, START, HOUR, &[0, 5]).series("volume", 2, START, HOUR, &[1, 1]).wave(START + 2 * HOUR);
+    assert_eq!(rig.json("bill"), json!({"1": 50, "2": 20}), "an amount of 0 needs no price");
+
+    // These two would cancel in a sum.
+    rig.series("volume", 1, START + 1, 1, &[3, -3]).wave(START + 2 * HOUR);
+    assert!(error(&rig, "bill", "1").contains("no price"));
+    assert_eq!(rig.json("bill")["2"], 20);
+    for plan in [-1, 2, i64::MAX] {
+        rig.write("plan_of", 1, plan, Some(START)).wave(START + 2 * HOUR);
+        assert!(error(&rig, "today", "1").contains("no price"));
+    }
+    rig.write("plan_of", 1, 0, Some(START + 1)).wave(START + 2 * HOUR);
+    assert_eq!([rig.json("bill"), rig.json("today")], [json!({"1": 50, "2": 20}), json!({"1": 50, "2": 20})]);
+}
+
+#[test]
+fn amounts_wait_for_the_first_price_of_their_own_plan() {
+    let mut rig = plans();
+    rig.write("plan_of", 1, 1, Some(START)).write("plan_of", 1, 0, Some(START + HOUR));
+    rig.series("volume", 1, START, HOUR, &[2, 5]).wave(START + 2 * HOUR);
+    assert!(error(&rig, "bill", "1").contains("no price"));
+    rig.write("spot", 0, 7, None).wave(START + 3 * HOUR);
+    assert_eq!(rig.json("bill"), json!({"1": 2 * 7 + 5 * 10}));
+}
+
+#[test]
+fn only_the_period_of_an_amount_without_a_price_is_an_error() {
+    let mut rig = plans();
+    rig.write("plan_of", 1, 0, Some(START + DAY)).series("volume", 1, START, DAY, &[1, 2, 3]).wave(START + 2 * DAY);
+    assert!(error(&rig, "invoice", "1").contains("no price"));
+    assert_eq!(rig.json("today")["1"], 30);
+    assert_eq!(rig.wave(START + 2 * DAY).json("invoice")["1"], statement(1, 20, 0));
+    rig.write("plan_of", 1, 0, Some(START)).wave(START + 2 * DAY);
+    assert_eq!(rig.json("invoice")["1"], statement(0, 10, 1));
+    rig.write("plan_of", 1, Json::Null, Some(START)).wave(START + 2 * DAY);
+    assert!(error(&rig, "invoice", "1").contains("no price"));
+    rig.write("volume", 1, Json::Null, Some(START)).wave(START + 2 * DAY);
+    assert_eq!([&rig.json("invoice")["1"], &rig.json("bill")["1"]], [&statement(0, 0, 3), &json!(50)]);
+}
+
+#[test]
+fn a_plan_that_an_edit_appends_prices_what_has_waited_for_it() {
+    let mut rig = plans();
+    rig.write("plan_of", 1, 2, Some(START)).series("volume", 1, START, HOUR, &[2, 5]).wave(START + 2 * HOUR);
+    let edit = json!({"sources": [{"name": "green", "initial": 3}], "rewire": [{"name": "price", "add": ["green"]}]});
+    rig.edit(edit, None, START + 3 * HOUR).unwrap().wave(START + 3 * HOUR);
+    assert_eq!([rig.json("bill"), rig.json("today")], [json!({"1": 21}), json!({"1": 21})]);
+}
+
+#[test]
+fn a_price_of_another_space_is_that_of_the_group_at_each_time() {
+    let zone_price = per("group", json!({"name": "zone_price"}));
+    let mut rig = billing(&[zone_price, keyed("price", "lookup", &["plan_of", "zone_price"], Json::Null)]);
+    rig.write("plan_of", 1, 40, Some(START)).write("plan_of", 1, 41, Some(START + 2 * HOUR));
+    rig.series("zone_price", 40, START, HOUR, &[1, 2, 3]).series("zone_price", 41, START, HOUR, &[10, 20, 30]);
+    assert_eq!(rig.series("volume", 1, START, HOUR, &[1, 1, 1]).wave(START + 3 * HOUR).json("bill"), json!({"1": 33}));
+    rig.write("zone_price", 40, 5, Some(START + HOUR)).write("zone_price", 41, 0, Some(START + HOUR));
+    assert_eq!(rig.wave(START + 3 * HOUR).json("bill"), json!({"1": 36}));
+}
+
+#[test]
+fn a_keyed_price_that_goes_by_the_waves_has_the_values_that_it_showed() {
+    let ticks = per("meter", json!({"name": "ticks"}));
+    let mut rig = billing(&[ticks, keyed("price", "total", &["ticks"], Json::Null)]);
+    rig.write("ticks", 1, 2, None).write("ticks", 2, 9, None).wave(START).write("ticks", 1, 3, None).wave(START + HOUR);
+    rig.series("volume", 1, START, HOUR, &[1, 10]).write("volume", 2, 1, None).wave(START + 2 * HOUR);
+    assert_eq!(rig.json("bill"), json!({"1": 52, "2": 9}));
+}
+
+#[test]
+fn a_plan_for_amounts_that_have_expired_leaves_their_key_unknown() {
+    let mut rig = plans();
+    rig.write("spot", 0, 7, Some(START)).write("plan_of", 1, 0, Some(START)).write("plan_of", 2, 0, Some(START));
+    rig.series("volume", 1, START, HOUR, &[1, 2]).wave(START + DAY);
+    let now = START + 70 * DAY;
+    (1..20).for_each(|key| _ = rig.write("volume", key, 1, Some(now)).write("plan_of", key, 0, Some(START)));
+    rig.wave(now).write("plan_of", 1, 1, Some(START + 1)).write("plan_of", 2, 1, Some(START + 1)).wave(now);
+    assert!(error(&rig, "bill", "1").contains("forgotten"));
+    assert_eq!([&rig.json("bill")["2"], &rig.json("today")["1"]], [7, 7]);
+
+    let estimate = json!({"retune": [{"name": "bill", "params": {"fallback_price": 4}}]});
+    assert_eq!(rig.edit(estimate, None, now).unwrap().wave(now).json("bill")["1"], 37);
+}
+
+#[test]
+fn a_period_settles_and_then_closes_once_for_each_key_and_wave() {
+    let mut rig = plans();
+    let settle = |after_ms: u64| json!({"retune": [{"name": "invoice", "params": {"settle_after_ms": after_ms}}]});
+    rig.wave(START).edit(settle(3 * DAY), None, START).unwrap().write("plan_of", 1, 0, Some(START)).wave(START);
+    rig.series("volume", 1, START, DAY, &[1, 2, 3]).wave(START + 3 * DAY);
+    assert_eq!(rig.wave(START + 4 * DAY - 1).json("invoice")["1"].get("revision"), None);
+    assert_eq!(rig.wave(START + 4 * DAY).json("invoice")["1"], statement(0, 10, 0));
+    rig.edit(settle(0), None, START + 4 * DAY).unwrap();
+    for expected in [statement(1, 20, 0), statement(2, 30, 0), statement(3, 0, 0), statement(3, 0, 0)] {
+        assert_eq!(rig.wave(START + 4 * DAY).json("invoice")["1"], expected);
+    }
+}
+
+#[test]
+fn a_bill_that_overflows_is_right_again_once_it_fits() {
+    let mut rig = billing(&[json!({"name": "price", "initial": i64::MAX})]);
+    rig.series("volume", 1, START, HOUR, &[i64::MAX; 4]).series("volume", 2, START, HOUR, &[1]).wave(START + 5 * HOUR);
+    assert!(error(&rig, "bill", "1").contains("overflow") && error(&rig, "today", "1").contains("overflow"));
+    rig.series("volume", 1, START + 1, HOUR, &[-i64::MAX, -i64::MAX, -i64::MAX, 1 - i64::MAX]).wave(START + 5 * HOUR);
+    assert_eq!([rig.json("bill"), rig.json("today")], [0; 2].map(|_| json!({"1": i64::MAX, "2": i64::MAX})));
+}
+
+#[test]
+fn a_sum_of_levels_has_the_keys_of_its_inputs() {
+    let mut rig = KeyedRig::new(&[
+        per("meter", json!({"name": "one"})),
+        per("meter", json!({"name": "other", "initial": 5})),
+        json!({"name": "all", "initial": 100}),
+        keyed("sum", "sum", &["one", "other", "all"], Json::Null),
+    ]);
+    rig.write("one", 1, 1, Some(START)).write("other", 2, 2, None).wave(START);
+    assert!(rig.json("sum")["1"] == 106 && error(&rig, "sum", "2").starts_with("one: "));
+    assert_eq!(rig.write("all", 0, 200, None).wave(START).json("sum")["1"], 206);
+    assert_eq!(rig.write("one", 1, Json::Null, Some(START)).wave(START).json("sum").get("1"), None);
+}
