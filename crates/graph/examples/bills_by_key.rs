@@ -93,7 +93,7 @@ fn resident_bytes() -> u64 {
 }
 
 fn main() {
-    let arg = |nth, default| std::env::args().nth(nth).map_or(default, |it| it.parse().unwrap());
+    let arg = |nth, default: u64| std::env::args().nth(nth).map_or(default, |it| it.parse().unwrap());
     let (meters, before) = (arg(1, 20_000), resident_bytes());
     let mut site = Site::new(meters, arg(2, 6) as usize);
     let spot = |revision| [Series("spot", 0, 0, (0..MONTH).map(|it| (key_of(it + revision) >> 57) as i64).collect())];

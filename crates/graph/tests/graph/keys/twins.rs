@@ -191,9 +191,9 @@ impl Twins {
         self.keyed.writes.push(Write::Run { source, key, start_ms, step_ms, shape, ints, revision });
     }
 
-    fn act(&mut self) {
+    fn act(&mut self, keys: &[u64]) {
         self.revision += 1;
-        let (key, at_ms) = (*KEYS.choose(&mut self.rng).unwrap(), self.past_ms());
+        let (key, at_ms) = (*keys.choose(&mut self.rng).unwrap(), self.past_ms());
         let all = ["dial#", "export#", "volume#", "power#", "rate#", "plan#", "plan#", "event#", "fee", "spot"];
         let (name, now_ms) = (*all.choose(&mut self.rng).unwrap(), self.now_ms);
         self.sent.retain(|&(_, _, at_ms, _)| at_ms + 40 * HOUR > now_ms);
@@ -268,7 +268,7 @@ impl Twins {
                     for (statements, shown) in self.statements.iter_mut().zip([keyed, &plain]) {
                         has_issued |= note(statements.entry((name.into(), key)).or_default(), shown);
                     }
-                } else if !keyed.is_null() && name != "gross" {
+                } else if !keyed.is_null() {
                     let is_same = *keyed == plain || [keyed, &plain].iter().all(|it| it.get("error").is_some());
                     assert!(is_same, "{}\n{name} of {key} is {keyed}, but {plain} without keys", self.log.join("\n"));
                 }
@@ -307,20 +307,17 @@ fn note(statements: &mut BTreeMap<u64, (u64, Json, u64)>, shown: &Json) -> bool 
 
 fn play(seed: u64) {
     let mut twins = Twins::new(seed);
-    // The last key may come later, and then gets all that plain inputs have had.
-    for key in &KEYS[..2] {
-        twins.write("event#", *key, None, None, Some(0));
-        twins.series("dial#", *key);
-    }
     for nth in 0..24 {
-        (0..twins.rng.random_range(0..7)).for_each(|_| twins.act());
+        // The last key comes later, and then gets all that plain inputs have had.
+        let keys = &KEYS[..if nth < 3 { 2 } else { 3 }];
+        for &key in keys.iter().skip(if nth == 3 { 2 } else { 0 }).take_while(|_| nth == 0 || nth == 3) {
+            twins.write("plan#", key, Some(0), None, Some(0));
+            twins.series("dial#", key);
+        }
+        (0..twins.rng.random_range(0..7)).for_each(|_| twins.act(keys));
         // Amounts that expired while they waited for their first price would be unknown.
         if nth == 1 {
             KEYS.into_iter().for_each(|key| twins.write("rate#", key, Some(0), None, Some(3)));
-        }
-        if nth == 3 {
-            twins.write("event#", KEYS[2], None, None, Some(0));
-            twins.series("dial#", KEYS[2]);
         }
         if nth > 3 && seed % 2 == 1 && twins.rng.random_ratio(1, 4) {
             twins.edit();
