@@ -60,7 +60,7 @@ impl Site {
     fn wave(&mut self, quarter: u64, revision: u64, all: &[Series]) -> [f64; 2] {
         let (engine, start) = (&mut self.engine, Instant::now());
         self.wave += 1;
-        engine.begin(self.wave, (START_MS + quarter * QUARTER_MS).into());
+        engine.begin(self.wave, START_MS + quarter * QUARTER_MS);
         let slot = all.first().and_then(|series| engine.slot(engine.graph().find(series.0)?));
         for (&Series(_, key, first, ref ints), slot) in all.iter().zip(std::iter::from_fn(|| slot)) {
             let start_ms = START_MS + first * QUARTER_MS;

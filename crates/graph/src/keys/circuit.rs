@@ -118,6 +118,12 @@ impl KeyedSignal {
 
     /// Once all its parts, owned or mirrored, have their news.
     fn keep_ledgers(&mut self, facts: Facts) {
+        // An edit may begin the ledger of a mirror that has no news.
+        for index in (0..self.space.parts).take_while(|_| facts.is_edit_wave()) {
+            if self.parts[index as usize].as_ref().is_some_and(|part| part.ledger.is_some()) {
+                self.touch(index);
+            }
+        }
         for &index in &self.touched {
             if let Some(HeldPart { ledger: Some(ledger), news, values, .. }) = self.parts[index as usize].as_deref_mut()
             {

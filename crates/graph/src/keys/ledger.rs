@@ -28,6 +28,7 @@ pub(crate) struct Ledger {
     /// with what the open wave has added to those.
     #[serde(skip)]
     pub(super) changes: Vec<Change<Value>>,
+    first_day_of_values: u64,
     #[serde(skip)]
     keeps: Keeps,
 }
@@ -161,6 +162,12 @@ impl Ledger {
             self.changes.push(Reading { value, key, at_ms: None }.into());
         }
         self.values.expire(u32::MAX, arrival.time_ms);
+        let first_day =
+            arrival.clock_ms().saturating_sub(facts.graph().retain_ms(facts.reactor()).unwrap_or(u64::MAX)) / DAY_MS;
+        if first_day > self.first_day_of_values {
+            self.first_day_of_values = first_day;
+            self.values.expire_before(first_day * DAY_MS, arrival.time_ms.into());
+        }
     }
 
     /// What is taken back leaves no trace.

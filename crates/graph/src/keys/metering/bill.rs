@@ -1,8 +1,9 @@
 //! `bill`, by key.
 
 use super::costs::{Charging, Costs, Unpriced};
+use super::doubts::{DoubtSums, doubt_in, doubts_of};
 use super::grain::common;
-use super::intake::{doubts_of, first_error, value_of};
+use super::intake::{first_error, value_of};
 use super::pull::{ALWAYS, join};
 use super::{Grain, Intake, Sought, Teller};
 use crate::engine::widen;
@@ -11,7 +12,7 @@ use crate::metering::piece::Piece;
 use crate::metering::pile::Pile;
 use crate::metering::prices::{Price, Schedule, UnitCost, Version, parts};
 use crate::store::Lost;
-use crate::{Error, ExactSum, IntSum, Number, Result, SignalId};
+use crate::{Error, ExactSum, Number, Result, SignalId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
@@ -50,8 +51,9 @@ struct Setup {
 pub(crate) struct Accounts<N: Number> {
     all: KeyMap<Account<N::Sum>>,
     until_ms: u64,
-    /// The doubts of the amounts that wait for a price, for the keys that have some.
-    awaited: KeyMap<IntSum>,
+    /// The doubts about the amounts that wait for a price, and those of its inputs.
+    awaited: DoubtSums,
+    doubts: DoubtSums,
     unknown: BTreeMap<u64, Unknown<N>>,
 }
 
@@ -169,18 +171,19 @@ impl<N: Number> Operator for KeyedBill<N> {
                     unknown.follow(priceless, Vec::from_iter(doubts_of(&news.lost, wave)), &mut charging);
                     accounts.unknown.extend(unknown.doubted.is_some().then_some((key, unknown)));
                 }
-                if awaited != IntSum::default() {
-                    accounts.awaited.entry(key).add_sum(&awaited);
-                    (accounts.awaited.get(key) == Some(&IntSum::default())).then(|| accounts.awaited.remove(key));
-                }
+                accounts.awaited.add_sum(key, awaited);
+                accounts.doubts.add(key, &news.amounts.doubts);
                 account.owed.add_sum(&charging.teller.finish());
             });
             let value = || {
                 accounts.unknown.get(&key).map_or(Ok(()), Unknown::check)?;
                 first_error(setup.shown_price.map(|price| value_of(part, price, key)).as_deref().into_iter())?;
                 intake.check(part, key)?;
-                accounts.awaited.get(key).map_or(Ok(()), |_| Err(Error::unpriced()))?;
-                account.owed.get()?.into_value()
+                match (accounts.awaited.has(key), accounts.doubts.has(key)) {
+                    (true, _) => Err(Error::unpriced()),
+                    (_, true) => Err(Error::in_doubt()),
+                    _ => account.owed.get()?.into_value(),
+                }
             };
             out.set(key, value().unwrap_or_else(|error| error.into_value(name)));
         });
@@ -212,8 +215,7 @@ impl<N: Number> Unknown<N> {
         }
         self.doubted = self.doubted.take().filter(|_| self.check().is_err());
         if self.doubted != before {
-            let doubt = |times: &Range<u64>| Piece::span(times.start, times.end, (times.end - times.start) as i64);
-            let doubts = before.iter().map(|times| doubt(times).undone()).chain(self.doubted.iter().map(doubt));
+            let doubts = before.iter().map(|times| doubt_in(times).undone()).chain(self.doubted.iter().map(doubt_in));
             doubts.for_each(|doubt| charging.teller.doubt(&doubt));
         }
     }

@@ -1,8 +1,9 @@
 //! What one key's amounts cost.
 
 use super::Teller;
+use super::doubts::doubt_about;
 use crate::keys::{Amounts, KeyedWave, Run};
-use crate::metering::piece::{Factor, Original, Piece, Scalar};
+use crate::metering::piece::{Original, Piece, Scalar};
 use crate::metering::prices::{IRREGULAR, Price, Schedule, UnitCost, Version, is_nothing, parts};
 use crate::{ExactSum, IntSum, Number, SignalId};
 use std::cell::RefCell;
@@ -121,7 +122,7 @@ impl<N: Number> Charging<'_, N> {
             (UnitCost::Known(price), _) | (UnitCost::Forgotten, Some(price)) => price,
             (UnitCost::Forgotten, None) => return self.unpriced.priceless.push(part),
             (UnitCost::Awaited, _) => {
-                let doubt = doubt_of(part);
+                let doubt = doubt_about(part);
                 doubt.add_to::<i64>(&mut self.unpriced.awaited);
                 return self.teller.doubt(&doubt);
             }
@@ -130,19 +131,4 @@ impl<N: Number> Charging<'_, N> {
             self.teller.piece(&part.times(if N::IS_EXACT { price } else { Scalar::Float(price.to_float()) }));
         }
     }
-}
-
-/// A measure of a part that is above 0 unless the part is 0, and adds up however the amount is cut.
-fn doubt_of(part: Piece) -> Piece {
-    let size = |int: i64| Scalar::Int(int.saturating_abs());
-    let (original, factor) = match part.original {
-        Original::Even(Scalar::Int(int)) => (Original::Even(size(int)), Factor::ONE),
-        Original::Lump(Scalar::Int(int)) => (Original::Lump(size(int)), Factor::ONE),
-        Original::Divided(_) => {
-            let whole = Piece { factor: Factor::ONE, is_taken_back: false, ..part.clone() }.sum::<i64>();
-            (part.original.clone(), Factor::Int(i128::from(whole.get().unwrap_or(1).signum()).into()))
-        }
-        _ => (Original::Even(size((part.until_ms - part.at_ms) as i64)), Factor::ONE),
-    };
-    Piece { original, factor, ..part }
 }

@@ -208,11 +208,3 @@ pub(crate) fn value_of(part: PartView<'_>, id: SignalId, key: u64) -> Cow<'_, Va
         None => Cow::Borrowed(part.wave.facts.value(id)),
     }
 }
-
-/// Doubts that stay, for the times in which amounts that were needed are lost.
-pub(crate) fn doubts_of(lost: &Lost, wave: KeyedWave) -> impl Iterator<Item = Piece> {
-    // Only what is over can be lost.
-    let until_ms = wave.facts.arrival().time_ms.max(wave.facts.arrival().clock_ms()) + 1;
-    let all = lost.dated.iter().chain(&lost.undated).map(move |it| it.start..it.end.min(until_ms.max(it.start + 1)));
-    all.map(|times| Piece::span(times.start, times.end, (times.end - times.start) as i64))
-}

@@ -1,6 +1,8 @@
 //! `sum` and `linear`, by key. The value is that of the present inputs. Of running totals, the amounts are passed on.
 
-use super::intake::{KeyNews, doubts_of, first_error, value_of};
+use super::doubts::doubts_of;
+use super::intake::{KeyNews, first_error, value_of};
+use super::pull::join;
 use super::{Grain, Intake, Sought, Teller};
 use crate::engine::pieces::condense;
 use crate::keys::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Run};
@@ -88,7 +90,7 @@ impl<N: Number> Operator for KeyedLinear<N> {
 }
 
 /// Turns the growth of a key's numerator into that of its quotient. Each amount can change the rounding of all later ones.
-fn divide(intake: &Intake, part: PartView, [before, after]: [IntSum; 2], KeyNews { key, amounts, .. }: &mut KeyNews) {
+fn divide(intake: &Intake, part: PartView, [before, after]: [IntSum; 2], KeyNews { key, amounts, lost }: &mut KeyNews) {
     let (Intake { id, puller, .. }, is_edit) = (intake, part.wave.facts.is_edit_wave());
     let growth = Vec::from_iter(amounts.runs().flat_map(Run::pieces).chain(amounts.pieces.iter().cloned()));
     let divisions = puller.divisions(part.wave, *id);
@@ -96,7 +98,8 @@ fn divide(intake: &Intake, part: PartView, [before, after]: [IntSum; 2], KeyNews
     let firsts = growth.iter().map(|piece| piece.from_ms.min(piece.wired_times().start));
     let Some(first_ms) = firsts.chain(edited_ms).min() else { return };
     let sought = Sought { part, key: *key, times: first_ms..u64::MAX, bounds: None };
-    let (terms, _) = puller.terms(*id, &sought, &mut Amounts::default());
+    let (terms, expired) = puller.terms(*id, &sought, &mut Amounts::default());
+    join(lost, expired);
     let former = condense(terms.iter().cloned().chain(growth.into_iter().map(Piece::undone)).collect(), true);
     let old = puller.divided(*id, if is_edit { Version::Former } else { Version::Present }, &sought, former, before);
     let doubts = std::mem::take(&mut amounts.doubts);

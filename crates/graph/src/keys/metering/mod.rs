@@ -6,6 +6,7 @@
 mod bill;
 mod close;
 mod costs;
+mod doubts;
 mod grain;
 mod intake;
 mod linear;
@@ -18,8 +19,9 @@ mod wiring;
 
 pub(crate) use bill::KeyedBill;
 pub(crate) use close::KeyedClose;
+pub(crate) use doubts::doubts_of;
 pub(crate) use grain::{Bounds, Grain, Teller, common};
-pub(crate) use intake::{Intake, KeyNews, doubts_of, value_of};
+pub(crate) use intake::{Intake, KeyNews, value_of};
 pub(crate) use linear::KeyedLinear;
 pub(crate) use mapping::Mapping;
 pub(crate) use periods::by_periods;

@@ -1,7 +1,8 @@
 //! What `so_far` and `close` share by key: a small row with each key's periods, and one wake-up for each part.
 
+use super::doubts::doubts_of;
 use super::grain::{common, period_of};
-use super::intake::{KeyNews, doubts_of};
+use super::intake::KeyNews;
 use super::pull::join;
 use super::{Intake, Sought, Teller};
 use crate::keys::{Amounts, KeyMap, KeyedWave, Operator, Operators, Output, PartView, Reach, Run};

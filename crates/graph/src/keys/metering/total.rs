@@ -1,6 +1,6 @@
 //! `total`, `register` and `energy`, by key.
 
-use super::intake::doubts_of;
+use super::doubts::{DoubtSums, doubts_of};
 use super::{Grain, Intake, Teller};
 use crate::keys::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach};
 use crate::metering::piece::Piece;
@@ -24,6 +24,8 @@ pub(crate) struct Totals<N: Number> {
     sums: KeyMap<N::Sum>,
     /// For each key that it could not count all amounts of, the doubts that it has told.
     unknown: BTreeMap<u64, Vec<Piece>>,
+    /// Those of its inputs.
+    doubts: DoubtSums,
     aside: SetAside,
 }
 
@@ -41,7 +43,7 @@ impl<N: Number> Operator for KeyedTotal<N> {
         if intake.has_plain_amounts(wave) || intake.has_plain_values(wave, true) { Reach::All } else { Reach::None }
     }
 
-    fn run(&mut self, Totals { sums, unknown, aside }: &mut Totals<N>, part: PartView, out: &mut Output) {
+    fn run(&mut self, Totals { sums, unknown, doubts, aside }: &mut Totals<N>, part: PartView, out: &mut Output) {
         let (intake, grain) = self.setup.as_ref().expect("the wave has begun");
         let (wave, shown, name) = (part.wave, out.shown, part.wave.graph().name(intake.id));
         let mut left_out = BTreeMap::new();
@@ -59,6 +61,7 @@ impl<N: Number> Operator for KeyedTotal<N> {
             let (key, sum) = (news.key, sums.entry(news.key));
             grain.with_bounds(wave, key, |bounds| {
                 intake.rewire(part, bounds, &mut news);
+                doubts.add(key, &news.amounts.doubts);
                 for doubt in doubts_of(&news.lost, wave).chain(left_out.remove(&key)) {
                     news.amounts.doubts.push(doubt.clone());
                     unknown.entry(key).or_default().push(doubt);
@@ -72,7 +75,8 @@ impl<N: Number> Operator for KeyedTotal<N> {
                 sum.add_sum(&teller.finish());
             });
             let known = unknown.get(&key).map_or(Ok(()), |doubts| Err(Error::left_out(doubts[0].from_ms)));
-            let total = known.and_then(|()| intake.check(part, key)).and_then(|()| sum.get());
+            let total = known.and_then(|()| intake.check(part, key));
+            let total = total.and_then(|()| if doubts.has(key) { Err(Error::in_doubt()) } else { sum.get() });
             out.set(key, total.and_then(Data::into_value).unwrap_or_else(|error| error.into_value(name)));
         });
     }
