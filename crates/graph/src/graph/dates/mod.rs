@@ -163,7 +163,9 @@ impl Annals {
         let parts_fit = |id: &SignalId, measure: &Option<_>, prices: &Option<Succession<Vec<_>>>, definition: &_| {
             let is_reactor = exists(id) && !graph.is_source(*id);
             holds(measure, |_| is_reactor)
-                && holds(prices, |prices| is_reactor && prices.iter().all(|it| it < id || is_known(it) > exists(it)))
+                && holds(prices, |prices| {
+                    is_reactor && prices.iter().all(|it| it < id || (is_known(it) && !exists(it)))
+                })
                 && holds(definition, |part| match part {
                     PricePart::Source { .. } => graph.is_source(*id),
                     PricePart::Lookup => exists(id) && graph.looks_up(*id),
