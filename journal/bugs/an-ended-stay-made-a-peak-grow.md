@@ -11,4 +11,4 @@ So an ended stay of a source can now hold finality back even if it has only unda
 
 **Cost.** A correction of so old a reading makes the register unknown, as it does without a move.
 
-**Tests.** `tests/finds/changes/peak_grows_for_good_after_a_meter_returns.py`, and seed 41 of `oracle::they_agree_on_corrections_after_meters_have_moved` for the undated samples.
+**Tests.** `tests/finds/edited::moves::a_peak_stops_growing_with_its_source_after_a_meter_has_returned.py`, and seed 41 of `oracle::they_agree_on_corrections_after_meters_have_moved` for the undated samples.

@@ -232,3 +232,24 @@ fn an_energy_follows_no_earlier_reader_after_two_edits() {
     site.disconnect("meter", "b", None).connect("meter", "held", None).write("meter", 0);
     assert_eq!(site.numbers(["a", "b", "held"]), [0.0, 3600.0, 1.0]);
 }
+
+#[test]
+fn a_peak_stops_growing_with_its_source_after_a_meter_has_returned() {
+    let signals = [
+        json!({"name": "meter", "merge": "sum_by_key", "remember": 100}),
+        plain("used", "register", &["other", "meter"]),
+        reactor("peak", "peak", &["used"], json!({"empty": 0})),
+    ];
+    let mut site = Site::new(&["other"], &signals);
+    (0..5).for_each(|key| _ = site.update("meter", key, 1000, Some(NOW - HOUR)));
+    site.disconnect("meter", "used", None).connect("meter", "used", None);
+    let [first, second] = [0..3000, 3000..6000].map(|steps| {
+        let rig = &mut site.0;
+        for step in steps {
+            (0..5).for_each(|key| _ = rig.reading("meter", key, 1100 + 100 * step + (step * 37 + key) % 99, None));
+            rig.wave_without_failover(rig.time_ms + 5);
+        }
+        rig.engine.save()[rig.id("peak").index()].1.bytes()
+    });
+    assert!(10 * second < 13 * first, "{first} bytes, and then {second}");
+}
