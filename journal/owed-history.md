@@ -35,7 +35,7 @@ The model has no messages, checkpoints or codes. Those were left to the simulato
 | Who may use it? | Records without fragments always, and blocks on the leader's word | One full disk of five would spend it on idle waves before it is needed |
 | What of quotas, which no measure shows? | After a refused append, or while the reserve cannot grow, the measure says that nothing is free | A node used to delete a segment every 10 s, to see whether that helped |
 | Keepers, whose disks fill first | They get fragments once a sink's history crowds them | Five full disks of eleven leave no node to spare. Choosing other keepers would still fill the leader |
-| `history_disk_bytes` | History goes once the setting is exceeded, without what is about to be replaced | It went at 7/8, and a drain with a restart reaches 95% |
+| `history_disk_bytes` | A sink's history goes once the setting is exceeded beside three shares of the state, the room that the manual asks for it | It went at 7/8. Going at the setting itself still failed 3 of 7 runs: two drains and a restart write the state five or six times. Counting no state at all would bound nothing |
 
 ## What the tests then found
 

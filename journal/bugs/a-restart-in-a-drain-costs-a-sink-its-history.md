@@ -10,6 +10,6 @@ In one traced run the log had reached 95% of the setting, with none of the old c
 
 **Tried.** On the guess that the old code and the new lay side by side, segments that were about to be replaced did not count against the setting. All of 6 runs still failed, and that was undone.
 
-**Fix.** A sink's history [goes only once the setting is exceeded](../owed-history.md), without the segments that are about to be replaced. Those checkpoints still count.
+**Fix.** A sink's history [goes only once the setting is exceeded](../owed-history.md) beside three shares of the state, and beside the segments that are about to be replaced.
 
 **Test.** `storage/drain_still_costs_a_sink_its_history`.

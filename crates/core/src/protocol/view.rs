@@ -226,8 +226,8 @@ pub struct DiskGrant {
     pub unowed_through: Wave,
     /// No wave can be saved without full disks, so those take blocks into their reserves. Writes are refused meanwhile.
     pub may_use_reserve: bool,
-    /// What a whole checkpoint would add to a disk.
-    pub state_bytes: u64,
+    /// What a whole checkpoint would add to a disk, once the leader has worked that out.
+    pub state_bytes: Option<u64>,
 }
 
 /// No leader will ever save a checkpoint of a wave between these two.

@@ -20,7 +20,7 @@ pub struct WriteBudget {
     pub is_full: bool,
     pub blocking_sink: Option<String>,
     /// What a whole checkpoint would add.
-    pub state_bytes: u64,
+    pub state_bytes: Option<u64>,
 }
 
 /// How things were as the last checkpoint began.
@@ -87,6 +87,7 @@ impl Leader {
         self.write_budget.logged_max = Some(self.write_budget.logged.saturating_add(left).saturating_sub(unreported));
         self.write_budget.blocking_sink =
             self.retention.sink_backlog.furthest.clone().filter(|_| left == 0 && !is_full);
-        (self.write_budget.is_full, self.write_budget.state_bytes) = (is_full, (space.state / space.k) as u64);
+        self.write_budget.is_full = is_full;
+        self.write_budget.state_bytes = (self.disks().count() > 0).then_some((space.state / space.k) as u64);
     }
 }

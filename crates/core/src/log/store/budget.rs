@@ -18,6 +18,8 @@ const SEGMENTS_MIN: u64 = 32;
 const PINNED_PART: u64 = 4;
 /// Blocks leave this part of the reserve to promises and rosters.
 const ELECTIONS_PART: u64 = 8;
+/// A drain or an election writes the state again, so `history_disk_bytes` leaves out this many shares of it.
+const STATE_SHARES: u64 = 3;
 const ROOM_BITS: u32 = 6;
 const SEGMENT_BYTES_MIN: u64 = 4 << 10;
 /// The size of a wave on disk is a mean over about this many, and is guessed until the first is written.
@@ -167,9 +169,12 @@ impl Store {
         let passing = self.given_up_bytes() + swept;
         let is_planted = crate::types::planted!(cx, OwedHistoryDeleted);
         let unowed = if is_planted { Wave::MAX } else { self.budget.fresh_grant(cx).unowed_through };
-        while self.state.index.bytes() > limit && self.drop_segment(cx, unowed, limit).is_some() {}
+        let own_limit = limit.min(set_limit.saturating_add(passing));
+        while self.state.index.bytes() > own_limit && self.drop_segment(cx, unowed, limit.min(set_limit)).is_some() {}
         // Here alone a named sink's history goes, on the operator's word.
-        while self.state.index.bytes() > set_limit.saturating_add(passing)
+        let shares = self.budget.fresh_grant(cx).state_bytes.map_or(u64::MAX, |bytes| bytes * STATE_SHARES);
+        let beside = shares.saturating_sub(self.budget.state_bytes).saturating_add(passing);
+        while self.state.index.bytes() > set_limit.saturating_add(beside)
             && let Some(last_wave) = self.drop_segment(cx, Wave::MAX, set_limit)
         {
             self.budget.exceeded_through = self.budget.exceeded_through.max(last_wave);
@@ -186,7 +191,7 @@ impl Store {
         let excess_through = |bytes: u64| index.excess_through(bytes.saturating_add(passing).min(limit));
         self.budget.crowded_through = index.excess_through(usual / 4 * 3 + passing);
         (self.budget.tight_through, self.budget.full_through) =
-            (excess_through(full.saturating_sub(self.budget.grant.state_bytes)), excess_through(full));
+            (excess_through(full.saturating_sub(self.budget.grant.state_bytes.unwrap_or(0))), excess_through(full));
     }
 
     /// Drops the queued fragments if they would take the disk's last room. That is kept for elections, for the record

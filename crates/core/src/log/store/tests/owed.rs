@@ -158,8 +158,11 @@ fn blocks_take_the_reserve_only_on_the_leaders_word_and_leave_room_for_an_electi
 
 #[test]
 fn a_sinks_history_goes_only_once_the_setting_is_exceeded() {
-    for (percent, is_kept) in [(101, true), (80, false)] {
-        let mut machine = Machine { grant: Some(unowed_through(0)), ..Machine::with_history() };
+    for (percent, share, is_kept) in [(101, Some(0), true), (80, Some(0), false), (80, Some(7), true), (80, None, true)]
+    {
+        let mut machine = Machine::with_history();
+        let state_bytes = share.map(|percent| machine.bytes() * percent / 100);
+        machine.grant = Some(DiskGrant { state_bytes, ..unowed_through(0) });
         let (mut cx, mut store) = machine.start(2);
         cx.settings.history_disk_bytes = Some(machine.bytes() * percent / 100);
         machine.pass(&mut cx, &mut store, SECOND);
