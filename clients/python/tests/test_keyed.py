@@ -54,13 +54,13 @@ def test_meters_are_read_followed_and_asked_for_their_past(start: Callable[..., 
     }
     with start(1, graph=graph).connect() as client, client.sink("daily") as sink:
         daily = Keyed().apply(next(sink).values["daily"])
-        client.writer().write([Series("dial", [0, 2 * key], first_ms, day, key) for key in meters])
-        assert Keyed().apply(client.read("used").values["used"]).values == {key: 2 * key for key in meters}
+        client.writer().write([Series("dial", [0, key % 999 * 2 + 2], first_ms, day, key) for key in meters])
+        assert Keyed().apply(client.read("used").values["used"]).values == {key: key % 999 * 2 + 2 for key in meters}
         assert len(daily.apply(next(sink).values["daily"]).values) == len(meters)
         times = first_ms, first_ms + day
         assert client.series("dial", *times, key=7).rows == [(first_ms, 0)]
-        halves = {key: [(first_ms, key), (first_ms + day // 2, key)] for key in meters}
+        halves = {key: [(first_ms, key % 999 + 1), (first_ms + day // 2, key % 999 + 1)] for key in meters}
         assert client.series("used", *times, step_ms=day // 2).keys == halves
-        assert client.series("daily", *times, key=7).rows == [Statement(*times, 14, 0)]
+        assert client.series("daily", *times, key=7).rows == [Statement(*times, 16, 0)]
         with pytest.raises(Invalid, match="no running total"):
             client.series("dial", *times, step_ms=day)
