@@ -8,6 +8,7 @@ use crate::metering::tracks::Tracks;
 use crate::source::Rules;
 use crate::source::dates::stamp;
 use crate::source::logbook::{Intake, Logbook, datum_of};
+use crate::source::readings::Arrived;
 use crate::store::{Lost, Series};
 use crate::{
     Cause, Change, Data, ExactSum, Fact, FloatSum, Graph, IntSum, Kept, Merge, Number, Reading, Result, Sender,
@@ -77,6 +78,9 @@ pub(crate) struct SourcePart {
     /// The rest is of the open wave: what it has added to each track and taken back,
     #[serde(skip)]
     tracked: Vec<(Tracking, Amounts)>,
+    /// the values that its runs have left,
+    #[serde(skip)]
+    given: Vec<(u64, Option<Value>)>,
     /// and how many of its changes the tracks have followed.
     #[serde(skip)]
     followed: usize,
@@ -144,7 +148,7 @@ impl SourcePart {
         {
             let (step_ms, shape) = until_ms.map_or((1, Shape::Point), |it| (it.saturating_sub(start_ms), Shape::Span));
             let run = Run { key, start_ms, step_ms, shape, is_taken_back: false, ints: &[int] };
-            if step_ms > 0 && self.append(run, revision, &mut writing) {
+            if step_ms > 0 && self.take_run(run, revision, &mut writing) {
                 return;
             }
         }
@@ -152,7 +156,7 @@ impl SourcePart {
     }
 
     pub(super) fn write_run(&mut self, run: Run, revision: u64, sender: Sender, mut writing: Writing) {
-        if !run.ints.is_empty() && !self.append(run, revision, &mut writing) {
+        if !run.ints.is_empty() && !self.take_run(run, revision, &mut writing) {
             run.facts(revision).for_each(|fact| self.take(fact, sender, &mut writing));
         }
     }
@@ -168,18 +172,24 @@ impl SourcePart {
     }
 
     /// The usual case, which needs no work for each reading. Tells whether it applies.
-    fn append(&mut self, run: Run, revision: u64, Writing { source, wave, time, news }: &mut Writing) -> bool {
+    fn take_run(&mut self, run: Run, revision: u64, Writing { source, wave, time, news }: &mut Writing) -> bool {
         // Those who read prices and mappings go by their changes.
         let is_usual =
             source.merge == Merge::Last && source.retain_ms.is_some() && run.start_ms >= source.horizon_ms(*time);
-        if !is_usual || self.undated.get(run.key).is_some() || !self.book.can_append(run, time.clock_ms()) {
-            return false;
-        }
+        let is_usual = is_usual && self.undated.get(run.key).is_none();
+        let arrived = match is_usual.then(|| self.book.judge_run(run, revision, time.clock_ms())).flatten() {
+            None => return false,
+            Some(Arrived::Again) => return true,
+            Some(arrived) => arrived,
+        };
         let arrival = Arrival::new(*wave, *time);
         self.follow(&news.changes, arrival);
-        self.book.append(run, revision);
-        self.tracks.append(&self.book.series, run, arrival, &mut self.tracked);
+        self.book.add_run(run, revision);
+        self.tracks.add_run(&self.book.series, run, arrived == Arrived::Newest, arrival, &mut self.tracked);
         news.amounts.push(run);
+        let value =
+            if arrived == Arrived::Newest { run.ints.last().copied().map(Value::Int) } else { self.newest(run.key) };
+        self.given.push((run.key, value));
         true
     }
 
@@ -212,7 +222,7 @@ impl SourcePart {
         for (of, amounts) in &mut self.tracked {
             self.tracks.pieces(*of).iter().for_each(|piece| amounts.push_piece(piece.clone()));
         }
-        given.extend(news.amounts.runs().map(|run| (run.key, run.ints.last().copied().map(Value::Int))));
+        given.extend(std::mem::take(&mut self.given));
         for changes in news.changes.chunk_by(|one, next| one.key == next.key) {
             let key = changes[0].key;
             self.newest.forget(key);

@@ -6,7 +6,7 @@ mod held;
 pub(crate) mod logbook;
 pub(crate) mod merged;
 mod overlaps;
-mod readings;
+pub(crate) mod readings;
 mod saved;
 pub(crate) mod standing;
 #[cfg(test)]

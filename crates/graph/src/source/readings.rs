@@ -9,6 +9,17 @@ use crate::limits::DUE_LEAD_MS;
 use crate::store::{Datum, Direction, KeyHead, KnownBy, Stretch};
 use crate::{Cause, OnConflict, Run, Sender, Shape};
 
+/// What holds for all readings of a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Arrived {
+    /// They count, and come after all that their key has had.
+    Newest,
+    /// They count, and their key has had nothing of their times.
+    Late,
+    /// They change nothing.
+    Again,
+}
+
 /// A reading of which a fact gives a value.
 struct Addressed {
     reading: Datum,
@@ -16,20 +27,37 @@ struct Addressed {
 }
 
 impl Logbook {
-    /// Whether all these readings would simply count, since they are due and come after all that their key has had.
-    pub fn can_append(&self, run: Run, clock_ms: u64) -> bool {
-        let (head, last) = (self.series.dated.head(run.key), run.ints.len() - 1);
+    /// `None` if these readings must be judged one by one.
+    pub fn judge_run(&self, run: Run, revision: u64, clock_ms: u64) -> Option<Arrived> {
+        let (store, last) = (&self.series.dated, run.ints.len() - 1);
+        let (head, times) = (store.head(run.key), run.times());
         let is_usual = |it: &Unusual| {
             let is_held = || (0..=last).any(|step| it.held.at(run.key, run.time_ms(step)).next().is_some());
             run.start_ms >= it.forgotten_before_ms && (it.held.first_due_ms().is_none() || !is_held())
         };
-        run.start_ms >= head.end_ms().max(head.horizon_ms()).max(self.series.gap_ms())
-            && run.until_ms(last).unwrap_or(run.time_ms(last)) <= clock_ms + DUE_LEAD_MS
-            && (run.shape == Shape::Point || run.step_ms <= SHORT_SPAN_MS_MAX)
-            && self.unusual.as_deref().is_none_or(is_usual)
+        if run.start_ms < head.horizon_ms().max(self.series.gap_ms())
+            || run.until_ms(last).unwrap_or(run.time_ms(last)) > clock_ms + DUE_LEAD_MS
+            || (run.shape != Shape::Point && run.step_ms > SHORT_SPAN_MS_MAX)
+            || !self.unusual.as_deref().is_none_or(is_usual)
+        {
+            return None;
+        }
+        if run.start_ms >= head.end_ms() {
+            return Some(Arrived::Newest);
+        }
+        let from_ms = times.start.saturating_sub(head.span_ms_max.saturating_sub(1));
+        let (mut known, span_ms) = (0, if run.shape == Shape::Point { 0 } else { run.step_ms });
+        for stored in store.stretches((run.key, head), from_ms..=times.end - 1) {
+            let (first, sent) = (&stored.first, run.ints.get(known..known + stored.len())?);
+            let is_in_step = first.time_ms == run.time_ms(known) && [0, run.step_ms].contains(&stored.step_ms());
+            let stands = first.tag > revision || (first.tag == revision && stored.ints() == Some(sent));
+            known += (is_in_step && first.span_ms == span_ms && stands).then_some(sent.len())?;
+        }
+        if known == 0 { Some(Arrived::Late) } else { (known == run.ints.len()).then_some(Arrived::Again) }
     }
 
-    pub fn append(&mut self, run: Run, revision: u64) {
+    /// Adds readings that are [new](Arrived).
+    pub fn add_run(&mut self, run: Run, revision: u64) {
         let first = datum_of(run.facts(revision).next().expect("a run has a value"));
         self.series.dated.insert_all(Stretch::new(first, run.step_ms, run.ints.to_vec()));
     }

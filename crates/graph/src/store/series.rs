@@ -40,7 +40,8 @@ impl Sample {
         (self.time_ms, self.arrival.is_some())
     }
 
-    fn of(datum: Datum) -> Option<Self> {
+    /// `None` if it is withdrawn.
+    pub fn of(datum: Datum) -> Option<Self> {
         let Datum { key, time_ms, span_ms, tag: wave, number, known_by, .. } = datum;
         let arrival = (known_by == KnownBy::Arrival).then_some(Arrival { wave, time_ms, behind_ms: span_ms as i64 });
         Some(Self { key, time_ms, until_ms: datum.until_ms(), value: datum.value?, arrival, number: number.into() })

@@ -85,12 +85,19 @@ impl Tracks {
         self.0.iter_mut().for_each(|track| track.follow(series, changes, &entries, arrival));
     }
 
-    /// Takes readings that the series has just taken, after all others of their key, and gives each track's amounts
-    /// to the list of its place. All earlier changes must have been followed.
-    pub fn append(&mut self, series: &Series, run: Run, arrival: Arrival, out: &mut [(Tracking, Amounts)]) {
+    /// Takes readings that the series has just taken, of times of which their key had none, and gives each track's
+    /// amounts to the list of its place. All earlier changes must have been followed, and the key has none undated.
+    pub fn add_run(
+        &mut self,
+        series: &Series,
+        run: Run,
+        is_newest: bool,
+        arrival: Arrival,
+        out: &mut [(Tracking, Amounts)],
+    ) {
         for (track, (_, out)) in self.0.iter_mut().zip(out) {
             if let Notes::IntDial(marks) = &mut track.notes {
-                marks.append(series, run, out);
+                marks.add_run(series, run, is_newest, out);
                 continue;
             }
             let changes = Vec::from_iter(run.changes());

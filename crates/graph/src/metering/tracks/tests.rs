@@ -1,6 +1,7 @@
 use super::rule::{Made, Rule};
 use super::*;
 use crate::graph::SourceSetup;
+use crate::source::readings::Arrived;
 use crate::source::{Rules, Sources};
 use crate::{Data, ExactSum, Fact, FloatSum, Merge, Sender, WaveTime};
 use rand::seq::SliceRandom;
@@ -206,13 +207,21 @@ fn columns_give_the_amounts_that_single_samples_give() {
         let (mut book, mut tracks) = (crate::source::logbook::Logbook::default(), Tracks::default());
         tracks.set(&ALL, &book.series, Vec::new);
         let mut appended = Vec::from_iter(tracks.sorts().map(|of| (of, Amounts::default())));
-        for facts in facts.chunks(40).flat_map(|regular| regular.chunks(1 + seed as usize % 25)) {
+        let mut runs = Vec::from_iter(facts.chunks(40).flat_map(|regular| regular.chunks(1 + seed as usize % 25)));
+        if seed % 2 == 0 {
+            runs.shuffle(random);
+        }
+        for facts in runs {
             let ints = Vec::from_iter(facts.iter().flat_map(|it| i64::from_value(it.value.as_ref().unwrap())));
             let shape = crate::Shape::Point;
             let run = Run { key: 7, start_ms: facts[0].at_ms, step_ms, shape, is_taken_back: false, ints: &ints };
-            assert!(book.can_append(run, NOW));
-            book.append(run, 0);
-            tracks.append(&book.series, run, Arrival::new(1, NOW.into()), &mut appended);
+            let arrived = book.judge_run(run, 1, NOW).filter(|&it| it != Arrived::Again).unwrap();
+            book.add_run(run, 1);
+            tracks.add_run(&book.series, run, arrived == Arrived::Newest, Arrival::new(1, NOW.into()), &mut appended);
+            let others = Vec::from_iter(ints.iter().map(|int| int + 1));
+            let judged = |ints, revision| book.judge_run(Run { ints, ..run }, revision, NOW);
+            assert_eq!([judged(&ints, 1), judged(&others, 0)], [Some(Arrived::Again); 2]);
+            assert_eq!([judged(&ints, 2), judged(&others, 1)], [None; 2]);
         }
         for (of, appended) in appended {
             let right = &singly[ALL.iter().position(|&it| it == of).unwrap()];

@@ -7,7 +7,7 @@
 use super::rule::{Made, Rule, Steady};
 use crate::metering::amounts::{Amounts, Run, Shape};
 use crate::metering::piece::{Arrival, Piece};
-use crate::store::{Sample, Series, samples};
+use crate::store::{KnownBy, Sample, Series, Stretch, samples};
 use crate::{Change, Table, Value};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
@@ -21,6 +21,17 @@ pub(super) fn stamp(sample: &Sample) -> u64 {
 
 fn since(series: &Series, key: u64, from: u64) -> impl Iterator<Item = Sample> {
     series.since(key, from >> 1).skip_while(move |sample| stamp(sample) < from)
+}
+
+/// A change is followed through so many further samples one by one.
+const SINGLE_STEPS: usize = 3;
+
+/// Takes back what one step has made and gives what another has, unless they are the same.
+fn give_difference(was: &mut Made, is: &mut Made, out: &mut dyn FnMut(Piece)) {
+    if was.pieces != is.pieces {
+        was.pieces.drain(..).rev().map(Piece::undone).chain(is.pieces.drain(..)).for_each(out);
+    }
+    [was, is].into_iter().for_each(|made| made.pieces.clear());
 }
 
 /// A sample that the open wave has added or removed.
@@ -128,14 +139,47 @@ impl<R: Rule> Landmarks<R> {
         out[start..].iter_mut().for_each(|piece| piece.final_ms = final_ms);
     }
 
-    /// Gives what readings add that the series has just taken, after all others of their key.
-    pub fn append(&mut self, series: &Series, run: Run, out: &mut Amounts) {
-        let mut state =
-            self.tips.remove(&run.key).unwrap_or_else(|| self.state_before(series, run.key, run.start_ms << 1));
+    /// Gives what readings add and take back that the series has just taken.
+    pub fn add_run(&mut self, series: &Series, run: Run, is_newest: bool, out: &mut Amounts) {
+        let tip = self.tips.remove(&run.key).filter(|_| is_newest);
+        let mut state = tip.unwrap_or_else(|| self.state_before(series, run.key, run.start_ms << 1));
+        let old = (!is_newest).then(|| state.clone());
         Self::step_through(self.params, &mut state, run, out, |state, sample, made| {
             self.pass(state, (run.key, stamp(&sample)), &[sample], made);
         });
-        self.tips.insert(run.key, state);
+        let Some(old) = old else { return drop(self.tips.insert(run.key, state)) };
+        let after_ms = run.time_ms(run.ints.len() - 1) + 1;
+        self.catch_up(series.stretches(run.key, after_ms..=u64::MAX), [old, state], &mut |piece| out.push_piece(piece));
+    }
+
+    /// Goes on over readings that have not changed, until the old state and the new are equal.
+    fn catch_up(
+        &mut self,
+        readings: impl Iterator<Item = Stretch>,
+        [mut old, mut new]: [R; 2],
+        out: &mut dyn FnMut(Piece),
+    ) {
+        let [mut was, mut is] = <[Made; 2]>::default();
+        for stretch in readings {
+            let (run, mut row) = (Run::of(&stretch), 0);
+            while row < stretch.len() {
+                if old == new {
+                    return;
+                }
+                let steady = |state: &R| run.map(|run| state.steady_len(self.params, run.steps(row..stretch.len())));
+                let alike = steady(&old).zip(steady(&new)).filter(|(a, b)| (a.from, a.step_ms) == (b.from, b.step_ms));
+                let len = alike.map_or(0, |(old, new)| old.len.min(new.len));
+                row += len.max(1);
+                let sample = Sample::of(stretch.get(row - 1)).expect("it counts");
+                if len > 0 {
+                    [&mut old, &mut new].into_iter().for_each(|state| state.coast(&sample));
+                    continue;
+                }
+                old.step(self.params, &sample, &mut was);
+                self.pass(&mut new, (sample.key, stamp(&sample)), &[sample], &mut is);
+                give_difference(&mut was, &mut is, out);
+            }
+        }
     }
 
     /// Takes whole columns where the rule is steady, and else one sample with `step`.
@@ -194,7 +238,7 @@ impl<R: Rule> Landmarks<R> {
         let (key, from) = (entries[0].sample.key, stamp(&entries[0].sample));
         let mut new = self.state_before(series, key, from);
         let (mut old, mut samples, mut group) = (new.clone(), since(series, key, from).peekable(), Vec::new());
-        let [mut was, mut is] = <[Made; 2]>::default();
+        let ([mut was, mut is], mut steps) = (<[Made; 2]>::default(), 0);
         loop {
             let next_entry = entries.first().map(|entry| stamp(&entry.sample));
             let Some(at) = samples.peek().map(stamp).into_iter().chain(next_entry).min() else { return };
@@ -206,10 +250,15 @@ impl<R: Rule> Landmarks<R> {
             let count = entries.iter().take_while(|entry| stamp(&entry.sample) == at).count();
             entries.split_off(..count).into_iter().flatten().rev().for_each(|entry| entry.undo(&mut group));
             group.drain(..).for_each(|sample| old.step(self.params, &sample, &mut was));
-            if was.pieces != is.pieces {
-                out.extend(was.pieces.drain(..).rev().map(Piece::undone).chain(is.pieces.drain(..)));
+            give_difference(&mut was, &mut is, &mut |piece| out.push(piece));
+            steps = if count > 0 { 0 } else { steps + 1 };
+            // Only a change of pace lasts long, and columns get over that quickly.
+            if steps == SINGLE_STEPS && entries.is_empty() && old != new && !series.has_undated_of(key) {
+                let mut rest = series.stretches(key, (at >> 1) + 1..=u64::MAX).peekable();
+                if rest.peek().is_some_and(|next| next.first.known_by == KnownBy::Span) {
+                    return self.catch_up(rest, [old, new], &mut |piece| out.push(piece));
+                }
             }
-            [&mut was, &mut is].into_iter().for_each(|made| made.pieces.clear());
         }
     }
 
