@@ -287,6 +287,8 @@ pub(crate) fn dispose<T: Send + 'static>(made: T) {
         Ok(())
     };
     match ISOLATOR.get() {
+        // A key's state is dropped in each of its runs, and only that key pays for a fault.
+        _ if WATCH.with(|watch| watch.has_key.load(Relaxed)) => _ = watched(Activity::Run, end),
         Some(isolator) => isolator.run_later(Box::new(|| {
             name_subject("type", std::any::type_name::<T>());
             let _ = watched(Activity::Setup, end);

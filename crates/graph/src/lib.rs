@@ -72,6 +72,7 @@ pub use author::growth::Growth;
 pub use author::harness::Harness;
 pub use author::history::{History, Shift};
 pub use author::keyed::{FrozenKeys, Keyed, KeyedParts};
+pub use author::keyed_harness::KeyedHarness;
 pub use author::per_input::PerInput;
 pub use author::ports::{Input, Inputs, Level, Levels, Ports, Tally, Timeline, Updates, View, reads};
 pub use author::reactor::{Error, Reactor, Result, Wave};

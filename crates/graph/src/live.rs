@@ -93,6 +93,11 @@ impl Role {
         }
     }
 
+    /// By the present rules, under which a sum may have increments too.
+    pub fn in_graph(graph: &Graph, id: SignalId) -> Self {
+        if !graph.is_source(id) && graph.has_increments(id) { Self::Increments } else { Self::of(graph, id) }
+    }
+
     #[inline]
     pub fn is_source(self) -> bool {
         matches!(self, Self::Readings | Self::Events)
@@ -255,6 +260,14 @@ impl Live {
         }
     }
 
+    /// In a wave that may change its value.
+    #[inline]
+    pub fn moving(previous: &Value, value: &Value, role: Role) -> Self {
+        let mut live = Self::new(previous.clone(), role);
+        live.set(value.clone());
+        live
+    }
+
     #[inline]
     pub fn has_changed(&self) -> bool {
         self.has_changed
@@ -322,6 +335,11 @@ pub(crate) trait SlotNames {
 
     /// What the present engine holds, if that runs the reactor.
     fn holdings(&self) -> Option<&crate::engine::Holdings> {
+        None
+    }
+
+    /// The key for which the reactor runs, if it has `per`.
+    fn key(&self) -> Option<crate::keys::KeyView<'_>> {
         None
     }
 

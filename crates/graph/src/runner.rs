@@ -355,7 +355,7 @@ impl SignalState {
 
 impl Drop for Runner {
     fn drop(&mut self) {
-        self.set_body(Err(Arc::default()));
+        self.vacate();
     }
 }
 
@@ -375,6 +375,11 @@ impl Runner {
             counted: None,
             handed: None,
         }
+    }
+
+    /// Drops its state, until another is restored.
+    pub fn vacate(&mut self) {
+        self.set_body(Err(Arc::default()));
     }
 
     fn set_body(&mut self, body: Result<Box<dyn Body>, Arc<str>>) {

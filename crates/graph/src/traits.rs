@@ -14,6 +14,8 @@ pub struct Traits {
     pub dated_params: &'static [&'static str],
     /// Whether each place in its list has a meaning of its own.
     pub has_places: bool,
+    /// Whether it asks how many updates an input has, of which it reads only the value.
+    pub counts_updates: bool,
     pub of_combined: OfCombined,
     /// Whether it must not come on for lack of a reading.
     pub is_alarm: bool,
@@ -101,6 +103,7 @@ impl Traits {
             divisor: None,
             dated_params: &[],
             has_places: false,
+            counts_updates: false,
             of_combined: OfCombined::Allowed,
             is_alarm: false,
             has_statements: false,

@@ -64,17 +64,17 @@ impl<'a, T: Data, R: Reads> InputView<'a, T, R> {
     }
 
     pub(crate) fn id(&self) -> Option<SignalId> {
-        Some(self.facts()?.id(self.slot))
+        self.names.key().map(|view| view.id(self.slot)).or_else(|| Some(self.facts()?.id(self.slot)))
     }
 
     /// Whether it is no running total, so that only its values tell of its growth.
     pub(crate) fn is_level(&self) -> bool {
-        self.facts().is_none_or(|facts| !facts.graph().is_total(facts.id(self.slot)))
+        self.facts().zip(self.id()).is_none_or(|(facts, id)| !facts.graph().is_total(id))
     }
 
     /// What [`previous`](Self::previous) would have been by the new definitions, if this wave's edit has moved it.
     pub(crate) fn rebased(&self) -> Option<Result<T>> {
-        self.facts()?.rebased(self.slot).map(T::from_value)
+        self.facts().filter(|_| self.names.key().is_none())?.rebased(self.slot).map(T::from_value)
     }
 }
 

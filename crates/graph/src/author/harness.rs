@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 /// So small that a few rows make a table of several chunks.
 const CHUNK_BYTES: usize = 256;
-const NAME: &str = "reactor";
+pub(super) const NAME: &str = "reactor";
 
 /// Feeds one reactor wave by wave. Inputs are numbered through all of `R::Inputs`. Each is a `last` source that
 /// starts from its type's default, so a reading that is written again is a resend or a revision.
@@ -47,7 +47,8 @@ impl<R: Reactor> Harness<R> {
         }
     }
 
-    pub fn try_new(params: R::Params, inputs: usize) -> Result<Self> {
+    /// The reactor alone, with a source for each input.
+    pub(super) fn graph_of(params: R::Params, inputs: usize) -> Result<(Kinds, GraphSpec)> {
         let kinds = Kinds::of_one::<R>(NAME, params)?.with_chunk_bytes(CHUNK_BYTES);
         let (kind, mut spec) = (&kinds.forms(NAME)?[0], GraphSpec::default());
         for (input, port) in kind.ports_for(inputs)?.enumerate() {
@@ -56,7 +57,7 @@ impl<R: Reactor> Harness<R> {
         }
         // The graph would put the reactor's name before the cause.
         (kind.tune)(&serde_json::Value::Null, kind.codec)?.check(inputs)?;
-        let (id, inputs) = (SignalId(inputs as u32), spec.sources.iter().map(|source| source.name.clone()).collect());
+        let inputs = spec.sources.iter().map(|source| source.name.clone()).collect();
         spec.reactors.push(ReactorSpec {
             name: NAME.into(),
             kind: NAME.into(),
@@ -64,7 +65,12 @@ impl<R: Reactor> Harness<R> {
             inputs,
             params: Default::default(),
         });
-        let graph = Arc::new(Graph::new(&spec, &kinds)?);
+        Ok((kinds, spec))
+    }
+
+    pub fn try_new(params: R::Params, inputs: usize) -> Result<Self> {
+        let (kinds, spec) = Self::graph_of(params, inputs)?;
+        let (graph, id) = (Arc::new(Graph::new(&spec, &kinds)?), SignalId(inputs as u32));
         let start = || {
             let mut engine = Engine::new(graph.clone(), &Vec::from_iter(graph.ids()), &mut |_| None)?;
             engine.present().into_iter().for_each(|circuit| circuit.listen_to(id));
@@ -115,11 +121,7 @@ impl<R: Reactor> Harness<R> {
 
     #[track_caller]
     fn admit(&self, input: usize, value: impl Data) -> (SignalId, Value) {
-        let value_type = self.steady.graph().value_type(self.source(input));
-        match value.into_value().and_then(|value| value_type.admit(value)) {
-            Ok(value) => (self.source(input), value),
-            Err(error) => panic!("input {input} is of type {}: {error}", value_type.name()),
-        }
+        admit(self.steady.graph(), self.id, input, value)
     }
 
     fn push(&mut self, update: Update) -> &mut Self {
@@ -180,5 +182,16 @@ impl<R: Reactor> Harness<R> {
     /// The wake-up that the reactor waits for.
     pub fn wake_ms(&self) -> Option<u64> {
         self.steady.wake_ms(self.id)
+    }
+}
+
+/// A value for one of a reactor's inputs, with that source.
+#[track_caller]
+pub(super) fn admit(graph: &Graph, reactor: SignalId, input: usize, value: impl Data) -> (SignalId, Value) {
+    let source = graph.inputs(reactor)[input];
+    let value_type = graph.value_type(source);
+    match value.into_value().and_then(|value| value_type.admit(value)) {
+        Ok(value) => (source, value),
+        Err(error) => panic!("input {input} is of type {}: {error}", value_type.name()),
     }
 }

@@ -39,7 +39,11 @@ impl Shift {
 }
 
 fn as_price<T: Data, U>(input: &InputView<T, OverTime>, facts: Facts, ask: impl FnOnce(Price) -> U) -> U {
-    ask(Price::new(facts, &input.schedule(facts)))
+    let schedule = input.schedule(facts);
+    match input.names.key() {
+        Some(view) => ask(Price::new(facts, &schedule).of_key(&view, view.key.unwrap_or(0))),
+        None => ask(Price::new(facts, &schedule)),
+    }
 }
 
 impl History {

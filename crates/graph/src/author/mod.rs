@@ -9,6 +9,7 @@ pub mod growth;
 pub mod harness;
 pub mod history;
 pub mod keyed;
+pub mod keyed_harness;
 pub mod per_input;
 pub mod ports;
 pub mod reactor;

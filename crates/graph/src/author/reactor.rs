@@ -65,8 +65,8 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
 
     /// How it runs in a reactor with `per`, or over keyed inputs.
     #[doc(hidden)]
-    fn operators(_params: &Self::Params, _: crate::keys::Site) -> Result<crate::keys::Operators> {
-        Ok(Default::default())
+    fn operators(_params: &Self::Params, site: crate::keys::Site) -> Result<crate::keys::Operators> {
+        Ok(crate::keys::PerKey::operators(site))
     }
 
     /// What a kind that [takes any type](Traits::takes_any_type) shows in place of its output.
@@ -325,6 +325,12 @@ impl Error {
     pub(crate) fn is_dated_by(&self, total: &str) -> bool {
         let own = self.cause.strip_prefix(total).and_then(|rest| rest.strip_prefix(": "));
         own.is_some_and(|own| [UNPRICED, IN_DOUBT].contains(&own))
+    }
+
+    /// An input's error, if it is of that sort.
+    pub(crate) fn unknown_in(value: &Value) -> Option<Self> {
+        let Value::Error(cause) = value else { return None };
+        Some(Self::passed_on(cause.clone())).filter(Self::is_unknown)
     }
 
     /// Whether it is an input's error in whose place that of an unknown input should show.

@@ -3,16 +3,19 @@
 //! Such a kind sees each change of an input as often as it now lists that input. *Amends* make up the difference to
 //! the wiring of the change's own date.
 
-use super::facts::Facts;
+use super::Supplies;
 use super::taps::{Supply, Tap};
+use crate::live::Role;
 use crate::metering::piece::{Piece, Scalar};
 use crate::{Amend, Amending, Change, ExactSum, Value};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-impl Facts<'_> {
-    pub(super) fn amend(self, slot: u32, taps: &[Tap], listed: u32, amends: &mut Vec<Amend>) {
-        for change in self.board.changes(&self.board.signals[slot as usize]) {
+impl<'a, S: Supplies<'a>> Amends<'a> for S {}
+
+pub(crate) trait Amends<'a>: Supplies<'a> {
+    fn amend(self, slot: u32, taps: &[Tap], listed: u32, amends: &mut Vec<Amend>) {
+        for change in self.board().changes(&self.board().signals[slot as usize]) {
             let (wholes, parts) = self.wired(change, taps);
             self.add_amends(slot, change, wholes - i64::from(listed), amends);
             parts.iter().for_each(|part| self.add_amends(slot, part, 1, amends));
@@ -20,8 +23,10 @@ impl Facts<'_> {
     }
 
     /// Moves the readings that lay ahead when an edit changed their wiring.
-    pub(super) fn amend_for_edit(self, slot: u32, from_ms: u64, taps: [&[Tap]; 2], amends: &mut Vec<Amend>) {
-        if taps.iter().copied().flatten().any(|tap| tap.supply != Supply::Own) {
+    fn amend_for_edit(self, slot: u32, from_ms: u64, taps: [&[Tap]; 2], amends: &mut Vec<Amend>) {
+        // The updates of a total without increments are its new values, which have no dates.
+        let has_amounts = self.board().signals[slot as usize].role != Role::Values;
+        if !has_amounts || taps[0] == taps[1] || taps.iter().copied().flatten().any(|tap| tap.supply != Supply::Own) {
             return;
         }
         for change in self.standing_before_wave(slot, from_ms) {
@@ -35,30 +40,30 @@ impl Facts<'_> {
     }
 
     /// The dated updates from this time on, as they were before the open wave.
-    fn standing_before_wave(self, slot: u32, from_ms: u64) -> impl Iterator<Item = Change<Value>> {
-        let (id, mut standing) = (self.held.ids[slot as usize], BTreeMap::<_, Vec<Change<Value>>>::new());
+    fn standing_before_wave(self, slot: u32, from_ms: u64) -> Vec<Change<Value>> {
+        let (id, mut standing) = (self.id(slot), BTreeMap::<_, Vec<Change<Value>>>::new());
         let place = |change: &Change<Value>| (change.meter(), change.at_ms, change.until_ms);
         let mut add = |change: Change<Value>| standing.entry(place(&change)).or_default().push(change);
-        match self.series(id).filter(|_| self.graph().is_source(id)) {
-            Some(series) => series.kept(from_ms..u64::MAX, &mut |sample| add(super::pieces::change_of_sample(sample))),
-            None => self.each_restated(slot, Supply::Own, from_ms, &mut |piece| {
-                super::pieces::each_change(&piece, self.graph().value_type(id), &mut add);
+        match self.facts().graph().is_source(id) {
+            true => self.each_reading(slot, from_ms, &mut add),
+            false => self.each_restated(slot, Supply::Own, from_ms, &mut |piece| {
+                super::pieces::each_change(&piece, self.facts().graph().value_type(id), &mut add);
             }),
         }
-        let changes = Vec::from_iter(self.board.changes(&self.board.signals[slot as usize]));
+        let changes = Vec::from_iter(self.board().changes(&self.board().signals[slot as usize]));
         for change in changes.into_iter().rev().filter(|it| it.until_ms.or(it.at_ms) >= Some(from_ms)) {
             let alike = standing.entry(place(change)).or_default();
             alike.iter().position(|it| it.new == change.new).map(|place| alike.remove(place));
             alike.extend(change.old.clone().map(|old| Change { old: None, new: Some(old), ..change.clone() }));
         }
-        standing.into_values().flatten().filter(|change| change.at_ms.is_some())
+        standing.into_values().flatten().filter(|change| change.at_ms.is_some()).collect()
     }
 
     /// How many of the taps let all of a change through, and the parts that the others do.
     fn wired(self, change: &Change<Value>, taps: &[Tap]) -> (i64, Vec<Change<Value>>) {
         let Some(at_ms) = change.at_ms else {
             return (
-                taps.iter().filter(|tap| tap.undated.contains(&self.held.time.time_ms)).count() as i64,
+                taps.iter().filter(|tap| tap.undated.contains(&self.facts().time().time_ms)).count() as i64,
                 Vec::new(),
             );
         };
@@ -72,7 +77,7 @@ impl Facts<'_> {
     /// Adds the change so many times, or its opposite.
     fn add_amends(self, slot: u32, change: &Change<Value>, times: i64, amends: &mut Vec<Amend>) {
         amends.extend((0..times.unsigned_abs() as u32).map(|nth| {
-            let (input, mut change) = (self.graph().name(self.held.ids[slot as usize]).into(), change.clone());
+            let (input, mut change) = (self.facts().graph().name(self.id(slot)).into(), change.clone());
             if times < 0 {
                 std::mem::swap(&mut change.old, &mut change.new);
             }

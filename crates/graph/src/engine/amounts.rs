@@ -3,10 +3,11 @@
 use super::facts::Facts;
 use super::pieces;
 use super::taps::{Supply, Tap};
-use crate::SignalId;
+use crate::live::Board;
 use crate::metering::amounts::Amounts;
 use crate::metering::piece::{Phase, Piece};
 use crate::store::Lost;
+use crate::{Change, SignalId, Value};
 use std::ops::Range;
 
 /// A chain of sums may be as long as the graph.
@@ -14,14 +15,53 @@ const STACK_BYTES: (usize, usize) = (64 << 10, 1 << 20);
 
 type Behind<'a> = &'a mut dyn FnMut(SignalId, Supply, &mut dyn FnMut(Piece)) -> Lost;
 
+/// Where a reactor finds its inputs' amounts: among an engine's plain signals, or for one key. Slots are those of the board.
+pub(crate) trait Supplies<'a>: Copy {
+    fn facts(self) -> Facts<'a>;
+    fn board(self) -> &'a Board;
+    fn id(self, slot: u32) -> SignalId;
+    /// What the open wave has changed.
+    fn each_change(self, slot: u32, supply: Supply, each: &mut dyn FnMut(&Piece));
+    /// All amounts from this time on, as they are after the first wave of an edit.
+    fn each_restated(self, slot: u32, supply: Supply, from_ms: u64, each: &mut dyn FnMut(Piece));
+    /// The same for the updates that a source keeps.
+    fn each_reading(self, slot: u32, from_ms: u64, each: &mut dyn FnMut(Change<Value>));
+}
+
+impl<'a> Supplies<'a> for Facts<'a> {
+    fn facts(self) -> Self {
+        self
+    }
+
+    fn board(self) -> &'a Board {
+        self.board
+    }
+
+    fn id(self, slot: u32) -> SignalId {
+        Facts::id(self, slot)
+    }
+
+    fn each_change(self, slot: u32, supply: Supply, each: &mut dyn FnMut(&Piece)) {
+        self.each_changed(slot, supply, each);
+    }
+
+    fn each_restated(self, slot: u32, supply: Supply, from_ms: u64, each: &mut dyn FnMut(Piece)) {
+        self.restate(slot, supply, from_ms, each);
+    }
+
+    fn each_reading(self, slot: u32, from_ms: u64, each: &mut dyn FnMut(Change<Value>)) {
+        let series = self.held.series(slot).expect("a source has one");
+        series.kept(from_ms..u64::MAX, &mut |sample| each(pieces::change_of_sample(sample)));
+    }
+}
+
 impl Facts<'_> {
     /// Whether the engine itself knows what the signal's amounts consist of.
-    pub(super) fn is_standard(self, id: SignalId) -> bool {
+    pub fn is_standard(self, id: SignalId) -> bool {
         !self.graph().is_source(id) && !self.graph().is_users(id)
     }
 
-    /// What the open wave has changed.
-    pub(super) fn each_change(self, slot: u32, supply: Supply, each: &mut dyn FnMut(&Piece)) {
+    fn each_changed(self, slot: u32, supply: Supply, each: &mut dyn FnMut(&Piece)) {
         let (id, signal, arrival) = (self.id(slot), &self.board.signals[slot as usize], self.held.arrival());
         match supply {
             Supply::Track(of) => self.tracks(id).into_iter().flat_map(|tracks| tracks.pieces(of)).for_each(each),
@@ -37,9 +77,9 @@ impl Facts<'_> {
         }
     }
 
-    /// The same by a signal's id.
+    /// What the open wave has changed.
     pub fn each_change_of(self, id: SignalId, supply: Supply, each: &mut dyn FnMut(&Piece)) {
-        self.each_change(self.held.slot(id).expect("what a reactor uses is held"), supply, each);
+        self.each_change(self.slot(id), supply, each);
     }
 
     /// A signal's amounts that touch these times, uncut. `None` if they follow from those of its inputs.
@@ -64,8 +104,8 @@ impl Facts<'_> {
         }
     }
 
-    /// All amounts from this time on, as they are after the first wave of an edit, and the times for which some are lost.
-    pub(super) fn each_restated(self, slot: u32, supply: Supply, from_ms: u64, each: &mut dyn FnMut(Piece)) {
+    /// It also gives the times for which some are lost.
+    fn restate(self, slot: u32, supply: Supply, from_ms: u64, each: &mut dyn FnMut(Piece)) {
         let mut give = |piece: Piece| piece.wired_in(from_ms..u64::MAX).into_iter().for_each(&mut *each);
         if supply == Supply::Own && self.is_standard(self.id(slot)) {
             let all = self.held.pieces.get(&slot).into_iter().flatten();

@@ -96,7 +96,7 @@ pub(super) struct DatedPart {
 
 /// The news of a signal for which an edge is marked, beside its updates.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Hears {
+pub(crate) struct Hears {
     /// A source's value that changes without an update, as with a new `initial`.
     pub value: bool,
     /// A source's dated changes, and what a reactor passes on.

@@ -4,6 +4,7 @@
 
 use super::circuit::Circuit;
 use super::faults::Faults;
+use crate::keys::KeyView;
 use crate::keys::Ledger;
 use crate::live::{Board, Role, SlotNames, Wires};
 use crate::metering::piece::{Arrival, Piece};
@@ -243,7 +244,8 @@ impl<'a> Facts<'a> {
     /// `None` for a reactor that past rules run, or that is a part of a price.
     #[inline]
     pub fn behind(wires: Wires<'a>) -> Option<Self> {
-        Some(Self { held: wires.names.holdings()?, board: wires.board, wires: Some(wires), reader: None })
+        let Some(held) = wires.names.holdings() else { return wires.names.key().map(KeyView::facts) };
+        Some(Self { held, board: wires.board, wires: Some(wires), reader: None })
     }
 
     pub fn graph(self) -> &'a Arc<Graph> {
@@ -258,6 +260,10 @@ impl<'a> Facts<'a> {
     /// Whether this is the first wave of an edit.
     pub fn is_edit_wave(self) -> bool {
         self.held.is_edit_wave
+    }
+
+    pub fn time(self) -> WaveTime {
+        self.held.time
     }
 
     pub fn arrival(self) -> Arrival {
@@ -288,8 +294,17 @@ impl<'a> Facts<'a> {
         self.held.facts.get(&self.held.slot(id)?)?.ledger.as_deref()
     }
 
-    fn signal(self, id: SignalId) -> &'a crate::live::Live {
-        &self.board.signals[self.held.slot(id).expect("what a reactor uses is held") as usize]
+    pub fn slot(self, id: SignalId) -> u32 {
+        self.held.slot(id).expect("what a reactor uses is held")
+    }
+
+    pub fn signal(self, id: SignalId) -> &'a crate::live::Live {
+        &self.board.signals[self.slot(id) as usize]
+    }
+
+    /// A source's changes of the open wave, or what a user's kind has passed on.
+    pub fn logged(self, id: SignalId) -> impl Iterator<Item = &'a Change<Value>> {
+        self.board.logged(self.signal(id))
     }
 
     pub fn value(self, id: SignalId) -> &'a Value {

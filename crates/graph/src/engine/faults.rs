@@ -5,7 +5,7 @@
 //! So does one whose former input is unknown, since that may lack amounts of the time when it was wired.
 
 use super::circuit::{Circuit, Owned};
-use crate::{Error, Feed, Graph, SignalId, Sort, Value};
+use crate::{Error, Feed, Graph, SignalId, Sort};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -72,11 +72,8 @@ impl Circuit {
         let Owned { hidden_edge, end_edge, .. } = self.reactors[place];
         let fed =
             (hidden_edge..end_edge).filter(|&edge| (self.edge_feedings[edge as usize] as usize) < self.feedings.len());
-        fed.map(|edge| &self.board.signals[self.edge_slots[edge as usize] as usize].value).find_map(|value| match value
-        {
-            Value::Error(cause) if Error::passed_on(cause.clone()).is_unknown() => Some(cause.clone()),
-            _ => None,
-        })
+        let mut values = fed.map(|edge| &self.board.signals[self.edge_slots[edge as usize] as usize].value);
+        values.find_map(Error::unknown_in).map(|error| error.to_string().into())
     }
 
     /// Notes the faults that the `changed_edges` bring, and gives the error that the reactor must show.

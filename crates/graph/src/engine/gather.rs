@@ -3,6 +3,7 @@
 use super::circuit::{Circuit, Owned};
 use super::facts::Facts;
 use super::taps::{Feeding, Form, Supply, Tap, taps_of};
+use super::{Amends, Supplies};
 use crate::live::{Tallied, as_int};
 use crate::metering::piece::{Phase, Piece};
 use crate::{Change, Error, SignalId, Value};
@@ -21,7 +22,7 @@ pub(crate) struct Intake {
 
 impl Intake {
     #[inline]
-    pub(super) fn clear(&mut self) {
+    pub fn clear(&mut self) {
         (self.tallied, self.fault) = (Tallied::default(), None);
         self.pieces.clear();
         self.left_out.clear();
@@ -29,29 +30,39 @@ impl Intake {
     }
 }
 
-struct Gatherer<'a> {
-    facts: Facts<'a>,
-    counts: bool,
+pub(crate) struct Gatherer<'a, S> {
+    pub supplies: S,
+    pub counts: bool,
     /// The inputs that restate in this wave, with the dates from which they do.
-    restated: &'a [(SignalId, u64)],
-    intake: &'a mut Intake,
+    pub restated: &'a [(SignalId, u64)],
+    pub intake: &'a mut Intake,
 }
 
-impl Gatherer<'_> {
+impl<'s, S: Supplies<'s>> Gatherer<'_, S> {
     fn take(&mut self, tap: &Tap, piece: &Piece, phase: Phase) {
         let taken = if self.counts { tap.whole(piece) } else { tap.part(piece) };
         self.intake.pieces.extend(taken.map(|piece| piece.in_phase(phase)));
     }
 
     fn is_of_this_wave(&self, piece: &Piece) -> bool {
-        piece.arrival.is_some_and(|arrival| arrival.wave == self.facts.held.wave)
+        piece.arrival.is_some_and(|arrival| arrival.wave == self.supplies.facts().held.wave)
     }
 
-    fn take_news(&mut self, slot: u32, taps: &[Tap], is_tallied: bool) {
-        let (facts, id) = (self.facts, self.facts.held.ids[slot as usize]);
+    /// A level's change to an error is an update without a value.
+    pub fn count_errors(&mut self, slot: u32, taps: &[Tap]) {
+        let signal = self.supplies.board().signals.get(slot as usize);
+        if signal.is_some_and(|it| it.has_changed() && it.value.is_error()) {
+            let time_ms = self.supplies.facts().time().time_ms;
+            let counts = |tap: &&Tap| tap.supply == Supply::Values && tap.undated.contains(&time_ms);
+            self.intake.tallied.count += taps.iter().filter(counts).count() as u64;
+        }
+    }
+
+    pub fn take_news(&mut self, slot: u32, taps: &[Tap], is_tallied: bool) {
+        let (supplies, facts, id) = (self.supplies, self.supplies.facts(), self.supplies.id(slot));
         let restates = self.restated.binary_search_by_key(&id, |&(input, _)| input).is_ok();
         for (nth, tap) in taps.iter().enumerate() {
-            facts.each_change(slot, tap.supply, &mut |piece| {
+            supplies.each_change(slot, tap.supply, &mut |piece| {
                 if if self.is_of_this_wave(piece) { !is_tallied } else { !restates } {
                     self.take(tap, piece, Phase::Now);
                 }
@@ -66,18 +77,18 @@ impl Gatherer<'_> {
 
     /// Brings what the former wiring has let through up to date, takes that back from the edit's date on, and lets it
     /// through the new wiring.
-    fn restate(&mut self, slot: u32, from_ms: u64, [former, present]: [&[Tap]; 2]) {
-        let facts = self.facts;
+    pub fn restate(&mut self, slot: u32, from_ms: u64, [former, present]: [&[Tap]; 2]) {
+        let supplies = self.supplies;
         for tap in former {
-            facts.each_change(slot, tap.supply, &mut |piece| self.take_earlier(tap, piece, Phase::Former));
-            facts.each_restated(slot, tap.supply, from_ms, &mut |piece| {
+            supplies.each_change(slot, tap.supply, &mut |piece| self.take_earlier(tap, piece, Phase::Former));
+            supplies.each_restated(slot, tap.supply, from_ms, &mut |piece| {
                 if !piece.is_unknown() {
                     self.take_earlier(tap, &piece.undone(), Phase::Former);
                 }
             });
         }
         for tap in present {
-            facts
+            supplies
                 .each_restated(slot, tap.supply, from_ms, &mut |piece| self.take_earlier(tap, &piece, Phase::Restated));
         }
     }
@@ -140,7 +151,7 @@ impl Circuit {
         intake.fault = self.note_faults(place);
         let (facts, graph) = (Facts::of(&self.held, &self.board), &self.held.graph);
         let restated = if self.held.is_edit_wave { graph.restated(id) } else { &[] };
-        let mut gatherer = Gatherer { facts, counts: duties.counts, restated, intake: &mut intake };
+        let mut gatherer = Gatherer { supplies: facts, counts: duties.counts, restated, intake: &mut intake };
         let mut must_run = duties.has_fault || gatherer.intake.fault.is_some();
         for &edge in &self.changed_edges {
             let (slot, feeding) = (self.edge_slots[edge as usize], self.edge_feedings[edge as usize]);
@@ -185,14 +196,12 @@ impl Circuit {
         !follows_a_level && self.held.slot(input).is_some_and(|slot| !self.is_spoiled(place, slot))
     }
 
-    fn gather_edge(&self, slot: u32, feeding: &Feeding, gatherer: &mut Gatherer) {
+    fn gather_edge(&self, slot: u32, feeding: &Feeding, gatherer: &mut Gatherer<Facts>) {
         let tallied = self.undated_tally(slot, feeding);
         gatherer.intake.tallied.join(tallied.unwrap_or_default());
         let tally = (slot as usize).checked_sub(self.board.signals.len());
-        // A level's change to an error is an update without a value.
-        if self.board.signals.get(slot as usize).is_some_and(|it| it.has_changed() && it.value.is_error()) {
-            let counts = |tap: &&Tap| tap.supply == Supply::Values && tap.undated.contains(&self.held.time.time_ms);
-            gatherer.intake.tallied.count += tallied.map_or(feeding.taps.iter().filter(counts).count() as u64, |_| 0);
+        if tallied.is_none() {
+            gatherer.count_errors(slot, &feeding.taps);
         }
         for &slot in tally.map_or(std::slice::from_ref(&slot), |tally| &self.dated_parts[tally].sources) {
             gatherer.take_news(slot, &feeding.taps, tallied.is_some());

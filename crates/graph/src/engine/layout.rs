@@ -9,23 +9,43 @@ use crate::graph::partition::{Classes, Partition};
 use crate::graph::tables::Lists;
 use crate::live::{Board, Live, Role, Tallied};
 use crate::runner::Runner;
-use crate::{Feed, Graph, Merge, SignalId, Sort, Tracking, Use, Value, Wire};
+use crate::{Feed, Graph, SignalId, Sort, Tracking, Use, Value, Wire};
 use rustc_hash::FxHashMap;
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 const NONE: u32 = u32::MAX;
 
-struct Edge {
+pub(crate) struct Edge {
     /// `None` for a wake edge.
-    signal: Option<SignalId>,
-    hears: Hears,
+    pub signal: Option<SignalId>,
+    pub hears: Hears,
     /// Whether the signal's updates and new values mark it.
     is_reading: bool,
-    feeding: u32,
+    pub feeding: u32,
     /// Its source is counted in a tally, which may take its place.
-    is_tallied: bool,
-    needs_each_update: bool,
+    pub is_tallied: bool,
+    pub needs_each_update: bool,
+}
+
+/// Those of one reactor by itself, and without tallies.
+pub(crate) struct Edges {
+    /// Those of its inputs, and then the hidden ones.
+    pub edges: Vec<Edge>,
+    pub input_count: usize,
+    pub feedings: Vec<Feeding>,
+    pub passes_on: bool,
+}
+
+impl Edges {
+    pub fn of(graph: &Graph, id: SignalId) -> Self {
+        let mut feedings = Vec::new();
+        let mut wirer = Wirer::new(graph, id, &mut feedings);
+        let mut edges = Vec::from_iter(graph.ported(id).map(|(input, port)| wirer.input_edge(input, port)));
+        let (input_count, hidden) = (edges.len(), wirer.hidden_edges(&mut edges));
+        edges.extend(hidden);
+        Self { edges, input_count, passes_on: wirer.duties.passes_on, feedings }
+    }
 }
 
 impl Edge {
@@ -174,15 +194,6 @@ impl Graph {
 /// Whether a reactor tells of its amounts.
 fn passes_on(graph: &Graph, id: SignalId) -> bool {
     graph.wants_pieces(id) || graph.has_increments(id) || graph.has_own_amounts(id)
-}
-
-fn role(graph: &Graph, id: SignalId) -> Role {
-    match graph.is_source(id) {
-        true if graph.merge(id) == Merge::Sum => Role::Events,
-        true => Role::Readings,
-        false if graph.has_increments(id) => Role::Increments,
-        false => Role::Values,
-    }
 }
 
 /// A hash of a reactor's kind, params and inputs, and of `more`. It means the same in another graph, and so tells who must run in it.
@@ -359,7 +370,7 @@ impl Circuit {
         let graph = &held.graph;
         Self {
             board: Board {
-                signals: held.ids.iter().map(|&id| Live::new(Value::Int(0), role(graph, id))).collect(),
+                signals: held.ids.iter().map(|&id| Live::new(Value::Int(0), Role::in_graph(graph, id))).collect(),
                 tallies: vec![Tallied::default(); tallies],
                 amounts: vec![Vec::new(); tallies],
                 room: graph.room(),

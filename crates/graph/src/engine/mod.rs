@@ -20,9 +20,11 @@ mod state;
 pub(crate) mod taps;
 mod write;
 
-pub(crate) use amounts::{deeper, widen};
+pub(crate) use amends::Amends;
+pub(crate) use amounts::{Supplies, deeper, widen};
 pub(crate) use facts::{Facts, Holdings, SignalFacts};
-pub(crate) use gather::Intake;
+pub(crate) use gather::{Gatherer, Intake};
+pub(crate) use layout::{Edge, Edges, wiring_hash};
 pub(crate) use marks::Marks;
 pub(crate) use outputs::{Alarm, AlarmRun};
 pub use outputs::{Crossing, Outputs, Rise};

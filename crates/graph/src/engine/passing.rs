@@ -2,11 +2,11 @@
 
 use super::circuit::{Circuit, Owned};
 use super::quarters::Quarters;
-use super::{Slot, pieces};
+use super::{Facts, Slot, pieces};
 use crate::keys::Told;
 use crate::live::Role;
 use crate::metering::piece::{Phase, Piece};
-use crate::{Change, Data, ExactSum, Number, SignalId, Sort, Value};
+use crate::{Change, Data, SignalId, Sort, Value};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -126,10 +126,10 @@ impl Circuit {
             self.passed_on.extend(numerator.map(|piece| (id, Passed(Tidings::Numerator(piece.clone())))));
             pieces = self.divide(slot, pieces);
         } else if duties.passes_on && self.held.graph.is_users(id) && !self.held.graph.has_increments(id) {
-            match self.held.graph.value_type(id) == f64::TYPE {
-                true => self.add_untold_growth::<f64>(slot, &mut pieces),
-                false => self.add_untold_growth::<i64>(slot, &mut pieces),
-            }
+            let (signal, arrival) = (&self.board.signals[slot as usize], self.held.arrival());
+            let (known, values) =
+                (&mut self.held.facts.entry(slot).or_default().known_growth, [signal.previous(), &signal.value]);
+            pieces.extend(pieces::untold_growth(self.held.graph.value_type(id), known, values, &self.changes, arrival));
         }
         let edges = self.changed_edges.iter().map(|&edge| self.edge_slots[edge as usize]);
         let is_moved =
@@ -175,47 +175,16 @@ impl Circuit {
         amounts
     }
 
-    /// The part of a user's running total that it has not passed on lies at the wave. What it grows by during an error
-    /// counts when it has a value again.
-    fn add_untold_growth<N: Number>(&mut self, slot: u32, pieces: &mut Vec<Piece>) {
-        let (signal, arrival) = (&self.board.signals[slot as usize], self.held.arrival());
-        let facts = self.held.facts.entry(slot).or_default();
-        let mut known = std::mem::take(&mut facts.known_growth);
-        if !signal.previous().is_error() {
-            known = vec![Piece::undated(arrival, pieces::scalar(signal.previous()))];
-        }
-        if known.is_empty() {
-            return;
-        }
-        let mut told = N::Sum::default();
-        let passed = self.changes.iter().flat_map(|change| pieces::of_change(change, arrival));
-        let has_told = known.drain(1..).chain(passed).map(|piece| piece.add_to::<N>(&mut told)).count() > 0;
-        let place = known[0].clone();
-        let Ok(value) = N::from_value(&signal.value) else {
-            Piece::of_sum::<N>(&place, &told, |piece| known.push(piece));
-            return facts.known_growth = known;
-        };
-        // Two floats differ by their rounding too, which is no growth.
-        if N::IS_EXACT || !has_told {
-            let mut rest = place.undone().sum::<N>();
-            rest.add(value);
-            rest.remove_sum(&told);
-            Piece::of_sum::<N>(&Piece::undated(arrival, 0), &rest, |piece| pieces.push(piece));
-        }
-    }
-
     /// Shows a standard reactor's pieces to those that read changes.
     fn log_pieces(&mut self, slot: u32) {
         let (graph, id) = (&self.held.graph, self.held.ids[slot as usize]);
         let Some(all) = self.held.pieces.get(&slot).filter(|_| !graph.is_users(id)) else { return };
         let mut readers = self.readers.get(slot as usize).iter().map(|&edge| self.edge_reactors[edge as usize]);
-        let convert = match self.board.signals[slot as usize].role {
-            Role::Increments => pieces::increments,
-            _ if readers.any(|place| graph.is_users(self.reactors[place as usize].id)) => pieces::growth,
-            _ => return,
-        };
-        let net = self.held.is_edit_wave.then(|| pieces::net(all));
-        let changes = convert(net.as_ref().unwrap_or(all), graph.value_type(id));
+        let has_increments = self.board.signals[slot as usize].role == Role::Increments;
+        if !has_increments && !readers.any(|place| graph.is_users(self.reactors[place as usize].id)) {
+            return;
+        }
+        let changes = pieces::as_changes(all, Facts::of(&self.held, &self.board), id);
         changes.into_iter().for_each(|change| self.board.log_passed(slot, change));
     }
 

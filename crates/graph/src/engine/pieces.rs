@@ -2,7 +2,7 @@
 
 use crate::metering::piece::{Arrival, Phase, Piece, Scalar};
 use crate::store::Sample;
-use crate::{Amount, Change, Data, ExactSum, Number, Value, ValueType};
+use crate::{Amount, Change, Data, ExactSum, Number, SignalId, Value, ValueType};
 use indexmap::IndexMap;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
@@ -85,6 +85,56 @@ pub(crate) fn growth(pieces: &[Piece], value_type: ValueType) -> Vec<Change<Valu
         changes
     }
     if value_type == f64::TYPE { typed::<f64>(pieces) } else { typed::<i64>(pieces) }
+}
+
+/// A standard reactor's pieces of the open wave, for those that read changes.
+pub(crate) fn as_changes(pieces: &[Piece], facts: super::Facts, id: SignalId) -> Vec<Change<Value>> {
+    let convert = if facts.graph().has_increments(id) { increments } else { growth };
+    let net = facts.is_edit_wave().then(|| net(pieces));
+    convert(net.as_deref().unwrap_or(pieces), facts.graph().value_type(id))
+}
+
+/// The part of a user's running total that it has not passed on lies at the wave. What it grows by during an error
+/// counts when it has a value again. Until then, `known` has its last value, and what it has passed on since.
+pub(crate) fn untold_growth(
+    value_type: ValueType,
+    known: &mut Vec<Piece>,
+    [previous, value]: [&Value; 2],
+    passed: &[Change<Value>],
+    arrival: Arrival,
+) -> Vec<Piece> {
+    fn typed<N: Number>(
+        known: &mut Vec<Piece>,
+        value: &Value,
+        passed: &[Change<Value>],
+        arrival: Arrival,
+    ) -> Vec<Piece> {
+        let (mut told, mut untold) = (N::Sum::default(), Vec::new());
+        let passed = passed.iter().flat_map(|change| of_change(change, arrival));
+        let has_told = known.drain(1..).chain(passed).map(|piece| piece.add_to::<N>(&mut told)).count() > 0;
+        let place = known[0].clone();
+        let Ok(value) = N::from_value(value) else {
+            Piece::of_sum::<N>(&place, &told, |piece| known.push(piece));
+            return untold;
+        };
+        known.clear();
+        // Two floats differ by their rounding too, which is no growth.
+        if N::IS_EXACT || !has_told {
+            let mut rest = place.undone().sum::<N>();
+            rest.add(value);
+            rest.remove_sum(&told);
+            Piece::of_sum::<N>(&Piece::undated(arrival, 0), &rest, |piece| untold.push(piece));
+        }
+        untold
+    }
+    if !previous.is_error() {
+        *known = vec![Piece::undated(arrival, scalar(previous))];
+    }
+    match known.is_empty() {
+        true => Vec::new(),
+        false if value_type == f64::TYPE => typed::<f64>(known, value, passed, arrival),
+        false => typed::<i64>(known, value, passed, arrival),
+    }
 }
 
 /// Drops the pieces that cancel. Unless each must stay an update of its own, it also joins those that are alike, or an

@@ -29,7 +29,7 @@ pub(crate) struct Tap {
 
 /// What an edge carries.
 #[derive(PartialEq)]
-pub(super) struct Feeding {
+pub(crate) struct Feeding {
     pub taps: Vec<Tap>,
     pub form: Form,
     /// The reader has no right value once dated readings move this input.
@@ -37,7 +37,7 @@ pub(super) struct Feeding {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Form {
+pub(crate) enum Form {
     /// This wave's undated ints as a sum, and all else as pieces.
     Tallied,
     Pieces,
@@ -109,7 +109,7 @@ fn factor(graph: &Graph, reader: SignalId, wire: &Wire) -> Option<Scalar> {
 }
 
 /// The taps of one input among a reactor's wires, which are sorted by input.
-pub(super) fn taps_of(graph: &Graph, reader: SignalId, wires: &[Wire], input: SignalId) -> Vec<Tap> {
+pub(crate) fn taps_of(graph: &Graph, reader: SignalId, wires: &[Wire], input: SignalId) -> Vec<Tap> {
     let own = wires[wires.partition_point(|wire| wire.input < input)..].iter().take_while(|wire| wire.input == input);
     own.map(|wire| Tap::of(graph, reader, wire)).collect()
 }

@@ -99,7 +99,10 @@ impl Walk<'_> {
         }
         self.price(reactor, Reach::Own);
         let sort = graph.setup(reactor).kind.traits.sort;
-        if graph.has_dated_wiring(reactor) && !graph.has_own_kind(reactor) && sort != Sort::Counting {
+        // A kind that takes whole updates needs only those that lay ahead when an edit changed their wiring.
+        let takes_updates = graph.has_own_kind(reactor) || sort == Sort::Counting;
+        let is_reseated = graph.reseated(reactor).any(|input| graph.has_increments(input));
+        if graph.has_dated_wiring(reactor) && (!takes_updates || is_reseated) {
             self.pull(reactor, Reach::Own);
         }
         if graph.is_total(reactor) && !graph.gathers(reactor) {

@@ -20,6 +20,10 @@ pub const AT_MS_MIN: u64 = 946_684_800_000;
 pub const AT_MS_MAX: u64 = 7_258_118_400_000;
 /// A reading dated up to this far ahead of the clocks is due at once.
 pub const DUE_LEAD_MS: u64 = 60_000;
+/// Of what a reactor with `per` saves for one key.
+pub const KEY_STATE_BYTES_MAX: usize = 1 << 20;
+/// The most [room](crate::Wave::room) that such a reactor is offered for each key.
+pub const KEY_ROOM: usize = KEY_STATE_BYTES_MAX / 64;
 /// A mapping may be dated this far ahead.
 pub const MAPPING_AHEAD_MS: u64 = 366 * 86_400_000;
 /// A price is worked out as of a reading's time if it and all upstream of it are this many signals at most.

@@ -5,6 +5,7 @@
 
 mod circuit;
 mod delta;
+mod generic;
 pub(crate) mod groups;
 mod growth;
 mod key_map;
@@ -23,6 +24,7 @@ pub(crate) use crate::metering::amounts::Amounts;
 pub use crate::metering::amounts::{Run, Shape};
 pub(crate) use circuit::KeyedCircuit;
 pub use delta::{KeyDelta, KeyIndex};
+pub(crate) use generic::{KeyView, PerKey, absent_value};
 pub use key_map::KeyMap;
 pub(crate) use ledger::Ledger;
 pub(crate) use operator::{Operator, Output, Reach};

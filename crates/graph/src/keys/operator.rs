@@ -36,6 +36,11 @@ pub(crate) trait Operator: Send + 'static {
         None
     }
 
+    /// Refuses a part's state that it has read, but cannot go on with.
+    fn check(&self, _: &Self::State) -> Result<()> {
+        Ok(())
+    }
+
     /// Reads a part's state that a kind with another hash has saved.
     fn migrate(&self, _kind_hash: u32, _state: &[u8]) -> Result<Self::State> {
         Err(Error::new("it is that of another kind"))
@@ -145,10 +150,12 @@ impl<O: Operator> AnyOperator for O {
     }
 
     fn restore(&self, other_kind: Option<u32>, state: &[u8]) -> Result<AnyState> {
-        Ok(Box::new(match other_kind {
+        let state = match other_kind {
             Some(kind_hash) => self.migrate(kind_hash, state)?,
             None => postcard::from_bytes::<O::State>(state)?,
-        }))
+        };
+        self.check(&state)?;
+        Ok(Box::new(state))
     }
 
     fn save(&self, state: &AnyState, out: &mut Vec<u8>) {

@@ -6,10 +6,10 @@ use crate::metering::piece::Arrival;
 use crate::metering::prices::NewestReadings;
 use crate::metering::tracks::Tracks;
 use crate::source::Rules;
-use crate::source::dates::stamp;
+use crate::source::dates::{stamp, time_of};
 use crate::source::logbook::{Intake, Logbook, datum_of};
 use crate::source::readings::Arrived;
-use crate::store::{Lost, Series};
+use crate::store::{Lost, Sample, Series};
 use crate::{
     Cause, Change, Data, ExactSum, Fact, FloatSum, Graph, IntSum, Kept, Merge, Number, Reading, Result, Sender,
     SetAside, SignalId, Tracking, Value, WaveTime,
@@ -84,6 +84,9 @@ pub(crate) struct SourcePart {
     /// and how many of its changes the tracks have followed.
     #[serde(skip)]
     followed: usize,
+    /// Where runs came after changes: how many readings the runs had by then, and how many changes there were.
+    #[serde(skip)]
+    turns: Vec<(usize, usize)>,
     #[serde(skip)]
     pub(super) newest: NewestReadings,
 }
@@ -100,6 +103,27 @@ impl SourcePart {
     /// What the open wave has added to a track, and taken back.
     pub fn tracked(&self, of: Tracking) -> Option<&Amounts> {
         self.tracked.iter().find(|(tracking, _)| *tracking == of).map(|(_, amounts)| amounts)
+    }
+
+    /// Its dated news and its updates, in the order written.
+    pub fn each_update<'a>(
+        &self,
+        news: &'a News,
+        mut each: impl FnMut(std::result::Result<Run<'a>, &'a Change<Value>>),
+    ) {
+        let (mut turns, mut steps, mut told) = (self.turns.iter().peekable(), 0, 0);
+        for mut run in news.amounts.runs() {
+            while let Some(&(turn, end)) = turns.next_if(|&&(turn, _)| turn < steps + run.ints.len()) {
+                if turn > steps {
+                    each(Ok(run.steps(0..turn - steps)));
+                    (run, steps) = (run.steps(turn - steps..run.ints.len()), turn);
+                }
+                news.changes[std::mem::replace(&mut told, end)..end].iter().map(Err).for_each(&mut each);
+            }
+            steps += run.ints.len();
+            each(Ok(run));
+        }
+        news.changes[told..].iter().map(Err).for_each(each);
     }
 
     /// The times of the updates that its series lacks.
@@ -134,7 +158,10 @@ impl SourcePart {
 
     /// Starts the tracks that the graph now needs.
     pub(super) fn start(&mut self, source: &SourceRules) {
-        self.tracks.set(&source.tracks, &self.book.series, Vec::new);
+        let sample = |(key, (stamp, value)): (u64, &(u64, Value))| {
+            Sample::undated(key, value.clone(), Arrival { wave: 1, time_ms: time_of(*stamp), behind_ms: 0 })
+        };
+        self.tracks.set(&source.tracks, &self.book.series, || self.undated.iter().map(sample).collect());
         self.tracked = self.tracks.sorts().map(|of| (of, Amounts::default())).collect();
     }
 
@@ -183,6 +210,8 @@ impl SourcePart {
             Some(arrived) => arrived,
         };
         let arrival = Arrival::new(*wave, *time);
+        self.turns
+            .extend((self.followed < news.changes.len()).then(|| (news.amounts.step_count(), news.changes.len())));
         self.follow(&news.changes, arrival);
         self.book.add_run(run, revision);
         self.tracks.add_run(&self.book.series, run, arrived == Arrived::Newest, arrival, &mut self.tracked);
@@ -247,6 +276,7 @@ impl SourcePart {
     pub(super) fn end_wave(&mut self, source: &SourceRules, time: WaveTime) {
         self.tracked.iter_mut().for_each(|(_, amounts)| *amounts = Amounts::default());
         self.followed = 0;
+        self.turns.clear();
         self.tracks.end_wave();
         self.book.expire(&source.rules, time);
         let first_day = source.horizon_ms(time) / DAY_MS;

@@ -46,6 +46,11 @@ impl<'a> KeyedWave<'a> {
         (0..).zip(&self.signal(id).parts).filter(|(_, part)| part.is_some()).map(move |(index, _)| self.part(index))
     }
 
+    /// Whether any of them has a new value or a dated change.
+    pub fn has_news(self, id: SignalId) -> bool {
+        self.touched(id).iter().any(|&index| !self.part(index).news(id).is_empty())
+    }
+
     pub fn part(self, index: u32) -> PartView<'a> {
         PartView { wave: self, index, is_new: false, quarantine: None }
     }

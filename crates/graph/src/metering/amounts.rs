@@ -135,6 +135,11 @@ impl Amounts {
         self.heads.is_empty() && self.pieces.is_empty() && self.doubts.is_empty() && self.numerators.is_empty()
     }
 
+    /// Of all its runs together.
+    pub fn step_count(&self) -> usize {
+        self.ints.len()
+    }
+
     pub fn runs(&self) -> impl Iterator<Item = Run<'_>> {
         let mut start = 0;
         self.heads.iter().map(move |&Head { key, start_ms, step_ms, end, shape, is_taken_back }| {

@@ -26,7 +26,7 @@ impl Reactor for Digest {
     type Inputs = Levels<i64>;
     type Output = i64;
     type Params = DigestParams;
-    const TRAITS: Traits = Traits { has_places: true, ..Traits::NONE };
+    const TRAITS: Traits = Traits { has_places: true, counts_updates: true, ..Traits::NONE };
 
     #[inline]
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<DigestParams>) -> Result<i64> {

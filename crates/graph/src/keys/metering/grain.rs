@@ -118,7 +118,8 @@ fn takes_amounts(graph: &Graph, reader: SignalId, id: SignalId) -> bool {
     let is_wired =
         || [graph.dated_before(), graph.dated()].iter().any(|it| it.wires(reader).iter().any(|it| it.input == id));
     let reads_updates = |(input, port): (_, &crate::author::ports::Port)| {
-        input == id && (port.reads_each_update || graph.has_own_kind(reader))
+        input == id
+            && (port.reads_each_update || graph.has_own_kind(reader) || graph.setup(reader).kind.traits.counts_updates)
     };
     let is_fed = graph.feed(reader, id) == Feed::Amounts;
     is_fed && ((graph.has_dated_wiring(reader) && is_wired()) || graph.ported(reader).any(reads_updates))

@@ -198,11 +198,7 @@ pub(super) fn first_error<'a>(values: impl Iterator<Item = &'a Value>) -> Result
 /// What a reactor reads of an input for one key. An absent total is 0, and an absent level an error.
 pub(crate) fn value_of(part: PartView<'_>, id: SignalId, key: u64) -> Cow<'_, Value> {
     let graph = part.wave.graph();
-    let absent = || match graph.is_source(id) {
-        true => graph.source_setup(id).unwritten(graph.name(id)),
-        false if graph.is_total(id) => Value::Int(0),
-        false => Error::missing().into_value(graph.name(id)),
-    };
+    let absent = || crate::keys::absent_value(graph, id).expect("it has keys");
     match graph.space(id) {
         Some(_) => part.values(id).get(key).map_or_else(|| Cow::Owned(absent()), Cow::Borrowed),
         None => Cow::Borrowed(part.wave.facts.value(id)),

@@ -5,9 +5,10 @@
 use super::FreshParams;
 use super::outages::Outages;
 use crate::engine::Facts;
+use crate::keys::KeyView;
 use crate::store::Series;
 use crate::time::GAP_MS_MAX;
-use crate::{ExactSum, Number, SignalId, Tracking, Wave};
+use crate::{Data, ExactSum, Number, SignalId, Tracking, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -60,8 +61,13 @@ pub(crate) struct Roll<N: Number> {
 }
 
 impl<N: Number> Census<N> {
-    pub(super) fn take(&mut self, facts: Facts, detail: Detail, wave: &mut Wave<FreshParams>) -> &Roll<N> {
-        let Self { outages, roll } = self;
+    pub(super) fn take<T: Data>(
+        &mut self,
+        inputs: &View<Updates<T>>,
+        detail: Detail,
+        wave: &mut Wave<FreshParams>,
+    ) -> &Roll<N> {
+        let (Self { outages, roll }, facts, view) = (self, inputs.facts(), inputs.wires.names.key());
         let (now_ms, ms) = (wave.time_ms(), wave.params().ms);
         outages.note(wave.moment.time, ms);
         // A start has no time by which to tell an age.
@@ -71,16 +77,17 @@ impl<N: Number> Census<N> {
         }
         let is_anew = roll.as_ref().is_none_or(|roll| roll.feeders.is_empty());
         let roll = roll.get_or_insert_default();
-        let due = if is_anew { roll.list(facts) } else { roll.news(facts) };
+        let due = if is_anew { roll.list(facts, view) } else { roll.news(facts) };
         for meter @ (_, key, place) in due {
-            roll.enter(meter, roll.feeders[place].report(facts, key, detail));
+            roll.enter(meter, roll.feeders[place].report(facts, view, key, detail));
         }
         // It must hear of outages in which nothing is fresh too, since a reading from within one may come later.
         wave.wake_after_outage();
         while let Some(&(heard_ms, meter)) = roll.ageing.first() {
             let left_ms = ms.saturating_sub(outages.age_ms(heard_ms, now_ms));
             if left_ms > 0 {
-                wave.wake_at(now_ms + left_ms.min(GAP_MS_MAX));
+                // Each key runs after an outage anyway.
+                wave.wake_at(now_ms.saturating_add(if view.is_some() { left_ms } else { left_ms.min(GAP_MS_MAX) }));
                 break;
             }
             roll.remove_fresh(meter);
@@ -103,8 +110,16 @@ impl Feeder {
         all
     }
 
-    fn report<N: Number>(self, facts: Facts, key: u64, detail: Detail) -> Option<LastReport<N>> {
-        let (tracks, series) = (facts.tracks(self.id)?, facts.series(self.id).unwrap_or(Series::empty()));
+    fn report<N: Number>(self, facts: Facts, view: Option<KeyView>, key: u64, detail: Detail) -> Option<LastReport<N>> {
+        let (tracks, series) = match view.filter(|_| facts.graph().space(self.id).is_some()) {
+            Some(view) if !facts.graph().is_source(self.id) => {
+                let (heard_ms, value) = view.heard(self.id)?;
+                let value = if detail == Detail::Values { N::from_value(value).ok() } else { Some(N::default()) };
+                return Some(LastReport { heard_ms, value });
+            }
+            Some(view) => view.source(self.id).map(|source| (source.tracks(), source.series()))?,
+            None => (facts.tracks(self.id)?, facts.series(self.id).unwrap_or(Series::empty())),
+        };
         let newest = tracks.newest()?;
         let heard_ms = newest.heard_ms(key).max(newest.unkeyed_ms.filter(|_| detail == Detail::Inputs))?;
         let value = match self.behind {
@@ -122,11 +137,12 @@ impl Feeder {
 
 impl<N: Number> Roll<N> {
     /// Finds its feeders, and gives all that may be meters of theirs.
-    fn list(&mut self, facts: Facts) -> BTreeSet<MeterId> {
+    fn list(&mut self, facts: Facts, view: Option<KeyView>) -> BTreeSet<MeterId> {
         self.feeders = Feeder::all(facts);
         let meters = self.feeders.iter().enumerate().flat_map(|(place, &Feeder { id, input, .. })| {
             let keys = facts.tracks(id).and_then(|tracks| tracks.newest()).into_iter().flat_map(|it| it.keys());
-            keys.chain([0]).map(move |key| (input, key, place))
+            let own = view.filter(|_| facts.graph().space(id).is_some()).map_or(Some(0), |view| view.key);
+            keys.chain(own).map(move |key| (input, key, place))
         });
         meters.collect()
     }

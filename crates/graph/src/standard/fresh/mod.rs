@@ -29,7 +29,7 @@ impl<T: Data> Reactor for Fresh<T> {
     const VERSION: u32 = 2;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<i64> {
-        Ok(self.0.take(inputs.facts(), Detail::Inputs, wave).inputs as i64)
+        Ok(self.0.take(&inputs, Detail::Inputs, wave).inputs as i64)
     }
 
     fn tracking(_: &FreshParams) -> Option<Tracking> {
@@ -53,7 +53,7 @@ impl<N: Number> Reactor for FreshSum<N> {
     const VERSION: u32 = 2;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<N> {
-        let roll = self.0.take(inputs.facts(), Detail::Values, wave);
+        let roll = self.0.take(&inputs, Detail::Values, wave);
         if roll.too_wide > 0 {
             return Err(Error::overflow());
         }
@@ -80,7 +80,7 @@ impl Reactor for FreshKeys {
     const VERSION: u32 = 2;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<i64> {
-        Ok(self.0.take(inputs.facts(), Detail::Keys, wave).fresh.len() as i64)
+        Ok(self.0.take(&inputs, Detail::Keys, wave).fresh.len() as i64)
     }
 
     fn tracking(_: &FreshParams) -> Option<Tracking> {
@@ -114,7 +114,7 @@ impl Reactor for StaleKeys {
     const VERSION: u32 = 2;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<Stale> {
-        let stale = &self.0.take(inputs.facts(), Detail::Keys, wave).stale;
+        let stale = &self.0.take(&inputs, Detail::Keys, wave).stale;
         let meters = stale.iter().take(LISTED_MAX).map(|&(input, key, _)| (inputs.get(input).name().to_owned(), key));
         Ok(Stale { count: stale.len(), meters: meters.collect() })
     }

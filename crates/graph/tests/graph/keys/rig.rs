@@ -95,6 +95,11 @@ impl KeyedRig {
         Self { whole, apart, wave: 0, writes: Vec::new(), changes: Changes::new() }
     }
 
+    /// Gives up the engines that are cut apart, for a large graph that only serves as a model.
+    pub fn uncut(self) -> Self {
+        Self { apart: Vec::new(), ..self }
+    }
+
     fn engines(graph: &Arc<Graph>, states: &States) -> (Engine, Vec<Engine>) {
         let engine = |owned: Vec<_>| Engine::new(graph.clone(), &owned, &mut |id| states.get(&id).cloned()).unwrap();
         (engine(all_ids(graph)), cut(graph).into_iter().map(engine).collect())
@@ -123,6 +128,9 @@ impl KeyedRig {
         let (time, writes, graph) = (time.into(), std::mem::take(&mut self.writes), self.whole.graph().clone());
         self.wave += 1;
         self.changes = run(std::slice::from_mut(&mut self.whole), self.wave, time, &writes);
+        if self.apart.is_empty() {
+            return self;
+        }
         assert_eq!(run(&mut self.apart, self.wave, time, &writes), self.changes, "the cut shows in wave {}", self.wave);
         let saved = States::from_iter(self.whole.save());
         self.whole = Engine::new(graph.clone(), &all_ids(&graph), &mut |id| saved.get(&id).cloned()).unwrap();
@@ -150,7 +158,8 @@ impl KeyedRig {
             let was = new.predecessor(id, &old)?;
             Some((id, new.carry_state(id, &old, was, saved.get(&was)?.clone()).unwrap()))
         };
-        (self.whole, self.apart) = Self::engines(&new, &all_ids(&new).into_iter().filter_map(carry).collect());
+        let (whole, apart) = Self::engines(&new, &all_ids(&new).into_iter().filter_map(carry).collect());
+        (self.whole, self.apart) = (whole, if self.apart.is_empty() { Vec::new() } else { apart });
         Ok(self)
     }
 
