@@ -4,7 +4,7 @@ use crate::append::append;
 use crate::author::former_inputs::FormerInputs;
 use crate::author::keyed::Keys;
 use crate::author::reactor::{Moment, Passed};
-use crate::chunk::{scoped, staggered};
+use crate::chunk::{scoped, staggered, unscoped};
 use crate::error::excerpt;
 use crate::graph::Setup;
 use crate::guard::{Activity, faulty_price, guarded, watched};
@@ -388,6 +388,11 @@ impl Runner {
 
     pub fn restore(&mut self, setup: &Setup, root: &[u8], chunks: &[Chunk]) -> Result<()> {
         scoped(chunks, || self.restore_in_scope(setup, root)).0
+    }
+
+    /// From bytes that were saved outside any scope, and so hold their chunks.
+    pub fn restore_unscoped(&mut self, setup: &Setup, bytes: &[u8]) -> Result<()> {
+        unscoped(|| self.restore_in_scope(setup, bytes))
     }
 
     fn restore_in_scope(&mut self, setup: &Setup, bytes: &[u8]) -> Result<()> {

@@ -9,7 +9,7 @@ use std::hint::black_box;
 use std::process::{Command, ExitCode};
 use std::time::Duration;
 use wavefront::local::Launch;
-use wavefront::{App, Custom, Error, Graph, Kinds, Level, Reactor, Result, View, Wave};
+use wavefront::{App, Custom, Error, Graph, Input, Kinds, Level, Reactor, Result, View, Wave};
 use wavefront_core::history::{Archive, WhatIf};
 
 const TIMEOUT_MS: u64 = 500;
@@ -259,6 +259,54 @@ fn a_faulty_price_costs_its_bill_nothing(fault: i64) {
     assert_unharmed(cluster);
 }
 
+/// Adds up its updates. One below 0 orders a fault.
+#[derive(Default, Serialize, Deserialize)]
+struct Obedient(i64);
+
+impl Reactor for Obedient {
+    type Inputs = Input<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, input: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        for update in input.updates() {
+            if update < 0 { commit(FAULTS[(-1 - update) as usize].0) } else { self.0 += update }
+        }
+        Ok(self.0)
+    }
+}
+
+fn a_faulty_key_costs_the_others_nothing() {
+    const KEYS: u64 = 200;
+    let graph = json!({"keys": {"meter": {"expected": KEYS, "retain_days": 1}},
+        "sources": [{"name": "wh", "per": "meter"}],
+        "reactors": [{"name": "used", "kind": "obedient", "per": "meter", "inputs": ["wh"]},
+            {"name": "all", "kind": "top", "inputs": ["used"], "params": {"n": 1}}]});
+    let timeout = format!("reactor_timeout_ms={TIMEOUT_MS}");
+    let mut cluster = Cluster::of(std::env::current_exe().unwrap(), 3, Some(&graph), &[&timeout]);
+    let node = cluster.node(0);
+    for seq in 1..=3 {
+        let value = |key: u64| if seq == 2 && key < FAULTS.len() as u64 { -1 - key as i64 } else { key as i64 };
+        let updates = Value::from_iter((0..KEYS).map(|key| json!({"source": "wh", "key": key, "value": value(key)})));
+        eventually("a write", || Some(()).filter(|()| node.try_write(seq, updates.clone()).0 == 200));
+        let read = || node.call("GET", "/v1/read?signals=used,all", "").1["values"].take();
+        let values = eventually("the keys", || Some(read()).filter(|it| !it.is_null()));
+        for key in 0..KEYS {
+            let shown = &values["used"]["keys"][key.to_string()];
+            // A panic is over with the next run.
+            match FAULTS.get(key as usize).filter(|_| seq == 2 || (seq == 3 && key > 0)) {
+                Some((_, cause)) => assert!(shown["error"].as_str().is_some_and(|it| it.contains(cause)), "{shown}"),
+                None => assert_eq!(*shown, key * seq, "key {key}"),
+            }
+        }
+        assert_eq!(values["all"], json!([[KEYS - 1, (KEYS - 1) * seq]]));
+    }
+    let listed = node.get("/v1/status")["quarantined"].take();
+    let mut keys = Vec::from_iter(listed.as_array().unwrap().iter().map(|it| it["key"].as_u64()));
+    keys.sort_unstable();
+    assert_eq!((keys, cluster.reap()), (vec![Some(1), Some(2), Some(3)], vec![]), "{listed}");
+}
+
 /// Its output is another in each process.
 #[derive(Default, Serialize, Deserialize)]
 struct Fickle;
@@ -275,7 +323,7 @@ impl Reactor for Fickle {
 
 fn kinds() -> Kinds {
     let kinds = Kinds::standard().kind::<Faulty<1>>("faulty").kind::<Faulty<2>>("faulty_v2").migration(migrate);
-    kinds.kind::<Touchy>("touchy").kind::<Fickle>("fickle").value_type::<OnRead>()
+    kinds.kind::<Touchy>("touchy").kind::<Fickle>("fickle").kind::<Obedient>("obedient").value_type::<OnRead>()
 }
 
 fn used(kind: &str) -> Value {
@@ -338,6 +386,7 @@ fn main() -> ExitCode {
         scope.spawn(a_slow_save_or_restore_keeps_its_state);
     });
     (1..=2).for_each(a_faulty_price_costs_its_bill_nothing);
+    a_faulty_key_costs_the_others_nothing();
     a_replay_compares_a_reactor_up_to_the_edit_that_ends_it(json!({"remove": ["used"]}));
     a_replay_compares_a_reactor_up_to_the_edit_that_ends_it(json!({"reactors": used("total")}));
     a_quarantine_is_restored_and_spares_a_mended_reactor_in_a_replay();

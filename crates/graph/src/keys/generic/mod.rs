@@ -88,13 +88,13 @@ impl Operator for PerKey {
 
     fn check(&self, keys: &Keys) -> Result<()> {
         let state = &keys.blank.row.state;
-        if state.is_empty() { Ok(()) } else { self.runner().restore(self.graph.setup(self.id), state, &[]) }
+        if state.is_empty() { Ok(()) } else { self.runner().restore_unscoped(self.graph.setup(self.id), state) }
     }
 
     fn migrate(&self, _: u32, state: &[u8]) -> Result<Keys> {
         let (mut keys, mut runner, setup) = (Keys::of_any_kind(state)?, self.runner(), self.graph.setup(self.id));
         let mut migrate = |row: &mut Row| {
-            runner.restore(setup, &row.state, &[])?;
+            runner.restore_unscoped(setup, &row.state)?;
             row.store(&runner, setup).map_err(crate::Error::new)
         };
         if !keys.blank.row.state.is_empty() {

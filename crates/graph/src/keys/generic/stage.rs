@@ -263,7 +263,7 @@ impl Stage {
     /// Runs the key that is [loaded](Self::load), and brings its row and its value up to date.
     pub fn run(&mut self, part: PartView, key: Option<u64>, row: &mut Row, value: &mut Value) -> Ran {
         let (facts, graph) = (part.wave.facts, part.wave.graph());
-        if let Err(error) = self.runner.restore(graph.setup(self.wiring.id), &row.state, &[]) {
+        if let Err(error) = self.runner.restore_unscoped(graph.setup(self.wiring.id), &row.state) {
             self.runner = Runner::new(graph.setup(self.wiring.id), self.wiring_hash);
             self.runner.quarantine(&format!("its saved state cannot be used: {error}"));
         }

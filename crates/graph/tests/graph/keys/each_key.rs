@@ -67,8 +67,9 @@ fn reactors() -> Vec<Json> {
         reactor("grown", "grown", &["total"], none.clone()),
         reactor("regrown", "grown", &["own"], none.clone()),
         reactor("at_spot", "priced", &["spot", "a"], none.clone()),
-        reactor("own_price", "linear", &["rate", "spot"], json!({"weights": [2, 1]})),
+        reactor("own_price", "linear", &["a", "spot"], json!({"weights": [2, 1]})),
         reactor("at_own", "priced", &["own_price", "b"], none.clone()),
+        reactor("at_rate", "priced", &["rate", "used"], none.clone()),
         reactor("latest", "latest", &["a", "b"], none),
     ]
 }
@@ -155,6 +156,8 @@ impl Twins {
         let value = if name == "volts" { Value::Float(ints[0] as f64 / 4.0) } else { Value::Int(ints[0]) };
         let (sort, revision) = (random.random_range(0..10), self.keyed.wave);
         let has_spans = name == "b" && random.random();
+        let times = [self.time.time_ms, at_ms].map(|time_ms| time_ms as i64 - START as i64);
+        println!("wave {}: {name} of {key}, sort {sort}, {times:?}, {ints:?}, spans {has_spans}", revision + 1);
         for (rig, name) in [(&mut self.keyed, name.to_owned()), (&mut self.plain, name_of(name, key))] {
             let (source, is_event) = (rig.id(&name), name.starts_with("event"));
             let undated = Update::new(source, key, value.clone());
@@ -179,9 +182,10 @@ impl Twins {
     fn wave(&mut self, edit: Option<&Json>) {
         let time_ms = self.time.time_ms + [0, 100, 400, 900, 900, 4000].choose(&mut self.random).unwrap();
         self.time = self.time.then(time_ms, time_ms);
+        // Without a date, a key that has had no update would be wired for all times, but only in the plain graph.
         if let Some([keyed, plain]) = edit.map(both_forms) {
-            self.keyed.edit(keyed, None, self.time).unwrap();
-            self.plain.edit(plain, None, self.time).unwrap();
+            self.keyed.edit(keyed, Some(time_ms), self.time).unwrap();
+            self.plain.edit(plain, Some(time_ms), self.time).unwrap();
         }
         // Keys come one after the other.
         let keys = &KEYS[..KEYS.len().min(1 + self.keyed.wave as usize / 12)];

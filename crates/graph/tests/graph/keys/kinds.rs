@@ -158,6 +158,7 @@ impl Reactor for Priced {
             let mut price_at = |at_ms| self.history.at(&price, at_ms).and_then(Result::ok).unwrap_or(1000);
             self.cost = self.amounts.iter().map(|&(at_ms, amount)| amount * price_at(at_ms)).sum();
         }
+        self.history.next_change(&price, wave.time_ms()).into_iter().for_each(|next_ms| wave.wake_at(next_ms));
         Ok(self.cost * 100 + self.history.now(&price, wave).unwrap_or(-1))
     }
 }

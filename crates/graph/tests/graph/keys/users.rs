@@ -147,6 +147,31 @@ fn a_new_key_has_counted_the_plain_inputs_and_passes_that_on() {
 }
 
 #[test]
+fn a_timeline_follows_a_lookup_through_late_prices_and_mappings() {
+    let signals = [
+        per("meter", source("in", "last")),
+        per("meter", source("plan", "last")),
+        json!({"name": "low", "initial": 2}),
+        json!({"name": "high", "initial": 5}),
+        per("meter", reactor("price", "lookup", &["plan", "low", "high"], Json::Null)),
+        per("meter", reactor("cost", "priced", &["price", "in"], Json::Null)),
+    ];
+    let mut rig = KeyedRig::of(graph(&kinds(), &signals).unwrap());
+    for key in [1, 2] {
+        rig.write("plan", key, 0, Some(NOW - 9000)).write("plan", key, key - 1, Some(NOW - 100));
+        rig.write("in", key, 10, Some(NOW - 5000));
+    }
+    // The last two digits are the price now.
+    assert_eq!(rig.wave(NOW).json("cost"), json!({"1": 2002, "2": 2005}));
+    rig.write("plan", 2, 1, Some(NOW - 6000)).wave(NOW + 1);
+    assert_eq!(rig.json("cost"), json!({"1": 2002, "2": 5005}));
+    rig.write("low", 0, 3, Some(NOW - 7000)).write("low", 0, 2, Some(NOW - 10)).wave(NOW + 2);
+    assert_eq!(rig.json("cost"), json!({"1": 3002, "2": 5005}));
+    rig.write("plan", 1, 1, Some(NOW + 30_000)).write("in", 1, 1, Some(NOW)).wave(NOW + 3);
+    assert_eq!(rig.json("cost"), json!({"1": 3202, "2": 5005}), "a mapping that lies ahead does not hold yet");
+}
+
+#[test]
 fn ages_behind_keyed_increments_are_refused() {
     let signals = [
         per("meter", source("in", "last")),
