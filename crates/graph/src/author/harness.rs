@@ -147,7 +147,9 @@ impl<R: Reactor> Harness<R> {
     pub fn wave_with_clock(&mut self, time_ms: u64, clock_ms: u64) -> Result<R::Output> {
         assert!(time_ms >= self.time.time_ms, "wave time never falls, and it is {} already", self.time.time_ms);
         (self.wave, self.time) = (self.wave + 1, self.time.then(time_ms, clock_ms));
-        self.restored.save_changed(|_, _| {}).iter().for_each(|(_, cause)| panic!("{cause}"));
+        if let Some((_, cause)) = self.restored.save_changed(|_, _| {}).first() {
+            panic!("{cause}");
+        }
         self.restored.restore_reactor(self.id, &self.restored.save_reactor(self.id)).expect("the state reads back");
         let (updates, failures) = (std::mem::take(&mut self.updates), std::mem::take(&mut self.failures));
         for engine in [&mut self.steady, &mut self.restored] {
