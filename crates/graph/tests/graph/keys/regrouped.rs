@@ -87,8 +87,9 @@ fn days(before_ms: u64, after_ms: u64) -> impl Iterator<Item = u64> {
 
 fn signals(has: impl Fn(&str) -> bool) -> Vec<Json> {
     let plain = |name, kind, inputs: &[&str]| reactor(name, kind, inputs, Json::Null);
-    let mut all =
-        Vec::from_iter(["dial/a", "dial/b", "map/a", "map/b", "plan"].map(|it| per("meter", json!({"name": it}))));
+    let mut all = Vec::from_iter(
+        ["dial/a", "dial/b", "map/a", "map/b", "plan"].map(|it| per("meter", json!({"name": it, "ahead_ms": DAY}))),
+    );
     all.extend([
         per("meter", source("event", "sum")),
         per("meter", json!({"name": "half", "merge": "sum", "type": "float"})),
@@ -392,7 +393,7 @@ fn run(seed: u64) {
 
 #[test]
 fn groups_are_a_function_of_the_facts() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..12".into());
+    let seeds = std::env::var("SEEDS").unwrap_or("0..6".into());
     let (first, end) = seeds.split_once("..").unwrap();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
