@@ -127,9 +127,12 @@ fn takes_amounts(graph: &Graph, reader: SignalId, id: SignalId) -> bool {
 
 /// A time that no calendar has is an error for its reader, whatever the bounds.
 pub(super) fn period_of(calendar: &Calendar, time_ms: u64) -> Range<u64> {
-    let period = calendar.around(time_ms).unwrap_or(time_ms..u64::MAX);
-    // A reader's first period begins with its wiring.
-    if time_ms < period.start { 0..period.start } else { period }
+    // A reader has no periods before its wiring.
+    if time_ms < calendar.first_ms {
+        0..calendar.first_ms
+    } else {
+        calendar.around(time_ms).unwrap_or(time_ms..u64::MAX)
+    }
 }
 
 pub(crate) fn common(one: Range<u64>, other: Range<u64>) -> Range<u64> {

@@ -12,7 +12,7 @@ pub(crate) struct Calendar {
     /// Each from the start of its first period on.
     stretches: Vec<(u64, PeriodParams)>,
     /// The reactor has no amounts before this, so the period that holds it starts here.
-    first_ms: u64,
+    pub first_ms: u64,
     /// The period that was asked for last, which the next amount is likely to be in too.
     last: Cell<(u64, u64)>,
 }
