@@ -104,7 +104,10 @@ impl<N: Number, P: Fallback<N>> Bill<N, P> {
             restated_ms: facts.is_edit_wave().then(|| facts.graph().restates_from(facts.reactor())).flatten(),
             emit: &mut |cost| wave.emit(cost),
         };
-        meters.pieces().iter().for_each(|piece| account.take(piece, pricing));
+        match wave.is_passing_on() {
+            true => meters.pieces().iter().for_each(|piece| account.take(piece, pricing)),
+            false => account.take_together(meters.pieces(), pricing),
+        }
         Piece::of_sum::<N>(&Piece::undated(arrival, 0), undated, |piece| account.take(&piece, pricing));
         match old_amounts {
             Some(old) => account.settle(&|times, each| old.complete(pull(times.clone(), each), times, each), pricing),

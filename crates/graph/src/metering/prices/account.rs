@@ -118,6 +118,29 @@ impl<N: Number> Account<N> {
         parts(piece, pricing.price, [version]).for_each(|(part, [cost])| self.charge(part, cost, pricing));
     }
 
+    /// The same for a bill whose costs nobody reads one by one. Ints in a row that have one price are added up first.
+    pub fn take_together(&mut self, mut pieces: &[Piece], pricing: &mut Pricing<N>) {
+        let may_add_up = N::IS_EXACT && pieces.len() > 1 && pricing.price.holds_between_changes();
+        let is_plain = |it: &Piece| {
+            may_add_up && it.arrival.is_none() && it.phase == Phase::Now && matches!(it.original, Original::Even(_))
+        };
+        while let [first, rest @ ..] = pieces {
+            let step = is_plain(first).then(|| pricing.price.cost(When::dated(first.from_ms), Version::Edited));
+            let Some((cost @ UnitCost::Known(_), until_ms)) = step.filter(|step| first.to_ms <= step.1) else {
+                self.take(first, pricing);
+                pieces = rest;
+                continue;
+            };
+            let is_within = |it: &&Piece| is_plain(it) && first.from_ms <= it.from_ms && it.to_ms <= until_ms;
+            let mut sum = N::Sum::default();
+            for piece in pieces.iter().take_while(is_within) {
+                piece.add_to::<N>(&mut sum);
+                (self.dated_until_ms, pieces) = (self.dated_until_ms.max(piece.to_ms), &pieces[1..]);
+            }
+            Piece::of_sum::<N>(&Piece::point(first.from_ms, 0), &sum, |all| self.charge(all, cost, pricing));
+        }
+    }
+
     /// Prices anew the amounts of the times whose price this wave has changed.
     pub fn settle(&mut self, pull: Pull, pricing: &mut Pricing<N>) {
         let (price, shifted, now) = (pricing.price, pricing.price.shifted(), Stamp::from(pricing.price.arrival));

@@ -309,6 +309,13 @@ impl<'a> Price<'a> {
         self.schedule.is_ever_by_waves() || self.facts.graph().is_repriceable(self.facts.reactor())
     }
 
+    /// Whether every moment of a [step](Self::cost) has its cost. A user's kind may read the time without saying so.
+    pub(super) fn holds_between_changes(&self) -> bool {
+        let has_authors = |basis: &Basis| basis.formula.as_ref().is_some_and(Formula::has_authors);
+        let is_plain = self.inherited.is_none() && self.key.is_none() && !self.facts.is_edit_wave();
+        is_plain && !self.schedule.stretches().any(|(basis, _)| has_authors(basis))
+    }
+
     /// Whether this wave has given the signal another definition.
     pub fn is_edited(&self) -> bool {
         self.edited_ms(false).is_some()
