@@ -75,11 +75,14 @@ impl Facts<'_> {
         sheet.lose(0, self.with_unkept(slot, series.lost()));
     }
 
-    /// A source keeps its undated updates only if some reader needs them.
+    /// The wave times of a plain source's undated updates, unless some reader needs it to keep them.
+    pub fn unkept(self, id: SignalId) -> Option<Range<u64>> {
+        let (sources, slot) = (&self.held.sources, self.held.slot(id)?);
+        ((slot as usize) < sources.len() && !sources.series(slot).has_undated()).then(|| sources.undated_times(slot))?
+    }
+
     fn with_unkept(self, slot: u32, lost: Lost) -> Lost {
-        let sources = &self.held.sources;
-        let has_unkept = (slot as usize) < sources.len() && !sources.series(slot).has_undated();
-        Lost { undated: if has_unkept { sources.undated_times(slot) } else { lost.undated }, ..lost }
+        Lost { undated: self.unkept(self.id(slot)).or(lost.undated), ..lost }
     }
 
     /// `shown` has the keys of a keyed output.

@@ -248,7 +248,7 @@ mod tests {
             Value::Error("\"no\"".into()),
         ];
         let entry =
-            |_| (rng.random_range(0..30) << rng.random_range(0..2) * 58, values.get(rng.random_range(0..6)).cloned());
+            |_| (rng.random_range(0..30) << (rng.random_range(0..2) * 58), values.get(rng.random_range(0..6)).cloned());
         (0..20).map(entry).collect()
     }
 

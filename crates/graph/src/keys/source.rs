@@ -9,7 +9,7 @@ use crate::source::Rules;
 use crate::source::dates::{stamp, time_of};
 use crate::source::logbook::{Intake, Logbook, datum_of};
 use crate::source::readings::Arrived;
-use crate::store::{Lost, Sample, Series};
+use crate::store::{Sample, Series};
 use crate::{
     Cause, Change, Data, ExactSum, Fact, FloatSum, Graph, IntSum, Kept, Merge, Number, Reading, Result, Sender,
     SetAside, SignalId, Tracking, Value, WaveTime,
@@ -126,11 +126,9 @@ impl SourcePart {
         news.changes[told..].iter().map(Err).for_each(each);
     }
 
-    /// The times of the updates that its series lacks.
-    pub fn lost(&self) -> Lost {
-        let lost = self.series().lost();
-        let until_ms = self.unkept_until_ms.max(lost.undated.as_ref().map_or(0, |times| times.end));
-        Lost { undated: if self.unkept_until_ms > 0 { Some(0..until_ms) } else { lost.undated }, ..lost }
+    /// The wave times of the undated updates that no reader has needed it to keep.
+    pub fn unkept(&self) -> Option<std::ops::Range<u64>> {
+        Some(0..self.unkept_until_ms).filter(|times| !times.is_empty())
     }
 
     pub(super) fn aside(&self) -> Option<&SetAside> {
