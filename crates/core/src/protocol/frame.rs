@@ -5,6 +5,9 @@ use crate::types::Wave;
 use std::sync::Arc;
 use wavefront_graph::{SignalId, Value};
 
+/// A value's place in a frame, and a place among its keys.
+type Place = (usize, usize);
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Frame {
     /// The one in force in this wave, to which the signals' numbers belong.
@@ -36,11 +39,7 @@ impl Frame {
 
     /// Its values from a place on, as far as about so many [`key_bytes`](Self::key_bytes) reach, and the place of the
     /// rest. A signal with `per` may be split. The first place is the default.
-    pub fn part(
-        &self,
-        (mut nth, mut from): (usize, usize),
-        mut bytes: usize,
-    ) -> (Vec<(SignalId, Value)>, Option<(usize, usize)>) {
+    pub fn part(&self, (mut nth, mut from): Place, mut bytes: usize) -> (Vec<(SignalId, Value)>, Option<Place>) {
         let mut values = vec![];
         while let Some((signal, value)) = self.values.get(nth).filter(|_| bytes > 0) {
             let (own, rest) = match value {

@@ -56,7 +56,9 @@ impl Writer {
         self.forgotten_until_ms = self.forgotten_until_ms.max(page.forgotten_until_ms);
         for (key, rows) in &page.keys {
             let comma = if std::mem::replace(&mut self.has_keys, true) { "," } else { "" };
-            json.extend(self.is_by_key.then(|| format!("{comma}\"{key}\":").into_bytes()).unwrap_or_default());
+            if self.is_by_key {
+                json.extend(format!("{comma}\"{key}\":").into_bytes());
+            }
             let rows = serde_json::Serializer::new(&mut json).collect_seq(rows.iter().map(SeriesRow::as_json));
             rows.expect("rows have only strings for keys");
         }

@@ -293,6 +293,8 @@ fn over_grpc_each_call_needs_its_role() {
         for (client, signals) in [(&writer, "total"), (&narrow, "zero"), (&narrow, "*")] {
             assert!(matches!(client.read([signals]).await.err(), Some(Error::Denied(_))));
             assert!(matches!(client.sink([signals]).next().await.err(), Some(Error::Denied(_))));
+            assert!(matches!(client.read_in_parts([signals]).await.err(), Some(Error::Denied(_))));
+            assert!(matches!(client.series(signals, 0..1).read().await.err(), Some(Error::Denied(_))));
         }
         assert!(matches!(narrow.graph(&wavefront::Kinds::standard()).await.err(), Some(Error::Denied(_))));
 
