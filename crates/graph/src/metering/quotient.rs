@@ -111,6 +111,8 @@ impl Quotient {
         };
 
         let mut kept = *self.kept.get_or_insert_with(|| Kept::NOTHING.widen(0, graph, id));
+        // What is kept exactly may begin earlier after this wave.
+        let first_ms = self.start_for(first_ms);
         let old = self.since(first_ms, before);
         // No lump may join the edit's own wave to what lies before its date.
         let is_restated = |it: &Piece| it.phase == Phase::Restated || it.arrival.map(|it| it.wave) >= graph.edit_wave();
@@ -157,11 +159,15 @@ impl Quotient {
         }
     }
 
+    /// The latest time up to this one that no lump crosses.
+    fn start_for(&self, from_ms: u64) -> u64 {
+        let is_exact = self.kept.is_some_and(|kept| kept.exact_from_ms <= from_ms);
+        if is_exact { from_ms } else { quarter_hour_of(from_ms).start }
+    }
+
     /// The quotient's amounts from this time's quarter hour on, in order.
     fn since(&self, from_ms: u64, divisions: &Divisions) -> Vec<Piece> {
-        let is_exact = self.kept.is_some_and(|kept| kept.exact_from_ms <= from_ms);
-        divisions
-            .divide(self.terms.since(if is_exact { from_ms } else { quarter_hour_of(from_ms).start }), self.numerator)
+        divisions.divide(self.terms.since(self.start_for(from_ms)), self.numerator)
     }
 }
 

@@ -111,7 +111,10 @@ fn doubt_the_past(
     }
     let mut partial_tracks = Vec::new();
     for (id, reader) in graph.ids().zip(&facts.definitions) {
+        // What lay ahead of the clocks that were set back may have expired already.
+        let lacks_later = reader.listings.iter().any(|it| doubts[it.input.index()].kept_from_ms > time.clock_ms());
         let is_open = &mut doubts[id.index()].is_open;
+        *is_open |= lacks_later && time.clock_ms() < time.time_ms;
         let is_partial = |input: SignalId| facts.updates(input).kept_from_ms > 0;
         for listing in &reader.listings {
             let (input, was) = (&facts.definitions[listing.input.index()], &earlier[listing.input.index()]);

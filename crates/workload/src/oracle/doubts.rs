@@ -2,7 +2,7 @@
 
 use super::books::Books;
 use super::rules::Facts;
-use super::rules::definition::{Definition, Role, Rule};
+use super::rules::definition::{Definition, PricePart, Role, Rule};
 use super::rules::time::NEVER;
 use std::collections::BTreeSet;
 use wavefront_graph::{Graph, SignalId};
@@ -74,6 +74,9 @@ impl Doubt {
                             || is_removed(part.signal)
                             || (part.goes_by_waves && part.signal.index() >= graph.len())
                     });
+            let is_replaced =
+                |part: &PricePart| part.goes_by_waves && facts.definitions[part.signal.index()].is_replacement;
+            self.is_open |= reader.price_parts.iter().any(is_replaced);
             self.is_open |= self.may_be_unknown && reader.form.newest().params.get("fallback_price").is_some();
         }
         self

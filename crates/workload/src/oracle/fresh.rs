@@ -3,6 +3,7 @@
 use super::kinds::{Verdict, View};
 use super::number::Number;
 use super::rules::readings::Entry;
+use super::rules::time::NEVER;
 use serde_json::{Value as Json, json};
 use wavefront_graph::Value;
 
@@ -35,14 +36,13 @@ impl Freshness {
         (self.outages, self.is_open) = (earlier.outages, earlier.is_open);
     }
 
-    fn is_fresh(&self, entry: &Entry, now_ms: u64) -> bool {
-        let heard_ms = entry.end_ms().min(entry.due_ms);
+    fn is_fresh(&self, heard_ms: u64, now_ms: u64) -> bool {
         let outages_ms: u64 =
             self.outages.iter().map(|&(from_ms, to_ms)| to_ms.saturating_sub(from_ms.max(heard_ms))).sum();
         now_ms - heard_ms - outages_ms < self.ms
     }
 
-    /// Behind a `register` or an `energy`, they are those of its present inputs. `None` if any is no source's.
+    /// Behind a `register` or an `energy`, they are those of its present inputs. `None` if it cannot tell of all.
     fn meters(&self, view: &View) -> Option<Vec<Heard>> {
         let (facts, mut meters) = (&view.books().facts, Vec::new());
         for (input, id) in view.inputs().iter().enumerate() {
@@ -55,7 +55,13 @@ impl Freshness {
                     let Some(last) = counting.clone().next_back() else { continue };
                     let value =
                         metering.and_then(|it| meter.track(it)).map_or(last.number(), |track| Some(track.newest));
-                    let is_fresh = counting.rfind(|entry| self.is_fresh(entry, view.now.time_ms)).is_some();
+                    let now_ms = view.now.time_ms;
+                    let is_fresh = counting.clone().rev().any(|it| self.is_fresh(it.end_ms().min(it.due_ms), now_ms));
+                    // Once another has been withdrawn, a reading that came early may count from its date.
+                    let has_withdrawn = || meter.entries.items().iter().any(|it| it.due_ms != NEVER && !it.counts);
+                    let is_early =
+                        |it: &Entry| it.due_ms < it.end_ms() && self.is_fresh(it.end_ms().min(now_ms), now_ms);
+                    (is_fresh || !counting.any(is_early) || !has_withdrawn()).then_some(())?;
                     meters.push(Heard { input, key, is_fresh, value: value.unwrap_or_default() });
                 }
             }

@@ -1,6 +1,6 @@
 //! `so_far` and `close`: growth, cut into the periods of a calendar.
 
-use super::kinds::{Verdict, View, is_unknown};
+use super::kinds::{Verdict, View, is_unknown, says};
 use super::number::Number;
 use super::rules::calendar::Calendar;
 use super::rules::definition::Definition;
@@ -83,6 +83,9 @@ impl PeriodSums {
                 Ok(()) => Verdict::Is(shown.clone()),
                 Err(fault) => Verdict::Is(view.error(fault)),
             },
+            (None, Some(shown)) if view.now.date_ms < view.now.time_ms && says(shown, "the clocks have gone back") => {
+                Verdict::Open
+            }
             _ => view.unless_failed(1, self.amount(end_of(view.now.date_ms))),
         }
     }

@@ -167,7 +167,7 @@ impl Facts {
         self.weighted_inputs(id, Stretch { from_ms: 0, ..stretch }, &|ms| cuts(ms).min(bound(ms)), &mut |part| {
             parts.push(part)
         });
-        parts.sort_by_key(|part| part.at);
+        parts.sort_by_key(|part| (part.at.date_ms, part.at));
         for part in parts {
             let (offset, divisor) = self.definitions[id.index()].form.at(part.at).offset_and_divisor();
             let value = (offset + total + part.value) / divisor - (offset + total) / divisor;

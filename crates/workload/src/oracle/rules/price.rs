@@ -23,7 +23,9 @@ impl Facts {
             let update = self.next_update(bill, scope, |update| at.sees(update));
             let edit = Some(self.next_definition(bill, at.time_ms)).filter(|&ms| ms != NEVER).map(Moment::dated);
             let Some(next) = update.into_iter().chain(edit).min() else { return Number::ZERO };
-            at = Moment { is_before_waves: next.is_dated(), ..next };
+            // A calendar stays as far from the time as it was for the amount.
+            let date_ms = next.time_ms.wrapping_add(at.date_ms).wrapping_sub(at.time_ms);
+            at = Moment { date_ms, is_before_waves: next.is_dated(), ..next };
         }
     }
 
