@@ -117,12 +117,16 @@ impl Cluster {
 #[test]
 fn cells_give_what_one_engine_does_through_edits_splits_and_new_cuts() {
     let total = |name: &str, input: &str| json!({"name": name, "kind": "total", "per": "meter", "inputs": [input]});
+    let quarters = json!({"zone": "UTC", "period": "quarter_hour"});
     let edits = [
         json!({"reactors": [total("again", "wh")]}),
         json!({"sources": [{"name": "more", "per": "meter"}], "rewire": [{"name": "used", "add": ["more"]}]}),
         json!({"keys": {"house": {"expected": 5, "retain_days": 9}}, "sources": [{"name": "rooms", "per": "house"}]}),
         json!({"reactors": [{"name": "twice", "kind": "sum", "inputs": ["plain", "plain"]}]}),
         json!({"remove": ["again"]}),
+        json!({"reactors": [{"name": "owed", "kind": "bill", "per": "meter", "inputs": ["price", "wh"]}]}),
+        json!({"reactors": [{"name": "closed", "kind": "close", "per": "meter", "inputs": ["owed"], "params": quarters}]}),
+        json!({"retune": [{"name": "price", "params": {"weights": [3]}}]}),
         json!({"sources": [{"name": "plain", "per": "meter"}]}),
     ];
     let (mut changed, mut changes) = (0, 0);
@@ -130,8 +134,8 @@ fn cells_give_what_one_engine_does_through_edits_splits_and_new_cuts() {
         let random = &mut Random::seed_from_u64(seed);
         let spec = json!({
             "keys": {"meter": {"expected": 50, "retain_days": 9, "parts": random.random_range(1..12)}},
-            "sources": [{"name": "wh", "per": "meter"}, {"name": "plain"}],
-            "reactors": [total("used", "wh")],
+            "sources": [{"name": "wh", "per": "meter"}, {"name": "plain"}, {"name": "spot", "initial": 1}],
+            "reactors": [total("used", "wh"), {"name": "price", "kind": "linear", "inputs": ["spot"], "params": {"weights": [2]}}],
         });
         let mut cluster = Cluster::new(spec, 1);
         for _ in 0..40 {
@@ -147,7 +151,9 @@ fn cells_give_what_one_engine_does_through_edits_splits_and_new_cuts() {
             };
             changed += cluster.run(&Vec::from_iter((0..30).map(&mut update)));
             let goal = match random.random_range(0..2 * edits.len()) {
-                nth if nth < edits.len() => editing(&cluster.program, edits[nth].clone(), None),
+                nth if nth < edits.len() => {
+                    editing(&cluster.program, edits[nth].clone(), (seed % 3 == 0).then_some(START_MS))
+                }
                 nth => (nth % 3 == 0).then_some(Goal::Resize),
             };
             let (nodes, may_cut_anew) = (random.random_range(1..7), random.random_ratio(1, 4));

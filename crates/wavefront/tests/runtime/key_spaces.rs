@@ -69,6 +69,8 @@ fn keys_outlast_the_leader_a_restart_an_edit_a_replay_and_a_restore() {
     }
     let past = node.get(&format!("/v1/read?signals=used&keys={}&wave={first}", key(7)));
     assert_eq!(past["values"]["used"]["keys"], json!({key(7).to_string(): 21}));
+    shell.ok(&format!("edit --reactor since total wh --per meter --from {}", start_ms + HOUR_MS));
+    assert_eq!(node.values("since")["since"]["keys"], each_meter(6));
     shell.ok("replay");
 
     shell.ok("backup all.wfa");
