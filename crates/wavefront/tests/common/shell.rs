@@ -65,6 +65,17 @@ impl Drop for Running {
 }
 
 impl Cluster {
+    /// Starts a further node, which the cluster was not founded with.
+    pub fn join(&self, index: usize) -> Running {
+        let founder = &self.nodes()[0].command;
+        let flag = |name: &str| founder.iter().skip_while(|argument| *argument != name).nth(1).unwrap().as_str();
+        let (mut command, [peer, http]) = (Command::new(&founder[0]), super::free_addresses());
+        command.arg("node").arg("--dir").arg(self.dir.path().join(format!("joiner{index}")));
+        command.args(["--name", &format!("n{index}"), "--cluster", flag("--cluster"), "--join", flag("--listen")]);
+        command.args(["--zone", &format!("zone-{}", index % 3), "--listen", &peer, "--http", &http]);
+        Running::start(command.stderr(std::process::Stdio::null()))
+    }
+
     /// While all nodes run.
     pub fn leader(&self) -> usize {
         super::eventually("a leader", || {

@@ -3,7 +3,6 @@
 use crate::common::shell::{Running, Shell};
 use crate::common::{Cluster, Http, PATIENCE, WAVEFRONT, diamond, eventually, run};
 use serde_json::{Value, json};
-use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use wavefront::client::{Batch, Client, Error, Options};
 
@@ -255,17 +254,7 @@ fn a_cluster_grown_from_one_node_to_nine_spreads_its_reactors() {
     node.write(1, "in/7", 5);
     let mut sink = node.subscribe("signals=energy/7");
     sink.frame();
-    let founder = &cluster.nodes()[0].command;
-    let flag = |name: &str| founder.iter().skip_while(|argument| *argument != name).nth(1).unwrap().as_str();
-    let join = |index: usize| {
-        let mut command = Command::new(WAVEFRONT);
-        command.arg("node").arg("--dir").arg(cluster.dir.path().join(format!("joiner{index}")));
-        command.args(["--name", &format!("n{index}"), "--cluster", flag("--cluster"), "--join", flag("--listen")]);
-        command.args(["--zone", &format!("zone-{}", index % 3)]);
-        let [peer, http] = crate::common::free_addresses();
-        Running::start(command.args(["--listen", &peer, "--http", &http]).stderr(Stdio::null()))
-    };
-    let _joiners: Vec<Running> = (1..9).map(join).collect();
+    let _joiners: Vec<Running> = (1..9).map(|index| cluster.join(index)).collect();
     // The founder's cut has four cells, whose eight runners cannot reach nine nodes.
     eventually("every node to run a share", || {
         let status = node.get("/v1/status");

@@ -3,7 +3,7 @@
 use crate::common::shell::{Running, Shell};
 use crate::common::{Cluster, Http, WAVEFRONT, eventually};
 use serde_json::{Value, json};
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 use std::time::SystemTime;
 use wavefront::local::ClusterFile;
 
@@ -112,18 +112,8 @@ fn a_keyed_signal_spreads_over_the_nodes_that_join() {
     write_all(&node, 1, start_ms);
     let mut sink = node.subscribe(&format!("signals=used&keys={}", key(7)));
     sink.frame();
-    let founder = &cluster.nodes()[0].command;
-    let flag = |name: &str| founder.iter().skip_while(|argument| *argument != name).nth(1).unwrap().as_str();
-    let join = |index: usize| {
-        let mut command = Command::new(WAVEFRONT);
-        command.arg("node").arg("--dir").arg(cluster.dir.path().join(format!("joiner{index}")));
-        command.args(["--name", &format!("n{index}"), "--cluster", flag("--cluster"), "--join", flag("--listen")]);
-        command.args(["--zone", &format!("zone-{}", index % 3)]);
-        let [peer, http] = crate::common::free_addresses();
-        Running::start(command.args(["--listen", &peer, "--http", &http]).stderr(Stdio::null()))
-    };
     // The founder has four cells of keys, and more state than may move at once.
-    let _joiners: Vec<Running> = (1..6).map(join).collect();
+    let _joiners: Vec<Running> = (1..6).map(|index| cluster.join(index)).collect();
     eventually("every node to run some keys", || {
         let status = node.get("/v1/status");
         let shares = status["nodes"].as_array()?.iter().map(|node| node["reactors"].as_u64().unwrap());
