@@ -124,6 +124,11 @@ fn cells_give_what_one_engine_does_through_edits_splits_and_new_cuts() {
         json!({"keys": {"house": {"expected": 5, "retain_days": 9}}, "sources": [{"name": "rooms", "per": "house"}]}),
         json!({"reactors": [{"name": "twice", "kind": "sum", "inputs": ["plain", "plain"]}]}),
         json!({"remove": ["again"]}),
+        json!({"sources": [{"name": "house_of", "per": "meter"}], "keys": {"house": {"expected": 5, "retain_days": 9}},
+            "reactors": [{"name": "by_house", "kind": "group_sum", "per": "house", "inputs": ["house_of", "used"]}]}),
+        json!({"reactors": [{"name": "all", "kind": "group_sum", "inputs": ["by_house"]}]}),
+        json!({"reactors": [{"name": "own_house", "kind": "lookup", "per": "meter", "inputs": ["house_of", "by_house"]}]}),
+        json!({"reactors": [{"name": "most", "kind": "top", "inputs": ["used"], "params": {"n": 3}}]}),
         json!({"reactors": [{"name": "owed", "kind": "bill", "per": "meter", "inputs": ["price", "wh"]}]}),
         json!({"reactors": [{"name": "closed", "kind": "close", "per": "meter", "inputs": ["owed"], "params": quarters}]}),
         json!({"retune": [{"name": "price", "params": {"weights": [3]}}]}),
@@ -138,7 +143,7 @@ fn cells_give_what_one_engine_does_through_edits_splits_and_new_cuts() {
             "reactors": [total("used", "wh"), {"name": "price", "kind": "linear", "inputs": ["spot"], "params": {"weights": [2]}}],
         });
         let mut cluster = Cluster::new(spec, 1);
-        for _ in 0..40 {
+        for _ in 0..60 {
             let (graph, now_ms) = (cluster.program.graph().clone(), time_of(cluster.wave).time_ms);
             let mut update = |_| Update {
                 at_ms: Some(now_ms - 60_000 * random.random_range(0..30)),
