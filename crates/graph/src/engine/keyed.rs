@@ -32,9 +32,20 @@ impl Circuit {
         let ran = on_signal(id, || barring(&barred, || self.keyed.run_next(facts)));
         ran.delta.into_iter().for_each(|delta| changed(id, &Value::Keys(delta)));
         self.passed_on.extend(ran.told.into_iter().map(|told| (id, Passed(Tidings::Keyed(told.into())))));
+        if ran.has_stopped {
+            self.passed_on.push((id, Passed(Tidings::Stopped)));
+            self.stop_gathering(id);
+        }
         if let Some(gathered) = ran.gathered {
             self.passed_on.push((id, Passed(Tidings::Gathered(gathered.clone()))));
             self.hear_gathered(id, gathered);
+        }
+    }
+
+    /// No result of the final side would be right without some of its keys.
+    pub(super) fn stop_gathering(&mut self, id: SignalId) {
+        for unit in self.held.graph.parts_of(id, false).chain([id]) {
+            self.quarantine(unit, "it lacks some keys, whose parts are quarantined");
         }
     }
 

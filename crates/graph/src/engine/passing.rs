@@ -34,6 +34,8 @@ pub(crate) enum Tidings {
     Keyed(Box<Told>),
     /// What the parts that gather for it in one engine tell its final side.
     Gathered(Bytes),
+    /// One of those parts is quarantined.
+    Stopped,
 }
 
 impl Passed {
@@ -85,6 +87,7 @@ impl Circuit {
             Tidings::Numerator(piece) => return self.held.numerators.entry(slot).or_default().push(piece),
             Tidings::Keyed(told) => return self.keyed.hear(id, *told),
             Tidings::Gathered(gathered) => return self.hear_gathered(id, gathered),
+            Tidings::Stopped => return self.stop_gathering(id),
             Tidings::Moved => signal.is_moved = true,
             Tidings::Rebased(value) => _ = self.held.rebased.insert(slot, value),
         }

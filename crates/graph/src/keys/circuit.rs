@@ -61,6 +61,8 @@ pub(crate) struct Ran {
     pub told: Vec<Told>,
     /// By a partial side.
     pub gathered: Option<Bytes>,
+    /// It is a partial side, and one of its parts has stopped.
+    pub has_stopped: bool,
 }
 
 impl KeyedSignal {
@@ -150,6 +152,11 @@ impl KeyedSignal {
         indexes.dedup();
         indexes.retain(|&index| self.parts[index as usize].as_ref().is_some_and(|part| part.is_owned));
         indexes
+    }
+
+    fn is_stopping(&self, index: u32) -> bool {
+        let body = self.parts[index as usize].as_ref().map(|part| &part.body);
+        matches!(body, Some(Body::Reactor(running)) if running.quarantine.is_stopping())
     }
 
     fn run_part(&mut self, index: u32, before: &[Self], facts: Facts, values: &mut Vec<(u64, Option<Value>)>) {
@@ -270,6 +277,7 @@ impl KeyedCircuit {
         }
         let (mut delta, mut ran) = (DeltaWriter::new(false), Ran::default());
         for index in indexes {
+            ran.has_stopped |= signal.is_partial && signal.is_stopping(index);
             signal.run_part(index, before, facts, &mut self.given);
             let part = signal.touch(index).expect("it has run");
             part.settle(&mut self.given, self.wave, &mut delta);

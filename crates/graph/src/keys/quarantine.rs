@@ -38,6 +38,11 @@ impl Quarantine {
         self.all.is_some()
     }
 
+    /// Whether it stops all keys, and has yet to show that.
+    pub fn is_stopping(&self) -> bool {
+        self.stops_all() && self.is_new
+    }
+
     pub fn stops(&self, key: u64) -> bool {
         self.keys.contains_key(&key)
     }

@@ -272,3 +272,19 @@ fn top_has_the_highest_values_and_the_lower_keys_among_equals() {
         assert_eq!(rig.json("floats"), json!(Vec::from_iter(best.iter().map(|&(key, it)| (key, it as f64 / 4.0)))));
     }
 }
+
+#[test]
+fn what_gathers_shows_an_error_once_a_part_of_its_partial_side_is_quarantined() {
+    let mut rig = feeders(&[reactor("best", "top", &["used"], json!({"n": 1}))]);
+    rig.series("dial", 7, THEN, DAY, &[0, 10]).write("feeder_of", 7, 1, Some(THEN)).wave(NOW);
+    for name in ["energy", "all", "best"] {
+        let part = rig.whole.graph().parts_of(rig.id(name), true).next().unwrap();
+        rig.quarantine(part, "it crashed");
+    }
+    for dial in [30, 40] {
+        rig.write("dial", 7, dial, Some(THEN + 2 * DAY)).wave(NOW);
+        for json in [rig.json("energy")["1"].take(), rig.json("all"), rig.json("best")] {
+            assert!(error(&json).ends_with("whose parts are quarantined"), "{json}");
+        }
+    }
+}

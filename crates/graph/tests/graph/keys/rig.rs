@@ -143,6 +143,10 @@ impl KeyedRig {
         self
     }
 
+    pub fn quarantine(&mut self, unit: SignalId, cause: &str) {
+        self.apart.iter_mut().chain([&mut self.whole]).for_each(|engine| engine.quarantine(unit, cause));
+    }
+
     /// An edit whose first wave will be at this time.
     pub fn edit(
         &mut self,
