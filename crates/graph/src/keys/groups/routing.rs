@@ -15,9 +15,12 @@ pub(crate) enum Routing {
     /// With all sources that have been its mapping.
     Mapped(Mapping, Vec<SignalId>),
     All,
-    /// The key from each time on: before and after the latest edit, each for dated and for undated amounts.
-    Picked([[Vec<(u64, Option<u64>)>; 2]; 2]),
+    /// Before and after the latest edit, each for dated and for undated amounts.
+    Picked([[PickedKeys; 2]; 2]),
 }
+
+/// Each from its time on.
+type PickedKeys = Vec<(u64, Option<u64>)>;
 
 /// `None` for the amounts that it leaves out.
 type Route = (Option<u64>, Range<u64>);
