@@ -40,8 +40,8 @@ Four million statements were not run. Each key had one statement, and a key with
   which would have landed whole in some step. Now the calendars of its readers decide before anything is asked, and a `sum` of groups shows an error for other steps.
 - **That a read changes nothing.** Prices remember what they have worked out until a wave ends. A series between two waves would have left those quotes for the next, which may bring a new price.
   A read now forgets them.
-- **That a total's pull tells what is missing.** It does for what has expired. An undated update that no reader needs is never kept, and a series would have left it out without a word.
-  Such steps now show an error. A keyed source knows those times only for a whole part, so one such update concerns all its keys.
+- **That a keyed total could lack undated updates.** Code was written to show an error for those, and its test found them all there: a keyed total makes its sources keep them.
+  Only plain totals, and sources that no keyed total reads, need that error.
 
 ## Left open
 - A subscription's snapshot could be a scan followed by a resume. A slow sink might then be further behind than the runners keep, and need a replay.

@@ -76,7 +76,7 @@ impl Facts<'_> {
     }
 
     /// The wave times of a plain source's undated updates, unless some reader needs it to keep them.
-    pub fn unkept(self, id: SignalId) -> Option<Range<u64>> {
+    fn unkept(self, id: SignalId) -> Option<Range<u64>> {
         let (sources, slot) = (&self.held.sources, self.held.slot(id)?);
         ((slot as usize) < sources.len() && !sources.series(slot).has_undated()).then(|| sources.undated_times(slot))?
     }

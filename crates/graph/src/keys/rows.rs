@@ -62,18 +62,12 @@ impl KeyedCircuit {
         // A group's own sums are among the parts that it sees.
         let view = KeyedWave { facts, signals: &self.signals[..=place], plain }.part(part.index);
         let tabulator = std::cell::LazyCell::new(|| Tabulator::new(view));
-        let of_source = |part: &HeldPart| if let Body::Source(source) = &part.body { source.unkept() } else { None };
-        let unkept =
-            inputs.clone().chain([own]).filter_map(of_source).chain(plain.iter().filter_map(|&id| facts.unkept(id)));
-        let has_amounts = sheet.query.step_ms.is_some() || matches!(own.body, Body::Source(_));
-        let unkept = Vec::from_iter(unkept.take_while(|_| has_amounts));
         for key in keys.by_ref() {
-            let row_key = if part.is_partial { sheet.query.key.unwrap_or(0) } else { key };
-            unkept.iter().for_each(|times| sheet.lose(row_key, Lost { dated: None, undated: Some(times.clone()) }));
             match (&signal.role, &own.body) {
                 (_, Body::Source(source)) => {
                     sheet.read_source(source.series(), key, key);
                     sheet.lose(key, source.series().lost());
+                    sheet.lose(key, Lost { dated: None, undated: source.unkept() });
                 }
                 (Role::Reactor(reactor), Body::Reactor(running)) if sheet.query.step_ms.is_none() => {
                     let name = facts.graph().name(part.signal);

@@ -254,12 +254,16 @@ fn a_group_tells_any_steps_by_the_mappings_of_their_times() {
 }
 
 #[test]
-fn undated_updates_that_are_not_kept_are_never_left_out_in_silence() {
-    let cluster = Cluster::of(WAVEFRONT.into(), 1, Some(&crate::keyed_reads::graph(100)), &[]);
+fn undated_updates_count_where_they_are_kept_and_are_never_left_out_in_silence() {
+    let mut graph = crate::keyed_reads::graph(100);
+    graph["sources"].as_array_mut().unwrap().push(json!({"name": "unread", "per": "meter", "merge": "sum"}));
+    let cluster = Cluster::of(WAVEFRONT.into(), 1, Some(&graph), &[]);
     let (node, t) = (cluster.node(0), start_ms());
-    write(&node, 1, json!([{"source": "m", "key": 7, "value": 5}]));
-    assert!(series(&node, "m&key=7", t, t + 5 * DAY)["forgotten_until_ms"].is_u64());
-    assert!(series(&node, "used&key=7", t, t + 5 * DAY)["rows"][0][1]["error"].is_string());
-    assert!(series(&node, "used", t, t + 5 * DAY)["keys"]["7"][0][1]["error"].is_string());
-    assert_eq!(series(&node, "used&key=7", t + 5 * DAY, t + 6 * DAY), json!({"rows": []}));
+    write(&node, 1, json!([{"source": "m", "key": 7, "value": 5}, {"source": "unread", "key": 7, "value": 5}]));
+    assert_eq!(series(&node, "used", t, t + 5 * DAY), json!({"keys": {"7": [[t, 5]]}}));
+    assert!(series(&node, "unread&key=7", t, t + 5 * DAY)["forgotten_until_ms"].is_u64());
+    assert!(
+        series(&node, &format!("unread&key=7&step_ms={}", 5 * DAY), t, t + 5 * DAY)["rows"][0][1]["error"].is_string()
+    );
+    assert_eq!(series(&node, "unread&key=7", t + 5 * DAY, t + 6 * DAY), json!({"rows": []}));
 }
