@@ -392,6 +392,7 @@ fn run(seed: u64) {
 }
 
 #[test]
+#[expect(clippy::disallowed_methods, reason = "a sweep names its seeds")]
 fn groups_are_a_function_of_the_facts() {
     let seeds = std::env::var("SEEDS").unwrap_or("0..6".into());
     let (first, end) = seeds.split_once("..").unwrap();
