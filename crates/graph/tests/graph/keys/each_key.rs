@@ -129,6 +129,8 @@ struct Twins {
     plain: KeyedRig,
     random: Random,
     time: WaveTime,
+    /// The waves in which the clocks are set back.
+    falls: std::ops::Range<u64>,
     /// The keys that each signal has had.
     had: BTreeSet<(String, u64)>,
 }
@@ -140,7 +142,7 @@ impl Twins {
         let rig =
             |spec| KeyedRig::of(Graph::new(&serde_json::from_value::<GraphSpec>(spec).unwrap(), &kinds()).unwrap());
         let (random, time) = (Random::seed_from_u64(seed), START.into());
-        Self { keyed: rig(keyed), plain: rig(plain).uncut(), random, time, had: BTreeSet::new() }
+        Self { keyed: rig(keyed), plain: rig(plain).uncut(), random, time, falls: 20..seed % 3 * 25, had: BTreeSet::new() }
     }
 
     fn write(&mut self, keys: &[u64]) {
@@ -181,11 +183,12 @@ impl Twins {
 
     fn wave(&mut self, edit: Option<&Json>) {
         let time_ms = self.time.time_ms + [0, 100, 400, 900, 900, 4000].choose(&mut self.random).unwrap();
-        self.time = self.time.then(time_ms, time_ms);
+        let clock_ms = time_ms - if self.falls.contains(&self.keyed.wave) { 2500 } else { 0 };
+        self.time = self.time.then(time_ms, clock_ms);
         // Without a date, a key that has had no update would be wired for all times, but only in the plain graph.
         if let Some([keyed, plain]) = edit.map(both_forms) {
-            self.keyed.edit(keyed, Some(time_ms), self.time).unwrap();
-            self.plain.edit(plain, Some(time_ms), self.time).unwrap();
+            self.keyed.edit(keyed, Some(clock_ms), self.time).unwrap();
+            self.plain.edit(plain, Some(clock_ms), self.time).unwrap();
         }
         // Keys come one after the other.
         let keys = &KEYS[..KEYS.len().min(1 + self.keyed.wave as usize / 12)];

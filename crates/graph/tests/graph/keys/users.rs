@@ -172,6 +172,27 @@ fn a_timeline_follows_a_lookup_through_late_prices_and_mappings() {
 }
 
 #[test]
+fn a_group_has_the_growth_of_its_keys_and_a_kind_can_run_for_each_group() {
+    let signals = [
+        per("meter", source("in", "last")),
+        per("meter", source("group_of", "last")),
+        of_meters("doubled"),
+        per("group", reactor("sum", "group_sum", &["group_of", "own"], Json::Null)),
+        per("group", reactor("recent", "window", &["sum"], json!({"ms": 5000}))),
+        per("group", reactor("again", "drawn", &["sum"], Json::Null)),
+    ];
+    let mut rig = KeyedRig::of(graph(&kinds(), &signals).unwrap());
+    let shown = |rig: &mut KeyedRig| ["sum", "recent", "again"].map(|name| rig.json(name));
+    for key in [1, 2] {
+        rig.write("group_of", key, 8, Some(NOW - 9000)).series("in", key, NOW - 7000 + key, 6000, &[100, key as i64]);
+    }
+    assert_eq!(shown(rig.wave(NOW)), [json!({"8": 406}), json!({"8": 6}), json!({"8": 406})]);
+    rig.write("group_of", 2, 9, Some(NOW - 2000)).wave(NOW + 1);
+    let sums = json!({"8": 402, "9": 4});
+    assert_eq!(shown(&mut rig), [sums.clone(), json!({"8": 2, "9": 4}), sums]);
+}
+
+#[test]
 fn ages_behind_keyed_increments_are_refused() {
     let signals = [
         per("meter", source("in", "last")),
