@@ -142,7 +142,14 @@ impl Twins {
         let rig =
             |spec| KeyedRig::of(Graph::new(&serde_json::from_value::<GraphSpec>(spec).unwrap(), &kinds()).unwrap());
         let (random, time) = (Random::seed_from_u64(seed), START.into());
-        Self { keyed: rig(keyed), plain: rig(plain).uncut(), random, time, falls: 20..seed % 3 * 25, had: BTreeSet::new() }
+        Self {
+            keyed: rig(keyed),
+            plain: rig(plain).uncut(),
+            random,
+            time,
+            falls: 20..seed % 3 * 25,
+            had: BTreeSet::new(),
+        }
     }
 
     fn write(&mut self, keys: &[u64]) {

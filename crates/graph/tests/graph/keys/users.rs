@@ -182,14 +182,36 @@ fn a_group_has_the_growth_of_its_keys_and_a_kind_can_run_for_each_group() {
         per("group", reactor("again", "drawn", &["sum"], Json::Null)),
     ];
     let mut rig = KeyedRig::of(graph(&kinds(), &signals).unwrap());
-    let shown = |rig: &mut KeyedRig| ["sum", "recent", "again"].map(|name| rig.json(name));
+    let shown = |rig: &mut KeyedRig| {
+        ["sum", "recent", "again"].map(|name| [8, 9].map(|key| rig.json(name)[key.to_string()].as_i64().unwrap_or(0)))
+    };
     for key in [1, 2] {
         rig.write("group_of", key, 8, Some(NOW - 9000)).series("in", key, NOW - 7000 + key, 6000, &[100, key as i64]);
     }
-    assert_eq!(shown(rig.wave(NOW)), [json!({"8": 406}), json!({"8": 6}), json!({"8": 406})]);
+    assert_eq!(shown(rig.wave(NOW)), [[406, 0], [6, 0], [406, 0]]);
     rig.write("group_of", 2, 9, Some(NOW - 2000)).wave(NOW + 1);
-    let sums = json!({"8": 402, "9": 4});
-    assert_eq!(shown(&mut rig), [sums.clone(), json!({"8": 2, "9": 4}), sums]);
+    assert_eq!(shown(&mut rig), [[402, 4], [2, 4], [402, 4]]);
+}
+
+#[test]
+fn a_peak_keeps_no_more_readings_than_can_be_corrected() {
+    const DAY: u64 = 86_400_000;
+    let signals = [
+        per("meter", source("in", "last")),
+        per("meter", reactor("used", "register", &["in"], Json::Null)),
+        per("meter", reactor("own", "peak", &["in", "used"], Json::Null)),
+    ];
+    let mut rig = KeyedRig::new(&signals).uncut();
+    let part = rig.whole.graph().id_of_key(rig.id("own"), 1);
+    let bytes = [0..10, 10..30].map(|steps| {
+        for step in steps {
+            let dials = Vec::from_iter((0..40).map(|nth| 100_000 + 50 * (40 * step as i64 + nth) + nth % 7));
+            rig.series("in", 1, NOW + step * 10 * DAY, DAY / 4, &dials).wave(NOW + (step + 1) * 10 * DAY);
+        }
+        let (_, saved) = rig.whole.save().into_iter().find(|&(id, _)| id == part).unwrap();
+        saved.state.len() + saved.chunks.iter().map(|chunk| chunk.len()).sum::<usize>()
+    });
+    assert!(bytes[1] < 2 * bytes[0], "{bytes:?} bytes after 100 and 300 days");
 }
 
 #[test]
