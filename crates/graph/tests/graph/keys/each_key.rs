@@ -229,6 +229,7 @@ impl Twins {
 }
 
 #[test]
+#[expect(clippy::disallowed_methods, reason = "a sweep asks for more seeds")]
 fn a_keyed_reactor_equals_one_for_each_key() {
     let seeds = std::env::var("SEEDS").map_or(4, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
