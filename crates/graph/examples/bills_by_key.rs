@@ -2,6 +2,7 @@
 //!
 //! `cargo run --release -p wavefront-graph --example bills_by_key -- METERS KINDS`, where `KINDS` is how many of the
 //! reactors below take part. What one of them costs is the difference between two runs.
+#![allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it measures time and memory")]
 
 use serde_json::json;
 use std::ops::Range;

@@ -237,7 +237,7 @@ impl<'a> Facts<'a> {
         Self { held, board, wires: None, reader: None }
     }
 
-    pub(super) fn for_reactor(self, reactor: SignalId) -> Self {
+    pub fn for_reactor(self, reactor: SignalId) -> Self {
         Self { reader: Some(reactor), ..self }
     }
 

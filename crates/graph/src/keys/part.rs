@@ -10,6 +10,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) struct HeldPart {
     pub values: KeyMap<Value>,
+    /// How many of those are errors.
+    pub error_count: usize,
     /// Of a reactor whose past its inputs' facts do not tell.
     pub ledger: Option<Box<Ledger>>,
     pub body: Body,
@@ -84,6 +86,7 @@ impl News {
 impl HeldPart {
     pub fn new(values: KeyMap<Value>, body: Body, outputs: Outputs, is_owned: bool) -> Self {
         Self {
+            error_count: values.iter().filter(|(_, value)| value.is_error()).count(),
             values,
             ledger: None,
             body,
@@ -117,10 +120,12 @@ impl HeldPart {
 
     /// Keys must come rising.
     pub fn set(&mut self, key: u64, value: Option<Value>) {
+        self.error_count += usize::from(value.as_ref().is_some_and(Value::is_error));
         let before = match value {
             Some(value) => self.values.insert(key, value),
             None => self.values.remove(key),
         };
+        self.error_count -= usize::from(before.as_ref().is_some_and(Value::is_error));
         self.news.changed.push((key, before));
     }
 }

@@ -84,6 +84,10 @@ impl<'a> PartView<'a> {
         &self.held(id).values
     }
 
+    pub fn has_errors(self, id: SignalId) -> bool {
+        self.held(id).error_count > 0
+    }
+
     pub fn news(self, id: SignalId) -> &'a News {
         &self.held(id).news
     }

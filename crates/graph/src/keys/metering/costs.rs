@@ -5,12 +5,13 @@ use super::doubts::doubt_about;
 use crate::keys::{Amounts, KeyedWave, Run};
 use crate::metering::piece::{Original, Piece, Scalar};
 use crate::metering::prices::{IRREGULAR, Price, Schedule, UnitCost, Version, is_nothing, parts};
-use crate::{ExactSum, IntSum, Number, SignalId};
+use crate::{IntSum, Number, SignalId};
 use std::cell::RefCell;
 use std::sync::Arc;
 
 /// The price of one bill.
 pub(super) struct Costs {
+    bill: SignalId,
     pub schedule: Arc<Schedule>,
     pub fallback: Option<Scalar>,
     /// Room for the former and the present prices of a run.
@@ -39,11 +40,16 @@ impl Costs {
         let params = serde_json::from_str::<serde_json::Value>(wave.graph().params(bill)).unwrap_or_default();
         let fallback =
             params.get("fallback_price").and_then(|it| it.as_i64().map(Scalar::Int).or(it.as_f64().map(Scalar::Float)));
-        Self { schedule: wave.facts.prices().schedule(wave.graph(), bill, 0), fallback, columns: RefCell::default() }
+        Self {
+            bill,
+            schedule: wave.facts.prices().schedule(wave.graph(), bill, 0),
+            fallback,
+            columns: RefCell::default(),
+        }
     }
 
     pub fn charging<'a, N: Number>(&'a self, wave: &'a KeyedWave, key: u64, teller: Teller<'a, N>) -> Charging<'a, N> {
-        let price = Price::new(wave.facts, &self.schedule).of_key(wave, key);
+        let price = Price::new(wave.facts.for_reactor(self.bill), &self.schedule).of_key(wave, key);
         Charging { costs: self, price, teller, unpriced: Unpriced::default() }
     }
 }

@@ -173,7 +173,7 @@ impl Intake {
     pub fn check(&self, part: PartView, key: u64) -> Result<()> {
         let value = |&id: &SignalId| match self.plain.contains(&id) {
             true => Some(part.wave.facts.value(id)),
-            false => part.values(id).get(key),
+            false => part.has_errors(id).then(|| part.values(id).get(key))?,
         };
         first_error(self.fallible.iter().filter_map(value))
     }

@@ -1,6 +1,7 @@
 //! What one bill owes. It keeps no amount that it can read again, so its state is a few words.
 
 use super::price::UnitCost;
+use super::quarterly::Quarterly;
 use super::{Price, Stamp, Version, When};
 use crate::metering::piece::{Original, Phase, Piece, Scalar};
 use crate::metering::pile::Pile;
@@ -150,7 +151,7 @@ impl<N: Number> Account<N> {
             }
             let times = start.time_ms..end.time_ms;
             let lost = match price.can_shift() {
-                true => pull(times.clone(), &mut |piece| self.price_anew(&piece, pricing)),
+                true => self.pull_anew(pull, times.clone(), pricing),
                 // The meters' series are then not held here.
                 false => Lost { dated: Some(0..self.dated_until_ms), undated: None },
             };
@@ -166,6 +167,20 @@ impl<N: Number> Account<N> {
         if self.unpriced.is_some() {
             self.settle_unpriced(!shifted.is_empty() || price.is_edited() || pricing.now.is_some(), pricing);
         }
+    }
+
+    fn pull_anew(&mut self, pull: Pull, times: Range<u64>, pricing: &mut Pricing<N>) -> Lost {
+        let mut quarterly = Quarterly::<N>::new(pricing.price);
+        let lost = pull(times, &mut |piece| {
+            if !quarterly.take(&piece) {
+                self.price_anew(&piece, pricing);
+            }
+        });
+        quarterly.finish(|growth| {
+            growth.add_to::<N>(&mut self.owed);
+            (pricing.emit)(growth);
+        });
+        lost
     }
 
     fn price_anew(&mut self, piece: &Piece, pricing: &mut Pricing<N>) {

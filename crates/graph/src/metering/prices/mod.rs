@@ -8,6 +8,7 @@ mod columns;
 mod formula;
 mod keyed;
 mod price;
+mod quarterly;
 mod record;
 mod schedule;
 mod source;

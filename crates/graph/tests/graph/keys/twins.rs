@@ -233,7 +233,7 @@ impl Twins {
             2 => reactor(&added, pick(rng, &["close", "so_far"]), &[total], calendar),
             3 => reactor("invoice#", "close", &[pick(rng, &["bill#", "due#"])], calendar),
             4 => reactor("today#", "so_far", &[total], calendar),
-            5 => of("used#", "register", &[&["dial#"][..], &["dial#", "export#"], &["export#"]].choose(rng).unwrap()),
+            5 => of("used#", "register", [&["dial#"][..], &["dial#", "export#"], &["export#"]].choose(rng).unwrap()),
             6 => reactor("net#", "linear", &["used#", "fed#"], json!({"weights": [rng.random_range(1..4), -1]})),
             7 => reactor("kilo#", "linear", &["used#"], json!({"weights": [3], "divisor": rng.random_range(2..9)})),
             8 => reactor("hedged", "linear", &["spot", "tariff"], json!({"weights": [rng.random_range(1..4), 1]})),
@@ -333,6 +333,7 @@ fn play(seed: u64) {
 }
 
 #[test]
+#[allow(clippy::disallowed_methods, reason = "a sweep chooses its seeds")]
 fn a_keyed_graph_equals_one_with_a_signal_for_each_key() {
     let bound = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let first = bound("FIRST_SEED", 0);
