@@ -3,7 +3,7 @@
 use super::formula::{Barred, Formula, Operand, Unworked, barred};
 use super::keyed::{KeyedFacts, is_unmapped};
 use super::schedule::{Basis, Schedule};
-use super::source::{SourceTerm, Undone, next_after};
+use super::source::{KeyTerm, KeyTerms, SourceTerm, Undone, next_after};
 use super::{Quote, Record, Stamp, When};
 use crate::engine::Facts;
 use crate::metering::piece::{Arrival, Scalar};
@@ -46,6 +46,8 @@ pub(super) struct Worked {
     barred: Option<Barred>,
     /// By source and part.
     undone: BTreeMap<(SignalId, u32), Arc<Undone>>,
+    /// By plain source, and by whether it is before the wave.
+    terms: BTreeMap<(SignalId, bool), KeyTerms>,
     /// By basis, by whether it is before the wave, by whether it is for one moment only, and by the time asked.
     quotes: BTreeMap<(usize, bool, bool, u64), Quote>,
     /// By schedule: the last run of errors that was gone through, and what follows it.
@@ -114,8 +116,12 @@ impl<'a> Price<'a> {
         let (series, undone) = (self.series(source.id), is_before.then(|| self.undone(source.id)));
         let undone = undone.as_deref().unwrap_or(Undone::NOTHING);
         match self.key_of(source.id) {
-            Some((_, key)) => source.as_of(series, [key], undone, stamp),
-            None => source.as_of(series, series.keys(), undone, stamp),
+            Some((_, key)) => source.as_of(series, [key], |key| KeyTerm::at(series, undone, key, stamp)),
+            None => {
+                let mut worked = self.worked();
+                let terms = worked.terms.entry((source.id, is_before)).or_default();
+                source.as_of(series, series.keys(), |key| terms.at(series, undone, key, stamp))
+            }
         }
     }
 

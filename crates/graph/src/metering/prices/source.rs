@@ -72,16 +72,48 @@ impl Undone {
     }
 }
 
+/// What one key has from one stamp until another.
+#[derive(Clone)]
+pub(super) struct KeyTerm {
+    own: Option<Standing>,
+    since: Stamp,
+    next: Option<Stamp>,
+}
+
+impl KeyTerm {
+    pub fn at(series: &Series, undone: &Undone, key: u64, stamp: Stamp) -> Self {
+        let own = undone.standing(series, key, stamp);
+        let since = own.as_ref().map_or(Stamp::default(), |((since, _), _)| *since);
+        Self { own, since, next: next_after(series, key, stamp).into_iter().chain(undone.next_after(key, stamp)).min() }
+    }
+}
+
+/// By key and the stamp that was asked for. A source's value changes with each of its keys, and the others stay.
+#[derive(Default)]
+pub(super) struct KeyTerms(BTreeMap<(u64, Stamp), KeyTerm>);
+
+impl KeyTerms {
+    pub fn at(&mut self, series: &Series, undone: &Undone, key: u64, stamp: Stamp) -> KeyTerm {
+        match self.0.range((key, Stamp::default())..=(key, stamp)).next_back() {
+            Some((_, term)) if term.next.is_none_or(|next| stamp < next) => term.clone(),
+            _ => self.0.entry((key, stamp)).or_insert(KeyTerm::at(series, undone, key, stamp)).clone(),
+        }
+    }
+}
+
 impl SourceTerm {
     /// By these of the series' keys.
-    pub fn as_of(&self, series: &Series, keys: impl IntoIterator<Item = u64>, undone: &Undone, stamp: Stamp) -> Quote {
+    pub fn as_of(
+        &self,
+        series: &Series,
+        keys: impl IntoIterator<Item = u64>,
+        mut term: impl FnMut(u64) -> KeyTerm,
+    ) -> Quote {
         // Some update before this time may be missing.
         let (mut quote, mut standing, mut whole_from_ms) = (Quote::FORGOTTEN, Vec::new(), series.gap_ms());
         for key in keys {
-            let own = undone.standing(series, key, stamp);
-            let since = own.as_ref().map_or(Stamp::default(), |((since, _), _)| *since);
-            quote.narrow(since, next_after(series, key, stamp));
-            quote.narrow(since, undone.next_after(key, stamp));
+            let KeyTerm { own, since, next } = term(key);
+            quote.narrow(since, next);
             whole_from_ms = whole_from_ms.max(if own.is_some() { 0 } else { series.whole_from_ms(key) });
             standing.extend(own);
         }

@@ -91,7 +91,9 @@ impl<R: Rule> Landmarks<R> {
         for key in series.keys() {
             let mut state = R::default();
             for (stamp, group) in &series.since(key, 0).chunk_by(stamp) {
-                self.pass(&mut state, (key, stamp), &Vec::from_iter(group), &mut Made::default());
+                let group = Vec::from_iter(group);
+                self.lag_ms = group.iter().map(|it| it.time_ms.saturating_sub(it.at_ms())).fold(self.lag_ms, u64::max);
+                self.pass(&mut state, (key, stamp), &group, &mut Made::default());
             }
         }
     }
@@ -278,8 +280,8 @@ impl<R: Rule> Landmarks<R> {
         let mut state = samples.peek().map(|_| self.state_before(series, key, from)).unwrap_or_default();
         let (mut made, mut standing) = (Made::default(), Vec::new());
         for sample in samples {
-            // After the clocks were set back, an undated sample may have any earlier date.
-            if sample.time_ms.min(state.open_from_ms()) >= times.end && !series.has_undated() {
+            // After the clocks were set back, an undated sample may have an earlier date.
+            if sample.time_ms.saturating_sub(self.lag_ms).min(state.open_from_ms()) >= times.end {
                 break;
             }
             state.step(self.params, &sample, &mut made);

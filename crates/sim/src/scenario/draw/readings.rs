@@ -5,6 +5,8 @@ use crate::scenario::{GraphChange, Scenario, Shape};
 use wavefront_graph::limits::DUE_LEAD_MS;
 
 const STATE_KB: u64 = 2_000;
+/// Each interval is cut at every change of its price, and compared with each that it overlaps. Both grow with the rate.
+const INTERVALS_PER_S_MAX: f64 = 100.0;
 
 pub(super) fn in_any_order(draw: &mut Draw, scenario: &mut Scenario) {
     scenario.traffic.dated = draw.pick(&[0.3, 0.9, 1.0, 1.0]);
@@ -28,6 +30,9 @@ pub(super) fn with_intervals_and_dated_changes(draw: &mut Draw, scenario: &mut S
         in_any_order(draw, scenario);
     }
     (scenario.graph.shape, scenario.traffic.intervals) = (Shape::Accounts, draw.pick(&[0.1, 0.5, 0.9]));
+    let thinning = (scenario.traffic.updates_per_s / INTERVALS_PER_S_MAX).max(1.0);
+    scenario.traffic.updates_per_s = scenario.traffic.updates_per_s.min(INTERVALS_PER_S_MAX);
+    scenario.traffic.batch = (scenario.traffic.batch as f64 / thinning).ceil() as _;
     for _ in 0..draw.pick(&[0, 1, 3]) {
         let at = draw.moment(scenario);
         scenario.graph.changes.push(GraphChange { at, file: None, from: None });
