@@ -80,7 +80,11 @@ impl Graph {
         clock_ms: u64,
         kept: impl Fn(SignalId) -> Kept,
     ) -> Result<Vec<SignalId>, GraphError> {
-        let mut refusal = None;
+        let mut refusal = self.parted_ids().find(|&id| self.has_lost_a_mapping(id)).map(|id| {
+            let problem = "a late reading would have no group without its former mapping: keep that source, \
+                           or first let the new one hold for all times, with from_ms 0";
+            GraphError::about(self.role(id), self.name(id), problem)
+        });
         self.each_need(|need| {
             if refusal.is_none() && need.from_ms < clock_ms {
                 refusal = self.lack(old, &need, &kept).map(|lack| {
@@ -108,6 +112,15 @@ impl Graph {
         let unused = self.judge(old, time.clock_ms(), |was| kept[&was])?;
         self.settle(Settlement { wave, clock_ms: time.clock_ms(), time_ms: time.time_ms, unused });
         Ok(())
+    }
+
+    /// Whether it groups the amounts of some time by a source that is gone.
+    fn has_lost_a_mapping(&self, id: SignalId) -> bool {
+        let is_gone = |(_, mapping): &(u64, SignalId)| mapping.index() >= self.len();
+        self.gathers(id)
+            && self.space(id).is_some()
+            && self.is_total(id)
+            && self.dated().prices(id, 0).iter().any(is_gone)
     }
 
     /// The old signals for which it matters whether they have had an update.

@@ -211,6 +211,18 @@ fn a_group_sum_may_go_from_a_total_to_a_level_and_back() {
 }
 
 #[test]
+fn a_mapping_stays_for_as_long_as_some_time_goes_by_it() {
+    let mut rig = feeders(&[per("meter", json!({"name": "street_of"}))]);
+    rig.series("dial", 7, THEN, DAY, &[100, 110]).write("feeder_of", 7, 1, Some(THEN));
+    rig.write("street_of", 7, 2, Some(THEN)).wave(NOW);
+    let (rewire, remove) = (json!([{"name": "energy", "replace": {"feeder_of": "street_of"}}]), json!(["feeder_of"]));
+    let refusal = rig.edit(json!({"rewire": rewire, "remove": remove}), None, NOW).err().unwrap().to_string();
+    assert!(refusal.contains("former mapping"), "{refusal}");
+    rig.edit(json!({"rewire": rewire}), Some(0), NOW).unwrap().wave(NOW);
+    assert_eq!(rig.edit(json!({"remove": remove}), None, NOW).unwrap().wave(NOW).json("energy")["2"], 10);
+}
+
+#[test]
 fn a_lookup_shows_what_its_mapping_names() {
     let mut rig = KeyedRig::new(&[
         per("meter", json!({"name": "plan_of"})),
