@@ -45,9 +45,7 @@ fn regressions() {
     for (path, scenario) in scenarios_in("regressions") {
         println!("{}", path.display());
         let seed = scenario.seed.expect("a regression names its seed");
-        // Its fourth seed meets an open bug, and is played from `scenarios/open`.
-        let count = if path.ends_with("log-leaves-room-for-a-checkpoint.toml") { 3 } else { 4 };
-        simulation().scenario(scenario).check(seed..seed + count);
+        simulation().scenario(scenario).check(seed..seed + 4);
     }
 }
 
