@@ -230,6 +230,7 @@ def run(seed):
             if isinstance(value, dict) and "changed" in value:
                 keys[name].update(value["changed"])
                 value = keys[name]
+            unknown.discard(name)
             if "fallback_price" in str(value) and model.may_be_unknown(name):
                 unknown.add(name)
             seen[name] = value if value is keys.get(name) else shown(value)
