@@ -10,7 +10,7 @@ use serde_json::json;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use wavefront_core::Apply;
-use wavefront_graph::{Edit, Graph, GraphSpec, Merge, ReactorSpec, SignalId, SourceSpec};
+use wavefront_graph::{Edit, Graph, GraphSpec, Kept, Merge, ReactorSpec, SignalId, SourceSpec};
 use wavefront_workload::Accounts;
 
 /// A source that drawn changes add and remove in turn. The last graph has it.
@@ -49,8 +49,11 @@ impl Editions {
                     let has_spare = (changes.len() - number) % 2 == 1;
                     let mut drawn = std::iter::repeat_with(|| draw(old, number, has_spare, accounts, random));
                     let is_fair = |new: &Graph| {
+                        // Some dates are refused however much is kept, as for a signal that the edit replaces.
+                        let all = |_| Kept { has_updates: true, ..Kept::default() };
+                        let edited = old.edited_from(&old.edit_to(new), from_ms);
                         !(has_dates && adds_a_forgetful_price(old, new))
-                            && old.edited_from(&old.edit_to(new), from_ms).is_ok()
+                            && edited.is_ok_and(|edited| edited.graph.judge(old, u64::MAX, all).is_ok())
                     };
                     drawn.find(is_fair).expect("the draws never end")
                 }
