@@ -352,3 +352,14 @@ fn a_move_that_rule_set_two_may_have_made_cannot_be_dated() {
     rig.change(json!({"reactors": [plain("all", "total", &["meter"])]}), Some(0), 5);
     assert_eq!(rig.change(moving("meter", "b", "a"), Some(2), 6).numbers(["a", "b", "all"]), [107.0, 0.0, 107.0]);
 }
+
+#[test]
+fn a_removed_meters_reading_from_ahead_of_the_clocks_misses_no_price_unnoticed() {
+    for (price_ms, is_known) in [(hour(2) + 20_000, false), (hour(2) + 40_000, true)] {
+        let mut rig = rig_of(&[plain("bill", "bill", &["spot", "meter", "other"])]);
+        rig.reading("spot", 0, 2, Some(hour(0))).reading("meter", 0, 5, Some(hour(2) + 30_000)).wave(hour(2) - 1);
+        rig.change(json!({"remove": ["meter"], "rewire": [{"name": "bill", "remove": ["meter"]}]}), None, 2);
+        let bill = rig.reading("spot", 0, 3, Some(price_ms)).wave(hour(3)).get("bill");
+        assert!(if is_known { bill == 10 } else { bill.to_string().contains("unknown") }, "{bill}");
+    }
+}

@@ -19,6 +19,8 @@ pub(crate) struct Account<N: Number> {
     pub owed: N::Sum,
     /// No dated amount reaches beyond this.
     pub dated_until_ms: u64,
+    /// Nor does one that lay ahead of the clocks when an edit removed its meter.
+    stranded_until_ms: u64,
     unpriced: Option<Box<Unpriced<N>>>,
 }
 
@@ -145,6 +147,11 @@ impl<N: Number> Account<N> {
     /// Prices anew the amounts of the times whose price this wave has changed.
     pub fn settle(&mut self, pull: Pull, pricing: &mut Pricing<N>) {
         let (price, shifted, now) = (pricing.price, pricing.price.shifted(), Stamp::from(pricing.price.arrival));
+        let clock_ms = price.arrival.clock_ms();
+        if price.facts.is_edit_wave() && clock_ms < self.dated_until_ms && price.can_shift() {
+            let is_stranded = pull(clock_ms..clock_ms, &mut |_| {}).dated.is_some_and(|lost| lost.end >= clock_ms);
+            self.stranded_until_ms = if is_stranded { self.dated_until_ms } else { self.stranded_until_ms };
+        }
         for &Range { start, end } in shifted.iter() {
             if start >= now && start.time_ms >= self.dated_until_ms {
                 break;
@@ -155,7 +162,8 @@ impl<N: Number> Account<N> {
                 // The meters' series are then not held here.
                 false => Lost { dated: Some(0..self.dated_until_ms), undated: None },
             };
-            self.check_lost(lost.dated, &times, price, |_| true);
+            let dated = lost.dated.map(|lost| lost.start..lost.end.max(self.stranded_until_ms));
+            self.check_lost(dated, &times, price, |_| true);
             let (undated, has_cost) = (lost.undated.filter(|_| start < now), |old| old != UnitCost::Awaited);
             self.check_lost(undated.clone(), &times, price, has_cost);
             // A date sees only the last wave of its millisecond, and an undated amount may be of an earlier one.
