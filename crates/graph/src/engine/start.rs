@@ -9,6 +9,7 @@ use crate::chunk::{scoped, set_chunk_bytes};
 use crate::keys::{KeyedCircuit, Ledger};
 use crate::metering::prices::{Record, Stamp};
 use crate::source::Rules;
+use crate::source::expiry::Expiry;
 use crate::{Error, Graph, GraphError, Result, SignalId, Use, Value};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -148,7 +149,9 @@ pub(crate) fn source_rules(graph: &Graph, source: SignalId) -> Rules {
     let mended_from_ms = graph.upgrade().and_then(|upgrade| upgrade.mended_from_ms);
     // A rise that a keyed reactor can still correct may have begun long before its horizon, and needs those prices too.
     let spared_ms = graph.retain_ms(source).map_or(0, |retain_ms| 2 * retain_ms);
-    Rules { remember, spared_ms, ahead_ms, mended_from_ms, keeps_undated: graph.keeps_undated(source) }
+    let expiry = graph.retain_ms(source).filter(|_| graph.is_price_source(source));
+    let expiry = expiry.map(|retain_ms| Expiry { retain_ms, is_by_key: graph.space(source).is_some() });
+    Rules { remember, spared_ms, expiry, ahead_ms, mended_from_ms, keeps_undated: graph.keeps_undated(source) }
 }
 
 /// Finds the first values of other engines' reactors with a second engine, which owns them and all unsaved reactors

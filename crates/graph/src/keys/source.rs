@@ -7,6 +7,7 @@ use crate::metering::prices::NewestReadings;
 use crate::metering::tracks::Tracks;
 use crate::source::Rules;
 use crate::source::dates::{stamp, time_of};
+use crate::source::expiry::expired_until_ms;
 use crate::source::logbook::{Intake, Logbook, datum_of};
 use crate::source::readings::Arrived;
 use crate::store::{Sample, Series};
@@ -15,8 +16,6 @@ use crate::{
     SetAside, SignalId, Tracking, Value, WaveTime,
 };
 use serde::{Deserialize, Serialize};
-
-const DAY_MS: u64 = 86_400_000;
 
 /// What is the same for all parts of a source.
 pub(super) struct SourceRules {
@@ -73,8 +72,10 @@ pub(crate) struct SourcePart {
     /// Of a `sum` source.
     int_sums: KeyMap<IntSum>,
     float_sums: KeyMap<FloatSum>,
-    /// Its facts from before this day have expired.
-    first_day: u64,
+    /// Its facts from before this time have expired.
+    first_ms: u64,
+    #[serde(skip)]
+    must_note_horizon: bool,
     /// The rest is of the open wave: what it has added to each track and taken back,
     #[serde(skip)]
     tracked: Vec<(Tracking, Amounts)>,
@@ -137,7 +138,7 @@ impl SourcePart {
 
     /// The time of the clocks at which the first held fact is due.
     pub(super) fn due_ms(&self) -> Option<u64> {
-        self.book.first_due_ms()
+        if self.must_note_horizon { Some(0) } else { self.book.first_due_ms() }
     }
 
     pub(super) fn kept(&self, has_values: bool) -> Kept {
@@ -160,10 +161,13 @@ impl SourcePart {
             Sample::undated(key, value.clone(), Arrival { wave: 1, time_ms: time_of(*stamp), behind_ms: 0 })
         };
         self.tracks.set(&source.tracks, &self.book.series, || self.undated.iter().map(sample).collect());
+        self.must_note_horizon = source.rules.expiry.is_some() && !self.book.has_noted_horizon();
         self.tracked = self.tracks.sorts().map(|of| (of, Amounts::default())).collect();
     }
 
     pub(super) fn release(&mut self, mut writing: Writing) {
+        self.must_note_horizon = false;
+        self.book.note_horizon(&writing.intake());
         self.book.release(&mut writing.intake());
     }
 
@@ -277,10 +281,10 @@ impl SourcePart {
         self.turns.clear();
         self.tracks.end_wave();
         self.book.expire(&source.rules, time);
-        let first_day = source.horizon_ms(time) / DAY_MS;
-        if first_day > self.first_day {
-            self.first_day = first_day;
-            self.book.expire_before(first_day * DAY_MS, time);
+        let first_ms = source.retain_ms.map_or(0, |retain_ms| expired_until_ms(time.clock_ms(), retain_ms));
+        if first_ms > self.first_ms {
+            self.first_ms = first_ms;
+            self.book.expire_before(first_ms, time);
         }
     }
 }

@@ -36,6 +36,8 @@ pub(crate) struct Unusual {
     pub unrecorded_before_ms: u64,
     /// Nobody recorded which reactors had its readings from before this time, so none of those can be taken back.
     pub untraced_before_ms: u64,
+    /// See [`Logbook::note_horizon`].
+    pub first_horizon_ms: Option<u64>,
 }
 
 /// What a fact is judged by, and where its effects go.
@@ -77,7 +79,7 @@ impl Logbook {
         let is_late = self.unusual.as_ref().is_some_and(|it| datum.time_ms < it.forgotten_before_ms);
         let outcome = match () {
             () if is_early => Err(Cause::TooFarAhead),
-            () if is_late => Err(Cause::Forgotten),
+            () if is_late || self.could_change_expired(&datum, intake) => Err(Cause::Forgotten),
             () if is_event => self.take_event(&datum, is_replaced, sender, intake),
             () => self.take_reading(&datum, is_replaced, sender, intake),
         };

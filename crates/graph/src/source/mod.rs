@@ -2,6 +2,7 @@
 
 pub(crate) mod dates;
 mod events;
+pub(crate) mod expiry;
 mod held;
 pub(crate) mod logbook;
 pub(crate) mod merged;
@@ -19,6 +20,7 @@ use crate::metering::piece::Arrival;
 use crate::store::{Sample, Series};
 use crate::{Change, Fact, Merge, Result, Sender, SetAside, Value, WaveTime};
 use dates::DateTable;
+use expiry::Expiry;
 use logbook::{Intake, Logbook};
 use merged::{Merged, Stage};
 use std::collections::BTreeSet;
@@ -29,6 +31,8 @@ pub(crate) struct Rules {
     pub remember: u32,
     /// Facts that are younger stay, however many they are.
     pub spared_ms: u64,
+    /// Of a price or a mapping of keyed amounts: the age at which those expire.
+    pub expiry: Option<Expiry>,
     pub ahead_ms: u64,
     pub keeps_undated: bool,
     /// An edit has vouched for the wiring from this time on, which an earlier release did not record.
@@ -46,6 +50,8 @@ pub(crate) struct Sources {
     dates: DateTable,
     /// When each source with held facts has the first due, with its slot.
     due: BTreeSet<(u64, u32)>,
+    /// The slots that have yet to [note](Logbook::note_horizon) their first horizon.
+    unnoted: Vec<u32>,
     /// The slots whose logbooks this wave has written to.
     opened: Vec<u32>,
     wave: u64,
@@ -65,6 +71,7 @@ struct Details {
 impl Sources {
     /// Adds a new source as the next slot. One that is not read only judges facts, and takes no undated updates.
     pub fn push(&mut self, setup: &SourceSetup, rules: Rules, is_read: bool) {
+        self.unnoted.extend(rules.expiry.map(|_| self.merged.len() as u32));
         self.merged.push(if is_read { Merged::new(setup) } else { Merged::default() });
         self.details.push(Details { book: None, rules, has_events: setup.merge == Merge::Sum, is_opened: false });
     }
@@ -85,6 +92,12 @@ impl Sources {
 
     /// Lets in one source's held facts whose time has come, and gives its slot.
     pub fn release(&mut self, changes: &mut Vec<Change<Value>>) -> Option<u32> {
+        while let Some(slot) = self.unnoted.pop() {
+            if !self.book(slot).is_some_and(Logbook::has_noted_horizon) {
+                self.judge(slot, changes, |book, intake| book.note_horizon(intake));
+                return Some(slot);
+            }
+        }
         self.due_ms().filter(|&due_ms| due_ms <= self.time.clock_ms())?;
         let (_, slot) = *self.due.first()?;
         self.judge(slot, changes, Logbook::release);

@@ -27,7 +27,7 @@ fn source(merge: Merge, remember: u32) -> Sources {
     let mut sources = Sources::default();
     sources.push(
         &setup,
-        Rules { remember, spared_ms: 0, ahead_ms: 0, keeps_undated: true, mended_from_ms: None },
+        Rules { remember, spared_ms: 0, expiry: None, ahead_ms: 0, keeps_undated: true, mended_from_ms: None },
         true,
     );
     sources

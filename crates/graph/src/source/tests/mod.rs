@@ -10,7 +10,8 @@ use crate::{Cause, Change, Data, Fact, Merge, OnConflict, SavedState, Sender, So
 
 const NOON_MS: u64 = 1_799_236_800_000;
 const MINUTE_MS: u64 = 60_000;
-const RULES: Rules = Rules { remember: 100, spared_ms: 0, ahead_ms: 0, keeps_undated: false, mended_from_ms: None };
+const RULES: Rules =
+    Rules { remember: 100, spared_ms: 0, expiry: None, ahead_ms: 0, keeps_undated: false, mended_from_ms: None };
 const PLAIN: Sender = file(0);
 
 const fn file(origin: u64) -> Sender {

@@ -223,6 +223,22 @@ fn a_mapping_stays_for_as_long_as_some_time_goes_by_it() {
 }
 
 #[test]
+fn a_price_or_mapping_is_set_aside_only_if_it_could_change_an_expired_amount() {
+    let price = json!({"name": "price", "initial": 2});
+    let mut rig = feeders(&[price, per("meter", plain("bill", "bill", &["price", "used"]))]);
+    rig.write("feeder_of", 7, 1, Some(THEN - 999 * DAY)).series("dial", 7, THEN, DAY, &[100, 110, 130]).wave(NOW);
+    let later = NOW + 70 * DAY;
+    rig.write("dial", 7, 160, Some(later - DAY)).wave(later);
+    rig.write("feeder_of", 7, 2, Some(THEN)).write("price", 0, 5, Some(THEN)).wave(later);
+    assert_eq!(rig.whole.set_aside_count(), 2);
+    // One says what is known, one holds only until before any amount, and one is a new meter's.
+    rig.write("feeder_of", 7, 1, Some(THEN)).write("feeder_of", 7, 3, Some(THEN - 1000 * DAY));
+    rig.write("feeder_of", 8, 4, Some(THEN)).series("dial", 8, later - DAY, HOUR, &[5, 6]).wave(later);
+    assert_eq!((rig.json("energy"), rig.json("bill")), (json!({"1": 60, "4": 1}), json!({"7": 120, "8": 2})));
+    assert_eq!(rig.whole.set_aside_count(), 2);
+}
+
+#[test]
 fn a_lookup_shows_what_its_mapping_names() {
     let mut rig = KeyedRig::new(&[
         per("meter", json!({"name": "plan_of"})),
