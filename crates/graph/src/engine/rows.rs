@@ -6,7 +6,7 @@ use super::taps::Supply;
 use crate::metering::amounts::Amounts;
 use crate::metering::piece::Piece;
 use crate::metering::prices::{Price, priced};
-use crate::rows::{FORGOTTEN, RowPage, SeriesQuery, Sheet, UNPRICED};
+use crate::rows::{FORGOTTEN, RowPage, SeriesQuery, SeriesRow, Sheet, UNPRICED};
 use crate::store::Lost;
 use crate::{Data, Result, SignalId, WaveTime};
 use std::cell::RefCell;
@@ -55,10 +55,12 @@ impl Circuit {
             }
             None => {
                 let runner = self.runner(holder).expect("its owner is asked");
-                runner
-                    .statements(query.times.clone(), graph.name(holder))?
-                    .into_iter()
-                    .for_each(|row| sheet.push(0, row));
+                // A plain total does not tell which of its times are unknown, so that any statement may be out of date.
+                let shown = facts.value(holder);
+                let is_unknown = i64::from_value(shown).is_err_and(|error| shown.is_error() && error.is_unknown());
+                for row in runner.statements(query.times.clone(), graph.name(holder))? {
+                    sheet.push(0, if is_unknown { SeriesRow { value: shown.clone(), ..row } } else { row });
+                }
             }
         }
         facts.prices().forget();

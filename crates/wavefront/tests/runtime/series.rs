@@ -27,6 +27,23 @@ fn series(node: &Http, query: &str, from_ms: u64, to_ms: u64) -> Value {
 }
 
 #[test]
+fn no_statement_passes_for_right_while_its_bill_is_unknown() {
+    let graph = json!({
+        "sources": [{"name": "meter", "remember": 4}, {"name": "spot", "initial": 2}],
+        "reactors": [
+            {"name": "bill", "kind": "bill", "inputs": ["spot", "meter"]},
+            {"name": "daily", "kind": "close", "inputs": ["bill"], "params": {"zone": "UTC", "period": "day"}}]
+    });
+    let cluster = Cluster::of(WAVEFRONT.into(), 1, Some(&graph), &[]);
+    let (node, t) = (cluster.node(0), start_ms());
+    let amount = || series(&node, "daily", t, t + DAY)["rows"][0]["amount"].take();
+    write(&node, 1, json!([{"source": "meter", "at_ms": t, "step_ms": HOUR, "values": vec![1; 10]}]));
+    eventually("a statement", || (amount() == 20).then_some(()));
+    write(&node, 2, json!([{"source": "spot", "at_ms": t + HOUR, "value": 5}]));
+    assert!(amount()["error"].as_str().is_some_and(|cause| cause.contains("forgotten")), "{}", amount());
+}
+
+#[test]
 fn plain_signals_tell_their_readings_growth_and_statements() {
     let graph = json!({
         "sources": [{"name": "dial"}, {"name": "spot", "initial": 2}, {"name": "events", "merge": "sum"}],

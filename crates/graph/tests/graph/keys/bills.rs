@@ -120,18 +120,24 @@ fn a_keyed_price_that_goes_by_the_waves_has_the_values_that_it_showed() {
 }
 
 #[test]
-fn a_plan_for_amounts_that_have_expired_leaves_their_key_unknown() {
+fn a_first_plan_for_amounts_that_have_expired_leaves_their_key_unknown() {
     let mut rig = plans();
-    rig.write("spot", 0, 7, Some(START)).write("plan_of", 1, 0, Some(START)).write("plan_of", 2, 0, Some(START));
+    rig.write("spot", 0, 7, Some(START)).series("volume", 1, START, HOUR, &[1, 2]).wave(START + DAY);
+    let now = START + 70 * DAY;
+    (1..20).for_each(|key| _ = rig.write("volume", key, 1, Some(now)));
+    rig.wave(now).write("plan_of", 1, 1, Some(START + 1)).write("plan_of", 2, 1, Some(START + 1)).wave(now);
+    assert!(error(&rig, "bill", "1").contains("forgotten"), "{}", rig.json("bill"));
+    assert_eq!([&rig.json("bill")["2"], &rig.json("today")["1"]], [7, 7]);
+}
+
+#[test]
+fn a_further_plan_for_such_amounts_is_set_aside() {
+    let mut rig = plans();
+    rig.write("spot", 0, 7, Some(START)).write("plan_of", 1, 0, Some(START));
     rig.series("volume", 1, START, HOUR, &[1, 2]).wave(START + DAY);
     let now = START + 70 * DAY;
-    (1..20).for_each(|key| _ = rig.write("volume", key, 1, Some(now)).write("plan_of", key, 0, Some(START)));
-    rig.wave(now).write("plan_of", 1, 1, Some(START + 1)).write("plan_of", 2, 1, Some(START + 1)).wave(now);
-    assert!(error(&rig, "bill", "1").contains("forgotten"));
-    assert_eq!([&rig.json("bill")["2"], &rig.json("today")["1"]], [7, 7]);
-
-    let estimate = json!({"retune": [{"name": "bill", "params": {"fallback_price": 4}}]});
-    assert_eq!(rig.edit(estimate, None, now).unwrap().wave(now).json("bill")["1"], 37);
+    rig.write("volume", 1, 1, Some(now)).wave(now).write("plan_of", 1, 1, Some(START + 1)).wave(now);
+    assert_eq!((rig.json("bill"), rig.whole.set_aside_count()), (json!({"1": 40}), 1));
 }
 
 #[test]
