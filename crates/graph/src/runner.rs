@@ -19,7 +19,6 @@ use crate::{
     Chunk, Data, Error, History, Ports, Reactor, Result, SeriesRow, SetAside, SignalState, Tracking, Value, Wave,
 };
 use serde::{Deserialize, Serialize};
-use std::ops::Range;
 use std::sync::Arc;
 
 const LOST: &str = "an earlier version of Wavefront saved its state in a form that cannot be read back";
@@ -45,7 +44,7 @@ pub(crate) trait Body: Send {
     fn react(&mut self, call: &mut Call<'_>, wake_ms: &mut Option<u64>) -> Outcome;
     fn save(&self, out: &mut Vec<u8>) -> Result<()>;
     fn set_aside(&self) -> Option<&SetAside>;
-    fn statements(&self, starts: Range<u64>, name: &str) -> Vec<SeriesRow>;
+    fn statements(&self, clock_ms: u64, name: &str) -> Vec<SeriesRow>;
     fn history(&mut self) -> Option<&mut History>;
     fn note_no_amounts(&mut self);
     fn keys(&self) -> Option<&Keys>;
@@ -267,8 +266,8 @@ impl<R: Reactor> Body for Typed<R> {
         self.codec.call(Activity::Run, || Ok(self.state.set_aside())).ok()?
     }
 
-    fn statements(&self, starts: Range<u64>, name: &str) -> Vec<SeriesRow> {
-        self.state.statements(starts, name)
+    fn statements(&self, clock_ms: u64, name: &str) -> Vec<SeriesRow> {
+        self.state.statements(self.params.get(), clock_ms, name)
     }
 
     fn history(&mut self) -> Option<&mut History> {
@@ -481,9 +480,9 @@ impl Runner {
         self.body.as_ref().ok()?.set_aside()
     }
 
-    pub fn statements(&self, starts: Range<u64>, name: &str) -> Result<Vec<SeriesRow>> {
+    pub fn statements(&self, clock_ms: u64, name: &str) -> Result<Vec<SeriesRow>> {
         let body = self.body.as_ref().map_err(|_| Error::new("a reactor in quarantine has no statements"))?;
-        Ok(body.statements(starts, name))
+        Ok(body.statements(clock_ms, name))
     }
 
     /// One in quarantine has nothing to tell.

@@ -51,9 +51,9 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
         None
     }
 
-    /// The latest statement of each period that a standard kind has closed, and that begins in these times.
+    /// The current statement of each period that a standard kind has closed, or that is due.
     #[doc(hidden)]
-    fn statements(&self, _starts: std::ops::Range<u64>, _name: &str) -> Vec<crate::SeriesRow> {
+    fn statements(&self, _params: &Self::Params, _clock_ms: u64, _name: &str) -> Vec<crate::SeriesRow> {
         Vec::new()
     }
 

@@ -6,7 +6,7 @@ use super::taps::Supply;
 use crate::metering::amounts::Amounts;
 use crate::metering::piece::Piece;
 use crate::metering::prices::{Price, priced};
-use crate::rows::{FORGOTTEN, RowPage, SeriesQuery, SeriesRow, Sheet, UNPRICED};
+use crate::rows::{FORGOTTEN, RowPage, SeriesQuery, Sheet, UNPRICED};
 use crate::store::Lost;
 use crate::{Data, Result, SignalId, WaveTime};
 use std::cell::RefCell;
@@ -55,12 +55,8 @@ impl Circuit {
             }
             None => {
                 let runner = self.runner(holder).expect("its owner is asked");
-                // A plain total does not tell which of its times are unknown, so that any statement may be out of date.
-                let shown = facts.value(holder);
-                let is_unknown = i64::from_value(shown).is_err_and(|error| shown.is_error() && error.is_unknown());
-                for row in runner.statements(query.times.clone(), graph.name(holder))? {
-                    sheet.push(0, if is_unknown { SeriesRow { value: shown.clone(), ..row } } else { row });
-                }
+                let rows = runner.statements(self.held.time.clock_ms(), graph.name(holder))?;
+                sheet.push_statements(0, rows, Some(facts.value(holder)), graph.name(holder));
             }
         }
         facts.prices().forget();

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::any::Any;
-use std::ops::Range;
 use std::sync::Arc;
 
 /// The reactor for which operators are made.
@@ -46,8 +45,8 @@ pub(crate) trait Operator: Send + 'static {
         Err(Error::new("it is that of another kind"))
     }
 
-    /// Of a kind that closes periods: the latest statement of each of a key's periods that begins in these times.
-    fn statements(_: &Self::State, _key: u64, _starts: Range<u64>, _name: &str) -> Vec<SeriesRow> {
+    /// Of a kind that closes periods: the current statement of each of a key's periods.
+    fn statements(&self, _: &Self::State, _key: u64, _clock_ms: u64, _name: &str) -> Vec<SeriesRow> {
         Vec::new()
     }
 
@@ -119,7 +118,7 @@ pub(super) trait AnyOperator: Send {
     fn begin(&mut self, wave: KeyedWave) -> Reach;
     fn run(&mut self, state: &mut AnyState, part: PartView, out: &mut Output);
     fn finish(&mut self, wave: KeyedWave) -> Option<Bytes>;
-    fn statements(&self, state: &AnyState, key: u64, starts: Range<u64>, name: &str) -> Vec<SeriesRow>;
+    fn statements(&self, state: &AnyState, key: u64, clock_ms: u64, name: &str) -> Vec<SeriesRow>;
     fn create(&self) -> AnyState;
     fn restore(&self, other_kind: Option<u32>, state: &[u8]) -> Result<AnyState>;
     fn save(&self, state: &AnyState, out: &mut Vec<u8>);
@@ -141,8 +140,8 @@ impl<O: Operator> AnyOperator for O {
         Operator::finish(self, wave)
     }
 
-    fn statements(&self, state: &AnyState, key: u64, starts: Range<u64>, name: &str) -> Vec<SeriesRow> {
-        O::statements(state.downcast_ref().expect(OWN), key, starts, name)
+    fn statements(&self, state: &AnyState, key: u64, clock_ms: u64, name: &str) -> Vec<SeriesRow> {
+        Operator::statements(self, state.downcast_ref().expect(OWN), key, clock_ms, name)
     }
 
     fn create(&self) -> AnyState {

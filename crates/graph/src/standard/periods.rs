@@ -249,8 +249,9 @@ where
         })
     }
 
-    fn statements(&self, starts: Range<u64>, name: &str) -> Vec<SeriesRow> {
-        let stated = self.statements.stated.range(starts.start..).take_while(|(_, it)| it.start_ms < starts.end);
+    fn statements(&self, params: &P, clock_ms: u64, name: &str) -> Vec<SeriesRow> {
+        let stated =
+            self.statements.current(clock_ms.saturating_sub(params.settle_after_ms()), std::iter::empty()).into_iter();
         let row = |(end_ms, Stated { start_ms, amount, revision })| {
             let amount = self.follower.amount_of(start_ms..end_ms, &amount).and_then(Data::into_value);
             let value = amount.unwrap_or_else(|error| error.into_value(name));

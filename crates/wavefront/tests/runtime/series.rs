@@ -27,6 +27,31 @@ fn series(node: &Http, query: &str, from_ms: u64, to_ms: u64) -> Value {
 }
 
 #[test]
+fn statements_follow_a_price_in_its_own_wave_though_only_one_closes_in_each() {
+    let close = json!({"zone": "UTC", "period": "hour"});
+    let graph = json!({
+        "keys": {"meter": {"expected": 10, "retain_days": 30}},
+        "sources": [{"name": "one"}, {"name": "each", "per": "meter"}, {"name": "spot", "initial": 2}],
+        "reactors": [
+            {"name": "bill", "kind": "bill", "inputs": ["spot", "one"]},
+            {"name": "bills", "kind": "bill", "per": "meter", "inputs": ["spot", "each"]},
+            {"name": "plain", "kind": "close", "inputs": ["bill"], "params": close},
+            {"name": "keyed", "kind": "close", "per": "meter", "inputs": ["bills"], "params": close}]
+    });
+    let cluster = Cluster::of(WAVEFRONT.into(), 1, Some(&graph), &[]);
+    let (node, t) = (cluster.node(0), start_ms());
+    let readings = |source| json!({"source": source, "key": 7, "at_ms": t, "step_ms": HOUR, "values": vec![1; 48]});
+    let price = json!([{"source": "spot", "at_ms": t, "value": 3}]);
+    for (seq, updates, amount) in [(1, json!([readings("one"), readings("each")]), 2), (2, price, 3)] {
+        write(&node, seq, updates);
+        for query in ["plain", "keyed&key=7"] {
+            let rows = series(&node, query, t, t + 2 * DAY)["rows"].take();
+            assert_eq!(Vec::from_iter(rows.as_array().unwrap().iter().map(|row| &row["amount"])), [amount; 48]);
+        }
+    }
+}
+
+#[test]
 fn no_statement_passes_for_right_while_its_bill_is_unknown() {
     let graph = json!({
         "sources": [{"name": "meter", "remember": 4}, {"name": "spot", "initial": 2}],

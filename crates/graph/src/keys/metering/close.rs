@@ -85,12 +85,20 @@ where
         None
     }
 
-    fn statements(statements: &Self::Periods, doubts: Option<&Doubts>, name: &str) -> Vec<SeriesRow> {
+    fn statements(
+        &self,
+        statements: &Self::Periods,
+        doubts: Option<&Doubts>,
+        clock_ms: u64,
+        name: &str,
+    ) -> Vec<SeriesRow> {
         let row = |(end_ms, Stated { start_ms, amount, revision }): (u64, Stated<N::Sum>)| {
-            let amount = check_known(end_ms, doubts).and_then(|()| amount.get()?.into_value());
+            let is_doubted = doubts.is_some_and(|doubts| doubts.periods.contains_key(&end_ms));
+            let amount = if is_doubted { Err(Error::in_doubt()) } else { amount.get().and_then(Data::into_value) };
             let value = amount.unwrap_or_else(|error| error.into_value(name));
             SeriesRow { at_ms: start_ms, value, statement: Some((end_ms, revision)) }
         };
-        StatedPeriods::<N::Sum>::all(&statements.stated).map(row).collect()
+        let stale = doubts.into_iter().flat_map(Doubts::unshown);
+        statements.current(clock_ms.saturating_sub(self.settle_after_ms), stale).into_iter().map(row).collect()
     }
 }

@@ -29,8 +29,8 @@ pub(crate) trait PeriodKind<N: Number>: Send + 'static {
     /// The key's value once its open period has grown to this sum. `None` if that changes nothing.
     fn grown(sum: i64) -> Option<Value>;
 
-    /// All that it has closed, each with its amount.
-    fn statements(_: &Self::Periods, _: Option<&Doubts>, _name: &str) -> Vec<SeriesRow> {
+    /// All that it has closed or that are due, each with its amount.
+    fn statements(&self, _: &Self::Periods, _: Option<&Doubts>, _clock_ms: u64, _name: &str) -> Vec<SeriesRow> {
         Vec::new()
     }
 }
@@ -194,9 +194,9 @@ impl<N: Number, K: PeriodKind<N>> Operator for ByPeriods<N, K> {
         Reach::None
     }
 
-    fn statements(rows: &Rows, key: u64, starts: Range<u64>, name: &str) -> Vec<SeriesRow> {
-        let all = rows.all.get(key).map(|row| K::statements(&row.unpack::<N, K>(), rows.doubts.get(key), name));
-        all.into_iter().flatten().filter(|row| starts.contains(&row.at_ms)).collect()
+    fn statements(&self, rows: &Rows, key: u64, clock_ms: u64, name: &str) -> Vec<SeriesRow> {
+        let all = |row: &Row| self.kind.statements(&row.unpack::<N, K>(), rows.doubts.get(key), clock_ms, name);
+        rows.all.get(key).map(all).unwrap_or_default()
     }
 
     fn run(&mut self, rows: &mut Rows, part: PartView, out: &mut Output) {

@@ -115,6 +115,26 @@ impl<N: Number, L: StatedPeriods<N::Sum>> Statements<N, L> {
         Ok(end_ms.saturating_add(settle_after_ms))
     }
 
+    /// Each period that has closed or is due, as its next statement would have it, by its end. Only one closes in a
+    /// wave, so what has been stated may lag behind the facts. The `stale` ones close again even if they have not grown.
+    pub fn current(&self, settled_ms: u64, stale: impl Iterator<Item = Range<u64>>) -> BTreeMap<u64, Stated<N::Sum>> {
+        let mut current = BTreeMap::from_iter(self.stated.all());
+        let has_changed = |end_ms: u64, growth: &Booked<N::Sum>| {
+            growth.amount != N::Sum::default()
+                || self.stated.get(end_ms).is_some_and(|it| it.start_ms != growth.start_ms)
+        };
+        let mut waiting =
+            BTreeMap::from_iter(stale.map(|it| (it.end, Booked { start_ms: it.start, ..Booked::default() })));
+        waiting.extend(
+            self.unstated.iter().filter(|&(&end_ms, it)| has_changed(end_ms, it)).map(|(&at, it)| (at, it.clone())),
+        );
+        for (end_ms, growth) in waiting.into_iter().filter(|&(it, _)| it <= settled_ms || self.stated.get(it).is_some())
+        {
+            current.insert(end_ms, self.next_statement(end_ms, growth));
+        }
+        current
+    }
+
     /// Closes a period that is past, whether it has changed or not.
     pub fn close_again(&mut self, period: Range<u64>) {
         let unchanged = Booked { start_ms: period.start, ..Booked::default() };
@@ -140,9 +160,13 @@ impl<N: Number, L: StatedPeriods<N::Sum>> Statements<N, L> {
         }
     }
 
-    fn state(&mut self, end_ms: u64, Booked { start_ms, mut amount }: Booked<N::Sum>) {
+    fn next_statement(&self, end_ms: u64, Booked { start_ms, mut amount }: Booked<N::Sum>) -> Stated<N::Sum> {
         let before = self.stated.get(end_ms).inspect(|before| amount.add_sum(&before.amount));
-        self.stated.insert(end_ms, Stated { start_ms, amount, revision: before.map_or(0, |it| it.revision + 1) });
+        Stated { start_ms, amount, revision: before.map_or(0, |it| it.revision + 1) }
+    }
+
+    fn state(&mut self, end_ms: u64, growth: Booked<N::Sum>) {
+        self.stated.insert(end_ms, self.next_statement(end_ms, growth));
         self.last_ms = end_ms;
     }
 }
