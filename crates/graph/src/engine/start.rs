@@ -7,7 +7,7 @@ use super::{Engine, SignalState, on_reactor};
 use crate::author::reactor::Moment;
 use crate::chunk::{scoped, set_chunk_bytes};
 use crate::keys::{KeyedCircuit, Ledger};
-use crate::metering::prices::{Record, Stamp};
+use crate::metering::prices::Stamp;
 use crate::source::Rules;
 use crate::source::expiry::Expiry;
 use crate::{Error, Graph, GraphError, Result, SignalId, Use, Value};
@@ -123,7 +123,7 @@ impl Circuit {
         facts.quotient = graph.divides(id).then(|| facts.quotient.take().unwrap_or_default());
         let is_gathered = graph.gathers(id) && graph.is_total(id);
         facts.ledger = is_gathered.then(|| Ledger::start(facts.ledger.take(), graph, id)).flatten();
-        facts.record = has_record.then(|| facts.record.take().unwrap_or_else(Record::default));
+        facts.record = has_record.then(|| facts.record.take().unwrap_or_default());
         if let Some(record) = facts.record.as_mut().filter(|record| record.is_empty() && !facts.record_begins) {
             record.push(Stamp::default(), value, graph.record_room());
         }

@@ -324,8 +324,8 @@ impl Demands {
     /// Tells whether the price can come late.
     fn add_price(&mut self, graph: &Graph, reader: SignalId, id: SignalId) -> bool {
         let price = self.prices.entry(id).or_insert_with(|| {
-            let mut price = PriceUse::default();
-            price.is_ever_by_waves = !self.has_redefinitions && graph.is_surely_by_waves(id);
+            let is_ever_by_waves = !self.has_redefinitions && graph.is_surely_by_waves(id);
+            let mut price = PriceUse { is_ever_by_waves, ..PriceUse::default() };
             let eras = (!price.is_ever_by_waves).then(|| graph.dated_either_way()).into_iter().flatten();
             for (_, form) in eras.flat_map(|dated| dated.price_forms(id)) {
                 price.sources.extend(form.sources());

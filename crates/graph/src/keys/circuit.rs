@@ -135,7 +135,7 @@ impl KeyedSignal {
     }
 
     /// The owned parts that must run, rising.
-    fn to_run(&mut self, before: &[Self], facts: Facts, time: WaveTime) -> Vec<u32> {
+    fn parts_to_run(&mut self, before: &[Self], facts: Facts, time: WaveTime) -> Vec<u32> {
         let mut indexes = self.due(time);
         let Role::Reactor(Reactor { operator, aligned, plain, has_new_parts }) = &mut self.role else { return indexes };
         match operator.begin(KeyedWave { facts, signals: before, plain }) {
@@ -210,7 +210,9 @@ impl KeyedCircuit {
 
     fn write(&mut self, id: SignalId, key: u64, write: impl FnOnce(&mut SourcePart, Writing)) {
         let (wave, time) = (self.wave, self.time);
-        self.signal_mut(id).into_iter().next().map(|source| source.write(source.space.part_of(key), wave, time, write));
+        if let Some(source) = self.signal_mut(id) {
+            source.write(source.space.part_of(key), wave, time, write);
+        }
     }
 
     pub fn write_undated(&mut self, id: SignalId, key: u64, value: Value) {
@@ -229,7 +231,9 @@ impl KeyedCircuit {
     pub fn import(&mut self, id: SignalId, delta: &KeyDelta) {
         let Some(signal) = self.signal_mut(id) else { return };
         for (key, value) in delta.iter() {
-            signal.touch(signal.space.part_of(key)).into_iter().next().map(|part| part.set(key, value));
+            if let Some(part) = signal.touch(signal.space.part_of(key)) {
+                part.set(key, value);
+            }
         }
     }
 
@@ -269,8 +273,11 @@ impl KeyedCircuit {
     pub fn run_next(&mut self, facts: Facts) -> Ran {
         let (before, [signal, ..]) = self.signals.split_at_mut(self.next) else { unreachable!("one is next") };
         self.next += 1;
-        let indexes =
-            if matches!(signal.role, Role::Reactor(_)) { signal.to_run(before, facts, self.time) } else { Vec::new() };
+        let indexes = if matches!(signal.role, Role::Reactor(_)) {
+            signal.parts_to_run(before, facts, self.time)
+        } else {
+            Vec::new()
+        };
         if indexes.is_empty() && (signal.touched.is_empty() || !matches!(signal.role, Role::Source(_))) {
             signal.keep_ledgers(facts);
             return Ran::default();

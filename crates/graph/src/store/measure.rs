@@ -1,6 +1,8 @@
 //! The measurements of `journal/one-series-store.md`:
 //! `cargo test --release -p wavefront-graph --lib store::measure -- --ignored --nocapture`
 
+#![expect(clippy::disallowed_methods, reason = "it only makes up loads")]
+
 use super::tests::{QUARTER_MS, START_MS, reading};
 use super::{Direction, KeyedStore};
 use crate::past::memory::{Dated, Memory, Rules};

@@ -157,10 +157,10 @@ pub(super) fn scan(list: &[Stretch], extent: Extent) -> impl Iterator<Item = Dat
     let (mut stretches, direction, mut open) = (touching(list, &extent).iter(), extent.direction, None);
     std::iter::from_fn(move || {
         loop {
-            if let Some((stretch, rows)) = &mut open
+            if let Some((stretch, ref mut rows)) = open
                 && let Some(row) = direction.next::<Range<usize>>(rows)
             {
-                return Some(Stretch::get(*stretch, row));
+                return Some(Stretch::get(stretch, row));
             }
             let stretch = direction.next(&mut stretches)?;
             open = Some((stretch, stretch.rows_in(&extent)));

@@ -53,7 +53,7 @@ fn play(seed: u64) {
         let (at_ms, times) = (time_ms(), time_ms()..=time_ms());
         let datum = any_datum(random, key, at_ms, odd);
         let gap = Place::first(key, at_ms + 1)..=Place::last(key, at_ms + 9 * step_ms);
-        if seed % 2 == 0 && at_ms >= *first_ms.entry(key).or_default() && model.range(gap).next().is_none() {
+        if seed.is_multiple_of(2) && at_ms >= *first_ms.entry(key).or_default() && model.range(gap).next().is_none() {
             let ints = (0..random.random_range(1..10)).map(|_| random.random_range(-999..999)).collect();
             let stretch = Stretch::new(reading(key, at_ms + step_ms, 0), step_ms, ints);
             model.extend(stretch.data().map(|datum| (datum.place(), datum)));

@@ -72,6 +72,7 @@ fn many_dates_take_few_bytes_for_each_total() {
 }
 
 #[test]
+#[expect(clippy::disallowed_methods, reason = "any floats will do")]
 fn the_terms_of_a_sum_add_up_to_it() {
     fn check<N: Number>(random: &mut Random, draw: impl Fn(&mut Random) -> N) {
         let mut sum = N::Sum::default();

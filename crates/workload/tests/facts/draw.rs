@@ -220,7 +220,7 @@ impl Drawn {
                 let wave = match order {
                     0 => first,
                     1 => last,
-                    _ => random.random_range(first..=if order % 2 == 0 { last.min(first + 2) } else { last }),
+                    _ => random.random_range(first..=if order.is_multiple_of(2) { last.min(first + 2) } else { last }),
                 };
                 waves[wave].updates.push((source.clone(), update.clone()));
             }

@@ -73,7 +73,9 @@ fn run(engines: &mut [Engine], wave: u64, time: WaveTime, writes: &[Write]) -> C
             slot.into_iter().for_each(|slot| engine.import(slot, value.clone()));
         }
         for (id, news) in passed.iter().cloned() {
-            engine.slot(id).map(|slot| engine.import_passed(slot, news));
+            if let Some(slot) = engine.slot(id) {
+                engine.import_passed(slot, news);
+            }
         }
         engine.run(&mut |id, value| values.push((id, value.clone())));
         passed.extend_from_slice(engine.passed_on());
