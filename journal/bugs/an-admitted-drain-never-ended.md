@@ -20,3 +20,6 @@ And a drain that adds little passed however full the disks were, though at 87% t
 **Cost.** More drains are refused until a sink has caught up. With the script's state of an eighth of a disk, one is admitted at 10% in use and ends at up to 71%. At 19% it is refused, where it ended at up to 79%.
 
 **Left.** Writes that fill the disks for a sink after the drain has begun make it wait for that sink. If over five nodes stay, the one that follows a drained keeper is still judged by its fragments.
+
+**A new leader.** It could save its first wave before it had first looked at the sinks, and took "no sink is behind" from that. With `EVENT=leader`, 8 of 9 runs on a busy machine
+admitted the drain. It now answers 503 until it has looked.

@@ -123,7 +123,8 @@ impl Leader {
             return Ok(());
         }
         let disks = || up().filter_map(|id| Some((id, self.retention.disk(id)?)));
-        if self.retention.sink_backlog.furthest.is_none() && !self.has_saved_a_wave()
+        let backlog = &self.retention.sink_backlog;
+        if backlog.furthest.is_none() && !(backlog.is_reviewed && self.has_saved_a_wave())
             || 2 * disks().count() < up().count()
         {
             return Err(Refusal::Unavailable("the leader has yet to hear how full the disks are".into()));

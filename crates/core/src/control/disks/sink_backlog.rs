@@ -15,6 +15,8 @@ pub struct SinkBacklog {
     pub furthest: Option<String>,
     since_us: Option<Micros>,
     refuses_writes: bool,
+    /// A new leader knows none of this at first.
+    pub is_reviewed: bool,
 }
 
 impl SinkBacklog {
@@ -41,6 +43,7 @@ impl SinkBacklog {
         // Nothing after the latest floor could go anyway.
         let is_in_the_way = |through: Wave| floor < through.min(checkpoints.floor());
         let since_us = self.since_us.unwrap_or(cx.mono_us());
+        self.is_reviewed = true;
         self.furthest = worst.map(|(_, sink)| sink.clone());
         self.since_us = is_in_the_way(tight_through).then_some(since_us);
         let refuses = self.has_any() && (is_in_the_way(full_through) || cx.is_past(since_us, PROMISE));
