@@ -59,3 +59,13 @@ One engine with 40,000 `sum_by_key` sources and no reactor, by rule sets 3 and 4
 - **A wrong guess:** time first would bring the review's load to about 32 bytes. It is 122. With 1,600 readings between two saves, the root and the table of heads are probably most of that; they were not measured apart.
 - The root has an entry for each page, so it grows with the days. Pages on disk will need an index for each bucket, outside the root.
 - Readers get one reading at a time, at 50 ns or more. Pricing a reading anew in a nanosecond needs a reader that hands over whole segments.
+
+## Columns
+The figures above are of a store that took, merged and gave one reading at a time. It now deals in *stretches*: one key's regular ints, with all other fields alike.
+A keyed source judges a whole series at once if it is the key's newest, fills a gap, or is known already. Anything else goes reading by reading, by the same rules as before.
+A dial is *steady* while each rise is within its pace, and then its rises are a subtraction for each reading. A property test holds the two ways equal.
+
+- **A wrong guess:** that history comes in order. The first version had columns only for the newest readings. The national check shuffles its days, and loaded 7.7 million readings in 54 s on a busy machine.
+  Series that fill a gap now go by columns too. That gain was not measured apart, since the bill still cuts the long rise across each gap at every price, one piece at a time. That is the next thing to mend.
+- Four runs of like size are merged, not two, so that a reading is rewritten about half as often. This was reasoned, not measured.
+- Reading a part's pages once for all its keys has not been tried. It is most of what pricing a month anew costs: see [bills by key](bills-by-key.md).

@@ -1,0 +1,29 @@
+# Keyed signals
+
+## The problem
+A billed meter was four signals and 35 KB, so 200,000 meters made a graph of 59 MB. A country has 4 million.
+
+## What was chosen
+The graph keeps only the visible signals, and parts are ids beyond them. Amounts are pushed as differences, in columns. Prices, mappings and edits pull.
+[Parts in cells](parts-in-cells.md), [bills by key](bills-by-key.md), [sums of groups](sums-of-groups.md), [any kind by key](any-kind-by-key.md) and
+[reading millions of keys](reading-millions-of-keys.md) have the pieces and their figures.
+
+## What lost
+None of these was built, so the reasons are estimates.
+
+- **Each part as an ordinary hidden signal.** Cuts and moves would have worked unchanged, but every rule about names, edits, dates and prices would have had to look through the parts.
+- **One hidden reactor for all signals of a part,** run key block by key block. It would stream a month's repricing with no lists in between. But an edit could move a signal's state
+  between such reactors, and a price that rests on a group of the same meters' levels makes a cycle among them.
+- **A piece for each reading,** as plain kinds have. It needs no new rules, but costs a microsecond or more where the target is under 100 ns.
+- **Only pulls, with dirty ranges.** The source would have to show itself as it was before the wave, and each of seven readers would work out the dial again.
+- **Pushing each amount of a repricing.** That is 2,976 for each key and month, or gigabytes in one wave. So a total tells sums between its readers' bounds.
+
+## A row for each key
+`KeyMap` is a sorted map in pages that clones share. A key's hash says whether a page begins with it, so saved bytes do not depend on the order of writes or on the cut.
+**It saves whole pages.** Under sparse writes to millions of keys, each checkpoint will rewrite nearly all rows. It needs a log of changed rows that is sealed by the waves,
+never by saves, before the target for disk writes can be met.
+
+## Prices for amounts that have expired
+The first version took any old price or mapping, and its readers then showed a lasting error: one stale spot price made every bill unknown. A model tester found that.
+A source cannot see its readers' amounts, since every copy must judge alike from its own updates. So it notes the horizon of its first wave, and sets aside a reading that would
+change any time between that and the present horizon. A key's first mapping is taken at any age, because a new meter has no amounts. If it does have expired ones, the error remains.
