@@ -72,12 +72,15 @@ impl Cut {
     }
 
     /// From the states that their owners save.
-    fn restore(&mut self, graph: &Arc<Graph>, len: usize) {
+    fn restore(&mut self, old: &Graph, graph: &Arc<Graph>, len: usize) {
         let owned = |(owned, engine): &(Vec<_>, Engine)| {
             Vec::from_iter(engine.save().into_iter().filter(|(id, _)| owned.contains(id)))
         };
-        let (old, saved) = (self.0[0].1.graph().clone(), BTreeMap::from_iter(self.0.iter().flat_map(owned)));
-        *self = Self::new(graph, len, |id| saved.get(&graph.predecessor(id, &old)?).cloned());
+        let saved = BTreeMap::from_iter(self.0.iter().flat_map(owned));
+        *self = Self::new(graph, len, |id| match graph.replaced_price(id, old) {
+            Some(was) => Some(graph.carry_record(id, saved.get(&was)?).unwrap()),
+            None => saved.get(&graph.predecessor(id, old)?).cloned(),
+        });
     }
 
     fn run(&mut self, wave: u64, time: WaveTime, updates: &[Update]) {
@@ -165,7 +168,7 @@ impl Players {
             }
             self.twin =
                 Engine::new(graph.clone(), &Vec::from_iter(graph.ids()), &mut |id| saved.get(&id).cloned()).unwrap();
-            self.cut.restore(&graph, self.cut_len);
+            self.cut.restore(&graph, &graph, self.cut_len);
         }
         let is_valid =
             |(edit, from_ms): &&(_, _)| graph.edited_from(edit, *from_ms).is_ok_and(|edited| !edited.plan.is_empty());
@@ -183,7 +186,7 @@ impl Players {
         }
         self.plain_oracle.iter_mut().for_each(|oracle| _ = oracle.edit(edit, *from_ms, wave, time).unwrap());
         self.twin = edited_engine(&self.twin, edit, *from_ms, wave, time).unwrap();
-        self.cut.restore(self.oracle.graph(), self.cut_len);
+        self.cut.restore(&graph, self.oracle.graph(), self.cut_len);
         self.figures.edits += 1;
         Ok(())
     }

@@ -17,6 +17,7 @@ use super::piece::{Arrival, Piece};
 use crate::store::{Lost, Sample, Series};
 use crate::{Change, Tracking, Value};
 use dial::{Dial, Face};
+use itertools::Itertools;
 pub(crate) use newest::Newest;
 use power::Hold;
 use serde::{Deserialize, Serialize};
@@ -62,6 +63,7 @@ macro_rules! if_ordered {
 impl Tracks {
     /// Starts the tracks that it lacks. `standing` gives each key's last undated update, which the series may not have.
     pub fn set(&mut self, wanted: &[Tracking], series: &Series, standing: impl Fn() -> Vec<Sample>) {
+        let count = self.0.len();
         for &of in wanted {
             let Err(place) = self.0.binary_search_by_key(&of, |track| track.of) else { continue };
             let mut notes = match of {
@@ -77,12 +79,16 @@ impl Tracks {
             self.0.reserve_exact(1);
             self.0.insert(place, Track { of, notes, pieces: Vec::new(), left_out: Vec::new() });
         }
+        if self.0.len() > count {
+            self.note_added(series, series.keys(), |newest, key, of| newest.added(key, of).is_none());
+        }
     }
 
     /// Takes all of a wave's changes, after the series has and before any of it expires.
     pub fn follow(&mut self, series: &Series, changes: &[Change<Value>], arrival: Arrival) {
         let entries = Entry::all_of(changes, arrival);
         self.0.iter_mut().for_each(|track| track.follow(series, changes, &entries, arrival));
+        self.note_added(series, entries.iter().map(|entry| entry.sample.key).dedup(), |_, _, _| true);
     }
 
     /// Takes readings that the series has just taken, of times of which their key had none, and gives each track's
@@ -102,6 +108,30 @@ impl Tracks {
             }
             let changes = Vec::from_iter(run.changes());
             track.follow(series, &changes, &Entry::all_of(&changes, arrival), arrival);
+        }
+        self.note_added(series, [run.key].into_iter(), |_, _, _| true);
+    }
+
+    /// Keeps what these keys' last samples added, if anything asks for the newest.
+    fn note_added(
+        &mut self,
+        series: &Series,
+        keys: impl Iterator<Item = u64>,
+        is_due: impl Fn(&Newest, u64, Tracking) -> bool,
+    ) {
+        if self.newest().is_none() {
+            return;
+        }
+        for (key, place) in keys.cartesian_product(0..self.0.len()) {
+            let Track { of, ref notes, .. } = self.0[place];
+            let added =
+                |last: Option<Sample>| if_ordered!(notes, |marks| Some(last.map(|it| marks.added_by(series, &it))));
+            if self.newest().is_some_and(|newest| is_due(newest, key, of))
+                && let Some(added) = added(series.newest(key))
+                && let Some(newest) = self.newest_mut()
+            {
+                newest.note_added(key, of, added.unwrap_or_default());
+            }
         }
     }
 
@@ -180,7 +210,7 @@ impl Tracks {
         let Some(last) = series.newest(key) else { return Vec::new() };
         match power::mean(of, &last) {
             Some(mean) => vec![mean],
-            None => if_ordered!(self.notes(of), |marks| marks.added_by(series, &last)),
+            None => self.newest().and_then(|newest| newest.added(key, of)).unwrap_or_default(),
         }
     }
 }

@@ -1,8 +1,8 @@
 //! When each meter last reported, and what.
 
-use crate::metering::piece::Arrival;
+use crate::metering::piece::{Arrival, Piece};
 use crate::store::{Sample, Series};
-use crate::{Change, Table, Value};
+use crate::{Change, Table, Tracking, Value};
 use serde::{Deserialize, Serialize};
 
 /// What a series does not tell of that. Times are wave times.
@@ -18,6 +18,8 @@ struct Heard {
     /// When its latest reading was taken. One that was dated ahead counts from its arrival.
     dated_ms: Option<u64>,
     undated: Option<(u64, Value)>,
+    /// What its last sample added on each track. The sample before it may expire while the meter is fresh.
+    added: Vec<(Tracking, Vec<Piece>)>,
 }
 
 /// The latest end of the key's readings, which need not be that of the one that began last.
@@ -29,7 +31,7 @@ fn taken_ms(series: &Series, key: u64) -> Option<u64> {
 
 impl Newest {
     pub(super) fn of(series: &Series, standing: Vec<Sample>) -> Self {
-        let dated = |key| (key, Heard { dated_ms: taken_ms(series, key), undated: None });
+        let dated = |key| (key, Heard { dated_ms: taken_ms(series, key), ..Heard::default() });
         let mut newest = Self { by_key: series.keys().map(dated).collect(), unkeyed_ms: None };
         let kept = series.keys().filter_map(|key| series.newest(key));
         let kept = kept.filter(|last| last.arrival.is_some() && !last.value.is_error());
@@ -57,13 +59,24 @@ impl Newest {
         }
     }
 
+    pub(super) fn note_added(&mut self, key: u64, of: Tracking, pieces: Vec<Piece>) {
+        self.by_key.update(key, |heard| {
+            heard.added.retain(|(track, _)| *track != of);
+            heard.added.push((of, pieces));
+        });
+    }
+
+    pub(super) fn added(&self, key: u64, of: Tracking) -> Option<Vec<Piece>> {
+        self.by_key.get(key)?.added.into_iter().find(|(track, _)| *track == of).map(|(_, pieces)| pieces)
+    }
+
     /// Rising. A key may have had all its readings withdrawn.
     pub fn keys(&self) -> impl Iterator<Item = u64> {
         self.by_key.iter().map(|(key, _)| key)
     }
 
     pub fn heard_ms(&self, key: u64) -> Option<u64> {
-        let Heard { dated_ms, undated } = self.by_key.get(key)?;
+        let Heard { dated_ms, undated, .. } = self.by_key.get(key)?;
         dated_ms.max(undated.map(|(time_ms, _)| time_ms))
     }
 

@@ -146,7 +146,7 @@ impl Facts {
             let mut take = |metering: Option<&Metering>, part: Part| {
                 let weights =
                     listing.weights.at(part.at).iter().filter(|_| reader.form.at(part.at).metering() == metering);
-                weights.for_each(|&weight| each(part.times(weight)));
+                weights.for_each(|&weight| each(part.times(weight.to_float_if(reader.is_float))));
             };
             if listing.takes_growth {
                 self.growth(listing.input, stretch, &cuts, &mut |part| take(None, part));

@@ -147,6 +147,8 @@ impl Meter {
         }
         let addressed =
             entries[self.place(new.at.time_ms)..].iter().take_while(|it| new.length_ms == 0 && it.at == new.at);
+        // One that is held is judged when it becomes due.
+        let addressed = addressed.filter(|it| it.due_ms != NEVER);
         let borderers = &entries[self.place(kept_ms)..self.place(horizon_ms)];
         addressed.chain([new]).any(|it| borderers.iter().any(|old| old.is_due_interval() && it.overlaps(old)))
     }
