@@ -2,6 +2,7 @@
 
 use super::kinds::{Verdict, View};
 use super::number::Number;
+use super::rules::growth::Part;
 use super::rules::time::NEVER;
 use serde_json::Value as Json;
 use std::collections::BTreeMap;
@@ -25,7 +26,8 @@ impl KeyTotals {
     pub fn judge(&mut self, view: &View) -> Verdict {
         self.totals.values_mut().filter(|_| view.books().is_afresh).for_each(|total| *total = Number::ZERO);
         if !view.is_start {
-            let add = |part: super::rules::growth::Part| *self.totals.entry(part.key).or_default() += part.value;
+            let is_float = view.inputs().iter().any(|&input| super::is_float(view.graph, input));
+            let add = |part: Part| *self.totals.entry(part.key).or_default() += part.value.to_float_if(is_float);
             view.books().new_growth(view.id, &mut self.reach_ms, &|_| NEVER, add);
         }
         if let Some(error) = view.input_error(0) {

@@ -88,3 +88,11 @@ fn every_wave_is_what_its_facts_give_in_any_order() {
     let Figures { cases, judged, open, errors, edits, .. } = sweep(0..400, |seed| check(seed, orders));
     assert!(cases < 1000 || (open + errors < judged / 4 && (edits > cases / 10 || setting("WITHOUT").is_some())));
 }
+
+/// A restored `fresh_sum` lost a meter's last amount once the reading before it had expired.
+#[test]
+fn a_fresh_sum_outlasts_the_readings_behind_it() {
+    for seed in [136_616, 142_124] {
+        sweep(seed..seed + 1, |seed| check(seed, 4));
+    }
+}

@@ -79,7 +79,10 @@ impl Cut {
         let saved = BTreeMap::from_iter(self.0.iter().flat_map(owned));
         *self = Self::new(graph, len, |id| match graph.replaced_price(id, old) {
             Some(was) => Some(graph.carry_record(id, saved.get(&was)?).unwrap()),
-            None => saved.get(&graph.predecessor(id, old)?).cloned(),
+            None => {
+                let was = graph.predecessor(id, old)?;
+                Some(graph.carry_state(id, old, was, saved.get(&was)?.clone()).unwrap())
+            }
         });
     }
 

@@ -141,6 +141,10 @@ fn patched(then: &Form, before: &Form, after: &Form, kind: &str, is_float: bool)
     let mut params = then.params.as_object().cloned().unwrap_or_default();
     params.retain(|name, _| new.contains_key(name) || !old.contains_key(name));
     params.extend(new.clone().into_iter().filter(|(name, value)| old.get(name) != Some(value)));
+    // The two params of an `energy` exclude each other, so an edit of one sets both.
+    if kind == "energy" && old != new {
+        params = new.clone();
+    }
     let [own, old, new] = [then, before, after].map(|form| &form.inputs);
     let is_set = |id: &&SignalId| old.iter().filter(|it| it == id).count() != new.iter().filter(|it| it == id).count();
     let inputs: Vec<_> = match kind {
@@ -153,8 +157,7 @@ fn patched(then: &Form, before: &Form, after: &Form, kind: &str, is_float: bool)
         _ => new.clone(),
     };
     let weights = params.get("weights").and_then(|weights| weights.as_array());
-    let is_unfit =
-        (inputs.is_empty() && !new.is_empty()) || ["interval_ms", "gap_ms"].iter().all(|it| params.contains_key(*it));
+    let is_unfit = inputs.is_empty() && !new.is_empty();
     if is_unfit || weights.is_some_and(|it| it.len() != inputs.len()) {
         return after.clone();
     }
