@@ -26,4 +26,5 @@ never by saves, before the target for disk writes can be met.
 ## Prices for amounts that have expired
 The first version took any old price or mapping, and its readers then showed a lasting error: one stale spot price made every bill unknown. A model tester found that.
 A source cannot see its readers' amounts, since every copy must judge alike from its own updates. So it notes the horizon of its first wave, and sets aside a reading that would
-change any time between that and the present horizon. A key's first mapping is taken at any age, because a new meter has no amounts. If it does have expired ones, the error remains.
+change any time between that and the present horizon. Each key has its own first horizon, because a new meter has no amounts. Taking only a key's first mapping at any age was not enough: the tester sent two old contracts, and the bill depended on their order.
+The rule still sets aside an old mapping of a key that could have had amounts then and had none. To be exact, a mapping's part would have to see its meters' parts.

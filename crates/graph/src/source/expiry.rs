@@ -30,19 +30,22 @@ impl Logbook {
         }
     }
 
-    pub(super) fn could_change_expired(&self, reading: &Datum, intake: &Intake) -> bool {
-        let (Some(expiry), Some(from_ms)) =
-            (intake.rules.expiry, self.unusual.as_ref().and_then(|it| it.first_horizon_ms))
-        else {
+    /// Also notes a key that is new.
+    pub(super) fn could_change_expired(&mut self, reading: &Datum, intake: &Intake) -> bool {
+        let (Some(Expiry { retain_ms, is_by_key }), Some(unusual)) = (intake.rules.expiry, &mut self.unusual) else {
             return false;
         };
         let (&Datum { key, time_ms, .. }, series) = (reading, &self.series);
+        let until_ms = expired_until_ms(intake.clock_ms, retain_ms);
+        let Some(first_ms) = unusual.first_horizon_ms.filter(|&first_ms| first_ms < until_ms) else { return false };
+        if is_by_key && series.dated.head(key).end_ms() == 0 && !series.has_undated_of(key) {
+            unusual.later_horizons.insert(key, intake.clock_ms.saturating_sub(retain_ms));
+        }
+        let from_ms = unusual.later_horizons.get(key).unwrap_or(first_ms);
         let holds_until_ms = || series.since(key, time_ms + 1).next().map_or(u64::MAX, |next| next.time_ms);
-        let is_as_before =
-            || reading.value.is_some() && series.before(key, time_ms + 1).next().map(|it| it.value) == reading.value;
-        time_ms.max(from_ms) < expired_until_ms(intake.clock_ms, expiry.retain_ms)
+        let before = || series.before(key, time_ms + 1).next().map(|it| it.value);
+        time_ms.max(from_ms) < until_ms
             && from_ms < holds_until_ms()
-            && !(expiry.is_by_key && series.newest(key).is_none())
-            && !is_as_before()
+            && (reading.value.is_none() || before() != reading.value)
     }
 }

@@ -38,6 +38,8 @@ pub(crate) struct Unusual {
     pub untraced_before_ms: u64,
     /// See [`Logbook::note_horizon`].
     pub first_horizon_ms: Option<u64>,
+    /// The same for each key of a keyed source that first came once amounts may have expired.
+    pub later_horizons: Table<u64, u64>,
 }
 
 /// What a fact is judged by, and where its effects go.

@@ -231,8 +231,9 @@ fn a_price_or_mapping_is_set_aside_only_if_it_could_change_an_expired_amount() {
     rig.write("dial", 7, 160, Some(later - DAY)).wave(later);
     rig.write("feeder_of", 7, 2, Some(THEN)).write("price", 0, 5, Some(THEN)).wave(later);
     assert_eq!(rig.whole.set_aside_count(), 2);
-    // One says what is known, one holds only until before any amount, and one is a new meter's.
+    // One says what is known, one holds only until before any amount, and two are a new meter's.
     rig.write("feeder_of", 7, 1, Some(THEN)).write("feeder_of", 7, 3, Some(THEN - 1000 * DAY));
+    rig.write("feeder_of", 8, 9, Some(THEN - 400 * DAY)).wave(later);
     rig.write("feeder_of", 8, 4, Some(THEN)).series("dial", 8, later - DAY, HOUR, &[5, 6]).wave(later);
     assert_eq!((rig.json("energy"), rig.json("bill")), (json!({"1": 60, "4": 1}), json!({"7": 120, "8": 2})));
     assert_eq!(rig.whole.set_aside_count(), 2);
