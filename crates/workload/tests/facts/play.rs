@@ -71,18 +71,17 @@ impl Cut {
         Self(Vec::from_iter(graph.ids()).chunks(len).map(start).collect())
     }
 
-    /// From the states that their owners save.
-    fn restore(&mut self, old: &Graph, graph: &Arc<Graph>, len: usize) {
+    /// From the states that their owners save. As in a cluster, what replaces a price is started in one engine.
+    fn restore(&mut self, old: &Graph, whole: &Engine, len: usize) {
         let owned = |(owned, engine): &(Vec<_>, Engine)| {
             Vec::from_iter(engine.save().into_iter().filter(|(id, _)| owned.contains(id)))
         };
         let saved = BTreeMap::from_iter(self.0.iter().flat_map(owned));
+        let graph = whole.graph();
+        let started = |id| whole.save().into_iter().find(|(saved, _)| *saved == id).map(|(_, state)| state);
         *self = Self::new(graph, len, |id| match graph.replaced_price(id, old) {
-            Some(was) => Some(graph.carry_record(id, saved.get(&was)?).unwrap()),
-            None => {
-                let was = graph.predecessor(id, old)?;
-                Some(graph.carry_state(id, old, was, saved.get(&was)?.clone()).unwrap())
-            }
+            Some(_) => started(id),
+            None => saved.get(&graph.predecessor(id, old)?).cloned(),
         });
     }
 
@@ -171,7 +170,7 @@ impl Players {
             }
             self.twin =
                 Engine::new(graph.clone(), &Vec::from_iter(graph.ids()), &mut |id| saved.get(&id).cloned()).unwrap();
-            self.cut.restore(&graph, &graph, self.cut_len);
+            self.cut.restore(&graph, &self.twin, self.cut_len);
         }
         let is_valid =
             |(edit, from_ms): &&(_, _)| graph.edited_from(edit, *from_ms).is_ok_and(|edited| !edited.plan.is_empty());
@@ -189,7 +188,7 @@ impl Players {
         }
         self.plain_oracle.iter_mut().for_each(|oracle| _ = oracle.edit(edit, *from_ms, wave, time).unwrap());
         self.twin = edited_engine(&self.twin, edit, *from_ms, wave, time).unwrap();
-        self.cut.restore(&graph, self.oracle.graph(), self.cut_len);
+        self.cut.restore(&graph, &self.twin, self.cut_len);
         self.figures.edits += 1;
         Ok(())
     }
