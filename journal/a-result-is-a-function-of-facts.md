@@ -40,7 +40,7 @@ It found these in the first version of the engine, among others:
 
 | seeds | case |
 |---|---|
-| 102318, 145205, 152450 | A `close` is retuned while the clocks are set back, and the oracle wants one more statement. |
+| 102318, 145205, 152450, 152963 | A `close` is retuned while the clocks are set back, and the oracle wants one more statement. |
 | 129771, 150813 | An int divisor with a dated edit while the clocks are set back: one rounding step apart. |
 | 107682 | A `close` is added over a `linear` whose events have expired. The oracle wants a statement that the engine does not give. |
 | 127811 | A `fresh_sum` over a reading that was withdrawn before it was due gives 0, and the oracle wants no value. |

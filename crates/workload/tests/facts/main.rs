@@ -8,6 +8,7 @@
 
 mod case;
 mod draw;
+mod open;
 mod play;
 mod shrink;
 mod wild;
