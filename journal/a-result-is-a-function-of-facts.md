@@ -45,3 +45,6 @@ It found these in the first version of the engine, among others:
 | 107682 | A `close` is added over a `linear` whose events have expired. The oracle wants a statement that the engine does not give. |
 | 127811 | A `fresh_sum` over a reading that was withdrawn before it was due gives 0, and the oracle wants no value. |
 | 152255 | A bill is unknown where the oracle wants 0. |
+
+Of the simulator's seeds 60000000..60003000, five fail, all in the pattern with intervals: 60001574 and 60000308 by a total, and 60002486, 60000358 and 60001070 by a frame that lacks a change.
+The last three fail about a minute into their runs, so a held interval that comes due is the first suspect. None has been traced.
