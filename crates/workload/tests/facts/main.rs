@@ -97,3 +97,13 @@ fn a_fresh_sum_outlasts_the_readings_behind_it() {
         sweep(seed..seed + 1, |seed| check(seed, 4));
     }
 }
+
+#[test]
+fn a_reading_in_place_of_a_withdrawal_is_as_old_as_its_date() {
+    sweep(127_811..127_812, |seed| check(seed, 4));
+}
+
+#[test]
+fn an_edit_can_bring_the_first_price_of_forgotten_amounts() {
+    sweep(152_255..152_256, |seed| check(seed, 4));
+}

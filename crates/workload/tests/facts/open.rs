@@ -22,15 +22,3 @@ fn a_retuned_close_skips_no_period_while_the_clocks_are_behind() {
 fn an_added_close_states_a_quotient_of_expired_events() {
     agree(&[107_682]);
 }
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn a_reading_in_place_of_a_withdrawal_is_as_old_as_its_date() {
-    agree(&[127_811]);
-}
-
-#[test]
-#[should_panic(expected = "a known issue")]
-fn a_bill_is_unknown_only_for_what_it_needs() {
-    agree(&[152_255]);
-}

@@ -108,6 +108,10 @@ impl Meter {
         let (first, mut is_known, sent) = (self.place(new.at.time_ms), false, new.clone());
         for old in self.entries.edit_from(first)[first..].iter_mut().take_while(|old| old.at == sent.at) {
             if (sent.length_ms == 0 || sent.length_ms == old.length_ms) && sent.revision >= old.revision {
+                // In place of a withdrawal it is a new reading, and no revision of an earlier one.
+                if old.value.is_none() && sent.value.is_some() && old.due_ms.max(sent.due_ms) != NEVER {
+                    old.due_ms = sent.due_ms;
+                }
                 (old.value, old.revision) = (sent.value.clone(), sent.revision);
             } else if old.length_ms == 0 && old.revision > sent.revision {
                 (new.value, new.revision) = (old.value.clone(), old.revision);
