@@ -47,4 +47,5 @@ It found these in the first version of the engine, among others:
 | 152255 | A bill is unknown where the oracle wants 0. |
 
 Of the simulator's seeds 60000000..60003000, five fail, all in the pattern with intervals: 60001574 and 60000308 by a total, and 60002486, 60000358 and 60001070 by a frame that lacks a change.
-The last three fail about a minute into their runs, so a held interval that comes due is the first suspect. None has been traced.
+The last three fail about a minute into their runs, so a held interval that comes due was the first suspect. That guess was wrong: see
+[the three](bugs/a-held-interval-set-a-reading-aside.md) and [the two](bugs/an-edit-missed-the-rest-of-a-late-event.md).

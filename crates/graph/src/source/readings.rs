@@ -77,7 +77,9 @@ impl Logbook {
             return Ok(());
         }
         let addressed = self.addressed(fact, head);
-        self.check_remembered(fact, addressed.iter().any(|it| it.reading.span_ms > 0), head)?;
+        // An interval that is held is judged when it is due, and until then keeps nothing from counting.
+        let has_span = fact.span_ms > 0 || addressed.iter().any(|it| it.is_stored && it.reading.span_ms > 0);
+        self.check_remembered(fact, has_span, head)?;
         let is_rival = |reading: &Datum| reading.tag == fact.tag && reading.value != fact.value;
         let has_rival = addressed.iter().any(|it| is_rival(&it.reading));
         if is_replaced {

@@ -14,6 +14,7 @@ mod measure;
 mod page;
 mod run;
 mod series;
+mod straddlers;
 mod stretch;
 #[cfg(test)]
 mod tests;

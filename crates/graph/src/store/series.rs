@@ -1,7 +1,8 @@
 //! The updates of one signal that count, by key and time.
 
 use super::datum::{Datum, Direction, KnownBy};
-use super::keyed::KeyedStore;
+use super::keyed::{KeyedStore, include};
+use super::straddlers;
 use super::stretch::Stretch;
 use crate::metering::amounts::{Run, Shape};
 use crate::metering::piece::Arrival;
@@ -70,6 +71,8 @@ pub(crate) struct Series {
     /// Readings or events, also those that do not count.
     pub dated: KeyedStore,
     undated: Option<Box<KeyedStore>>,
+    /// See [`straddlers`]. They are in no sequence.
+    straddlers: Option<Box<KeyedStore>>,
     /// Any key may have had samples before this time that nobody kept.
     gap_ms: u64,
     /// In this wave.
@@ -105,7 +108,7 @@ impl Series {
 
     /// How many data it keeps of one key, or of all.
     pub fn len(&self, key: Option<u64>) -> u64 {
-        self.dated.len(key) + self.undated().len(key)
+        self.dated.len(key) + self.undated().len(key) + self.straddlers.as_ref().map_or(0, |it| it.len(key))
     }
 
     pub fn newest(&self, key: u64) -> Option<Sample> {
@@ -159,6 +162,10 @@ impl Series {
 
     /// All samples that have not expired and whose time or span touches the range, key by key and the dated first.
     pub fn kept(&self, range: Range<u64>, each: &mut dyn FnMut(Sample)) {
+        for store in self.straddlers.iter().filter(|_| !range.is_empty()) {
+            samples(store.heads().flat_map(|(key, _)| straddlers::touching(store, key, range.clone())))
+                .for_each(&mut *each);
+        }
         for store in [&self.dated, self.undated()].into_iter().filter(|_| !range.is_empty()) {
             for (key, head) in store.heads().filter(|(_, head)| head.end_ms() > range.start) {
                 let times = range.start.saturating_sub(head.span_ms_max)..=range.end - 1;
@@ -177,6 +184,9 @@ impl Series {
     pub fn kept_of(&self, key: u64, range: Range<u64>, each: &mut dyn FnMut(Result<Run, Sample>)) {
         let Some(last_ms) = range.end.checked_sub(1) else { return };
         let times = |store: &KeyedStore| range.start.saturating_sub(store.head(key).span_ms_max)..=last_ms;
+        for store in self.straddlers.iter() {
+            samples(straddlers::touching(store, key, range.clone())).for_each(|it| each(Err(it)));
+        }
         for stretch in self.stretches(key, times(&self.dated)) {
             match Run::of(&stretch) {
                 Some(run) => each(Ok(run)),
@@ -192,11 +202,14 @@ impl Series {
     /// Lets the samples from before this time expire, of all keys.
     pub fn expire_before(&mut self, time_ms: u64, time: WaveTime) {
         self.dated.expire_before(time_ms, time.clock_ms());
+        self.straddlers.iter_mut().for_each(|store| store.expire_before(time_ms, time.clock_ms()));
         self.undated.iter_mut().for_each(|undated| undated.expire_before(time_ms, time.time_ms));
     }
 
     pub fn lost(&self) -> Lost {
-        Lost { dated: self.dated.lost(), undated: self.undated().lost() }
+        let mut dated = self.dated.lost();
+        self.straddlers.iter().filter_map(|store| store.lost()).for_each(|ends| include(&mut dated, ends));
+        Lost { dated, undated: self.undated().lost() }
     }
 
     /// The same for the sequences. Those also lack the kept samples of one sort that lie before a lost one of the other.
@@ -230,20 +243,33 @@ impl Series {
 
     /// Adds an event, which counts beside any equal ones.
     pub fn push_event(&mut self, key: u64, at_ms: u64, until_ms: Option<u64>, value: Value) {
-        let event = event(key, at_ms, until_ms, value);
-        match self.dated.get(event.place()) {
-            Some(equal) => self.dated.replace(Datum { count: equal.count + 1, ..equal }),
-            None => self.dated.insert(event),
+        let (store, event) = self.store_for(event(key, at_ms, until_ms, value));
+        match store.get(event.place()) {
+            Some(equal) => store.replace(Datum { count: equal.count + 1, ..equal }),
+            None => store.insert(event),
         }
+    }
+
+    /// Where an event belongs, and its form there.
+    fn store_for(&mut self, event: Datum) -> (&mut KeyedStore, Datum) {
+        let straddles = || (event.time_ms + 1..event.end_ms()).contains(&self.dated.head(event.key).first_ms);
+        if event.span_ms == 0 || !straddles() {
+            return (&mut self.dated, event);
+        }
+        // Its key's sequence lacks it.
+        self.dated.lose(event.time_ms..event.time_ms + 1);
+        (self.straddlers.get_or_insert_default(), straddlers::by_end(event))
     }
 
     /// Takes a change of a reactor's increments. One that is taken back and is not kept is offset by its negative.
     pub fn record(&mut self, change: &Change<Value>, arrival: Arrival) {
         let &Change { key, at_ms, until_ms, .. } = change;
         let mut old = change.old.clone();
-        let place = at_ms.zip(old.clone()).map(|(at_ms, old)| event(key, at_ms, until_ms, old).place());
-        if let Some(kept) = place.and_then(|place| self.dated.get(place)).filter(|kept| kept.count > 0) {
-            self.dated.replace(Datum { count: kept.count - 1, ..kept });
+        let stored = at_ms.zip(old.clone()).map(|(at_ms, old)| self.store_for(event(key, at_ms, until_ms, old)));
+        if let Some((store, event)) = stored
+            && let Some(kept) = store.get(event.place()).filter(|kept| kept.count > 0)
+        {
+            store.replace(Datum { count: kept.count - 1, ..kept });
             old = None;
         }
         for value in old.iter().flat_map(negated).chain(change.new.clone()) {
@@ -278,12 +304,15 @@ impl Series {
     pub fn expire(&mut self, remember: u32, time: impl Into<WaveTime>) {
         let time = time.into();
         self.dated.expire(remember.into(), time.clock_ms());
+        self.straddlers.iter_mut().for_each(|store| store.expire(remember.into(), time.clock_ms()));
         self.undated.iter_mut().for_each(|undated| undated.expire(remember.into(), time.time_ms));
         self.undated_count = 0;
     }
 
     pub fn convert(&mut self, convert: &dyn Fn(&Value) -> Result<Value>) -> Result<()> {
-        for store in [Some(&mut self.dated), self.undated.as_deref_mut()].into_iter().flatten() {
+        for store in
+            [Some(&mut self.dated), self.undated.as_deref_mut(), self.straddlers.as_deref_mut()].into_iter().flatten()
+        {
             *store = store.converted(&|value| convert(value).map(Some))?;
         }
         Ok(())

@@ -75,3 +75,26 @@ fn a_file_that_comes_again_neither_undoes_a_correction_nor_counts_twice() {
     }
     assert_eq!((rig.get("total"), listed(rig)), (json!(10), vec![(Value::Int(5), Cause::Conflict)]));
 }
+
+#[test]
+fn a_held_interval_keeps_no_reading_of_its_time_from_counting() {
+    let rig = &mut Rig::new(&[json!({"name": "m", "remember": 1})]);
+    // The first expires, and the second overlaps both it and the one that is held.
+    interval(rig, NOW - 2 * HOUR, HOUR, Some(1));
+    interval(rig, NOW - 2 * HOUR + 1, 2 * HOUR, Some(2));
+    interval(rig, NOW, HOUR, Some(3)).wave(NOW);
+    assert_eq!(rig.reading("m", 0, 4, Some(NOW)).wave(NOW).get("m"), 4);
+    assert_eq!(rig.wave(NOW + HOUR).get("m"), 4);
+    assert_eq!(listed(rig).pop(), Some((Value::Int(4), Cause::Forgotten)));
+}
+
+#[test]
+fn an_edit_gets_the_rest_of_an_event_that_began_among_the_expired() {
+    let events = json!({"name": "m", "merge": "sum", "remember": 1});
+    let rig = &mut Rig::new(std::slice::from_ref(&events));
+    rig.reading("m", 0, 1, Some(NOW - 2)).reading("m", 0, 1, Some(NOW - 1)).wave(NOW);
+    // More than it remembers, and two of them equal.
+    [100, 100, 400].into_iter().for_each(|value| _ = interval(rig, NOW - 50_000, 100_000, Some(value)).wave(NOW));
+    rig.edit_to(&[events, reactor("total", "total", &["m"], json!({}))]).wave(NOW + 25_000);
+    assert_eq!([rig.get("m"), rig.get("total")], [602, 150]);
+}

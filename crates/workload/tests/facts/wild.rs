@@ -7,7 +7,7 @@ use rand::seq::{IndexedMutRandom, IndexedRandom};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use wavefront_graph::{Graph, GraphSpec, Kinds, Merge, Settlement, SignalId, Update, WaveTime};
-use wavefront_workload::{Dater, Draw, Size, mesh, metering};
+use wavefront_workload::{Accounts, Dater, Draw, Size, mesh, metering};
 
 /// A case that is being written, with the graph of its last wave.
 struct Script {
@@ -94,6 +94,35 @@ fn they_agree_on_readings_whose_price_is_redefined() {
         }
     };
     play_readings(redefine, |random| random.random_range(-50..100));
+}
+
+/// Many readings for each that is remembered, seconds apart, so that intervals begin among the expired and end ahead.
+#[test]
+fn they_agree_on_crowded_intervals_of_sources_with_short_memories() {
+    let figures = sweep(0..150, |seed| {
+        let random = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
+        let accounts = Accounts { short_memories: true, ..Accounts::default() };
+        let mut script = Script::new(accounts.graph(random.random_range(1..8), random), seed);
+        let (mut dater, mut time_ms) = (Dater::new([0.1, 0.5, 0.9][seed as usize % 3]), START_MS);
+        for number in 0..60 {
+            time_ms += random.random_range(1..5_000);
+            script.begin(time_ms.into());
+            if number > 0 && random.random_ratio(1, 8) {
+                let mut spec = script.graph.to_spec();
+                accounts.change(&mut spec, &format!("{number}a"), random);
+                Graph::new(&spec, script.graph.kinds()).into_iter().for_each(|new| script.change(new));
+            }
+            for _ in 0..random.random_range(0..12) {
+                let source = SignalId(random.random_range(0..script.graph.source_count() as u32));
+                let mut update =
+                    Draw { source, key: 0, value: random.random_range(-999..999) }.to_update(&script.graph);
+                dater.date(&script.graph, &mut update, 1.0, time_ms, random);
+                script.write(update);
+            }
+        }
+        script.play(seed)
+    });
+    assert!(figures.edits > figures.cases, "{figures:?}");
 }
 
 fn set_back_and_mended(time: WaveTime, gap_ms: u64, random: &mut Xoshiro256PlusPlus) -> WaveTime {

@@ -78,7 +78,7 @@ impl Model {
     }
 
     fn take(&mut self, fact: &Fact, rules: Rules, clock_ms: u64) {
-        let same_time = self.accepted.iter().map(id).filter(|it| (it.0, it.1, None) == id(fact));
+        let same_time = self.due.iter().copied().filter(|it| (it.0, it.1, None) == id(fact));
         let is_forgotten = same_time.chain([id(fact)]).any(|it| self.is_forgotten(it));
         if fact.at_ms > clock_ms + rules.ahead_ms.max(MINUTE_MS) || is_forgotten {
             return;
@@ -195,6 +195,9 @@ fn play(seed: u64) {
         }
         followed.retain(|_, count| *count > 0);
         check(&twins[0], &model, &followed, seed);
+        // An edit may be dated at any time that the clocks have not reached.
+        let unkept_ms = twins[0].sources.series(0).lost().dated.map_or(0, |lost| lost.end);
+        assert!(unkept_ms <= time_ms, "seed {seed}");
         assert_eq!((twins[0].save(), &twins[0].changes), (twins[1].save(), &twins[1].changes), "seed {seed}");
         if random.random_ratio(1, 3) {
             twins[1].restore(&twins[0].save());
