@@ -3,6 +3,7 @@
 //! A state is serialized within a *scope*. A table in it then writes only the positions of its chunks in the scope's
 //! list, and the list is saved beside those bytes, which are the state's *root*.
 
+use crate::paging::{ChunkSource, Page};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::de::Error as _;
@@ -14,6 +15,8 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 /// The size at which tables cut their chunks. Merging a few of them takes about a millisecond.
 pub(crate) const CHUNK_BYTES: usize = 64 << 10;
+/// A page of less than this part of that size stays in memory. Naming it would cost about as much.
+const PAGEABLE_PART: usize = 32;
 
 /// Immutable bytes, named by a hash of their content. Clones share the bytes.
 #[derive(Clone)]
@@ -26,6 +29,7 @@ pub struct Chunk {
 enum Content {
     Whole(Bytes),
     Pieces(Arc<[Bytes]>, usize),
+    Pageable(Arc<Page>),
 }
 
 /// A state as it is saved. The root names chunks by their positions in the list.
@@ -38,6 +42,39 @@ pub struct SavedState {
 impl Chunk {
     pub fn new(bytes: Bytes) -> Self {
         Self { hash: xxh3_128(&bytes).to_le_bytes(), content: Content::Whole(bytes) }
+    }
+
+    /// One that is [pageable](Self::is_pageable), unless it is small.
+    pub(crate) fn page(bytes: Bytes) -> Self {
+        if bytes.len() < chunk_bytes() / PAGEABLE_PART { Self::new(bytes) } else { Self::pageable(bytes) }
+    }
+
+    /// Stands for one that was [pageable](Self::is_pageable) when it was saved.
+    pub fn by_reference(hash: u128, len: usize, source: Arc<dyn ChunkSource>) -> Self {
+        let hash = hash.to_le_bytes();
+        Self { hash, content: Content::Pageable(Page::by_reference(hash, len, source)) }
+    }
+
+    /// The same, with its bytes.
+    pub fn pageable(bytes: Bytes) -> Self {
+        let hash = xxh3_128(&bytes).to_le_bytes();
+        Self { hash, content: Content::Pageable(Page::new(hash, bytes)) }
+    }
+
+    /// Whether it is a page of a series that need not be in memory. That must last through a save and a restore.
+    pub fn is_pageable(&self) -> bool {
+        matches!(self.content, Content::Pageable(_))
+    }
+
+    /// Whether it is pageable, and a save has found that its day is over, so that it is likely to stay.
+    pub fn is_sealed(&self) -> bool {
+        matches!(&self.content, Content::Pageable(page) if page.is_sealed())
+    }
+
+    pub(crate) fn seal(&self) {
+        if let Content::Pageable(page) = &self.content {
+            page.seal();
+        }
     }
 
     /// The chunk that has these pieces one after the other. It shares their bytes.
@@ -56,6 +93,7 @@ impl Chunk {
         match &self.content {
             Content::Whole(bytes) => bytes.len(),
             Content::Pieces(_, len) => *len,
+            Content::Pageable(page) => page.len,
         }
     }
 
@@ -63,19 +101,31 @@ impl Chunk {
         self.len() == 0
     }
 
-    /// The content, as it was given.
+    /// The content, as it was given. A pageable chunk has none.
+    #[inline]
     pub fn pieces(&self) -> &[Bytes] {
         match &self.content {
             Content::Whole(bytes) => std::slice::from_ref(bytes),
             Content::Pieces(pieces, _) => pieces,
+            Content::Pageable(_) => &[],
         }
     }
 
-    /// This copies the content if it has several pieces.
+    /// The content's pieces, if it is in memory.
+    pub fn resident(&self) -> Option<Vec<Bytes>> {
+        match &self.content {
+            Content::Pageable(page) => page.resident().map(|bytes| vec![bytes]),
+            _ => Some(self.pieces().to_vec()),
+        }
+    }
+
+    /// This copies the content if it has several pieces. If it is not in memory, this blocks, and unwinds to
+    /// [`with_pages`](crate::with_pages) if it cannot be read.
     pub fn bytes(&self) -> Bytes {
-        match self.pieces() {
-            [whole] => whole.clone(),
-            pieces => pieces.concat().into(),
+        match &self.content {
+            Content::Whole(bytes) => bytes.clone(),
+            Content::Pieces(pieces, _) => pieces.concat().into(),
+            Content::Pageable(page) => page.read(),
         }
     }
 }
@@ -97,6 +147,10 @@ impl fmt::Debug for Chunk {
 impl SavedState {
     pub fn bytes(&self) -> usize {
         self.root.len() + self.chunks.iter().map(Chunk::len).sum::<usize>()
+    }
+
+    pub fn pages(&self) -> impl Iterator<Item = &Chunk> {
+        self.chunks.iter().filter(|chunk| chunk.is_pageable())
     }
 }
 

@@ -150,6 +150,16 @@ pub(crate) fn on_key<T>(key: u64, work: impl FnOnce() -> T) -> T {
     })
 }
 
+/// For a thread whose work has been given up in the middle.
+pub(crate) fn leave_all() {
+    WATCH.with(|watch| {
+        watch.set_signal(None);
+        watch.has_key.store(false, Relaxed);
+        watch.is_pricing.store(false, Relaxed);
+        watch.call.store((watch.call.load(Relaxed) | 3) + 1, Relaxed);
+    });
+}
+
 /// Names the owner of the code that this thread is about to call, for a watchdog that has no graph to look in.
 pub(crate) fn name_subject(role: &str, name: &str) {
     WATCH.with(|watch| {
@@ -224,6 +234,9 @@ pub(crate) fn guarded<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
 /// The place of the panic is left out: paths differ between builds, and twins compare values.
 #[cold]
 fn panic_error(payload: Box<dyn Any + Send>) -> Error {
+    if payload.is::<crate::paging::Unreadable>() {
+        panic::resume_unwind(payload);
+    }
     let text = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref::<&str>().copied());
     let error = Error::new(format!("panicked: {}", excerpt(text.unwrap_or("no message"))));
     // Any other payload has an author's `Drop`.

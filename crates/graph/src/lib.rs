@@ -47,6 +47,7 @@ mod keys;
 mod kinds;
 mod live;
 mod metering;
+mod paging;
 mod past;
 mod rows;
 mod runner;
@@ -115,6 +116,8 @@ pub use keys::{KeyDelta, KeyIndex, KeyMap, Run, Shape};
 pub use kinds::Kinds;
 #[doc(hidden)]
 pub use kinds::{Code, check_code};
+#[doc(hidden)]
+pub use paging::{ChunkSource, NewPage, with_pages};
 #[doc(hidden)]
 pub use past::counted::{Amend, Amending};
 #[doc(hidden)]

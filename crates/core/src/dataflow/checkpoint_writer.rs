@@ -89,7 +89,7 @@ impl CheckpointWriter {
         if !matches!(self.stage, Stage::Queued(due_us) if is_lull || due_us <= cx.mono_us()) {
             return;
         }
-        let (view, is_large) = (&cluster_state.view, self.saved.bytes() > limits(cx, cluster_state).inline_bytes);
+        let (view, is_large) = (&cluster_state.view, !limits(cx, cluster_state).inlines(&self.saved));
         let twins = &view.assignments[self.cell as usize];
         // The leader of a large cluster has no time for two copies.
         if is_large || (view.has_relays && twins.get(self.last as usize % twins.len().max(1)) != Some(&cx.me)) {
@@ -131,7 +131,7 @@ impl CheckpointWriter {
         match &self.stage {
             Stage::Written(_) => self.send_written(cx, cluster_state),
             Stage::Learning(_) | Stage::Packing(..) | Stage::Depositing(..) => {}
-            _ if self.saved.bytes() <= limits(cx, cluster_state).inline_bytes => self.send_inline(cx, cluster_state),
+            _ if limits(cx, cluster_state).inlines(&self.saved) => self.send_inline(cx, cluster_state),
             _ if order.previous == std::slice::from_ref(&self.known.0) => {
                 self.pack(cx, cluster_state, order, self.known.1.clone())
             }

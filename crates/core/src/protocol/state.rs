@@ -48,6 +48,8 @@ pub enum Entry {
     Whole(Place),
     /// With the hash of the whole.
     Pieces(Hash, Vec<Place>),
+    /// A [pageable](Chunk::is_pageable) one.
+    Page(Place),
 }
 
 pub type Hash = [u8; 16];
@@ -92,7 +94,7 @@ impl Default for CellState {
 }
 
 impl CellState {
-    /// All of it in the top.
+    /// All of it in the top. It has no pages.
     pub fn inline(saved: &SavedState) -> Self {
         let chunks = saved.chunks.iter().map(|chunk| Entry::Inline(chunk.bytes())).collect();
         Self::of_head(&Head { root: saved.root.clone(), chunks })
@@ -151,7 +153,8 @@ impl CellState {
         let read = |entry: &Entry| match (entry, found.chunk(entry)) {
             (Entry::Inline(bytes), _) => Ok(Chunk::new(bytes.clone())),
             (_, Some(chunk)) => Ok(chunk.clone()),
-            (_, None) => Some(Chunk::new(found.join(entry.places())?))
+            (_, None) => Some(found.join(entry.places())?)
+                .map(if entry.is_page() { Chunk::pageable } else { Chunk::new })
                 .filter(|chunk| Some(hash_of(chunk)) == entry.hash())
                 .ok_or(Unread::Damaged),
         };
@@ -194,7 +197,7 @@ impl Entry {
     pub fn places(&self) -> &[Place] {
         match self {
             Self::Inline(_) => &[],
-            Self::Whole(place) => std::slice::from_ref(place),
+            Self::Whole(place) | Self::Page(place) => std::slice::from_ref(place),
             Self::Pieces(_, places) => places,
         }
     }
@@ -202,8 +205,12 @@ impl Entry {
     pub fn hash(&self) -> Option<Hash> {
         match self {
             Self::Inline(_) => None,
-            Self::Whole(Place { hash, .. }) | Self::Pieces(hash, _) => Some(*hash),
+            Self::Whole(Place { hash, .. }) | Self::Page(Place { hash, .. }) | Self::Pieces(hash, _) => Some(*hash),
         }
+    }
+
+    pub fn is_page(&self) -> bool {
+        matches!(self, Self::Page(_))
     }
 
     fn len(&self) -> usize {
@@ -227,7 +234,7 @@ impl Found {
     }
 
     fn chunk(&self, entry: &Entry) -> Option<&Chunk> {
-        self.chunks.get(&entry.hash()?)
+        self.chunks.get(&entry.hash()?).filter(|chunk| chunk.is_pageable() == entry.is_page())
     }
 
     fn lacks<'a>(&self, places: impl IntoIterator<Item = &'a Place>) -> Vec<BlobRef> {

@@ -6,12 +6,12 @@ use crate::protocol::blob::{BlobRef, Kept};
 use crate::protocol::view::View;
 use crate::types::NodeId;
 use crate::types::roster::Roster;
-use bytes::Bytes;
 use std::collections::VecDeque;
 use std::sync::Arc;
+use wavefront_graph::Chunk;
 
 pub struct Deposits {
-    waiting: VecDeque<(BlobRef, Vec<Bytes>)>,
+    waiting: VecDeque<(BlobRef, Vec<Chunk>)>,
     under_way: Vec<Deposit>,
     /// This node may reach fewer members than the leader does. What one blob has shown of that goes for the rest.
     k_max: usize,
@@ -20,7 +20,7 @@ pub struct Deposits {
 }
 
 impl Deposits {
-    pub fn new(blobs: Vec<(BlobRef, Vec<Bytes>)>) -> Self {
+    pub fn new(blobs: Vec<(BlobRef, Vec<Chunk>)>) -> Self {
         let bytes = blobs.iter().map(|(blob_ref, _)| blob_ref.len).sum();
         Self { waiting: blobs.into(), under_way: vec![], k_max: usize::MAX, bytes }
     }
@@ -54,7 +54,8 @@ impl Deposits {
             flush(cx, deposit);
         }
         while let Some((blob_ref, parts)) = self.waiting.pop_front_if(|_| *room > 0) {
-            let deposit = self.under_way.push_mut(Deposit::new(cx, roster, blob_ref, parts.concat().into(), false));
+            let content = Vec::from_iter(parts.iter().map(Chunk::bytes)).concat().into();
+            let deposit = self.under_way.push_mut(Deposit::new(cx, roster, blob_ref, content, false));
             flush(cx, deposit);
             *room = room.saturating_sub(deposit.coded_bytes());
         }

@@ -40,6 +40,10 @@ impl Limits {
         let blob_bytes = settings.blob_bytes.clamp(1, AVERAGE_MAX);
         Self { inline_bytes: worthwhile.min(settings.large_state_bytes), blob_bytes }
     }
+
+    pub fn inlines(&self, saved: &SavedState) -> bool {
+        saved.bytes() <= self.inline_bytes && saved.pages().next().is_none()
+    }
 }
 
 pub struct PackState {
@@ -57,7 +61,7 @@ pub struct Packed {
     /// All that it has in blobs.
     pub entries: Vec<Entry>,
     /// The new ones, each in parts that it shares with the state.
-    pub blobs: Vec<(BlobRef, Vec<Bytes>)>,
+    pub blobs: Vec<(BlobRef, Vec<Chunk>)>,
 }
 
 impl Task for PackState {
@@ -106,7 +110,7 @@ struct Packer {
     limits: Limits,
     key: Key,
     head_places: Vec<Place>,
-    blobs: Vec<(BlobRef, Vec<Bytes>)>,
+    blobs: Vec<(BlobRef, Vec<Chunk>)>,
     cut_bytes: usize,
 }
 
@@ -121,7 +125,7 @@ impl Packer {
                 Some(all) if all.iter().all(|it| self.known.contains_key(&it.hash)) => {
                     return all.iter().map(|place| place.hash).collect();
                 }
-                Some([_, _, ..]) => self.cut(&chunk.bytes()),
+                Some([_, _, ..]) if !chunk.is_pageable() => self.cut(&chunk.bytes()),
                 None if chunk.len() > uncut_bytes && chunk.pieces().len() == 1 => self.cut(&chunk.bytes()),
                 _ => vec![chunk.clone()],
             };
@@ -129,8 +133,12 @@ impl Packer {
             parts.iter().map(hash_of).collect()
         };
         let parts: Vec<Vec<Hash>> = chunks.iter().map(&mut parts_of).collect();
-        self.put(&new);
+        // A restore fetches no blob of pages.
+        let (pages, others): (Vec<_>, Vec<_>) = new.into_iter().partition(Chunk::is_pageable);
+        self.put(&pages);
+        self.put(&others);
         let entry = |(chunk, parts): (&Chunk, Vec<Hash>)| match parts[..] {
+            [whole] if chunk.is_pageable() => Entry::Page(self.known[&whole]),
             [whole] => Entry::Whole(self.known[&whole]),
             _ => Entry::Pieces(hash_of(chunk), parts.iter().map(|part| self.known[part]).collect()),
         };
@@ -191,7 +199,7 @@ impl Packer {
         for chunk in &chunks {
             self.known.entry(hash_of(chunk)).and_modify(|place| place.blob_len = len as u32);
         }
-        let parts = chunks.into_iter().flat_map(Chunk::pieces).cloned().collect();
+        let parts = chunks.into_iter().cloned().collect();
         self.blobs.push((BlobRef { key: self.key, len, keepers: vec![] }, parts));
         self.key.id += 1;
     }
@@ -227,7 +235,8 @@ mod tests {
             let task = PackState { saved: saved.clone(), stored, renewal, limits: self.limits, key };
             let Packed { state, entries, blobs } = task.run(&Progress::default(), &mut 0);
             let written = blobs.iter().map(|(blob_ref, _)| blob_ref.len).sum::<usize>() + state.top_bytes();
-            self.blobs.extend(blobs.into_iter().map(|(blob_ref, parts)| (blob_ref.key, parts.concat().into())));
+            let content = |parts: Vec<Chunk>| Vec::from_iter(parts.iter().map(Chunk::bytes)).concat().into();
+            self.blobs.extend(blobs.into_iter().map(|(blob_ref, parts)| (blob_ref.key, content(parts))));
             self.blobs.retain(|key, _| key.checkpoint() >= state.floor);
             (self.state, self.entries) = (state, entries);
             written

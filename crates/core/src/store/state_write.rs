@@ -36,7 +36,7 @@ impl StatePacker {
 
     pub fn pack(&mut self, saved: SavedState, progress: &Progress, work_ns: &mut u64) -> StateWrite {
         let Self { limits, key } = *self;
-        let Packed { state, blobs, .. } = match saved.bytes() <= limits.inline_bytes {
+        let Packed { state, blobs, .. } = match limits.inlines(&saved) {
             true => Packed { state: CellState::inline(&saved), entries: vec![], blobs: vec![] },
             false => {
                 PackState { saved, stored: vec![], renewal: Default::default(), limits, key }.run(progress, work_ns)

@@ -10,7 +10,7 @@ use super::datum::{Datum, Place};
 use super::run::{self, Extent, MergedRuns, SortedRun};
 use super::stretch::{self, Stretch, batch_len_max};
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use std::ops::Range;
 
 const DAY_MS: u64 = 86_400_000;
@@ -27,6 +27,7 @@ const FAN_IN: u64 = 4;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Buckets<const DAYS: u64> {
     /// Rising. None is empty, and no two share a day.
+    #[serde(serialize_with = "save_sealing")]
     buckets: Vec<Bucket>,
     /// Of all runs, with what is hidden or expired.
     len: u64,
@@ -46,6 +47,13 @@ struct LongMerge {
     runs: Range<usize>,
     done: SortedRun,
     next: Place,
+}
+
+/// Marks the pages that are likely to stay: those of all but the newest bucket, unless they are being merged.
+fn save_sealing<S: Serializer>(buckets: &[Bucket], serializer: S) -> Result<S::Ok, S::Error> {
+    let settled = buckets.iter().rev().skip(1).filter(|bucket| bucket.merge.is_none());
+    settled.flat_map(|bucket| &bucket.runs).for_each(SortedRun::seal);
+    buckets.serialize(serializer)
 }
 
 /// Gives the time before which a key's data have expired.

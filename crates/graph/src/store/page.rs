@@ -10,6 +10,7 @@ use super::stretch::{self, Stretch};
 use crate::append::append;
 use crate::table::gcd;
 use crate::{Chunk, Value};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -104,14 +105,13 @@ impl SealedPage {
         let [len, segments, directory_bytes, distance_bytes] =
             [start, segments.len(), directory.len(), distances.len()].map(|it| it as u32);
         put(&mut preamble, &Preamble { len, segments, used, directory_bytes, distance_bytes });
-        let chunk = Chunk::new([preamble, scales, directory, distances, texts].concat().into());
+        let chunk = Chunk::page([preamble, scales, directory, distances, texts].concat().into());
         let (first, last) = (&data[0].first, &data[data.len() - 1]);
         Self { chunk, first: (first.key, first.time_ms), last: (last.first.key, last.last_ms()) }
     }
 
-    pub fn open(&self) -> PageReader<'_> {
-        let [bytes] = self.chunk.pieces() else { panic!("a page is in one piece") };
-        PageReader::new(bytes).expect("a chunk is known by its hash, so it is the page that was written")
+    pub fn open(&self) -> PageReader {
+        PageReader::new(self.chunk.bytes()).expect("a chunk is known by its hash, so it is the page that was written")
     }
 
     pub fn chunk(&self) -> &Chunk {
@@ -241,15 +241,17 @@ fn fit(counts: &[u64], out: &mut BitWriter) -> [u64; 3] {
 }
 
 /// Any bytes that it opens can be read without a panic.
-pub(super) struct PageReader<'a> {
+pub(super) struct PageReader {
     len: u64,
     segments: u64,
     /// The least and the stride.
     scales: [(u64, u64); COLUMNS],
     fields: [Field; FIELDS],
-    directory: &'a [u8],
-    distances: &'a [u8],
-    texts: &'a [u8],
+    page: Bytes,
+    /// Where these three begin in it. Each reaches to the next.
+    directory: usize,
+    distances: usize,
+    texts: usize,
     /// The one that was read last.
     segment: Segment,
 }
@@ -277,8 +279,9 @@ struct Line {
     width: u8,
 }
 
-impl<'a> PageReader<'a> {
-    pub fn new(mut bytes: &'a [u8]) -> Option<Self> {
+impl PageReader {
+    pub fn new(page: Bytes) -> Option<Self> {
+        let mut bytes = &page[..];
         let Preamble { len, segments, used, directory_bytes, distance_bytes } = take(&mut bytes)?;
         let (mut scales, mut fields, mut position) = ([(0, 0); COLUMNS], [Field::default(); FIELDS], 0_u32);
         for column in (0..COLUMNS).filter(|column| used >> column & 1 == 1) {
@@ -289,10 +292,11 @@ impl<'a> PageReader<'a> {
             fields[field] = Field { least, position, width };
             position = position.checked_add(segments.checked_mul(width.into())?)?;
         }
-        let (directory, rest) = bytes.split_at_checked(directory_bytes as usize)?;
-        let (distances, texts) = rest.split_at_checked(distance_bytes as usize)?;
+        let directory = page.len() - bytes.len();
+        let distances = directory + directory_bytes as usize;
+        let texts = Some(distances + distance_bytes as usize).filter(|&texts| texts <= page.len())?;
         let (len, segments, segment) = (len.into(), segments.into(), Segment::default());
-        Some(Self { len, segments, scales, fields, directory, distances, texts, segment })
+        Some(Self { len, segments, scales, fields, page, directory, distances, texts, segment })
     }
 
     pub fn len(&self) -> u64 {
@@ -302,7 +306,8 @@ impl<'a> PageReader<'a> {
     #[inline]
     fn field(&self, field: usize, segment: u64) -> u64 {
         let Field { least, position, width } = self.fields[field];
-        least.wrapping_add(bits_at(self.directory, u64::from(position) + segment * u64::from(width), width))
+        let directory = &self.page[self.directory..self.distances];
+        least.wrapping_add(bits_at(directory, u64::from(position) + segment * u64::from(width), width))
     }
 
     #[inline]
@@ -338,7 +343,8 @@ impl<'a> PageReader<'a> {
         let (line, step) = (&self.segment.lines[column], row.wrapping_sub(self.segment.rows.start));
         let position = line.position.wrapping_add(step.wrapping_mul(line.width.into()));
         let on_line = line.base.wrapping_add(line.slope.wrapping_mul(step));
-        least.wrapping_add(on_line.wrapping_add(bits_at(self.distances, position, line.width)).wrapping_mul(stride))
+        let distances = &self.page[self.distances..self.texts];
+        least.wrapping_add(on_line.wrapping_add(bits_at(distances, position, line.width)).wrapping_mul(stride))
     }
 
     #[inline]
@@ -353,7 +359,7 @@ impl<'a> PageReader<'a> {
     pub fn get(&mut self, row: u64) -> Datum {
         let mut columns = [self.time_ms(row); COLUMNS];
         (TIME + 1..COLUMNS).for_each(|column| columns[column] = self.column(column, row));
-        from_columns(self.segment.key, columns, self.texts)
+        from_columns(self.segment.key, columns, &self.page[self.texts..])
     }
 
     /// Appends these rows. Where a segment is regular, that takes a few operations for each.

@@ -40,6 +40,10 @@ impl SortedRun {
         }
     }
 
+    pub fn seal(&self) {
+        self.pages.iter().for_each(|page| page.chunk().seal());
+    }
+
     /// Those that may have data in the extent.
     fn pages_in(&self, &Extent { first, last, .. }: &Extent) -> &[SealedPage] {
         if first.key == last.key && (self.last_ms < first.time_ms || last.time_ms < self.first_ms) {
@@ -89,7 +93,7 @@ impl Extent {
 struct RunCursor<'a> {
     run: &'a SortedRun,
     pages: std::slice::Iter<'a, SealedPage>,
-    page: Option<(Box<PageReader<'a>>, Range<u64>)>,
+    page: Option<(Box<PageReader>, Range<u64>)>,
     peeked: Option<(Place, Datum)>,
 }
 

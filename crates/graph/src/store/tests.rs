@@ -1,13 +1,19 @@
 use super::page::SealedPage;
 use super::*;
 use crate::chunk::{scoped, set_chunk_bytes};
+use crate::guard::{self, Activity, Watch};
 use crate::metering::piece::Arrival;
 use crate::table::tests::{restore, save};
-use crate::{Change, Chunk, Reading, Value};
+use crate::{Change, Chunk, ChunkSource, NewPage, Reading, SavedState, SignalId, Value, with_pages};
+use bytes::Bytes;
+use itertools::Itertools;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use std::collections::BTreeMap;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 pub(super) const START_MS: u64 = 1_799_020_800_000;
 pub(super) const QUARTER_MS: u64 = 900_000;
@@ -187,4 +193,50 @@ fn a_record_of_increments_adds_up_to_what_was_passed_on() {
         series.record(&Change { old: old.map(Value::Int), new: new.map(Value::Int), ..change }, arrival);
     }
     assert!(series.since(1, 0).map(|sample| sample.value).eq([-4, 3, 5, i64::MAX, 1].map(Value::Int)));
+}
+
+/// Has the pages of a state, and counts the reads.
+struct Shelf(BTreeMap<u128, Bytes>, AtomicUsize);
+
+impl ChunkSource for Shelf {
+    fn read(self: Arc<Self>, hash: u128, _: usize) -> Result<Bytes, String> {
+        self.1.fetch_add(1, Relaxed);
+        self.0.get(&hash).cloned().ok_or_else(|| "it is gone".into())
+    }
+}
+
+#[test]
+fn what_is_resident_shows_in_no_value_and_no_saved_byte() {
+    let (evicted, new) = with_pages(|| dials(100, 560, 400)).unwrap();
+    let saved = save(&evicted);
+    assert!(saved.pages().any(Chunk::is_sealed) && !saved.pages().all(Chunk::is_sealed));
+    let shelf = Arc::new(Shelf(new.iter().filter_map(NewPage::resident).collect(), 0.into()));
+    new.iter().for_each(|page| page.evict(&(shelf.clone() as _)));
+    assert!(saved.pages().all(|page| page.resident().is_none()));
+    let reference = |chunk: &Chunk| match chunk.is_pageable() {
+        true => Chunk::by_reference(chunk.hash(), chunk.len(), shelf.clone()),
+        false => chunk.clone(),
+    };
+    let restored = restore(&SavedState { chunks: saved.chunks.iter().map(reference).collect(), ..saved });
+    let mut stores = [dials(100, 560, 400), evicted, restored];
+    assert!(stores.iter().map(save).all_equal() && shelf.1.load(Relaxed) == 0);
+    for store in &mut stores {
+        for step in 0..20_000 {
+            store.insert(reading(step % 100, START_MS + (300 + step / 100) * QUARTER_MS + 1, 7));
+            store.expire(400, u64::MAX);
+        }
+    }
+    let all = |store: &KeyedStore| Vec::from_iter(store.range((7, store.head(7)), 0..=u64::MAX, Direction::Rising));
+    assert!(stores.iter().map(|store| (all(store), save(store))).all_equal() && shelf.1.load(Relaxed) > 0);
+}
+
+#[test]
+fn a_page_that_cannot_be_read_ends_the_work_and_is_no_value() {
+    let (store, new) = with_pages(|| dials(100, 200, 400)).unwrap();
+    new.iter().for_each(|page| page.evict(&(Arc::new(Shelf(BTreeMap::new(), 0.into())) as _)));
+    let read = || Ok(store.get(Place::first(7, START_MS)));
+    let run = || guard::on_signal(SignalId(3), || guard::watched(Activity::Run, read));
+    assert_eq!(with_pages(run).err().as_deref(), Some("it is gone"));
+    assert_eq!(Watch::of_this_thread().look(), None);
+    assert!(with_pages(|| std::panic::catch_unwind(AssertUnwindSafe(read)).is_err()).is_err());
 }

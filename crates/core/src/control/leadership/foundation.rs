@@ -24,7 +24,7 @@ use bytes::Bytes;
 use rand::Rng;
 use std::collections::VecDeque;
 use std::sync::Arc;
-use wavefront_graph::{SavedState, WaveTime};
+use wavefront_graph::{Chunk, SavedState, WaveTime};
 
 pub struct Foundation {
     pub(in crate::control) program: Arc<Program>,
@@ -32,7 +32,7 @@ pub struct Foundation {
     pub(in crate::control) clocks: Clocks,
     past: Option<Past>,
     checkpoint: Checkpoint,
-    blobs: Vec<(BlobRef, Vec<Bytes>)>,
+    blobs: Vec<(BlobRef, Vec<Chunk>)>,
     deposits: Deposits,
     unnamed: VecDeque<BlobRef>,
     /// With every member up.
@@ -55,7 +55,7 @@ impl Foundation {
         let (limits, mut blobs) = (Limits::new(&cx.settings, roster.members.len(), cells.len()), vec![]);
         let mut store = |saved: SavedState| {
             // A new cluster's states leave out all that starts afresh.
-            if past.is_none() || saved.bytes() <= limits.inline_bytes {
+            if past.is_none() || limits.inlines(&saved) {
                 return CellState::inline(&saved);
             }
             let (key, (stored, renewal)) = (Key::for_state(wave, cx.rng.random()), Default::default());

@@ -1,7 +1,7 @@
 //! Saves a cell again and again, each time at the cost of what changed.
 //!
-//! Signals' roots lie in one log of packs, and their small chunks in another. Large chunks stay as they are. The
-//! layout depends only on the states at the saves so far, and [`StateSaver::open`] recovers all that it depends on. So twins
+//! Signals' roots lie in one log of packs, and their small chunks in another. Large chunks and pages stay as they
+//! are. The layout depends only on the states at the saves so far, and [`StateSaver::open`] recovers all that it depends on. So twins
 //! that save at the same waves make the same chunks, whichever checkpoints they started from.
 
 use super::packs::Packs;
@@ -171,7 +171,7 @@ impl StateSaver {
         let serial = *self.serials.entry(chunk.hash()).or_insert(self.next_serial);
         if serial == self.next_serial {
             self.next_serial += 1;
-            match chunk.len() < packed_below {
+            match chunk.len() < packed_below && !chunk.is_pageable() {
                 true => self.small.put(serial, chunk.bytes()),
                 false => _ = self.large.insert(serial, chunk.clone()),
             }
