@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs cases from cases.toml, each on a fresh local cluster, and prints one line for each."""
+"""Runs cases from cases.toml, each on a fresh local cluster, and prints one line for each, or for each phase."""
 
 import argparse
 import json
@@ -38,6 +38,9 @@ class Case:
     after: int = 0  # seconds of the plain storm at the end
     resume: int = 0  # with 1, a snapshot and a resume are timed after the run
     tls: int = 0  # with 1, TLS and tokens
+    meters: int = 0  # with the shape "national"
+    days: int = 0
+    storm: int = 1  # with 0, the national load runs alone
     flags: str = ""  # for `wavefront bench`
     settings: list[str] = field(default_factory=list)
 
@@ -60,6 +63,7 @@ class Case:
 
 def write_workload(program: Path, case: Case, folder: Path) -> Json:
     size = [f"--scale={case.scale}", f"--load={case.load}", f"--seconds={case.seconds}"]
+    size += [f"--meters={case.meters}", f"--days={case.days}"] if case.meters else []
     subprocess.run([program, "generate", case.shape, folder, *size], check=True, stdout=subprocess.DEVNULL)
     traffic: Json = json.loads((folder / "storm.json").read_text())
     streams = traffic["streams"]
@@ -163,12 +167,32 @@ def summary(report: Json, case: Case) -> str:
     return line if report["verified"] else f"{line} UNVERIFIED {report.get('problem', '')}"
 
 
+def phase_summary(phase: Json) -> str:
+    line = f"  {phase['name']:<18}{phase['seconds']:.1f}s cpu {phase['cpu_s']:.1f}s"
+    line += f" MB {phase['memory_mb']} disk {phase['disk_mb']}"
+    if phase["readings"]:
+        line += f" {phase['readings_per_s'] / 1e6:.3g}M/s ns {phase['ns_per_reading']}"
+    for name, spread in phase.items():
+        if name.endswith("_ms"):
+            line += f" {name.removesuffix('_ms')} p99 {spread['p99']:.1f} max {spread['max']:.0f}"
+    return line
+
+
+def national_summary(report: Json) -> str:
+    verdict = "verified" if report["verified"] else f"UNVERIFIED {report.get('problem', '')}"
+    return "\n".join(["", *map(phase_summary, report["phases"]), f"  {verdict}"])
+
+
 def play(program: Path, case: Case, folder: Path) -> str:
     sent, stored = loopback_bytes(), disk_bytes(folder)
-    command = [str(program), "bench", "--json", f"--dir={folder}/grid", f"--traffic={folder}/storm.json"]
+    command = [str(program), "bench", "--json", f"--dir={folder}/grid"]
+    command += [f"--traffic={folder}/storm.json"] if case.storm else []
+    command += [f"--national={folder}/national.json"] if case.meters else []
     done = subprocess.run(command + case.flags.split(), capture_output=True, text=True, check=False)
     if not done.stdout:
         return f"FAILED {done.stderr.strip()}"
+    if case.meters:
+        return national_summary(json.loads(done.stdout))
     net, disk = (loopback_bytes() - sent) / case.seconds, (disk_bytes(folder) - stored) / case.seconds
     return f"{summary(json.loads(done.stdout), case)} MB/s net {net / 1e6:.0f} disk {disk / 1e6:.0f}"
 

@@ -3,6 +3,7 @@
 //! A [`Shape`] makes a graph and its [`Traffic`]. A [`Schedule`] turns traffic into batches. The [`Oracle`] says what
 //! every signal must be after each wave.
 
+pub mod national;
 mod oracle;
 mod shapes;
 mod traffic;

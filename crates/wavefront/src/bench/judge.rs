@@ -96,7 +96,12 @@ impl<'a> Judge<'a> {
         Ok((self.tally, problem.map_or_else(|| Ok(self.verifier.map(|it| it.truth).unwrap_or_default()), Err)))
     }
 
-    fn advance(&mut self, complete: u64) -> Result<()> {
+    /// For a run without final reads: the figures, and what was wrong.
+    pub fn findings(self) -> (Tally<'a>, Option<String>) {
+        (self.tally, self.problem)
+    }
+
+    pub fn advance(&mut self, complete: u64) -> Result<()> {
         while self.position.wave < complete {
             let frame = self.measured.recv().with_context(|| format!("the sink did not get wave {complete}"))?;
             let before = std::mem::replace(&mut self.position, frame);

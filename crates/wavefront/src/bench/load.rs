@@ -11,6 +11,7 @@ use crate::runtime::runtime;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
 use wavefront_client::logic::BATCHES_IN_FLIGHT_MAX;
@@ -39,6 +40,19 @@ pub struct Load {
     pub entry: Remote,
     /// The nodes that are up.
     pub addresses: Vec<String>,
+    /// No batch is sent that is due later.
+    end_us: AtomicU64,
+}
+
+impl Load {
+    pub fn new(schedule: Schedule, graph_number: u64, sending: Sending, entry: Remote, addresses: Vec<String>) -> Self {
+        Self { schedule, graph_number, sending, entry, addresses, end_us: u64::MAX.into() }
+    }
+
+    /// Cuts the traffic short.
+    pub fn end_after(&self, time: Duration) {
+        self.end_us.store(time.as_micros() as u64, Relaxed);
+    }
 }
 
 /// How the traffic is shared out.
@@ -187,7 +201,8 @@ impl Cursor<'_> {
     fn peek(&self) -> Option<(u64, usize)> {
         let open = self.load.schedule.streams.iter().zip(&self.next).enumerate();
         let open = open.filter(|(_, (stream, number))| **number < stream.batch_count());
-        open.map(|(stream, (schedule, &number))| (schedule.due_us(number), stream)).min()
+        let next = open.map(|(stream, (schedule, &number))| (schedule.due_us(number), stream)).min();
+        next.filter(|&(due_us, _)| due_us <= self.load.end_us.load(Relaxed))
     }
 
     fn push_due(&mut self, writers: &mut impl Writers, now_us: u64, blocked_until_us: u64) -> Result<()> {

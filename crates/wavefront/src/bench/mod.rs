@@ -10,6 +10,7 @@ mod grpc;
 mod http;
 mod judge;
 mod load;
+pub mod national;
 mod pacer;
 mod parts;
 mod receipts;
@@ -37,6 +38,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use tally::Tally;
+use tokio::runtime::Runtime;
 use usage::Usage;
 use verify::Verifier;
 use wavefront_client::Client;
@@ -98,6 +100,35 @@ pub struct Harm {
     pub churn: Option<Churn>,
 }
 
+/// The cluster under test.
+struct Site {
+    /// The node that was asked first, with the credentials for all.
+    entry: Remote,
+    status: Status,
+    /// Of the nodes that are up.
+    addresses: Vec<String>,
+    control: Runtime,
+    client: Client,
+    graph: Arc<Graph>,
+    graph_number: u64,
+}
+
+impl Site {
+    fn find(nodes: &[Remote], wanted: Option<Graph>, kinds: &Kinds) -> Result<Self> {
+        wavefront_node::raise_open_file_limit();
+        let (entry, status) = usage::any_ready(nodes)?;
+        let addresses: Vec<_> = status.nodes.iter().filter(|node| node.up).map(|node| node.http.clone()).collect();
+        let control = runtime()?;
+        let client = control.block_on(connect(&entry, &addresses, true))?;
+        let (graph, graph_number) = control.block_on(client.graph(kinds))?;
+        ensure!(
+            wanted.is_none_or(|wanted| wanted.encode_as_written() == graph.encode_as_written()),
+            "the cluster runs another graph"
+        );
+        Ok(Self { entry, status, addresses, control, client, graph: Arc::new(graph), graph_number })
+    }
+}
+
 /// What all threads of a run know.
 struct Plan {
     options: Options,
@@ -110,6 +141,29 @@ struct Plan {
 }
 
 impl Plan {
+    fn new(site: &Site, traffic: &Traffic, options: Options) -> Result<(Self, Targets)> {
+        let targets = Targets::find(traffic, &site.graph)?;
+        let schedule = Schedule::aimed(traffic, &targets)?;
+        ensure!(schedule.update_count() > 0, "the traffic has no batches");
+        let (sending, mut up) = (Sending::new(&options, &schedule), site.status.nodes.iter().filter(|node| node.up));
+        let plan = Self {
+            load: Arc::new(Load::new(schedule, site.graph_number, sending, site.entry.clone(), site.addresses.clone())),
+            leader: up.position(|node| Some(&node.name) == site.status.leader.as_ref()),
+            graph: site.graph.clone(),
+            patterns: traffic.sinks.clone(),
+            seconds: traffic.seconds(),
+            options,
+        };
+        Ok((plan, targets))
+    }
+
+    /// Dates the traffic, and gives that start in Unix time.
+    fn begin_at(&self, start: Instant) -> Result<u64> {
+        let start_ms = (SystemTime::now() + (start - Instant::now())).duration_since(UNIX_EPOCH)?.as_millis() as u64;
+        self.load.schedule.start_at(start_ms);
+        Ok(start_ms)
+    }
+
     fn is_long(&self) -> bool {
         self.seconds > SHORT_RUN_S_MAX
     }
@@ -136,30 +190,10 @@ pub fn run(
     harm: Harm,
     options: Options,
 ) -> Result<Report> {
-    wavefront_node::raise_open_file_limit();
     let listener = options.listen.map(parts::listen).transpose()?;
-    let (entry, status) = usage::any_ready(nodes)?;
-    let up = || status.nodes.iter().filter(|node| node.up);
-    let addresses: Vec<_> = up().map(|node| node.http.clone()).collect();
-    let control = runtime()?;
-    let client = control.block_on(connect(&entry, &addresses, true))?;
-    let (graph, graph_number) = control.block_on(client.graph(kinds))?;
-    ensure!(
-        wanted.is_none_or(|wanted| wanted.encode_as_written() == graph.encode_as_written()),
-        "the cluster runs another graph"
-    );
-    let targets = Targets::find(traffic, &graph)?;
-    let schedule = Schedule::aimed(traffic, &targets)?;
-    ensure!(schedule.update_count() > 0, "the traffic has no batches");
-    let sending = Sending::new(&options, &schedule);
-    let plan = Arc::new(Plan {
-        load: Arc::new(Load { schedule, graph_number, sending, entry, addresses }),
-        leader: up().position(|node| Some(&node.name) == status.leader.as_ref()),
-        graph: Arc::new(graph),
-        patterns: traffic.sinks.clone(),
-        seconds: traffic.seconds(),
-        options,
-    });
+    let site = Site::find(nodes, wanted, kinds)?;
+    let (plan, targets) = Plan::new(&site, traffic, options)?;
+    let (Site { status, control, client, graph_number, .. }, sending, plan) = (site, plan.load.sending, Arc::new(plan));
     let read_page = |first: u32| {
         let read = client.read_numbers(graph_number, first..first + PAGE_SIGNALS);
         control.block_on(read).context("cannot read the signals' values")
@@ -171,9 +205,9 @@ pub fn run(
     let verifier =
         (!plan.options.no_verify).then(|| Verifier::new(&plan, &read_page(last_page)?, &read_at)).transpose()?;
 
-    let brief = Brief { traffic: serde_json::to_string(traffic)?, targets, graph_number, sending };
+    let brief = Brief::Traffic { traffic: serde_json::to_string(traffic)?, targets, graph_number, sending };
     let senders = match listener {
-        Some(listener) => Senders::Parts(parts::gather(&listener, &brief)?),
+        Some(listener) => Senders::Parts(parts::gather(&listener, sending.parts, &brief)?),
         None if plan.options.http => Senders::Lanes(Lane::on_http(&plan)?),
         None => Senders::Lanes(Lane::on_grpc(&plan.load, 0)?),
     };
@@ -184,8 +218,7 @@ pub fn run(
     let (outboxes, receipts) = (0..sending.parts * sending.threads).map(|_| mpsc::channel()).unzip();
     let before = Usage::measure(&plan.load.entry, &status.nodes, None);
     let start = Instant::now() + if plan.options.parts.is_some() { parts::LEAD } else { LEAD };
-    let start_ms = (SystemTime::now() + (start - Instant::now())).duration_since(UNIX_EPOCH)?.as_millis() as u64;
-    plan.load.schedule.start_at(start_ms);
+    let start_ms = plan.begin_at(start)?;
     let struck_at = OnceLock::new();
     let mut judge = Judge::new(&plan, receipts, records, verifier, Tally::new(&plan, start, &struck_at))?;
     crowd.begin(start, judge.position());

@@ -4,6 +4,7 @@
 //! shortest round trip, and names the start on that clock.
 
 use super::load::{self, Lane, Load, Played, Sending};
+use super::national::{Job, Loaders, Sent};
 use super::receipts::Receipts;
 use super::{STALL_MAX, join, micros_since};
 use crate::operator::Remote;
@@ -13,8 +14,10 @@ use serde::{Deserialize, Serialize};
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::mpsc::{self, Sender};
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
+use wavefront_graph::Kinds;
+use wavefront_workload::national::Step;
 use wavefront_workload::{Schedule, Targets, Traffic};
 
 const GREETING: &[u8; 16] = b"wavefront part 1";
@@ -28,18 +31,23 @@ const CLOCK_READINGS: usize = 8;
 pub const LEAD: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Brief {
-    /// As in a traffic file.
-    pub traffic: String,
-    pub targets: Targets,
-    pub graph_number: u64,
-    pub sending: Sending,
+pub enum Brief {
+    Traffic {
+        /// As in a traffic file.
+        traffic: String,
+        targets: Targets,
+        graph_number: u64,
+        sending: Sending,
+    },
+    National(Job),
 }
 
 #[derive(Serialize, Deserialize)]
 enum ToPart {
     ReadClock,
     Start { clock_us: u64, unix_ms: u64 },
+    Load(Step),
+    End,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +55,8 @@ enum FromPart {
     Clock { clock_us: u64 },
     Receipts { lane: usize, receipts: Receipts },
     Done(Box<Played>),
+    Loading,
+    Loaded(Sent),
     Failed(String),
 }
 
@@ -64,8 +74,8 @@ pub fn listen(address: SocketAddr) -> Result<TcpListener> {
 }
 
 /// Returns once all parts have come and are connected to the cluster.
-pub fn gather(listener: &TcpListener, brief: &Brief) -> Result<Vec<Part>> {
-    let (wanted, give_up_at) = (brief.sending.parts, Instant::now() + MEETING_MAX);
+pub fn gather(listener: &TcpListener, wanted: usize, brief: &Brief) -> Result<Vec<Part>> {
+    let give_up_at = Instant::now() + MEETING_MAX;
     eprintln!("waiting for {wanted} parts on {}", listener.local_addr()?);
     listener.set_nonblocking(true)?;
     std::thread::scope(|scope| {
@@ -124,6 +134,26 @@ impl Part {
         play().with_context(|| format!("the part at {}", self.address))
     }
 
+    /// Has the part send its share of one step of the national load.
+    pub fn load(&self, step: Step) -> Result<Sent> {
+        let load = || {
+            send(&self.stream, &ToPart::Load(step))?;
+            loop {
+                match self.receive()? {
+                    FromPart::Loading => {}
+                    FromPart::Loaded(sent) => return Ok(sent),
+                    _ => bail!("it spoke out of turn"),
+                }
+            }
+        };
+        load().with_context(|| format!("the part at {}", self.address))
+    }
+
+    /// Tells a part that the national load is over.
+    pub fn dismiss(self) -> Result<()> {
+        send(&self.stream, &ToPart::End)
+    }
+
     fn receive(&self) -> Result<FromPart> {
         match receive(&self.stream)? {
             FromPart::Failed(cause) => bail!(cause),
@@ -133,7 +163,8 @@ impl Part {
 }
 
 /// Plays a share of the traffic of the benchmark that listens at `benchmark`, against the cluster of `nodes`.
-pub fn take_part(benchmark: &str, nodes: &[Remote]) -> Result<Played> {
+/// A share of the national load has no figures of its own.
+pub fn take_part(benchmark: &str, nodes: &[Remote], kinds: &Kinds) -> Result<Option<Played>> {
     wavefront_node::raise_open_file_limit();
     let give_up_at = Instant::now() + MEETING_MAX;
     let mut stream = loop {
@@ -146,31 +177,64 @@ pub fn take_part(benchmark: &str, nodes: &[Remote]) -> Result<Played> {
     };
     stream.set_nodelay(true)?;
     stream.write_all(GREETING)?;
-    let outcome = play_share(&stream, nodes);
+    let outcome = play_share(&stream, nodes, kinds);
     let last_word = match &outcome {
-        Ok(played) => FromPart::Done(Box::new(played.clone())),
+        Ok(None) => return outcome,
+        Ok(Some(played)) => FromPart::Done(Box::new(played.clone())),
         Err(error) => FromPart::Failed(format!("{error:#}")),
     };
     let told = send(&stream, &last_word);
     outcome.and_then(|played| told.map(|()| played))
 }
 
-fn play_share(stream: &TcpStream, nodes: &[Remote]) -> Result<Played> {
-    let (number, Brief { traffic, targets, graph_number, sending }) = receive(stream)?;
-    let schedule = Schedule::aimed(&serde_json::from_str::<Traffic>(&traffic)?, &targets)?;
-    let (entry, addresses) = (nodes[0].clone(), nodes.iter().map(|node| node.http.clone()).collect());
-    let load = Arc::new(Load { schedule, graph_number, sending, entry, addresses });
-    let lanes = Lane::on_grpc(&load, number)?;
-    let origin = Instant::now();
-    let start = loop {
+fn play_share(stream: &TcpStream, nodes: &[Remote], kinds: &Kinds) -> Result<Option<Played>> {
+    let (entry, addresses): (_, Vec<_>) = (nodes[0].clone(), nodes.iter().map(|node| node.http.clone()).collect());
+    match receive(stream)? {
+        (number, Brief::National(job)) => {
+            load_share(stream, &Loaders::new(job, number, &entry, &addresses, kinds)?).map(|()| None)
+        }
+        (number, Brief::Traffic { traffic, targets, graph_number, sending }) => {
+            let schedule = Schedule::aimed(&serde_json::from_str::<Traffic>(&traffic)?, &targets)?;
+            play_traffic(stream, &Arc::new(Load::new(schedule, graph_number, sending, entry, addresses)), number)
+                .map(Some)
+        }
+    }
+}
+
+/// Meanwhile it tells the time since `origin`.
+fn next_order(stream: &TcpStream, origin: Instant) -> Result<ToPart> {
+    loop {
         match receive(stream)? {
             ToPart::ReadClock => send(stream, &FromPart::Clock { clock_us: micros_since(origin, Instant::now()) })?,
-            ToPart::Start { clock_us, unix_ms } => {
-                load.schedule.start_at(unix_ms);
-                break origin + Duration::from_micros(clock_us);
-            }
+            order => return Ok(order),
         }
+    }
+}
+
+fn load_share(stream: &TcpStream, loaders: &Loaders) -> Result<()> {
+    while let ToPart::Load(step) = next_order(stream, Instant::now())? {
+        let (outbox, outcome) = mpsc::channel();
+        let sent = std::thread::scope(|scope| {
+            scope.spawn(move || outbox.send(loaders.play(step)));
+            loop {
+                match outcome.recv_timeout(STALL_MAX) {
+                    Err(RecvTimeoutError::Timeout) => send(stream, &FromPart::Loading)?,
+                    sent => return sent?,
+                }
+            }
+        });
+        send(stream, &FromPart::Loaded(sent?))?;
+    }
+    Ok(())
+}
+
+fn play_traffic(stream: &TcpStream, load: &Arc<Load>, number: usize) -> Result<Played> {
+    let (lanes, origin) = (Lane::on_grpc(load, number)?, Instant::now());
+    let ToPart::Start { clock_us, unix_ms } = next_order(stream, origin)? else {
+        bail!("the benchmark spoke out of turn")
     };
+    load.schedule.start_at(unix_ms);
+    let start = origin + Duration::from_micros(clock_us);
     let (outbox, messages) = mpsc::channel();
     let lanes = lanes.into_iter().enumerate().map(move |(lane, thread)| {
         let outbox = outbox.clone();

@@ -4,6 +4,7 @@ use super::receipts::Landed;
 use super::sinks::Heard;
 use super::{Plan, micros_since};
 use hdrhistogram::Histogram;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fmt;
@@ -69,6 +70,16 @@ impl fmt::Display for Spread {
     }
 }
 
+/// The moments at which the stretches of a run begin, while it goes on.
+#[derive(Default)]
+pub struct Marks(Mutex<Vec<Instant>>);
+
+impl Marks {
+    pub fn set(&self) -> Instant {
+        *self.0.lock().push_mut(Instant::now())
+    }
+}
+
 pub struct Tally<'a> {
     plan: &'a Plan,
     pub start: Instant,
@@ -89,6 +100,8 @@ pub struct Tally<'a> {
     /// The updates that reached the sink in each period of the timeline, and their latency.
     periods: Vec<(u64, Spread)>,
     open_period: (u64, Times),
+    /// The latency of the batches that were due in each stretch.
+    marked: Option<(&'a Marks, Vec<Times>)>,
 }
 
 impl<'a> Tally<'a> {
@@ -109,7 +122,17 @@ impl<'a> Tally<'a> {
             frames,
             periods,
             open_period,
+            marked: None,
         }
+    }
+
+    /// It goes by these in place of a timeline.
+    pub fn by(self, marks: &'a Marks) -> Self {
+        Self { marked: Some((marks, Vec::new())), ..self }
+    }
+
+    pub fn by_mark(&self) -> Vec<Spread> {
+        self.marked.iter().flat_map(|(_, stretches)| stretches).map(Times::spread).collect()
     }
 
     /// Waves, each with a time at which it was acknowledged.
@@ -125,6 +148,15 @@ impl<'a> Tally<'a> {
             self.sink_lag_us = self.sink_lag_us.max(heard_us.saturating_sub(acknowledged_us));
         }
         if batches.is_empty() {
+            return;
+        }
+        if let Some((Marks(marks), stretches)) = &mut self.marked {
+            let marks = marks.lock();
+            stretches.resize_with(marks.len(), Times::default);
+            for (_, wait_us) in waits(self.plan, heard_us, batches) {
+                let begun = marks.partition_point(|&mark| micros_since(self.start, mark) <= heard_us - wait_us);
+                stretches[..begun].last_mut().into_iter().for_each(|times| times.record(wait_us));
+            }
             return;
         }
         self.end = (heard_us, self.frames);

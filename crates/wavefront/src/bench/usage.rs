@@ -23,7 +23,14 @@ pub struct Usage {
     at: Instant,
     own_cpu_s: f64,
     /// `None` for a node that did not answer.
-    nodes: Vec<Option<(Instant, NodeReport)>>,
+    nodes: Vec<Option<Sample>>,
+}
+
+type Sample = (Instant, NodeReport);
+
+/// Of a node that was restarted, some is left out.
+fn cpu_s(old: &NodeReport, new: &NodeReport) -> f64 {
+    if new.cpu_s < old.cpu_s { new.cpu_s } else { new.cpu_s - old.cpu_s }
 }
 
 #[derive(Serialize)]
@@ -92,7 +99,7 @@ impl Usage {
         Self { at, own_cpu_s: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9, nodes }
     }
 
-    fn holdings(&self) -> Holdings {
+    pub fn holdings(&self) -> Holdings {
         let sum_and_max = |bytes: fn(&NodeReport) -> u64| {
             let each = || self.nodes.iter().flatten().map(|(_, report)| bytes(report));
             (each().sum::<u64>() / 1_000_000, each().max().unwrap_or(0) / 1_000_000)
@@ -103,16 +110,25 @@ impl Usage {
         Holdings { memory_mb, memory_mb_max, disk_mb, disk_mb_max, bench_memory_mb }
     }
 
+    /// The processor time of all nodes, and the time that has passed.
+    pub fn cpu_s_since(&self, before: &Self) -> (f64, f64) {
+        (self.pairs(before).map(|((_, old), (_, new))| cpu_s(old, new)).sum(), (self.at - before.at).as_secs_f64())
+    }
+
+    fn pairs<'a>(&'a self, before: &'a Self) -> impl Iterator<Item = (&'a Sample, &'a Sample)> {
+        before.nodes.iter().zip(&self.nodes).filter_map(|(old, new)| old.as_ref().zip(new.as_ref()))
+    }
+
     pub fn since(&self, before: &Self) -> Used {
         let cores = |cpu_s: f64, from: Instant, to: Instant| (cpu_s / (to - from).as_secs_f64() * 1e3).round() / 1e3;
-        let pairs = before.nodes.iter().zip(&self.nodes).filter_map(|(old, new)| old.as_ref().zip(new.as_ref()));
-        let nodes = pairs.map(|((from, old), (to, NodeReport { status, cpu_s, resident_bytes, .. }))| NodeUsed {
-            name: status.name.clone(),
-            is_leader: status.leader.as_ref() == Some(&status.name),
-            reactors: status.nodes.iter().find(|node| node.name == status.name).map_or(0, |node| node.reactors),
-            cores: cores(if *cpu_s < old.cpu_s { *cpu_s } else { cpu_s - old.cpu_s }, *from, *to),
-            memory_mb: resident_bytes / 1_000_000,
-        });
+        let nodes =
+            self.pairs(before).map(|((from, old), (to, new @ NodeReport { status, resident_bytes, .. }))| NodeUsed {
+                name: status.name.clone(),
+                is_leader: status.leader.as_ref() == Some(&status.name),
+                reactors: status.nodes.iter().find(|node| node.name == status.name).map_or(0, |node| node.reactors),
+                cores: cores(cpu_s(old, new), *from, *to),
+                memory_mb: resident_bytes / 1_000_000,
+            });
         let nodes: Vec<_> = nodes.collect();
         let bench_cores = cores(self.own_cpu_s - before.own_cpu_s, before.at, self.at);
         Used { cores: (nodes.iter().map(|node| node.cores).sum::<f64>() * 1e3).round() / 1e3, bench_cores, nodes }

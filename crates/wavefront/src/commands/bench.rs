@@ -2,7 +2,7 @@
 
 use super::target::Access;
 use crate::App;
-use crate::bench::{self, Churn, Fault, Harm, Options};
+use crate::bench::{self, Churn, Fault, Harm, Options, national};
 use crate::local::ClusterFile;
 use anstream::{print, println};
 use anyhow::{Result, ensure};
@@ -20,8 +20,12 @@ pub struct Args {
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', conflicts_with = "dir")]
     attach: Vec<String>,
     /// The traffic file to play
-    #[arg(long, value_name = "FILE", required_unless_present = "part_of")]
+    #[arg(long, value_name = "FILE", required_unless_present_any = ["part_of", "national"])]
     traffic: Option<PathBuf>,
+    /// Play the national load of this file, and beside it any --traffic for as long as that takes
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["part_of", "seconds", "fault", "churn", "http", "timeline"])]
+    #[arg(conflicts_with = "crowd_options")]
+    national: Option<PathBuf>,
     /// Only send a share of the traffic of the benchmark that listens here
     #[arg(long, value_name = "HOST:PORT")]
     #[arg(conflicts_with_all = ["traffic", "graph", "json", "rate_factor", "seconds", "fault", "churn", "Options"])]
@@ -48,6 +52,8 @@ pub struct Args {
     access: Access,
     #[command(flatten)]
     options: Options,
+    #[command(flatten)]
+    national_options: national::Options,
 }
 
 pub fn run(args: Args, app: &App) -> Result<ExitCode> {
@@ -55,12 +61,20 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
     let local = args.dir.as_deref().map(ClusterFile::load).transpose()?;
     let nodes = local.as_ref().map_or_else(|| args.access.remote(&args.attach), |file| args.access.local(file))?;
     let local = local.map_or(Vec::new(), |file| file.nodes);
-    let Some(traffic) = args.traffic else {
-        let played = bench::take_part(&args.part_of.unwrap_or_default(), &nodes)?;
-        println!("sent its share; the generator's lag was {}", played.lag.spread());
+    let traffic = args.traffic.map(|file| Traffic::load(&file)).transpose()?;
+    let traffic = traffic.map(|traffic| traffic.with_rate_factor(args.rate_factor));
+    let wanted = args.graph.map(|file| Graph::load(&file, app.kinds())).transpose()?;
+    if let Some(file) = args.national {
+        let options = (args.options, args.national_options);
+        let report = national::run(&nodes, national::load(&file)?, traffic, wanted, app.kinds(), options)?;
+        return show(&report, args.json, report.problem.is_none());
+    }
+    let Some(mut traffic) = traffic else {
+        let played = bench::take_part(&args.part_of.unwrap_or_default(), &nodes, app.kinds())?;
+        let lag = played.map(|played| format!("; the generator's lag was {}", played.lag.spread()));
+        println!("sent its share{}", lag.unwrap_or_default());
         return Ok(ExitCode::SUCCESS);
     };
-    let mut traffic = Traffic::load(&traffic)?.with_rate_factor(args.rate_factor);
     if let Some(seconds) = args.seconds {
         traffic = traffic.lasting(seconds)?;
     }
@@ -68,13 +82,15 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
         churn: args.churn.map(|every_s| Churn::new(every_s, local.clone())).transpose()?,
         fault: args.fault.map(|fault| fault.aim(local, traffic.seconds())).transpose()?,
     };
-    let wanted = args.graph.map(|file| Graph::load(&file, app.kinds())).transpose()?;
-
     let report = bench::run(&nodes, &traffic, wanted, app.kinds(), harm, args.options)?;
-    if args.json {
-        println!("{}", serde_json::to_string(&report)?);
+    show(&report, args.json, report.problem.is_none())
+}
+
+fn show(report: &(impl serde::Serialize + std::fmt::Display), as_json: bool, is_right: bool) -> Result<ExitCode> {
+    if as_json {
+        println!("{}", serde_json::to_string(report)?);
     } else {
         print!("{report}");
     }
-    Ok(if report.problem.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if is_right { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

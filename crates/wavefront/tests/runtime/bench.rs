@@ -16,12 +16,16 @@ struct Bench {
 
 impl Bench {
     fn new(shape: &str, nodes: usize) -> Self {
+        Self::with(&[shape], nodes, &[])
+    }
+
+    fn with(shape: &[&str], nodes: usize, settings: &[&str]) -> Self {
         let files = tempfile::tempdir().unwrap();
         let mut generate = Command::new(WAVEFRONT);
-        generate.args(["generate", shape, "--scale", "0.1", "--seconds", "2"]).arg(files.path());
+        generate.args(["generate", "--scale", "0.1", "--seconds", "2"]).args(shape).arg(files.path());
         assert!(generate.output().unwrap().status.success());
         let graph = serde_json::from_slice(&std::fs::read(files.path().join("graph.json")).unwrap()).unwrap();
-        Self { cluster: Cluster::of(WAVEFRONT.into(), nodes, Some(&graph), &[]), files }
+        Self { cluster: Cluster::of(WAVEFRONT.into(), nodes, Some(&graph), settings), files }
     }
 
     fn command(&self, flags: &[&str]) -> Command {
@@ -36,6 +40,20 @@ impl Bench {
         assert!(output.status.success(), "{output:?}");
         assert_eq!(report(&output)["verified"], true);
         report(&output)
+    }
+
+    fn in_three_parts(&self, flags: &[&str]) -> Value {
+        let mut whole = self.command(&[&["--parts", "3", "--listen", "127.0.0.1:0"], flags].concat());
+        let mut whole = whole.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut notes = BufReader::new(whole.stderr.take().unwrap()).lines();
+        let waiting = notes.next().unwrap().unwrap();
+        let part = |_| {
+            let mut part = Command::new(WAVEFRONT);
+            part.args(["bench", "--part-of", waiting.rsplit(' ').next().unwrap()]);
+            part.args(["--attach", &self.cluster.nodes()[0].http]).stdout(Stdio::null()).spawn().unwrap()
+        };
+        assert!([0, 1, 2].map(part).iter_mut().all(|part| part.wait().unwrap().success()));
+        report(&whole.wait_with_output().unwrap())
     }
 }
 
@@ -100,19 +118,38 @@ fn a_mesh_is_verified_over_http_while_a_node_is_stopped() {
 
 #[test]
 fn parts_share_the_traffic_and_every_frame_is_verified() {
-    let bench = Bench::new("halvard", 3);
-    let mut whole = bench.command(&["--parts", "3", "--threads", "2", "--listen", "127.0.0.1:0"]);
-    let mut whole = whole.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-    let mut notes = BufReader::new(whole.stderr.take().unwrap()).lines();
-    let waiting = notes.next().unwrap().unwrap();
-    let part = |_| {
-        let mut part = Command::new(WAVEFRONT);
-        part.args(["bench", "--part-of", waiting.rsplit(' ').next().unwrap()]);
-        part.args(["--attach", &bench.cluster.nodes()[0].http]).stdout(Stdio::null()).spawn().unwrap()
-    };
-    assert!([0, 1, 2].map(part).iter_mut().all(|part| part.wait().unwrap().success()));
-    let report = report(&whole.wait_with_output().unwrap());
+    let report = Bench::new("halvard", 3).in_three_parts(&["--threads", "2"]);
     assert_eq!((&report["verified"], &report["updates"]), (&true.into(), &(2 * (6000 + 2)).into()));
+}
+
+#[test]
+fn the_national_load_is_verified_in_any_order_also_from_parts_and_through_ingest_shards() {
+    let national = |days, settings| Bench::with(&["national", "--meters", "100", "--days", days], 3, settings);
+    let (short, long) = (national("2", &[]), national("34", &["ingest_shards=2"]));
+    let [short_file, long_file] = [&short, &long].map(|it| it.files.path().join("national.json").display().to_string());
+    let reports = [
+        (2, short.verified(&["--national", &short_file, "--history", "by-meter"])),
+        (34, long.in_three_parts(&["--national", &long_file, "--history", "newest-first"])),
+    ];
+    for (days, report) in reports {
+        let phase = |name: &str| report["phases"].as_array().unwrap().iter().find(|it| it["name"] == name).unwrap();
+        assert_eq!((&report["verified"], &phase("history")["readings"]), (&true.into(), &(100 * 96 * days).into()));
+        assert_eq!(phase("statements")["readings"], 100);
+        assert!(phase("idle")["alarm_latency_ms"]["max"].as_f64() > Some(0.0));
+    }
+}
+
+#[test]
+fn a_reading_that_the_national_load_did_not_send_fails_the_check() {
+    let bench = Bench::with(&["national", "--meters", "20", "--days", "1"], 1, &[]);
+    let file = bench.files.path().join("national.json");
+    let national: wavefront_workload::national::National =
+        serde_json::from_slice(&std::fs::read(&file).unwrap()).unwrap();
+    let stray = serde_json::json!([{"source": "dial", "key": national.key(7), "at_ms": national.end_ms, "value": 7}]);
+    assert_eq!(bench.cluster.node(0).try_write(1, stray).0, 200);
+    let output = bench.command(&["--national", &file.display().to_string(), "--phases", "history"]).output().unwrap();
+    let problem = report(&output)["problem"].to_string();
+    assert!(!output.status.success() && problem.contains(&format!("dial {} is 7", national.key(7))), "{problem}");
 }
 
 #[test]

@@ -11,8 +11,6 @@ use serde::{Deserialize, Serialize};
 use std::path::Path;
 pub use targets::Targets;
 
-const ROUNDS_MAX: f64 = 100_000.0;
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Traffic {
@@ -78,6 +76,9 @@ impl Stream {
 }
 
 impl Traffic {
+    /// How often it can be repeated.
+    pub const ROUNDS_MAX: f64 = 100_000.0;
+
     pub fn load(path: &Path) -> Result<Self, TrafficError> {
         let text = std::fs::read_to_string(path)
             .map_err(|error| TrafficError(format!("cannot read {}: {error}", path.display())))?;
@@ -94,8 +95,11 @@ impl Traffic {
     /// The same traffic, cut short or played over and over so that it takes this long.
     pub fn lasting(mut self, seconds: f64) -> Result<Self, TrafficError> {
         let round_s = self.seconds();
-        if !(seconds > 0.0 && seconds <= round_s * ROUNDS_MAX) {
-            return Err(TrafficError(format!("this traffic can last over 0 and up to {} s", round_s * ROUNDS_MAX)));
+        if !(seconds > 0.0 && seconds <= round_s * Self::ROUNDS_MAX) {
+            return Err(TrafficError(format!(
+                "this traffic can last over 0 and up to {} s",
+                round_s * Self::ROUNDS_MAX
+            )));
         }
         for stream in &mut self.streams {
             let rest_s = round_s - stream.phases.iter().map(|phase| phase.seconds).sum::<f64>();
