@@ -105,8 +105,7 @@ impl Reader<'_> {
             let prices = reference.present_prices(time_ms);
             move |meter| prices[books.source(meter, Field::PlanOf) as usize]
         })?;
-        let totals: [(_, _, fn(&Books, u64) -> i64); 2] =
-            [("used", "all/energy", Books::used), ("bill", "all/bill", Books::bill)];
+        let totals = [("used", "all/energy", Books::used as fn(&Books, u64) -> i64), ("bill", "all/bill", Books::bill)];
         let last = self.site.control.block_on(self.site.client.read(["all/*"]))?;
         for (signal, all, total) in totals {
             self.keys(signal, meters, |_| |meter| total(books, meter))?;

@@ -21,7 +21,8 @@ const UPDATE_WEIGHT: usize = 10;
 pub enum Order {
     /// Day by day, the oldest first
     #[default]
-    InOrder,
+    #[value(name = "in-order")]
+    OldestFirst,
     /// All days of one meter, and then the next meter
     ByMeter,
     /// Day by day, the newest first
@@ -133,9 +134,9 @@ impl Loaders {
     fn batches(&self, step: Step, meters: Range<u64>) -> impl Iterator<Item = (Batch, u64)> {
         let (Self { job, load, .. }, count, turns) =
             (self, meters.end - meters.start, u64::from(self.load.turns(step)));
-        let order = if step == Step::History { job.order } else { Order::InOrder };
+        let order = if step == Step::History { job.order } else { Order::OldestFirst };
         let mut places = (0..count * turns).map(move |place| match order {
-            Order::InOrder => (place % count, place / count),
+            Order::OldestFirst => (place % count, place / count),
             Order::ByMeter => (place / turns, place % turns),
             Order::NewestFirst => (place % count, turns - 1 - place / count),
         });
