@@ -87,6 +87,8 @@ impl Quotient {
     ) {
         out.extend(numerator.extract_if(.., |piece| piece.is_unknown()));
         if is_edit && self.kept.is_none() && graph.begins_to_divide(id) {
+            // Its readers cut its earlier amounts at the dates of earlier edits.
+            self.cuts.extend(graph.cuts());
             // These were passed on as they were.
             out.extend(numerator.extract_if(.., |piece| piece.phase == Phase::Former));
         }

@@ -2,7 +2,6 @@
 
 use super::doubts::{self, Doubt};
 use super::kinds::{Model, is_forgotten};
-use super::revised::Scope;
 use super::rules::Facts;
 use super::rules::definition::{Definition, Role};
 use super::rules::edits::EditDate;
@@ -49,7 +48,6 @@ impl Oracle {
             earlier[id.index()] = Some(definition);
         }
         doubt_the_past(&new, &mut books.facts, &earlier, &mut doubts, time);
-        doubt_awaited_prices(&new, &books.facts, date.onset(), &mut doubts);
         doubts::survey(&new, &books.facts, &mut doubts);
 
         *witness = edited;
@@ -88,16 +86,6 @@ impl Oracle {
             }
         }
         self.mark_timed();
-    }
-}
-
-/// An edit that ends a price's errors is a late price for the amounts that have waited, and those may be forgotten.
-fn doubt_awaited_prices(graph: &Graph, facts: &Facts, onset: Onset, doubts: &mut [Doubt]) {
-    for bill in graph.ids().filter(|id| facts.definitions[id.index()].price.is_some()) {
-        let (doubt, price) = (&mut doubts[bill.index()], |ms| facts.price(bill, Moment::dated(ms), Scope::All));
-        let has_waited = |until_ms: u64| until_ms > 0 && price(until_ms - 1).is_none();
-        doubt.may_be_unknown |=
-            has_waited(doubt.kept_from_ms) && has_waited(onset.date_ms) && price(onset.date_ms).is_some();
     }
 }
 

@@ -1,9 +1,10 @@
 //! Where a cluster may, or must, show an error in place of the right value, and where the oracle does not know that value.
 
 use super::books::Books;
+use super::revised::Scope;
 use super::rules::Facts;
 use super::rules::definition::{Definition, PricePart, Role, Rule};
-use super::rules::time::NEVER;
+use super::rules::time::{Moment, NEVER};
 use std::collections::BTreeSet;
 use wavefront_graph::{Graph, SignalId};
 
@@ -74,6 +75,13 @@ impl Doubt {
                             || is_removed(part.signal)
                             || (part.goes_by_waves && part.signal.index() >= graph.len())
                     });
+            // An edit that ends a price's errors is a late price for the amounts that have waited.
+            if let Some(onset) = books.onsets.last().filter(|_| books.is_afresh) {
+                let has_price = |ms| facts.price(id, Moment::dated(ms), Scope::All).is_some();
+                let has_waited = |until_ms: u64| until_ms > 0 && !has_price(until_ms - 1);
+                let waited_ms = self.kept_from_ms.min(onset.date_ms);
+                self.may_be_unknown |= has_waited(waited_ms) && has_waited(onset.date_ms) && has_price(onset.date_ms);
+            }
             let is_replaced =
                 |part: &PricePart| part.goes_by_waves && facts.definitions[part.signal.index()].is_replacement;
             self.is_open |= reader.price_parts.iter().any(is_replaced);

@@ -62,6 +62,9 @@ impl Freshness {
                     let is_early =
                         |it: &Entry| it.due_ms < it.end_ms() && self.is_fresh(it.end_ms().min(now_ms), now_ms);
                     (is_fresh || !counting.any(is_early) || !has_withdrawn()).then_some(())?;
+                    // What an expired reading has added is known only if it has been the last ever since.
+                    let is_uncovered = meter.has_expired(last) && meter.entries.items().last() != Some(last);
+                    (!is_fresh || !is_uncovered || metering.is_none() || self.kind != "fresh_sum").then_some(())?;
                     meters.push(Heard { input, key, is_fresh, value: value.unwrap_or_default() });
                 }
             }

@@ -112,7 +112,12 @@ impl View<'_> {
             Verdict::Is(value) => value,
             Verdict::Comes(right) => {
                 let right = right.to_float_if(self.witnessed.is_some() && is_float(self.graph, self.id));
-                right.to_value().unwrap_or_else(|| self.error(wavefront_graph::Error::overflow()))
+                // A reader of ints may have had a price of floats before an edit.
+                let fits = |value: &Value| match *value {
+                    Value::Float(float) => is_float(self.graph, self.id) || float.abs() < i64::MAX as f64,
+                    _ => true,
+                };
+                right.to_value().filter(fits).unwrap_or_else(|| self.error(wavefront_graph::Error::overflow()))
             }
             Verdict::Fails | Verdict::Open => self.error("no value is right for this wiring"),
         })

@@ -8,6 +8,7 @@
 
 mod case;
 mod draw;
+mod forgetting;
 mod open;
 mod play;
 mod shrink;
@@ -96,14 +97,4 @@ fn a_fresh_sum_outlasts_the_readings_behind_it() {
     for seed in [136_616, 142_124] {
         sweep(seed..seed + 1, |seed| check(seed, 4));
     }
-}
-
-#[test]
-fn a_reading_in_place_of_a_withdrawal_is_as_old_as_its_date() {
-    sweep(127_811..127_812, |seed| check(seed, 4));
-}
-
-#[test]
-fn an_edit_can_bring_the_first_price_of_forgotten_amounts() {
-    sweep(152_255..152_256, |seed| check(seed, 4));
 }

@@ -179,8 +179,10 @@ impl Players {
             self.figures.refused += 1;
             let plan = graph.edited_from(edit, *from_ms).unwrap().plan;
             let drops_signals = !plan.removed.is_empty() || !plan.replaced.is_empty();
+            // A price that goes by the waves has no values from before the edit that adds it.
+            let lacks_waves = plan.added.iter().any(|name| refusal.contains(&format!("{name:?} goes by the waves")));
             let is_fair = from_ms.is_some_and(|from_ms| {
-                from_ms < time.time_ms && (drops_signals || from_ms < self.oracle.kept_from_ms())
+                from_ms < time.time_ms && (drops_signals || lacks_waves || from_ms < self.oracle.kept_from_ms())
             });
             return require(is_fair, || {
                 ("refusal".into(), format!("nothing is forgotten, but in wave {wave}: {refusal}"))

@@ -3,7 +3,7 @@
 use super::chronicle::{Amendment, Chronicle, PricePart, Reseating, Timeless, amended_params};
 use super::steps::Succession;
 use super::{Annals, Dates, Latest, Upgrade};
-use crate::{Graph, SignalId, Tracking, Value};
+use crate::{Data, Graph, SignalId, Tracking, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What an edit's `rewire` and `retune` say of one reactor. With a date, that holds from then even if it is in force.
@@ -261,12 +261,12 @@ impl<'a> Amending<'a> {
     fn merged(&self, id: SignalId, parts: [&PricePart; 3], naming: &Naming) -> Option<PricePart> {
         let setup = (parts[0] != parts[1] && !self.new.is_source(id)).then(|| self.new.setup(id))?;
         let [own, then, now] = parts.map(|part| match part {
-            PricePart::Reactor { kind_hash, params, inputs, .. } if *kind_hash == setup.kind_hash => {
-                Some((&**params, inputs))
+            PricePart::Reactor { kind, kind_hash, params, inputs } if *kind == setup.kind.name => {
+                Some((&**params, inputs, *kind_hash))
             }
             _ => None,
         });
-        let ((params, own), (params_then, then), (params_now, now)) = (own?, then?, now?);
+        let ((params, own, own_hash), (params_then, then, _), (params_now, now, _)) = (own?, then?, now?);
         let params = amended_params([params, params_then, params_now], &naming.params)?;
         let inputs = match setup.has_places() {
             true => by_place(own, then, now, naming)?,
@@ -277,7 +277,10 @@ impl<'a> Amending<'a> {
             }
         };
         let (kind, params) = (setup.kind.name.clone(), crate::graph::order::params_text(&params.into()));
-        self.new.reopen(&kind, setup.kind_hash, &params)?.recipe.check(inputs.len()).ok()?;
+        // It may have been of another type then. Floats can stand for ints, but not the other way round.
+        let variants = [own_hash, setup.kind_hash].into_iter().filter_map(|it| self.new.reopen(&kind, it, &params));
+        let setup = variants.max_by_key(|it| it.kind.output == f64::TYPE)?;
+        setup.recipe.check(inputs.len()).ok()?;
         drop(setup.kind.ports_for(inputs.len()).ok()?);
         Some(PricePart::Reactor { kind, kind_hash: setup.kind_hash, params: params.into(), inputs })
     }

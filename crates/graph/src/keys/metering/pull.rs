@@ -10,6 +10,7 @@ use crate::keys::{Amounts, KeyedWave, PartView, Run, SourcePart};
 use crate::metering::piece::{Piece, Scalar};
 use crate::metering::prices::Version;
 use crate::metering::quotient::Divisions;
+use crate::metering::tracks::Tracks;
 use crate::store::Lost;
 use crate::{Data, IntSum, Number, SignalId, Sort, Tracking};
 use rustc_hash::FxHashMap;
@@ -157,7 +158,7 @@ pub(super) fn join(lost: &mut Lost, more: Lost) {
 
 fn pull_source(source: &SourcePart, supply: Supply, key: u64, times: Range<u64>, out: &mut Amounts) -> Lost {
     let series = source.series();
-    let mut lost = series.lost();
+    let mut lost = if let Supply::Track(of) = supply { Tracks::lost(of, series.lost()) } else { series.lost() };
     match supply {
         Supply::Track(of) => source.tracks().pull(of, series, key, times.clone(), out),
         _ => series.kept_of(key, times.clone(), &mut |kept| match kept {

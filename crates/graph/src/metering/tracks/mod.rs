@@ -18,6 +18,7 @@ use crate::store::{Lost, Sample, Series};
 use crate::{Change, Tracking, Value};
 use dial::{Dial, Face};
 use itertools::Itertools;
+use newest::Added;
 pub(crate) use newest::Newest;
 use power::Hold;
 use serde::{Deserialize, Serialize};
@@ -124,13 +125,16 @@ impl Tracks {
         }
         for (key, place) in keys.cartesian_product(0..self.0.len()) {
             let Track { of, ref notes, .. } = self.0[place];
-            let added =
-                |last: Option<Sample>| if_ordered!(notes, |marks| Some(last.map(|it| marks.added_by(series, &it))));
-            if self.newest().is_some_and(|newest| is_due(newest, key, of))
-                && let Some(added) = added(series.newest(key))
+            if !self.newest().is_some_and(|newest| is_due(newest, key, of)) {
+                continue;
+            }
+            let last = series.newest(key);
+            let added = || last.as_ref().map(|last| if_ordered!(notes, |marks| marks.added_by(series, last)));
+            if if_ordered!(notes, |_marks| true)
+                && let pieces = added().unwrap_or(Some(Vec::new()))
                 && let Some(newest) = self.newest_mut()
             {
-                newest.note_added(key, of, added.unwrap_or_default());
+                newest.note_added(key, Added { of, by: last.as_ref().map_or(0, walk::stamp), pieces });
             }
         }
     }
@@ -192,7 +196,13 @@ impl Tracks {
         if_ordered!(self.notes(of), |marks| {
             series.keys().flat_map(|key| marks.amounts(series, key, times.clone())).for_each(give);
         });
-        if matches!(of, Tracking::Mean { .. }) { series.lost() } else { series.lost_in_order() }
+        Self::lost(of, if matches!(of, Tracking::Mean { .. }) { series.lost() } else { series.lost_in_order() })
+    }
+
+    /// The amounts that are lost with these samples. What a held one amounts to has dates, even if it has none itself.
+    pub fn lost(of: Tracking, samples: Lost) -> Lost {
+        let (Tracking::Held { .. }, Some(undated)) = (of, &samples.undated) else { return samples };
+        Lost { dated: Some(0..undated.end.max(samples.dated.map_or(0, |dated| dated.end))), ..samples }
     }
 
     pub fn newest(&self) -> Option<&Newest> {
@@ -205,12 +215,12 @@ impl Tracks {
             .find_map(|track| if let Notes::Newest(newest) = &mut track.notes { Some(newest) } else { None })
     }
 
-    /// The parts of what the key's last sample has added.
-    pub fn last_amount(&self, of: Tracking, series: &Series, key: u64) -> Vec<Piece> {
-        let Some(last) = series.newest(key) else { return Vec::new() };
+    /// The parts of what the key's last sample has added, unless that is forgotten.
+    pub fn last_amount(&self, of: Tracking, series: &Series, key: u64) -> Option<Vec<Piece>> {
+        let Some(last) = series.newest(key) else { return Some(Vec::new()) };
         match power::mean(of, &last) {
-            Some(mean) => vec![mean],
-            None => self.newest().and_then(|newest| newest.added(key, of)).unwrap_or_default(),
+            Some(mean) => Some(vec![mean]),
+            None => self.newest().and_then(|newest| newest.added(key, of)).map_or(Some(Vec::new()), |it| it.pieces),
         }
     }
 }

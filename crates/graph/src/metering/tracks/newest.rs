@@ -19,7 +19,16 @@ struct Heard {
     dated_ms: Option<u64>,
     undated: Option<(u64, Value)>,
     /// What its last sample added on each track. The sample before it may expire while the meter is fresh.
-    added: Vec<(Tracking, Vec<Piece>)>,
+    added: Vec<Added>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Added {
+    pub of: Tracking,
+    /// The sample's stamp.
+    pub by: u64,
+    /// `None` if it had expired before a withdrawal made it the last.
+    pub pieces: Option<Vec<Piece>>,
 }
 
 /// The latest end of the key's readings, which need not be that of the one that began last.
@@ -59,15 +68,16 @@ impl Newest {
         }
     }
 
-    pub(super) fn note_added(&mut self, key: u64, of: Tracking, pieces: Vec<Piece>) {
-        self.by_key.update(key, |heard| {
-            heard.added.retain(|(track, _)| *track != of);
-            heard.added.push((of, pieces));
+    pub(super) fn note_added(&mut self, key: u64, added: Added) {
+        self.by_key.update(key, |heard| match heard.added.iter_mut().find(|known| known.of == added.of) {
+            Some(known) if known.by == added.by && added.pieces.is_none() => {}
+            Some(known) => *known = added,
+            None => heard.added.push(added),
         });
     }
 
-    pub(super) fn added(&self, key: u64, of: Tracking) -> Option<Vec<Piece>> {
-        self.by_key.get(key)?.added.into_iter().find(|(track, _)| *track == of).map(|(_, pieces)| pieces)
+    pub(super) fn added(&self, key: u64, of: Tracking) -> Option<Added> {
+        self.by_key.get(key)?.added.into_iter().find(|added| added.of == of)
     }
 
     /// Rising. A key may have had all its readings withdrawn.

@@ -296,11 +296,14 @@ impl<R: Rule> Landmarks<R> {
         standing
     }
 
-    /// Given a key's last sample.
-    pub fn added_by(&self, series: &Series, last: &Sample) -> Vec<Piece> {
+    /// Given a key's last sample. `None` if that has expired, and with it the one before.
+    pub fn added_by(&self, series: &Series, last: &Sample) -> Option<Vec<Piece>> {
+        if series.floor(last.key).is_some_and(|floor| stamp(&floor) >= stamp(last)) {
+            return None;
+        }
         let (mut state, mut made) = (self.state_before(series, last.key, stamp(last)), Made::default());
         since(series, last.key, stamp(last)).for_each(|sample| state.step(self.params, &sample, &mut made));
-        made.pieces.split_off(made.pieces.len() - made.own)
+        Some(made.pieces.split_off(made.pieces.len() - made.own))
     }
 
     #[cfg(test)]

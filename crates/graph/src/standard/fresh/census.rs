@@ -31,8 +31,14 @@ pub(super) enum Detail {
 #[derive(Clone, Copy)]
 pub(super) struct LastReport<N> {
     heard_ms: u64,
-    /// `None` if it fits no value.
-    value: Option<N>,
+    value: Result<N, Lack>,
+}
+
+/// Why a report has no value.
+#[derive(Clone, Copy)]
+pub(super) enum Lack {
+    TooWide,
+    Forgotten,
 }
 
 /// An input's place, a key, and the place of its feeder.
@@ -57,7 +63,8 @@ pub(crate) struct Roll<N: Number> {
     /// These three are of the fresh ones.
     pub(super) inputs: usize,
     pub(super) sum: N::Sum,
-    pub(super) too_wide: usize,
+    /// By [`Lack`].
+    pub(super) lacking: [usize; 2],
 }
 
 impl<N: Number> Census<N> {
@@ -114,7 +121,11 @@ impl Feeder {
         let (tracks, series) = match view.filter(|_| facts.graph().space(self.id).is_some()) {
             Some(view) if !facts.graph().is_source(self.id) => {
                 let (heard_ms, value) = view.heard(self.id)?;
-                let value = if detail == Detail::Values { N::from_value(value).ok() } else { Some(N::default()) };
+                let value = if detail == Detail::Values {
+                    N::from_value(value).or(Err(Lack::TooWide))
+                } else {
+                    Ok(N::default())
+                };
                 return Some(LastReport { heard_ms, value });
             }
             Some(view) => view.source(self.id).map(|source| (source.tracks(), source.series()))?,
@@ -123,13 +134,13 @@ impl Feeder {
         let newest = tracks.newest()?;
         let heard_ms = newest.heard_ms(key).max(newest.unkeyed_ms.filter(|_| detail == Detail::Inputs))?;
         let value = match self.behind {
-            _ if detail != Detail::Values => Some(N::default()),
-            None => N::from_value(&newest.value(key, series)?).ok(),
-            Some(of) => {
+            _ if detail != Detail::Values => Ok(N::default()),
+            None => N::from_value(&newest.value(key, series)?).or(Err(Lack::TooWide)),
+            Some(of) => tracks.last_amount(of, series, key).ok_or(Lack::Forgotten).and_then(|parts| {
                 let mut sum = N::Sum::default();
-                tracks.last_amount(of, series, key).iter().for_each(|part| part.add_to::<N>(&mut sum));
-                sum.get().ok()
-            }
+                parts.iter().for_each(|part| part.add_to::<N>(&mut sum));
+                sum.get().or(Err(Lack::TooWide))
+            }),
         };
         Some(LastReport { heard_ms, value })
     }
@@ -170,7 +181,7 @@ impl<N: Number> Roll<N> {
         self.stale.remove(&meter);
         let Some(report) = report else { return };
         self.inputs += usize::from(!self.has_fresh(meter.0));
-        self.too_wide += usize::from(report.value.is_none());
+        report.value.err().into_iter().for_each(|lack| self.lacking[lack as usize] += 1);
         self.sum.add(report.value.unwrap_or_default());
         self.ageing.insert((report.heard_ms, meter));
         self.fresh.insert(meter, report);
@@ -179,7 +190,7 @@ impl<N: Number> Roll<N> {
     fn remove_fresh(&mut self, meter: MeterId) {
         let Some(report) = self.fresh.remove(&meter) else { return };
         self.inputs -= usize::from(!self.has_fresh(meter.0));
-        self.too_wide -= usize::from(report.value.is_none());
+        report.value.err().into_iter().for_each(|lack| self.lacking[lack as usize] -= 1);
         self.sum.remove(report.value.unwrap_or_default());
         self.ageing.remove(&(report.heard_ms, meter));
     }

@@ -54,7 +54,12 @@ impl<N: Number> Reactor for FreshSum<N> {
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<N> {
         let roll = self.0.take(&inputs, Detail::Values, wave);
-        if roll.too_wide > 0 {
+        if roll.lacking[census::Lack::Forgotten as usize] > 0 {
+            return Err(Error::new(
+                "a meter's readings are withdrawn back to an expired one, whose amount is forgotten",
+            ));
+        }
+        if roll.lacking[census::Lack::TooWide as usize] > 0 {
             return Err(Error::overflow());
         }
         if roll.fresh.is_empty() { Err(Error::missing()) } else { roll.sum.get() }

@@ -175,6 +175,10 @@ impl Meter {
         self.checked = self.remembered;
     }
 
+    pub fn has_expired(&self, entry: &Entry) -> bool {
+        entry.at.is_dated() && entry.at.time_ms < self.expired_ms.0
+    }
+
     /// The last that counts and that this moment sees.
     #[inline]
     pub fn as_of(&self, moment: Moment, scope: Scope) -> Option<&Entry> {
@@ -260,6 +264,9 @@ impl Updates {
         let is_before_dropped = at_ms.saturating_sub(meter.longest_ms) < meter.dropped_ms;
         let is_straggler = meter.nameless > remember
             && later().filter(|it| merge == Merge::Sum || !it.at.is_dated()).count() > remember;
+        // An event that is older than all that are kept counts, but is not kept itself.
+        let unkept_ms = (merge == Merge::Sum && at_ms < meter.dropped_ms).then(|| at_ms + meter.longest_ms + 1);
+        self.kept_from_ms = self.kept_from_ms.max(unkept_ms.unwrap_or(0));
         self.has_straggler |= is_straggler || is_before_dropped;
         self.has_new_reading |= has_begun;
         self.has_new_update |= has_begun;
