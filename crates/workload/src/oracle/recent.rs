@@ -56,9 +56,10 @@ impl Recent {
     }
 
     pub fn inherit(&mut self, earlier: Self, now: Moment) {
-        let refilled_ms = now
-            .time_ms
-            .max(now.date_ms)
+        // A reading that has come ahead of its time keeps the step in which it was counted, too.
+        let stepped_ms = earlier.axes[1].by_time.keys().next_back().filter(|_| self.step_ms != earlier.step_ms);
+        let refilled_ms = (now.time_ms.max(now.date_ms))
+            .max(stepped_ms.copied().unwrap_or(0))
             .saturating_add(self.ms.max(earlier.ms))
             .saturating_add(self.step_ms + earlier.step_ms);
         let may_lack = self.ms > earlier.ms || self.step_ms != earlier.step_ms;

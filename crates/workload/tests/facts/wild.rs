@@ -99,7 +99,7 @@ fn they_agree_on_readings_whose_price_is_redefined() {
 /// Many readings for each that is remembered, seconds apart, so that intervals begin among the expired and end ahead.
 #[test]
 fn they_agree_on_crowded_intervals_of_sources_with_short_memories() {
-    let figures = sweep(0..150, |seed| {
+    let figures = sweep(0..600, |seed| {
         let random = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
         let accounts = Accounts { short_memories: true, ..Accounts::default() };
         let mut script = Script::new(accounts.graph(random.random_range(1..8), random), seed);
