@@ -27,7 +27,7 @@ mod types;
 pub use context::bundle::describe_packet;
 pub use context::job::{Done, Job, JobId, PATIENCE};
 pub use context::{
-    AnchorWrite, DiskError, DiskFault, DiskOp, DiskRange, DiskRead, Event, Input, Level, Measure, Output,
+    AnchorWrite, DiskError, DiskFault, DiskOp, DiskRange, DiskRead, Event, FileOp, Filed, Input, Level, Measure, Output,
 };
 pub use ingest::gateway::RULES_UNRAISED;
 pub use log::store::Stored;
@@ -38,6 +38,8 @@ pub use program::batch::{BATCH_READINGS_MAX, BATCH_UPDATES_MAX, Batch, Batches, 
 pub use program::cell_state;
 pub use program::{Apply, Genesis, Program, plan};
 pub use protocol::feeds::{FromHub, ToHub};
+pub use protocol::stripe::StripeId;
+pub use protocol::stripe_fragment::{FileName, StripeFragment};
 pub use protocol::{Command, Frame, Reading, Reply, Request, RequestId, Selection, Start};
 pub use serve::hub::{Hub, HubInput, HubOutput, Renumbering, Snapshot};
 #[cfg(feature = "planted-bugs")]

@@ -3,6 +3,7 @@
 use super::job::{Done, Job, JobId};
 use crate::program::Program;
 use crate::protocol::feeds::{FromHub, ToHub};
+use crate::protocol::stripe_fragment::FileName;
 use crate::protocol::{Reply, Request, RequestId};
 use crate::types::{Class, NodeId, Wave};
 use bytes::Bytes;
@@ -30,6 +31,8 @@ pub enum Input {
     },
     /// The end of a [`DiskOp::Measure`].
     Measured(Result<Measure, DiskError>),
+    /// The end of the one outstanding [`DiskOp::File`].
+    Filed(Filed),
     /// The node has come to have this much memory left.
     Memory(crate::types::Memory),
     Done(Done),
@@ -80,7 +83,7 @@ pub enum Output {
     Halt(Result<(), String>),
 }
 
-/// The disk is a set of numbered, append-only segments.
+/// The disk is a set of numbered, append-only segments, and a folder of files that never change.
 #[derive(Debug)]
 pub enum DiskOp {
     /// Write at the segment's end, creating it if `offset` is 0, and sync. One is outstanding at a time.
@@ -102,6 +105,30 @@ pub enum DiskOp {
     },
     /// Asks for a [`Measure`], after all deletions so far.
     Measure,
+    /// One is outstanding at a time, and no append waits for it.
+    File(FileOp),
+}
+
+/// On the files that hold fragments of stripes. One that fails may have been done in part.
+#[derive(Debug)]
+pub enum FileOp {
+    /// All that it lists outlast a power cut.
+    List,
+    /// Each is synced before it gets its name, and the names are synced too.
+    Put(Vec<(FileName, Bytes)>),
+    Read(Vec<FileName>),
+    /// Synced.
+    Rename(FileName, FileName),
+    /// A power cut may bring them back.
+    Delete(Vec<FileName>),
+}
+
+pub enum Filed {
+    /// With their sizes.
+    Listed(Vec<(FileName, u64)>),
+    Read(Vec<Result<Bytes, DiskFault>>),
+    Done,
+    Failed(DiskError),
 }
 
 pub struct Measure {

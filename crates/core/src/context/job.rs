@@ -21,6 +21,11 @@ pub(crate) trait Task: Send + 'static {
     /// See [`Job::is_background`].
     const IS_BACKGROUND: bool = false;
 
+    /// For a task that is only sometimes in the background.
+    fn is_background(&self) -> bool {
+        Self::IS_BACKGROUND
+    }
+
     /// Whether its reactors get longer than `reactor_timeout_ms`.
     fn is_patient(&self) -> bool {
         false
@@ -80,7 +85,7 @@ impl Job {
         Self {
             id,
             is_urgent: T::IS_URGENT,
-            is_background: T::IS_BACKGROUND,
+            is_background: task.is_background(),
             is_patient: task.is_patient(),
             patience_beside_runs: task.patience_beside_runs(),
             work: Box::new(move |progress, work_ns| match kinds.reading_whole(|| task.run(progress, work_ns)) {

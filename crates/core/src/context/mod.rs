@@ -5,6 +5,7 @@ pub mod bundle;
 pub mod bus;
 mod io;
 pub mod job;
+pub mod stripe_cache;
 
 pub use io::*;
 
@@ -20,6 +21,7 @@ use bus::{MessageBus, Route};
 use job::{Job, JobId, Task};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use stripe_cache::StripeCache;
 use wavefront_graph::Kinds;
 
 pub struct Context {
@@ -34,6 +36,7 @@ pub struct Context {
     pub bus: MessageBus,
     pub packet_cost: PacketCost,
     pub blob_cache: BlobCache,
+    pub stripe_cache: StripeCache,
     pub outputs: Vec<Output>,
     /// How many waves like the recent ones this node's disk has room for.
     pub disk_waves: Wave,
@@ -61,6 +64,7 @@ impl Context {
             packet_cost: PacketCost::default(),
             rng,
             blob_cache: BlobCache::default(),
+            stripe_cache: StripeCache::default(),
             outputs: vec![],
             disk_waves: Wave::MAX,
             unreadable_wave: None,

@@ -124,6 +124,7 @@ impl Leader {
     pub fn on_follower_message(&mut self, cx: &mut Context, from: NodeId, message: FollowerMessage) {
         match message {
             FollowerMessage::Report(report) => self.on_report(cx, from, report),
+            FollowerMessage::Listing(_) => {}
             FollowerMessage::QuietSink(quiet) => self.on_quiet_sink(quiet),
             FollowerMessage::WantProgram => _ = self.announced.lacking_program.insert(from),
             FollowerMessage::WantSeed(cell, process) => {

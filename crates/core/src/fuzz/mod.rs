@@ -11,6 +11,9 @@ use crate::program::{batch, cell_state, codec};
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
 use crate::protocol::fragment::{Fragment, Pile};
+use crate::protocol::catalog::Catalog;
+use crate::protocol::stripe_fragment::StripeFragment;
+use crate::types::encode;
 use crate::store::record::Record;
 use bytes::Bytes;
 use std::collections::BTreeMap;
@@ -40,6 +43,9 @@ enum Decoder {
     Keys,
     /// A page of a series.
     Rows,
+    /// Fragments of a stripe, behind their checksums.
+    Stripe,
+    Catalog,
 }
 
 /// The first byte picks the decoder. Tells whether that accepted the rest.
@@ -57,6 +63,8 @@ pub fn decode(input: &[u8]) -> bool {
             Decoder::Page => wavefront_graph::fuzz_page(bytes),
             Decoder::Keys => keys(bytes),
             Decoder::Rows => rows(bytes),
+            Decoder::Stripe => stripe(bytes),
+            Decoder::Catalog => postcard::from_bytes::<Catalog>(bytes).ok().map(|it| drop(encode(&it.verdict(0)))),
             Decoder::State => {
                 let mut reader = codec::Reader(bytes);
                 state(&Arc::new(Graph::decode(reader.bytes()?, &KINDS).ok()?), reader.0)
@@ -87,6 +95,11 @@ fn fragments(bytes: &[u8]) -> Option<()> {
     let mut pile = Pile::default();
     postcard::from_bytes::<Vec<Fragment>>(bytes).ok()?.into_iter().for_each(|fragment| pile.add(fragment));
     pile.rebuild().map(drop)
+}
+
+fn stripe(bytes: &[u8]) -> Option<()> {
+    let bodies = postcard::from_bytes::<Vec<Bytes>>(bytes).ok()?;
+    StripeFragment::join(&bodies.into_iter().map(StripeFragment::of_body).collect::<Option<Vec<_>>>()?).map(drop)
 }
 
 fn batches(bytes: &[u8]) -> Option<()> {

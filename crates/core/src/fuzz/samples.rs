@@ -12,6 +12,9 @@ use crate::protocol::block::Block;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::erasure::Code;
 use crate::protocol::fragment::Fragment;
+use crate::protocol::catalog::{Catalog, Stripe};
+use crate::protocol::stripe::{Coding, StripeId};
+use crate::protocol::stripe_fragment::StripeFragment;
 use crate::store::record::{Found, scan};
 use crate::types::{Config, NodeId, Now, Profile, Settings, encode};
 use bytes::Bytes;
@@ -43,6 +46,11 @@ pub fn samples() -> Vec<Vec<u8>> {
     let mut add = |decoder: Decoder, bytes: &[u8]| samples.push([&[decoder as u8], bytes].concat());
     add(Decoder::Graph, &encoded);
     add(Decoder::Page, &wavefront_graph::sample_page());
+    let id = StripeId::default().next();
+    let coding = Coding { name: id.next(), id, k: 2, len: 100 };
+    let files = StripeFragment::cut(1, coding, &[7; 100], &[1, 4]);
+    add(Decoder::Stripe, &encode(&Vec::from_iter(files.iter().map(|file| file.slice(8..)))));
+    add(Decoder::Catalog, &encode(&Catalog { stripes: vec![Stripe { coding, retired: Some(9) }], horizon: id, oldest: 3 }));
     packets.values().for_each(|packet| add(Decoder::Packet, packet));
     add(Decoder::Segment, &records[..3].concat());
 

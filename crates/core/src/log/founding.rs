@@ -71,7 +71,7 @@ impl Founding {
                 evicted: vec![],
                 drained: vec![],
                 is_before_drain_lists: false,
-                members: self.members.into_values().collect(),
+                members: self.members.into_values().zip(0..).map(|(member, slot)| Member { slot, ..member }).collect(),
             },
             self.clocks,
         )
@@ -79,5 +79,5 @@ impl Founding {
 }
 
 fn founder(hello: Hello) -> Member {
-    Member { standing: Standing::Voter, role: Role::Full, ..Member::newcomer(hello.profile, hello.incarnation, 0) }
+    Member { standing: Standing::Voter, role: Role::Full, ..Member::newcomer(hello.profile, hello.incarnation, 0, 0) }
 }

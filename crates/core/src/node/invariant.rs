@@ -2,6 +2,7 @@
 
 use super::Node;
 use crate::program::batch::entries;
+use crate::protocol::stripe_fragment::FileName;
 use crate::types::{NodeId, Term, Wave, holds};
 use wavefront_graph::WaveTime;
 
@@ -37,6 +38,11 @@ impl Node {
     /// The sets of members of which a leader needs a majority each.
     pub fn sides_led(&self) -> impl Iterator<Item = Vec<NodeId>> {
         self.leader.iter().flat_map(|leader| leader.roster_in_force().0.ids_by_side())
+    }
+
+    /// Whether this run would tell a leader that it holds that file.
+    pub fn holds(&self, file: FileName) -> bool {
+        self.cold.holds(file)
     }
 
     /// Names a condition that should hold after each [`Node::flush`], and does not. Its cost grows with the node's state.

@@ -4,6 +4,7 @@ use super::Node;
 use crate::context::Output;
 use crate::context::blob_cache::Join;
 use crate::context::job::{Discard, Done};
+use crate::context::stripe_cache::JoinStripe;
 use crate::control::{Assemble, CarryOver, Pack, Recode};
 use crate::dataflow::extracts::MakePage;
 use crate::dataflow::run::Run;
@@ -31,6 +32,8 @@ impl Node {
             }
         } else if let Some(joined) = done.take::<Join>() {
             cx.blob_cache.on_joined(joined, cx.now.mono_us);
+        } else if let Some(joined) = done.take::<JoinStripe>() {
+            cx.stripe_cache.on_joined(joined, cx.now.mono_us);
         } else if let Some(verdicts) = done.take::<CheckSegments>() {
             self.store.on_scrubbed(cx, job, verdicts);
         } else if let Some(contents) = done.take::<Sift>() {

@@ -10,6 +10,7 @@ use crate::net::Unreadable;
 use crate::protocol::blob::BlobMessage;
 use crate::protocol::message::{LeaderMessage, Message, Promise};
 use crate::protocol::stream::{Consumer, Producer, Pull, Stream};
+use crate::protocol::stripe::StripeMessage;
 use crate::types::rules::Mandate;
 use crate::types::{Class, NodeId, Term};
 use bytes::Bytes;
@@ -140,6 +141,7 @@ impl Node {
             }
             Message::FromPrimary { ticket, answers } => self.gateway.on_answers(cx, ticket, answers),
             Message::Blob(message) => self.on_blob(from, message),
+            Message::Stripe(message) => self.on_stripe(from, message),
 
             Message::Fetch { token, asked, first, last } => self.store.on_fetch(cx, from, token, asked, (first, last)),
             Message::Fetched { token, fragments } => match (&mut self.leader, &self.follower.cluster_state) {
@@ -203,6 +205,17 @@ impl Node {
             BlobMessage::Fetched { keys, blob_fragments } => {
                 let joins = cx.blob_cache.on_fetched(from, &keys, blob_fragments, cx.now.mono_us);
                 joins.into_iter().for_each(|join| _ = cx.work(join));
+            }
+        }
+    }
+
+    fn on_stripe(&mut self, from: NodeId, message: StripeMessage) {
+        let cx = &mut self.cx;
+        match message {
+            StripeMessage::Keep(file) => self.cold.on_keep(cx, file, |bytes| self.store.has_room_for(bytes)),
+            StripeMessage::Fetch(id) => self.cold.on_fetch(from, id),
+            StripeMessage::Fetched(id, files) => {
+                cx.stripe_cache.on_fetched(from, id, &files, cx.now.mono_us).into_iter().for_each(|join| _ = cx.work(join))
             }
         }
     }
@@ -311,6 +324,7 @@ impl Node {
             }
             LeaderMessage::Answers { ticket, answers } => self.gateway.on_answers(cx, ticket, answers),
             LeaderMessage::Working { ticket } => self.gateway.on_working(ticket),
+            LeaderMessage::Heard(serial, verdict) => self.cold.on_heard(term, serial, verdict),
             LeaderMessage::Resign => {}
         }
     }

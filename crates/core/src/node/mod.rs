@@ -27,6 +27,7 @@ use crate::protocol::message::{AsOf, Message, Question};
 use crate::protocol::{Command, Reply, Request, RequestId};
 use crate::serve::inquiries::Inquiries;
 use crate::serve::{Feeds, Surroundings};
+use crate::store::ColdStore;
 use crate::types::timeout::TICK_US;
 use crate::types::{Config, Memory, Micros, NodeId, Now, Refusal, StartError};
 use std::collections::BTreeSet;
@@ -49,6 +50,7 @@ pub struct Node {
     /// The node that is to found the cluster, if another has named it.
     founder: Option<Arc<str>>,
     store: Store,
+    cold: ColdStore,
     follower: Follower,
     election: Election,
     founding: Option<Founding>,
@@ -86,6 +88,7 @@ impl Node {
             strangers: BTreeSet::new(),
             founder: None,
             store,
+            cold: ColdStore::default(),
             follower,
             election,
             founding,
@@ -125,6 +128,7 @@ impl Node {
             }
             Input::Read { token, chunks } => self.store.on_read(&mut self.cx, token, chunks),
             Input::Measured(measure) => self.store.on_measured(&mut self.cx, measure),
+            Input::Filed(filed) => self.cold.on_filed(&mut self.cx, filed),
             Input::Memory(memory) => {
                 self.follower.symptoms.memory = memory;
                 match memory {
@@ -224,8 +228,10 @@ impl Node {
             self.primaries.flush(&mut self.cx, cluster_state, roster);
             self.cells.write_states(&mut self.cx, cluster_state, roster);
             self.cx.blob_cache.flush(&mut self.cx.bus, &cluster_state.view, self.cx.now.mono_us);
+            self.cx.stripe_cache.flush(&mut self.cx.bus, &cluster_state.view, self.cx.now.mono_us);
         }
         let leader = self.follower.leader.filter(|_| self.election.has_leader());
+        self.cold.flush(&mut self.cx, self.store.roster().map(Arc::as_ref), leader);
         self.gateway.flush(&mut self.cx, leader, cluster.map(|(cluster_state, roster)| (cluster_state, &**roster)));
         let is_watching =
             self.sinks.is_watching() || self.inquiries.scans.is_watching() || self.primaries.is_watching(&self.cx);
@@ -255,6 +261,7 @@ impl Node {
         self.store.scrub(&mut self.cx, self.follower.marks);
         self.gateway.tick(&mut self.cx);
         self.cx.blob_cache.tick(self.cx.now.mono_us);
+        self.cx.stripe_cache.tick(self.cx.now.mono_us);
         self.store.roster().into_iter().for_each(|roster| self.primaries.tick(&self.cx, roster));
         self.adopt_cluster_state();
         if let Some(cluster_state) = self.follower.current().filter(|_| self.election.has_leader()) {

@@ -128,7 +128,8 @@ impl Node {
         self.cells.add_usage(&mut usage);
         usage.queued_bytes +=
             self.gateway.bytes + self.primaries.bytes() + self.cx.blob_cache.bytes() + self.sinks.queued_bytes();
-        usage.queued_bytes += self.cx.bus.net.bytes();
+        usage.queued_bytes += self.cx.bus.net.bytes() + self.cold.queued_bytes();
+        usage.cold_bytes = self.cold.bytes();
         usage.log_bytes += self.leader.as_ref().map_or(0, |leader| leader.bytes());
         let mut status = Status {
             name: self.cx.profile.name.clone(),

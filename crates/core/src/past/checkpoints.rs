@@ -1,4 +1,4 @@
-//! The checkpoints and bookmarks of format 1.
+//! The checkpoints of formats 1 to 3, and the bookmarks of format 1.
 
 use crate::program::PackedProgram;
 use crate::program::plan::CellId;
@@ -6,13 +6,63 @@ use crate::protocol::blob::BlobRef;
 use crate::protocol::block::TermLineage;
 use crate::protocol::bookmark::Bookmark;
 use crate::protocol::checkpoint::Checkpoint;
-use crate::protocol::state::CellState;
+use crate::protocol::state::{CellState, Top};
+use crate::protocol::carry::Carry;
+use crate::program::change::Renumbering;
+use crate::program::moves::Parting;
 use crate::types::Wave;
 use bytes::Bytes;
 use serde::Deserialize;
 
 pub fn checkpoint(bytes: &[u8]) -> Option<Checkpoint> {
-    postcard::from_bytes::<Format1>(bytes).ok()?.upgrade()
+    match postcard::take_from_bytes(bytes).ok()? {
+        (Wave::MAX, rest) => match postcard::take_from_bytes::<Format2>(rest).ok()? {
+            (checkpoint, []) => Some(checkpoint.upgrade(vec![])),
+            (checkpoint, rest) => Some(checkpoint.upgrade(postcard::from_bytes(rest).ok()?)),
+        },
+        _ => postcard::from_bytes::<Format1>(bytes).ok()?.upgrade(),
+    }
+}
+
+/// Formats 2 and 3 have no stripes.
+#[derive(Deserialize)]
+struct Format2 {
+    wave: Wave,
+    floor: Wave,
+    time_ms: u64,
+    lineage: TermLineage,
+    earlier: Vec<Bookmark>,
+    program: PackedProgram,
+    since: Wave,
+    dedup_table: Bytes,
+    cells: Vec<Format2State>,
+    deduplicators: Vec<Format2State>,
+    carry: Option<(Renumbering, Vec<Format2State>, Vec<Vec<usize>>)>,
+}
+
+type Format2State = (Top, Wave, usize);
+
+impl Format2 {
+    fn upgrade(self, parting: Vec<Parting>) -> Checkpoint {
+        let Self { wave, floor, time_ms, lineage, earlier, program, since, dedup_table, cells, deduplicators, carry } = self;
+        let state = |(top, floor, bytes)| CellState { top, floor, bytes, ..CellState::default() };
+        let states = |states: Vec<Format2State>| states.into_iter().map(state).collect();
+        Checkpoint {
+            wave,
+            floor,
+            time_ms,
+            lineage,
+            earlier,
+            program,
+            since,
+            dedup_table,
+            cells: states(cells),
+            deduplicators: states(deduplicators),
+            catalog: Default::default(),
+            carry: carry.map(|(renumbering, old, inherited)| Carry { renumbering, states: states(old), inherited }),
+            parting,
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -59,6 +109,7 @@ impl Format1 {
             dedup_table,
             cells: inline(cells),
             deduplicators: inline(deduplicators),
+            catalog: Default::default(),
             carry: None,
             parting: vec![],
         };

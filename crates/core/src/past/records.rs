@@ -3,8 +3,8 @@
 use crate::store::record::{Record, Secret};
 use crate::types::chain::Chain;
 use crate::types::evicted::Evicted;
-use crate::types::roster::{Member, Roster, RosterVersion};
-use crate::types::{NodeId, Wave};
+use crate::types::roster::{Incarnation, Member, Role, Roster, RosterVersion, Slot, Standing};
+use crate::types::{NodeId, Profile, Wave};
 use bytes::Bytes;
 use serde::Deserialize;
 use std::sync::Arc;
@@ -24,8 +24,16 @@ struct Undrained<C = Chain, E = Evicted> {
     version: RosterVersion,
     chain: C,
     positions_since: Wave,
-    members: Vec<Member>,
+    members: Vec<Slotless>,
     evicted: Vec<E>,
+}
+
+#[derive(Deserialize)]
+struct Slotless(NodeId, Profile, Incarnation, Standing, Role, Wave, Wave, bool);
+
+/// No stripe is older than the first roster with slots, so it does not matter that two old ones number a member differently.
+fn with_slot((Slotless(id, profile, incarnation, standing, role, since, joined, draining), slot): (Slotless, Slot)) -> Member {
+    Member { id, profile, incarnation, standing, role, since, joined, draining, slot }
 }
 
 /// A roster of format 1, which has only an era and the addresses of evicted nodes.
@@ -40,7 +48,7 @@ impl<C, E> Undrained<C, E> {
             version,
             chain,
             positions_since,
-            members,
+            members: members.into_iter().zip(0..).map(with_slot).collect(),
             evicted,
             drained: vec![],
             is_before_drain_lists: true,

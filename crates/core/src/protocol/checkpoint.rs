@@ -3,6 +3,7 @@
 use super::block::{Block, TermLineage};
 use super::bookmark::Bookmark;
 use super::carry::{Carry, StoredCell};
+use super::catalog::Catalog;
 use super::dedup_table::DedupTable;
 use super::state::{CellState, Found};
 use crate::program::moves::Parting;
@@ -11,10 +12,11 @@ use crate::program::{PackedProgram, Past};
 use crate::types::Wave;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use wavefront_graph::SavedState;
 
-/// Format 1 begins with the checkpoint's wave, and format 2 with this, which no wave reaches.
-const FORMAT_2: Wave = Wave::MAX;
+/// Format 1 begins with the checkpoint's wave, and the others with a number that no wave reaches.
+const FORMAT_4: Wave = Wave::MAX - 1;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Checkpoint {
@@ -33,6 +35,7 @@ pub struct Checkpoint {
     pub cells: Vec<CellState>,
     /// The writers of each ingest shard. With any, the deduplication table has none.
     pub deduplicators: Vec<CellState>,
+    pub catalog: Arc<Catalog>,
     /// Only in a new program's first checkpoint.
     pub carry: Option<Carry>,
     /// The same. It is stored after all else, if there is any.
@@ -76,7 +79,7 @@ impl Checkpoint {
         for chunk in blocks.iter().filter_map(|block| block.chunk.as_ref()) {
             let is_first = last.replace(chunk.checkpoint) != Some(chunk.checkpoint);
             match postcard::take_from_bytes::<(Wave, Wave, Wave)>(&chunk.bytes) {
-                Ok(((FORMAT_2, _, floor), _)) if is_first => highest = highest.max(floor),
+                Ok(((FORMAT_4.., _, floor), _)) if is_first => highest = highest.max(floor),
                 _ if is_first => highest = highest.max(chunk.checkpoint),
                 _ => {}
             }
@@ -85,13 +88,13 @@ impl Checkpoint {
     }
 
     pub fn encode(&self) -> Bytes {
-        let bytes = crate::types::encode_onto(&(FORMAT_2, self), Vec::with_capacity(self.log_bytes() + 4096));
+        let bytes = crate::types::encode_onto(&(FORMAT_4, self), Vec::with_capacity(self.log_bytes() + 4096));
         if self.parting.is_empty() { bytes } else { crate::types::encode_onto(&self.parting, bytes) }.into()
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         match postcard::take_from_bytes(bytes).ok()? {
-            (FORMAT_2, rest) => match postcard::take_from_bytes(rest).ok()? {
+            (FORMAT_4, rest) => match postcard::take_from_bytes(rest).ok()? {
                 (checkpoint, []) => Some(checkpoint),
                 (checkpoint, rest) => Some(Self { parting: postcard::from_bytes(rest).ok()?, ..checkpoint }),
             },
@@ -132,7 +135,7 @@ impl Checkpoint {
         Some(())
     }
 
-    /// The size of all state.
+    /// The size of all state that is not in stripes.
     pub fn bytes(&self) -> usize {
         self.dedup_table.len() + self.states().map(|state| state.bytes).sum::<usize>()
     }
@@ -145,7 +148,7 @@ impl Checkpoint {
 
     /// How much of it is in the log itself.
     pub fn log_bytes(&self) -> usize {
-        self.dedup_table.len() + self.states().map(CellState::top_bytes).sum::<usize>()
+        self.dedup_table.len() + self.catalog.log_bytes() + self.states().map(CellState::top_bytes).sum::<usize>()
     }
 
     /// The deduplication table with all shards' writers.

@@ -6,6 +6,7 @@ use super::message::{FollowerMessage, LeaderMessage, Message, Question, Saving, 
 use super::scan::ScanReply;
 use super::state::{CellState, Top};
 use super::stream::Flow;
+use super::stripe::StripeMessage;
 use crate::types::Class;
 use bytes::Bytes;
 
@@ -21,14 +22,15 @@ impl Message {
             | Self::ToLeader(_, FollowerMessage::Transfer { news: TransferNews::Made(..), .. })
             | Self::ToLeader(_, FollowerMessage::Saving { saving: Saving::State { .. } | Saving::Root(_), .. })
             | Self::Blob(BlobMessage::Keep { is_bulk: true, .. } | BlobMessage::Fetched { .. })
+            | Self::Stripe(StripeMessage::Keep(_) | StripeMessage::Fetched(..))
             | Self::Fetched { .. }
             | Self::Flow(_, Flow::Frames { more: true, .. } | Flow::Part { .. }) => Class::Bulk,
             Self::Scanned(.., ScanReply::Page(page)) if page.bytes.len() > LIVE_PAGE_BYTES_MAX => Class::Bulk,
             Self::FromLeader(
                 _,
-                LeaderMessage::Store { .. } | LeaderMessage::Spread(_) | LeaderMessage::Answers { .. },
+                LeaderMessage::Store { .. } | LeaderMessage::Spread(_) | LeaderMessage::Answers { .. } | LeaderMessage::Heard(..),
             )
-            | Self::ToLeader(_, FollowerMessage::Ask { .. })
+            | Self::ToLeader(_, FollowerMessage::Ask { .. } | FollowerMessage::Listing(_))
             | Self::ToPrimary(..)
             | Self::FromPrimary { .. }
             | Self::Blob(BlobMessage::Keep { .. })
@@ -59,6 +61,8 @@ impl Message {
                     visit(head)
                 }
             }
+            Self::Stripe(StripeMessage::Keep(file)) => visit(file),
+            Self::Stripe(StripeMessage::Fetched(_, files)) => files.iter_mut().for_each(visit),
             Self::Promise(promise) => promise.fragments.iter_mut().for_each(|fragment| visit(&mut fragment.bytes)),
             _ => {}
         }

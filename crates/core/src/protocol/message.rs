@@ -12,6 +12,7 @@ use super::scan::{ScanId, ScanReply, ScanRequest};
 use super::sharding::{Shard, Stamp};
 use super::state::CellState;
 use super::stream::{Course, Flow, Pull, Stream};
+use super::stripe::{Listing, StripeMessage, Verdict};
 use super::view::{DiskGrant, Footing, Marks, View};
 use crate::health::Symptoms;
 use crate::program::moves::Transfer;
@@ -81,6 +82,7 @@ pub enum Message {
         answers: Vec<Answer>,
     },
     Blob(BlobMessage),
+    Stripe(StripeMessage),
 
     // Old blocks.
     Fetch {
@@ -142,12 +144,15 @@ pub enum LeaderMessage {
     Working {
         ticket: u64,
     },
+    /// The serial of the listing that the leader has of the receiver's run, and a verdict that this may lack.
+    Heard(Option<u64>, Option<Verdict>),
     Resign,
 }
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
 pub enum FollowerMessage {
     Report(Report),
+    Listing(Arc<Listing>),
     WantProgram,
     QuietSink(Quiet),
     /// Whether the node can run the program of this epoch.

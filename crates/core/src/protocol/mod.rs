@@ -4,6 +4,7 @@ pub mod blob;
 pub mod block;
 pub mod bookmark;
 pub mod carry;
+pub mod catalog;
 pub mod checkpoint;
 pub mod dedup_table;
 mod delivery;
@@ -21,6 +22,8 @@ mod selection;
 pub mod sharding;
 pub mod state;
 pub mod stream;
+pub mod stripe;
+pub mod stripe_fragment;
 pub mod view;
 mod writers;
 

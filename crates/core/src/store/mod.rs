@@ -6,6 +6,7 @@
 //! and [`Deposits`], and comes out through a [`StateFetch`].
 
 pub mod blob_index;
+mod cold;
 mod deposit;
 mod deposits;
 mod inventory;
@@ -16,6 +17,7 @@ mod state_fetch;
 pub mod state_write;
 
 pub use blob_index::BlobIndex;
+pub use cold::ColdStore;
 pub use deposit::Deposit;
 pub use deposits::Deposits;
 pub use inventory::Inventory;

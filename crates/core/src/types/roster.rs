@@ -2,17 +2,20 @@
 
 use super::chain::Chain;
 use super::evicted::Evicted;
-use super::rules::{Census, Mandate, continues, holders_needed, mandate};
+use super::rules::{Census, Mandate, continues, holders_needed, is_covered, mandate};
 pub use super::rules::{Incarnation, minority};
 use super::tie::Tie;
 use super::{Invariant, NodeId, Profile, Term, Wave, holds};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 pub const MEMBERS_MAX: usize = 4096;
 /// Every change of the roster sends them all.
 const DRAINED_MAX: usize = 512;
 
 pub type RosterVersion = (Term, u64);
+/// Which fragment of each stripe is a member's. Unlike its position, it stays when others come and go.
+pub type Slot = u16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Roster {
@@ -45,6 +48,7 @@ pub struct Member {
     /// The first wave after its joining ended. Until that is saved, an election may still go by the members before it.
     pub joined: Wave,
     pub draining: bool,
+    pub slot: Slot,
 }
 
 /// How far an incarnation is believed.
@@ -90,12 +94,18 @@ pub fn bolder_k(k: usize) -> usize {
     k + k / 3
 }
 
+/// The lowest that none of them has.
+pub fn free_slot(members: &[Member]) -> Slot {
+    let taken = BTreeSet::from_iter(members.iter().map(|member| member.slot));
+    (0..Slot::MAX).find(|slot| !taken.contains(slot)).expect("a roster has far fewer members")
+}
+
 fn k_for(n: usize, prompt: usize) -> usize {
     (prompt.saturating_sub(minority(n)) / 2).max(n - 2 * minority(n))
 }
 
 impl Member {
-    pub fn newcomer(profile: Profile, incarnation: Incarnation, since: Wave) -> Self {
+    pub fn newcomer(profile: Profile, incarnation: Incarnation, since: Wave, slot: Slot) -> Self {
         let id = NodeId::of(&profile.address);
         Self {
             id,
@@ -106,6 +116,7 @@ impl Member {
             since,
             joined: 0,
             draining: false,
+            slot,
         }
     }
 
@@ -137,7 +148,7 @@ impl Member {
     }
 
     /// Whether it is on the old side, and on the new.
-    fn sides(&self) -> [bool; 2] {
+    pub fn sides(&self) -> [bool; 2] {
         [Role::Leaving, Role::Joining].map(|only_here| self.role == Role::Full || self.role == only_here)
     }
 
@@ -212,7 +223,7 @@ impl Roster {
 
     /// Whether `k` fragments are left of those on the holders, whichever minority is lost.
     pub fn saves(&self, k: usize, holds: impl Fn(usize, &Member) -> bool) -> bool {
-        self.sides(holds).iter().all(|&(n, holders)| holders >= holders_needed(n, k))
+        is_covered(self.sides(holds), k)
     }
 
     /// No fewer holders than this save anything.
@@ -270,6 +281,7 @@ impl Roster {
         holds!(self.members.is_sorted_by(|first, second| first.id < second.id));
         holds!(self.members.iter().all(|member| member.id == NodeId::of(&member.profile.address)));
         holds!(self.members.iter().any(|member| member.role != Role::Learner));
+        holds!(BTreeSet::from_iter(self.members.iter().map(|member| member.slot)).len() == self.members.len());
         Ok(())
     }
 }
@@ -288,6 +300,7 @@ mod tests {
             since: 0,
             joined: 0,
             draining: false,
+            slot: id as Slot,
         };
         Roster {
             cluster: 1,

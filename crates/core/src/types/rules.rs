@@ -29,6 +29,32 @@ pub fn holders_needed(n: usize, k: usize) -> usize {
     (k + minority(n)).max(n - minority(n))
 }
 
+/// How many fragments rebuild a stripe that is coded for `n` members.
+pub fn stripe_k(n: usize) -> usize {
+    (2 * n / 5).max(1)
+}
+
+/// Whether `k` fragments are left, whichever minority of either side is lost. Each side comes as its size and its holders.
+pub fn is_covered(sides: [(usize, usize); 2], k: usize) -> bool {
+    sides.iter().all(|&(n, holders)| holders >= holders_needed(n, k))
+}
+
+/// Whether a side of `n` members may go on alone. Those that are gone count as lost already, so nothing waits for them
+/// once all the others hold it.
+pub fn is_handed_over(n: usize, holders: usize, gone: usize, k: usize) -> bool {
+    code_fits(n, k) && holders >= holders_needed(n, k).min(n - gone)
+}
+
+/// Whether `n` members can cover a code at all.
+pub fn code_fits(n: usize, k: usize) -> bool {
+    holders_needed(n, k) <= n
+}
+
+/// Whether the catalog of a saved checkpoint lets the fragments of this name be deleted.
+pub fn is_garbage<Name: Ord>(name: Name, is_listed: bool, horizon: Name) -> bool {
+    !is_listed && name < horizon
+}
+
 /// How many of `n` machines are taken to go back to old images at once, anchors and all. By default any minority may.
 /// That looks just like a power cut which leaves a machine dead, so then the cluster stalls.
 pub fn old_images_max(n: usize, setting: Option<usize>) -> usize {

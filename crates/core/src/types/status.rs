@@ -218,6 +218,9 @@ pub struct Usage {
     /// Writes, frames and disk records that wait for their turn.
     pub queued_bytes: usize,
     pub disk_bytes: u64,
+    /// Its fragments of stripes, which lie on the disk beside those.
+    #[serde(default)]
+    pub cold_bytes: u64,
     /// The states of its cells, as of their last checkpoint.
     #[serde(default)]
     pub state_bytes: u64,

@@ -12,6 +12,14 @@ impl Term {
         Self((self.round() + 1) << 32 | u64::from(entropy))
     }
 
+    pub fn from_bits(bits: u64) -> Self {
+        Self(bits)
+    }
+
+    pub fn to_bits(self) -> u64 {
+        self.0
+    }
+
     pub fn round(self) -> u64 {
         self.0 >> 32
     }

@@ -1,5 +1,6 @@
-//! A node's data folder: one file for each segment, at most one for a segment that is being begun, and the reserve.
+//! A node's data folder: one file for each segment, at most one for a segment that is being begun, the reserve, and `cold`.
 
+use super::cold::COLD;
 use super::reserve::Reserve;
 use bytes::Bytes;
 use rustix::fs::{Advice, fadvise};
@@ -40,7 +41,7 @@ impl Folder {
     /// Leaves a folder that holds other things as it is, since it may be `/tmp` or a home. The segments have the data.
     fn make_private(&self) -> io::Result<()> {
         let mut paths: Vec<_> = self.segments()?.into_iter().map(|segment| self.path_of(segment)).collect();
-        paths.extend(Some(self.path.join(RESERVE)).filter(|path| path.exists()));
+        paths.extend([RESERVE, COLD].map(|name| self.path.join(name)).into_iter().filter(|path| path.exists()));
         paths.extend((fs::read_dir(&self.path)?.count() == paths.len()).then(|| self.path.clone()));
         for path in paths {
             let mode = fs::metadata(&path)?.permissions().mode();
@@ -52,6 +53,10 @@ impl Folder {
             }
         }
         Ok(())
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
     /// In rising order.

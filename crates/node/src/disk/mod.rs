@@ -1,7 +1,8 @@
-//! The disk's two threads: one appends, and one reads and deletes, so that an append waits for nothing else.
+//! The disk's threads: one appends, one reads and deletes, and one keeps the cold files. So an append waits for nothing else.
 
 mod anchors;
 mod appender;
+mod cold;
 mod folder;
 mod membership;
 mod reserve;
@@ -14,11 +15,12 @@ use crate::mailbox::{Mailbox, Message};
 use crate::process::{named, spawn_vital};
 use appender::Appender;
 use bytes::Bytes;
+use cold::ColdFolder;
 use rustix::io::Errno;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
-use wavefront_core::{AnchorWrite, DiskError, DiskFault, DiskOp, DiskRead, Input};
+use wavefront_core::{AnchorWrite, DiskError, DiskFault, DiskOp, DiskRead, FileOp, Input};
 
 struct Append {
     segment: u64,
@@ -35,6 +37,7 @@ pub struct Disk {
     folder: Arc<Folder>,
     mailbox: Arc<Mailbox>,
     appends: Sender<Append>,
+    files: Sender<FileOp>,
     errands: Option<Sender<Errand>>,
 }
 
@@ -51,7 +54,9 @@ impl Disk {
             let outcome = outcome.and_then(|()| anchors.write(&anchor).map_err(of_anchor));
             answers.send(Message::Input(Input::Appended(outcome)));
         })?;
-        Ok(Self { folder, mailbox, appends, errands: None })
+        let (cold, answers) = (ColdFolder::within(folder.path()), mailbox.clone());
+        let files = serve("disk-cold", move |operation| answers.send(Message::Input(Input::Filed(cold.carry_out(operation)))))?;
+        Ok(Self { folder, mailbox, appends, files, errands: None })
     }
 
     /// Fails only if a thread cannot be started. The disk's own errors go to the node.
@@ -71,6 +76,7 @@ impl Disk {
                     mailbox.send(Message::Input(Input::Read { token, chunks }));
                 }))
             }
+            DiskOp::File(operation) => self.files.send(operation).map_err(io::Error::other),
             DiskOp::Measure => {
                 let mailbox = self.mailbox.clone();
                 self.run_errand(Box::new(move |folder| {

@@ -4,13 +4,14 @@
 //! anywhere, and after a power loss it may also have holes. A deletion is safe only once a later append has finished.
 
 use super::anchors::Anchors;
+use super::cold_files::ColdFiles;
 use crate::random::Random;
 use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
-use wavefront_core::{DiskRange, Measure};
+use wavefront_core::{DiskFault, DiskRange, FileOp, Filed, Measure};
 
 /// How many old copies a rollback chooses from.
 const BACKUPS_MAX: usize = 8;
@@ -36,6 +37,8 @@ pub(crate) struct Disk {
     removed: BTreeSet<u64>,
     backups: VecDeque<Backup>,
     pub anchors: Anchors,
+    pub(super) cold: ColdFiles,
+    unfinished_file_op: Option<FileOp>,
 }
 
 struct Backup {
@@ -43,6 +46,7 @@ struct Backup {
     members: usize,
     segments: Segments,
     anchors: Anchors,
+    cold: ColdFiles,
 }
 
 struct Append {
@@ -58,7 +62,7 @@ impl Disk {
 
     /// What the segments and the reserve may take together.
     pub fn room(&self) -> Option<u64> {
-        self.size.map(|size| size - self.others.unwrap_or(0))
+        self.size.map(|size| size.saturating_sub(self.others.unwrap_or(0) + self.cold.bytes()))
     }
 
     fn free(&self) -> Option<u64> {
@@ -146,7 +150,25 @@ impl Disk {
         }
     }
 
+    /// Fails if another is outstanding.
+    pub fn begin_file_op(&mut self, operation: FileOp) -> Result<(), String> {
+        self.unfinished_file_op.replace(operation).map_or(Ok(()), |_| Err("it began two operations on files".into()))
+    }
+
+    pub fn finish_file_op(&mut self, fault: Option<DiskFault>, random: &mut Random) -> Filed {
+        let operation = self.unfinished_file_op.take().expect("it was begun in this run");
+        let is_full = matches!(operation, FileOp::Put(_)) && self.free().is_some_and(|free| self.cold.size_of(&operation) > free);
+        let operation = if is_full { FileOp::Put(vec![]) } else { operation };
+        self.cold.finish(operation, fault.or(is_full.then_some(DiskFault::NoSpace)), random)
+    }
+
+    pub fn abort_file_op(&mut self, random: &mut Random) {
+        self.unfinished_file_op.take().into_iter().for_each(|operation| self.cold.abort(operation, random));
+    }
+
     pub fn lose_power(&mut self, random: &mut Random) {
+        self.abort_file_op(random);
+        self.cold.lose_power(random);
         if let Some(append) = self.unfinished.take_if(|_| random.random_ratio(1, 4)) {
             let mut holed = append.bytes.to_vec();
             let start = random.random_range(0..=holed.len());
@@ -193,6 +215,7 @@ impl Disk {
             self.segments.remove(&id);
             self.removed.insert(id);
         }
+        self.cold.remove_some(random);
     }
 
     pub fn read(&self, range: &DiskRange) -> Bytes {
@@ -223,6 +246,7 @@ impl Disk {
     pub fn wipe(&mut self) {
         self.reserve = 0;
         self.segments.clear();
+        self.cold = ColdFiles::default();
         self.unsynced_deletions.clear();
     }
 
@@ -231,7 +255,7 @@ impl Disk {
             self.backups.pop_front();
         }
         self.backups.iter_mut().for_each(|copy| copy.members = copy.members.min(members.max(1)));
-        self.backups.push_back(Backup { members, segments: self.segments.clone(), anchors: self.anchors.clone() });
+        self.backups.push_back(Backup { members, segments: self.segments.clone(), anchors: self.anchors.clone(), cold: self.cold.clone() });
     }
 
     /// To a copy that fits, or else to the empty disk. `fits` is told the fewest members since the copy's time, and
@@ -239,6 +263,7 @@ impl Disk {
     pub fn roll_back(&mut self, random: &mut Random, with_anchors: bool, fits: impl Fn(usize, bool) -> bool) -> usize {
         let escapes = |copy: &Backup| with_anchors || !self.anchors.are_past(&copy.anchors);
         let copy = self.backups.iter().filter(|copy| fits(copy.members, escapes(copy))).choose(random);
+        self.cold = copy.map(|copy| copy.cold.clone()).unwrap_or_default();
         self.segments = copy.map(|copy| copy.segments.clone()).unwrap_or_default();
         self.unsynced_deletions.clear();
         if with_anchors {
@@ -257,6 +282,7 @@ impl Disk {
                 content[byte] ^= 1 << random.random_range(0..8);
             }
         }
+        self.cold.rot(random);
     }
 }
 

@@ -189,6 +189,7 @@ impl World<'_> {
             return;
         }
         self.machines[node].disk.abort_append(&mut self.random);
+        self.machines[node].disk.abort_file_op(&mut self.random);
         for peer in 0..self.machines.len() {
             if self.network.is_connected(node, peer) {
                 self.transmit(Packet::closing(node, peer, self.stage.now));

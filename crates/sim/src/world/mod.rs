@@ -3,6 +3,7 @@
 mod agenda;
 mod anchors;
 mod clocks;
+mod cold_files;
 mod disk;
 mod duty;
 mod faults;
@@ -48,6 +49,11 @@ pub(crate) enum Due {
         run: u32,
     },
     Synced {
+        node: usize,
+        run: u32,
+    },
+    /// The end of an operation on the cold files.
+    Filed {
         node: usize,
         run: u32,
     },
@@ -214,9 +220,10 @@ impl<'a> World<'a> {
             Due::Input { node, run, input } if self.machines[node].is_in_run(run) => self.deliver(node, input),
             Due::Step { node, run } if self.machines[node].is_in_run(run) => self.on_step(node),
             Due::Synced { node, run } if self.machines[node].is_in_run(run) => self.on_synced(node),
+            Due::Filed { node, run } if self.machines[node].is_in_run(run) => self.on_filed(node),
             Due::TimedOut { node, run, peer } if self.machines[node].is_in_run(run) => self.on_timed_out(node, peer),
             Due::Redialled { node, run, peer } if self.machines[node].is_in_run(run) => self.on_redialled(node, peer),
-            Due::Input { .. } | Due::Step { .. } | Due::Synced { .. } => {}
+            Due::Input { .. } | Due::Step { .. } | Due::Synced { .. } | Due::Filed { .. } => {}
             Due::TimedOut { .. } | Due::Redialled { .. } => {}
             Due::Call { node, id, call } => self.on_call(node, id, call),
             Due::Response { id, response } => self.with_clients(|clients, env| clients.on_response(env, id, response)),

@@ -2,7 +2,8 @@
 
 use super::hub::HubDriver;
 use super::network::{Fate, SOCKET_BYTES};
-use super::{Due, Packet, World};
+use super::machine::Condition;
+use super::{Due, POLL_INTERVAL, Packet, World};
 use crate::clients::{Call, Response};
 use crate::hostile;
 use crate::report::Promise;
@@ -12,7 +13,7 @@ use crate::trace::{Actor, Kind};
 use rand::Rng;
 use std::sync::Arc;
 use wavefront_core::{
-    DiskError, DiskFault, DiskOp, DiskRead, Event, HubInput, Input, Job, Level, Node, NodeId, Output, Program, Refusal,
+    DiskError, DiskFault, DiskOp, DiskRead, Event, FileOp, HubInput, Input, Job, Level, Node, NodeId, Output, Program, Refusal,
     Reply, RequestId, Settings, describe_packet,
 };
 use xxhash_rust::xxh3::xxh3_64;
@@ -323,7 +324,7 @@ impl World<'_> {
 
     fn use_disk(&mut self, node: usize, op: DiskOp) {
         let [least, most] = self.scenario.machines.sync_ms.map(from_millis);
-        let latency = if matches!(op, DiskOp::Measure) { least } else { self.random.random_range(least..=most) };
+        let latency = if matches!(op, DiskOp::Measure | DiskOp::File(FileOp::List)) { least } else { self.random.random_range(least..=most) };
         let (actor, machine) = (Actor::Node(node), &mut self.machines[node]);
         let run = machine.run;
         match op {
@@ -367,6 +368,18 @@ impl World<'_> {
                 let transfer = size / self.scenario.machines.disk_mb_s;
                 self.stage.after(latency + transfer, Due::Input { node, run, input: Input::Read { token, chunks } });
             }
+            DiskOp::File(operation) => {
+                let size = machine.disk.cold.size_of(&operation);
+                self.stage.record(actor, Kind::Disk, [size, 2], || match &operation {
+                    FileOp::Put(files) => format!("put: {} cold files, {size} bytes", files.len()),
+                    FileOp::Read(names) => format!("read: {} cold files, {size} bytes", names.len()),
+                    other => format!("cold files: {other:?}"),
+                });
+                match machine.disk.begin_file_op(operation) {
+                    Ok(()) => self.stage.after(latency + size / self.scenario.machines.disk_mb_s, Due::Filed { node, run }),
+                    Err(cause) => self.stage.violate(Promise::Running, format!("n{node} misused its disk: {cause}")),
+                }
+            }
             DiskOp::Measure => {
                 let input = Input::Measured(Ok(machine.disk.measure()));
                 self.stage.after(latency, Due::Input { node, run, input })
@@ -402,6 +415,17 @@ impl World<'_> {
         self.stage
             .record(Actor::Node(node), Kind::Disk, [outcome.is_ok().into(), 1], || format!("synced: {outcome:?}"));
         self.deliver(node, Input::Appended(outcome.map_err(|fault| DiskError { fault, text: format!("{fault:?}") })));
+    }
+
+    pub(super) fn on_filed(&mut self, node: usize) {
+        let machine = &mut self.machines[node];
+        let Condition { disk_stalled, disk_failing, disk_full, .. } = machine.condition;
+        if disk_stalled {
+            return self.stage.after(POLL_INTERVAL, Due::Filed { node, run: machine.run });
+        }
+        let fault = disk_failing.then_some(DiskFault::Device).or(disk_full.then_some(DiskFault::NoSpace));
+        let filed = machine.disk.finish_file_op(fault, &mut self.random);
+        self.deliver(node, Input::Filed(filed));
     }
 
     /// Runs the job at once, and reports it when a worker would have finished it.

@@ -252,6 +252,7 @@ impl Checkpoints {
             dedup_table: Bytes::new(),
             cells: vec![CellState::default(); self.latest.cells.len()],
             deduplicators: vec![CellState::default(); self.latest.deduplicators.len()],
+            catalog: self.latest.catalog.clone(),
             carry: None,
             parting: vec![],
         });

@@ -71,6 +71,7 @@ impl Foundation {
             earlier: vec![],
             program: program.pack(),
             since: 0,
+            catalog: Arc::default(),
             carry: None,
             parting: vec![],
             dedup_table: dedup_table.encode(),

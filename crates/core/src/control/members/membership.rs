@@ -6,7 +6,7 @@ use crate::context::Context;
 use crate::control::sequencing::writers_turn;
 use crate::protocol::message::{Hello, Message};
 use crate::types::evicted::{CALLED_MAX, Evicted};
-use crate::types::roster::{Incarnation, MEMBERS_MAX, Member, Role, Roster, Standing, minority};
+use crate::types::roster::{Incarnation, MEMBERS_MAX, Member, Role, Roster, Standing, free_slot, minority};
 use crate::types::timeout::{BEHIND, LASTING_US, OVERDUE};
 use crate::types::{Micros, NodeId, Wave};
 use std::borrow::Cow;
@@ -252,7 +252,8 @@ impl Draft<'_> {
                 Some(member) => member.profile = profile,
                 None => {
                     cx.info("node_joined", profile.name.clone());
-                    self.members.to_mut().push(Member::newcomer(profile, incarnation, self.next_wave));
+                    let slot = free_slot(&self.members);
+                    self.members.to_mut().push(Member::newcomer(profile, incarnation, self.next_wave, slot));
                 }
             }
         }

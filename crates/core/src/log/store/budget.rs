@@ -230,7 +230,7 @@ impl Store {
         room.is_none() || self.state.index.bytes() + bytes + Measure::reserve_of(end) / part <= end
     }
 
-    pub(super) fn has_room_for(&self, bytes: u64) -> bool {
+    pub fn has_room_for(&self, bytes: u64) -> bool {
         let Some(room) = self.budget.room else { return true };
         let (index, renewal) = (&self.state.index, self.budget.renewal_bytes);
         let allows_renewal = || index.bytes_after(self.state.floor) + bytes + renewal <= DiskReport::usable_of(room);

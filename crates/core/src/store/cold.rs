@@ -1,0 +1,318 @@
+//! The fragments of stripes on this node's disk: it keeps them, hands them out, checks them, and tells the leader.
+//!
+//! One operation on the files is under way at a time, so what is known here never overtakes the disk.
+
+use crate::context::{Context, DiskFault, DiskOp, FileOp, Filed, Output};
+use crate::protocol::message::{FollowerMessage, Message};
+use crate::protocol::stripe::{Listing, StripeId, StripeMessage, Verdict};
+use crate::protocol::stripe_fragment::{FileName, StripeFragment};
+use crate::types::roster::{Roster, Slot};
+use crate::types::timeout::{LASTING_US, RETRY, REVIEW_US};
+use crate::types::{Micros, NodeId, Term};
+use bytes::Bytes;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::take;
+use std::ops::Bound;
+
+/// A damaged file gets this slot, which is no member's. So no later run lists it as held, and yet a read that failed
+/// only for a while has destroyed nothing.
+const SET_ASIDE: Slot = Slot::MAX;
+/// Fragments that come while this much waits for the disk are dropped. They stay owed.
+const QUEUED_BYTES_MAX: usize = 128 << 20;
+/// So much is synced together, or read by a step of the scrub.
+const BATCH_BYTES: usize = 1 << 20;
+const BATCH_FILES: usize = 64;
+const SCRUB_BYTES_PER_US: usize = 2;
+/// For each file, the folder is listed this much less often, and the leader told this much less often.
+const LIST_US_PER_FILE: Micros = 1000;
+const TELL_US_PER_FILE: Micros = 1;
+
+#[derive(Default)]
+pub struct ColdStore {
+    /// Those that are synced and named, with their sizes.
+    files: BTreeMap<FileName, u64>,
+    bytes: u64,
+    /// Damaged, and still under their own names. With whether this run has tried to set them aside.
+    damaged: BTreeMap<FileName, bool>,
+    /// This node's cluster and slot.
+    seat: Option<(u64, Slot)>,
+    verdict: Verdict,
+    is_listed: bool,
+    list_us: Micros,
+    op: Option<Op>,
+    to_put: VecDeque<(FileName, Bytes)>,
+    queued_bytes: usize,
+    to_read: VecDeque<(NodeId, StripeId)>,
+    to_delete: BTreeSet<FileName>,
+    /// Whether a read went last, so that a write is next.
+    has_read: bool,
+    /// The last file that the scrub has read, and when it goes on.
+    scrubbed: FileName,
+    scrub_us: Micros,
+    serial: u64,
+    /// The serial that this term's leader has, and the one that it was last sent, with the time.
+    heard: Option<(Term, Option<u64>)>,
+    told: Option<(u64, Micros)>,
+}
+
+enum Op {
+    List,
+    Put(Vec<(FileName, u64)>),
+    /// For a node, or else for the scrub.
+    Read(Vec<FileName>, Option<(NodeId, StripeId)>),
+    SetAside(FileName),
+    Delete,
+}
+
+impl ColdStore {
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.queued_bytes
+    }
+
+    /// Whether it would tell the leader that it holds this file.
+    pub fn holds(&self, file: FileName) -> bool {
+        self.seat == Some((file.cluster, file.slot)) && self.is_sound(file)
+    }
+
+    fn is_sound(&self, file: FileName) -> bool {
+        self.files.contains_key(&file) && !self.damaged.contains_key(&file)
+    }
+
+    fn files_of(&self, cluster: u64, id: StripeId) -> impl Iterator<Item = FileName> {
+        let later = self.files.range(FileName { cluster, id, ..FileName::default() }..).map(|(&file, _)| file);
+        later.take_while(move |file| (file.cluster, file.id) == (cluster, id))
+    }
+
+    /// `has_room` is told how many bytes the disk would have to take.
+    pub fn on_keep(&mut self, cx: &mut Context, bytes: Bytes, has_room: impl FnOnce(u64) -> bool) {
+        let Some(file) = StripeFragment::open(&bytes).map(|fragment| fragment.file_name()) else { return };
+        let queued_bytes = self.queued_bytes + bytes.len();
+        if self.is_sound(file) || self.to_put.iter().any(|(queued, _)| *queued == file) {
+            cx.debug("fragment_not_needed", file.to_string());
+        } else if self.queued_bytes < QUEUED_BYTES_MAX && has_room(queued_bytes as u64) {
+            self.queued_bytes = queued_bytes;
+            self.to_put.push_back((file, bytes));
+        } else {
+            cx.debug("fragment_dropped", file.to_string());
+        }
+    }
+
+    pub fn on_fetch(&mut self, from: NodeId, id: StripeId) {
+        if !self.to_read.contains(&(from, id)) {
+            self.to_read.push_back((from, id));
+        }
+    }
+
+    /// The leader says which of this run's listings it has.
+    pub fn on_heard(&mut self, term: Term, serial: Option<u64>, verdict: Option<Verdict>) {
+        self.heard = Some((term, serial));
+        if let Some(verdict) = verdict.filter(|verdict| verdict.wave != self.verdict.wave) {
+            self.verdict = verdict;
+            self.tidy_all();
+        }
+    }
+
+    fn tidy_all(&mut self) {
+        self.to_delete = self.files.keys().copied().filter(|&file| self.is_useless(file)).collect();
+        self.serial += 1;
+    }
+
+    /// A file for another slot may still help a repair, so it stays until this node has its own.
+    fn is_useless(&self, file: FileName) -> bool {
+        self.seat.is_some_and(|(cluster, slot)| {
+            let is_replaced = || file.slot != slot && self.is_sound(FileName { slot, ..file });
+            file.cluster == cluster && (self.verdict.condemns(file.name) || is_replaced())
+        })
+    }
+
+    fn add(&mut self, file: FileName, len: u64) {
+        self.remove(file);
+        self.files.insert(file, len);
+        self.bytes += len;
+        let useless = Vec::from_iter(self.files_of(file.cluster, file.id).filter(|&it| self.is_useless(it)));
+        self.to_delete.extend(useless);
+    }
+
+    fn remove(&mut self, file: FileName) -> Option<u64> {
+        self.serial += 1;
+        self.damaged.remove(&file);
+        self.files.remove(&file).inspect(|len| self.bytes -= len)
+    }
+
+    pub fn on_filed(&mut self, cx: &mut Context, filed: Filed) {
+        match (self.op.take(), filed) {
+            (Some(Op::List), Filed::Listed(files)) => self.on_listed(cx, files.into_iter().collect()),
+            (Some(Op::Put(files)), Filed::Done) => files.into_iter().for_each(|(file, len)| self.add(file, len)),
+            (Some(Op::Read(files, asker)), Filed::Read(contents)) => {
+                let is_sure = !contents.contains(&Err(DiskFault::Other));
+                let sound = files.into_iter().zip(contents).filter_map(|(file, read)| self.check(cx, file, read));
+                let sound = sound.collect();
+                if let Some((node, id)) = asker.filter(|_| is_sure) {
+                    cx.send(node, Message::Stripe(StripeMessage::Fetched(id, sound)));
+                }
+            }
+            (Some(Op::SetAside(file)), Filed::Done) => {
+                self.remove(file).into_iter().for_each(|len| self.add(FileName { slot: SET_ASIDE, ..file }, len))
+            }
+            (_, Filed::Failed(error)) => {
+                cx.debug("cold_files_failed", error.text);
+                // Part of it may have been done.
+                self.list_us = self.list_us.min(cx.mono_us() + REVIEW_US);
+            }
+            _ => {}
+        }
+    }
+
+    fn on_listed(&mut self, cx: &mut Context, files: BTreeMap<FileName, u64>) {
+        let missing = self.files.keys().filter(|file| !files.contains_key(file)).count();
+        if missing > 0 {
+            cx.warn("fragments_missing", format!("{missing} files are gone from the folder `cold`"));
+        }
+        self.is_listed = true;
+        if files != self.files {
+            self.damaged.retain(|file, _| files.contains_key(file));
+            (self.bytes, self.files) = (files.values().sum(), files);
+            self.tidy_all();
+        }
+    }
+
+    /// Gives the bytes if they are sound.
+    fn check(&mut self, cx: &mut Context, file: FileName, read: Result<Bytes, DiskFault>) -> Option<Bytes> {
+        let is_sound = |bytes: &Bytes| {
+            let own = StripeFragment::open(bytes).map(|fragment| fragment.file_name());
+            own.is_some_and(|own| own == file || FileName { slot: SET_ASIDE, ..own } == file)
+        };
+        match read {
+            Ok(bytes) if is_sound(&bytes) => return Some(bytes),
+            Err(DiskFault::Other | DiskFault::NoSpace) => {}
+            _ if file.slot == SET_ASIDE || !self.is_sound(file) => {}
+            _ => {
+                cx.warn("fragment_damaged", format!("cold/{file} is no longer counted on"));
+                self.damaged.insert(file, false);
+                self.serial += 1;
+            }
+        }
+        None
+    }
+
+    /// `leader` is the one that this node hears, with its term.
+    pub fn flush(&mut self, cx: &mut Context, roster: Option<&Roster>, leader: Option<(NodeId, Term)>) {
+        let seat = roster.and_then(|roster| Some((roster.cluster, roster.member(cx.me)?.slot)));
+        if std::mem::replace(&mut self.seat, seat) != seat {
+            self.tidy_all();
+        }
+        while self.op.is_none()
+            && let Some((op, file_op)) = self.next_op(cx)
+        {
+            self.op = Some(op);
+            cx.output(Output::Disk(DiskOp::File(file_op)));
+        }
+        if let Some(((leader, term), (cluster, slot))) = leader.zip(seat).filter(|_| self.is_listed) {
+            self.tell(cx, (leader, term), (cluster, slot));
+        }
+    }
+
+    fn next_op(&mut self, cx: &mut Context) -> Option<(Op, FileOp)> {
+        let (now_us, count) = (cx.mono_us(), self.files.len() as Micros);
+        if now_us >= self.list_us {
+            self.list_us = if self.is_listed && count == 0 { Micros::MAX } else { self.next_list_us(cx) };
+            return Some((Op::List, FileOp::List));
+        } else if !self.is_listed {
+            return None;
+        }
+        let doomed = Vec::from_iter(take(&mut self.to_delete).into_iter().filter(|&file| self.is_useless(file)));
+        if !doomed.is_empty() {
+            cx.debug("fragments_deleted", doomed.len().to_string());
+            doomed.iter().for_each(|&file| _ = self.remove(file));
+            return Some((Op::Delete, FileOp::Delete(doomed)));
+        }
+        if let Some((&file, is_tried)) = self.damaged.iter_mut().find(|(_, is_tried)| !**is_tried) {
+            *is_tried = true;
+            return Some((Op::SetAside(file), FileOp::Rename(file, FileName { slot: SET_ASIDE, ..file })));
+        }
+        if (self.to_put.is_empty() || !take(&mut self.has_read))
+            && let Some(read) = self.next_read(cx)
+        {
+            self.has_read = true;
+            return Some(read);
+        }
+        self.next_put(cx).or_else(|| self.next_scrub(cx))
+    }
+
+    fn next_list_us(&self, cx: &Context) -> Micros {
+        cx.mono_us() + REVIEW_US + self.files.len() as Micros * LIST_US_PER_FILE
+    }
+
+    fn next_read(&mut self, cx: &mut Context) -> Option<(Op, FileOp)> {
+        while let Some((node, id)) = self.to_read.pop_front() {
+            let Some((cluster, _)) = self.seat else { continue };
+            match Vec::from_iter(self.files_of(cluster, id)) {
+                files if files.is_empty() => cx.send(node, Message::Stripe(StripeMessage::Fetched(id, vec![]))),
+                files => return Some((Op::Read(files.clone(), Some((node, id))), FileOp::Read(files))),
+            }
+        }
+        None
+    }
+
+    fn next_put(&mut self, cx: &Context) -> Option<(Op, FileOp)> {
+        let (mut batch, mut bytes) = (vec![], 0);
+        while let Some(put) = self.to_put.pop_front_if(|_| bytes < BATCH_BYTES && batch.len() < BATCH_FILES) {
+            self.queued_bytes -= put.1.len();
+            if !self.is_sound(put.0) {
+                bytes += put.1.len();
+                batch.push(put);
+            }
+        }
+        let sizes = Vec::from_iter(batch.iter().map(|(file, content)| (*file, content.len() as u64)));
+        (!batch.is_empty()).then(|| {
+            self.list_us = self.list_us.min(self.next_list_us(cx));
+            (Op::Put(sizes), FileOp::Put(batch))
+        })
+    }
+
+    fn next_scrub(&mut self, cx: &Context) -> Option<(Op, FileOp)> {
+        if cx.mono_us() < self.scrub_us || self.files.is_empty() {
+            return None;
+        }
+        let (mut batch, mut bytes) = (vec![], 0);
+        for (&file, &len) in self.files.range((Bound::Excluded(self.scrubbed), Bound::Unbounded)).take(BATCH_FILES) {
+            if bytes >= BATCH_BYTES {
+                break;
+            }
+            bytes += len as usize;
+            batch.push(file);
+        }
+        self.scrubbed = batch.last().copied().unwrap_or_default();
+        self.scrub_us = cx.mono_us() + if batch.is_empty() { LASTING_US } else { (bytes / SCRUB_BYTES_PER_US) as Micros };
+        (!batch.is_empty()).then(|| (Op::Read(batch.clone(), None), FileOp::Read(batch)))
+    }
+
+    /// A node without files says nothing until it is asked.
+    fn tell(&mut self, cx: &mut Context, (leader, term): (NodeId, Term), (cluster, slot): (u64, Slot)) {
+        let is_news = match self.heard {
+            Some((of, serial)) if of == term => serial != Some(self.serial),
+            _ => !self.files.is_empty() || self.told.is_some_and(|(serial, _)| serial != self.serial),
+        };
+        let is_due = |(serial, told_us)| match serial == self.serial {
+            true => cx.is_past(told_us, RETRY),
+            false => cx.since(told_us) >= self.files.len() as Micros * TELL_US_PER_FILE,
+        };
+        if is_news && self.told.is_none_or(is_due) {
+            let own = || self.files.keys().copied().filter(|file| file.cluster == cluster);
+            let listing = Listing {
+                incarnation: cx.incarnation,
+                serial: self.serial,
+                slot,
+                held: own().filter(|file| file.slot == slot && !self.damaged.contains_key(file)).map(|it| it.name).collect(),
+                present: own().map(|file| file.name).collect(),
+                swept: self.verdict.wave,
+            };
+            self.told = Some((self.serial, cx.mono_us()));
+            cx.send(leader, Message::ToLeader(term, FollowerMessage::Listing(listing.into())));
+        }
+    }
+}
