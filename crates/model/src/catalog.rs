@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use clap::{Parser, ValueEnum, value_parser};
 use stateright::{Model, Property};
+use wavefront_core::rules::is_garbage;
 
 pub const KEEPING: &str = "every checkpoint on offer has its stripes";
 pub const SWEEPING: &str = "one more checkpoint sweeps all that none on offer names";
@@ -134,8 +135,9 @@ impl Catalog {
     }
 
     fn condemns(&self, verdict: &Verdict, name: Name, stripe: usize) -> bool {
-        let is_below = name < verdict.horizon && (name.0 == verdict.horizon.0 || self.keeps(Rule::EarlierTerms));
-        verdict.listed >> stripe & 1 == 0 && (is_below || !self.keeps(Rule::Horizon))
+        let horizon = if self.keeps(Rule::Horizon) { verdict.horizon } else { (u8::MAX, 0) };
+        is_garbage(name, verdict.listed >> stripe & 1 == 1, horizon)
+            && (name.0 == horizon.0 || self.keeps(Rule::EarlierTerms))
     }
 
     fn write(&self, state: &mut State, named: Set) {
@@ -213,7 +215,8 @@ impl Model for Catalog {
             steps.push(Step::Save);
         } else if state.saved.len() <= self.checkpoints {
             let new = state.on_disk & if self.keeps(Rule::OwnStripes) { state.pending } else { Set::MAX };
-            let sets = (0..=Set::MAX).filter(|named| named & !(state.latest().named | new) == 0);
+            // A new leader's cells may start from an earlier checkpoint, and so name again what the last did not.
+            let sets = (0..=Set::MAX).filter(|named| named & !(state.latest().verdict.listed | new) == 0);
             steps.extend(sets.map(|named| Step::Write { named }));
         }
         steps.extend((state.oldest + 1 < state.saved.len()).then_some(Step::Expire));

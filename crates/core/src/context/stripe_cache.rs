@@ -124,7 +124,8 @@ impl StripeCache {
         for (&id, search) in self.searches.iter_mut().filter(|(_, search)| is_asking(search)) {
             let lacking = search.fragments.iter().map(|(coding, all)| usize::from(coding.k) - all.len()).min();
             let is_awaited = |&(node, asked_us): &(&NodeId, &Option<Micros>)| {
-                let since_us = asked_us.map(|asked_us| self.heard_us.get(node).map_or(asked_us, |&us| us.max(asked_us)));
+                let since_us =
+                    asked_us.map(|asked_us| self.heard_us.get(node).map_or(asked_us, |&us| us.max(asked_us)));
                 view.is_up(*node) && since_us.is_some_and(|since_us| now_us - since_us < patience_us)
             };
             let awaited = search.asked.iter().filter(is_awaited).count();

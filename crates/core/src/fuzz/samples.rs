@@ -9,10 +9,10 @@ use crate::program::codec::{put_bytes, put_change};
 use crate::program::{Genesis, cell_state};
 use crate::protocol::Request;
 use crate::protocol::block::Block;
+use crate::protocol::catalog::{Catalog, Stripe};
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::erasure::Code;
 use crate::protocol::fragment::Fragment;
-use crate::protocol::catalog::{Catalog, Stripe};
 use crate::protocol::stripe::{Coding, StripeId};
 use crate::protocol::stripe_fragment::StripeFragment;
 use crate::store::record::{Found, scan};
@@ -50,7 +50,10 @@ pub fn samples() -> Vec<Vec<u8>> {
     let coding = Coding { name: id.next(), id, k: 2, len: 100 };
     let files = StripeFragment::cut(1, coding, &[7; 100], &[1, 4]);
     add(Decoder::Stripe, &encode(&Vec::from_iter(files.iter().map(|file| file.slice(8..)))));
-    add(Decoder::Catalog, &encode(&Catalog { stripes: vec![Stripe { coding, retired: Some(9) }], horizon: id, oldest: 3 }));
+    add(
+        Decoder::Catalog,
+        &encode(&Catalog { stripes: vec![Stripe { coding, retired: Some(9) }], horizon: id, oldest: 3 }),
+    );
     packets.values().for_each(|packet| add(Decoder::Packet, packet));
     add(Decoder::Segment, &records[..3].concat());
 

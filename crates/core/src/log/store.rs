@@ -397,6 +397,7 @@ impl Store {
     pub fn usage(&self) -> crate::types::Usage {
         let Stored { tail_bytes, index, .. } = &self.state;
         crate::types::Usage {
+            cold_bytes: 0,
             state_bytes: 0,
             log_bytes: *tail_bytes,
             history_bytes: 0,

@@ -214,9 +214,11 @@ impl Node {
         match message {
             StripeMessage::Keep(file) => self.cold.on_keep(cx, file, |bytes| self.store.has_room_for(bytes)),
             StripeMessage::Fetch(id) => self.cold.on_fetch(from, id),
-            StripeMessage::Fetched(id, files) => {
-                cx.stripe_cache.on_fetched(from, id, &files, cx.now.mono_us).into_iter().for_each(|join| _ = cx.work(join))
-            }
+            StripeMessage::Fetched(id, files) => cx
+                .stripe_cache
+                .on_fetched(from, id, &files, cx.now.mono_us)
+                .into_iter()
+                .for_each(|join| _ = cx.work(join)),
         }
     }
 

@@ -1,15 +1,15 @@
 //! The checkpoints of formats 1 to 3, and the bookmarks of format 1.
 
 use crate::program::PackedProgram;
+use crate::program::change::Renumbering;
+use crate::program::moves::Parting;
 use crate::program::plan::CellId;
 use crate::protocol::blob::BlobRef;
 use crate::protocol::block::TermLineage;
 use crate::protocol::bookmark::Bookmark;
+use crate::protocol::carry::Carry;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::state::{CellState, Top};
-use crate::protocol::carry::Carry;
-use crate::program::change::Renumbering;
-use crate::program::moves::Parting;
 use crate::types::Wave;
 use bytes::Bytes;
 use serde::Deserialize;
@@ -44,7 +44,8 @@ type Format2State = (Top, Wave, usize);
 
 impl Format2 {
     fn upgrade(self, parting: Vec<Parting>) -> Checkpoint {
-        let Self { wave, floor, time_ms, lineage, earlier, program, since, dedup_table, cells, deduplicators, carry } = self;
+        let Self { wave, floor, time_ms, lineage, earlier, program, since, dedup_table, cells, deduplicators, carry } =
+            self;
         let state = |(top, floor, bytes)| CellState { top, floor, bytes, ..CellState::default() };
         let states = |states: Vec<Format2State>| states.into_iter().map(state).collect();
         Checkpoint {

@@ -32,7 +32,9 @@ struct Undrained<C = Chain, E = Evicted> {
 struct Slotless(NodeId, Profile, Incarnation, Standing, Role, Wave, Wave, bool);
 
 /// No stripe is older than the first roster with slots, so it does not matter that two old ones number a member differently.
-fn with_slot((Slotless(id, profile, incarnation, standing, role, since, joined, draining), slot): (Slotless, Slot)) -> Member {
+fn with_slot(
+    (Slotless(id, profile, incarnation, standing, role, since, joined, draining), slot): (Slotless, Slot),
+) -> Member {
     Member { id, profile, incarnation, standing, role, since, joined, draining, slot }
 }
 

@@ -28,7 +28,10 @@ impl Message {
             Self::Scanned(.., ScanReply::Page(page)) if page.bytes.len() > LIVE_PAGE_BYTES_MAX => Class::Bulk,
             Self::FromLeader(
                 _,
-                LeaderMessage::Store { .. } | LeaderMessage::Spread(_) | LeaderMessage::Answers { .. } | LeaderMessage::Heard(..),
+                LeaderMessage::Store { .. }
+                | LeaderMessage::Spread(_)
+                | LeaderMessage::Answers { .. }
+                | LeaderMessage::Heard(..),
             )
             | Self::ToLeader(_, FollowerMessage::Ask { .. } | FollowerMessage::Listing(_))
             | Self::ToPrimary(..)

@@ -8,6 +8,7 @@
 
 use super::blob::{BlobRef, Key};
 use super::block::Block;
+use super::stripe::{ColdPlace, StripeSet};
 use crate::types::Wave;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -21,8 +22,11 @@ pub struct CellState {
     pub top: Top,
     /// The checkpoint for which the oldest of its blobs was written. `Wave::MAX` if it has none.
     pub floor: Wave,
-    /// The size of its root and chunks.
+    /// The size of its root and chunks, without the pages in stripes.
     pub bytes: usize,
+    /// The stripes that it has pages in, and the size of those pages.
+    pub stripes: StripeSet,
+    pub cold_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,6 +54,8 @@ pub enum Entry {
     Pieces(Hash, Vec<Place>),
     /// A [pageable](Chunk::is_pageable) one.
     Page(Place),
+    /// A page in a stripe. It has no place in a blob, so neither the floor nor a renewal sees it.
+    Cold(ColdPlace),
 }
 
 pub type Hash = [u8; 16];
@@ -101,26 +107,39 @@ impl CellState {
     }
 
     pub fn of_head(head: &Head) -> Self {
-        let floor = head.places().map(|place| place.blob.checkpoint()).min().unwrap_or(Wave::MAX);
+        Self::new(Top::Head(crate::types::encode(head).into()), head, &[])
+    }
+
+    /// The top leads to the head through these places.
+    pub fn new(top: Top, head: &Head, passed: &[Place]) -> Self {
+        let floor = head.places().chain(passed).map(|place| place.blob.checkpoint()).min().unwrap_or(Wave::MAX);
+        let cold = || head.chunks.iter().filter_map(Entry::cold);
+        let (stripes, cold_bytes) = (cold().map(|it| it.stripe).collect(), cold().map(|it| u64::from(it.len)).sum());
         let bytes = head.root.len() + head.chunks.iter().map(Entry::len).sum::<usize>();
-        Self { top: Top::Head(crate::types::encode(head).into()), floor, bytes }
+        Self { top, floor, bytes, stripes, cold_bytes }
     }
 
     pub fn of_root_in(blob_ref: BlobRef) -> Self {
-        Self { floor: blob_ref.key.checkpoint(), bytes: blob_ref.len, top: Top::Root(blob_ref) }
+        Self { floor: blob_ref.key.checkpoint(), bytes: blob_ref.len, top: Top::Root(blob_ref), ..Self::default() }
     }
 
     pub fn has_blobs(&self) -> bool {
         self.floor < Wave::MAX
     }
 
+    /// Whether it has anything in blobs or stripes.
+    pub fn is_stored(&self) -> bool {
+        self.has_blobs() || !self.stripes.is_empty()
+    }
+
     /// About what it takes in a checkpoint.
     pub fn top_bytes(&self) -> usize {
-        match &self.top {
-            Top::Head(head) => head.len(),
-            Top::Pieces { places, .. } => size_of_val(&places[..]),
-            Top::Root(_) => size_of::<Place>(),
-        }
+        2 * self.stripes.runs().len()
+            + match &self.top {
+                Top::Head(head) => head.len(),
+                Top::Pieces { places, .. } => size_of_val(&places[..]),
+                Top::Root(_) => size_of::<Place>(),
+            }
     }
 
     /// The blobs to get next. Each may lead to more, and with none it can be read that far.
@@ -196,7 +215,7 @@ impl Head {
 impl Entry {
     pub fn places(&self) -> &[Place] {
         match self {
-            Self::Inline(_) => &[],
+            Self::Inline(_) | Self::Cold(_) => &[],
             Self::Whole(place) | Self::Page(place) => std::slice::from_ref(place),
             Self::Pieces(_, places) => places,
         }
@@ -205,14 +224,20 @@ impl Entry {
     pub fn hash(&self) -> Option<Hash> {
         match self {
             Self::Inline(_) => None,
+            Self::Cold(place) => Some(place.hash),
             Self::Whole(Place { hash, .. }) | Self::Page(Place { hash, .. }) | Self::Pieces(hash, _) => Some(*hash),
         }
     }
 
     pub fn is_page(&self) -> bool {
-        matches!(self, Self::Page(_))
+        matches!(self, Self::Page(_) | Self::Cold(_))
     }
 
+    pub fn cold(&self) -> Option<&ColdPlace> {
+        if let Self::Cold(place) = self { Some(place) } else { None }
+    }
+
+    /// Outside stripes.
     fn len(&self) -> usize {
         match self {
             Self::Inline(bytes) => bytes.len(),

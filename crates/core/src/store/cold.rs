@@ -287,7 +287,8 @@ impl ColdStore {
             batch.push(file);
         }
         self.scrubbed = batch.last().copied().unwrap_or_default();
-        self.scrub_us = cx.mono_us() + if batch.is_empty() { LASTING_US } else { (bytes / SCRUB_BYTES_PER_US) as Micros };
+        self.scrub_us =
+            cx.mono_us() + if batch.is_empty() { LASTING_US } else { (bytes / SCRUB_BYTES_PER_US) as Micros };
         (!batch.is_empty()).then(|| (Op::Read(batch.clone(), None), FileOp::Read(batch)))
     }
 
@@ -307,7 +308,10 @@ impl ColdStore {
                 incarnation: cx.incarnation,
                 serial: self.serial,
                 slot,
-                held: own().filter(|file| file.slot == slot && !self.damaged.contains_key(file)).map(|it| it.name).collect(),
+                held: own()
+                    .filter(|file| file.slot == slot && !self.damaged.contains_key(file))
+                    .map(|it| it.name)
+                    .collect(),
                 present: own().map(|file| file.name).collect(),
                 swept: self.verdict.wave,
             };

@@ -4,7 +4,8 @@ use crate::context::job::Task;
 use crate::protocol::blob::{BlobRef, Key};
 use crate::protocol::message::Renewal;
 use crate::protocol::state::{CellState, Entry, Hash, Head, Place, Top, hash_of};
-use crate::types::{Progress, Settings, Wave};
+use crate::protocol::stripe::ColdPlace;
+use crate::types::{Progress, Settings};
 use bytes::Bytes;
 use fastcdc::v2020::{AVERAGE_MAX, AVERAGE_MIN, FastCDC};
 use rustc_hash::FxHashMap;
@@ -48,7 +49,7 @@ impl Limits {
 
 pub struct PackState {
     pub saved: SavedState,
-    /// Of the latest checkpoint.
+    /// Of the latest checkpoint, and then of any new stripes.
     pub stored: Vec<Entry>,
     pub renewal: Renewal,
     pub limits: Limits,
@@ -74,10 +75,10 @@ impl Task for PackState {
         let head = Head { root: saved.root.clone(), chunks: packer.put_chunks(&saved.chunks, &stored) };
         let top = packer.put_head(crate::types::encode(&head).into());
         let Packer { head_places, blobs, cut_bytes, .. } = packer;
+        let state = CellState::new(top, &head, &head_places);
         let entries: Vec<Entry> = head.chunks.into_iter().chain(head_places.into_iter().map(Entry::Whole)).collect();
         *work_ns += (cut_bytes + size_of_val(&entries[..])) as u64;
-        let floor = entries.iter().flat_map(Entry::places).map(|place| place.blob.checkpoint()).min();
-        Packed { state: CellState { top, floor: floor.unwrap_or(Wave::MAX), bytes: saved.bytes() }, entries, blobs }
+        Packed { state, entries, blobs }
     }
 }
 
@@ -117,11 +118,15 @@ struct Packer {
 impl Packer {
     /// A chunk that is stored keeps its cuts, so that only new bytes are looked at.
     fn put_chunks(&mut self, chunks: &[Chunk], stored: &[Entry]) -> Vec<Entry> {
-        let stored: FxHashMap<Hash, &Entry> = stored.iter().filter_map(|entry| Some((entry.hash()?, entry))).collect();
+        let cold: FxHashMap<Hash, ColdPlace> = stored.iter().filter_map(Entry::cold).map(|&it| (it.hash, it)).collect();
+        let cold = |chunk: &Chunk| cold.get(&hash_of(chunk)).copied().filter(|_| chunk.is_pageable());
+        let stored = stored.iter().filter(|entry| entry.cold().is_none());
+        let stored: FxHashMap<Hash, &Entry> = stored.filter_map(|entry| Some((entry.hash()?, entry))).collect();
         let (uncut_bytes, mut new) = (self.limits.blob_bytes / UNCUT_PART, vec![]);
         let mut parts_of = |chunk: &Chunk| -> Vec<Hash> {
             let places = stored.get(&hash_of(chunk)).map(|entry| entry.places());
             let parts = match places {
+                _ if cold(chunk).is_some() => vec![],
                 Some(all) if all.iter().all(|it| self.known.contains_key(&it.hash)) => {
                     return all.iter().map(|place| place.hash).collect();
                 }
@@ -138,6 +143,7 @@ impl Packer {
         self.put(&pages);
         self.put(&others);
         let entry = |(chunk, parts): (&Chunk, Vec<Hash>)| match parts[..] {
+            _ if let Some(place) = cold(chunk) => Entry::Cold(place),
             [whole] if chunk.is_pageable() => Entry::Page(self.known[&whole]),
             [whole] => Entry::Whole(self.known[&whole]),
             _ => Entry::Pieces(hash_of(chunk), parts.iter().map(|part| self.known[part]).collect()),
@@ -209,6 +215,7 @@ impl Packer {
 mod tests {
     use super::*;
     use crate::protocol::state::{Found, Reach};
+    use crate::types::Wave;
     use proptest::prelude::*;
     use rand::{Rng, SeedableRng};
     use rand_xoshiro::Xoshiro256PlusPlus;

@@ -1,6 +1,6 @@
 //! The rule itself: all that the leader concludes from the nodes' word.
 
-use wavefront_core::rules::{holders_needed, minority};
+use wavefront_core::rules::{code_fits, holders_needed, is_covered, is_handed_over, minority};
 
 use super::state::{Node, Role, State, Word};
 use super::{Rule, Stripes};
@@ -20,7 +20,7 @@ impl Stripes {
     }
 
     fn are_enough(&self, state: &State, code: usize, holds: impl Fn(&Node) -> bool) -> bool {
-        state.sides(holds).iter().all(|&(n, holders)| holders >= holders_needed(n, self.k[code]))
+        is_covered(state.sides(holds), self.k[code])
     }
 
     /// Whether a checkpoint may name it.
@@ -50,7 +50,7 @@ impl Stripes {
     /// Whether the new side is large enough for every code, so that the change can end.
     pub(super) fn may_begin(&self, joint: &State) -> bool {
         let [_, (n, _)] = joint.sides(|_| true);
-        let fits = |code: usize| holders_needed(n, self.k[code]) <= n || !self.keeps(Rule::Width);
+        let fits = |code: usize| code_fits(n, self.k[code]) || !self.keeps(Rule::Width);
         self.needed(joint).is_some_and(|mut codes| codes.all(fits))
     }
 
@@ -61,11 +61,11 @@ impl Stripes {
             Word::Awaited => !self.keeps(Rule::OnlyGoneExcused),
             Word::Holds(_) => false,
         };
-        let is_handed_over = |code: usize| {
-            let [_, (n, holders)] = state.sides(|node| node.is_counted(code) || is_excused(node));
-            holders >= holders_needed(n, self.k[code]) || (holders == n && !self.keeps(Rule::Width))
+        let is_done = |code: usize| {
+            let ([_, (n, holders)], [_, (_, gone)]) = (state.sides(|it| it.is_counted(code)), state.sides(is_excused));
+            is_handed_over(n, holders, gone, self.k[code]) || (holders + gone == n && !self.keeps(Rule::Width))
         };
-        !self.keeps(Rule::Handover) || self.needed(state).is_some_and(|mut codes| codes.all(is_handed_over))
+        !self.keeps(Rule::Handover) || self.needed(state).is_some_and(|mut codes| codes.all(is_done))
     }
 
     /// Whether repair owes the node this fragment. A learner may get its own ahead of the change.

@@ -102,7 +102,8 @@ mod tests {
     #[test]
     fn files_are_listed_and_read_back_until_they_are_renamed_or_deleted() {
         let dir = tempfile::tempdir().unwrap();
-        let (cold, [a, b, c]) = (ColdFolder::within(dir.path()), [1, 2, 3].map(|slot| FileName { slot, ..Default::default() }));
+        let (cold, [a, b, c]) =
+            (ColdFolder::within(dir.path()), [1, 2, 3].map(|slot| FileName { slot, ..Default::default() }));
         let list = || match cold.carry_out(FileOp::List) {
             Filed::Listed(files) => std::collections::BTreeSet::from_iter(files),
             _ => panic!("no listing"),

@@ -55,7 +55,8 @@ impl Disk {
             answers.send(Message::Input(Input::Appended(outcome)));
         })?;
         let (cold, answers) = (ColdFolder::within(folder.path()), mailbox.clone());
-        let files = serve("disk-cold", move |operation| answers.send(Message::Input(Input::Filed(cold.carry_out(operation)))))?;
+        let files =
+            serve("disk-cold", move |operation| answers.send(Message::Input(Input::Filed(cold.carry_out(operation)))))?;
         Ok(Self { folder, mailbox, appends, files, errands: None })
     }
 

@@ -51,7 +51,9 @@ impl ColdFiles {
     pub fn size_of(&self, operation: &FileOp) -> u64 {
         match operation {
             FileOp::Put(files) => files.iter().map(|(_, bytes)| bytes.len() as u64).sum(),
-            FileOp::Read(names) => names.iter().filter_map(|name| self.files.get(name)).map(|it| it.bytes.len() as u64).sum(),
+            FileOp::Read(names) => {
+                names.iter().filter_map(|name| self.files.get(name)).map(|it| it.bytes.len() as u64).sum()
+            }
             FileOp::List | FileOp::Rename(..) | FileOp::Delete(_) => 0,
         }
     }
@@ -134,6 +136,8 @@ impl ColdFiles {
 
     fn some(&self, random: &mut Random) -> Vec<FileName> {
         let mut share = None;
-        self.names().filter(|_| *share.get_or_insert_with(|| random.random_range(0.0..1.5)) > random.random::<f64>()).collect()
+        self.names()
+            .filter(|_| *share.get_or_insert_with(|| random.random_range(0.0..1.5)) > random.random::<f64>())
+            .collect()
     }
 }

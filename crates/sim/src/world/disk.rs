@@ -157,7 +157,8 @@ impl Disk {
 
     pub fn finish_file_op(&mut self, fault: Option<DiskFault>, random: &mut Random) -> Filed {
         let operation = self.unfinished_file_op.take().expect("it was begun in this run");
-        let is_full = matches!(operation, FileOp::Put(_)) && self.free().is_some_and(|free| self.cold.size_of(&operation) > free);
+        let is_full =
+            matches!(operation, FileOp::Put(_)) && self.free().is_some_and(|free| self.cold.size_of(&operation) > free);
         let operation = if is_full { FileOp::Put(vec![]) } else { operation };
         self.cold.finish(operation, fault.or(is_full.then_some(DiskFault::NoSpace)), random)
     }
@@ -255,7 +256,12 @@ impl Disk {
             self.backups.pop_front();
         }
         self.backups.iter_mut().for_each(|copy| copy.members = copy.members.min(members.max(1)));
-        self.backups.push_back(Backup { members, segments: self.segments.clone(), anchors: self.anchors.clone(), cold: self.cold.clone() });
+        self.backups.push_back(Backup {
+            members,
+            segments: self.segments.clone(),
+            anchors: self.anchors.clone(),
+            cold: self.cold.clone(),
+        });
     }
 
     /// To a copy that fits, or else to the empty disk. `fits` is told the fewest members since the copy's time, and

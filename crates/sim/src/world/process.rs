@@ -1,8 +1,8 @@
 //! The simulated driver of one node: it feeds the core its inputs and carries out its outputs.
 
 use super::hub::HubDriver;
-use super::network::{Fate, SOCKET_BYTES};
 use super::machine::Condition;
+use super::network::{Fate, SOCKET_BYTES};
 use super::{Due, POLL_INTERVAL, Packet, World};
 use crate::clients::{Call, Response};
 use crate::hostile;
@@ -13,8 +13,8 @@ use crate::trace::{Actor, Kind};
 use rand::Rng;
 use std::sync::Arc;
 use wavefront_core::{
-    DiskError, DiskFault, DiskOp, DiskRead, Event, FileOp, HubInput, Input, Job, Level, Node, NodeId, Output, Program, Refusal,
-    Reply, RequestId, Settings, describe_packet,
+    DiskError, DiskFault, DiskOp, DiskRead, Event, FileOp, HubInput, Input, Job, Level, Node, NodeId, Output, Program,
+    Refusal, Reply, RequestId, Settings, describe_packet,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -324,7 +324,11 @@ impl World<'_> {
 
     fn use_disk(&mut self, node: usize, op: DiskOp) {
         let [least, most] = self.scenario.machines.sync_ms.map(from_millis);
-        let latency = if matches!(op, DiskOp::Measure | DiskOp::File(FileOp::List)) { least } else { self.random.random_range(least..=most) };
+        let latency = if matches!(op, DiskOp::Measure | DiskOp::File(FileOp::List)) {
+            least
+        } else {
+            self.random.random_range(least..=most)
+        };
         let (actor, machine) = (Actor::Node(node), &mut self.machines[node]);
         let run = machine.run;
         match op {
@@ -376,7 +380,9 @@ impl World<'_> {
                     other => format!("cold files: {other:?}"),
                 });
                 match machine.disk.begin_file_op(operation) {
-                    Ok(()) => self.stage.after(latency + size / self.scenario.machines.disk_mb_s, Due::Filed { node, run }),
+                    Ok(()) => {
+                        self.stage.after(latency + size / self.scenario.machines.disk_mb_s, Due::Filed { node, run })
+                    }
                     Err(cause) => self.stage.violate(Promise::Running, format!("n{node} misused its disk: {cause}")),
                 }
             }

@@ -142,7 +142,7 @@ impl Collection {
         missing.since_us = cx.mono_us();
         let mut previous = previous();
         let (wave, roster, renewal) = (self.draft.wave, self.roster, self.quota.for_cell(&previous));
-        previous.retain(CellState::has_blobs);
+        previous.retain(CellState::is_stored);
         let granted = missing.granted.filter(|&(node, _)| node == writer).map(|(_, bytes)| bytes);
         let allowed = granted.unwrap_or(self.quota.allowance.unasked(assignments.len()));
         Some((writer, WriteOrder { cell, wave, previous, renewal, allowed, roster }))

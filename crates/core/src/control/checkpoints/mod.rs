@@ -310,7 +310,7 @@ impl Checkpoints {
         blobs: Vec<BlobRef>,
     ) -> Option<(Box<Checkpoint>, DedupTable)> {
         let collection = self.collection(wave)?;
-        let is_writer = state.has_blobs();
+        let is_writer = state.is_stored();
         let (is_first, is_complete) = (collection.on_state(cell, state, blobs), collection.is_complete());
         self.writers.extend((is_first && is_writer).then_some((cell, from)));
         if is_complete && let Stage::Collecting(collection) = replace(&mut self.stage, Stage::Idle) {
