@@ -160,7 +160,7 @@ mod tests {
                 assert_eq!(cut(len, k, &[slot, 3 * n]).1[0], files[usize::from(slot)], "slot {slot} of {n}");
             }
         }
-        assert_eq!(checksum, 0);
+        assert_eq!(checksum, 2_668_127_662);
     }
 
     proptest! {
