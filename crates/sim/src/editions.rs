@@ -11,12 +11,21 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use wavefront_core::Apply;
 use wavefront_graph::{Edit, Graph, GraphSpec, Kept, Merge, ReactorSpec, SignalId, SourceSpec};
-use wavefront_workload::Accounts;
+use wavefront_workload::{Accounts, KeyedAccounts};
 
 /// A source that drawn changes add and remove in turn. The last graph has it.
 const SPARE_NAME: &str = "sim/spare";
 /// Clients know sources by their numbers in the first graph, which does not have the spare.
 pub(crate) const SPARE: SignalId = SignalId(u32::MAX);
+
+/// Who draws the changes.
+#[derive(Clone, Copy)]
+pub(crate) enum Editor {
+    Accounts(Accounts),
+    Keyed(KeyedAccounts),
+    /// It knows nothing of the graph.
+    Any,
+}
 
 pub(crate) struct Editions {
     /// Each with its id, from the first on.
@@ -34,7 +43,7 @@ impl Editions {
     pub fn new(
         first: &Arc<Graph>,
         changes: &[GraphChange],
-        (has_dates, accounts): (bool, Option<Accounts>),
+        (has_dates, editor): (bool, Editor),
         random: &mut Random,
     ) -> Result<Self, Error> {
         let identify = |graph: Arc<Graph>| (graph.clone(), Apply::id_of(&graph));
@@ -47,7 +56,7 @@ impl Editions {
                 Some(file) => Graph::new(&GraphSpec::load(file)?, first.kinds())?,
                 None => {
                     let has_spare = (changes.len() - number) % 2 == 1;
-                    let mut drawn = std::iter::repeat_with(|| draw(old, number, has_spare, accounts, random));
+                    let mut drawn = std::iter::repeat_with(|| draw(old, number, has_spare, editor, random));
                     let is_fair = |new: &Graph| {
                         // Some dates are refused however much is kept, as for a signal that the edit replaces.
                         let all = |_| Kept { has_updates: true, ..Kept::default() };
@@ -70,7 +79,8 @@ impl Editions {
             edits.push((edit, from_ms));
             graphs.push(identify(Arc::new(edited.graph)));
         }
-        let has_keyed = graphs.iter().any(|(graph, _)| graph.ids().any(|id| graph.value_type(id).is_keyed()));
+        let has_keyed =
+            graphs.iter().any(|(graph, _)| graph.has_keys() || graph.ids().any(|id| graph.value_type(id).is_keyed()));
         Ok(Self { graphs, applies, edits, later_names, has_keyed })
     }
 
@@ -109,15 +119,17 @@ fn adds_a_forgetful_price(old: &Graph, new: &Graph) -> bool {
     })
 }
 
-fn draw(graph: &Graph, number: usize, has_spare: bool, accounts: Option<Accounts>, random: &mut Random) -> Graph {
+fn draw(graph: &Graph, number: usize, has_spare: bool, editor: Editor, random: &mut Random) -> Graph {
     loop {
         let mut spec = graph.to_spec();
-        let aside =
-            Vec::from_iter(spec.reactors.extract_if(.., |it| accounts.is_some() && it.name.starts_with("sim/")));
+        let aside = Vec::from_iter(
+            spec.reactors.extract_if(.., |it| !matches!(editor, Editor::Any) && it.name.starts_with("sim/")),
+        );
         for step in 0..random.random_range(1..=6) {
-            match accounts {
-                Some(accounts) => accounts.change(&mut spec, &format!("{number}/{step}"), random),
-                None => mutate(graph, &mut spec, format!("sim/added/{number}/{step}"), random),
+            match editor {
+                Editor::Accounts(accounts) => accounts.change(&mut spec, &format!("{number}/{step}"), random),
+                Editor::Keyed(accounts) => accounts.change(&mut spec, &format!("{number}/{step}"), random),
+                Editor::Any => mutate(graph, &mut spec, format!("sim/added/{number}/{step}"), random),
             }
         }
         spec.reactors.extend(aside);

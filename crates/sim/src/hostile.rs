@@ -11,9 +11,10 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use wavefront_core::Progress;
 use wavefront_graph::guard::Watch;
-use wavefront_graph::{GraphSpec, Kinds, Level, Reactor, ReactorSpec, Result, SignalId, View, Wave};
+use wavefront_graph::{Error, GraphSpec, Kinds, Level, Reactor, ReactorSpec, Result, SignalId, Updates, View, Wave};
 
 pub(crate) const PANICS: &str = "sim_panics";
+pub(crate) const FAILS_BY_KEY: &str = "sim_fails_by_key";
 const HANGS: &str = "sim_hangs";
 const DIFFERS: &str = "sim_differs";
 const SPOILS: &str = "sim_spoils";
@@ -44,6 +45,32 @@ impl Reactor for Panics {
             std::panic::resume_unwind(Box::new("a poison update"));
         }
         Ok(self.runs)
+    }
+}
+
+/// Adds up its updates, and counts one more once its input has been quiet for a while. Some sums make it fail or panic.
+#[derive(Default, Serialize, Deserialize)]
+struct FailsByKey {
+    sum: i64,
+    due_ms: Option<u64>,
+}
+
+impl Reactor for FailsByKey {
+    type Inputs = Updates<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, input: View<Self::Inputs>, wave: &mut Wave) -> Result<i64> {
+        self.sum += i64::from(self.due_ms.take_if(|due_ms| *due_ms <= wave.time_ms()).is_some());
+        for update in input.updates() {
+            (self.sum, self.due_ms) = (self.sum.wrapping_add(update), Some(wave.time_ms() + 900));
+        }
+        self.due_ms.into_iter().for_each(|due_ms| wave.wake_at(due_ms));
+        match self.sum % 7 {
+            3 => std::panic::resume_unwind(Box::new("a poison update")),
+            5 => Err(Error::new("it does not like this sum")),
+            _ => Ok(self.sum),
+        }
     }
 }
 
@@ -210,7 +237,8 @@ pub(crate) fn add(plan: &GraphPlan, spec: &mut GraphSpec, kinds: Kinds, random: 
     let (hangs, differs) = (plan.hanging_at.iter().map(from(HANGS)), plan.differing_at.iter().map(from(DIFFERS)));
     let spoils = plan.unsavable_at.iter().map(from(SPOILS));
     let lingers = plan.slow_replays.iter().map(|timeouts| (LINGERS, json!({"timeouts": timeouts})));
-    let sources: Vec<_> = spec.sources.iter().filter(|source| source.value_type == "int").collect();
+    let sources: Vec<_> =
+        spec.sources.iter().filter(|source| source.value_type == "int" && source.per.is_none()).collect();
     for (number, (kind, params)) in panics.chain(hangs).chain(differs).chain(lingers).chain(spoils).enumerate() {
         let (Some(first), Some(second)) = (sources.choose(random), sources.choose(random)) else { break };
         let name = format!("sim/hostile/{number}");
@@ -230,6 +258,20 @@ pub(crate) fn add(plan: &GraphPlan, spec: &mut GraphSpec, kinds: Kinds, random: 
             params,
         });
     }
-    let kinds = kinds.kind::<Spoils>(SPOILS);
+    let keyed = Vec::from_iter(spec.sources.iter().filter(|source| source.value_type == "int" && source.per.is_some()));
+    for number in 0..plan.failing_by_key {
+        let Some(source) = keyed.choose(random) else { break };
+        let name = format!("sim/hostile/by_key/{number}");
+        let reactor = |name, kind: &str, per, input| ReactorSpec {
+            name,
+            kind: kind.into(),
+            per,
+            inputs: vec![input],
+            params: json!(null),
+        };
+        spec.reactors.push(reactor(format!("{name}/all"), "group_sum", None, name.clone()));
+        spec.reactors.push(reactor(name, FAILS_BY_KEY, source.per.clone(), source.name.clone()));
+    }
+    let kinds = kinds.kind::<Spoils>(SPOILS).kind::<FailsByKey>(FAILS_BY_KEY);
     kinds.kind::<Panics>(PANICS).kind::<Hangs>(HANGS).kind::<Differs>(DIFFERS).kind::<Lingers>(LINGERS)
 }

@@ -1,15 +1,15 @@
 //! The graph and the traffic of one run.
 
-use crate::editions::Editions;
+use crate::editions::{Editions, Editor};
 use crate::random::{Random, stream};
-use crate::scenario::{GraphPlan, Scenario, Shape, TrafficPlan, Weather};
+use crate::scenario::{Action, GraphPlan, Scenario, Shape, Target, TrafficPlan, Weather};
 use crate::time::{Micros, from_seconds, unix_ms};
 use crate::{Error, Simulation, hostile};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::sync::Arc;
 use wavefront_graph::{Graph, GraphSpec, Kinds, ReactorSpec, SignalId, Update, Value};
-use wavefront_workload::{Accounts, Dater, Draw, Schedule, Size, Traffic, Workload};
+use wavefront_workload::{Accounts, Dater, Draw, KeyedAccounts, KeyedTraffic, Schedule, Size, Traffic, Workload};
 
 /// The first sink of generated traffic follows at most this many signals.
 const SINK_SIGNALS_MAX: usize = 1_000;
@@ -32,7 +32,7 @@ enum Load<'a> {
     File(Schedule),
     /// Every writer writes to every source, so that the order of batches within a wave matters.
     Even {
-        plan: &'a TrafficPlan,
+        scenario: &'a Scenario,
         sources: Vec<SignalId>,
         reader: Option<&'a Reader>,
     },
@@ -53,6 +53,7 @@ fn generate(plan: &GraphPlan, seed: u64, seconds: f64) -> Workload {
         Shape::Mesh => wavefront_workload::mesh(plan.reactors.div_ceil(3), plan.reactors, size),
         Shape::Metering => wavefront_workload::metering(plan.reactors, size),
         Shape::Accounts => accounts(plan, seed).workload(plan.reactors, size),
+        Shape::Keyed => keyed_accounts(plan, seed).workload(plan.reactors, size),
         Shape::Chain => wavefront_workload::chain(plan.reactors, size),
         Shape::Halvard => wavefront_workload::halvard(Size { scale: plan.reactors as f64 / HALVARD_REACTORS, ..size }),
     }
@@ -64,6 +65,17 @@ fn accounts(plan: &GraphPlan, seed: u64) -> Accounts {
     let may_forget = plan.changes.iter().all(|change| change.from.is_none());
     let (prices_by_waves, short_memories) = (by_waves && may_forget, forgets && may_forget);
     Accounts { floats, divisors, missing_prices, prices_by_waves, short_memories, removals: false }
+}
+
+fn keyed_accounts(plan: &GraphPlan, seed: u64) -> KeyedAccounts {
+    KeyedAccounts { accounts: accounts(plan, seed), retain_days: plan.retain_days }
+}
+
+/// What the clocks show, if faults have set all of them ahead for good.
+fn clock_ms(scenario: &Scenario, at_s: f64) -> u64 {
+    let jumps = scenario.faults.iter().filter(|it| it.action == Action::ClockJump && it.nodes == Target::All);
+    let by_s = jumps.filter(|it| it.at <= at_s && it.lasts.is_none()).filter_map(|it| it.by).sum::<f64>();
+    unix_ms(from_seconds(at_s.min(1e9))).saturating_add_signed((by_s * 1e3) as i64)
 }
 
 impl<'a> Setup<'a> {
@@ -101,13 +113,16 @@ impl<'a> Setup<'a> {
             None => {
                 let (plan, reader) = (&scenario.traffic, simulation.reader.as_deref());
                 let sources = writable_sources(&graph, reader)?;
-                (Load::Even { plan, sources, reader }, draw_sink_signals(&graph, &mut random), plan.writers)
+                (Load::Even { scenario, sources, reader }, draw_sink_signals(&graph, &mut random), plan.writers)
             }
         };
         let has_dates = scenario.traffic.odd + scenario.traffic.dated > 0.0;
-        let accounts =
-            (is_generated && scenario.graph.shape == Shape::Accounts).then(|| accounts(&scenario.graph, seed));
-        let editions = Editions::new(&graph, &scenario.graph.changes, (has_dates, accounts), &mut random)?;
+        let editor = match scenario.graph.shape {
+            Shape::Accounts if is_generated => Editor::Accounts(accounts(&scenario.graph, seed)),
+            Shape::Keyed if is_generated => Editor::Keyed(keyed_accounts(&scenario.graph, seed)),
+            _ => Editor::Any,
+        };
+        let editions = Editions::new(&graph, &scenario.graph.changes, (has_dates, editor), &mut random)?;
         Ok(Self { kinds, graph, editions, sink_signals: sink_signals.into(), writers, seed, load })
     }
 
@@ -120,7 +135,7 @@ impl<'a> Setup<'a> {
     pub fn batches(&self) -> Batches<'_> {
         match &self.load {
             Load::File(schedule) => Box::new(self.scheduled(schedule)),
-            Load::Even { plan, sources, reader } => Box::new(self.even(plan, sources, *reader)),
+            Load::Even { scenario, sources, reader } => Box::new(self.even(scenario, sources, *reader)),
         }
     }
 
@@ -139,15 +154,27 @@ impl<'a> Setup<'a> {
     }
 
     /// The gaps are uneven, so that some batches share a wave even when the load is light.
-    fn even(&self, plan: &TrafficPlan, sources: &[SignalId], reader: Option<&Reader>) -> impl Iterator<Item = Batch> {
+    fn even(&self, scenario: &Scenario, sources: &[SignalId], reader: Option<&Reader>) -> impl Iterator<Item = Batch> {
         let (mut random, mut at_s) = (stream(self.seed, "traffic", 0), 0.0);
-        let mut dater = Dater::new(plan.intervals);
+        let plan @ TrafficPlan { keys, dated, intervals, .. } = &scenario.traffic;
+        let mut dater = Dater::new(*intervals);
+        let mut keyed = self
+            .graph
+            .has_keys()
+            .then(|| KeyedTraffic::new(&self.graph, sources, *keys, *dated, *intervals, &mut random));
         std::iter::from_fn(move || {
             let storm = plan.storm.filter(|storm| (storm.at..storm.at + storm.lasts).contains(&at_s));
             let rate = Some(plan.updates_per_s * storm.map_or(1.0, |storm| storm.times)).filter(|&rate| rate > 0.0)?;
             let chance: f64 = random.random();
             at_s += 3.0 * chance * chance * plan.batch as f64 / rate;
             let update = |_| {
+                if let Some(keyed) = &mut keyed {
+                    let update = keyed.draw(&self.graph, clock_ms(scenario, at_s), &mut random);
+                    let (source, number) = (update.source, random.random_range(-1_000..=1_000));
+                    let own = reader.and_then(|read| read(self.graph.name(source), number));
+                    let admit = |own| Some(self.graph.admit(source, own).unwrap_or_else(|e| panic!("{e}")));
+                    return own.map_or(update.clone(), |own| Update { value: admit(own), steps: None, ..update });
+                }
                 let source = *sources.choose(&mut random).expect("there is a writable source");
                 let draw =
                     Draw { source, key: random.random_range(0..plan.keys), value: random.random_range(-1_000..=1_000) };
@@ -171,7 +198,8 @@ impl<'a> Setup<'a> {
 
 /// Each reads two sources, and a sum of the two, which may overflow and so be an error.
 fn add_keyed(count: usize, spec: &mut GraphSpec, random: &mut Random) {
-    let sources: Vec<_> = spec.sources.iter().filter(|source| source.value_type == "int").collect();
+    let sources: Vec<_> =
+        spec.sources.iter().filter(|source| source.value_type == "int" && source.per.is_none()).collect();
     for name in (0..count).filter(|_| !sources.is_empty()).map(|number| format!("sim/keyed/{number}")) {
         let mut inputs: Vec<_> = sources.choose_multiple(random, 2).map(|source| source.name.clone()).collect();
         let reactor =

@@ -6,11 +6,12 @@ use super::withheld::Withheld;
 use crate::editions::Editions;
 use crate::report::{Promise, Violation};
 use crate::time::{Micros, seconds};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use wavefront_core::Wave;
 use wavefront_core::history::Written;
-use wavefront_graph::{Data, Graph, KeyedParts, SignalId, Update, Value, WaveTime};
+use wavefront_graph::{Data, Graph, KeyDelta, KeyedParts, SignalId, Update, Value, WaveTime};
 use wavefront_workload::Oracle;
 
 /// Long enough for a reactor that reads the clock in whole seconds to give itself away.
@@ -38,7 +39,16 @@ impl Values<'_> {
     /// # Panics
     /// If the graph has no signal of this name, so that a slip of the pen does not pass for a true invariant.
     pub fn value(&self, name: &str) -> &Value {
-        self.oracle.value(self.oracle.graph().find(name).unwrap_or_else(|| panic!("there is no signal {name:?}")))
+        self.oracle.value(self.find(name))
+    }
+
+    /// One key of a signal with `per`. Nothing if it is absent, an error or of another type.
+    pub fn get_key<T: Data>(&self, name: &str, key: u64) -> Option<T> {
+        T::from_value(self.oracle.key_value(self.find(name), key)?).ok()
+    }
+
+    fn find(&self, name: &str) -> SignalId {
+        self.oracle.graph().find(name).unwrap_or_else(|| panic!("there is no signal {name:?}"))
     }
 
     /// Nothing if the value is an error or of another type.
@@ -184,6 +194,9 @@ impl Auditor<'_> {
             let changed = if wave == 0 { Vec::new() } else { oracle.step(wave, time, &updates).to_vec() };
             let shadowed = if wave == 0 { Ok(()) } else { shadows.step(wave, time, &updates, &oracle) };
             shadowed.map_err(|message| violation(Promise::Deterministic, at, message))?;
+            if let Some(fault) = oracle.fault() {
+                return Err(violation(Promise::GlitchFree, at, format!("in wave {wave}, {fault}")));
+            }
             let own_changes =
                 own.iter().copied().filter(|reactor| self.edition == 0 && changed.binary_search(reactor).is_ok());
             self.trail.extend(own_changes.map(|reactor| (wave, reactor, oracle.value(reactor).clone())));
@@ -222,7 +235,7 @@ impl Auditor<'_> {
     fn written(&self, batches: &[Place]) -> Vec<(SignalId, Written)> {
         let mut written = vec![];
         for place @ &Place { index, writer, seq, .. } in batches {
-            for update in self.updates(place).into_iter().flatten() {
+            for update in self.updates(place).into_iter().flatten().flat_map(Update::singles) {
                 let writer = format!("c{}", self.ledger.writers[writer].client);
                 written.push((update.source, Written::new(writer, seq as u64, index, &update)));
             }
@@ -288,8 +301,15 @@ impl Auditor<'_> {
         let fresh = if self.changed_in == frame.wave { self.fresh.clone() } else { vec![] };
         // `None` if only other readers' keys have changed.
         let right = |signal: SignalId| match Some(&keys[..]).filter(|keys| !keys.is_empty()) {
-            _ if !graph.value_type(signal).is_keyed() => Some(oracle.value(signal).clone()),
+            _ if !graph.value_type(signal).is_keyed() && graph.space(signal).is_none() => {
+                Some(oracle.value(signal).clone())
+            }
             keys if frame.snapshot || fresh.binary_search(&signal).is_ok() => Some(oracle.snapshot(signal, keys)),
+            Some(keys) if let Value::Keys(delta) = oracle.value(signal) => {
+                let wanted = Vec::from_iter(delta.iter().filter(|(key, _)| keys.contains(key)));
+                (!wanted.is_empty())
+                    .then(|| Value::Keys(KeyDelta::changed(wanted.iter().map(|(key, it)| (*key, it.as_ref())))))
+            }
             Some(keys) => KeyedParts::of(oracle.value(signal)).select(keys),
             None => Some(oracle.value(signal).clone()),
         };
@@ -314,24 +334,29 @@ impl Auditor<'_> {
         if frame.removed != self.removed(sighting) {
             return wrong(format!("names the wrong signals as removed: {:?}", frame.removed));
         }
-        let lacks = |signal| format!("lacks a value; {:?} is {:?}", self.graph.name(signal), oracle.value(signal));
+        let lacks = |signal| format!("lacks a value; {:?} is {}", self.graph.name(signal), oracle.value(signal));
         for (signal, value) in frame.values.iter().filter(|(signal, _)| !withheld.has(*signal)) {
             let (name, right) = (self.graph.name(*signal), right(*signal).unwrap_or_else(|| value.clone()));
             match owed.next() {
                 Some(next) if next < *signal => return wrong(lacks(next)),
-                _ if *value != right => {
-                    return wrong(format!("has a wrong value; {name:?} is {right:?}, not {value:?}"));
+                _ if !is_same(value, &right) => {
+                    return wrong(format!("has a wrong value; {name:?} is {right}, not {value}"));
                 }
                 Some(next) if next == *signal => self.audit.values += 1,
                 _ => {
-                    return wrong(format!(
-                        "has a value that did not change or was not asked for; {name:?} is {value:?}"
-                    ));
+                    return wrong(format!("has a value that did not change or was not asked for; {name:?} is {value}"));
                 }
             }
         }
         owed.next().map_or(Ok(()), |signal| wrong(lacks(signal)))
     }
+}
+
+/// Keys may come in any order, but each only once.
+fn is_same(one: &Value, other: &Value) -> bool {
+    let (Value::Keys(one), Value::Keys(other)) = (one, other) else { return one == other };
+    let [one, other] = [one, other].map(|it| (it.is_whole(), it.iter().count(), BTreeMap::from_iter(it.iter())));
+    one == other
 }
 
 /// Splits off the front of a list, as far as the test holds.

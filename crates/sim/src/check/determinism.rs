@@ -1,7 +1,7 @@
 //! Finds the user's reactors that are not deterministic, by running further copies beside the oracle's.
 
 use crate::editions::Editions;
-use crate::hostile::{PANICS, STOPPABLE};
+use crate::hostile::{FAILS_BY_KEY, PANICS, STOPPABLE};
 use wavefront_graph::{Edit, Engine, Graph, SignalId, Update, Value, WaveTime};
 use wavefront_workload::{Oracle, edited_engine, whole_engine};
 
@@ -13,7 +13,7 @@ const OTHER_OUTPUTS: &str = "look for a clock, entropy, a static, or a hash map"
 
 /// In topological order, so that the first to differ is the cause.
 pub(super) fn own_reactors(graph: &Graph) -> impl Iterator<Item = SignalId> {
-    let is_hostile = |kind| kind == PANICS || STOPPABLE.contains(&kind);
+    let is_hostile = |kind| [PANICS, FAILS_BY_KEY].contains(&kind) || STOPPABLE.contains(&kind);
     graph.ids().filter(move |&id| graph.has_own_kind(id) && !is_hostile(graph.kind(id)))
 }
 
@@ -52,7 +52,9 @@ impl Shadows {
     /// The oracle has just finished this wave.
     pub fn step(&mut self, wave: u64, time: WaveTime, updates: &[Update], oracle: &Oracle) -> Result<(), String> {
         let (Some([plain, restored]), graph) = (&mut self.0, oracle.graph()) else { return Ok(()) };
-        for reactor in own_reactors(graph) {
+        // A key's state is restored for each run anyway.
+        let unkeyed = || own_reactors(graph).filter(|&reactor| graph.space(reactor).is_none());
+        for reactor in unkeyed() {
             let failure = |error| format!("{} cannot read what it saved: {error}", describe(graph, reactor));
             restored.restore_reactor(reactor, &restored.save_reactor(reactor)).map_err(failure)?;
         }
@@ -63,6 +65,10 @@ impl Shadows {
         }
         for reactor in own_reactors(graph) {
             compare(plain, reactor, wave, oracle)?;
+            if graph.space(reactor).is_some() {
+                compare(restored, reactor, wave, oracle)?;
+                continue;
+            }
             let (name, expected) = (describe(graph, reactor), oracle.value(reactor));
             if let Some(value) = restored.value(reactor).filter(|&value| value != expected) {
                 return Err(format!(
@@ -82,6 +88,12 @@ impl Shadows {
 }
 
 fn compare(engine: &Engine, reactor: SignalId, wave: u64, oracle: &Oracle) -> Result<(), String> {
+    if oracle.graph().space(reactor).is_some() {
+        let mut values = engine.key_values(reactor).flat_map(|(_, values)| values.iter());
+        let other =
+            values.find_map(|(key, value)| Some((oracle.key_value(reactor, key).filter(|&it| it != value)?, value)));
+        return other.map_or(Ok(()), |(one, other)| Err(differs(oracle.graph(), reactor, wave, one, other)));
+    }
     let other = engine.value(reactor).filter(|&value| value != oracle.value(reactor));
     other.map_or(Ok(()), |other| Err(differs(oracle.graph(), reactor, wave, oracle.value(reactor), other)))
 }

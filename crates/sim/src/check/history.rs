@@ -1,5 +1,6 @@
 //! Holds what the cluster tells of its past against the oracle.
 
+use super::explained_keys::has_changed;
 use crate::report::{Promise, Violation};
 use crate::time::{Micros, seconds};
 use serde_json::json;
@@ -29,6 +30,9 @@ pub(crate) struct Exported {
 impl Explained {
     /// The oracle is about to run this wave.
     pub fn check_before(&self, wave: Wave, oracle: &Oracle) -> Result<(), Violation> {
+        if self.rests_on_keys(oracle) {
+            return self.check_keys_before(wave, oracle);
+        }
         let mut accounts = self.found.signals.iter().filter(|_| self.found.wave == wave);
         accounts.try_for_each(|Account { name, before, value, .. }| match keyed(oracle, name) {
             // It shows the earlier values of the keys that the wave has changed.
@@ -57,7 +61,7 @@ impl Explained {
             return Ok(());
         }
         let graph = oracle.graph();
-        let has_changed = graph.find(signal).is_some_and(|signal| changed.contains(&signal));
+        let has_changed = graph.find(signal).is_some_and(|signal| has_changed(oracle, changed, signal, self.found.key));
         self.require(has_changed == (*last_change == Some(wave)), || {
             format!("puts the last change in {last_change:?}, but in wave {wave} a change is {has_changed}")
         })?;
@@ -66,6 +70,9 @@ impl Explained {
         }
         let is_about_it = signals.first().is_some_and(|first| first.name == *signal);
         self.require(is_about_it && has_changed == self.found.changed, || "is wrong about the signal itself".into())?;
+        if self.rests_on_keys(oracle) {
+            return self.check_keys_after(oracle, changed, &updates());
+        }
         let (updates, backdated) = (updates(), oracle.witness().map(Engine::backdated).unwrap_or_default());
         let has_news = |id: &&SignalId| changed.contains(id) || updates.iter().any(|(source, _)| source == *id);
         for Account { name, value, causes, steady, updates: told, .. } in signals {
@@ -102,11 +109,11 @@ impl Explained {
         self.compare(name, oracle.graph().find(name).map(|signal| oracle.value(signal)), value)
     }
 
-    fn compare(&self, name: &str, right: Option<&Value>, value: &Value) -> Result<(), Violation> {
+    pub(super) fn compare(&self, name: &str, right: Option<&Value>, value: &Value) -> Result<(), Violation> {
         self.require(right == Some(value), || format!("has a wrong value; {name:?} is {right:?}, not {value:?}"))
     }
 
-    fn require(&self, holds: bool, fault: impl FnOnce() -> String) -> Result<(), Violation> {
+    pub(super) fn require(&self, holds: bool, fault: impl FnOnce() -> String) -> Result<(), Violation> {
         let Self { at, node, found, .. } = self;
         let message = || format!("the explanation of wave {} from n{node} {}", found.wave, fault());
         if holds {

@@ -7,6 +7,7 @@ mod audit;
 mod changes;
 mod coverage;
 mod determinism;
+mod explained_keys;
 mod history;
 mod ledger;
 mod logged;

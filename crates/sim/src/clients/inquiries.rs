@@ -11,11 +11,13 @@ use rand::seq::IteratorRandom;
 use std::sync::Arc;
 use wavefront_core::history::{Explanation, Finding, Inquiry, Page};
 use wavefront_core::{Refusal, Reply, Wave};
+use wavefront_workload::KeyedTraffic;
 
 /// Each archive is replayed after the run, so there are few, and they are spread over it.
 const ARCHIVE_EVERY: Micros = 2 * SECOND;
 const ARCHIVES_MAX: Micros = 8;
 const PAGE_ATTEMPTS_MAX: u32 = 8;
+const KEYS_EXPLAINED: u64 = 16;
 
 #[derive(Clone)]
 pub(super) struct Errand {
@@ -31,8 +33,10 @@ pub(super) struct Errand {
 impl Clients<'_> {
     pub(super) fn draw_inquiry(&mut self, env: &ClientEnv) -> Option<(Call, Visit)> {
         let (wave, heard) = (Some(self.draw_old_wave(env)).filter(|&wave| wave > 0)?, env.ledger.heard);
-        let drawn = self.setup.graph.ids().choose(&mut self.random).filter(|&id| self.setup.graph.space(id).is_none());
-        let signal = self.setup.graph.name(drawn?).into();
+        let drawn = self.setup.graph.ids().choose(&mut self.random)?;
+        let signal = self.setup.graph.name(drawn).into();
+        let keys = KeyedTraffic::keys(self.scenario.traffic.keys.min(KEYS_EXPLAINED));
+        let key = self.setup.graph.space(drawn).and_then(|_| keys.choose(&mut self.random));
         let has_room = (env.ledger.archives.len() as Micros) < (env.stage.now / ARCHIVE_EVERY).min(ARCHIVES_MAX);
         let first = match self.random.random_range(0..10) {
             0 if has_room => Inquiry::Backup,
@@ -41,9 +45,9 @@ impl Clients<'_> {
                     (self.random.random_bool(0.7).then_some(wave), self.random.random_range(wave..=heard));
                 Inquiry::Export { after, to: after.and(self.random.random_bool(0.5).then_some(to)) }
             }
-            0..4 => Inquiry::ExplainLast { signal, key: None, through: None },
-            4 => Inquiry::ExplainLast { signal, key: None, through: Some(wave) },
-            5..8 => Inquiry::Explain { signal, key: None, wave },
+            0..4 => Inquiry::ExplainLast { signal, key, through: None },
+            4 => Inquiry::ExplainLast { signal, key, through: Some(wave) },
+            5..8 => Inquiry::Explain { signal, key, wave },
             _ => {
                 let time_ms = env.ledger.time_near(wave)? + self.random.random_range(0..3) * 20;
                 env.ledger.waves_around(time_ms).map(|_| Inquiry::WaveAt(time_ms))?
@@ -88,7 +92,9 @@ impl Clients<'_> {
             ) if found.signal == *signal && through.is_none_or(|through| found.wave <= through) => {
                 let is_gone = !found.changed && found.last_change.is_some();
                 env.stage.counters.add(if is_gone { "last_change_outlived_history" } else { "last_change_explained" });
-                on_explained(env, node, found, through.unwrap_or(errand.heard));
+                // The search for a key's last change may end early.
+                let steady_through = if found.unsearched.is_some() { 0 } else { through.unwrap_or(errand.heard) };
+                on_explained(env, node, found, steady_through);
             }
             (Response::Reply(Reply::Found(Finding::Wave(wave))), &Inquiry::WaveAt(time_ms))
                 if env.ledger.waves_around(time_ms).is_some_and(|waves| waves.contains(&wave)) =>

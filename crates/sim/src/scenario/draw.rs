@@ -12,6 +12,7 @@ mod cuts;
 mod disks;
 mod hardware;
 mod history;
+mod keys;
 mod old_copies;
 mod reactors;
 mod readers;
@@ -40,6 +41,10 @@ const HALVARD_NODES: usize = 150;
 const SEEDS_PER_HALVARD: u32 = 4_000;
 
 const FAULTS_MIN: usize = 3;
+
+/// Each of these seeds gets the pattern of that name, so that a sweep can keep to graphs with keys.
+const KEYED_SEEDS: std::ops::Range<u64> = 900_000_000..1_000_000_000;
+const KEYS: &str = "graph with keys";
 
 /// Adds faults to a drawn scenario, or changes it in any other way.
 type Pattern = fn(&mut Draw, &mut Scenario);
@@ -76,6 +81,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("tiny chunks", 35, tables::in_tiny_chunks),
     ("crowd", 15, readers::in_a_crowd),
     ("keyed outputs", 25, tables::with_keyed_outputs),
+    (KEYS, 8, keys::in_a_keyed_graph),
 ];
 
 struct Draw(Random);
@@ -116,7 +122,7 @@ impl Scenario {
         draw.strand_a_head(&mut scenario);
         for &(name, percent, pattern) in PATTERNS {
             let mut draw = Draw(stream(seed, name, 0));
-            if draw.percent(percent) {
+            if draw.percent(percent) || (name == KEYS && KEYED_SEEDS.contains(&seed)) {
                 pattern(&mut draw, &mut scenario);
             }
         }

@@ -51,6 +51,8 @@ impl Scenario {
             ("zones", self.zones as f64, 1.0, ZONES_MAX as f64),
             ("seconds", self.seconds, 0.0, SECONDS_MAX),
             ("graph.reactors", graph.reactors as f64, 1.0, 1e6),
+            ("graph.retain_days", graph.retain_days.into(), 1.0, 36_500.0),
+            ("graph.failing_by_key", graph.failing_by_key as f64, 0.0, 1e3),
             ("graph.keyed", graph.keyed as f64, 0.0, 1e3),
             ("graph.panicking", graph.panicking as f64, 0.0, 1e3),
             ("traffic.updates_per_s", traffic.updates_per_s, 0.0, 1e8),

@@ -42,8 +42,12 @@ pub struct GraphPlan {
     pub file: Option<PathBuf>,
     pub shape: Shape,
     pub reactors: usize,
+    /// Of the key spaces of the shape `keyed`.
+    pub retain_days: u32,
     /// Adds this many reactors that panic now and then.
     pub panicking: usize,
+    /// Adds this many reactors with `per` and wake-ups, which fail or panic now and then for a key.
+    pub failing_by_key: usize,
     /// Adds a reactor that loops for ever from each of these seconds on.
     pub hanging_at: Vec<f64>,
     /// Adds a reactor that gives another value on each node from each of these seconds on.
@@ -81,7 +85,7 @@ pub struct TrafficPlan {
     /// Updates in a batch.
     pub batch: usize,
     pub writers: usize,
-    /// Of each source.
+    /// Of each source, or of each key space.
     pub keys: u64,
     pub storm: Option<Storm>,
     /// The share of updates that have a reading time, a huge key or an extreme value.
@@ -102,6 +106,8 @@ pub enum Shape {
     Metering,
     /// Meters, prices and statements in which every wiring has a right answer, also after a drawn change.
     Accounts,
+    /// Meters by key, with their plans, bills, statements and groups, and whatever else keys can have.
+    Keyed,
     /// Halvard Grid, which has 6,000 reactors at its real size.
     Halvard,
 }
@@ -221,7 +227,9 @@ impl Default for GraphPlan {
             file: None,
             shape: Shape::Mesh,
             reactors: 100,
+            retain_days: 3,
             panicking: 0,
+            failing_by_key: 0,
             hanging_at: Vec::new(),
             differing_at: Vec::new(),
             unsavable_at: Vec::new(),

@@ -1,5 +1,6 @@
 //! Keeps the facts from wave to wave, and tells what a wave has changed of a sum over them.
 
+use super::keyed::limits_of;
 use super::revised::Scope;
 use super::rules::definition::Definition;
 use super::rules::edits::EditDate;
@@ -151,11 +152,7 @@ impl Books {
 
     pub fn release(&mut self, graph: &Graph, now: Moment) {
         for source in std::mem::take(&mut self.holders) {
-            self.facts.written[source.index()].release(
-                graph.merge(source),
-                graph.remember(source) as usize,
-                now.date_ms,
-            );
+            self.facts.written[source.index()].release(graph.merge(source), limits_of(graph, source).1, now.date_ms);
             self.note_writing(source);
         }
     }
@@ -165,8 +162,7 @@ impl Books {
         let runs = Vec::from_iter(updates.chunk_by(|one, next| one.source == next.source));
         let sources = Vec::from_iter(runs.iter().map(|run| run[0].source));
         for_each_of(&mut self.facts.written, &sources, |place, written| {
-            let (merge, options) = (graph.merge(sources[place]), graph.options(sources[place]));
-            let limits = (options.ahead_ms, graph.remember(sources[place]) as usize);
+            let (merge, limits) = (graph.merge(sources[place]), limits_of(graph, sources[place]));
             runs[place].iter().cloned().for_each(|update| match update {
                 Update { at_ms: None, key, value: Some(value), .. } => written.write_undated(key, value, now),
                 _ => written.write(update.into_fact().expect("a withdrawal has a date"), merge, limits, now.date_ms),
@@ -304,7 +300,7 @@ impl Books {
         self.touched.sort();
         let sources = &self.touched[..self.touched.partition_point(|&id| graph.is_source(id))];
         for_each_of(&mut self.facts.written, sources, |place, written| {
-            written.end_wave(graph.remember(sources[place]) as usize, now.date_ms)
+            written.end_wave(limits_of(graph, sources[place]).1, now.date_ms)
         });
         for id in self.touched.drain(..) {
             if !graph.is_source(id) || self.is_recorded[id.index()] {

@@ -51,6 +51,9 @@ impl Oracle {
         doubts::survey(&new, &books.facts, &mut doubts);
 
         *witness = edited;
+        self.keys.carry(&old, &new);
+        let shown = |id| new.predecessor(id, &old).and_then(|was| self.state.shown.get(was.index()).cloned());
+        self.state.shown = new.ids().map(|id| shown(id).unwrap_or_default()).collect();
         (self.state.graph, self.state.doubts, self.state.error_count) = (new.clone(), doubts, 0);
         self.state.hear(witness);
         self.carry_models(&old, Moment::of_wave(wave, time));

@@ -12,6 +12,7 @@ use wavefront_graph::{Graph, SignalId};
 pub struct Doubt {
     /// Its amounts rest on something that the oracle does not work out, such as a user's kind.
     pub is_open: bool,
+    pub is_quarantined: bool,
     /// It adds up a level that dated readings have moved.
     pub must_fail: bool,
     /// It is a bill whose price reads a running total of its own meters.

@@ -97,6 +97,7 @@ impl View<'_> {
     /// The witness's value if the verdict allows that, and else the one that it asks for.
     pub fn settle(&self, verdict: Verdict) -> Value {
         let allowed = self.witnessed.filter(|&shown| match &verdict {
+            _ if self.graph.rests_on_keys(self.id) => true,
             _ if self.doubt.may_be_unknown && is_forgotten(shown) => true,
             _ if self.doubt.is_circular && self.doubt.has_dates && says(shown, UNANSWERABLE) => true,
             _ if self.is_error_of_former(shown) => true,
@@ -147,7 +148,7 @@ pub enum Model {
     Periods(Box<PeriodSums>),
     Fresh(Box<Freshness>),
     Quarantined(String),
-    /// A user's kind, a threshold with delays or floats, and any other that is not written here.
+    /// A user's kind, a threshold with delays or floats, and any other that is not written here, such as all that rest on keys.
     Witnessed,
 }
 
@@ -168,6 +169,7 @@ impl Model {
             })
         };
         let model = match (kind, Rule::new(kind, &params, is_float(graph, id)), memory) {
+            _ if graph.rests_on_keys(id) => None,
             (_, Rule::Stateless(kind), _) => Some(Self::Stateless(kind)),
             (_, Rule::Tariff(tariff), _) => Some(Self::Tariff(tariff)),
             ("threshold", ..) => threshold(),

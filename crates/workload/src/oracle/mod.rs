@@ -1,13 +1,14 @@
 //! A sequential evaluator, written apart from the engine so that the two can check each other.
 //!
 //! `rules` says what each dated result is, given the facts. `books` keeps the facts, and narrows a wave's work to what it
-//! has touched. `kinds` and the files beside it turn that into each signal's value.
+//! has touched. `kinds` and the files beside it turn that into each signal's value. `keyed` judges all that rests on keys.
 
 mod books;
 mod by_key;
 mod change;
 mod doubts;
 mod fresh;
+mod keyed;
 mod kinds;
 mod number;
 mod periods;
@@ -22,6 +23,7 @@ pub use witness::{edited_engine, whole_engine};
 
 use books::Books;
 use doubts::Doubt;
+use keyed::{KeyJudge, Scene, Shown};
 use kinds::{Model, Verdict, View};
 use rayon::prelude::*;
 use rules::time::Moment;
@@ -44,6 +46,7 @@ pub struct Oracle {
     state: State,
     models: Vec<Model>,
     witness: Option<Engine>,
+    keys: KeyJudge,
     merged: Vec<Merged>,
     /// One bit for each signal: whether it is a reactor that is worked out in every wave, and whether an input has news.
     timed: Vec<u64>,
@@ -65,7 +68,8 @@ struct State {
     memory: Memory,
     values: Vec<Value>,
     error_count: usize,
-    /// These two are empty without a witness.
+    /// These three are empty without a witness. Of a signal with `per`, the value is its last change.
+    shown: Vec<Shown>,
     witnessed: Vec<Value>,
     doubts: Vec<Doubt>,
 }
@@ -126,16 +130,36 @@ impl State {
         (view.settle(verdict), is_open)
     }
 
+    /// `None` if the graph has no keys.
+    fn scene(&self) -> Option<Scene<'_>> {
+        let Self { graph, now, memory: Memory::Facts(books), values, shown, doubts, .. } = self else { return None };
+        graph.has_keys().then(|| Scene {
+            graph,
+            facts: &books.facts,
+            now: *now,
+            values,
+            shown,
+            doubts,
+            onsets: &books.onsets,
+        })
+    }
+
     fn hear(&mut self, witness: &Engine) {
         self.witnessed.clear();
-        self.witnessed.extend(self.graph.ids().map(|id| witness.value(id).expect("it has every signal").clone()));
+        self.shown.resize_with(self.graph.len(), Shown::default);
+        self.witnessed.extend(self.graph.ids().map(|id| match self.graph.space(id) {
+            Some(_) => self.shown[id.index()].hear(witness, id),
+            None => witness.value(id).expect("it has every signal").clone(),
+        }));
     }
 
     /// Gives the next signal its first value, and a reactor its model.
     fn start(&mut self, id: SignalId) -> Option<Model> {
         let mut model = (!self.graph.is_source(id)).then(|| Model::new(&self.graph, id, &self.memory));
-        let value =
-            model.as_mut().map_or_else(|| sources::unwritten(&self.view(id, true)), |it| self.judge(id, it, true).0);
+        let view = self.view(id, true);
+        let value = model
+            .as_mut()
+            .map_or_else(|| view.settle(Verdict::Is(sources::unwritten(&view))), |it| self.judge(id, it, true).0);
         if let Memory::Facts(books) = &mut self.memory {
             books.facts.first_values[id.index()] = value.clone();
         }
@@ -159,6 +183,9 @@ impl Oracle {
 
     /// For a graph that is never edited. It keeps updates only if some will have dates, and has a witness only if it needs one.
     pub fn of_fixed_graph(graph: Arc<Graph>, has_dates: bool) -> Self {
+        if graph.has_keys() {
+            return Self::new(graph);
+        }
         let memory =
             if has_dates { Memory::Facts(Box::new(Books::new(&graph))) } else { Memory::Tallies(Tallies::new(&graph)) };
         let is_plain = |id: SignalId| {
@@ -181,8 +208,9 @@ impl Oracle {
     }
 
     fn start(graph: Arc<Graph>, memory: Memory, has_witness: bool) -> Self {
-        let (now, time, values, witnessed, doubts) = Default::default();
-        let mut state = State { graph: graph.clone(), now, time, memory, values, error_count: 0, witnessed, doubts };
+        let (now, time, values, shown, witnessed, doubts) = Default::default();
+        let mut state =
+            State { graph: graph.clone(), now, time, memory, values, error_count: 0, shown, witnessed, doubts };
         let witness = has_witness.then(|| whole_engine(&graph));
         witness.iter().for_each(|witness| state.hear(witness));
         if let (Memory::Facts(books), true) = (&state.memory, has_witness) {
@@ -195,6 +223,7 @@ impl Oracle {
             state,
             models,
             witness,
+            keys: KeyJudge::default(),
             merged,
             timed,
             news,
@@ -226,11 +255,24 @@ impl Oracle {
 
     /// What a new reader gets: the value, or these keys or all of a keyed output.
     pub fn snapshot(&self, id: SignalId, keys: Option<&[u64]>) -> Value {
+        if self.graph().space(id).is_some() {
+            return self.state.shown[id.index()].snapshot(keys);
+        }
         let witnessed = || self.witness.as_ref().filter(|_| self.graph().value_type(id).is_keyed())?.snapshot(id, keys);
         match id.index().checked_sub(self.graph().source_count()).map(|place| &self.models[place]) {
             Some(Model::ByKey(totals)) if !self.state.view(id, false).doubt.is_open => totals.snapshot(keys),
             _ => witnessed().unwrap_or_else(|| self.value(id).clone()),
         }
+    }
+
+    /// One key of a signal with `per`.
+    pub fn key_value(&self, id: SignalId, key: u64) -> Option<&Value> {
+        self.state.shown.get(id.index())?.values.get(&key)
+    }
+
+    /// What rests on keys has the witness's values. This tells of the first that the facts did not allow.
+    pub fn fault(&self) -> Option<&str> {
+        self.keys.fault.as_deref()
     }
 
     pub fn witness(&self) -> Option<&Engine> {
@@ -253,7 +295,11 @@ impl Oracle {
     /// From the next wave on, the reactor's value is an error with this cause. The first cause stays.
     pub fn quarantine(&mut self, reactor: SignalId, cause: &str) {
         self.witness.iter_mut().for_each(|witness| witness.quarantine(reactor, cause));
-        self.state.doubts.get_mut(reactor.index()).into_iter().for_each(|doubt| doubt.is_open = true);
+        self.state
+            .doubts
+            .get_mut(reactor.index())
+            .into_iter()
+            .for_each(|doubt| (doubt.is_open, doubt.is_quarantined) = (true, true));
         let model = &mut self.models[reactor.index() - self.state.graph.source_count()];
         if !matches!(model, Model::Quarantined(_)) {
             *model = Model::Quarantined(cause.into());
@@ -295,7 +341,11 @@ impl Oracle {
             Memory::Tallies(tallies) => tallies.write(batches, reach, updates),
             Memory::Facts(books) => {
                 books.release(graph, *now);
-                books.write(graph, batches.iter().flat_map(updates).collect(), *now);
+                let mut updates = batches.iter().flat_map(updates).collect();
+                if let Some(witness) = self.witness.as_ref().filter(|_| graph.has_keys()) {
+                    updates = self.keys.admit(graph, witness, *now, updates);
+                }
+                books.write(graph, updates, *now);
                 books.settle_sources(graph)
             }
         };
@@ -305,6 +355,9 @@ impl Oracle {
         match is_wide.then(|| self.top_level()) {
             Some(top @ ..PARALLEL_LEVELS_MAX) => self.work_out_by_level(top),
             _ => self.work_out_in_turn(),
+        }
+        if let Some(scene) = self.state.scene() {
+            self.keys.judge(scene, &self.changed);
         }
         match &mut self.state.memory {
             Memory::Tallies(tallies) => {

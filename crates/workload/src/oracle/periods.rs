@@ -30,11 +30,11 @@ pub struct PeriodSums {
 }
 
 #[derive(Deserialize)]
-struct Stated {
-    start_ms: u64,
-    end_ms: u64,
-    amount: Json,
-    revision: u64,
+pub struct Stated {
+    pub start_ms: u64,
+    pub end_ms: u64,
+    pub amount: Json,
+    pub revision: u64,
 }
 
 impl PeriodSums {

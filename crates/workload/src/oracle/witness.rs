@@ -2,11 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use wavefront_graph::{Edit, Engine, Graph, GraphError, WaveTime};
+use wavefront_graph::{Edit, Engine, Graph, GraphError, SignalId, WaveTime};
+
+fn all_ids(graph: &Graph) -> impl Iterator<Item = SignalId> {
+    graph.ids().chain(graph.part_ids())
+}
 
 /// An engine that owns every signal, before the first wave.
 pub fn whole_engine(graph: &Arc<Graph>) -> Engine {
-    Engine::new(graph.clone(), &Vec::from_iter(graph.ids()), &mut |_| None).expect("there is no state to restore")
+    Engine::new(graph.clone(), &Vec::from_iter(all_ids(graph)), &mut |_| None).expect("there is no state to restore")
 }
 
 /// What becomes of such an engine at an edit whose first wave is this one.
@@ -27,6 +31,6 @@ pub fn edited_engine(
         let was = new.predecessor(id, old)?;
         Some(new.carry_state(id, old, was, saved.get(&was)?.clone()).map(|state| (id, state)))
     };
-    let carried = new.ids().filter_map(carry).collect::<Result<BTreeMap<_, _>, _>>()?;
-    Engine::new(new.clone(), &Vec::from_iter(new.ids()), &mut |id| carried.get(&id).cloned())
+    let carried = all_ids(&new).filter_map(carry).collect::<Result<BTreeMap<_, _>, _>>()?;
+    Engine::new(new.clone(), &Vec::from_iter(all_ids(&new)), &mut |id| carried.get(&id).cloned())
 }

@@ -9,7 +9,7 @@ use serde_json::{Value as Json, json};
 use wavefront_graph::{GraphSpec, Merge, ReactorSpec, SourceSpec};
 
 /// A signal's name begins with what it is good for. These are the inputs that suit a place.
-type Class = &'static [&'static str];
+pub(super) type Class = &'static [&'static str];
 const DIALS: Class = &["in/dial/"];
 const POWERS: Class = &["in/amount/"];
 const INCREMENTS: Class = &["r/use/"];
@@ -31,11 +31,11 @@ pub struct Accounts {
     pub removals: bool,
 }
 
-fn pick<T: Clone>(choices: &[T], random: &mut impl Rng) -> T {
+pub(super) fn pick<T: Clone>(choices: &[T], random: &mut impl Rng) -> T {
     choices.choose(random).expect("there are choices").clone()
 }
 
-fn one_of(spec: &GraphSpec, class: Class, random: &mut impl Rng) -> Option<String> {
+pub(super) fn one_of(spec: &GraphSpec, class: Class, random: &mut impl Rng) -> Option<String> {
     let names = spec.sources.iter().map(|source| &source.name).chain(spec.reactors.iter().map(|reactor| &reactor.name));
     Vec::from_iter(names.filter(|name| class.iter().any(|start| name.starts_with(start))))
         .choose(random)
@@ -122,7 +122,7 @@ impl Accounts {
         Some(reactor)
     }
 
-    fn params(self, reactor: &ReactorSpec, random: &mut impl Rng) -> Json {
+    pub(super) fn params(self, reactor: &ReactorSpec, random: &mut impl Rng) -> Json {
         let (ms, zone) = (pick(&[3_000, 900_000, 3_600_000], random), pick(&ZONES, random));
         let period = pick(
             &[json!("quarter_hour"), json!("hour"), json!("hour"), json!("day"), json!({"month_from": 15})],

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod halvard;
+mod keyed;
 mod mesh;
 mod metering;
 mod scramble;
@@ -10,6 +11,7 @@ mod simple;
 use crate::{Phase, Stream, Traffic};
 pub use accounts::Accounts;
 pub use halvard::halvard;
+pub use keyed::KeyedAccounts;
 pub use mesh::mesh;
 pub use metering::metering;
 pub use scramble::scramble;

@@ -2,10 +2,12 @@
 
 mod alias;
 mod dater;
+mod keyed;
 mod schedule;
 mod targets;
 
 pub use dater::Dater;
+pub use keyed::KeyedTraffic;
 pub use schedule::{Draw, Schedule, StreamSchedule};
 use serde::{Deserialize, Serialize};
 use std::path::Path;

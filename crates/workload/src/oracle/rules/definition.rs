@@ -24,7 +24,7 @@ pub struct Definition {
     pub form: Steps<Form>,
     /// Every input that it has ever taken amounts from.
     pub listings: Vec<Listing>,
-    /// Of a bill.
+    /// Of a bill, or the mapping of a `group_sum`.
     pub price: Option<Steps<SignalId>>,
     /// Every signal whose changes have ever been changes of that price.
     pub price_parts: Vec<PricePart>,
@@ -37,7 +37,7 @@ pub enum Role {
     Adds,
     /// `window`, `peak` and `count`.
     Counts,
-    /// A `sum` or `linear` of running totals.
+    /// A `sum`, `linear`, `group_sum` or `pick` of running totals.
     Relays,
     /// `so_far` and `close`.
     Follows,
@@ -77,6 +77,7 @@ pub enum Rule {
     Tariff(Box<Tariff>),
     Meters(Metering),
     Periods(Calendar),
+    Lookup,
     #[default]
     Other,
 }
@@ -86,6 +87,7 @@ impl Rule {
         let rule = match kind {
             "tariff" => Tariff::new(params).map(Box::new).map(Self::Tariff),
             "register" | "energy" => Some(Self::Meters(Metering::new(kind, params, is_float))),
+            "lookup" => Some(Self::Lookup),
             "so_far" | "close" => Calendar::new(params).map(Self::Periods),
             _ => Stateless::new(kind, params, is_float).map(Self::Stateless),
         };

@@ -40,7 +40,13 @@ impl Facts {
             }
         } else {
             let before = old.form.newest().clone();
-            if before != form {
+            let is_unused = |plan: &SignalId| {
+                self.written[plan.index()].meters.is_empty() && self.shown[plan.index()].meters.is_empty()
+            };
+            let added_plans = form.inputs.strip_prefix(&before.inputs[..]).filter(|_| kind == "lookup");
+            if let Some(plans) = added_plans.filter(|plans| date.from_ms.is_none() && plans.iter().all(is_unused)) {
+                old.form.all_mut().for_each(|then| then.inputs.extend(plans));
+            } else if before != form {
                 old.form.amend(date.onset(), |then| patched(then, &before, &form, kind, new.is_float));
             }
             if let Some(price) = old.price.as_mut().filter(|price| *price.newest() != form.inputs[0]) {
@@ -54,12 +60,14 @@ impl Facts {
 
     fn timeless(&self, graph: &Graph, id: SignalId) -> Definition {
         let (kind, is_float) = (standard_kind(graph, id), is_float(graph, id));
-        let all = |test: fn(&Definition) -> bool| graph.inputs(id).iter().all(|it| test(&self.definitions[it.index()]));
+        let has_price = kind == "bill" || (kind == "group_sum" && graph.space(id).is_some());
+        let meters = &graph.inputs(id)[usize::from(has_price)..];
+        let all = |test: fn(&Definition) -> bool| meters.iter().all(|it| test(&self.definitions[it.index()]));
         let role = match kind {
             _ if graph.is_source(id) => Role::Source(graph.merge(id)),
             "total" | "total_by_key" | "register" | "energy" | "bill" => Role::Adds,
             "window" | "peak" | "count" => Role::Counts,
-            "sum" | "linear" if all(|input| input.is_total) => Role::Relays,
+            "sum" | "linear" | "group_sum" | "pick" if all(|input| input.is_total) => Role::Relays,
             "so_far" | "close" => Role::Follows,
             _ => Role::Other,
         };
@@ -75,7 +83,7 @@ impl Facts {
                 || (role == Role::Relays && all(|input| input.has_increments)),
             is_float,
             form: Steps::new(Form { params, inputs: graph.inputs(id).to_vec(), rule }),
-            price: (kind == "bill").then(|| Steps::new(graph.inputs(id)[0])),
+            price: has_price.then(|| Steps::new(graph.inputs(id)[0])),
             ..Definition::default()
         }
     }

@@ -22,7 +22,7 @@ pub struct Part {
 }
 
 impl Part {
-    fn times(self, factor: Number) -> Self {
+    pub fn times(self, factor: Number) -> Self {
         let whole = self.whole * factor;
         Self { value: (self.value * factor).rounded_like(whole), whole, ..self }
     }
@@ -49,7 +49,7 @@ pub type Cuts<'a> = &'a dyn Fn(u64) -> u64;
 
 /// An amount is spread evenly, and each part is the difference of what lies before its two ends.
 #[inline]
-fn spread(key: u64, amount: &Quantity, is_gone: bool, stretch: Stretch, cuts: Cuts, each: &mut dyn FnMut(Part)) {
+pub fn spread(key: u64, amount: &Quantity, is_gone: bool, stretch: Stretch, cuts: Cuts, each: &mut dyn FnMut(Part)) {
     let (Quantity { at, length_ms, value, .. }, end_ms) = (*amount, amount.end_ms());
     let mut each = |part: Part| each(Part { value: if is_gone { -part.value } else { part.value }, ..part });
     if length_ms == 0 && stretch.has(at) && !value.is_none() {

@@ -58,7 +58,7 @@ impl Facts {
     }
 
     /// `None` for lack of a reading, and an error for an overflow.
-    fn as_of(&self, id: SignalId, at: Moment, scope: Scope) -> Result<Option<Number>, ()> {
+    pub fn as_of(&self, id: SignalId, at: Moment, scope: Scope) -> Result<Option<Number>, ()> {
         let (definition, written) = (&self.definitions[id.index()], &self.written[id.index()]);
         let (form, mut overflow) = (definition.form.at(at), Ok(()));
         let number = match &form.rule {

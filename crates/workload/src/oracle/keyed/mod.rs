@@ -1,0 +1,166 @@
+//! Judges the signals that rest on keys: each key's value in each wave, against what the facts give from scratch.
+//!
+//! | | |
+//! |---|---|
+//! | `retention` | which readings may be set aside as too old |
+//! | `amounts`, `quotes` | one key's growth, and its prices and mappings |
+//! | `sums` | that growth by periods, kept until a fact behind it changes |
+//! | `values`, `statements` | what a key may show |
+//!
+//! The values themselves are the witness's, so the first that is not allowed is the oracle's [`fault`](super::Oracle::fault).
+
+mod amounts;
+mod quotes;
+mod retention;
+mod statements;
+mod sums;
+mod values;
+
+pub use retention::limits_of;
+
+use super::doubts::Doubt;
+use super::rules::Facts;
+use super::rules::time::{Moment, Onset};
+use retention::Retention;
+use statements::Statements;
+use std::collections::{BTreeMap, BTreeSet};
+use sums::Memo;
+use wavefront_graph::{Engine, Graph, KeyDelta, SignalId, Update, Value};
+
+/// What the witness shows of one signal with `per`.
+#[derive(Clone, Default)]
+pub struct Shown {
+    pub values: BTreeMap<u64, Value>,
+    last_change: Option<Value>,
+    /// The keys that have come in this wave.
+    new_keys: Vec<u64>,
+}
+
+/// A wave, once all its facts and values are in. A plain signal's only key is 0.
+#[derive(Clone, Copy)]
+pub struct Scene<'a> {
+    pub graph: &'a Graph,
+    pub facts: &'a Facts,
+    pub now: Moment,
+    /// Of the plain signals.
+    pub values: &'a [Value],
+    pub shown: &'a [Shown],
+    pub doubts: &'a [Doubt],
+    pub onsets: &'a [Onset],
+}
+
+#[derive(Default)]
+pub struct KeyJudge {
+    retention: Retention,
+    memo: Memo,
+    statements: BTreeMap<(SignalId, u64), Statements>,
+    /// By space, the keys that have been written to or grouped into.
+    keys: BTreeMap<String, BTreeSet<u64>>,
+    /// Those of all spaces together.
+    members: BTreeSet<u64>,
+    /// The second of the clocks in which it last judged, unless there has been an edit since.
+    judged_s: Option<u64>,
+    pub fault: Option<String>,
+}
+
+impl Shown {
+    /// Gives the last change, with rising keys.
+    pub fn hear(&mut self, witness: &Engine, id: SignalId) -> Value {
+        let all = || witness.key_values(id).flat_map(|(_, values)| values.iter());
+        self.new_keys.clear();
+        if all().count() != self.values.len() || all().any(|(key, value)| self.values.get(&key) != Some(value)) {
+            let old = std::mem::replace(&mut self.values, all().map(|(key, value)| (key, value.clone())).collect());
+            let keys = BTreeSet::from_iter(old.keys().chain(self.values.keys()).copied());
+            self.new_keys.extend(keys.iter().filter(|key| !old.contains_key(key)));
+            let changed = keys.into_iter().filter(|key| old.get(key) != self.values.get(key));
+            self.last_change = Some(Value::Keys(KeyDelta::changed(changed.map(|key| (key, self.values.get(&key))))));
+        }
+        self.last_change.clone().unwrap_or_else(|| Value::Keys(KeyDelta::none()))
+    }
+
+    pub fn snapshot(&self, keys: Option<&[u64]>) -> Value {
+        let wanted = self.values.iter().filter(|(key, _)| keys.is_none_or(|keys| keys.contains(key)));
+        Value::Keys(KeyDelta::whole(wanted.map(|(&key, value)| (key, value))))
+    }
+}
+
+impl KeyJudge {
+    /// The updates that count as facts, one for each reading. The witness has run the wave.
+    pub fn admit(&mut self, graph: &Graph, witness: &Engine, now: Moment, updates: Vec<Update>) -> Vec<Update> {
+        for update in &updates {
+            graph.per(update.source).map(|space| self.keys.entry(space.into()).or_default().insert(update.key));
+        }
+        let (admitted, fault) = self.retention.admit(graph, witness, now, updates);
+        self.fault = self.fault.take().or(fault);
+        admitted
+    }
+
+    pub fn carry(&mut self, old: &Graph, new: &Graph) {
+        let heirs = BTreeMap::from_iter(new.ids().filter_map(|id| Some((new.predecessor(id, old)?, id))));
+        let carried = std::mem::take(&mut self.statements).into_iter();
+        self.statements = carried.filter_map(|((was, key), it)| Some(((*heirs.get(&was)?, key), it))).collect();
+        (self.memo, self.judged_s) = (Memo::default(), None);
+    }
+
+    /// `changed` are the signals whose values the wave has changed.
+    pub fn judge(&mut self, scene: Scene, changed: &[SignalId]) {
+        let (graph, second) = (scene.graph, scene.now.date_ms / 1_000);
+        let has_news = self.memo.forget_what_is_outdated(scene) || !changed.is_empty();
+        if self.fault.is_some() || (self.judged_s.replace(second) == Some(second) && !has_news) {
+            return;
+        }
+        for id in graph.ids().filter(|&id| graph.rests_on_keys(id)) {
+            let keys = match graph.per(id) {
+                Some(space) => {
+                    let keys = self.keys.entry(space.into()).or_default();
+                    keys.extend(scene.groups(id));
+                    self.members.extend(&*keys);
+                    Vec::from_iter(keys.iter().copied())
+                }
+                None => vec![0],
+            };
+            let stranger = scene.shown[id.index()].new_keys.iter().find(|key| !keys.contains(key));
+            let judged = match stranger {
+                Some(&key) => Err((key, "nothing has that key".into())),
+                None => keys.into_iter().try_for_each(|key| self.judge_key(scene, id, key).map_err(|why| (key, why))),
+            };
+            if let Err((key, why)) = judged {
+                let (name, kind) = (graph.name(id), graph.kind(id));
+                let shown = scene.shown_of(id, key).map_or("absent".into(), Value::to_string);
+                let which = graph.per(id).map_or(String::new(), |_| format!("key {key} of "));
+                self.fault = Some(format!("a {kind} has a wrong value; {which}{name:?} is {shown}, but {why}"));
+                return;
+            }
+        }
+    }
+}
+
+impl<'a> Scene<'a> {
+    fn shown_of(self, id: SignalId, key: u64) -> Option<&'a Value> {
+        match self.graph.space(id) {
+            Some(_) => self.shown[id.index()].values.get(&key),
+            None => Some(&self.values[id.index()]),
+        }
+    }
+
+    fn kind(self, id: SignalId) -> &'a str {
+        super::standard_kind(self.graph, id)
+    }
+
+    /// Whether it is a `group_sum` or a `pick`.
+    fn is_gathering(self, id: SignalId) -> bool {
+        matches!(self.kind(id), "group_sum" | "pick")
+    }
+
+    /// Every group that a mapping of this `group_sum` has named.
+    fn groups(self, id: SignalId) -> BTreeSet<u64> {
+        let mappings = self.facts.definitions[id.index()].price.iter().filter(|_| self.kind(id) == "group_sum");
+        let mappings = mappings.flat_map(|steps| steps.all()).filter(|mapping| mapping.index() < self.graph.len());
+        let named = |&mapping: &SignalId| {
+            let entries = self.facts.written[mapping.index()].meters.values().flat_map(|it| it.entries.items());
+            let values = entries.filter_map(|entry| entry.value.as_ref()).chain([self.graph.initial(mapping)]);
+            values.map(|value| quotes::target(Some(value))).chain([None]).map(amounts::group_or_none)
+        };
+        mappings.flat_map(named).collect()
+    }
+}

@@ -1,0 +1,70 @@
+//! Which readings are too old to count, in a graph with keys.
+
+use crate::oracle::rules::time::Moment;
+use std::collections::BTreeMap;
+use wavefront_graph::{Cause, Engine, Graph, SignalId, Update};
+
+const DAY_MS: u64 = 86_400_000;
+const MAPPING_AHEAD_MS: u64 = 366 * DAY_MS;
+
+/// How far in advance a source takes readings, and how many it remembers. One that is kept for some days counts none.
+pub fn limits_of(graph: &Graph, source: SignalId) -> (u64, usize) {
+    let ahead_ms = graph.options(source).ahead_ms.max(if graph.is_mapping(source) { MAPPING_AHEAD_MS } else { 0 });
+    (ahead_ms, graph.retain_ms(source).map_or(graph.remember(source) as usize, |_| usize::MAX))
+}
+
+#[derive(Default)]
+pub struct Retention {
+    /// The least and the greatest that the clocks have shown.
+    clocks_ms: Option<(u64, u64)>,
+    /// A price or a mapping has been taken for a time whose amounts may have expired.
+    pub has_late_price: bool,
+}
+
+impl Retention {
+    /// Whatever is younger is kept.
+    pub fn horizon_ms(&self, graph: &Graph, id: SignalId) -> u64 {
+        self.clocks_ms.zip(graph.retain_ms(id)).map_or(0, |((_, most_ms), retain_ms)| most_ms.saturating_sub(retain_ms))
+    }
+
+    /// Amounts expire by whole days of UTC.
+    pub fn may_have_expired(&self) -> bool {
+        self.clocks_ms.is_some_and(|(least_ms, most_ms)| least_ms / DAY_MS < most_ms / DAY_MS)
+    }
+
+    /// An old reading of a meter must be set aside, and a young one of any source must not. The witness tells of the
+    /// rest: old prices and mappings, and what is young only since the clocks have gone back.
+    pub fn admit(
+        &mut self,
+        graph: &Graph,
+        witness: &Engine,
+        now: Moment,
+        updates: Vec<Update>,
+    ) -> (Vec<Update>, Option<String>) {
+        let (least_ms, most_ms) = self.clocks_ms.unwrap_or((now.date_ms, now.date_ms));
+        self.clocks_ms = Some((least_ms.min(now.date_ms), most_ms.max(now.date_ms)));
+        let (mut listed, mut fault) = (BTreeMap::new(), None);
+        let mut counts = |update: &Update| {
+            let (source, key) = (update.source, update.key);
+            let Some((at_ms, retain_ms)) = update.at_ms.zip(graph.retain_ms(source)) else { return true };
+            let listed: &mut Vec<_> = listed.entry(source).or_insert_with(|| {
+                let lists = witness.set_aside_by_parts(source).chain(witness.set_aside(source));
+                let new = lists.flat_map(|list| list.readings.iter().rev().take_while(|it| it.wave == now.wave));
+                new.filter(|it| it.cause == Cause::Forgotten).collect()
+            });
+            let place =
+                listed.iter().position(|it| (it.key, it.at_ms, &it.value) == (key, at_ms, &update.written_value()));
+            let is_listed = place.map(|place| listed.swap_remove(place)).is_some();
+            let (is_old, is_price) = (at_ms < self.horizon_ms(graph, source), graph.is_price_source(source));
+            if is_listed && !is_old {
+                let name = graph.name(source);
+                fault.get_or_insert(format!("a young reading was set aside; key {key} of {name:?} at {at_ms}"));
+            }
+            self.has_late_price |= is_price && is_old && !is_listed && self.may_have_expired();
+            let is_over = update.until_ms.unwrap_or(at_ms + 1) + retain_ms <= now.date_ms;
+            !(is_listed || (is_over && !is_price && graph.space(source).is_some()))
+        };
+        let admitted = updates.into_iter().flat_map(Update::singles).filter(|update| counts(update)).collect();
+        (admitted, fault)
+    }
+}
