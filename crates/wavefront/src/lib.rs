@@ -7,6 +7,7 @@ mod app;
 #[cfg(feature = "bench")]
 mod bench;
 mod commands;
+mod courier;
 mod import;
 pub mod keys;
 pub mod local;

@@ -1,8 +1,8 @@
 //! `wavefront apply`.
 
-use super::orders::Courier;
 use super::target::Target;
 use crate::App;
+use crate::courier::Courier;
 use anstream::{print, println};
 use anyhow::{Context, Result, anyhow};
 use jiff::civil::DateTime;
@@ -61,7 +61,7 @@ pub fn run(Args { file, change }: Args, app: &App) -> Result<ExitCode> {
 
 impl Change {
     pub fn courier(&self) -> Result<Courier> {
-        Courier::new(&self.target)
+        Courier::new(&self.target.nodes()?)
     }
 
     pub fn date_ms(&self) -> Result<Option<u64>> {

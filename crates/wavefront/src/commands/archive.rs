@@ -1,7 +1,7 @@
 //! `wavefront backup` and `wavefront export`, and how other commands get at an archive.
 
-use super::orders::Courier;
 use super::target::Target;
+use crate::courier::Courier;
 use crate::whole_file::{self, Readers};
 use anstream::{eprintln, println};
 use anyhow::{Context, Result};
@@ -54,7 +54,7 @@ impl Stretch {
 
 /// Gives the number of bytes, and leaves the file ready to be read.
 fn download(target: &Target, route: &str, query: &[(&str, String)], file: &mut File) -> Result<u64> {
-    let (mut courier, mut downloads) = (Courier::new(target)?, 1..DOWNLOADS_MAX);
+    let (mut courier, mut downloads) = (Courier::new(&target.nodes()?)?, 1..DOWNLOADS_MAX);
     loop {
         let (node, response) = courier.send(|node| node.get(route).query_pairs(query.to_vec()).call())?;
         let copied = io::copy(&mut node.body(response)?.into_reader(), file);

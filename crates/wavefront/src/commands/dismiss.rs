@@ -1,7 +1,7 @@
 //! `wavefront dismiss`.
 
-use super::orders::Courier;
 use super::target::Target;
+use crate::courier::Courier;
 use anstream::println;
 use anyhow::{Result, ensure};
 use std::process::ExitCode;
@@ -16,7 +16,7 @@ pub struct Args {
 }
 
 pub fn run(Args { node, target }: Args) -> Result<ExitCode> {
-    let mut courier = Courier::new(&target)?;
+    let mut courier = Courier::new(&target.nodes()?)?;
     courier.order("dismiss", &serde_json::json!({ "node": node }))?;
     let evicted = courier.status.evicted.iter().map(|evicted| evicted.name.as_str());
     let names: Vec<_> = evicted.filter(|name| pattern_matches(&node, name)).collect();

@@ -1,7 +1,7 @@
 //! `wavefront drain`.
 
-use super::orders::Courier;
 use super::target::Target;
+use crate::courier::Courier;
 use anstream::println;
 use anyhow::Result;
 use std::process::ExitCode;
@@ -15,7 +15,7 @@ pub struct Args {
 }
 
 pub fn run(Args { node, target }: Args) -> Result<ExitCode> {
-    let mut courier = Courier::new(&target)?;
+    let mut courier = Courier::new(&target.nodes()?)?;
     // Of two nodes with one name, the one that is down is meant. Its id spares the other when this is sent again.
     let named = courier.status.nodes.iter().filter(|member| member.name == node);
     let id = named.min_by_key(|member| member.up).filter(|_| courier.status.ready).map(|member| member.id.clone());

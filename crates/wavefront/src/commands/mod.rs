@@ -15,7 +15,6 @@ mod generate;
 mod import;
 mod keys;
 mod node;
-mod orders;
 mod print;
 mod read;
 mod recover;

@@ -44,7 +44,16 @@ fn used(node: &Http) -> Value {
 
 #[test]
 fn keys_outlast_the_leader_a_restart_an_edit_a_replay_and_a_restore() {
-    let (mut cluster, start_ms) = (Cluster::of(WAVEFRONT.into(), 3, Some(&graph()), &[]), two_days_ago());
+    outlast_all_that(&[]);
+}
+
+#[test]
+fn so_they_do_through_ingest_shards() {
+    outlast_all_that(&["ingest_shards=2"]);
+}
+
+fn outlast_all_that(settings: &[&str]) {
+    let (mut cluster, start_ms) = (Cluster::of(WAVEFRONT.into(), 3, Some(&graph()), settings), two_days_ago());
     let (shell, leader) = (Shell::of(&cluster), cluster.leader());
     let (node, first) = (cluster.node((leader + 1) % 3), write_all(&cluster.node(leader), 1, start_ms));
     assert_eq!(node.call("POST", "/v1/sinks/billing/commit", &json!({"wave": first}).to_string()).0, 200);

@@ -10,6 +10,7 @@ use super::parts::{self, Brief, Part};
 use super::tally::{Marks, Spread, Times};
 use super::usage::Usage;
 use super::{Site, join};
+use crate::courier::Courier;
 use crate::operator::Remote;
 use anyhow::{Context, Result, ensure};
 use check::{Reader, Verdict};
@@ -227,9 +228,8 @@ impl Run<'_> {
     }
 
     fn close_month(&mut self) -> Result<Done> {
-        let (entry, retune) = (&self.site.entry, json!({"name": INVOICE, "params": {"settle_after_ms": 0}}));
-        let request = json!({"edit": {"retune": [retune]}}).to_string();
-        let report: ChangeReport = entry.answer(entry.post("graph", request.as_bytes()))?;
+        let edit = json!({"edit": {"retune": [{"name": INVOICE, "params": {"settle_after_ms": 0}}]}});
+        let report: ChangeReport = Courier::new(std::slice::from_ref(&self.site.entry))?.ask("graph", &edit)?;
         let wave = report.wave.map_or_else(|| self.present_wave(), Ok)?;
         let sent =
             Sent { readings: self.job.national.meters, last_wave: wave + UNSETTLED_MONTHS - 1, ..Sent::default() };

@@ -1,6 +1,5 @@
 //! Sends a command that changes the cluster until a node has answered it, so that it takes effect once.
 
-use super::target::Target;
 use crate::operator::{self, Remote};
 use anyhow::Result;
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -25,9 +24,8 @@ pub struct Courier {
 }
 
 impl Courier {
-    pub fn new(target: &Target) -> Result<Self> {
-        let given = target.nodes()?;
-        let (first, report) = operator::find(&given)?;
+    pub fn new(given: &[Remote]) -> Result<Self> {
+        let (first, report) = operator::find(given)?;
         let advertised = report.status.nodes.iter().map(|it| &it.http);
         let nodes = given.iter().map(|it| &it.http).chain(advertised).map(|http| first.at(http)).collect();
         Ok(Self { nodes, status: report.status, is_in_doubt: false })
