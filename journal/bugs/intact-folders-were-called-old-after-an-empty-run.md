@@ -1,4 +1,4 @@
-# Intact folders needed `--accept-loss` on machines whose nodes had run empty (partly open)
+# Intact folders needed `--accept-loss` on machines whose nodes had run empty
 
 **Found by** a model tester of the fixes.
 
@@ -15,9 +15,8 @@ Now only the anchors keep the doubt, until the node votes. The manual and the ch
 
 **The first fix fell short.** Another tester started nodes before their volumes were mounted, on machines that kept their anchors. The empty run's anchor then names the cluster, and the folder was marked as damaged.
 Now the anchor of any damaged run that did not count gives only doubt. `operator/late_volume_marks_intact_folders_as_damaged` fails without that.
-This case could be told apart, if an empty run kept the anchor that it found. That was not tried, and 7880328 goes on by itself there.
+This case could be told apart, if an empty run kept the anchor that it found. [It does so now](../late-volumes-and-foundings.md).
 
-**Still open.** If most nodes are in this case, the cluster waits for its operator, though all are back with intact folders. The manual of 7880328 promises that it then goes on.
-With `--strict`, both scripts ask for that and take no remedy. They pass on 7880328, and are expected to fail.
+**A limit.** If most nodes are on new machines that have run empty, the cluster waits for its operator. 7880328 went on there, also with old copies.
 
-**Tests.** `operator/intact_folders_are_called_old_after_an_empty_start`, and `a_folder_that_follows_an_empty_run_is_in_doubt_until_it_votes_or_its_anchor_is_removed`. Both fail without the fix.
+**Tests.** `operator/intact_folders_are_called_old_after_an_empty_start`, and `a_folder_that_comes_to_a_new_machine_after_an_empty_run_is_in_doubt_until_it_votes_or_its_anchor_is_removed`. Both fail without the fix.

@@ -17,6 +17,4 @@ whenever it is stopped.
 
 **Cost.** One sync before a first hello, and one before the first wave.
 
-**Left.** If most machines lose power within the second before they learn the roster, they return as empty disks, and an operator must act.
-
-**Expected to fail.** `operator/power_cut_in_the_founding_needs_an_operator` shows what is left. No fix was tried.
+**Later.** Machines that lost power just before they learned the roster still returned as empty disks. [Invitations](../late-volumes-and-foundings.md) ended that.

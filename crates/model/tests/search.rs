@@ -136,6 +136,21 @@ fn anchors_convict_old_copies() {
 }
 
 #[test]
+fn a_run_that_has_only_waited_may_be_forgotten() {
+    let command = "rosters --restarts 4 --changes 0 --fates late-volume";
+    is_safe(command, &["a block is recovered once most volumes are mounted late"]);
+    is_safe("rosters --restarts 3 --elections 2 --changes 0 --old-images 0 --fates late-volume", &[]);
+    needs("rosters --restarts 2 --changes 2 --old-images 0 --fates late-volume", "kept-anchor");
+}
+
+#[test]
+fn invited_founders_may_miss_the_roster() {
+    let command = "rosters --founding --restarts 3 --changes 1 --fates power-cut,old-image,replaced";
+    is_safe(command, &["a leader is elected though most missed the first roster"]);
+    fails_without(command, "invitation");
+}
+
+#[test]
 fn only_so_many_copies_may_escape_their_anchors() {
     let command = "rosters --members 01234 --changes 0 --old-images 1 --restarts 3";
     is_safe(command, &["a block is recovered beside an escaped copy"]);

@@ -76,8 +76,9 @@ pub fn run(options: Options, kinds: Kinds, genesis: Option<Genesis>) -> Result<(
     let client_listener = listen("clients", options.listen_clients)?;
 
     let anchor_path = anchor.clone().map_or_else(|| default_anchor(&dir), Ok).map_err(folder_error)?;
+    let owner = format!("{cluster}\0{}\0", profile.address);
     let (anchors, mut stored) =
-        Anchors::open(&dir, anchor.as_deref()).map_err(|cause| Error::Anchor { path: anchor_path, cause })?;
+        Anchors::open(&dir, anchor.as_deref(), &owner).map_err(|cause| Error::Anchor { path: anchor_path, cause })?;
     let files = folder.files().map_err(folder_error)?;
     stored.load_all(&files, |range| folder.read_synced(range).map_err(folder_error))?;
     let seed = getrandom::u64().map_err(|cause| Error::System(io::Error::other(cause.to_string())))?;

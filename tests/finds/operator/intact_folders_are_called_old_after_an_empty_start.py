@@ -2,11 +2,9 @@
 
 Usage: intact_folders_are_called_old_after_an_empty_start.py PROGRAM [--control]. Uses operator/lib.py. Default settings. The anchors are left out of the copy, as the manual says.
 No node can tell this from an old copy, so the cluster may wait. But its logs and `recover` must name a remedy that loses nothing.
-With --strict the cluster must go on by itself, as that of 7880328 does.
 In the control the new machines' nodes have not run before, and the cluster must go on by itself.
 """
 
-# Also: --strict
 from lib import *
 
 
@@ -32,7 +30,7 @@ def test(program: str, control: bool) -> str | None:
         os.rename(node.dir + ".real", node.dir)
     for node in cluster.nodes:
         node.start()
-    if not control and "--strict" not in sys.argv:
+    if not control:
         advice = lambda: run(program, "recover", "--http", node.http)[1]
         if not until(lambda: "remove their anchors" in advice(), 15):
             return "all are back with all their data, and:\n" + advice()

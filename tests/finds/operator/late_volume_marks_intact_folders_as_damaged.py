@@ -1,24 +1,33 @@
 """After a power cut, two of three nodes start before their volumes are mounted, and are then restarted on their intact folders. Only --accept-loss goes on.
 
 Usage: late_volume_marks_intact_folders_as_damaged.py PROGRAM [--control]. Uses operator/lib.py. Default settings. The volume is the data folder,
-so the anchor beside it stays on the machine, as the manual asks. The cluster may wait, but the manual's remedy (remove the anchors) must work.
-In the control the volumes are mounted in time. With --strict the cluster must go on by itself, as that of 7880328 does.
+so the anchor beside it stays on the machine, as the manual asks. The cluster must go on by itself.
+In the control the volumes are mounted in time. With --with-anchors each volume holds the anchor too, as with the systemd unit.
+With --old-copies the volumes are from before an acknowledged write, and the cluster must not go on without it.
 """
 
-# Also: --strict
+# Also: --with-anchors
+# Also: --old-copies
 from lib import *
 
 
 def test(program: str, control: bool) -> str | None:
     cluster = Cluster(program, 3).found({"sources": [{"name": "x"}], "reactors": []})
+    first, *others = cluster.nodes
+    late, are_old = [] if control else others, "--old-copies" in sys.argv and not control
+    if are_old:
+        cluster.stop()
+        for node in late:
+            shutil.copytree(node.dir, node.dir + ".old")
+            node.start()
     cluster.write("w", 1, {"source": "x", "value": 7})
+    time.sleep(4 * are_old)  # The copies are not from the last three seconds.
     cluster.stop()
-    late = [] if control else cluster.nodes[1:]
     for node in cluster.nodes:
         node.reboot()
-    for node in late:
-        os.rename(node.dir, node.dir + ".volume")
-        os.mkdir(node.dir)
+    volumes = [node.dir + suffix for node in late for suffix in ["", ".anchor"][: 1 + ("--with-anchors" in sys.argv)]]
+    for path in volumes:
+        os.rename(path, path + ".volume")
     for node in cluster.nodes:
         node.start()
     if not until(lambda: all(node.status() for node in late) or control, 20):
@@ -26,19 +35,17 @@ def test(program: str, control: bool) -> str | None:
     time.sleep(2)
     for node in late:
         shutil.rmtree(node.stop().dir)
-        os.rename(node.dir + ".volume", node.dir)
+    for path in volumes:
+        os.replace(path + (".old" if are_old else ".volume"), path)
     for node in late:
         node.start()
-    if "--strict" in sys.argv and not cluster.wait():
+    if are_old:
+        needs_loss = lambda: (first.status().get("stall") or {}).get("remedy") == "accept_loss"
+        if not until(needs_loss, 20) or cluster.wait(3):
+            return f"two of three folders are old, and the status is {first.status()}"
+        return None
+    if not cluster.wait():
         return "all folders are the latest, and the cluster does not go on:\n" + cluster.nodes[-1].log()
-    if not cluster.wait(10):
-        for node in late:
-            os.remove(node.stop().dir + ".anchor")
-        for node in late:
-            node.start()
-        if not cluster.wait(15):
-            vouch = cluster.command("recover", "--vouch")[1]
-            return "all folders are the latest, the anchors were removed, and `recover --vouch` says:\n" + vouch
     values = cluster.read("x")
     return None if values == {"x": 7} else f"the acknowledged 7 is lost: {values}"
 

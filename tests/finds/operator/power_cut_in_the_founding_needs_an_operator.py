@@ -1,8 +1,10 @@
 """Three of five nodes say hello, and lose power just before they learn the roster. All come back, and the cluster asks for an operator.
 
 Usage: SCRIPT PROGRAM [--control]. In the control they lose power once the cluster is founded.
+With --invited one of the three has answered the founder, who has then begun the cluster, and all five lose power.
 """
 
+# Also: --invited
 from lib import *
 
 
@@ -19,6 +21,13 @@ def test(program: str, control: bool) -> str | None:
     if control and not cluster.wait():
         raise CannotRun("the cluster was not founded")
     time.sleep(2)
+    if "--invited" in sys.argv and not control:
+        last.process.send_signal(signal.SIGSTOP)
+        early[0].process.send_signal(signal.SIGCONT)
+        if not until(lambda: "founded" in founder.log(100), 20):
+            raise CannotRun("the founder did not begin:\n" + founder.log())
+        time.sleep(2)
+        early = cluster.nodes
     for node in early:
         node.reboot()
     for node in early:

@@ -176,6 +176,8 @@ pub struct AnchorWrite {
     pub bytes: Bytes,
     /// Whether the anchor on disk is written and synced too, before the one in memory.
     pub is_durable: bool,
+    /// The run does not count, so earlier anchors, which these bytes keep, will judge any other folder.
+    pub keeps_earlier: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]

@@ -6,16 +6,20 @@
 //!
 //! A machine that is emptied or rolled back begins another *life*, which numbers its segments anew. So a higher segment
 //! shows nothing until the folder is known to be of the anchor's life, or of a later one.
+//!
+//! No quorum rests on a run that has only *waited*: one without a sound folder, which does not count yet. So its anchor
+//! keeps those that it found, and they judge the next folder, as when a volume is mounted late.
 
 use crate::context::{AnchorWrite, Context, DiskRange};
 use crate::store::record::{self, Record};
 use crate::types::roster::Roster;
 use crate::types::rules::{Incarnation, continues};
-use crate::types::tie::{Sides, Tie};
-use crate::types::{Config, Micros, NodeId, Wave};
+use crate::types::tie::{Invitation, Sides, Tie};
+use crate::types::{ClusterId, Config, Micros, NodeId, StartError, Wave};
+use bytes::Bytes;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The time between two anchors on disk. Each costs a sync, so the nodes should not all pay in the same wave.
 const DURABLE_US: std::ops::Range<Micros> = 1_000_000..3_000_000;
@@ -39,6 +43,19 @@ struct Life {
     is_damaged: bool,
     /// See [`Anchors::is_wary`].
     is_wary: bool,
+}
+
+/// It follows the life. Anchors of formats 2 and 3 have none.
+#[derive(Default, Serialize, Deserialize)]
+struct Waiting {
+    /// The last anchors of runs that did more than wait.
+    kept: BTreeSet<Bytes>,
+    invitation: Option<Invitation>,
+}
+
+/// Whether the run has no sound folder, and does not count.
+fn only_waits(anchor: &Anchor, life: Option<Life>) -> bool {
+    anchor.tie.is_none() || life.is_some_and(|life| life.is_damaged && !life.is_counted)
 }
 
 /// What the loaded folder is judged by, besides its seals.
@@ -85,21 +102,44 @@ struct Claim {
     anchor: Anchor,
     life: Option<Life>,
     open: BTreeMap<u64, Seal>,
+    bytes: Bytes,
+    kept: Vec<Claim>,
+    invitation: Option<Invitation>,
 }
 
 impl Claim {
     fn read(bytes: &[u8]) -> Option<Self> {
-        let (anchor, rest) = postcard::take_from_bytes::<Anchor>(record::unframe(bytes)?.1).ok()?;
-        Some(Self { open: anchor.seals.clone(), anchor, life: postcard::from_bytes(rest).ok() })
+        let (claim, Waiting { kept, invitation }) = Self::read_own(bytes)?;
+        Some(Self { kept: kept.iter().filter_map(|it| Some(Self::read_own(it)?.0)).collect(), invitation, ..claim })
+    }
+
+    fn read_own(bytes: &[u8]) -> Option<(Self, Waiting)> {
+        let body = record::unframe(bytes)?.1;
+        let (anchor, rest) = postcard::take_from_bytes::<Anchor>(body).ok()?;
+        let (life, rest) = postcard::take_from_bytes(rest).map_or((None, &[][..]), |(life, rest)| (Some(life), rest));
+        let (open, bytes) = (anchor.seals.clone(), Bytes::copy_from_slice(&bytes[..record::HEADER_BYTES + body.len()]));
+        let claim = Self { anchor, life, open, bytes, kept: vec![], invitation: None };
+        Some((claim, postcard::from_bytes(rest).unwrap_or_default()))
+    }
+
+    fn on_sealed(&mut self, segment: u64, seal: Seal) {
+        if self.open.get(&segment) == Some(&seal) {
+            self.open.remove(&segment);
+        }
+        self.kept.iter_mut().for_each(|claim| claim.on_sealed(segment, seal));
     }
 
     fn newest(&self) -> u64 {
         self.anchor.seals.keys().next_back().copied().unwrap_or(0)
     }
 
-    /// Whether its run had no sound folder, and did not count. It knows nothing of the one that the node should have had.
     fn has_only_waited(&self) -> bool {
-        self.anchor.tie.is_none() || self.life.is_some_and(|life| life.is_damaged && !life.is_counted)
+        only_waits(&self.anchor, self.life)
+    }
+
+    /// Those that know of the folder which the node should have.
+    fn informed(&self) -> &[Self] {
+        if self.has_only_waited() { &self.kept } else { std::slice::from_ref(self) }
     }
 
     fn convicts(&self, folder: &Folder, seals: &BTreeMap<u64, Seal>) -> bool {
@@ -143,21 +183,29 @@ pub struct Anchors {
     /// It outlasts an older roster, or none, until the node has caught up.
     pub tie: Option<Tie>,
     seals: BTreeMap<u64, Seal>,
-    /// A member's folder has come to a machine whose node had run without one, and the node has not voted since. It may
+    /// A member's folder has come to a machine whose node had never run with one, and the node has not voted since. It may
     /// be the latest or any copy, so it counts as damaged. Only the anchors note that, since an operator who knows better
     /// removes them.
     pub is_wary: bool,
+    /// What a run that only waits has its anchors keep.
+    kept: BTreeSet<Bytes>,
+    /// The founding that this folder was made for, if it has lost nothing since.
+    pub invitation: Option<Invitation>,
     /// What is in the anchor on disk, and when that is next written.
-    durable: (Option<(Option<Sides>, Life)>, Micros),
+    durable: (Option<Essence>, Micros),
     /// When the anchor on disk must catch up, even if there is nothing to append.
     overdue_us: Micros,
     lags: bool,
     appending: Option<Appending>,
 }
 
+/// What the anchor on disk never lags in.
+type Essence = (Option<Sides>, Life, Option<Invitation>);
+
 struct Appending {
     anchor: Anchor,
-    life: Life,
+    essence: Essence,
+    bytes: Bytes,
     durable_us: Option<Micros>,
 }
 
@@ -166,9 +214,13 @@ impl Anchors {
         Self { in_memory: Claim::read(in_memory), on_disk: Claim::read(on_disk), ..Self::default() }
     }
 
+    fn claims(&self) -> impl Iterator<Item = &Claim> {
+        self.in_memory.iter().chain(&self.on_disk).flat_map(|claim| claim.kept.iter().chain([claim]))
+    }
+
     /// Call it before [`Self::judge`].
     pub fn name_a_cluster(&self) -> bool {
-        self.in_memory.iter().chain(&self.on_disk).any(|claim| claim.anchor.tie.is_some())
+        self.claims().any(|claim| claim.anchor.tie.is_some())
     }
 
     pub fn on_loaded(&mut self, at: DiskRange, record: &Record, bytes: &[u8]) {
@@ -178,11 +230,7 @@ impl Anchors {
     /// Takes a segment's seal, as far as it is loaded.
     pub fn on_sealed(&mut self, segment: u64, seal: Seal) {
         self.seals.insert(segment, seal);
-        for claim in self.in_memory.iter_mut().chain(&mut self.on_disk) {
-            if claim.open.get(&segment) == Some(&seal) {
-                claim.open.remove(&segment);
-            }
-        }
+        self.in_memory.iter_mut().chain(&mut self.on_disk).for_each(|claim| claim.on_sealed(segment, seal));
     }
 
     /// The seal of a segment's synced records, unless the segment is old.
@@ -198,13 +246,12 @@ impl Anchors {
 
     /// Whether an anchor has another seal for the segment, as when the last start found a part of it unreadable.
     pub fn dispute(&self, segment: u64, seal: Seal) -> bool {
-        let mut claims = self.in_memory.iter().chain(&self.on_disk);
-        claims.any(|claim| claim.open.get(&segment).is_some_and(|claimed| *claimed != seal))
+        self.claims().any(|claim| claim.open.get(&segment).is_some_and(|claimed| *claimed != seal))
     }
 
-    /// The last segment that the anchors name, and which they may name only a part of.
-    pub fn newest_claimed(&self) -> [Option<u64>; 2] {
-        [&self.in_memory, &self.on_disk].map(|claim| claim.as_ref().map(Claim::newest))
+    /// Whether this is the last segment that an anchor names, so that it may name only a part of it.
+    pub fn end_in(&self, segment: u64) -> bool {
+        self.claims().any(|claim| claim.newest() == segment)
     }
 
     /// Forgets the anchors of a cluster that was replaced by this one, in a restore by a program that knew no anchors.
@@ -220,31 +267,60 @@ impl Anchors {
 
     /// Call this once the folder is loaded. It raises `segment` past all that the anchors name, so that no older copy
     /// can look newer than what is written from now on.
-    pub fn judge(&mut self, cx: &Context, config: &Config, folder: &Folder, segment: &mut u64) -> Verdict {
+    pub fn judge(
+        &mut self,
+        cx: &Context,
+        config: &Config,
+        folder: &Folder,
+        segment: &mut u64,
+    ) -> Result<Verdict, StartError> {
         let is_own = |claim: &Claim| claim.anchor.cluster_name == config.cluster && claim.anchor.node == cx.me;
+        // Each run's first anchor goes to disk. So if the two differ, one has been passed by, or has come with a volume.
+        let are_of_one_run = (self.in_memory.as_ref().zip(self.on_disk.as_ref()))
+            .is_none_or(|(one, other)| continues(one.anchor.incarnation, other.anchor.incarnation));
         let (in_memory, on_disk) = (self.in_memory.take().filter(is_own), self.on_disk.take().filter(is_own));
         let claims = || in_memory.iter().chain(&on_disk);
         self.tie = claims().filter_map(|claim| claim.anchor.tie).max_by_key(|tie| tie.version);
+        self.kept = claims().flat_map(Claim::informed).map(|claim| claim.bytes.clone()).collect();
         *segment = claims().map(|claim| claim.newest().saturating_add(1)).fold(*segment, u64::max);
         if crate::types::planted!(cx, DiskAnchorIgnored) && in_memory.is_none() {
             self.tie = None;
-            return Verdict::Unknown;
+            return Ok(Verdict::Unknown);
         }
-        // Each run's first anchor goes to disk, so that one tells if a run has passed the other by.
-        let is_latest = |claim: &&Claim| {
-            on_disk.as_ref().is_none_or(|other| continues(other.anchor.incarnation, claim.anchor.incarnation))
+        let convicts = |claim: &&Claim| claim.convicts(folder, &self.seals);
+        let is_untouched = !claims().any(|claim| convicts(&claim));
+        self.invitation = claims().next_back().and_then(|claim| claim.invitation).filter(|_| is_untouched);
+
+        // A run that has only waited knows nothing of another folder, so it yields to any anchor that does.
+        let is_informed = |is_in_memory, claim: &Claim| {
+            !claim.kept.is_empty() || (is_in_memory && !are_of_one_run && on_disk.is_some())
         };
-        let convicting = || claims().filter(|claim| claim.convicts(folder, &self.seals));
+        let mut judges = vec![];
+        for (is_in_memory, claim) in [(true, &in_memory), (false, &on_disk)] {
+            let Some(claim) = claim else { continue };
+            match convicts(&claim) && is_informed(is_in_memory, claim) {
+                true => judges.extend(claim.informed()),
+                false => judges.push(claim),
+            }
+        }
+        let convicting = || judges.iter().copied().filter(convicts);
+        let ties = claims().filter(convicts).chain(convicting()).filter_map(|claim| claim.anchor.tie);
+        if let Some(own) = folder.roster.map(|roster| ClusterId(roster.cluster))
+            && let Some(other) = ties.map(|tie| ClusterId(tie.cluster)).find(|&other| other != own)
+        {
+            return Err(StartError::AnchorOfOtherCluster { folder: own, anchor: other });
+        }
         let has_only_waited = |claim: &Claim| claim.has_only_waited() && folder.roster.is_some();
         self.is_wary = convicting().any(has_only_waited)
-            || on_disk.as_ref().or(in_memory.as_ref()).and_then(|claim| claim.life).is_some_and(|life| life.is_wary);
-        match in_memory.as_ref().filter(is_latest) {
+            || claims().next_back().and_then(|claim| claim.life).is_some_and(|life| life.is_wary);
+        Ok(match in_memory.as_ref().filter(|_| are_of_one_run) {
             Some(claim) if crate::types::planted!(cx, AnyFolderVerified) => Verdict::Verified(claim.anchor.incarnation),
             _ if !convicting().all(has_only_waited) => Verdict::Old,
-            _ if self.is_wary => Verdict::Unknown,
-            Some(claim) if !claim.open.contains_key(&claim.newest()) => Verdict::Verified(claim.anchor.incarnation),
+            Some(claim) if is_untouched && !self.is_wary && !claim.open.contains_key(&claim.newest()) => {
+                Verdict::Verified(claim.anchor.incarnation)
+            }
             _ => Verdict::Unknown,
-        }
+        })
     }
 
     /// Whether a record must be appended for the sake of the anchor on disk. That is tried once.
@@ -270,23 +346,32 @@ impl Anchors {
         let life = Life { is_counted, is_damaged: record.damaged, is_wary: self.is_wary };
         // A change of the members rests only on nodes that cannot forget it. And until the run counts, only the newest
         // segment shows that a folder is of its life.
-        let is_durable = Some((tie.map(Tie::sides), life)) != self.durable.0
-            || (at.offset == 0 && !is_counted)
-            || cx.mono_us() >= self.durable.1;
+        let essence = (tie.map(Tie::sides), life, self.invitation);
+        let is_durable =
+            Some(essence) != self.durable.0 || (at.offset == 0 && !is_counted) || cx.mono_us() >= self.durable.1;
         self.lags = false;
         if is_durable {
             self.overdue_us = cx.mono_us() + DURABLE_US.end;
         }
         let durable_us = is_durable.then(|| cx.mono_us() + cx.rng.random_range(DURABLE_US));
         let is_skipped = crate::types::planted!(cx, AnchorLags) && !is_durable;
-        let bytes = if is_skipped { Default::default() } else { record::frame(&(&anchor, life), 0).into() };
-        self.appending = Some(Appending { anchor, life, durable_us });
-        AnchorWrite { bytes, is_durable }
+        let kept = if only_waits(&anchor, Some(life)) { self.kept.clone() } else { BTreeSet::new() };
+        let (keeps_earlier, waiting) = (!kept.is_empty(), Waiting { kept, invitation: self.invitation });
+        let bytes = Bytes::from(record::frame(&(&anchor, life, waiting), 0));
+        self.appending = Some(Appending { anchor, essence, bytes: bytes.clone(), durable_us });
+        AnchorWrite { bytes: if is_skipped { Bytes::new() } else { bytes }, is_durable, keeps_earlier }
+    }
+
+    pub fn synced_invitation(&self) -> Option<Invitation> {
+        self.durable.0?.2
     }
 
     pub fn on_synced(&mut self) {
-        if let Some(Appending { anchor, life, durable_us }) = self.appending.take() {
-            self.durable = durable_us.map_or(self.durable, |due_us| (Some((anchor.tie.map(Tie::sides), life)), due_us));
+        if let Some(Appending { anchor, essence, bytes, durable_us }) = self.appending.take() {
+            self.durable = durable_us.map_or(self.durable, |due_us| (Some(essence), due_us));
+            if !only_waits(&anchor, Some(essence.1)) {
+                self.kept = [bytes].into();
+            }
             self.lags = durable_us.is_none();
             (self.tie, self.seals) = (anchor.tie, anchor.seals);
         }

@@ -159,6 +159,7 @@ impl Store {
         }
         if roster.member(cx.me).is_some_and(|me| me.votes(cx.incarnation)) {
             (self.state.damaged, self.state.anchors.is_wary, self.vouched) = (false, false, false);
+            self.state.anchors.invitation = None;
             self.first_vote.get_or_insert(roster.version);
         }
         cx.bus.learn_roster(&roster);
@@ -175,7 +176,8 @@ impl Store {
         let damaged = self.state.may_have_lost();
         let tie = self.state.anchors.tie.filter(|_| damaged);
         let vouched = self.vouched || crate::types::planted!(cx, RestartedNodesTrusted);
-        Testimony { incarnation: cx.incarnation, damaged, tie, vouched }
+        let (invitation, checkpoint) = (self.synced_invitation(), self.checkpoint());
+        Testimony { incarnation: cx.incarnation, damaged, tie, vouched, invitation, checkpoint }
     }
 
     pub fn vouch(&mut self, cx: &mut Context, incarnation: Incarnation) {

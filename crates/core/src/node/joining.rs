@@ -6,6 +6,8 @@ use crate::log::store::Store;
 use crate::program::{Genesis, check_code};
 use crate::protocol::message::{Hello, Message};
 use crate::types::roster::Roster;
+use crate::types::rules::{Incarnation, continues};
+use crate::types::tie::Invitation;
 use crate::types::timeout::{LASTING_US, RETRY};
 use crate::types::{Config, NodeId, StartError, Wave};
 use rand::seq::IndexedRandom;
@@ -103,8 +105,22 @@ impl Node {
             lost_cluster,
             is_leaving,
             founder: self.founder().cloned(),
+            invitation: self.store.synced_invitation(),
             is_forwarded: false,
             wall_ms,
+        }
+    }
+
+    pub(super) fn on_invite(&mut self, founder: NodeId, invitation: Invitation, incarnation: Incarnation) {
+        if self.store.roster().is_none() && continues(incarnation, self.cx.incarnation) {
+            self.store.accept_invitation(invitation);
+            self.inviter = Some(founder);
+        }
+    }
+
+    pub(super) fn answer_invitation(&mut self) {
+        if let Some(founder) = self.inviter.take_if(|_| !self.store.awaits_anchor) {
+            self.cx.send(founder, Message::Hello(self.hello()));
         }
     }
 
@@ -119,7 +135,7 @@ impl Node {
             self.cx.warn("not_founding", text);
         }
         self.share_founder(node, &hello);
-        self.foundation.iter_mut().for_each(|foundation| foundation.on_hello(node, hello.incarnation));
+        self.foundation.iter_mut().for_each(|foundation| foundation.on_hello(node, &hello));
         let founded = self.founding.as_ref().map(|founding| &founding.genesis.program);
         let program = founded.or(self.leader.as_ref().map(|leader| leader.program()));
         let program = program.or(self.follower.current().map(|cluster_state| &cluster_state.program));

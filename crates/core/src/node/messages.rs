@@ -85,6 +85,7 @@ impl Node {
         let cx = &mut self.cx;
         match message {
             Message::Hello(hello) => self.on_hello(hello),
+            Message::Invite(invitation, incarnation) => self.on_invite(from, invitation, incarnation),
             // An old member's address may have passed to a stranger, so only one that this node was told of is believed.
             Message::Reject(reason) if self.follower.leader.is_none() && self.join.contains(&from) => {
                 cx.output(Output::Halt(Err(reason)));

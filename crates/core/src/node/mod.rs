@@ -49,6 +49,8 @@ pub struct Node {
     strangers: BTreeSet<NodeId>,
     /// The node that is to found the cluster, if another has named it.
     founder: Option<Arc<str>>,
+    /// The founder that waits for this node to sync its invitation.
+    inviter: Option<NodeId>,
     store: Store,
     cold: ColdStore,
     follower: Follower,
@@ -87,6 +89,7 @@ impl Node {
             join,
             strangers: BTreeSet::new(),
             founder: None,
+            inviter: None,
             store,
             cold: ColdStore::default(),
             follower,
@@ -190,6 +193,7 @@ impl Node {
     }
 
     fn advance(&mut self) {
+        self.answer_invitation();
         if let Some(founding) = self.founding.take_if(|founding| founding.is_ready(&self.cx)) {
             let founders = founding.finish(&mut self.cx);
             self.foundation = Some(Foundation::new(&mut self.cx, founders).into());

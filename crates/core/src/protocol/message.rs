@@ -19,6 +19,7 @@ use crate::program::moves::Transfer;
 use crate::program::plan::CellId;
 use crate::program::{Apply, Code, PackedProgram};
 use crate::types::roster::{Incarnation, Roster, RosterVersion, Testimony};
+use crate::types::tie::Invitation;
 use crate::types::{Micros, NodeId, Now, Profile, Receipt, Refusal, Term, Wave};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,8 @@ use wavefront_graph::SignalId;
 pub enum Message {
     // Finding the cluster.
     Hello(Hello),
+    /// This run of the receiver is to sync the invitation, and say hello with it.
+    Invite(Invitation, Incarnation),
     /// The receiver cannot be a member, for this reason.
     Reject(String),
     /// The receiver is drained and out of the roster.
@@ -306,6 +309,8 @@ pub struct Hello {
     pub is_leaving: bool,
     /// Before a founding: the address of the node that is to found the cluster, if it knows that.
     pub founder: Option<Arc<str>>,
+    /// The one that it has synced.
+    pub invitation: Option<Invitation>,
     pub is_forwarded: bool,
     pub wall_ms: u64,
 }

@@ -142,6 +142,13 @@ impl Default for Settings {
 pub enum StartError {
     #[error("the data folder belongs to the cluster {found:?}, not {expected:?}: give this node an empty folder")]
     OtherCluster { found: String, expected: String },
+    #[error(
+        "the data folder is of the cluster {folder}, but this machine's node has since been in the cluster {anchor}, as \
+         after a restore, or a founding before the volume was mounted. Nothing was changed. To go on with {anchor}, \
+         give the node that cluster's folder, or an empty one. To go on with {folder}, and give up what was written to \
+         the other, remove the node's anchor"
+    )]
+    AnchorOfOtherCluster { folder: super::ClusterId, anchor: super::ClusterId },
     #[error("the data folder has format version {0}, which this program does not know: use a newer program")]
     UnknownFormat(u8),
     #[error("the data folder is empty and no address to join was given: join a cluster, or found a new one")]

@@ -4,7 +4,7 @@ use super::chain::Chain;
 use super::evicted::Evicted;
 use super::rules::{Census, Mandate, continues, holders_needed, is_covered, mandate};
 pub use super::rules::{Incarnation, minority};
-use super::tie::Tie;
+use super::tie::{Invitation, Tie};
 use super::{Invariant, NodeId, Profile, Term, Wave, holds};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -82,6 +82,9 @@ pub struct Testimony {
     pub tie: Option<Tie>,
     /// An operator says that it has not.
     pub vouched: bool,
+    /// It has lost nothing since this founding, whose roster may never have reached it.
+    pub invitation: Option<Invitation>,
+    pub checkpoint: Wave,
 }
 
 /// No code for `n` nodes has a larger `k`.
@@ -255,9 +258,19 @@ impl Roster {
         old.min(new)
     }
 
+    /// Tells whether a node's folder is known to lack something. That of a founder which missed the roster is empty, but
+    /// whole. Once there is a second checkpoint, it is more likely an old image.
+    pub fn damage_test(&self, testimony: impl Fn(NodeId) -> Option<Testimony>) -> impl Fn(Testimony) -> bool {
+        let newest = move || self.members.iter().filter_map(|it| testimony(it.id)).map(|said| said.checkpoint).max();
+        let newest = std::cell::LazyCell::new(newest);
+        move |said| {
+            said.damaged && !said.invitation.is_some_and(|it| it.cluster == self.cluster && *newest <= Some(it.wave))
+        }
+    }
+
     /// What these answers amount to, if at most `old_images` machines have gone back to old images.
     pub fn mandate(&self, old_images: Option<usize>, testimony: impl Fn(NodeId) -> Option<Testimony>) -> Mandate {
-        let mut sides = [Census::default(); 2];
+        let (mut sides, is_damaged) = ([Census::default(); 2], self.damage_test(&testimony));
         for member in &self.members {
             let said = testimony(member.id);
             for side in sides.iter_mut().zip(member.sides()).filter_map(|(side, is_on)| is_on.then_some(side)) {
@@ -268,7 +281,7 @@ impl Roster {
                     Some(said) if said.vouched => side.vouched += 1,
                     // It has lost a roster that the candidate lacks, so it proves no more than if it were silent.
                     Some(said) if said.tie.is_some_and(|tie| tie.is_past(self)) => {}
-                    Some(said) if said.damaged => side.damaged += 1,
+                    Some(said) if is_damaged(said) => side.damaged += 1,
                     Some(_) => side.unverified += 1,
                 }
             }
@@ -334,6 +347,18 @@ mod tests {
                 assert!(roster.saves(k, is_able) && (k == usual || 4 * (n - able) > n), "{k} on {able} of {n}");
             }
         }
+    }
+
+    #[test]
+    fn an_invited_folder_is_whole_until_the_second_checkpoint_of_its_cluster() {
+        let mandate = |cluster, checkpoint| {
+            let sound =
+                Testimony { incarnation: 1, damaged: false, tie: None, vouched: false, invitation: None, checkpoint };
+            let invitation = Some(Invitation { cluster, wave: 7 });
+            let invited = Testimony { incarnation: 1 << 32, damaged: true, invitation, checkpoint: 0, ..sound };
+            roster(&[Role::Full; 3]).mandate(None, |id| Some(if id.0 == 0 { sound } else { invited }))
+        };
+        assert_eq!([mandate(1, 7), mandate(1, 8), mandate(2, 7)], [Mandate::Everyone, Mandate::None, Mandate::None]);
     }
 
     #[test]

@@ -1,9 +1,18 @@
 //! What an anchor remembers of a node's cluster.
 
+use super::Wave;
 use super::chain::Era;
 use super::roster::{Member, Roster, RosterVersion};
 use super::rules::has_lost_change;
 use serde::{Deserialize, Serialize};
+
+/// A founder's word that a node's empty folder is all that it needs, in a cluster that is about to begin.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Invitation {
+    pub cluster: u64,
+    /// That of the first checkpoint.
+    pub wave: Wave,
+}
 
 /// The cluster that a node belongs to, as it last knew it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

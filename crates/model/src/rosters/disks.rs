@@ -5,7 +5,7 @@ use wavefront_core::rules::{minority, old_images_max};
 
 use super::{
     Rosters, Rule,
-    state::{Folder, Harm, Role, State, Version},
+    state::{Folder, Harm, Role, State, Unmounted, Version},
 };
 use crate::nodes::Nodes;
 
@@ -26,6 +26,8 @@ pub enum Fate {
     Wiped,
     /// The folder is emptied, and both anchors are lost
     Replaced,
+    /// The node runs on an empty folder, or gets its own back from that. The anchor on disk stays
+    LateVolume,
 }
 
 impl Fate {
@@ -53,7 +55,8 @@ impl Rosters {
         let changes = past.filter(|roster| {
             state.rosters.iter().find(|first| first.history == roster.history).is_some_and(|first| first == *roster)
         });
-        changes.map(|roster| roster.version).collect()
+        let invited = (self.founding && fate == Fate::OldImage).then(Version::default);
+        invited.into_iter().chain(changes.map(|roster| roster.version)).collect()
     }
 
     pub(super) fn write_anchor(&self, state: &mut State, node: usize) {
@@ -66,6 +69,17 @@ impl Rosters {
     pub(super) fn restart(&self, state: &mut State, id: usize, fate: Fate, copy: Version) -> Option<()> {
         let mut node = state.nodes[id];
         let before = node.folder;
+        if let Some(unmounted) = node.unmounted.take_if(|_| fate == Fate::LateVolume) {
+            return self.remount(state, id, unmounted);
+        }
+        let unmounted =
+            Unmounted { folder: before, harm: node.harm, lost_roster: node.lost_roster, is_outdated: false };
+        node.unmounted = match fate {
+            Fate::LateVolume => Some(unmounted),
+            Fate::Killed | Fate::PowerCut | Fate::Wiped => node.unmounted,
+            // Its return would be one of these again.
+            Fate::OldCopy | Fate::OldCopyAfterCut | Fate::OldImage | Fate::Replaced => None,
+        };
         let tie = if matches!(fate, Fate::Killed | Fate::OldCopy) { node.tie() } else { node.anchored_on_disk };
         if !matches!(fate, Fate::Killed | Fate::PowerCut) {
             node.folder = Folder { promised: copy.term, roster: copy, ..Folder::default() };
@@ -76,7 +90,7 @@ impl Rosters {
             Fate::OldCopy if node.folder == before => return None,
             // The anchor on disk lags, except at a change of the sides.
             Fate::OldCopyAfterCut if history(copy) == history(tie) => Verdict::Unknown,
-            Fate::OldCopy | Fate::OldCopyAfterCut | Fate::Wiped => Verdict::Old,
+            Fate::OldCopy | Fate::OldCopyAfterCut | Fate::Wiped | Fate::LateVolume => Verdict::Old,
             Fate::PowerCut | Fate::OldImage | Fate::Replaced => Verdict::Unknown,
         };
         if node.folder != before {
@@ -99,13 +113,32 @@ impl Rosters {
             }
         }
         node.folder.damaged &= self.keeps(Rule::LastingDamage);
-        node.folder.damaged |= verdict == Verdict::Old || matches!(fate, Fate::Replaced);
+        node.folder.damaged |= verdict == Verdict::Old || (fate == Fate::Replaced && self.keeps(Rule::Invitation));
         if verdict != Verdict::Verified {
-            // A run's first anchor goes to disk.
-            (node.run, node.anchored_on_disk) = (node.run + 1, node.tie());
-            node.answers.iter_mut().for_each(|answer| answer.is_unsteady |= answer.promise.is_none());
+            node.begin_run();
         }
         node.role = Role::Follower;
+        (state.nodes[id], state.restarts) = (node, state.restarts + 1);
+        Some(())
+    }
+
+    /// The node forgets all that it promised and synced meanwhile. Unless that counted, it is as after a power cut.
+    fn remount(&self, state: &mut State, id: usize, unmounted: Unmounted) -> Option<()> {
+        let (mut node, tie) = (state.nodes[id], state.nodes[id].anchored_on_disk);
+        (node.folder, node.unmounted) = (unmounted.folder, None);
+        if unmounted.is_outdated && self.keeps(Rule::KeptAnchor) {
+            (node.folder.damaged, node.harm) = (true, node.harm.or(Some(Harm::default())));
+        } else {
+            (node.harm, node.lost_roster) = (unmounted.harm, unmounted.lost_roster);
+        }
+        let own = node.folder.roster;
+        if self.is_outgrown(state.roster(own).history, state.roster(tie).history) {
+            (node.folder.roster, node.folder.damaged) = (Version::default(), true);
+        }
+        if node.folder.damaged {
+            node.lost_roster = if tie > node.folder.roster { tie } else { Version::default() };
+        }
+        node.begin_run();
         (state.nodes[id], state.restarts) = (node, state.restarts + 1);
         Some(())
     }

@@ -68,8 +68,11 @@ impl Rosters {
 
     pub(super) fn adopt(&self, state: &mut State, id: usize, version: Version) {
         let votes = state.roster(version).has_voter(id, state.nodes[id].run);
+        let seat = state.roster(version).seats[id];
         let node = &mut state.nodes[id];
         node.promise(version.term);
+        let counts = seat.run == node.run && seat.standing != Standing::Returning && version >= node.folder.roster;
+        node.unmounted.iter_mut().for_each(|unmounted| unmounted.is_outdated |= counts);
         if version > node.folder.roster {
             node.folder.roster = version;
             // A copy that was wrongly verified is still a voter in its old rosters.

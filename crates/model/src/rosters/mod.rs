@@ -47,6 +47,9 @@ pub struct Rosters {
     /// Let an operator vouch for every disk that has lost nothing
     #[arg(long)]
     vouching: bool,
+    /// Begin when only the founder has the roster, and the others are invited
+    #[arg(long)]
+    founding: bool,
     /// Let a leader hear from runs that are long gone
     #[arg(long)]
     stale_reports: bool,
@@ -88,6 +91,10 @@ pub enum Rule {
     MemoryAnchor,
     /// The anchor on disk convicts an old copy after a power cut
     DiskAnchor,
+    /// An anchor keeps the one that its run found only until that run counts
+    KeptAnchor,
+    /// An empty folder counts as whole only if its anchor has the founder's invitation
+    Invitation,
     /// Anchors name the node's roster
     Ties,
     /// A node that has lost a change of the sides counts as silent to a candidate that lacks it
@@ -172,7 +179,9 @@ impl Rosters {
             if self.would_count(state, node, roster) && self.accepts(state, own, roster) {
                 steps.push(Step::Sync { node, version });
             }
-            if own.harm.is_some() && roster.has_voter(node, own.run) && self.accepts(state, own, roster) {
+            // One that waits for its volume may forget any roster, so it matters which it has heard of.
+            let matters = roster.has_voter(node, own.run) || (own.unmounted.is_some() && version > own.folder.roster);
+            if own.harm.is_some() && matters && self.accepts(state, own, roster) {
                 steps.push(Step::Adopt { node, version });
             }
         }
@@ -242,13 +251,14 @@ impl Model for Rosters {
 
     fn init_states(&self) -> Vec<State> {
         let (version, sides) = (Version::FIRST, [self.members; 2]);
+        let founder = self.members.iter().next().expect("parsing refuses an empty set");
+        let known = |node| if self.founding && node != founder { Version::default() } else { version };
         let mut nodes = std::array::from_fn(|node| Node {
             targets: self.targets.iter().fold(0, |bits, target| bits << 1 | u8::from(target.has(node))),
-            folder: Folder { roster: version, ..Folder::default() },
-            anchored_on_disk: version,
+            folder: Folder { roster: known(node), ..Folder::default() },
+            anchored_on_disk: known(node),
             ..Node::default()
         });
-        let founder = self.members.iter().next().expect("parsing refuses an empty set");
         nodes[founder].role = Role::Leader(version);
         let first =
             Roster { version, history: Default::default(), sides, seats: Default::default(), synced: Nodes::default() };
@@ -313,6 +323,16 @@ impl Model for Rosters {
             Property::<Self>::sometimes("a majority is wiped after saving a block", |model, state| {
                 let wiped = model.members.filter(|node| state.nodes[node].folder.damaged);
                 wiped.count() * 2 > model.members.count() && saved_under(state, |_| true)
+            }),
+            Property::<Self>::sometimes("a block is recovered once most volumes are mounted late", |model, state| {
+                let is_back = |node: &Node| node.run > 1 && node.harm.is_none() && node.folder.roster <= Version::FIRST;
+                has_recovered(state) && state.nodes.iter().filter(|it| is_back(it)).count() * 2 > model.members.count()
+            }),
+            Property::<Self>::sometimes("a leader is elected though most missed the first roster", |model, state| {
+                let has_missed = |node: &Node| node.run > 0 && node.folder.roster == Version::default();
+                model.founding
+                    && state.recovered[0].is_some()
+                    && state.nodes.iter().filter(|it| has_missed(it)).count() * 2 > model.members.count()
             }),
             Property::<Self>::sometimes("a joint roster's block is recovered", |_, state| {
                 saved_under(state, |roster| roster.is_joint() && state.recovered.contains(&Some(roster.version)))

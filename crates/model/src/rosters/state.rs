@@ -94,6 +94,15 @@ pub struct Harm {
     pub anchors_lost: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Unmounted {
+    pub folder: Folder,
+    pub harm: Option<Harm>,
+    pub lost_roster: Version,
+    /// A run has since synced a roster that counts it, so the anchors no longer keep those of this folder.
+    pub is_outdated: bool,
+}
+
 /// What a node's promise tells a candidate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Testimony {
@@ -144,6 +153,8 @@ pub struct Node {
     pub role: Role,
     /// Lasts until the node has synced a roster in which it is a voter.
     pub harm: Option<Harm>,
+    /// The folder that it has run without, while that was not mounted.
+    pub unmounted: Option<Unmounted>,
     /// To the campaigns of terms 1, 2 and so on.
     pub answers: [Answer; ELECTIONS_MAX],
 }
@@ -157,6 +168,12 @@ impl Node {
         {
             self.role = Role::Follower;
         }
+    }
+
+    /// Starts a run that no anchor has verified. Its first anchor goes to disk.
+    pub fn begin_run(&mut self) {
+        (self.run, self.anchored_on_disk, self.role) = (self.run + 1, self.tie(), Role::Follower);
+        self.answers.iter_mut().for_each(|answer| answer.is_unsteady |= answer.promise.is_none());
     }
 
     /// The roster that its anchors name.

@@ -1,17 +1,21 @@
 //! The files of a node's two anchors: one beside the data folder, and one on a file system in memory.
 
+use rustix::fs::{CWD, RenameFlags};
 use rustix::process::geteuid;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use wavefront_core::{AnchorWrite, Stored};
 
 const SUFFIX: &str = ".anchor";
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 /// Each new anchor in memory looks at this many others, and removes those of nodes that are gone.
 const SWEPT_MAX: usize = 16;
+/// A node in another container has files that this one cannot see, so only a long rest shows that it is gone.
+const SWEPT_AFTER: Duration = Duration::from_secs(24 * 3600);
 
 /// Where the anchor on disk of this data folder lies, unless the node is told otherwise.
 pub fn default_anchor(dir: &Path) -> io::Result<PathBuf> {
@@ -29,7 +33,8 @@ pub struct Anchors {
 
 impl Anchors {
     /// Gives what they say too, for the folder to be loaded into. Only an anchor that was asked for by name must open.
-    pub fn open(dir: &Path, given: Option<&Path>) -> io::Result<(Self, Stored)> {
+    /// `owner` tells nodes apart whose containers have the same paths, and share their memory.
+    pub fn open(dir: &Path, given: Option<&Path>, owner: &str) -> io::Result<(Self, Stored)> {
         let path = given.map_or_else(|| default_anchor(dir), std::path::absolute)?;
         if path.starts_with(std::path::absolute(dir)?) {
             return Err(io::Error::other("an anchor must lie outside the data folder"));
@@ -50,7 +55,7 @@ impl Anchors {
         };
         // Whoever removes the anchor on disk means the node to forget, and need not look for the other.
         let forgets = on_disk.is_some() && durable.is_empty();
-        let (in_memory, latest) = open_in_memory(&path, forgets).map_or_else(
+        let (in_memory, latest) = open_in_memory(&path, owner, forgets).map_or_else(
             |cause| {
                 let text = "there is no room for an anchor in memory, so each restart counts like a power cut";
                 tracing::warn!(event = "no_anchor", %cause, "{text}");
@@ -96,21 +101,24 @@ fn open_on_disk(path: &Path) -> io::Result<(File, Vec<u8>)> {
 fn in_home(beside: &Path) -> io::Result<(PathBuf, (File, Vec<u8>))> {
     let folder = std::env::home_dir().ok_or(io::ErrorKind::NotFound)?.join(".local/state/wavefront");
     DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
-    let path = folder.join(file_name(beside));
+    let path = folder.join(file_name(beside, ""));
     let opened = open_on_disk(&path)?;
     tracing::info!(path = %path.display(), "the anchor cannot lie beside the data folder, and is here");
     Ok((path, opened))
 }
 
-fn file_name(of: &Path) -> String {
-    format!("{:016x}{SUFFIX}", xxhash_rust::xxh3::xxh3_64(of.as_os_str().as_bytes()))
+fn file_name(of: &Path, owner: &str) -> String {
+    format!("{:016x}{SUFFIX}", xxhash_rust::xxh3::xxh3_64(&[owner.as_bytes(), of.as_os_str().as_bytes()].concat()))
 }
 
 /// Gives the file, the length of its header, and what followed that.
-fn open_in_memory(on_disk: &Path, forgets: bool) -> io::Result<(File, u64, Vec<u8>)> {
+fn open_in_memory(on_disk: &Path, owner: &str, forgets: bool) -> io::Result<(File, u64, Vec<u8>)> {
     let folder = memory_folder()?;
     let header = [&fs::read("/proc/sys/kernel/random/boot_id")?, on_disk.as_os_str().as_bytes(), b"\0"].concat();
-    let (file, bytes) = open_private(&folder.join(file_name(on_disk)))?;
+    let path = folder.join(file_name(on_disk, owner));
+    // 9cf80ea named it by the path alone.
+    let _ = rustix::fs::renameat_with(CWD, folder.join(file_name(on_disk, "")), CWD, &path, RenameFlags::NOREPLACE);
+    let (file, bytes) = open_private(&path)?;
     let kept = bytes.strip_prefix(&header[..]).filter(|_| !forgets);
     if kept.is_none() {
         file.set_len(0)?;
@@ -141,7 +149,8 @@ fn sweep(folder: &Path) -> io::Result<()> {
         let bytes = fs::read(file)?;
         let header = bytes.iter().position(|&byte| byte == 0).map(|end| &bytes[..end]);
         let on_disk = header.and_then(|header| header.splitn(2, |&byte| byte == b'\n').nth(1));
-        if on_disk.is_some_and(|path| matches!(fs::exists(std::ffi::OsStr::from_bytes(path)), Ok(false))) {
+        let is_unseen = on_disk.is_some_and(|path| matches!(fs::exists(std::ffi::OsStr::from_bytes(path)), Ok(false)));
+        if is_unseen && fs::metadata(file)?.modified()?.elapsed().is_ok_and(|rest| rest > SWEPT_AFTER) {
             fs::remove_file(file)?;
         }
     }

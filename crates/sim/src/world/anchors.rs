@@ -44,7 +44,8 @@ impl Anchors {
 
     fn write(&mut self, is_complete: bool) {
         let Some(anchor) = self.next.take().filter(|anchor| !anchor.bytes.is_empty()) else { return };
-        let written = Written { bytes: anchor.bytes.clone(), appends: self.appends };
+        let appends = if anchor.keeps_earlier { self.on_disk.appends } else { self.appends };
+        let written = Written { bytes: anchor.bytes.clone(), appends };
         if anchor.is_durable {
             self.on_disk = written.clone();
         }

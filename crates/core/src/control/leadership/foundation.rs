@@ -1,4 +1,7 @@
 //! A cluster's first checkpoint. A restored one may be of any size, so its states go into blobs before anyone leads.
+//!
+//! Meanwhile the nodes sync an *invitation*. If they lose power before they get the roster, that tells their folders from
+//! emptied ones.
 
 use crate::context::Context;
 use crate::context::job::Task;
@@ -11,6 +14,7 @@ use crate::protocol::block::{Blobs, Block, CheckpointChunk, LogCommand, TermLine
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
 use crate::protocol::fragment::Fragment;
+use crate::protocol::message::{Hello, Message};
 use crate::protocol::sharding;
 use crate::protocol::state::CellState;
 use crate::protocol::view::View;
@@ -18,11 +22,13 @@ use crate::store::Deposits;
 use crate::store::packing::{Limits, PackState};
 use crate::store::quorum::COPIED_BYTES_MAX;
 use crate::types::roster::Roster;
-use crate::types::rules::{Incarnation, continues};
-use crate::types::{NodeId, Term};
+use crate::types::rules::continues;
+use crate::types::tie::Invitation;
+use crate::types::timeout::RETRY;
+use crate::types::{Micros, NodeId, Term};
 use bytes::Bytes;
 use rand::Rng;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use wavefront_graph::{Chunk, SavedState, WaveTime};
 
@@ -35,6 +41,9 @@ pub struct Foundation {
     blobs: Vec<(BlobRef, Vec<Chunk>)>,
     deposits: Deposits,
     unnamed: VecDeque<BlobRef>,
+    /// Those that have synced the invitation, and when the others are next sent it.
+    invited: BTreeSet<NodeId>,
+    invite_us: Micros,
     /// With every member up.
     view: View,
     /// The log's first blocks, once the blobs are saved.
@@ -81,7 +90,8 @@ impl Foundation {
         let unnamed = blobs.iter().map(|(blob_ref, _)| blob_ref.clone()).collect();
         let view = View { term, leader: cx.me, up: roster.members.iter().map(|it| it.id).collect(), ..View::default() };
         let (roster, deposits) = (roster.into(), Deposits::new(blobs.clone()));
-        Self { program, roster, clocks, past, checkpoint, blobs, deposits, unnamed, view, blocks: vec![] }
+        let (invited, invite_us, blocks) = ([cx.me].into(), 0, vec![]);
+        Self { program, roster, clocks, past, checkpoint, blobs, deposits, unnamed, invited, invite_us, view, blocks }
     }
 
     pub fn on_kept(&mut self, cx: &Context, from: NodeId, kept: Kept) {
@@ -89,12 +99,30 @@ impl Foundation {
     }
 
     /// A run that its anchor has not verified may lack what the last one synced, so all is sent again.
-    pub fn on_hello(&mut self, node: NodeId, incarnation: Incarnation) {
+    pub fn on_hello(&mut self, node: NodeId, hello: &Hello) {
+        let incarnation = hello.incarnation;
         let is_new = |&at: &usize| !continues(self.roster.members[at].incarnation, incarnation);
         if let Some(at) = self.roster.position(node).filter(is_new).filter(|_| !self.is_laid()) {
             Arc::make_mut(&mut self.roster).members[at].incarnation = incarnation;
             self.deposits = Deposits::new(self.blobs.clone());
+            self.invited.remove(&node);
         }
+        self.invited.extend((hello.invitation == Some(self.invitation())).then_some(node));
+    }
+
+    fn invitation(&self) -> Invitation {
+        Invitation { cluster: self.roster.cluster, wave: self.checkpoint.wave }
+    }
+
+    /// Returns whether a majority has synced the invitation.
+    fn invite(&mut self, cx: &mut Context) -> bool {
+        if cx.mono_us() >= self.invite_us {
+            self.invite_us = cx.mono_us() + cx.allow(RETRY);
+            for member in self.roster.members.iter().filter(|member| !self.invited.contains(&member.id)) {
+                cx.send(member.id, Message::Invite(self.invitation(), member.incarnation));
+            }
+        }
+        self.roster.spare(|_, member| self.invited.contains(&member.id)).is_some()
     }
 
     pub fn is_laid(&self) -> bool {
@@ -106,7 +134,7 @@ impl Foundation {
     pub fn flush(&mut self, cx: &mut Context, store: &mut Store) -> bool {
         let mut room = COPIED_BYTES_MAX.saturating_sub(self.deposits.bytes_under_way());
         self.deposits.flush(cx, &self.view, &self.roster, &mut room);
-        if self.deposits.is_done() && !self.is_laid() {
+        if !self.is_laid() && self.invite(cx) && self.deposits.is_done() {
             self.blocks = self.first_blocks(cx);
             store.adopt(cx, self.roster.clone(), self.checkpoint.wave);
             for (attempt, block) in (0..).zip(&self.blocks) {

@@ -29,18 +29,19 @@ impl Survey {
     /// `None` if the answers are enough.
     pub fn stall(&self, cx: &Context, roster: &Roster) -> Option<Stall> {
         let mut stall = (self.mandate(cx, roster) == Mandate::None).then(Stall::default)?;
+        let is_damaged = roster.damage_test(|id| self.get(id));
         for member in roster.members.iter().filter(|member| member.role != Role::Learner) {
             let names = match self.get(member.id) {
                 None => &mut stall.silent,
                 Some(said) if member.votes(said.incarnation) || said.vouched => continue,
-                Some(said) if said.damaged => &mut stall.damaged,
+                Some(said) if is_damaged(said) => &mut stall.damaged,
                 Some(_) => &mut stall.unverified,
             };
             names.push(member.profile.name.clone());
         }
         [&mut stall.silent, &mut stall.unverified, &mut stall.damaged].into_iter().for_each(|names| names.sort());
         let helps = |remedy: &Remedy| {
-            let vouch = |said: Testimony| said.vouched || !said.damaged || *remedy == Remedy::AcceptLoss;
+            let vouch = |said: Testimony| said.vouched || !is_damaged(said) || *remedy == Remedy::AcceptLoss;
             let said = |id| self.get(id).map(|said| Testimony { vouched: vouch(said), ..said });
             roster.mandate(cx.settings.old_images_max, said) != Mandate::None
         };
@@ -69,6 +70,10 @@ impl Survey {
     pub fn vouched(&self, roster: &Roster, names: &[String], accepts_loss: bool) -> Vec<(NodeId, Incarnation)> {
         let named = roster.members.iter().filter(|member| names.contains(&member.profile.name));
         let answers = named.filter_map(|member| Some((member.id, self.get(member.id)?)));
-        answers.filter(|(_, said)| accepts_loss || !said.damaged).map(|(id, said)| (id, said.incarnation)).collect()
+        let is_damaged = roster.damage_test(|id| self.get(id));
+        answers
+            .filter(|&(_, said)| accepts_loss || !is_damaged(said))
+            .map(|(id, said)| (id, said.incarnation))
+            .collect()
     }
 }

@@ -4,11 +4,11 @@ use super::{Store, Stored};
 use crate::context::Context;
 use crate::log::anchor::{Folder, Verdict};
 use crate::types::rules::successor;
-use crate::types::tie::Tie;
+use crate::types::tie::{Invitation, Tie};
 use crate::types::{Config, StartError, Term};
 use rand::Rng;
 
-const IN_DOUBT: &str = "this machine's node ran on an empty or damaged folder before it got this one, and cannot tell it from \
+const IN_DOUBT: &str = "this machine's node ran on an empty folder before it got this one, and has no earlier anchor to tell it from \
                         an old copy, so it catches up before it counts. If the cluster does not go on, and the folder is this \
                         node's latest, stop the node, remove its anchor, and start it again";
 
@@ -32,7 +32,7 @@ impl Stored {
         let is_unreadable = self.damage_through > self.floor && !was_readmitted;
         let roster = self.identity.as_ref().map(|(_, roster)| &**roster);
         let folder = Folder { floor: self.floor, roster, is_damaged: self.damaged };
-        match self.anchors.judge(cx, config, &folder, &mut self.segment) {
+        match self.anchors.judge(cx, config, &folder, &mut self.segment)? {
             Verdict::Verified(earlier) if !is_unreadable => {
                 cx.incarnation = successor(earlier, cx.rng.random());
                 cx.info("restart_verified", "the data folder has all that this node ever synced".into());
@@ -49,6 +49,7 @@ impl Stored {
         let outgrown =
             self.identity.take_if(|(_, old)| tie.is_some_and(|tie| tie.has_outgrown(old.cluster, old.chain.era())));
         self.acquaintances = outgrown.map(|(_, old)| old);
+        self.anchors.invitation.take_if(|_| is_unreadable);
         self.damaged |= is_unreadable || self.identity.is_none();
         if self.anchors.is_wary && !self.damaged {
             cx.warn("folder_in_doubt", IN_DOUBT.into());
@@ -88,5 +89,15 @@ impl Store {
     /// Has a record written, though there is nothing to keep yet.
     pub fn anchor_run(&mut self) {
         self.awaits_anchor = true;
+    }
+
+    pub fn accept_invitation(&mut self, invitation: Invitation) {
+        self.state.anchors.invitation = Some(invitation);
+        self.awaits_anchor |= self.synced_invitation() != Some(invitation);
+    }
+
+    /// The one that the anchor on disk has.
+    pub fn synced_invitation(&self) -> Option<Invitation> {
+        self.state.anchors.synced_invitation()
     }
 }

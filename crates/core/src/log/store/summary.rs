@@ -63,7 +63,7 @@ impl Stored {
             let is_old = |it: &Summary| {
                 it.seal.last_wave <= checkpoint && it.seal.end <= len && !self.anchors.dispute(segment, it.seal)
             };
-            let may_skip = is_intact && !self.anchors.newest_claimed().contains(&Some(segment));
+            let may_skip = is_intact && !self.anchors.end_in(segment);
             match (firsts.remove(&segment).filter(|_| may_skip && summary.as_ref().is_some_and(is_old)), summary) {
                 (Some((first, secret)), Some(Summary { seal, blocks, blobs, missing, .. })) => {
                     self.secret = secret;

@@ -35,11 +35,15 @@ struct Story {
     machine: Machine,
     /// The machine after each run.
     images: Vec<Machine>,
+    /// Likewise, [`Self::last_sound`].
+    sound_before: Vec<Option<usize>>,
     /// The cluster's.
     roster: Option<Arc<Roster>>,
     wave: Wave,
     /// It has gone back to an image and has not voted since, so it counts against `old_images_max`.
     has_escaped: bool,
+    /// The run after which it last had a sound folder, unless its anchors were lost since.
+    last_sound: Option<usize>,
 }
 
 fn rebooted(machine: &Machine) -> Machine {
@@ -93,6 +97,13 @@ impl Story {
         // No copy is from its last three seconds.
         cx.now.mono_us += 3_000_000;
         self.serve(&mut cx, &mut store);
+        self.last_sound = match fate {
+            _ if !store.testimony(&cx).damaged => Some(self.images.len()),
+            Fate::Replaced => None,
+            Fate::OldImage(run) => self.sound_before[run],
+            _ => self.last_sound,
+        };
+        self.sound_before.push(self.last_sound);
         self.images.push(self.machine.clone());
         self
     }
@@ -130,14 +141,18 @@ impl Story {
 
     fn check_copies(&self) {
         let (newest, records) = self.machine.segments.last_key_value().unwrap();
+        // Nothing rests on the runs since, so this folder is as good as the present one.
+        let sound = self.last_sound.and_then(|run| self.images[run].segments.last_key_value());
         for machine in [self.machine.clone(), rebooted(&self.machine)] {
             let is_sound = is_believed(&machine);
             for (run, Machine { segments, .. }) in self.images.iter().enumerate() {
                 let mut merged = machine.clone();
                 merged.segments.extend(segments.clone());
                 // Two runs on one image may write the same. Then nothing of this one is missing.
-                let is_whole = segments.get(newest).is_some_and(|bytes| bytes.starts_with(records));
+                let has = |(id, records): (_, &Vec<u8>)| segments.get(id).is_some_and(|it| it.starts_with(records));
+                let is_whole = has((newest, records)) || sound.is_some_and(has);
                 let copy = Machine { segments: segments.clone(), ..machine.clone() };
+                assert!(self.last_sound != Some(run) || is_believed(&copy), "run {run}'s after {:?}", self.told);
                 assert!(is_whole || !is_believed(&copy), "run {run}'s folder after {:?}", self.told);
                 let is_harmless = is_sound && merged.segments.last_key_value() == Some((newest, records));
                 let is_excused = is_whole || is_harmless || self.has_escaped;
@@ -174,12 +189,59 @@ fn a_folder_that_has_been_on_another_machine_is_believed_on_its_return() {
 }
 
 #[test]
-fn a_folder_that_follows_an_empty_run_is_in_doubt_until_it_votes_or_its_anchor_is_removed() {
-    for fate in [Fate::Replaced, Fate::Wiped] {
-        let moved = Story::begun().then(fate, Reach::Waits).then(Fate::OldCopy(2), Reach::Waits);
-        let restarted = moved.then(Fate::Killed, Reach::Waits).then(Fate::Rebooted, Reach::Hears);
-        assert!(!is_believed(&restarted.machine));
-        assert!(is_believed(&Machine { on_disk: vec![], ..rebooted(&restarted.machine) }));
-        assert!(is_believed(&restarted.then(Fate::Killed, Reach::Votes).machine));
+fn a_folder_that_comes_to_a_new_machine_after_an_empty_run_is_in_doubt_until_it_votes_or_its_anchor_is_removed() {
+    let moved = Story::begun().then(Fate::Replaced, Reach::Waits).then(Fate::OldCopy(2), Reach::Waits);
+    let restarted = moved.then(Fate::Killed, Reach::Waits).then(Fate::Rebooted, Reach::Hears);
+    assert!(!is_believed(&restarted.machine));
+    assert!(is_believed(&Machine { on_disk: vec![], ..rebooted(&restarted.machine) }));
+    assert!(is_believed(&restarted.then(Fate::Killed, Reach::Votes).machine));
+}
+
+#[test]
+fn a_volume_that_is_mounted_late_counts_as_after_a_reboot() {
+    let home = Story::begun();
+    let (before, _) = home.machine.start(98);
+    let mut volumes = vec![];
+    for reach in [Reach::Waits, Reach::Hears, Reach::CatchesUp] {
+        let empty = home.clone().then(Fate::Wiped, reach).then(Fate::Killed, reach).then(Fate::Rebooted, reach);
+        volumes.push(Machine { segments: home.machine.segments.clone(), ..empty.machine });
+        // This volume has the anchor on disk too.
+        let in_memory = home.clone().then(Fate::Replaced, reach).machine.in_memory;
+        volumes.push(Machine { in_memory, ..home.machine.clone() });
     }
+    for machine in volumes {
+        let (cx, store) = machine.start(99);
+        assert!(
+            !store.testimony(&cx).damaged && cx.incarnation == 99 << 32 && !continues(before.incarnation, 99 << 32)
+        );
+    }
+}
+
+#[test]
+fn an_image_that_the_anchor_in_memory_has_convicted_stays_convicted() {
+    let Story { machine, images, .. } = Story::begun();
+    let mut rolled_back = Machine { in_memory: machine.in_memory, ..images[0].clone() };
+    let (mut cx, mut store) = rolled_back.start(98);
+    store.anchor_run();
+    rolled_back.serve(&mut cx, &mut store);
+    assert!(!is_believed(&Machine { segments: images[0].segments.clone(), ..rebooted(&rolled_back) }));
+}
+
+#[test]
+fn an_invitation_outlasts_reboots_but_not_the_loss_of_the_folder() {
+    let invitation = crate::types::tie::Invitation { cluster: 1, wave: 0 };
+    let mut machine = Machine::default();
+    let restart = |machine: &mut Machine, is_invited: bool| {
+        *machine = rebooted(machine);
+        let (mut cx, mut store) = machine.start(machine.segments.len() as u64 + 1);
+        store.anchor_run();
+        if is_invited {
+            store.accept_invitation(invitation);
+        }
+        machine.serve(&mut cx, &mut store);
+        store.testimony(&cx).invitation
+    };
+    assert_eq!([true, false, false].map(|it| restart(&mut machine, it)), [Some(invitation); 3]);
+    machine.segments.pop_last();
+    assert_eq!([false, false].map(|it| restart(&mut machine, it)), [None; 2]);
 }
