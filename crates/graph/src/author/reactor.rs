@@ -321,10 +321,9 @@ impl Error {
             || self.cause.contains(WITHOUT_DATES)
     }
 
-    /// Whether it has arisen in this keyed total, which has passed on the dates of the amounts that cause it.
-    pub(crate) fn is_dated_by(&self, total: &str) -> bool {
-        let own = self.cause.strip_prefix(total).and_then(|rest| rest.strip_prefix(": "));
-        own.is_some_and(|own| [UNPRICED, IN_DOUBT].contains(&own))
+    /// The keyed total in which it has arisen, if that has passed on the dates of the amounts that cause it.
+    pub(crate) fn dated_by(&self) -> Option<&str> {
+        [UNPRICED, IN_DOUBT].iter().find_map(|own| self.cause.strip_suffix(own)?.strip_suffix(": "))
     }
 
     /// An input's error, if it is of that sort.

@@ -73,6 +73,12 @@ impl Graph {
         mappings
     }
 
+    /// Whether each key of a keyed total gets the amounts of some plain signal, once it exists.
+    pub(crate) fn shares_plain_amounts(&self, id: SignalId) -> bool {
+        let is_plain = |input: SignalId| input.index() < self.len() && self.space(input).is_none();
+        self.space(id).is_some() && !self.is_source(id) && self.meters(id).chain(self.reseated(id)).any(is_plain)
+    }
+
     fn past_and_present_prices(&self, reactor: SignalId) -> impl Iterator<Item = SignalId> {
         self.read_over_time(reactor).chain(self.changed_prices(reactor)).filter(|id| id.index() < self.len())
     }
@@ -118,6 +124,9 @@ impl Walk<'_> {
             for input in graph.meters(id).chain(graph.reseated(id)) {
                 if graph.is_source(input) || graph.has_own_amounts(input) || graph.keeps_series(input) {
                     self.add_facts(input, reach);
+                }
+                if graph.shares_plain_amounts(input) {
+                    self.add(input, reach, Use::VALUE);
                 }
                 // A keyed total that divides keeps only its numerators.
                 let is_kept = graph.is_source(input) || graph.gathers(input) || graph.has_own_kind(input);

@@ -430,7 +430,7 @@ impl Graph {
     }
 
     /// The other inputs.
-    fn meters(&self, reactor: SignalId) -> impl Iterator<Item = SignalId> {
+    pub(crate) fn meters(&self, reactor: SignalId) -> impl Iterator<Item = SignalId> {
         self.ported(reactor).filter(|(_, port)| !port.reads_past).map(|(input, _)| input)
     }
 

@@ -160,7 +160,12 @@ impl SourcePart {
         let sample = |(key, (stamp, value)): (u64, &(u64, Value))| {
             Sample::undated(key, value.clone(), Arrival { wave: 1, time_ms: time_of(*stamp), behind_ms: 0 })
         };
-        self.tracks.set(&source.tracks, &self.book.series, || self.undated.iter().map(sample).collect());
+        let (standing, series) = (|| Vec::from_iter(self.undated.iter().map(sample)), &mut self.book.series);
+        // It begins to keep undated updates, and each key's last one holds on.
+        if source.rules.keeps_undated && series.lost().undated.map_or(0, |lost| lost.end) < self.unkept_until_ms {
+            series.begin_after(0..self.unkept_until_ms, standing());
+        }
+        self.tracks.set(&source.tracks, series, standing);
         self.must_note_horizon = source.rules.expiry.is_some() && !self.book.has_noted_horizon();
         self.tracked = self.tracks.sorts().map(|of| (of, Amounts::default())).collect();
     }

@@ -183,7 +183,7 @@ impl<'a> Sheet<'a> {
 
     /// While what the reactor has `shown` is unknown, and for no particular period, any statement may be out of date.
     pub fn push_statements(&mut self, key: u64, rows: Vec<SeriesRow>, shown: Option<&Value>, name: &str) {
-        let is_unknown = |error: Error| error.is_unknown() && !error.is_dated_by(name);
+        let is_unknown = |error: Error| error.is_unknown() && error.dated_by() != Some(name);
         let unknown = shown.filter(|shown| shown.is_error() && i64::from_value(shown).is_err_and(is_unknown));
         for row in rows {
             self.push(key, SeriesRow { value: unknown.cloned().unwrap_or(row.value), ..row });

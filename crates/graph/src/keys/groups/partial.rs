@@ -3,7 +3,7 @@
 use super::grouping::Grouping;
 use super::lookup::typed;
 use super::report::Report;
-use crate::keys::metering::value_of;
+use crate::keys::metering::{is_dated, value_of};
 use crate::keys::{KeyMap, KeyedWave, Operator, Output, PartView, Reach};
 use crate::standard::NO_GROUP;
 use crate::{Error, ExactSum, IntSum, Number, SignalId, Value};
@@ -136,7 +136,7 @@ impl<N: Number> Operator for PartialSum<N> {
             doubts.entry(*key).add_sum(more);
             (doubts.get(*key) == Some(&IntSum::default())).then(|| doubts.remove(*key));
         }
-        let (values, name) = (part.values(inputs.summed), part.wave.graph().name(inputs.summed));
+        let (values, graph) = (part.values(inputs.summed), part.wave.graph());
         for key in inputs.changed().into_iter().merge(doubted.into_iter().map(|(key, _)| key)).dedup() {
             let value = values.get(key);
             if !is_by_amounts {
@@ -144,7 +144,8 @@ impl<N: Number> Operator for PartialSum<N> {
             }
             // Doubts tell which groups an error concerns. Any other shows in the key's present group.
             let is_dated = |cause: &Arc<str>| {
-                is_by_amounts && (doubts.get(key).is_some() || Error::passed_on(cause.clone()).is_dated_by(name))
+                is_by_amounts
+                    && (doubts.get(key).is_some() || is_dated(&Error::passed_on(cause.clone()), graph, inputs.summed))
             };
             let error = match value {
                 Some(Value::Error(cause)) if !is_dated(cause) => Some((inputs.group(key, false), cause.clone())),

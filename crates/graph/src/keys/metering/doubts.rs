@@ -3,6 +3,7 @@
 use crate::keys::{KeyMap, KeyedWave};
 use crate::metering::piece::{Factor, Original, Piece, Scalar};
 use crate::store::Lost;
+use crate::{Error, Graph, SignalId};
 use crate::{ExactSum, IntSum};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -54,4 +55,17 @@ pub(super) fn doubt_about(part: Piece) -> Piece {
         _ => (Original::Even(size((part.until_ms - part.at_ms) as i64)), Factor::ONE),
     };
     Piece { original, factor, ..part }
+}
+
+/// Whether doubts have told the total's readers which amounts this error of it concerns. They pass through standard totals.
+pub(crate) fn is_dated(error: &Error, graph: &Graph, total: SignalId) -> bool {
+    let (Some(origin), mut unvisited) = (error.dated_by(), vec![total]) else { return false };
+    while let Some(id) = unvisited.pop() {
+        if graph.name(id) == origin {
+            return true;
+        }
+        let passes_doubts = graph.space(id).is_some() && !graph.is_source(id) && !graph.has_own_kind(id);
+        unvisited.extend(passes_doubts.then(|| graph.meters(id)).into_iter().flatten());
+    }
+    false
 }

@@ -19,7 +19,7 @@ mod wiring;
 
 pub(crate) use bill::KeyedBill;
 pub(crate) use close::KeyedClose;
-pub(crate) use doubts::doubts_of;
+pub(crate) use doubts::{doubts_of, is_dated};
 pub(crate) use grain::{Bounds, Grain, Teller, common};
 pub(crate) use intake::{Intake, KeyNews, value_of};
 pub(crate) use linear::KeyedLinear;

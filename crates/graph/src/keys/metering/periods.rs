@@ -1,6 +1,6 @@
 //! What `so_far` and `close` share by key: a small row with each key's periods, and one wake-up for each part.
 
-use super::doubts::doubts_of;
+use super::doubts::{doubts_of, is_dated};
 use super::grain::{common, period_of};
 use super::intake::KeyNews;
 use super::pull::join;
@@ -218,8 +218,9 @@ impl<N: Number, K: PeriodKind<N>> Operator for ByPeriods<N, K> {
             let (mut periods, mut doubts) = (row.unpack::<N, K>(), rows.doubts.remove(key).unwrap_or_default());
             let settled = self.follow(part, &mut news, &mut periods, &mut doubts).and_then(|calendar| {
                 // Its doubts may all lie before this reactor's wiring.
-                let total = facts.graph().name(facts.graph().inputs(intake.id)[0]);
-                let is_dated = |it: &Error| it.is_dated_by(total) || (it.is_unknown() && !doubts.periods.is_empty());
+                let (graph, total) = (facts.graph(), facts.graph().inputs(intake.id)[0]);
+                let is_dated =
+                    |it: &Error| is_dated(it, graph, total) || (it.is_unknown() && !doubts.periods.is_empty());
                 let is_dated = input.as_ref().is_err_and(is_dated);
                 let last_ms = news.amounts.times().end.checked_sub(1);
                 let now = Now { calendar, clock_ms, input: if is_dated { Ok(()) } else { input }, last_ms };

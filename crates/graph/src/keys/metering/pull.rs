@@ -95,6 +95,8 @@ impl Puller {
             part.wave.facts.own_amounts(id, tap.supply, times, &mut |piece| out.pieces.push(piece))
         } else if graph.is_source(id) {
             part.source(id).map(|source| pull_source(source, tap.supply, key, times, out))
+        } else if graph.shares_plain_amounts(id) && part.values(id).get(key).is_none() {
+            Some(Lost::default())
         } else if graph.divides(id) {
             let numerator = part.ledger(id).expect("a total that divides has one").numerator(key);
             let (terms, lost) = self.terms(id, sought, out);

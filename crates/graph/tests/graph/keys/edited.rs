@@ -20,6 +20,20 @@ fn an_edit_is_refused_if_any_part_lacks_the_updates_of_its_date() {
 }
 
 #[test]
+fn an_undated_update_holds_on_when_an_edit_makes_its_source_a_price_or_a_mapping() {
+    let mut rig = KeyedRig::new(&["rate", "feeder_of", "wh"].map(|name| per("meter", json!({"name": name}))));
+    rig.write("rate", 7, 2, Some(NOW_MS - DAY_MS))
+        .write("rate", 7, 30, None)
+        .write("feeder_of", 7, 1, None)
+        .wave(NOW_MS);
+    let bill = per("meter", reactor("bill", "bill", &["rate", "wh"], json!({})));
+    let bills = per("group", reactor("bills", "group_sum", &["feeder_of", "bill"], json!({})));
+    rig.edit(json!({"reactors": [bill, bills]}), None, NOW_MS + 9).unwrap().wave(NOW_MS + 9);
+    rig.write("wh", 7, 5, Some(NOW_MS + 20)).wave(NOW_MS + 30);
+    assert_eq!([rig.json("bill"), rig.json("bills")], [json!({"7": 150}), json!({"1": 150})]);
+}
+
+#[test]
 fn a_migration_of_its_type_converts_each_key_and_its_readings() {
     #[derive(Default, Serialize, Deserialize)]
     struct Old(i64);

@@ -317,3 +317,39 @@ fn what_gathers_shows_an_error_once_a_part_of_its_partial_side_is_quarantined() 
         }
     }
 }
+
+#[test]
+fn a_key_that_has_only_a_mapping_moves_no_amount_of_a_plain_input() {
+    let mut rig = feeders(&[
+        source("fee", "sum"),
+        per("meter", source("extra", "sum")),
+        per("meter", plain("charged", "sum", &["used", "fee"])),
+        per("meter", plain("due", "sum", &["charged", "extra"])),
+        per("group", plain("dues", "group_sum", &["feeder_of", "due"])),
+    ]);
+    rig.write("fee", 0, 100, Some(THEN + HOUR)).write("extra", 8, 5, Some(THEN + HOUR)).wave(NOW);
+    rig.write("feeder_of", 7, 1, Some(THEN)).write("feeder_of", 8, 2, Some(THEN)).wave(NOW);
+    assert_eq!(rig.json("dues"), json!({"2": 5, NONE: 0}));
+    rig.write("dial", 7, 0, Some(THEN)).wave(NOW);
+    assert_eq!(rig.json("dues"), json!({"1": 100, "2": 5, NONE: 0}));
+}
+
+#[test]
+fn an_amount_without_a_price_spoils_no_reader_that_was_wired_after_its_time() {
+    let mut rig = feeders(&[
+        json!({"name": "spot", "initial": 3}),
+        per("meter", json!({"name": "plan_of"})),
+        per("meter", plain("price", "lookup", &["plan_of", "spot"])),
+        per("meter", plain("bill", "bill", &["price", "used"])),
+        per("meter", plain("due", "sum", &["bill"])),
+    ]);
+    rig.series("dial", 7, THEN, HOUR, &[0, 100]).write("plan_of", 7, 0, Some(THEN + HOUR)).wave(NOW);
+    let added = [
+        per("meter", daily("today", "so_far", "due")),
+        per("group", plain("dues", "group_sum", &["feeder_of", "due"])),
+    ];
+    rig.edit(json!({"reactors": added}), Some(THEN + HOUR), NOW).unwrap().wave(NOW);
+    rig.write("dial", 7, 110, Some(THEN + 2 * HOUR)).wave(NOW);
+    assert!(error(&rig.json("due")["7"]).contains("no price"));
+    assert_eq!([rig.json("today"), rig.json("dues")], [json!({"7": 0}), json!({NONE: 30})]);
+}

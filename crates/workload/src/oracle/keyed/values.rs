@@ -149,13 +149,20 @@ impl KeyJudge {
         right.check(shown.or(definition.is_total.then_some(&Value::Int(0)).filter(|_| !matches!(right, Right::Absent))))
     }
 
+    /// Whether a price has come for amounts that had expired, or an edit may need undated updates that were not kept.
+    fn may_lack_facts(&self, scene: Scene) -> bool {
+        self.retention.has_late_price || scene.facts.written.iter().any(|written| written.kept_from_ms > 0)
+    }
+
     fn is_in_doubt(&mut self, scene: Scene, id: SignalId) -> bool {
+        let may_lack_facts = self.may_lack_facts(scene);
         let sums = self.memo.sums(scene, &self.members, id, 0).0;
-        self.retention.has_late_price || sums.is_open || !sums.unpriced.is_empty()
+        sums.is_open || !sums.unpriced.is_empty() || may_lack_facts
     }
 
     fn judge_amounts(&mut self, scene: Scene, id: SignalId, key: u64) -> Result<(), String> {
         let (graph, definition, shown) = (scene.graph, &scene.facts.definitions[id.index()], scene.shown_of(id, key));
+        let may_lack_facts = self.may_lack_facts(scene);
         let (sums, are_new) = self.memo.sums(scene, &self.members, id, key);
         let read = match (scene.kind(id), graph.inputs(id)) {
             ("group_sum", &[mapping, input]) => scene.members(mapping, input, key),
@@ -168,7 +175,7 @@ impl KeyJudge {
                 inputs.iter().enumerate().filter(matters).map(|(_, &input)| scene.read(input, key)).collect()
             }
         };
-        let may_be_unknown = self.retention.has_late_price || read.iter().any(is_unknown);
+        let may_be_unknown = may_lack_facts || read.iter().any(is_unknown);
         // Without keys, a reactor cannot tell which periods lack a price.
         let waits = |shown| graph.space(id).is_none() && says(shown, "unknown, since") && read.contains(shown);
         let is_excused = shown.is_some_and(|shown| (may_be_forgotten(shown) && may_be_unknown) || waits(shown));
