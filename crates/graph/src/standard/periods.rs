@@ -140,7 +140,7 @@ impl<N: Number> Follower<N> {
         if facts.is_edit_wave() {
             let former = calendar_of(facts, facts.graph().dated_before(), wave.params())?;
             pieces().filter(|piece| piece.phase == Phase::Former).try_for_each(|piece| periods.add(&piece, &former))?;
-            calendar.differs_from(&former).into_iter().for_each(|from_ms| periods.start_anew(from_ms));
+            calendar.differs_from(&former).into_iter().try_for_each(|from_ms| periods.start_anew(from_ms, calendar))?;
         }
         pieces().filter(|piece| piece.phase != Phase::Former).try_for_each(|piece| periods.add(&piece, calendar))?;
         if let Some(opening) = &mut self.opening {

@@ -2,7 +2,6 @@
 
 use super::kinds::{Verdict, View, is_unknown, says};
 use super::number::Number;
-use super::rules::calendar::Calendar;
 use super::rules::definition::Definition;
 use super::rules::growth::Part;
 use serde::Deserialize;
@@ -15,7 +14,6 @@ use wavefront_graph::Value;
 pub struct PeriodSums {
     /// `None` for a `so_far`.
     settle_after_ms: Option<u64>,
-    calendar: Option<Calendar>,
     /// By the period's end.
     amounts: BTreeMap<u64, Number>,
     reach_ms: u64,
@@ -41,14 +39,12 @@ impl PeriodSums {
     pub fn new(kind: &str, params: &Json) -> Self {
         Self {
             settle_after_ms: (kind == "close").then(|| params["settle_after_ms"].as_u64().unwrap_or(0)),
-            calendar: Calendar::new(params),
             ..Self::default()
         }
     }
 
     pub fn inherit(&mut self, earlier: Self) {
-        let unstated_ms = earlier.unstated_ms.filter(|_| self.calendar == earlier.calendar);
-        *self = Self { settle_after_ms: self.settle_after_ms, calendar: self.calendar.take(), unstated_ms, ..earlier };
+        *self = Self { settle_after_ms: self.settle_after_ms, ..earlier };
     }
 
     fn amount(&self, end_ms: u64) -> Number {
@@ -102,7 +98,7 @@ impl PeriodSums {
             self.shown = Some(shown.clone());
             return Ok(());
         }
-        let mut unstated_ms = *self.unstated_ms.get_or_insert(view.now.date_ms);
+        self.unstated_ms.get_or_insert(view.now.date_ms);
         self.has_overflowed |= self.amounts.values().any(|amount| amount.to_value().is_none());
         let (input, due_ms) =
             (&view.values[view.inputs()[0].index()], view.now.date_ms.saturating_sub(settle_after_ms));
@@ -113,20 +109,26 @@ impl PeriodSums {
             return if self.has_overflowed || shown == input { Ok(()) } else { Err("its input is unknown".into()) };
         }
         if self.shown.replace(shown.clone()).as_ref() != Some(shown) {
-            return self.check_statement(view, definition, due_ms, shown);
+            return self.check_statement(view, definition, due_ms, shown).map(|()| _ = self.next_end_ms(definition));
         }
-        while let end_ms = definition.period_around(unstated_ms).1
-            && self.stated.contains_key(&end_ms)
-        {
-            (unstated_ms, self.unstated_ms) = (end_ms, Some(end_ms));
-        }
+        let ended = Some(self.next_end_ms(definition)).filter(|&end_ms| end_ms <= due_ms);
         let is_owed = |end_ms: &u64| match self.stated.get(end_ms) {
             Some((stated, _)) => !self.amount(*end_ms).agrees_with(*stated),
             None => *end_ms <= due_ms && !self.amount(*end_ms).agrees_with(Number::ZERO),
         };
-        let ended = Some(definition.period_around(unstated_ms).1).filter(|&end_ms| end_ms <= due_ms);
         let owed = self.amounts.keys().chain(self.stated.keys()).copied().find(is_owed).or(ended);
         owed.map_or(Ok(()), |end_ms| Err(format!("it owes a statement of {} up to {end_ms}", self.amount(end_ms))))
+    }
+
+    /// Moves on to the first period that is yet to close, by the present calendar.
+    fn next_end_ms(&mut self, definition: &Definition) -> u64 {
+        let unstated_ms = self.unstated_ms.as_mut().expect("it has had a wave");
+        loop {
+            match definition.period_around(*unstated_ms).1 {
+                end_ms if self.stated.contains_key(&end_ms) => *unstated_ms = end_ms,
+                end_ms => return end_ms,
+            }
+        }
     }
 
     fn check_statement(

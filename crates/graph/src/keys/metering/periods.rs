@@ -171,7 +171,7 @@ impl<N: Number, K: PeriodKind<N>> ByPeriods<N, K> {
             restated.undo();
             news.amounts.extend(&restated);
             add(news.amounts, Phase::Former, former, periods, doubts)?;
-            from_ms.into_iter().for_each(|from_ms| periods.start_anew(from_ms));
+            from_ms.into_iter().try_for_each(|from_ms| periods.start_anew(from_ms, calendar))?;
             news.amounts.clear();
             join(&mut news.lost, intake.restate(Version::Present, &sought, news.amounts));
         }

@@ -34,7 +34,7 @@ pub(crate) trait Periods<N: Number> {
     fn add(&mut self, piece: &Piece, calendar: &Calendar) -> Result<()>;
 
     /// An edit gives it other periods from this bound on. Their amounts have been taken back, and will come again.
-    fn start_anew(&mut self, from_ms: u64);
+    fn start_anew(&mut self, from_ms: u64, calendar: &Calendar) -> Result<()>;
 
     /// All that each period has.
     fn amounts(&self) -> BTreeMap<u64, Booked<N::Sum>>;

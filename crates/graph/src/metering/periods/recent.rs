@@ -50,9 +50,10 @@ impl<N: Number> Periods<N> for RecentPeriods<N> {
         book::<N>(&kept, &mut self.periods, |time_ms| calendar.around(time_ms))
     }
 
-    fn start_anew(&mut self, from_ms: u64) {
+    fn start_anew(&mut self, from_ms: u64, _: &Calendar) -> Result<()> {
         self.periods.retain(|&end_ms, _| end_ms <= from_ms);
         self.first_ms = self.first_ms.min(from_ms);
+        Ok(())
     }
 
     fn amounts(&self) -> BTreeMap<u64, Booked<N::Sum>> {

@@ -71,10 +71,16 @@ impl<N: Number, L: StatedPeriods<N::Sum>> Periods<N> for Statements<N, L> {
         Ok(())
     }
 
-    fn start_anew(&mut self, from_ms: u64) {
+    fn start_anew(&mut self, from_ms: u64, calendar: &Calendar) -> Result<()> {
         if from_ms < self.fixed.end {
             self.fixed = self.stated.at_or_before(from_ms).map_or(0..0, |(end_ms, stated)| stated.start_ms..end_ms);
         }
+        // A period is known by its end. One that keeps it has its new start, even if no amount comes back to it.
+        for end_ms in Vec::from_iter(self.unstated.range(from_ms + 1..).map(|(&end_ms, _)| end_ms)) {
+            let period = self.around(end_ms - 1, calendar)?;
+            self.unstated.entry(period.end).and_modify(|booked| booked.start_ms = period.start);
+        }
+        Ok(())
     }
 
     fn amounts(&self) -> BTreeMap<u64, Booked<N::Sum>> {

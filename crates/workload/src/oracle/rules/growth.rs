@@ -7,6 +7,7 @@ use super::time::{Moment, NEVER};
 use super::tracks::{Metering, Quantity};
 use crate::oracle::number::Number;
 use crate::oracle::revised::Scope;
+use std::collections::BTreeSet;
 use wavefront_graph::SignalId;
 
 /// What an amount has between two cuts.
@@ -16,6 +17,7 @@ pub struct Part {
     pub at: Moment,
     /// Of the whole amount.
     pub end_ms: u64,
+    pub is_of_span: bool,
     pub value: Number,
     /// What it is cut from, which bounds how a float may be rounded.
     pub whole: Number,
@@ -53,14 +55,15 @@ pub fn spread(key: u64, amount: &Quantity, is_gone: bool, stretch: Stretch, cuts
     let (Quantity { at, length_ms, value, .. }, end_ms) = (*amount, amount.end_ms());
     let mut each = |part: Part| each(Part { value: if is_gone { -part.value } else { part.value }, ..part });
     if length_ms == 0 && stretch.has(at) && !value.is_none() {
-        return each(Part { key, at, end_ms, value, whole: value });
+        return each(Part { key, at, end_ms, is_of_span: false, value, whole: value });
     }
     let share = |whole: Number, ms: u64| whole * i128::from(ms - at.time_ms).into() / i128::from(length_ms).into();
     let before = |ms| increments(value).fold(Number::ZERO, |sum, whole| sum + share(whole, ms));
     let (mut from_ms, last_ms) = (at.time_ms.max(stretch.from_ms), end_ms.min(stretch.until_ms));
     while from_ms < last_ms {
         let until_ms = cuts(from_ms).min(last_ms);
-        each(Part { key, at: Moment::dated(from_ms), end_ms, value: before(until_ms) - before(from_ms), whole: value });
+        let (at, share) = (Moment::dated(from_ms), before(until_ms) - before(from_ms));
+        each(Part { key, at, end_ms, is_of_span: length_ms > 1, value: share, whole: value });
         from_ms = until_ms;
     }
 }
@@ -163,11 +166,17 @@ impl Facts {
     /// With a divisor, the growth between two times is the difference of the results for the totals before them.
     fn quotient(&self, id: SignalId, stretch: Stretch, cuts: Cuts, each: &mut dyn FnMut(Part)) {
         let bound = |ms| [stretch.from_ms, stretch.until_ms].into_iter().find(|&bound| bound > ms).unwrap_or(NEVER);
-        let (mut parts, mut total) = (Vec::new(), Number::ZERO);
-        self.weighted_inputs(id, Stretch { from_ms: 0, ..stretch }, &|ms| cuts(ms).min(bound(ms)), &mut |part| {
-            parts.push(part)
-        });
-        parts.sort_by_key(|part| (part.at.date_ms, part.at));
+        let cut_at = |dates: &BTreeSet<u64>| {
+            let (next, mut parts) = (|ms: u64| *dates.range(ms + 1..).next().unwrap_or(&NEVER), Vec::new());
+            let cuts = |ms| cuts(ms).min(bound(ms)).min(next(ms));
+            self.weighted_inputs(id, Stretch { from_ms: 0, ..stretch }, &cuts, &mut |part| parts.push(part));
+            parts
+        };
+        // An undated amount may have another price or divisor than the spans around it. It adds to what lies before it.
+        let (uncut, mut total) = (cut_at(&BTreeSet::new()), Number::ZERO);
+        let dates = BTreeSet::from_iter(uncut.iter().filter(|it| !it.at.is_dated()).map(|it| it.at.date_ms));
+        let mut parts = if dates.is_empty() { uncut } else { cut_at(&dates) };
+        parts.sort_by_key(|part| (part.at.date_ms, part.is_of_span, part.at));
         for part in parts {
             let (offset, divisor) = self.definitions[id.index()].form.at(part.at).offset_and_divisor();
             let value = (offset + total + part.value) / divisor - (offset + total) / divisor;
