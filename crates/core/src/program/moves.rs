@@ -9,7 +9,9 @@ use super::{Program, cell_state};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use wavefront_graph::{Engine, Graph, IdRuns, Kept, Recollections, SavedState, SignalId, SignalState, Use, Value};
+use wavefront_graph::{
+    Engine, Graph, IdRuns, Kept, Recollections, SavedState, SignalId, SignalState, Use, Value, WaveTime,
+};
 
 const WORK_NS_PER_SIGNAL: u64 = 300;
 
@@ -182,13 +184,13 @@ impl Bridge {
     }
 
     /// As [`Graph::judge`]. `contents` is as for [`Self::patches`].
-    pub fn judge(&self, contents: &[Option<SavedState>], clock_ms: u64) -> Result<Vec<SignalId>, String> {
+    pub fn judge(&self, contents: &[Option<SavedState>], time: WaveTime) -> Result<Vec<SignalId>, String> {
         if !self.is_edit() {
             return Ok(vec![]);
         }
         let kept: BTreeMap<_, Kept> = self.answers(Purpose::Judging, contents)?;
         let of_signal = |was| self.old.graph.holders_of(was).map(|it| kept[&it]).reduce(Kept::and).unwrap_or_default();
-        self.new.graph.judge(&self.old.graph, clock_ms, of_signal).map_err(|error| error.to_string())
+        self.new.graph.judge(&self.old.graph, time, of_signal).map_err(|error| error.to_string())
     }
 
     /// With any, the hold was only for these.

@@ -13,7 +13,7 @@ use crate::metering::quotient::Quotient;
 use crate::metering::tracks::Tracks;
 use crate::source::Sources;
 use crate::store::{Sample, Series};
-use crate::{Change, Graph, SignalId, Value, WaveTime};
+use crate::{Change, Graph, IntSum, SignalId, Value, WaveTime};
 use bytes::Bytes;
 use indexmap::IndexSet;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -42,6 +42,8 @@ pub(crate) struct SignalFacts {
     pub(super) faults: Faults,
     /// Of a user's running total that shows an error: its last value, and then what it has passed on since.
     pub(super) known_growth: Vec<Piece>,
+    /// Of a total that has no divisor yet: the sum of all its amounts, which decides how it rounds once it has one.
+    pub(super) undivided: IntSum,
 }
 
 impl SignalFacts {
@@ -55,7 +57,10 @@ impl SignalFacts {
     }
 
     pub(super) fn is_blank(&self) -> bool {
-        !self.is_kept_up() && self.faults == Faults::default() && self.known_growth.is_empty()
+        !self.is_kept_up()
+            && self.faults == Faults::default()
+            && self.known_growth.is_empty()
+            && self.undivided == IntSum::default()
     }
 }
 

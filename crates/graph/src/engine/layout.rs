@@ -193,7 +193,7 @@ impl Graph {
 
 /// Whether a reactor tells of its amounts.
 fn passes_on(graph: &Graph, id: SignalId) -> bool {
-    graph.wants_pieces(id) || graph.has_increments(id) || graph.has_own_amounts(id)
+    graph.wants_pieces(id) || graph.has_increments(id) || graph.has_own_amounts(id) || graph.keeps_numerator(id)
 }
 
 /// A hash of a reactor's kind, params and inputs, and of `more`. It means the same in another graph, and so tells who must run in it.

@@ -6,7 +6,8 @@ use super::{Facts, Slot, pieces};
 use crate::keys::Told;
 use crate::live::Role;
 use crate::metering::piece::{Phase, Piece};
-use crate::{Change, Data, SignalId, Sort, Value};
+use crate::metering::quotient::numerator_of;
+use crate::{Change, Data, IntSum, SignalId, Sort, Value};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -36,6 +37,8 @@ pub(crate) enum Tidings {
     Gathered(Bytes),
     /// One of those parts is quarantined.
     Stopped,
+    /// All that a reactor had passed on before the wave in which it begins to divide.
+    Undivided(IntSum),
 }
 
 impl Passed {
@@ -85,6 +88,7 @@ impl Circuit {
             Tidings::Piece(piece) => self.held.pieces.entry(slot).or_default().push(piece),
             Tidings::Quarters(sums) => self.held.pieces.entry(slot).or_default().extend(sums.into_pieces()),
             Tidings::Numerator(piece) => return self.held.numerators.entry(slot).or_default().push(piece),
+            Tidings::Undivided(sum) => return self.begin_dividing(slot, sum),
             Tidings::Keyed(told) => return self.keyed.hear(id, *told),
             Tidings::Gathered(gathered) => return self.hear_gathered(id, gathered),
             Tidings::Stopped => return self.stop_gathering(id),
@@ -127,7 +131,14 @@ impl Circuit {
         if self.held.graph.divides(id) {
             let numerator = pieces.iter().take_while(|_| self.held.graph.is_priced(id));
             self.passed_on.extend(numerator.map(|piece| (id, Passed(Tidings::Numerator(piece.clone())))));
+            let sum = self.held.facts.get_mut(&slot).map(|facts| std::mem::take(&mut facts.undivided));
+            if let Some(sum) = sum.filter(|sum| *sum != IntSum::default()) {
+                self.passed_on.push((id, Passed(Tidings::Undivided(sum))));
+                self.begin_dividing(slot, sum);
+            }
             pieces = self.divide(slot, pieces);
+        } else if self.held.graph.keeps_numerator(id) {
+            self.add_undivided(slot, &pieces);
         } else if duties.passes_on && self.held.graph.is_users(id) && !self.held.graph.has_increments(id) {
             let (signal, arrival) = (&self.board.signals[slot as usize], self.held.arrival());
             let (known, values) =
@@ -166,6 +177,24 @@ impl Circuit {
             pieces = pieces::condense(pieces, graph.has_increments(id) && graph.wants_pieces(id));
         }
         pieces.into_iter().map(Tidings::Piece).chain(quarters.into_iter().map(Tidings::Quarters))
+    }
+
+    fn add_undivided(&mut self, slot: u32, pieces: &[Piece]) {
+        let sum = &mut self.held.facts.entry(slot).or_default().undivided;
+        pieces.iter().for_each(|piece| piece.add_to::<i64>(sum));
+        // An earlier release kept only the value.
+        if self.held.is_edit_wave
+            && self.held.graph.upgrade().is_some_and(|upgrade| upgrade.wave == self.held.wave)
+            && let Value::Int(value) = self.board.signals[slot as usize].value
+        {
+            *sum = numerator_of(value, &self.held.graph, self.held.ids[slot as usize]);
+        }
+        self.unsaved.insert(slot);
+    }
+
+    fn begin_dividing(&mut self, slot: u32, undivided: IntSum) {
+        let quotient = self.held.facts.get_mut(&slot).and_then(|facts| facts.quotient.as_mut());
+        quotient.into_iter().for_each(|quotient| quotient.start_from(undivided));
     }
 
     /// Gives the amounts of a dividing reactor, if its quotient is kept here.

@@ -73,7 +73,12 @@ impl Circuit {
     fn start_import(&mut self, slot: u32, saved: SignalState, used: Use) -> Result<Value> {
         if used.covers(Use::FACTS) {
             let facts = scoped(&saved.chunks, || split_facts(&saved.state)).0?.0;
-            let shared = facts.map(|all| SignalFacts { faults: Default::default(), known_growth: Vec::new(), ..all });
+            let shared = facts.map(|all| SignalFacts {
+                faults: Default::default(),
+                known_growth: Vec::new(),
+                undivided: Default::default(),
+                ..all
+            });
             if self.start_facts(slot, shared, &saved.value, saved.outputs.last_change) {
                 self.held.imported_facts.push(slot);
             }
@@ -121,6 +126,7 @@ impl Circuit {
             (facts.series_begins & has_series, facts.record_begins & has_record);
         facts.series = has_series.then(|| facts.series.take().unwrap_or_default());
         facts.quotient = graph.divides(id).then(|| facts.quotient.take().unwrap_or_default());
+        facts.undivided = if graph.keeps_numerator(id) { facts.undivided } else { Default::default() };
         let is_gathered = graph.gathers(id) && graph.is_total(id);
         facts.ledger = is_gathered.then(|| Ledger::start(facts.ledger.take(), graph, id)).flatten();
         facts.record = has_record.then(|| facts.record.take().unwrap_or_default());

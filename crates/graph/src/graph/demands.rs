@@ -146,7 +146,10 @@ impl Graph {
     /// Whether it takes amounts from its present and former inputs.
     pub(super) fn takes_amounts(&self, id: SignalId) -> bool {
         self.has_dated_wiring(id)
-            && (self.setup(id).kind.traits.sort != Sort::Relaying || self.wants_pieces(id) || self.has_own_amounts(id))
+            && (self.setup(id).kind.traits.sort != Sort::Relaying
+                || self.wants_pieces(id)
+                || self.has_own_amounts(id)
+                || self.keeps_numerator(id))
     }
 
     pub(super) fn is_price(&self, id: SignalId) -> bool {
@@ -301,7 +304,11 @@ impl Demands {
             (self.by_signal[source.index()].is_price_source, pulls) = (true, pulls || sort == Sort::Adding);
         }
         if !setup.has_dated_wiring(natures[id.index()])
-            || (sort == Sort::Relaying && !own.wants_pieces && !keeps_amounts && !is_keyed)
+            || (sort == Sort::Relaying
+                && !own.wants_pieces
+                && !keeps_amounts
+                && !is_keyed
+                && !graph.keeps_numerator_by(id, setup))
         {
             return;
         }

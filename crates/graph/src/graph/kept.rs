@@ -3,6 +3,7 @@
 use crate::chunk::scoped;
 use crate::engine::{source_rules, split_facts};
 use crate::source::Sources;
+use crate::store::Series;
 use crate::{Graph, Kept, Result, SignalId, SignalState};
 
 impl Graph {
@@ -14,7 +15,7 @@ impl Graph {
             None if self.is_source(id) => self.kept_by_source(id, state),
             None => kept_of_reactor(state),
         };
-        scoped(&state.chunks, read).0.unwrap_or(Kept { has_updates: true, from_ms: u64::MAX, undated_until_ms: 0 })
+        scoped(&state.chunks, read).0.unwrap_or(Kept { has_updates: true, from_ms: u64::MAX, ..Kept::default() })
     }
 
     fn kept_by_source(&self, id: SignalId, SignalState { value, state, .. }: &SignalState) -> Result<Kept> {
@@ -26,6 +27,8 @@ impl Graph {
         Ok(Kept {
             has_updates: sources.has_updates(0),
             from_ms: sources.kept_from_ms(0),
+            has_dates: !sources.series(0).dated.is_blank(),
+            dated_from_ms: dated_from_ms(sources.series(0)),
             undated_until_ms: sources.undated_times(0).map_or(0, |times| times.end),
         })
     }
@@ -33,6 +36,12 @@ impl Graph {
 
 fn kept_of_reactor(state: &SignalState) -> Result<Kept> {
     let facts = split_facts(&state.state)?.0.filter(|it| !it.series_begins && !it.record_begins).unwrap_or_default();
+    let dated_from_ms = facts.series.as_ref().map_or(0, dated_from_ms);
     let from_ms = facts.series.map(|it| it.kept_from_ms()).max(facts.record.map(|it| it.kept_from_ms()));
-    Ok(Kept { has_updates: state.outputs.last_change > 0, from_ms: from_ms.unwrap_or(u64::MAX), undated_until_ms: 0 })
+    let (has_updates, from_ms) = (state.outputs.last_change > 0, from_ms.unwrap_or(u64::MAX));
+    Ok(Kept { has_updates, from_ms, dated_from_ms, ..Kept::default() })
+}
+
+fn dated_from_ms(series: &Series) -> u64 {
+    series.lost().dated.map_or(0, |lost| lost.end)
 }

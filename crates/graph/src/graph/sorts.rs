@@ -121,6 +121,16 @@ impl Graph {
         !self.is_source(id) && self.divides_by(id, self.setup(id))
     }
 
+    /// Whether it is a plain running total of ints that has a divisor, or that an edit could give one.
+    pub(crate) fn keeps_numerator(&self, id: SignalId) -> bool {
+        !self.is_source(id) && self.keeps_numerator_by(id, self.setup(id))
+    }
+
+    pub(super) fn keeps_numerator_by(&self, reactor: SignalId, setup: &Setup) -> bool {
+        let can_divide = setup.kind.traits.divisor.is_some() && setup.kind.output == i64::TYPE;
+        can_divide && self.is_total(reactor) && !self.has_parts(reactor)
+    }
+
     /// Whether it is a running total whose amounts cannot be told from its inputs' facts in the reader's engine. It keeps them.
     #[doc(hidden)]
     pub fn has_own_amounts(&self, id: SignalId) -> bool {

@@ -8,7 +8,7 @@ use crate::{Chunk, Kept, Result, SignalState, Value};
 /// The state's chunks are in scope.
 pub(crate) fn kept_by_part(state: &SignalState, is_source: bool) -> Result<Kept> {
     if !is_source || state.state.is_empty() {
-        return Ok(Kept { has_updates: state.outputs.last_change > 0, from_ms: u64::MAX, undated_until_ms: 0 });
+        return Ok(Kept { has_updates: state.outputs.last_change > 0, from_ms: u64::MAX, ..Kept::default() });
     }
     let (values, source): (KeyMap<Value>, SourcePart) = postcard::from_bytes(&state.state)?;
     Ok(source.kept(values.iter().next().is_some()))

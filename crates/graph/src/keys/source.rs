@@ -144,7 +144,7 @@ impl SourcePart {
     pub(super) fn kept(&self, has_values: bool) -> Kept {
         let series = &self.book.series;
         let has_updates = has_values || !series.dated.is_blank() || self.due_ms().is_some();
-        Kept { has_updates, from_ms: series.kept_from_ms().max(self.unkept_until_ms), undated_until_ms: 0 }
+        Kept { has_updates, from_ms: series.kept_from_ms().max(self.unkept_until_ms), ..Kept::default() }
     }
 
     pub(super) fn convert(&mut self, convert: &dyn Fn(&Value) -> Result<Value>) -> Result<()> {

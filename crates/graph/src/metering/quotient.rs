@@ -1,11 +1,11 @@
 //! The amounts of a running total of ints that divides. Its growth in [s, t) is F(t) − F(s), where F divides all that
 //! lies before a time. So an amount can change the rounding of every later one, and the numerator must be kept.
 
-use super::piece::{Divided, Original, Phase, Piece};
+use super::piece::{Arrival, Divided, Original, Phase, Piece};
 use super::pile::{Pile, quarter_hour_of};
 use super::step_at;
 use crate::store::Lost;
-use crate::{Dated, ExactSum, Graph, IntSum, SignalId};
+use crate::{Dated, ExactSum, Graph, IntSum, SignalId, Table};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -14,23 +14,23 @@ use std::sync::Arc;
 /// For a bill it keeps this many amounts with their own dates, and the older ones by quarter hour.
 const EXACT_MAX: usize = 500_000;
 
+/// The order in which terms add to a numerator.
+type Place = (u64, u64);
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Quotient {
     numerator: IntSum,
     terms: Pile<i64>,
-    /// `None` before the first amount.
-    kept: Option<Kept>,
+    /// The [strays](is_stray) among them, which are wired apart from the other terms of their time.
+    strays: Table<Place, (Arrival, IntSum)>,
+    /// From when the terms are kept as they came, which prices need. `None` before the first amount.
+    exact_from_ms: Option<u64>,
     /// The dates of the edits that have cut its amounts. No lump crosses one.
     cuts: BTreeSet<u64>,
-    /// The furthest that an undated amount has lain before its wave's time.
+    /// The furthest that a stray has lain before its wave's time.
     behind_ms: u64,
-}
-
-/// From when the terms are kept by quarter hour, which periods need, and from when as they came, which prices need.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Kept {
-    coarse_from_ms: u64,
-    exact_from_ms: u64,
+    /// Amounts before this time may have been forgotten when it began to divide.
+    lost_ms: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
@@ -60,22 +60,35 @@ impl Divisions {
     }
 }
 
-impl Kept {
-    const NOTHING: Self = Self { coarse_from_ms: u64::MAX, exact_from_ms: u64::MAX };
+/// Whether it is undated, and came while the clocks were behind wave time. It then lands among amounts that may have
+/// been summed by quarter hour. So it counts before all of that quarter hour, where the numerator is known.
+fn is_stray(term: &Piece) -> bool {
+    term.arrival.is_some_and(|arrival| arrival.behind_ms != 0)
+}
 
-    /// Keeps what the readers need, of amounts that are all yet to come.
-    fn widen(mut self, from_ms: u64, graph: &Graph, id: SignalId) -> Self {
-        if graph.wants_pieces(id) {
-            self.coarse_from_ms = self.coarse_from_ms.min(from_ms);
-        }
-        if graph.is_priced(id) {
-            self.exact_from_ms = self.exact_from_ms.min(from_ms);
-        }
-        self
-    }
+/// A term at the time at which it adds to the numerator.
+pub(crate) fn placed(term: Piece) -> Piece {
+    let at_ms = quarter_hour_of(term.from_ms).start;
+    if is_stray(&term) { Piece { at_ms, until_ms: at_ms + 1, from_ms: at_ms, to_ms: at_ms + 1, ..term } } else { term }
+}
+
+/// Of a term that has been [`placed`].
+pub(crate) fn place_of(term: &Piece) -> Place {
+    (term.from_ms, term.arrival.filter(|_| is_stray(term)).map_or(u64::MAX, |arrival| arrival.wave))
+}
+
+/// The sum of the amounts of a total that shows this value, and has no divisor.
+pub(crate) fn numerator_of(value: i64, graph: &Graph, id: SignalId) -> IntSum {
+    let division: Division = graph.read_params(graph.params(id)).unwrap_or_default();
+    IntSum::from(i128::from(value) - i128::from(division.offset))
 }
 
 impl Quotient {
+    /// Comes before the wave in which it begins to divide. What that wave does not restate stays in the numerator.
+    pub fn start_from(&mut self, undivided: IntSum) {
+        self.numerator = undivided;
+    }
+
     /// Turns a wave's growth of the numerator into that of the quotient. Call it in every edit's first wave too.
     pub fn take(
         &mut self,
@@ -85,12 +98,15 @@ impl Quotient {
         is_edit: bool,
         out: &mut Vec<Piece>,
     ) {
-        out.extend(numerator.extract_if(.., |piece| piece.is_unknown()));
-        if is_edit && self.kept.is_none() && graph.begins_to_divide(id) {
-            // Its readers cut its earlier amounts at the dates of earlier edits.
-            self.cuts.extend(graph.cuts());
+        let begins = is_edit && self.exact_from_ms.is_none() && graph.begins_to_divide(id);
+        for unknown in numerator.extract_if(.., |piece| piece.is_unknown()) {
+            self.lost_ms = self.lost_ms.max(if begins { unknown.to_ms } else { 0 });
+            out.push(unknown);
+        }
+        if begins {
             // These were passed on as they were.
-            out.extend(numerator.extract_if(.., |piece| piece.phase == Phase::Former));
+            let former = numerator.extract_if(.., |piece| piece.phase == Phase::Former);
+            out.extend(former.inspect(|piece| piece.add_to::<i64>(&mut self.numerator)));
         }
         if numerator.is_empty() && !is_edit {
             return;
@@ -100,35 +116,36 @@ impl Quotient {
         let before = before.as_ref().unwrap_or(&after);
         let restated_ms = graph.restates_from(id).filter(|_| is_edit);
         let cuts = [restated_ms, before.differs_from(&after)].into_iter().flatten();
-        if numerator.is_empty() && self.kept.is_none() {
-            return self.cuts.extend(cuts);
+        // What is given anew is also cut at the edit's other time, and where earlier edits have bounded its readers.
+        let anew_ms = if begins { Some(0) } else { cuts.clone().min() };
+        let bounds = anew_ms.into_iter().flat_map(|from_ms| graph.cuts().iter().filter(move |&&it| it > from_ms));
+        if numerator.is_empty() && self.exact_from_ms.is_none() {
+            return self.cuts.extend(cuts.chain(bounds.copied()));
         }
-        let Some(first_ms) = numerator
-            .iter()
-            .map(|piece| piece.from_ms)
-            .chain(cuts.clone().map(|it| it.saturating_sub(self.behind_ms)))
-            .min()
-        else {
+        let is_priced = graph.is_priced(id);
+        self.exact_from_ms.get_or_insert(if is_priced { 0 } else { u64::MAX });
+        let numerator = Vec::from_iter(numerator.into_iter().map(placed));
+        let changed = numerator.iter().map(|term| self.first_changed_by(term));
+        let Some((first_ms, wave)) = changed.chain(cuts.clone().map(|it| self.first_wired_from(it))).min() else {
             return;
         };
 
-        let mut kept = *self.kept.get_or_insert_with(|| Kept::NOTHING.widen(0, graph, id));
         // What is kept exactly may begin earlier after this wave.
-        let first_ms = self.start_for(first_ms);
-        let old = self.since(first_ms, before);
+        let first = (first_ms, wave).min((self.start_for(first_ms), u64::MAX));
+        let old = self.since(first, before);
         // No lump may join the edit's own wave to what lies before its date.
         let is_restated = |it: &Piece| it.phase == Phase::Restated || it.arrival.map(|it| it.wave) >= graph.edit_wave();
         let (restated, others): (Vec<_>, Vec<_>) = numerator.into_iter().partition(|it| is_edit && is_restated(it));
-        others.iter().for_each(|piece| self.add(piece, kept));
+        others.iter().for_each(|piece| self.add(piece));
         for cut_ms in cuts {
             self.cuts.insert(cut_ms);
             self.terms.end_lump_at(cut_ms);
-            kept = kept.widen(cut_ms, graph, id);
+            self.exact_from_ms = Some(self.exact_from_ms().min(if is_priced { cut_ms } else { u64::MAX }));
         }
-        restated.iter().for_each(|piece| self.add(piece, kept));
-        self.kept = Some(kept);
+        self.cuts.extend(bounds);
+        restated.iter().for_each(|piece| self.add(piece));
 
-        let (new, restated_ms) = (self.since(first_ms, &after), restated_ms.unwrap_or(u64::MAX));
+        let (new, restated_ms) = (self.since(first, &after), restated_ms.unwrap_or(u64::MAX));
         replace(old, new.iter().filter_map(|piece| piece.wired_in(0..restated_ms)), out);
         out.extend(
             new.iter().filter_map(|it| it.wired_in(restated_ms..u64::MAX)).map(|it| it.in_phase(Phase::Restated)),
@@ -138,38 +155,77 @@ impl Quotient {
 
     /// Visits its amounts in these times, and tells which it has no more.
     pub fn amounts(&self, times: Range<u64>, graph: &Graph, id: SignalId, each: &mut dyn FnMut(Piece)) -> Lost {
-        let pieces = self.since(times.start.saturating_sub(self.behind_ms), &Divisions::of(graph, graph.dated(), id));
+        let pieces = self.since(self.first_wired_from(times.start), &Divisions::of(graph, graph.dated(), id));
         pieces.iter().filter_map(|piece| piece.wired_in(times.clone())).for_each(each);
-        Lost { dated: self.kept.map(|kept| 0..kept.coarse_from_ms).filter(|lost| !lost.is_empty()), undated: None }
+        Lost { dated: Some(0..self.lost_ms).filter(|lost| !lost.is_empty()), undated: None }
     }
 
-    fn add(&mut self, piece: &Piece, kept: Kept) {
-        piece.add_to::<i64>(&mut self.numerator);
-        self.behind_ms = self.behind_ms.max(piece.arrival.map_or(0, |it| it.behind_ms.max(0) as u64));
-        if let Some(part) = piece.clip(kept.coarse_from_ms..kept.exact_from_ms) {
+    fn exact_from_ms(&self) -> u64 {
+        self.exact_from_ms.unwrap_or(u64::MAX)
+    }
+
+    /// No term before this place goes by the wiring of that time, or of a later one.
+    fn first_wired_from(&self, time_ms: u64) -> Place {
+        (time_ms.saturating_sub(self.behind_ms), 0)
+    }
+
+    fn first_changed_by(&self, term: &Piece) -> Place {
+        let is_summed = is_stray(term) && term.wired_times().start < self.exact_from_ms();
+        if is_summed { (term.from_ms, 0) } else { place_of(term) }
+    }
+
+    fn add(&mut self, term: &Piece) {
+        term.add_to::<i64>(&mut self.numerator);
+        if let Some(arrival) = term.arrival.filter(|_| is_stray(term)) {
+            return self.add_stray(term.from_ms, arrival, term.sum::<i64>());
+        }
+        if let Some(part) = term.clip(0..self.exact_from_ms()) {
             self.terms.add_coarsely(&part, |time_ms| stretch_of(&self.cuts, time_ms));
         }
-        piece.clip(kept.exact_from_ms..u64::MAX).into_iter().for_each(|part| self.terms.add(part));
+        term.clip(self.exact_from_ms()..u64::MAX).into_iter().for_each(|part| self.terms.add(part));
+    }
+
+    /// Unless a price needs them apart, those that no cut parts by wave time are one, with the first's arrival.
+    fn add_stray(&mut self, at_ms: u64, mut arrival: Arrival, mut sum: IntSum) {
+        self.behind_ms = self.behind_ms.max(arrival.time_ms.saturating_sub(at_ms));
+        let (is_exact, times) = (arrival.time_ms >= self.exact_from_ms(), stretch_of(&self.cuts, arrival.time_ms));
+        let waves = if is_exact { (arrival.wave, arrival.wave) } else { (0, u64::MAX) };
+        let is_alike = |(_, (other, _)): &(_, (Arrival, _))| times.contains(&other.time_ms);
+        let found = self.strays.range((at_ms, waves.0)..=(at_ms, waves.1)).find(is_alike);
+        if let Some((place, (other, earlier))) = found {
+            self.strays.remove(place);
+            arrival = if other.wave < arrival.wave { other } else { arrival };
+            sum.add_sum(&earlier);
+        }
+        if sum != IntSum::default() {
+            self.strays.insert((at_ms, arrival.wave), (arrival, sum));
+        }
     }
 
     fn make_room(&mut self) {
         while self.terms.exact_count() > EXACT_MAX
-            && let (Some(oldest), Some(kept)) = (self.terms.first_exact(), &mut self.kept)
+            && let Some(oldest) = self.terms.first_exact()
         {
-            kept.exact_from_ms = kept.exact_from_ms.max(quarter_hour_of(oldest.end).end);
-            self.terms.coarsen(kept.exact_from_ms, |time_ms| stretch_of(&self.cuts, time_ms));
+            let exact_from_ms = self.exact_from_ms().max(quarter_hour_of(oldest.end).end);
+            self.terms.coarsen(exact_from_ms, |time_ms| stretch_of(&self.cuts, time_ms));
+            self.exact_from_ms = Some(exact_from_ms);
         }
     }
 
     /// The latest time up to this one that no lump crosses.
     fn start_for(&self, from_ms: u64) -> u64 {
-        let is_exact = self.kept.is_some_and(|kept| kept.exact_from_ms <= from_ms);
-        if is_exact { from_ms } else { quarter_hour_of(from_ms).start }
+        if self.exact_from_ms() <= from_ms { from_ms } else { quarter_hour_of(from_ms).start }
     }
 
-    /// The quotient's amounts from this time's quarter hour on, in order.
-    fn since(&self, from_ms: u64, divisions: &Divisions) -> Vec<Piece> {
-        divisions.divide(self.terms.since(self.start_for(from_ms)), self.numerator)
+    /// The quotient's amounts from this place on, and those of a lump around it, in order.
+    fn since(&self, first: Place, divisions: &Divisions) -> Vec<Piece> {
+        let mut terms = self.terms.since(self.start_for(first.0));
+        for ((at_ms, _), (arrival, sum)) in self.strays.range(first..) {
+            let place = Piece { arrival: Some(arrival), ..Piece::point(at_ms, 0) };
+            Piece::of_sum::<i64>(&place, &sum, |piece| terms.push(piece));
+        }
+        terms.sort_by_key(place_of);
+        divisions.divide(terms, self.numerator)
     }
 }
 

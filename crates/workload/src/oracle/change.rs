@@ -3,7 +3,7 @@
 use super::doubts::{self, Doubt};
 use super::kinds::{Model, is_forgotten};
 use super::rules::Facts;
-use super::rules::definition::{Definition, Role};
+use super::rules::definition::{Definition, Listing, Role};
 use super::rules::edits::EditDate;
 use super::rules::time::{Moment, Onset};
 use super::{Memory, Oracle, edited_engine};
@@ -30,6 +30,19 @@ impl Oracle {
                 return Err(format!("the oracle cannot follow the migration of the type of {:?}", new.name(id)));
             }
             heirs[was.index()] = Some(id);
+        }
+        // Whether a cluster has forgotten what it may forget is its own matter.
+        let (unused, mut may_lack) = (&new.settlement().expect("the witness has settled it").unused, Vec::new());
+        for (id, doubt) in old.ids().zip(&self.state.doubts) {
+            let lacks_undated =
+                |it: &Listing| match it.takes_growth && !books.facts.definitions[it.input.index()].is_source() {
+                    true => may_lack.get(it.input.index()) != Some(&false),
+                    false => books.facts.updates(it.input).undated_count > 0,
+                };
+            let definition = &books.facts.definitions[id.index()];
+            let is_partial = doubt.kept_from_ms > 0 || definition.listings.iter().any(lacks_undated);
+            may_lack.push(definition.is_total && !definition.is_source() && is_partial);
+            books.facts.definitions[id.index()].counts_as_used = may_lack[id.index()] && !unused.contains(&id);
         }
         let before = books.facts.definitions[..old.len()].to_vec();
         let date = EditDate { wave: Onset { date_ms: time.clock_ms(), time_ms: time.time_ms }, from_ms };
@@ -114,10 +127,7 @@ fn doubt_the_past(
     }
     let mut partial_tracks = Vec::new();
     for (id, reader) in graph.ids().zip(&facts.definitions) {
-        // What lay ahead of the clocks that were set back may have expired already.
-        let lacks_later = reader.listings.iter().any(|it| doubts[it.input.index()].kept_from_ms > time.clock_ms());
         let is_open = &mut doubts[id.index()].is_open;
-        *is_open |= lacks_later && time.clock_ms() < time.time_ms;
         let is_partial = |input: SignalId| facts.updates(input).kept_from_ms > 0;
         for listing in &reader.listings {
             let (input, was) = (&facts.definitions[listing.input.index()], &earlier[listing.input.index()]);

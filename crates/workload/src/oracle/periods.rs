@@ -2,8 +2,9 @@
 
 use super::kinds::{Verdict, View, is_unknown, says};
 use super::number::Number;
-use super::rules::definition::Definition;
+use super::rules::definition::{Definition, Listing};
 use super::rules::growth::Part;
+use super::rules::time::Moment;
 use serde::Deserialize;
 use serde_json::Value as Json;
 use std::cell::Cell;
@@ -98,7 +99,11 @@ impl PeriodSums {
             self.shown = Some(shown.clone());
             return Ok(());
         }
-        self.unstated_ms.get_or_insert(view.now.date_ms);
+        // One that an edit adds for a later date has no period before that.
+        let wired_ms =
+            |it: &Listing| if it.weights.at(Moment::dated(0)).is_empty() { it.weights.next_step(0) } else { 0 };
+        let first_ms = || definition.listings.iter().map(wired_ms).min().unwrap_or(0);
+        self.unstated_ms.get_or_insert_with(|| view.now.date_ms.max(first_ms()));
         self.has_overflowed |= self.amounts.values().any(|amount| amount.to_value().is_none());
         let (input, due_ms) =
             (&view.values[view.inputs()[0].index()], view.now.date_ms.saturating_sub(settle_after_ms));

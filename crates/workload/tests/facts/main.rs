@@ -9,8 +9,8 @@
 mod case;
 mod draw;
 mod forgetting;
-mod open;
 mod play;
+mod seeds;
 mod shrink;
 mod wild;
 

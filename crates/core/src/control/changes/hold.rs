@@ -22,11 +22,12 @@ use crate::types::{Micros, NodeId, Wave};
 use std::collections::BTreeMap;
 use std::mem::{replace, take};
 use std::sync::Arc;
+use wavefront_graph::WaveTime;
 
 pub struct Hold {
     /// The old program's last.
     pub wave: Wave,
-    clock_ms: u64,
+    pub time: WaveTime,
     bridge: Arc<Bridge>,
     shards: usize,
     transfers: Vec<Option<CellState>>,
@@ -51,11 +52,11 @@ enum Step {
 
 impl Hold {
     /// `shards` is how many the new program has.
-    pub fn new(cx: &Context, (wave, clock_ms): (Wave, u64), bridge: Arc<Bridge>, shards: usize) -> Self {
+    pub fn new(cx: &Context, (wave, time): (Wave, WaveTime), bridge: Arc<Bridge>, shards: usize) -> Self {
         let (transfers, advanced_us) = (vec![None; bridge.moves.transfers.len()], cx.mono_us());
         Self {
             wave,
-            clock_ms,
+            time,
             bridge,
             shards,
             transfers,
@@ -169,7 +170,7 @@ impl Hold {
             pack,
             bridge,
             shards: self.shards,
-            clock_ms: self.clock_ms,
+            time: self.time,
             transfers,
             found,
             packer,

@@ -13,7 +13,7 @@ use crate::types::Progress;
 use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
 use std::sync::Arc;
-use wavefront_graph::{Recollections, SignalId};
+use wavefront_graph::{Recollections, SignalId, WaveTime};
 
 const PREPARE_NS_PER_SIGNAL: u64 = 300;
 /// A migration gets one more `reactor_timeout_ms` for each so many bytes of state.
@@ -25,7 +25,7 @@ pub struct CarryOver {
     pub bridge: Arc<Bridge>,
     pub shards: usize,
     /// Of the old program's last wave.
-    pub clock_ms: u64,
+    pub time: WaveTime,
     /// Each with whether it is to be read.
     pub transfers: Vec<(CellState, bool)>,
     pub found: Found,
@@ -50,11 +50,11 @@ impl Task for CarryOver {
     }
 
     fn run(self, progress: &Progress, work_ns: &mut u64) -> Self::Outcome {
-        let Self { pack: Pack { mut draft, mut dedup_table }, bridge, shards, clock_ms, transfers, found, mut packer } =
+        let Self { pack: Pack { mut draft, mut dedup_table }, bridge, shards, time, transfers, found, mut packer } =
             self;
         let read = |(state, is_read): &(CellState, bool)| is_read.then(|| state.open(&found)).transpose();
         let contents = transfers.iter().map(read).collect::<Result<Vec<_>, _>>()?;
-        let unused = bridge.judge(&contents, clock_ms)?;
+        let unused = bridge.judge(&contents, time)?;
         let (mut patches, mut inherited, mut places) = (vec![], vec![], IndexSet::<usize, FxBuildHasher>::default());
         for (cell, Patch { saved, transfers }) in bridge.patches(&contents, work_ns)?.into_iter().enumerate() {
             patches.push(packer.pack(saved, progress, work_ns));

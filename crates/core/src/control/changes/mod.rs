@@ -300,7 +300,7 @@ impl Leader {
                 self.order_transfer(cx, &next.bridge, wave, number, (twin, allowed));
             }
         }
-        let hold = Hold::new(cx, (wave, self.clock.last_clock_ms()), next.bridge.clone(), self.shards_for(cx, new));
+        let hold = Hold::new(cx, (wave, self.clock.last()), next.bridge.clone(), self.shards_for(cx, new));
         self.changes.enter(cx, Stage::Holding(next, hold.into()));
     }
 
@@ -415,7 +415,13 @@ impl Leader {
     }
 
     fn switch(&mut self, cx: &mut Context, time: WaveTime) {
-        let Stage::Holding(Next { bridge, .. }, hold) = take(&mut self.changes.stage) else { return };
+        let Stage::Holding(next, hold) = take(&mut self.changes.stage) else { return };
+        if time.clock_ms() < hold.time.clock_ms() {
+            // An edit would hold from an earlier time than it was judged for, so the next hold judges it again.
+            self.peers.excuse_hold(cx, self.changes.since_us);
+            return self.changes.enter(cx, Stage::Offering(next));
+        }
+        let Next { bridge, .. } = next;
         let (carried, blob_refs) = hold.finish().expect("it is ready");
         let Carried { mut checkpoint, unused, .. } = *carried;
         let (program, wave) = (bridge.new.clone(), self.sequencer.last + 1);

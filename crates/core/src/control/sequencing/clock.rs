@@ -149,8 +149,8 @@ impl Clock {
         self.agreed_us = (is_borne_out || self.agreed_us.is_some()).then_some(cx.mono_us());
     }
 
-    pub fn last_clock_ms(&self) -> u64 {
-        self.last.clock_ms()
+    pub fn last(&self) -> WaveTime {
+        self.last
     }
 
     fn is_ahead(&self) -> bool {

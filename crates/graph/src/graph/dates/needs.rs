@@ -4,7 +4,8 @@ use super::chronicle::Amendment;
 use super::steps::Steps;
 use super::{Dated, Era, PriceForm, Settlement};
 use crate::error::excerpt;
-use crate::{Feed, Graph, GraphError, SignalId, SignalState, WaveTime};
+use crate::metering::QUARTER_HOUR_MS;
+use crate::{Feed, Graph, GraphError, SignalId, SignalState, Sort, WaveTime};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,8 +13,12 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Kept {
     pub has_updates: bool,
+    /// Whether any of them had a date.
+    pub has_dates: bool,
     /// Its updates, and the amounts of its tracks, can be told again from this time on.
     pub from_ms: u64,
+    /// The same for the dated ones alone.
+    pub dated_from_ms: u64,
     /// A source's undated updates all lie before this time.
     pub undated_until_ms: u64,
 }
@@ -22,10 +27,12 @@ impl Kept {
     /// What two parts of a signal tell together.
     #[must_use]
     pub fn and(self, other: Self) -> Self {
-        let from_ms = [self, other].iter().filter(|it| it.has_updates).map(|it| it.from_ms).max().unwrap_or(0);
+        let latest = |of: fn(Self) -> u64| [self, other].into_iter().filter(|it| it.has_updates).map(of).max();
         Self {
             has_updates: self.has_updates || other.has_updates,
-            from_ms,
+            has_dates: self.has_dates || other.has_dates,
+            from_ms: latest(|it| it.from_ms).unwrap_or(0),
+            dated_from_ms: latest(|it| it.dated_from_ms).unwrap_or(0),
             undated_until_ms: self.undated_until_ms.max(other.undated_until_ms),
         }
     }
@@ -42,6 +49,8 @@ struct Need {
 enum Needed {
     /// What this signal keeps.
     Kept(SignalId),
+    /// That this signal has had no such updates since the time to which the clocks have gone back.
+    Ahead(SignalId, Hindering),
     /// Its updates, which nothing keeps.
     Unkept(SignalId),
     /// The values of a price in the waves.
@@ -54,6 +63,15 @@ enum Needed {
     Unknowable(&'static str),
 }
 
+/// The updates that stand in an edit's way.
+#[derive(Clone, Copy)]
+enum Hindering {
+    Forgotten,
+    ForgottenDated,
+    Dated,
+    Undated,
+}
+
 const OWN_KIND: &str = "it is of your own kind, whose past cannot be worked out again";
 const REMOVED_INPUT: &str = "an input that it had then has been removed";
 const REMOVED_PRICE: &str = "its price of that time needs a signal that has been removed";
@@ -64,36 +82,98 @@ impl Graph {
     #[doc(hidden)]
     pub fn asked(&self, old: &Graph) -> Vec<SignalId> {
         let mut asked = self.maybe_unused();
-        self.each_need(|Need { of, .. }| {
-            if let Needed::Kept(id) | Needed::Unkept(id) | Needed::Waves(id) | Needed::Untraced(id, _) = of {
-                asked.extend(self.predecessor(id, old));
-            }
+        asked.extend(old.origins(asked.iter().copied()));
+        self.each_need(0, |Need { of, .. }| match of {
+            Needed::Kept(id) | Needed::Unkept(id) | Needed::Waves(id) => asked.extend(self.predecessor(id, old)),
+            Needed::Untraced(id, _) | Needed::Ahead(id, _) => asked.extend(self.predecessor(id, old)),
+            Needed::Removed(_) | Needed::Unknowable(_) => {}
         });
         asked.into_iter().collect()
     }
 
-    /// Refuses the latest edit if it needs facts from before `clock_ms` that are not kept. Gives [`Settlement::unused`].
+    /// Refuses the latest edit if it needs facts from before this `time` that are not kept. Gives [`Settlement::unused`].
     #[doc(hidden)]
     pub fn judge(
         &self,
         old: &Graph,
-        clock_ms: u64,
+        time: impl Into<WaveTime>,
         kept: impl Fn(SignalId) -> Kept,
     ) -> Result<Vec<SignalId>, GraphError> {
+        let time = time.into();
         let mut refusal = self.parted_ids().find(|&id| self.has_lost_a_mapping(id)).map(|id| {
             let problem = "a late reading would have no group without its former mapping: keep that source, \
                            or first let the new one hold for all times, with from_ms 0";
             GraphError::about(self.role(id), self.name(id), problem)
         });
-        self.each_need(|need| {
-            if refusal.is_none() && need.from_ms < clock_ms {
+        self.each_need(time.clock_ms(), |need| {
+            if refusal.is_none() && need.from_ms < time.time_ms.max(time.clock_ms()) {
                 refusal = self.lack(old, &need, &kept).map(|lack| {
                     let problem = format!("the edit cannot hold from {}, as {lack}", date(need.from_ms));
                     GraphError::about(self.role(need.reactor), self.name(need.reactor), problem)
                 });
             }
         });
-        refusal.map_or_else(|| Ok(self.maybe_unused().into_iter().filter(|&was| !kept(was).has_updates).collect()), Err)
+        refusal.map_or_else(|| Ok(self.unused(old, &kept)), Err)
+    }
+
+    /// A running total may have had amounts though its value never changed. If some of those may be forgotten, it
+    /// counts as used, since a wiring for all times would lack them.
+    fn unused(&self, old: &Graph, kept: &impl Fn(SignalId) -> Kept) -> Vec<SignalId> {
+        let mut unused = Vec::from_iter(self.maybe_unused().into_iter().filter(|&was| !kept(was).has_updates));
+        let mut partial = BTreeSet::new();
+        for was in old.totals_behind(unused.iter().copied()) {
+            let lacks_some = |input: SignalId| match old.tells_again(was, input) {
+                true => partial.contains(&input),
+                false => match self.find(old.name(input)) {
+                    Some(id) => self.kept_from_ms(id, kept(input)) > 0,
+                    None => kept(input).has_updates,
+                },
+            };
+            if old.dated().removed_until_ms(was) > 0 || old.ever_metered(was).any(lacks_some) {
+                partial.insert(was);
+            }
+        }
+        unused.retain(|was| !partial.contains(was));
+        unused
+    }
+
+    fn kept_from_ms(&self, id: SignalId, Kept { has_updates, from_ms, undated_until_ms, .. }: Kept) -> u64 {
+        // The edit may itself end the keeping of those.
+        let unkept_ms = if self.keeps_undated(id) { 0 } else { undated_until_ms };
+        if has_updates { from_ms.max(unkept_ms) } else { 0 }
+    }
+
+    /// The inputs from which it takes amounts, or once did.
+    fn ever_metered(&self, id: SignalId) -> impl Iterator<Item = SignalId> {
+        self.meters(id).chain(self.reseated(id))
+    }
+
+    /// Whether it is a plain running total whose amounts follow from those of its inputs.
+    fn has_only_amounts_of_inputs(&self, id: SignalId) -> bool {
+        !self.is_source(id) && self.is_total(id) && !self.has_own_kind(id) && !self.has_parts(id)
+    }
+
+    /// Whether the input works its amounts out again for the reader. If not, they must be kept.
+    fn tells_again(&self, reader: SignalId, input: SignalId) -> bool {
+        self.has_only_amounts_of_inputs(input) && self.feed(reader, input) == Feed::Amounts
+    }
+
+    /// Those of these signals that work their amounts out again, and all such that they ask in turn.
+    fn totals_behind(&self, signals: impl Iterator<Item = SignalId>) -> BTreeSet<SignalId> {
+        let mut found = BTreeSet::new();
+        let mut unvisited = Vec::from_iter(signals.filter(|&id| self.has_only_amounts_of_inputs(id)));
+        while let Some(id) = unvisited.pop() {
+            if found.insert(id) {
+                unvisited.extend(self.ever_metered(id).filter(|&input| self.tells_again(id, input)));
+            }
+        }
+        found
+    }
+
+    /// The signals whose kept updates those rest on. One may come several times.
+    fn origins(&self, signals: impl Iterator<Item = SignalId>) -> Vec<SignalId> {
+        let of_total = |id| self.ever_metered(id).filter(move |&input| !self.tells_again(id, input));
+        self.totals_behind(signals).into_iter().flat_map(of_total).collect()
     }
 
     /// Does what a leader does between the `old` graph's last wave and this one's first. `saved` gives the old states.
@@ -109,7 +189,7 @@ impl Graph {
         let ask = |was| (was, old.holders_of(was).map(&mut of_unit).reduce(Kept::and).unwrap_or_default());
         let kept = BTreeMap::from_iter(self.asked(old).into_iter().map(ask));
         let time = time.into();
-        let unused = self.judge(old, time.clock_ms(), |was| kept[&was])?;
+        let unused = self.judge(old, time, |was| kept[&was])?;
         self.settle(Settlement { wave, clock_ms: time.clock_ms(), time_ms: time.time_ms, unused });
         Ok(())
     }
@@ -143,15 +223,27 @@ impl Graph {
                 Some(format!("its price {:?} goes by the waves, and has been in none: {UNDATED}", name(id)))
             }
             Needed::Kept(id) | Needed::Waves(id) => {
-                let Kept { from_ms, undated_until_ms, .. } = kept_of(id).filter(|it| it.has_updates)?;
-                // The edit may itself end the keeping of those.
-                let from_ms = if self.keeps_undated(id) { from_ms } else { from_ms.max(undated_until_ms) };
+                let from_ms = self.kept_from_ms(id, kept_of(id)?);
                 (from_ms > need.from_ms).then_some(())?;
                 let remedy = match from_ms {
                     ..=crate::limits::AT_MS_MAX => format!("date it {} or later", date(from_ms)),
                     _ => UNDATED.to_owned(),
                 };
                 Some(format!("{:?} has forgotten updates of that time: {remedy}", name(id)))
+            }
+            Needed::Ahead(id, hindering) => {
+                let kept = kept_of(id).filter(|it| it.has_updates)?;
+                let until_ms = match hindering {
+                    Hindering::Forgotten => self.kept_from_ms(id, kept),
+                    Hindering::ForgottenDated => kept.dated_from_ms,
+                    Hindering::Dated if kept.has_dates => u64::MAX,
+                    Hindering::Dated => 0,
+                    Hindering::Undated if self.is_source(id) => kept.undated_until_ms,
+                    Hindering::Undated => u64::MAX,
+                };
+                let lack =
+                    format!("the clocks have been set back, and updates of {:?} cannot be counted anew", name(id));
+                (until_ms > need.from_ms).then(|| format!("{lack}: make it again once they have caught up"))
             }
             Needed::Unkept(id) => {
                 let lack = format!("the past updates of its input {:?} are not kept: {UNDATED}", name(id));
@@ -171,7 +263,53 @@ impl Graph {
         }
     }
 
-    fn each_need(&self, mut each: impl FnMut(Need)) {
+    /// What holds from the clocks lies before earlier waves, if those have been set back.
+    fn each_need_ahead(&self, clock_ms: u64, each: &mut impl FnMut(Need)) {
+        let (dated, mut forms) = (self.dated_in(Era::Unsettled), BTreeMap::new());
+        // A key's readings last for days, and its readers name what they lack.
+        for (&reactor, restated) in dated.restating().restated.iter().filter(|(id, _)| !self.has_parts(**id)) {
+            let amendment = self.dates.annals.amendments.get(&reactor);
+            let goes_by_the_wave = amendment.is_some_and(|it| it.goes_by_the_wave);
+            if self.edited_from_ms().is_some() && !goes_by_the_wave {
+                continue;
+            }
+            let mut need = |from_ms, signals: &[SignalId], hindering| {
+                let plain = signals.iter().filter(|&&id| !self.has_parts(id));
+                plain.for_each(|&id| each(Need { reactor, from_ms, of: Needed::Ahead(id, hindering) }));
+            };
+            let origins = |inputs: &[SignalId]| {
+                let (totals, own): (Vec<_>, Vec<_>) = inputs.iter().partition(|&&it| self.tells_again(reactor, it));
+                [own, self.origins(totals.into_iter())].concat()
+            };
+            let inputs = Vec::from_iter(restated.iter().map(|&(input, _)| input));
+            let own = inputs.iter().copied().filter(|&it| self.is_source(it) || self.is_tracking(reactor));
+            need(clock_ms, &Vec::from_iter(own), Hindering::ForgottenDated);
+            if let Some(amendment) = amendment.filter(|_| goes_by_the_wave) {
+                need(clock_ms, &origins(&inputs), Hindering::ForgottenDated);
+                // It may have taken them for final.
+                let had = BTreeSet::from_iter(self.dated_before().wires(reactor).into_iter().map(|wire| wire.input));
+                let former = amendment.seats.iter().map(|it| it.input).filter(|it| had.contains(it));
+                need(clock_ms, &origins(&Vec::from_iter(former)), Hindering::Dated);
+            }
+            // Undated amounts keep their wiring, but lie in the periods of their clocks. The open one runs to its end.
+            let follows = self.setup(reactor).kind.traits.sort == Sort::Following;
+            if follows && amendment.is_some_and(|it| it.measure.is_some()) {
+                need(clock_ms.next_multiple_of(QUARTER_HOUR_MS), &origins(&inputs), Hindering::Forgotten);
+            }
+            // It has summed those with the dated ones of their time, whose wiring changes.
+            if self.divides(reactor) {
+                need(clock_ms, &origins(&inputs), Hindering::Undated);
+            }
+            dated.each_price_need(reactor, clock_ms, &mut forms, &mut |from_ms, of| {
+                if let Needed::Waves(price) = of {
+                    need(from_ms, &[price], Hindering::Forgotten);
+                }
+            });
+        }
+    }
+
+    fn each_need(&self, clock_ms: u64, mut each: impl FnMut(Need)) {
+        self.each_need_ahead(clock_ms, &mut each);
         let Some(date_ms) = self.edited_from_ms() else { return };
         let (dated, mut forms) = (self.dated_in(Era::Unsettled), <[BTreeMap<_, _>; 2]>::default());
         let untraced_ms = self.upgrade().map_or(0, |upgrade| upgrade.untraced_ms);

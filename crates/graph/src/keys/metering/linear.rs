@@ -8,7 +8,7 @@ use crate::engine::pieces::condense;
 use crate::keys::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Run};
 use crate::metering::piece::Piece;
 use crate::metering::prices::Version;
-use crate::metering::quotient::replace;
+use crate::metering::quotient::{placed, replace};
 use crate::standard::LinearParams;
 use crate::{ExactSum, IntSum, Number, Result, Value};
 
@@ -92,7 +92,7 @@ impl<N: Number> Operator for KeyedLinear<N> {
 /// Turns the growth of a key's numerator into that of its quotient. Each amount can change the rounding of all later ones.
 fn divide(intake: &Intake, part: PartView, [before, after]: [IntSum; 2], KeyNews { key, amounts, lost }: &mut KeyNews) {
     let (Intake { id, puller, .. }, is_edit) = (intake, part.wave.facts.is_edit_wave());
-    let growth = Vec::from_iter(amounts.runs().flat_map(Run::pieces).chain(amounts.pieces.iter().cloned()));
+    let growth = Vec::from_iter(amounts.runs().flat_map(Run::pieces).chain(amounts.pieces.iter().cloned().map(placed)));
     let divisions = puller.divisions(part.wave, *id);
     let edited_ms = is_edit.then(|| divisions[0].differs_from(&divisions[1])).flatten();
     let firsts = growth.iter().map(|piece| piece.from_ms.min(piece.wired_times().start));

@@ -9,7 +9,7 @@ use crate::engine::{deeper, pieces, widen};
 use crate::keys::{Amounts, KeyedWave, PartView, Run, SourcePart};
 use crate::metering::piece::{Piece, Scalar};
 use crate::metering::prices::Version;
-use crate::metering::quotient::Divisions;
+use crate::metering::quotient::{Divisions, place_of, placed};
 use crate::metering::tracks::Tracks;
 use crate::store::Lost;
 use crate::{Data, IntSum, Number, SignalId, Sort, Tracking};
@@ -131,10 +131,22 @@ impl Puller {
 
     /// What a total divides from the start of the times on. The doubts go to `out`.
     pub(super) fn terms(&self, id: SignalId, sought: &Sought, out: &mut Amounts) -> (Vec<Piece>, Lost) {
-        let (since, mut terms) = (Sought { times: sought.times.start..u64::MAX, ..sought.each() }, Amounts::default());
-        let lost = self.pull_inputs(id, Version::Present, &since, &mut terms);
-        out.doubts.append(&mut terms.doubts);
-        (terms.runs().flat_map(Run::pieces).chain(terms.pieces.iter().cloned()).collect(), lost)
+        let (since, mut pulled) = (Sought { times: sought.times.start..u64::MAX, ..sought.each() }, Amounts::default());
+        let lost = self.pull_inputs(id, Version::Present, &since, &mut pulled);
+        let terms =
+            Vec::from_iter(pulled.runs().flat_map(Run::pieces).chain(pulled.pieces.iter().cloned().map(placed)));
+        // An undated term may lie before its wave's time, and rounds by all that lies between.
+        if let Some(first_ms) = terms
+            .iter()
+            .filter(|term| term.arrival.is_some())
+            .map(|term| term.from_ms)
+            .min()
+            .filter(|&it| it < since.times.start)
+        {
+            return self.terms(id, &Sought { times: first_ms..u64::MAX, ..since }, out);
+        }
+        out.doubts.append(&mut pulled.doubts);
+        (terms, lost)
     }
 
     /// The amounts that a numerator's last terms make, in order.
@@ -143,10 +155,11 @@ impl Puller {
         id: SignalId,
         version: Version,
         sought: &Sought,
-        mut terms: Vec<Piece>,
+        terms: Vec<Piece>,
         numerator: IntSum,
     ) -> impl Iterator<Item = Piece> + use<> {
-        terms.sort_by_key(|term| (term.from_ms, term.arrival.map(|arrival| arrival.wave)));
+        let mut terms = Vec::from_iter(terms.into_iter().map(placed));
+        terms.sort_by_key(|term| (place_of(term), term.arrival.map(|arrival| arrival.wave)));
         let (divisions, key) = (self.divisions(sought.part.wave, id), sought.key);
         let amounts = divisions[usize::from(version != Version::Former)].divide(terms, numerator);
         amounts.into_iter().map(move |piece| piece.of_key(key))

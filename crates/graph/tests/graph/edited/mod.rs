@@ -1,6 +1,7 @@
 //! Cases that users met around an edit, each with its right value.
 
 mod corrections;
+mod forgotten;
 mod moves;
 mod prices;
 

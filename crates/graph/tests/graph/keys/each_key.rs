@@ -194,8 +194,8 @@ impl Twins {
         self.time = self.time.then(time_ms, clock_ms);
         // Without a date, a key that has had no update would be wired for all times, but only in the plain graph.
         if let Some([keyed, plain]) = edit.map(both_forms) {
-            self.keyed.edit(keyed, Some(clock_ms), self.time).unwrap();
-            self.plain.edit(plain, Some(clock_ms), self.time).unwrap();
+            self.keyed.edit(keyed, Some(time_ms), self.time).unwrap();
+            self.plain.edit(plain, Some(time_ms), self.time).unwrap();
         }
         // Keys come one after the other.
         let keys = &KEYS[..KEYS.len().min(1 + self.keyed.wave as usize / 12)];

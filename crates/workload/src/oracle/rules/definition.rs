@@ -17,6 +17,8 @@ pub struct Definition {
     pub is_float: bool,
     /// Some reactor has lost it as an input.
     pub was_lost: bool,
+    /// At the latest edit, a cluster took it for used since it may lack some of its amounts.
+    pub counts_as_used: bool,
     /// The ways of metering it that began when a cluster may have lacked some of its updates.
     pub partial_tracks: Vec<Metering>,
     /// It has taken the place of a signal of its name, whose forms it has for the times before.

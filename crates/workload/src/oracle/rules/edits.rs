@@ -105,6 +105,7 @@ impl Facts {
         }
         let onset = |input: SignalId| match self.updates(input).meters.is_empty()
             && !self.definitions[input.index()].was_lost
+            && !self.definitions[input.index()].counts_as_used
         {
             true if date.from_ms.is_none() => Onset::ALWAYS,
             _ if reader.role == Role::Counts => date.wave,

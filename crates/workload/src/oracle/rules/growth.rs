@@ -169,14 +169,21 @@ impl Facts {
         let cut_at = |dates: &BTreeSet<u64>| {
             let (next, mut parts) = (|ms: u64| *dates.range(ms + 1..).next().unwrap_or(&NEVER), Vec::new());
             let cuts = |ms| cuts(ms).min(bound(ms)).min(next(ms));
-            self.weighted_inputs(id, Stretch { from_ms: 0, ..stretch }, &cuts, &mut |part| parts.push(part));
+            self.weighted_inputs(id, Stretch { scope: stretch.scope, ..Stretch::ALL }, &cuts, &mut |part| {
+                parts.push(part)
+            });
             parts
         };
         // An undated amount may have another price or divisor than the spans around it. It adds to what lies before it.
+        // While the clocks are behind, that is what lies before their quarter hour.
+        let place = |&Part { at, is_of_span, .. }: &Part| match at.date_ms == at.time_ms {
+            true => (at.date_ms, 1 + u8::from(is_of_span), at),
+            false => (at.date_ms - at.date_ms % 900_000, 0, at),
+        };
         let (uncut, mut total) = (cut_at(&BTreeSet::new()), Number::ZERO);
-        let dates = BTreeSet::from_iter(uncut.iter().filter(|it| !it.at.is_dated()).map(|it| it.at.date_ms));
+        let dates = BTreeSet::from_iter(uncut.iter().filter(|it| !it.at.is_dated()).map(|it| place(it).0));
         let mut parts = if dates.is_empty() { uncut } else { cut_at(&dates) };
-        parts.sort_by_key(|part| (part.at.date_ms, part.is_of_span, part.at));
+        parts.sort_by_key(place);
         for part in parts {
             let (offset, divisor) = self.definitions[id.index()].form.at(part.at).offset_and_divisor();
             let value = (offset + total + part.value) / divisor - (offset + total) / divisor;

@@ -16,16 +16,17 @@ impl Facts {
 
     /// The price of this moment, or else the next good one. Until there is one, an amount costs nothing.
     pub fn good_price(&self, bill: SignalId, mut at: Moment, scope: Scope) -> Number {
+        let lends_to_dated = Some(at.is_dated());
         loop {
             if let Some(price) = self.price(bill, at, scope) {
                 return price;
             }
             let update = self.next_update(bill, scope, |update| at.sees(update));
-            let edit = Some(self.next_definition(bill, at.time_ms)).filter(|&ms| ms != NEVER).map(Moment::dated);
+            let edit = Some(self.next_definition(bill, at)).filter(|&ms| ms != NEVER).map(Moment::dated);
             let Some(next) = update.into_iter().chain(edit).min() else { return Number::ZERO };
             // A calendar stays as far from the time as it was for the amount.
             let date_ms = next.time_ms.wrapping_add(at.date_ms).wrapping_sub(at.time_ms);
-            at = Moment { date_ms, is_before_waves: next.is_dated(), ..next };
+            at = Moment { date_ms, is_before_waves: next.is_dated(), lends_to_dated, ..next };
         }
     }
 
@@ -85,7 +86,7 @@ impl Facts {
         let rates =
             rules.filter_map(|rule| if let Rule::Tariff(it) = rule { Some(it.next_change(after_ms)) } else { None });
         let update = self.next_update(bill, scope, |update| update.time_ms <= after_ms);
-        rates.chain(update.map(|at| at.time_ms)).fold(self.next_definition(bill, after_ms), u64::min)
+        rates.chain(update.map(|at| at.time_ms)).fold(self.next_definition(bill, Moment::dated(after_ms)), u64::min)
     }
 
     pub fn updates_of_part(&self, part: &PricePart) -> &Updates {
@@ -100,9 +101,9 @@ impl Facts {
             .min()
     }
 
-    fn next_definition(&self, bill: SignalId, after_ms: u64) -> u64 {
+    fn next_definition(&self, bill: SignalId, after: Moment) -> u64 {
         let parts = self.definitions[bill.index()].price_parts.iter();
-        let steps = parts.map(|part| self.definitions[part.signal.index()].form.next_step(after_ms));
-        steps.fold(self.price_signals(bill).next_step(after_ms), u64::min)
+        let steps = parts.map(|part| self.definitions[part.signal.index()].form.step_after(after));
+        steps.fold(self.price_signals(bill).step_after(after), u64::min)
     }
 }

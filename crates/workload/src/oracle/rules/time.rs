@@ -15,15 +15,17 @@ pub struct Moment {
     pub date_ms: u64,
     /// It is a date that comes before the waves of its millisecond.
     pub is_before_waves: bool,
+    /// If an earlier amount takes its price from here: whether that is dated. Edits hold for it as for that amount.
+    pub lends_to_dated: Option<bool>,
 }
 
 impl Moment {
     pub fn dated(at_ms: u64) -> Self {
-        Self { time_ms: at_ms, wave: 0, date_ms: at_ms, is_before_waves: false }
+        Self { time_ms: at_ms, wave: 0, date_ms: at_ms, ..Self::default() }
     }
 
     pub fn of_wave(wave: u64, time: WaveTime) -> Self {
-        Self { time_ms: time.time_ms, wave, date_ms: time.clock_ms(), is_before_waves: false }
+        Self { time_ms: time.time_ms, wave, date_ms: time.clock_ms(), ..Self::default() }
     }
 
     pub fn is_dated(self) -> bool {
@@ -48,8 +50,8 @@ impl Onset {
     pub const ALWAYS: Self = Self { date_ms: 0, time_ms: 0 };
 
     #[inline]
-    fn covers(self, at: Moment) -> bool {
-        at.time_ms >= if at.is_dated() { self.date_ms } else { self.time_ms }
+    fn ms_for(self, at: Moment) -> u64 {
+        if at.lends_to_dated.unwrap_or(at.is_dated()) { self.date_ms } else { self.time_ms }
     }
 
     /// Its first dated moment, and its first undated one.
@@ -89,7 +91,10 @@ impl<T> Steps<T> {
 
     #[inline]
     pub fn at(&self, moment: Moment) -> &T {
-        self.edits.iter().rfind(|(onset, _)| onset.covers(moment)).map_or(&self.first, |(_, value)| value)
+        self.edits
+            .iter()
+            .rfind(|(onset, _)| onset.ms_for(moment) <= moment.time_ms)
+            .map_or(&self.first, |(_, value)| value)
     }
 
     pub fn newest(&self) -> &T {
@@ -97,7 +102,11 @@ impl<T> Steps<T> {
     }
 
     pub fn next_step(&self, after_ms: u64) -> u64 {
-        self.edits.iter().map(|(onset, _)| onset.date_ms).filter(|&ms| ms > after_ms).min().unwrap_or(NEVER)
+        self.step_after(Moment::dated(after_ms))
+    }
+
+    pub fn step_after(&self, at: Moment) -> u64 {
+        self.edits.iter().map(|(onset, _)| onset.ms_for(at)).filter(|&ms| ms > at.time_ms).min().unwrap_or(NEVER)
     }
 
     pub fn all(&self) -> impl Iterator<Item = &T> {

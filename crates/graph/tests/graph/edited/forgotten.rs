@@ -1,0 +1,50 @@
+//! Edits without a date that rest on the past all the same.
+
+use super::{HOUR, NOW, QUARTER, Site, plain};
+use crate::rig::{reactor, source};
+use serde_json::{Value as Json, json};
+use wavefront_graph::WaveTime;
+
+fn so_far(input: &str, period: &str) -> Json {
+    reactor("so_far", "so_far", &[input], json!({"zone": "UTC", "period": period}))
+}
+
+fn scaled(divisor: i64) -> Json {
+    reactor("scaled", "linear", &["events"], json!({"weights": [1], "divisor": divisor}))
+}
+
+#[test]
+fn a_first_divisor_rounds_by_all_earlier_amounts_though_none_is_kept() {
+    for has_reader in [true, false] {
+        let signals = [source("events", "sum"), scaled(1), so_far("scaled", "day")];
+        let mut site = Site::new(&[], &signals[..2 + usize::from(has_reader)]);
+        site.write("events", 9).put(&[scaled(10), so_far("scaled", "day")]).write("events", 1);
+        assert_eq!(site.numbers(["scaled", "so_far"]), [1.0, if has_reader { 10.0 } else { 1.0 }]);
+    }
+}
+
+#[test]
+fn a_total_that_never_changed_is_new_only_while_all_behind_it_is_kept() {
+    for (remember, right) in [(9, 5.0), (1, 0.0)] {
+        let meter = json!({"name": "meter", "remember": remember});
+        let mut site = Site::new(&[], &[meter, plain("all", "total", &["meter"])]);
+        site.0.reading("meter", 0, -5, Some(NOW - 24 * HOUR)).reading("meter", 0, 5, Some(NOW - HOUR));
+        assert_eq!(site.wave().put(&[so_far("all", "day")]).numbers(["all", "so_far"]), [0.0, right]);
+    }
+}
+
+#[test]
+fn an_edit_is_refused_if_the_clocks_have_gone_back_before_what_it_lacks() {
+    let events = json!({"name": "events", "merge": "sum", "remember": 1});
+    let mut site = Site::new(&[], &[events, source("undated", "sum"), so_far("undated", "hour")]);
+    site.reading("events", 1, NOW - QUARTER).reading("events", 2, NOW - 1).write("undated", 3);
+    let mut refusal = |reactor: Json, clock_ms| {
+        let edit = serde_json::from_value(json!({"reactors": [reactor]})).unwrap();
+        let time = WaveTime::default().then(site.now() + 1000, clock_ms);
+        site.0.try_edit(&edit, None, time).map(|rig| _ = rig.wave(time)).err().map(|it| it.to_string())
+    };
+    for reactor in [plain("all", "total", &["events"]), so_far("undated", "day")] {
+        assert!(refusal(reactor.clone(), NOW - 2 * HOUR).unwrap().contains("the clocks have been set back"));
+        assert_eq!(refusal(reactor, NOW + 1), None);
+    }
+}

@@ -1,0 +1,37 @@
+//! Seeds on which the engine and the oracle once differed.
+
+fn agree(seeds: &[u64]) {
+    for &seed in seeds {
+        super::sweep(seed..seed + 1, |seed| super::check(seed, 4));
+    }
+}
+
+#[test]
+fn an_undated_amount_is_rounded_by_what_lies_before_it() {
+    agree(&[129_771, 1_010_702, 1_022_148, 1_090_426]);
+}
+
+#[test]
+fn a_first_divisor_leaves_the_past_as_it_was() {
+    agree(&[150_813, 1_033_371, 1_075_009]);
+}
+
+#[test]
+fn a_retuned_close_goes_on_from_its_first_open_period() {
+    agree(&[102_318, 145_205, 152_450, 152_963, 203_707]);
+}
+
+#[test]
+fn a_period_that_keeps_its_end_has_its_new_start() {
+    agree(&[1_012_606, 1_022_814, 1_042_598, 1_049_629]);
+}
+
+#[test]
+fn a_total_with_forgotten_amounts_is_not_wired_for_all_times() {
+    agree(&[107_682, 1_015_562, 1_081_431]);
+}
+
+#[test]
+fn an_edit_is_right_or_refused_while_the_clocks_are_behind() {
+    agree(&[1_001_700, 1_029_161, 1_034_592, 1_036_445]);
+}

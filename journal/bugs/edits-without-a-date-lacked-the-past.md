@@ -1,0 +1,24 @@
+# Edits without a date lacked a past that they rested on
+
+**Found by** the property test of facts, about once in 20,000 seeds.
+
+**How it showed.** A period or a bill lacked amounts, or was one rounding step off, and showed no error.
+
+**Cause.** Only an edit with a date before the clocks was judged by what its sources keep. Three others restate the past too, and took what was left for all of it.
+
+| the edit | what it lacked | fix |
+|---|---|---|
+| Any, while the clocks are set back | Readings that expired before the clocks fell, and undated updates, which go by wave time | Every date before wave time is judged. So is an edit without one. If the clocks fall during the hold, it is judged again |
+| A reader of a total whose value never changed, which is wired for all times | The total's amounts, which had cancelled or were hidden by an error | Such a total counts as used once anything behind it is not kept |
+| The first divisor of a `linear` | The sum of its forgotten amounts, which decides how it rounds | Every `linear` of int totals keeps that sum, as one by key did already |
+
+A first divisor also summed the kept amounts by quarter hour across the dates of its readers' earlier edits. So a former reader got more than its share. Those dates now bound the sums.
+
+**Options that lost.** Refusing the last two would break edits that 9cf80ea takes, such as a `close` for a total of undated zeros. An error in the reader would never end.
+The sum cannot be taken from the value, which goes by the present wiring. That is done only at an upgrade, which has nothing else.
+
+**Cost.** An edit asks each plain source that it restates what it keeps. A `linear` of int totals takes its inputs' amounts even if nothing reads its own.
+
+**The oracle** had called all values open after an edit under clocks that were set back behind something forgotten. It now judges them.
+
+**Tests.** `edited::forgotten` in the graph crate, and the seeds in `crates/workload/tests/facts/seeds.rs`.
