@@ -8,7 +8,7 @@
 
 | the edit | what it lacked | fix |
 |---|---|---|
-| Any, while the clocks are set back | Readings that expired before the clocks fell, and undated updates, which go by wave time | Every date before wave time is judged. So is an edit without one. If the clocks fall during the hold, it is judged again |
+| Any, while the clocks are set back | Readings that expired before the clocks fell, undated updates, a price's values in the waves, and what a `peak` had taken for final | Every date before wave time is judged. So is an edit without one. If the clocks fall during the hold, it is judged again |
 | A reader of a total whose value never changed, which is wired for all times | The total's amounts, which had cancelled or were hidden by an error | Such a total counts as used once anything behind it is not kept |
 | The first divisor of a `linear` | The sum of its forgotten amounts, which decides how it rounds | Every `linear` of int totals keeps that sum, as one by key did already |
 
@@ -18,6 +18,11 @@ A first divisor also summed the kept amounts by quarter hour across the dates of
 The sum cannot be taken from the value, which goes by the present wiring. That is done only at an upgrade, which has nothing else.
 
 **Cost.** An edit asks each plain source that it restates what it keeps. A `linear` of int totals takes its inputs' amounts even if nothing reads its own.
+
+**A quotient under clocks that are behind.** Without the rule below, a sweep with divisors and wrong clocks showed whole amounts in the wrong reader. A quotient sums its terms by quarter hour,
+and each sum went by the wiring of its first amount. But an undated amount then has another wiring than the dated ones of its time. Such amounts are now kept apart.
+They are rounded as if they came at the start of their quarter hour, since the numerator is known only there. Keeping every term for that case would cost each quotient what a priced one costs.
+A quotient now also keeps its sums while nothing reads it, so that it knows the numerator at each quarter hour.
 
 **The oracle** had called all values open after an edit under clocks that were set back behind something forgotten. It now judges them.
 

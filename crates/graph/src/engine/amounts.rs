@@ -155,6 +155,7 @@ impl Facts<'_> {
     ) -> Lost {
         let (graph, mut lost) = (self.graph(), Lost { dated: None, undated: None });
         widen(&mut lost.dated, Some(0..graph.dated().removed_until_ms(reactor)), &(0..u64::MAX));
+        lost.undated.clone_from(&lost.dated);
         for wire in graph.dated().wires(reactor) {
             let tap = Tap::of(graph, reactor, &wire);
             let touches = |held: &Range<u64>| held.start < times.end && times.start < held.end;

@@ -27,7 +27,7 @@ impl Graph {
         Ok(Kept {
             has_updates: sources.has_updates(0),
             from_ms: sources.kept_from_ms(0),
-            has_dates: !sources.series(0).dated.is_blank(),
+            dated_until_ms: sources.series(0).dated.heads().map(|(_, head)| head.end_ms()).max().unwrap_or(0),
             dated_from_ms: dated_from_ms(sources.series(0)),
             undated_until_ms: sources.undated_times(0).map_or(0, |times| times.end),
         })

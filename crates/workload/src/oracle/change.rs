@@ -34,13 +34,16 @@ impl Oracle {
         // Whether a cluster has forgotten what it may forget is its own matter.
         let (unused, mut may_lack) = (&new.settlement().expect("the witness has settled it").unused, Vec::new());
         for (id, doubt) in old.ids().zip(&self.state.doubts) {
-            let lacks_undated =
+            let may_lack_some =
                 |it: &Listing| match it.takes_growth && !books.facts.definitions[it.input.index()].is_source() {
                     true => may_lack.get(it.input.index()) != Some(&false),
-                    false => books.facts.updates(it.input).undated_count > 0,
+                    false => {
+                        let updates = books.facts.updates(it.input);
+                        updates.undated_count > 0 || updates.kept_from_ms > 0
+                    }
                 };
             let definition = &books.facts.definitions[id.index()];
-            let is_partial = doubt.kept_from_ms > 0 || definition.listings.iter().any(lacks_undated);
+            let is_partial = doubt.kept_from_ms > 0 || definition.listings.iter().any(may_lack_some);
             may_lack.push(definition.is_total && !definition.is_source() && is_partial);
             books.facts.definitions[id.index()].counts_as_used = may_lack[id.index()] && !unused.contains(&id);
         }

@@ -181,9 +181,10 @@ impl Players {
             let drops_signals = !plan.removed.is_empty() || !plan.replaced.is_empty();
             // A price that goes by the waves has no values from before the edit that adds it.
             let lacks_waves = plan.added.iter().any(|name| refusal.contains(&format!("{name:?} goes by the waves")));
-            let date_ms = from_ms.unwrap_or(time.clock_ms());
-            let is_fair = date_ms < time.time_ms
-                && (((drops_signals || lacks_waves) && from_ms.is_some()) || date_ms < self.oracle.kept_from_ms());
+            // A `window`, `peak` or `count` is rewired by the clocks, whatever the date.
+            let date_ms = from_ms.filter(|_| !refusal.contains("have been set back")).unwrap_or(time.clock_ms());
+            let is_fair =
+                date_ms < time.time_ms && (drops_signals || lacks_waves || date_ms < self.oracle.kept_from_ms());
             return require(is_fair, || {
                 ("refusal".into(), format!("nothing is forgotten, but in wave {wave}: {refusal}"))
             });

@@ -8,7 +8,7 @@ fn agree(seeds: &[u64]) {
 
 #[test]
 fn an_undated_amount_is_rounded_by_what_lies_before_it() {
-    agree(&[129_771, 1_010_702, 1_022_148, 1_090_426]);
+    agree(&[129_771, 1_010_702, 1_022_148, 1_090_426, 1_160_548]);
 }
 
 #[test]
@@ -18,7 +18,7 @@ fn a_first_divisor_leaves_the_past_as_it_was() {
 
 #[test]
 fn a_retuned_close_goes_on_from_its_first_open_period() {
-    agree(&[102_318, 145_205, 152_450, 152_963, 203_707]);
+    agree(&[102_318, 145_205, 152_450, 152_963, 203_707, 1_163_785]);
 }
 
 #[test]
@@ -33,5 +33,5 @@ fn a_total_with_forgotten_amounts_is_not_wired_for_all_times() {
 
 #[test]
 fn an_edit_is_right_or_refused_while_the_clocks_are_behind() {
-    agree(&[1_001_700, 1_029_161, 1_034_592, 1_036_445]);
+    agree(&[1_001_700, 1_029_161, 1_034_592, 1_036_445, 1_157_362, 1_209_066]);
 }

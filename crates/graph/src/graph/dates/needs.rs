@@ -13,14 +13,14 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Kept {
     pub has_updates: bool,
-    /// Whether any of them had a date.
-    pub has_dates: bool,
     /// Its updates, and the amounts of its tracks, can be told again from this time on.
     pub from_ms: u64,
     /// The same for the dated ones alone.
     pub dated_from_ms: u64,
     /// A source's undated updates all lie before this time.
     pub undated_until_ms: u64,
+    /// And its dated ones before this.
+    pub dated_until_ms: u64,
 }
 
 impl Kept {
@@ -30,9 +30,9 @@ impl Kept {
         let latest = |of: fn(Self) -> u64| [self, other].into_iter().filter(|it| it.has_updates).map(of).max();
         Self {
             has_updates: self.has_updates || other.has_updates,
-            has_dates: self.has_dates || other.has_dates,
             from_ms: latest(|it| it.from_ms).unwrap_or(0),
             dated_from_ms: latest(|it| it.dated_from_ms).unwrap_or(0),
+            dated_until_ms: self.dated_until_ms.max(other.dated_until_ms),
             undated_until_ms: self.undated_until_ms.max(other.undated_until_ms),
         }
     }
@@ -217,6 +217,7 @@ impl Graph {
     /// Says what is lacking, and what to do.
     fn lack(&self, old: &Graph, need: &Need, kept: &impl Fn(SignalId) -> Kept) -> Option<String> {
         const UNDATED: &str = "make it without a date";
+        const LATER: &str = "the clocks have been set back, so make it again once they have caught up";
         let (name, kept_of) = (|id| excerpt(self.name(id)), |id| self.predecessor(id, old).map(kept));
         match need.of {
             Needed::Waves(id) if kept_of(id).is_none() => {
@@ -236,14 +237,12 @@ impl Graph {
                 let until_ms = match hindering {
                     Hindering::Forgotten => self.kept_from_ms(id, kept),
                     Hindering::ForgottenDated => kept.dated_from_ms,
-                    Hindering::Dated if kept.has_dates => u64::MAX,
-                    Hindering::Dated => 0,
+                    Hindering::Dated => kept.dated_until_ms.max(kept.dated_from_ms),
                     Hindering::Undated if self.is_source(id) => kept.undated_until_ms,
                     Hindering::Undated => u64::MAX,
                 };
-                let lack =
-                    format!("the clocks have been set back, and updates of {:?} cannot be counted anew", name(id));
-                (until_ms > need.from_ms).then(|| format!("{lack}: make it again once they have caught up"))
+                (until_ms > need.from_ms)
+                    .then(|| format!("the updates of {:?} cannot be counted anew: {LATER}", name(id)))
             }
             Needed::Unkept(id) => {
                 let lack = format!("the past updates of its input {:?} are not kept: {UNDATED}", name(id));
@@ -259,6 +258,7 @@ impl Graph {
                 let has_counted = self.predecessor(need.reactor, old).is_some() && kept_of(id)?.has_updates;
                 has_counted.then(|| format!("{lack}: date it {} or later", date(until_ms)))
             }
+            Needed::Unknowable(reason) if self.edited_from_ms().is_none() => Some(format!("{reason}: {LATER}")),
             Needed::Unknowable(reason) => Some(format!("{reason}: {UNDATED}")),
         }
     }
@@ -272,6 +272,15 @@ impl Graph {
             let goes_by_the_wave = amendment.is_some_and(|it| it.goes_by_the_wave);
             if self.edited_from_ms().is_some() && !goes_by_the_wave {
                 continue;
+            }
+            let is_retuned = amendment.is_some_and(|it| it.measure.is_some());
+            if self.takes_amounts(reactor) && (is_retuned || dated.restating().recounted.contains_key(&reactor)) {
+                let mut need = |of| each(Need { reactor, from_ms: clock_ms, of });
+                let removed = amendment.into_iter().flat_map(|it| &it.removed).filter(|it| clock_ms < it.1);
+                removed.for_each(|&(was, _)| need(Needed::Removed(was)));
+                if clock_ms < self.dated_before().removed_until_ms(reactor) {
+                    need(Needed::Unknowable(REMOVED_INPUT));
+                }
             }
             let mut need = |from_ms, signals: &[SignalId], hindering| {
                 let plain = signals.iter().filter(|&&id| !self.has_parts(id));
@@ -292,8 +301,7 @@ impl Graph {
                 need(clock_ms, &origins(&Vec::from_iter(former)), Hindering::Dated);
             }
             // Undated amounts keep their wiring, but lie in the periods of their clocks. The open one runs to its end.
-            let follows = self.setup(reactor).kind.traits.sort == Sort::Following;
-            if follows && amendment.is_some_and(|it| it.measure.is_some()) {
+            if is_retuned && self.setup(reactor).kind.traits.sort == Sort::Following {
                 need(clock_ms.next_multiple_of(QUARTER_HOUR_MS), &origins(&inputs), Hindering::Forgotten);
             }
             // It has summed those with the dated ones of their time, whose wiring changes.
@@ -302,6 +310,7 @@ impl Graph {
             }
             dated.each_price_need(reactor, clock_ms, &mut forms, &mut |from_ms, of| {
                 if let Needed::Waves(price) = of {
+                    let from_ms = if from_ms == Settlement::FAR_AHEAD.clock_ms { clock_ms } else { from_ms };
                     need(from_ms, &[price], Hindering::Forgotten);
                 }
             });
