@@ -149,7 +149,8 @@ impl<N: Number> Account<N> {
         let (price, shifted, now) = (pricing.price, pricing.price.shifted(), Stamp::from(pricing.price.arrival));
         let clock_ms = price.arrival.clock_ms();
         if price.facts.is_edit_wave() && clock_ms < self.dated_until_ms && price.can_shift() {
-            let is_stranded = pull(clock_ms..clock_ms, &mut |_| {}).dated.is_some_and(|lost| lost.end >= clock_ms);
+            // Only an input that this edit removes is lost up to its wave's time.
+            let is_stranded = pull(clock_ms..clock_ms, &mut |_| {}).dated.is_some_and(|lost| lost.end >= now.time_ms);
             self.stranded_until_ms = if is_stranded { self.dated_until_ms } else { self.stranded_until_ms };
         }
         for &Range { start, end } in shifted.iter() {
