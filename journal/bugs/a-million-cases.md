@@ -13,3 +13,11 @@ Most need two rare things at once, such as a tiny `remember` and an edit. These 
 | 152255, 1121623 | oracle | "Unknown" is right when an edit brings the first price of forgotten amounts, and when an event is older than all that are kept |
 | 1002584 | oracle | An int bill that once had a price of floats overflows like any int |
 | 1069930 | test | An edit that adds a price by waves cannot be back-dated |
+| 2055247 | oracle | A price that was an int then overflowed then, though it is a float now |
+
+The simulator found two more.
+
+- **61001141.** A plain `bill` has a short path for a price that goes by the waves, and learnt that it may take it on the long one. A restored bill had not learnt it yet,
+  and the long path called it unknown for forgotten amounts of 0. It now asks before it chooses, so a restore changes nothing.
+- **61001469.** A reading counts from a minute before its time. An edit that removed its source and added a reader of its `register` took all removed amounts to lie before the edit,
+  and the reader lacked that rise. The leader now records how far the removed readings reach, and refuses an edit that needs them.

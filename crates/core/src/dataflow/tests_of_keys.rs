@@ -93,10 +93,10 @@ impl Cluster {
         let contents = Vec::from_iter(
             bridge.moves.transfers.iter().zip(&made).map(|(it, made)| is_read(it).then(|| made.clone())),
         );
-        let unused = bridge.judge(&contents, time)?;
+        let judgement = bridge.judge(&contents, time)?;
         let patches = bridge.patches(&contents, &mut 0)?;
         bridge.parting(&contents)?;
-        new.settle(Settlement { wave: self.wave + 1, clock_ms: time.clock_ms(), time_ms: time.time_ms, unused });
+        new.settle(Settlement { wave: self.wave + 1, clock_ms: time.clock_ms(), time_ms: time.time_ms, judgement });
         let restore = |(cell, patch): (usize, crate::program::moves::Patch)| {
             let origin = bridge.origin(cell).map(|origin| &saved[origin as usize]);
             let inherited =

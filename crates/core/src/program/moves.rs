@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use wavefront_graph::{
-    Engine, Graph, IdRuns, Kept, Recollections, SavedState, SignalId, SignalState, Use, Value, WaveTime,
+    Engine, Graph, IdRuns, Judgement, Kept, Recollections, SavedState, SignalId, SignalState, Use, Value, WaveTime,
 };
 
 const WORK_NS_PER_SIGNAL: u64 = 300;
@@ -184,9 +184,9 @@ impl Bridge {
     }
 
     /// As [`Graph::judge`]. `contents` is as for [`Self::patches`].
-    pub fn judge(&self, contents: &[Option<SavedState>], time: WaveTime) -> Result<Vec<SignalId>, String> {
+    pub fn judge(&self, contents: &[Option<SavedState>], time: WaveTime) -> Result<Judgement, String> {
         if !self.is_edit() {
-            return Ok(vec![]);
+            return Ok(Judgement::default());
         }
         let kept: BTreeMap<_, Kept> = self.answers(Purpose::Judging, contents)?;
         let of_signal = |was| self.old.graph.holders_of(was).map(|it| kept[&it]).reduce(Kept::and).unwrap_or_default();

@@ -60,9 +60,9 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
         let (price, meters) = &inputs;
         let undated = N::sum_of_tally(|| meters.tallied().sum).unwrap_or_default();
         // Undated amounts at the price of their own wave need no history.
-        if self.is_by_waves
-            && meters.pieces().is_empty()
+        if meters.pieces().is_empty()
             && self.account.is_settled(wave.time_ms())
+            && (self.is_by_waves || (!wave.is_start() && self.finds_price_by_waves(&inputs)))
             && let Ok(price) = price.value()
         {
             let mut cost = N::Sum::default();
@@ -88,11 +88,19 @@ impl<N: Number, P: Fallback<N>> Reactor for Bill<N, P> {
 }
 
 impl<N: Number, P: Fallback<N>> Bill<N, P> {
+    /// Whether it has been restored must not decide how it works. An edit's wave always goes by the dates.
+    #[inline(never)]
+    fn finds_price_by_waves(&mut self, (shown, meters): &View<(Timeline<N>, Tally<N>)>) -> bool {
+        let facts = shown.facts().unwrap_or(meters.facts());
+        self.is_by_waves =
+            !facts.is_edit_wave() && facts.prices().schedule(facts.graph(), facts.reactor(), 0).is_by_waves();
+        self.is_by_waves
+    }
+
     #[inline(never)]
     fn price_by_date(&mut self, (shown, meters): &View<(Timeline<N>, Tally<N>)>, undated: &N::Sum, wave: &mut Wave<P>) {
         let (facts, arrival, account) = (shown.facts().unwrap_or(meters.facts()), wave.arrival(), &mut self.account);
         let schedule = facts.prices().schedule(facts.graph(), facts.reactor(), 0);
-        self.is_by_waves = schedule.is_by_waves();
         let (price, pull) =
             (Price::new(facts, &schedule), |times, each: &mut dyn FnMut(Piece)| meters.amounts(times, each));
         let (old_price, old_amounts) = self.legacy.as_mut().map(|legacy| legacy.follow(price, &pull, account)).unzip();

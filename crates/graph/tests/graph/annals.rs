@@ -37,7 +37,7 @@ fn try_edit(old: &Graph, edit: Json, from_ms: Option<u64>) -> Result<Edited, Gra
 /// Every old signal has had an update.
 fn settled(old: &Graph, edit: Json, from_ms: Option<u64>, [clock_ms, time_ms]: [u64; 2]) -> Graph {
     let new = try_edit(old, edit, from_ms).unwrap().graph;
-    new.settle(Settlement { wave: new.edits(), clock_ms, time_ms, unused: vec![] });
+    new.settle(Settlement { wave: new.edits(), clock_ms, time_ms, judgement: Default::default() });
     Graph::decode(&new.encode(), new.kinds()).unwrap()
 }
 

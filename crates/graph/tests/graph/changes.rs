@@ -168,7 +168,7 @@ fn newer_rules_rewire_nothing() {
     let raised = || graph().under(RuleSet::Two).raised(1);
     assert_eq!(rig.wave(1).switch_to(raised().into()).write("a", 1).wave(2).get("r"), 1);
     let newest = raised().raised(2);
-    newest.settle(Settlement { wave: 3, clock_ms: 3, time_ms: 3, unused: vec![] });
+    newest.settle(Settlement { wave: 3, clock_ms: 3, time_ms: 3, judgement: Default::default() });
     assert_eq!(rig.switch_to(newest.into()).write("a", 2).wave(3).get("r"), 1);
 }
 

@@ -37,7 +37,7 @@ pub struct Rig {
     pub provenance: Provenance,
     pub sender: Sender,
     /// An edit that has had no wave, and the inputs that had had no update before it.
-    pub unsettled: Option<(Graph, Vec<SignalId>)>,
+    pub unsettled: Option<(Graph, wavefront_graph::Judgement)>,
 }
 
 impl Rig {
@@ -91,8 +91,8 @@ impl Rig {
 
     pub fn wave_without_failover(&mut self, time: impl Into<WaveTime>) -> &mut Self {
         let time: WaveTime = time.into();
-        if let Some((new, unused)) = self.unsettled.take() {
-            new.settle(Settlement { wave: self.wave + 1, clock_ms: time.clock_ms(), time_ms: time.time_ms, unused });
+        if let Some((new, judgement)) = self.unsettled.take() {
+            new.settle(Settlement { wave: self.wave + 1, clock_ms: time.clock_ms(), time_ms: time.time_ms, judgement });
             self.switch_to(stored(&new));
         }
         let (graph, changed) = (self.engine.graph().clone(), &mut self.changed);
@@ -130,8 +130,8 @@ impl Rig {
         let new = old.edited(&old.edit_to(&graph(old.kinds(), signals).unwrap())).unwrap().graph;
         self.switch_to(stored(&new));
         if !old.rule_set().is_past() {
-            let unused = new.judge(&old, self.time_ms, |was| old.kept(was, &saved[&was])).unwrap();
-            self.unsettled = Some((new, unused));
+            let judgement = new.judge(&old, self.time_ms, |was| old.kept(was, &saved[&was])).unwrap();
+            self.unsettled = Some((new, judgement));
         }
         self
     }

@@ -56,7 +56,7 @@ pub fn raise_after_edits(rig: &mut Rig, edited_ms: Option<u64>) -> &mut Rig {
     }
     let saved = std::collections::BTreeMap::from_iter(rig.engine.save());
     let new = copy(rig.engine.graph()).recollecting_from(|id| saved.get(&id).cloned()).raised(stopped_ms);
-    rig.unsettled = Some((new, Vec::new()));
+    rig.unsettled = Some((new, Default::default()));
     rig
 }
 

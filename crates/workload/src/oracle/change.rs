@@ -32,7 +32,8 @@ impl Oracle {
             heirs[was.index()] = Some(id);
         }
         // Whether a cluster has forgotten what it may forget is its own matter.
-        let (unused, mut may_lack) = (&new.settlement().expect("the witness has settled it").unused, Vec::new());
+        let (unused, mut may_lack) =
+            (&new.settlement().expect("the witness has settled it").judgement.unused, Vec::new());
         for (id, doubt) in old.ids().zip(&self.state.doubts) {
             let may_lack_some =
                 |it: &Listing| match it.takes_growth && !books.facts.definitions[it.input.index()].is_source() {

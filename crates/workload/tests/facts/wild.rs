@@ -40,7 +40,12 @@ impl Script {
         let (edit, &mut Step { time_ms, behind_ms, .. }) = (self.graph.edit_to(&new), self.step());
         if let Some(edited) = self.graph.edited(&edit).ok().filter(|edited| !edited.plan.is_empty()) {
             let wave = self.case.waves.len() as u64;
-            edited.graph.settle(Settlement { wave, clock_ms: time_ms - behind_ms, time_ms, unused: vec![] });
+            edited.graph.settle(Settlement {
+                wave,
+                clock_ms: time_ms - behind_ms,
+                time_ms,
+                judgement: Default::default(),
+            });
             (self.graph, self.step().edit) = (edited.graph, Some((edit, None)));
         }
     }

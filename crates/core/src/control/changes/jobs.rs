@@ -13,7 +13,7 @@ use crate::types::Progress;
 use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
 use std::sync::Arc;
-use wavefront_graph::{Recollections, SignalId, WaveTime};
+use wavefront_graph::{Judgement, Recollections, WaveTime};
 
 const PREPARE_NS_PER_SIGNAL: u64 = 300;
 /// A migration gets one more `reactor_timeout_ms` for each so many bytes of state.
@@ -34,8 +34,7 @@ pub struct CarryOver {
 
 pub struct Carried {
     pub checkpoint: Box<Checkpoint>,
-    /// For the [settlement](wavefront_graph::Settlement::unused).
-    pub unused: Vec<SignalId>,
+    pub judgement: Judgement,
     pub patches: Vec<StateWrite>,
     /// See [`Bridge::recollections`].
     pub recollections: Recollections,
@@ -54,7 +53,7 @@ impl Task for CarryOver {
             self;
         let read = |(state, is_read): &(CellState, bool)| is_read.then(|| state.open(&found)).transpose();
         let contents = transfers.iter().map(read).collect::<Result<Vec<_>, _>>()?;
-        let unused = bridge.judge(&contents, time)?;
+        let judgement = bridge.judge(&contents, time)?;
         let (mut patches, mut inherited, mut places) = (vec![], vec![], IndexSet::<usize, FxBuildHasher>::default());
         for (cell, Patch { saved, transfers }) in bridge.patches(&contents, work_ns)?.into_iter().enumerate() {
             patches.push(packer.pack(saved, progress, work_ns));
@@ -77,7 +76,7 @@ impl Task for CarryOver {
         (draft.program, draft.since) = (bridge.packed.clone(), draft.wave);
         draft.dedup_table = dedup_table.encode();
         *work_ns += draft.log_bytes() as u64;
-        Ok(Carried { checkpoint: draft, unused, patches, recollections: bridge.recollections(&contents)? })
+        Ok(Carried { checkpoint: draft, judgement, patches, recollections: bridge.recollections(&contents)? })
     }
 }
 

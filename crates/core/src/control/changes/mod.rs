@@ -423,10 +423,10 @@ impl Leader {
         }
         let Next { bridge, .. } = next;
         let (carried, blob_refs) = hold.finish().expect("it is ready");
-        let Carried { mut checkpoint, unused, .. } = *carried;
+        let Carried { mut checkpoint, judgement, .. } = *carried;
         let (program, wave) = (bridge.new.clone(), self.sequencer.last + 1);
         if program.graph().is_unsettled() {
-            let settlement = Settlement { wave, clock_ms: time.clock_ms(), time_ms: time.time_ms, unused };
+            let settlement = Settlement { wave, clock_ms: time.clock_ms(), time_ms: time.time_ms, judgement };
             checkpoint.program = checkpoint.program.settled(&settlement);
             program.graph().settle(settlement);
         }

@@ -149,8 +149,9 @@ impl Amendment {
         splice(&mut after.measure, from_ms, &self.measure);
         splice(&mut after.prices, if self.prices_hold.holds(settlement) { [0; 2] } else { from_ms }, &self.prices);
         splice(&mut after.definition, from_ms, &self.definition);
+        let reached_ms = settlement.time_ms.max(settlement.judgement.removed_until_ms);
         for &(_, until_ms) in self.removed.iter().filter(|(was, _)| !settlement.is_unused(*was)) {
-            after.removed_until_ms = after.removed_until_ms.max(until_ms.min(settlement.time_ms));
+            after.removed_until_ms = after.removed_until_ms.max(until_ms.min(reached_ms));
         }
         after
     }

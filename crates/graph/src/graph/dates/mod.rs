@@ -33,8 +33,16 @@ pub struct Settlement {
     pub wave: u64,
     pub clock_ms: u64,
     pub time_ms: u64,
-    /// Those of the old graph's signals that were [asked](Graph::asked) about, and had had no update. Rising.
+    pub judgement: Judgement,
+}
+
+/// What the old graph's states have told of an edit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Judgement {
+    /// Those of the signals that were [asked](Graph::asked) about, and had had no update. Rising.
     pub unused: Vec<SignalId>,
+    /// The dated amounts of the inputs that it removes lie before this time, which may be ahead of the clocks.
+    pub removed_until_ms: u64,
 }
 
 /// When a cluster of an earlier release came under the present rules.
@@ -120,10 +128,15 @@ pub struct Dated<'a> {
 }
 
 impl Settlement {
-    const FAR_AHEAD: Self = Self { wave: u64::MAX, clock_ms: u64::MAX - 1, time_ms: u64::MAX - 1, unused: Vec::new() };
+    const FAR_AHEAD: Self = Self {
+        wave: u64::MAX,
+        clock_ms: u64::MAX - 1,
+        time_ms: u64::MAX - 1,
+        judgement: Judgement { unused: Vec::new(), removed_until_ms: 0 },
+    };
 
     fn is_unused(&self, was: SignalId) -> bool {
-        self.unused.binary_search(&was).is_ok()
+        self.judgement.unused.binary_search(&was).is_ok()
     }
 }
 

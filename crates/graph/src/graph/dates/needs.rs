@@ -2,7 +2,7 @@
 
 use super::chronicle::Amendment;
 use super::steps::Steps;
-use super::{Dated, Era, PriceForm, Settlement};
+use super::{Dated, Era, Judgement, PriceForm, Settlement};
 use crate::error::excerpt;
 use crate::metering::QUARTER_HOUR_MS;
 use crate::{Feed, Graph, GraphError, SignalId, SignalState, Sort, WaveTime};
@@ -57,6 +57,8 @@ enum Needed {
     Waves(SignalId),
     /// The amounts of this signal of the old graph, which the edit removes.
     Removed(SignalId),
+    /// Those of an input that an earlier edit has removed, which lay before this time.
+    Gone(u64),
     /// How it counted this input, which an earlier release may have changed unrecorded until that time.
     Untraced(SignalId, u64),
     /// What no state has, for this reason.
@@ -73,7 +75,6 @@ enum Hindering {
 }
 
 const OWN_KIND: &str = "it is of your own kind, whose past cannot be worked out again";
-const REMOVED_INPUT: &str = "an input that it had then has been removed";
 const REMOVED_PRICE: &str = "its price of that time needs a signal that has been removed";
 const BY_WAVES: &str = "it is a price that goes by the waves, whose past values stand";
 
@@ -86,34 +87,46 @@ impl Graph {
         self.each_need(0, |Need { of, .. }| match of {
             Needed::Kept(id) | Needed::Unkept(id) | Needed::Waves(id) => asked.extend(self.predecessor(id, old)),
             Needed::Untraced(id, _) | Needed::Ahead(id, _) => asked.extend(self.predecessor(id, old)),
-            Needed::Removed(_) | Needed::Unknowable(_) => {}
+            Needed::Removed(_) | Needed::Gone(_) | Needed::Unknowable(_) => {}
         });
         asked.into_iter().collect()
     }
 
-    /// Refuses the latest edit if it needs facts from before this `time` that are not kept. Gives [`Settlement::unused`].
+    /// Refuses the latest edit if it needs facts from before this `time` that are not kept.
     #[doc(hidden)]
     pub fn judge(
         &self,
         old: &Graph,
         time: impl Into<WaveTime>,
         kept: impl Fn(SignalId) -> Kept,
-    ) -> Result<Vec<SignalId>, GraphError> {
+    ) -> Result<Judgement, GraphError> {
         let time = time.into();
+        let reach_ms = |was| {
+            let all = old.origins([was].into_iter()).into_iter().chain([was]);
+            all.map(|id| kept(id).dated_until_ms).max().unwrap_or(0)
+        };
         let mut refusal = self.parted_ids().find(|&id| self.has_lost_a_mapping(id)).map(|id| {
             let problem = "a late reading would have no group without its former mapping: keep that source, \
                            or first let the new one hold for all times, with from_ms 0";
             GraphError::about(self.role(id), self.name(id), problem)
         });
         self.each_need(time.clock_ms(), |need| {
-            if refusal.is_none() && need.from_ms < time.time_ms.max(time.clock_ms()) {
+            // A reading counts from a minute before its time.
+            let ahead_ms = match need.of {
+                Needed::Removed(was) => reach_ms(was),
+                Needed::Gone(until_ms) => until_ms,
+                _ => 0,
+            };
+            if refusal.is_none() && need.from_ms < time.time_ms.max(time.clock_ms()).max(ahead_ms) {
                 refusal = self.lack(old, &need, &kept).map(|lack| {
                     let problem = format!("the edit cannot hold from {}, as {lack}", date(need.from_ms));
                     GraphError::about(self.role(need.reactor), self.name(need.reactor), problem)
                 });
             }
         });
-        refusal.map_or_else(|| Ok(self.unused(old, &kept)), Err)
+        let removed = self.dates.annals.amendments.values().flat_map(|amendment| &amendment.removed);
+        let removed_until_ms = BTreeSet::from_iter(removed.map(|it| it.0)).into_iter().map(reach_ms).max().unwrap_or(0);
+        refusal.map_or_else(|| Ok(Judgement { unused: self.unused(old, &kept), removed_until_ms }), Err)
     }
 
     /// A running total may have had amounts though its value never changed. If some of those may be forgotten, it
@@ -189,8 +202,8 @@ impl Graph {
         let ask = |was| (was, old.holders_of(was).map(&mut of_unit).reduce(Kept::and).unwrap_or_default());
         let kept = BTreeMap::from_iter(self.asked(old).into_iter().map(ask));
         let time = time.into();
-        let unused = self.judge(old, time, |was| kept[&was])?;
-        self.settle(Settlement { wave, clock_ms: time.clock_ms(), time_ms: time.time_ms, unused });
+        let judgement = self.judge(old, time, |was| kept[&was])?;
+        self.settle(Settlement { wave, clock_ms: time.clock_ms(), time_ms: time.time_ms, judgement });
         Ok(())
     }
 
@@ -252,6 +265,9 @@ impl Graph {
                 let name = excerpt(old.name(was));
                 format!("that needs the past of {name:?}: disconnect that first, and remove it in a later edit")
             }),
+            Needed::Gone(until_ms) => {
+                Some(format!("an input that it had then has been removed: make it from {} on", date(until_ms)))
+            }
             Needed::Untraced(id, until_ms) => {
                 let lack =
                     format!("an earlier release may have changed how it counted {:?}, and kept no record", name(id));
@@ -278,8 +294,9 @@ impl Graph {
                 let mut need = |of| each(Need { reactor, from_ms: clock_ms, of });
                 let removed = amendment.into_iter().flat_map(|it| &it.removed).filter(|it| clock_ms < it.1);
                 removed.for_each(|&(was, _)| need(Needed::Removed(was)));
-                if clock_ms < self.dated_before().removed_until_ms(reactor) {
-                    need(Needed::Unknowable(REMOVED_INPUT));
+                let until_ms = self.dated_before().removed_until_ms(reactor);
+                if clock_ms < until_ms {
+                    need(Needed::Gone(until_ms));
                 }
             }
             let mut need = |from_ms, signals: &[SignalId], hindering| {
@@ -342,8 +359,9 @@ impl Graph {
             }
             let removed = amendment.into_iter().flat_map(|it| &it.removed).filter(|(_, until_ms)| date_ms < *until_ms);
             removed.for_each(|&(was, _)| need(date_ms, Needed::Removed(was)));
-            if let Some(from_ms) = all_ms.filter(|&it| it < self.dated_before().removed_until_ms(reactor)) {
-                need(from_ms, Needed::Unknowable(REMOVED_INPUT));
+            let until_ms = self.dated_before().removed_until_ms(reactor);
+            if let Some(from_ms) = all_ms.filter(|&it| it < until_ms) {
+                need(from_ms, Needed::Gone(until_ms));
             }
             for &(input, from_ms) in restated {
                 let is_reseated = |it: &Amendment| it.seats.binary_search_by_key(&input, |it| it.input).is_ok();

@@ -48,3 +48,30 @@ fn an_edit_is_refused_if_the_clocks_have_gone_back_before_what_it_lacks() {
         assert_eq!(refusal(reactor, NOW + 1), None);
     }
 }
+
+#[test]
+fn a_reader_is_not_added_without_what_a_removed_meter_has_given_ahead_of_the_clocks() {
+    let total = plain("all", "total", &["used"]);
+    for is_same_edit in [true, false] {
+        let mut site = Site::new(&["dial", "other"], &[plain("used", "register", &["dial", "other"])]);
+        site.reading("dial", 100, NOW).reading("dial", 400, NOW + 30_000);
+        let mut edit = json!({"rewire": [{"name": "used", "remove": ["dial"]}], "remove": ["dial"]});
+        if !is_same_edit {
+            site.edit(std::mem::replace(&mut edit, json!({})), None);
+        }
+        edit["reactors"] = json!([total]);
+        assert!(site.try_edit(edit.clone(), None).is_err_and(|refusal| refusal.contains("remove")));
+        site.0.wave(NOW + 31_000);
+        assert_eq!(site.edit(edit, None).numbers(["all"]), [0.0]);
+    }
+}
+
+/// The rig restores a twin in every wave.
+#[test]
+fn a_restored_bill_takes_its_first_price_as_its_twin_does() {
+    let events = json!({"name": "events", "merge": "sum", "remember": 1});
+    let price = json!({"name": "price", "merge": "sum", "starts_empty": true});
+    let mut site = Site::new(&[], &[events, price, plain("bill", "bill", &["price", "events"])]);
+    site.reading("events", 0, NOW - 2 * HOUR).reading("events", 0, NOW - HOUR).write("price", 7);
+    assert_eq!(site.numbers(["bill"]), [0.0]);
+}

@@ -67,6 +67,8 @@ pub struct Form {
     pub params: Json,
     pub inputs: Vec<SignalId>,
     pub rule: Rule,
+    /// A price may have had another type.
+    pub is_float: bool,
 }
 
 #[derive(Clone, Default, PartialEq)]

@@ -82,7 +82,7 @@ impl Facts {
             has_increments: matches!(rule, Rule::Meters(_))
                 || (role == Role::Relays && all(|input| input.has_increments)),
             is_float,
-            form: Steps::new(Form { params, inputs: graph.inputs(id).to_vec(), rule }),
+            form: Steps::new(Form { params, inputs: graph.inputs(id).to_vec(), rule, is_float }),
             price: has_price.then(|| Steps::new(graph.inputs(id)[0])),
             ..Definition::default()
         }
@@ -170,6 +170,6 @@ fn patched(then: &Form, before: &Form, after: &Form, kind: &str, is_float: bool)
     if is_unfit || weights.is_some_and(|it| it.len() != inputs.len()) {
         return after.clone();
     }
-    let params = params.into();
-    Form { rule: Rule::new(kind, &params, is_float), params, inputs }
+    let (params, is_float) = (params.into(), is_float || then.is_float);
+    Form { rule: Rule::new(kind, &params, is_float), params, inputs, is_float }
 }

@@ -75,7 +75,7 @@ impl Facts {
                 .of(form.inputs.iter().map(|&it| self.as_of(it, at, scope).map_err(|()| overflow = Err(())).ok()?)),
             _ => unreachable!("it is part of a formula"),
         };
-        let number = overflow.map(|()| number.map(|it| it.to_float_if(definition.is_float)))?;
+        let number = overflow.map(|()| number.map(|it| it.to_float_if(form.is_float)))?;
         if number.is_some_and(|it| it.to_value().is_none()) { Err(()) } else { Ok(number) }
     }
 
