@@ -24,6 +24,9 @@ and each sum went by the wiring of its first amount. But an undated amount then 
 They are rounded as if they came at the start of their quarter hour, since the numerator is known only there. Keeping every term for that case would cost each quotient what a priced one costs.
 A quotient now also keeps its sums while nothing reads it, so that it knows the numerator at each quarter hour.
 
+**Three slips beside it.** An engine that held a source only for a total lacked its undated updates when that total was wired for all times. The mark for an unknown key was `u64::MAX`,
+so an undated price under that key was not kept. And any edit under clocks that were behind took expired readings for a removed meter's, which made bills unknown.
+
 **The oracle** had called all values open after an edit under clocks that were set back behind something forgotten. It now judges them.
 
 **Tests.** `edited::forgotten` in the graph crate, and the seeds in `crates/workload/tests/facts/seeds.rs`.

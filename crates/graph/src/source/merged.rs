@@ -11,8 +11,8 @@ pub(crate) const KEYED: usize = 1;
 /// And where it notes its first undated update.
 pub(crate) const FIRST_UNDATED: usize = 2;
 
-/// Stands for the key of an undated update that an earlier release took.
-pub(crate) const UNKNOWN_KEY: u64 = u64::MAX;
+/// Stands for the key of an undated update that an earlier release took. Users have `u64::MAX` as a key, but not this.
+pub(crate) const UNKNOWN_KEY: u64 = 0xD6E8_FEB8_6659_FD93;
 /// Stands in the array of low keys for an int that does not fit 32 bits.
 const ELSEWHERE: i32 = i32::MIN;
 

@@ -43,8 +43,10 @@ impl Oracle {
                         updates.undated_count > 0 || updates.kept_from_ms > 0
                     }
                 };
+            let is_removed = |it: &Listing| heirs.get(it.input.index()).is_none_or(Option::is_none);
             let definition = &books.facts.definitions[id.index()];
-            let is_partial = doubt.kept_from_ms > 0 || definition.listings.iter().any(may_lack_some);
+            let is_partial =
+                doubt.kept_from_ms > 0 || definition.listings.iter().any(|it| is_removed(it) || may_lack_some(it));
             may_lack.push(definition.is_total && !definition.is_source() && is_partial);
             books.facts.definitions[id.index()].counts_as_used = may_lack[id.index()] && !unused.contains(&id);
         }

@@ -28,7 +28,17 @@ fn a_period_that_keeps_its_end_has_its_new_start() {
 
 #[test]
 fn a_total_with_forgotten_amounts_is_not_wired_for_all_times() {
-    agree(&[107_682, 1_015_562, 1_081_431]);
+    agree(&[107_682, 1_015_562, 1_081_431, 2_013_691]);
+}
+
+#[test]
+fn every_engine_has_the_undated_amounts_of_a_total_that_is_wired_for_all_times() {
+    agree(&[2_038_529]);
+}
+
+#[test]
+fn a_price_under_the_highest_key_is_kept_like_any_other() {
+    agree(&[2_033_670]);
 }
 
 #[test]

@@ -20,7 +20,7 @@ pub use wires::Wire;
 
 use crate::zones::Zones;
 use crate::{Graph, SignalId, Tracking};
-use chronicle::{Amendment, Chronicle, Measure, PricePart};
+use chronicle::{Amendment, Chronicle, Measure, PricePart, Reseating};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -100,7 +100,7 @@ pub(crate) struct Dates {
     pub(super) settlement: OnceLock<Settlement>,
     /// By [`Era`], but for the first.
     outcomes: [OnceLock<Amended>; 3],
-    has_new_divider: OnceLock<bool>,
+    may_restate_the_past: OnceLock<bool>,
 }
 
 struct Amended {
@@ -268,8 +268,13 @@ impl Graph {
 
     /// Whether its first wave may count amounts of earlier waves anew.
     pub(super) fn may_restate_the_past(&self) -> bool {
-        let has_divider = || *self.dates.has_new_divider.get_or_init(|| self.new_dividers().next().is_some());
-        self.edited_from_ms().is_some() || self.dates.annals.latest == Latest::Upgrade || has_divider()
+        // A running total may have had amounts though its value never changed, and is then wired for all times.
+        let is_of_total =
+            |it: &Reseating| it.timeless.condition().is_some() && !self.is_source(it.input) && self.is_total(it.input);
+        let wires_a_total = || self.dates.annals.amendments.values().flat_map(|it| &it.seats).any(is_of_total);
+        self.edited_from_ms().is_some()
+            || self.dates.annals.latest == Latest::Upgrade
+            || *self.dates.may_restate_the_past.get_or_init(|| self.new_dividers().next().is_some() || wires_a_total())
     }
 
     fn new_dividers(&self) -> impl Iterator<Item = SignalId> {
