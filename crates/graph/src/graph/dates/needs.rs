@@ -319,7 +319,11 @@ impl Graph {
             }
             // Undated amounts keep their wiring, but lie in the periods of their clocks. The open one runs to its end.
             if is_retuned && self.setup(reactor).kind.traits.sort == Sort::Following {
-                need(clock_ms.next_multiple_of(QUARTER_HOUR_MS), &origins(&inputs), Hindering::Forgotten);
+                need(
+                    clock_ms.div_ceil(QUARTER_HOUR_MS).saturating_mul(QUARTER_HOUR_MS),
+                    &origins(&inputs),
+                    Hindering::Forgotten,
+                );
             }
             // It has summed those with the dated ones of their time, whose wiring changes.
             if self.divides(reactor) {
