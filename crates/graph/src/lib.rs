@@ -96,7 +96,7 @@ pub use graph::change::ChangePlan;
 pub use graph::codec::{Extras, FoldedGraph};
 pub use graph::dates::EditDate;
 #[doc(hidden)]
-pub use graph::dates::{Dated, Judgement, Kept, PriceForm, Settlement, Term, Upgrade, Wire};
+pub use graph::dates::{Dated, Errors, Judgement, Kept, PriceForm, Settlement, Spell, Term, Upgrade, Wire};
 pub use graph::edited::Edited;
 #[doc(hidden)]
 pub use graph::lineage::RuleSet;

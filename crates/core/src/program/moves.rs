@@ -189,7 +189,8 @@ impl Bridge {
             return Ok(Judgement::default());
         }
         let kept: BTreeMap<_, Kept> = self.answers(Purpose::Judging, contents)?;
-        let of_signal = |was| self.old.graph.holders_of(was).map(|it| kept[&it]).reduce(Kept::and).unwrap_or_default();
+        let of_signal =
+            |was| self.old.graph.holders_of(was).map(|it| kept[&it].clone()).reduce(Kept::and).unwrap_or_default();
         self.new.graph.judge(&self.old.graph, time, of_signal).map_err(|error| error.to_string())
     }
 

@@ -2,6 +2,7 @@
 
 use crate::chunk::scoped;
 use crate::engine::{source_rules, split_facts};
+use crate::metering::prices::{Record, unwritten_spell};
 use crate::source::Sources;
 use crate::store::Series;
 use crate::{Graph, Kept, Result, SignalId, SignalState};
@@ -19,8 +20,10 @@ impl Graph {
     }
 
     fn kept_by_source(&self, id: SignalId, SignalState { value, state, .. }: &SignalState) -> Result<Kept> {
+        let starts_empty = self.source_setup(id).options.starts_empty;
+        let errors = |series| Vec::from_iter(starts_empty.then(|| unwritten_spell(series)).flatten());
         if state.is_empty() {
-            return Ok(Kept::default());
+            return Ok(Kept { errors: errors(Series::empty()), ..Kept::default() });
         }
         let mut sources = Sources::default();
         sources.restore(self.source_setup(id), source_rules(self, id), true, value, state)?;
@@ -30,6 +33,7 @@ impl Graph {
             dated_until_ms: sources.series(0).dated.heads().map(|(_, head)| head.end_ms()).max().unwrap_or(0),
             dated_from_ms: dated_from_ms(sources.series(0)),
             undated_until_ms: sources.undated_times(0).map_or(0, |times| times.end),
+            errors: errors(sources.series(0)),
         })
     }
 }
@@ -37,9 +41,10 @@ impl Graph {
 fn kept_of_reactor(state: &SignalState) -> Result<Kept> {
     let facts = split_facts(&state.state)?.0.filter(|it| !it.series_begins && !it.record_begins).unwrap_or_default();
     let dated_from_ms = facts.series.as_ref().map_or(0, dated_from_ms);
+    let errors = facts.record.as_ref().map(Record::errors).unwrap_or_default();
     let from_ms = facts.series.map(|it| it.kept_from_ms()).max(facts.record.map(|it| it.kept_from_ms()));
     let (has_updates, from_ms) = (state.outputs.last_change > 0, from_ms.unwrap_or(u64::MAX));
-    Ok(Kept { has_updates, from_ms, dated_from_ms, ..Kept::default() })
+    Ok(Kept { has_updates, from_ms, dated_from_ms, errors, ..Kept::default() })
 }
 
 fn dated_from_ms(series: &Series) -> u64 {

@@ -190,6 +190,31 @@ fn a_removed_tariff_still_prices_its_own_time_and_a_removed_source_does_not() {
 }
 
 #[test]
+fn amounts_follow_the_price_that_they_took_though_the_one_that_lacked_is_gone() {
+    let empty = json!({"name": "empty", "starts_empty": true});
+    let twice = reactor("twice", "linear", &["empty"], json!({"weights": [2]}));
+    let by_waves = plain("by_waves", "max", &["empty", "count"]);
+    let removal = json!({"remove": ["empty", "twice", "by_waves"]});
+    let replacement = json!({"sources": [{"name": "empty", "merge": "sum_by_key"}]});
+    for (price, edit) in [("empty", &removal), ("twice", &removal), ("by_waves", &removal), ("twice", &replacement)] {
+        for had_a_value in [false, true] {
+            let (count, bill) = (plain("count", "count", &["new"]), plain("bill", "bill", &[price, "meter"]));
+            let mut rig = rig_of(&[empty.clone(), twice.clone(), by_waves.clone(), count, bill]);
+            rig.send("spot", &[(0, 6)], 1).send("meter", &[(1, 1)], 2);
+            // Behind a price that goes by the waves, undated amounts are not kept.
+            rig.reading("meter", 0, 10, (price == "by_waves").then_some(hour(2))).wave(hour(2) + 1);
+            if had_a_value {
+                rig.write("empty", 1).wave(hour(3));
+            }
+            rig.change(swapping("bill", price, "spot"), None, 4).write("empty", 100).wave(hour(5));
+            rig.change(edit.clone(), None, 6).change(json!({"sources": [{"name": "another"}]}), None, 7);
+            let each = if had_a_value { 1 + i64::from(price == "twice") } else { 7 };
+            assert_eq!(rig.send("spot", &[(3, 7)], 8).get("bill"), 11 * each, "{price} {edit} {had_a_value}");
+        }
+    }
+}
+
+#[test]
 fn an_edit_that_needs_what_is_not_kept_is_refused_by_name() {
     let mut rig = rig_of(&[
         plain("a", "total", &["other", "meter"]),

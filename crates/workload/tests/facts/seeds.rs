@@ -45,3 +45,8 @@ fn a_price_under_the_highest_key_is_kept_like_any_other() {
 fn an_edit_is_right_or_refused_while_the_clocks_are_behind() {
     agree(&[1_001_700, 1_029_161, 1_034_592, 1_036_445, 1_157_362, 1_209_066]);
 }
+
+#[test]
+fn an_amount_follows_the_price_that_it_took_though_its_own_empty_source_is_removed() {
+    agree(&[4_000_520]);
+}

@@ -2,7 +2,7 @@
 
 use super::chronicle::{Amendment, Chronicle, PricePart, Reseating, Timeless, amended_params};
 use super::steps::Succession;
-use super::{Annals, Dates, Latest, Upgrade};
+use super::{Annals, Dates, Errors, Latest, Upgrade};
 use crate::{Data, Graph, SignalId, Tracking, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -136,12 +136,14 @@ impl<'a> Amending<'a> {
         }
         if let Some(was) = was.filter(|&was| self.price_heir(was).is_some()) {
             (before.definition, amendment.definition) = self.redefine(id, was, naming);
+            before.errors = self.old.dated().errors(was);
         } else if let Some(replaced) = namesake.filter(|_| was.is_none()) {
             let has_record = self.price_heir(replaced).is_some();
             let then =
                 self.parts_without_state(replaced, if has_record { &PricePart::Opaque } else { &PricePart::Gone });
             (before.definition, amendment.definition) =
                 self.if_changed(then, Succession::always(self.new.present_part(id)));
+            before.errors = if has_record { self.old.dated().errors(replaced) } else { self.drop_facts(id, replaced) };
         }
         if !self.new.is_source(id) {
             (before.prices, amendment.prices) = self.reprice(id, naming);
@@ -329,11 +331,27 @@ impl<'a> Amending<'a> {
         })
     }
 
+    /// Has the old signal asked when it was an error, and gives what is known of that already.
+    fn drop_facts(&mut self, id: SignalId, was: SignalId) -> Errors {
+        let mut errors = self.old.dated().errors(was);
+        if was.index() < self.old.len() {
+            let parts = self.old.dated().parts(was);
+            let may_be_empty = matches!(parts.latest(), PricePart::Source { unwritten, .. } if unwritten.is_error());
+            if self.old.space(was).is_some() {
+                errors.may_be_more |= may_be_empty || !self.old.is_source(was);
+            } else if may_be_empty || self.old.is_price_by_waves(was) {
+                self.annals.leaving.insert(id, (was, parts.end_of(|it| *it == PricePart::Gone).unwrap_or(0)));
+            }
+        }
+        errors
+    }
+
     fn finish(mut self) -> Annals {
         while let Some(was) = self.uncarried.pop() {
             // A price that read it has its own values in the waves.
             let definition = Some(self.parts_without_state(was, &PricePart::Opaque));
-            self.annals.chronicles.insert(self.retired[&was], Chronicle { definition, ..Chronicle::default() });
+            let (id, errors) = (self.retired[&was], self.drop_facts(self.retired[&was], was));
+            self.annals.chronicles.insert(id, Chronicle { definition, errors, ..Chronicle::default() });
         }
         self.annals
     }

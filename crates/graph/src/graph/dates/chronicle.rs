@@ -1,7 +1,7 @@
 //! What the graph keeps of one signal's past, and what an edit does to that.
 
-use super::Settlement;
 use super::steps::Succession;
+use super::{Errors, Settlement};
 use crate::graph::limits::FORMULA_SIGNALS_MAX;
 use crate::{Graph, Merge, SignalId, Tracking, Value};
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,8 @@ pub(crate) struct Chronicle {
     pub definition: Option<Succession<PricePart>>,
     /// Before this, it had an input that has been removed.
     pub removed_until_ms: u64,
+    /// Of a part of a price, for the times whose facts earlier edits have dropped.
+    pub errors: Errors,
 }
 
 /// One listing of an input.

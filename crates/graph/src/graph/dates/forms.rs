@@ -7,8 +7,10 @@ use crate::graph::Setup;
 use crate::graph::limits::FORMULA_SIGNALS_MAX;
 use crate::zones::Atlas;
 use crate::{Graph, Kinds, SignalId, Value};
+use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -18,7 +20,18 @@ pub enum PriceForm {
     /// The price's values in the waves are the facts.
     ByWaves,
     /// It needs a signal that has been removed.
-    Forgotten,
+    Forgotten(Errors),
+}
+
+/// From one wave until another, each with its time first. Wave 0 stands for the start of a millisecond.
+pub type Spell = Range<(u64, u64)>;
+
+/// When a price that is forgotten was an error. The amounts of those times have the next good price, and follow it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Errors {
+    pub spells: Vec<Spell>,
+    /// Whether it may have been one at other times too, as for some keys.
+    pub may_be_more: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -50,6 +63,9 @@ struct Gathering<'a> {
     terms: Vec<Term>,
     places: BTreeMap<SignalId, Option<u32>>,
     is_by_waves: bool,
+    /// Of the parts that are gone.
+    errors: Errors,
+    has_own_kind: bool,
 }
 
 impl PriceForm {
@@ -79,16 +95,36 @@ impl<'a> Dated<'a> {
     pub(crate) fn forms(self, price: SignalId) -> Steps<PriceForm> {
         let (mut forms, mut at_ms) = (Vec::new(), 0);
         while at_ms < u64::MAX {
-            let (terms, places, is_by_waves) = Default::default();
-            let mut gathering = Gathering { dated: self, at_ms, until_ms: u64::MAX, terms, places, is_by_waves };
+            let ((terms, places, is_by_waves, errors, has_own_kind), until_ms) = (Default::default(), u64::MAX);
+            let mut gathering =
+                Gathering { dated: self, at_ms, until_ms, terms, places, is_by_waves, errors, has_own_kind };
             let form = match gathering.add(price) {
                 Some(_) => PriceForm::Formula(gathering.terms),
                 None if gathering.is_by_waves && price.index() < self.graph.len() => PriceForm::ByWaves,
-                None => PriceForm::Forgotten,
+                None if gathering.is_by_waves => PriceForm::Forgotten(self.errors(price)),
+                None => PriceForm::Forgotten(gathering.errors_of_price()),
             };
             forms.push((std::mem::replace(&mut at_ms, gathering.until_ms), form));
         }
         Steps::of(forms)
+    }
+
+    pub(super) fn errors(self, id: SignalId) -> Errors {
+        let mut errors = self.chronicle(id).map(|chronicle| chronicle.errors.clone()).unwrap_or_default();
+        if let Some((&(was, from_ms), settlement)) =
+            self.graph.dates.annals.leaving.get(&id).zip(self.graph.settlement())
+        {
+            let spells = settlement.judgement.errors.iter().filter(|(of, _)| *of == was);
+            // A namesake has the times after the edit.
+            let until = if id.index() < self.graph.len() {
+                (settlement.time_ms.max(settlement.clock_ms), 0)
+            } else {
+                (u64::MAX, 0)
+            };
+            let own = spells.map(|(_, spell)| spell.start.max((from_ms, 0))..spell.end.min(until));
+            errors.spells.extend(own.filter(|spell| !spell.is_empty()));
+        }
+        errors
     }
 
     pub(super) fn parts(self, id: SignalId) -> Cow<'a, Succession<PricePart>> {
@@ -98,6 +134,17 @@ impl<'a> Dated<'a> {
 }
 
 impl Gathering<'_> {
+    /// A standard kind passes an error on. What a user's kind makes of one cannot be told without its other inputs.
+    fn errors_of_price(&mut self) -> Errors {
+        let may_be_empty = |term: &Term| matches!(term, Term::Source { unwritten, .. } if unwritten.is_error());
+        let mut errors = std::mem::take(&mut self.errors);
+        errors.may_be_more |= self.terms.iter().any(may_be_empty);
+        if self.has_own_kind {
+            errors = Errors { spells: vec![], may_be_more: true };
+        }
+        errors
+    }
+
     /// Gives the signal's place, if it is a formula.
     fn add(&mut self, id: SignalId) -> Option<u32> {
         if let Some(&place) = self.places.get(&id) {
@@ -115,13 +162,20 @@ impl Gathering<'_> {
         let term = match part.clone() {
             PricePart::Source { initial, unwritten } => Term::Source { id, initial, unwritten },
             PricePart::Reactor { kind, kind_hash, params, inputs } => {
+                self.has_own_kind |= !self.dated.graph.kinds.is_standard(&kind);
                 // It goes on past a removed input, since a later one may show that the waves tell the price.
                 let inputs = Vec::from_iter(inputs.into_iter().map(|input| self.add(input)));
                 let (name, inputs) = (self.dated.graph.part_name(id).into(), Option::from_iter(inputs)?);
                 Term::Reactor { name, kind, kind_hash, params, inputs }
             }
             PricePart::Lookup => Term::Lookup(id),
-            PricePart::Opaque | PricePart::Gone => return None,
+            PricePart::Opaque => return None,
+            PricePart::Gone => {
+                let Errors { spells, may_be_more } = self.dated.errors(id);
+                self.errors.spells.extend(spells);
+                self.errors.may_be_more |= may_be_more;
+                return None;
+            }
         };
         let place = Some(self.terms.len() as u32);
         self.terms.push(term);

@@ -13,7 +13,7 @@ pub(crate) mod steps;
 mod wires;
 
 pub(super) use amending::Namings;
-pub use forms::{PriceForm, Term};
+pub use forms::{Errors, PriceForm, Spell, Term};
 pub use needs::Kept;
 pub use shown::EditDate;
 pub use wires::Wire;
@@ -43,6 +43,8 @@ pub struct Judgement {
     pub unused: Vec<SignalId>,
     /// The dated amounts of the inputs that it removes lie before this time, which may be ahead of the clocks.
     pub removed_until_ms: u64,
+    /// When the parts of prices that it removes were errors, as far as amounts may have taken a later price for that.
+    pub errors: Vec<(SignalId, Spell)>,
 }
 
 /// When a cluster of an earlier release came under the present rules.
@@ -69,6 +71,8 @@ pub(crate) struct Annals {
     latest: Latest,
     /// The names of the removed parts.
     retired: Vec<String>,
+    /// The parts of prices whose facts the latest edit drops: each with its old id, and from when it was that signal.
+    leaving: BTreeMap<SignalId, (SignalId, u64)>,
     /// The rules of the zones that only earlier definitions name.
     zones: Zones,
     /// The signals that some reactor has lost.
@@ -132,7 +136,7 @@ impl Settlement {
         wave: u64::MAX,
         clock_ms: u64::MAX - 1,
         time_ms: u64::MAX - 1,
-        judgement: Judgement { unused: Vec::new(), removed_until_ms: 0 },
+        judgement: Judgement { unused: Vec::new(), removed_until_ms: 0, errors: Vec::new() },
     };
 
     fn is_unused(&self, was: SignalId) -> bool {

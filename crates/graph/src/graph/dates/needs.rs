@@ -1,8 +1,8 @@
 //! The facts that an edit needs, and whether the signals still have them.
 
 use super::chronicle::Amendment;
-use super::steps::Steps;
-use super::{Dated, Era, Judgement, PriceForm, Settlement};
+use super::steps::{Steps, Succession};
+use super::{Dated, Era, Judgement, PriceForm, Settlement, Spell};
 use crate::error::excerpt;
 use crate::metering::QUARTER_HOUR_MS;
 use crate::{Feed, Graph, GraphError, SignalId, SignalState, Sort, WaveTime};
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What a signal's state tells of its past.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Kept {
     pub has_updates: bool,
     /// Its updates, and the amounts of its tracks, can be told again from this time on.
@@ -21,19 +21,22 @@ pub struct Kept {
     pub undated_until_ms: u64,
     /// And its dated ones before this.
     pub dated_until_ms: u64,
+    /// When it was an error, as a plain price.
+    pub errors: Vec<Spell>,
 }
 
 impl Kept {
     /// What two parts of a signal tell together.
     #[must_use]
     pub fn and(self, other: Self) -> Self {
-        let latest = |of: fn(Self) -> u64| [self, other].into_iter().filter(|it| it.has_updates).map(of).max();
+        let latest = |of: fn(&Self) -> u64| [&self, &other].into_iter().filter(|it| it.has_updates).map(of).max();
         Self {
             has_updates: self.has_updates || other.has_updates,
             from_ms: latest(|it| it.from_ms).unwrap_or(0),
             dated_from_ms: latest(|it| it.dated_from_ms).unwrap_or(0),
             dated_until_ms: self.dated_until_ms.max(other.dated_until_ms),
             undated_until_ms: self.undated_until_ms.max(other.undated_until_ms),
+            errors: [self.errors, other.errors].concat(),
         }
     }
 }
@@ -84,6 +87,7 @@ impl Graph {
     pub fn asked(&self, old: &Graph) -> Vec<SignalId> {
         let mut asked = self.maybe_unused();
         asked.extend(old.origins(asked.iter().copied()));
+        asked.extend(self.dates.annals.leaving.values().map(|&(was, _)| was));
         self.each_need(0, |Need { of, .. }| match of {
             Needed::Kept(id) | Needed::Unkept(id) | Needed::Waves(id) => asked.extend(self.predecessor(id, old)),
             Needed::Untraced(id, _) | Needed::Ahead(id, _) => asked.extend(self.predecessor(id, old)),
@@ -126,7 +130,21 @@ impl Graph {
         });
         let removed = self.dates.annals.amendments.values().flat_map(|amendment| &amendment.removed);
         let removed_until_ms = BTreeSet::from_iter(removed.map(|it| it.0)).into_iter().map(reach_ms).max().unwrap_or(0);
-        refusal.map_or_else(|| Ok(Judgement { unused: self.unused(old, &kept), removed_until_ms }), Err)
+        let errors = self.errors_at_changes(&kept);
+        refusal.map_or_else(|| Ok(Judgement { unused: self.unused(old, &kept), removed_until_ms, errors }), Err)
+    }
+
+    /// The errors of the removed parts of prices that last until some price has another definition.
+    fn errors_at_changes(&self, kept: &impl Fn(SignalId) -> Kept) -> Vec<(SignalId, Spell)> {
+        let (annals, mut changes) = (&self.dates.annals, BTreeSet::from([u64::MAX]));
+        changes.extend(self.edited_from_ms());
+        for chronicle in annals.chronicles.values().filter(|_| !annals.leaving.is_empty()) {
+            changes.extend(chronicle.prices.iter().flat_map(Succession::times));
+            changes.extend(chronicle.definition.iter().flat_map(Succession::times));
+        }
+        let lasts = |spell: &Spell| changes.range(spell.start.0..).next().is_some_and(|&at_ms| at_ms <= spell.end.0);
+        let signals = BTreeSet::from_iter(annals.leaving.values().map(|&(was, _)| was)).into_iter();
+        signals.flat_map(|was| kept(was).errors.into_iter().filter(lasts).map(move |spell| (was, spell))).collect()
     }
 
     /// A running total may have had amounts though its value never changed. If some of those may be forgotten, it
@@ -202,7 +220,7 @@ impl Graph {
         let ask = |was| (was, old.holders_of(was).map(&mut of_unit).reduce(Kept::and).unwrap_or_default());
         let kept = BTreeMap::from_iter(self.asked(old).into_iter().map(ask));
         let time = time.into();
-        let judgement = self.judge(old, time, |was| kept[&was])?;
+        let judgement = self.judge(old, time, |was| kept[&was].clone())?;
         self.settle(Settlement { wave, clock_ms: time.clock_ms(), time_ms: time.time_ms, judgement });
         Ok(())
     }
@@ -407,8 +425,8 @@ impl Dated<'_> {
                         }
                         PriceForm::ByWaves => need(from_ms, Needed::Waves(price)),
                         // Nothing was priced by a price that was never known.
-                        PriceForm::Forgotten if self.graph.part_name(price).is_empty() => {}
-                        PriceForm::Forgotten => need(from_ms, Needed::Unknowable(REMOVED_PRICE)),
+                        PriceForm::Forgotten(_) if self.graph.part_name(price).is_empty() => {}
+                        PriceForm::Forgotten(_) => need(from_ms, Needed::Unknowable(REMOVED_PRICE)),
                     }
                 }
             }

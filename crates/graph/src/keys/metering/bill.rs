@@ -105,6 +105,9 @@ impl Setup {
                 changed.for_each(|(part, _)| widen(&mut lost.dated, Some(part.window()), &ALWAYS));
             }
         }
+        for times in price.doubted().map(|it| common(it, sought.times.clone())).filter(|it| !it.is_empty()) {
+            widen(&mut lost.dated, Some(times), &ALWAYS);
+        }
         lost
     }
 }

@@ -20,9 +20,10 @@ pub(crate) use keyed::{KeyedFacts, KeyedSource, Mapped, NewestReadings};
 pub(crate) use price::{Price, UnitCost, Version};
 pub(crate) use record::Record;
 pub(crate) use schedule::Schedule;
+pub(crate) use source::unwritten_spell;
 
 use super::piece::Arrival;
-use crate::{Graph, SignalId, Value};
+use crate::{Error, Graph, SignalId, Spell, Value};
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -106,6 +107,19 @@ pub(crate) struct Quote {
 
 impl Quote {
     const FORGOTTEN: Self = Self { value: None, since: Stamp::start_of(0), next: None, wake_ms: u64::MAX };
+
+    fn forgotten_but_for(errors: &[Spell], stamp: Stamp) -> Self {
+        let (mut quote, own) = (Self::FORGOTTEN, (stamp.time_ms, stamp.wave));
+        for (time_ms, wave) in errors.iter().flat_map(|spell| [spell.start, spell.end]) {
+            match (Stamp { time_ms, wave }) {
+                Stamp::NEVER => {}
+                bound if bound <= stamp => quote.narrow(bound, None),
+                bound => quote.narrow(Stamp::default(), Some(bound)),
+            }
+        }
+        let is_error = errors.iter().any(|spell| spell.contains(&own));
+        Self { value: is_error.then(|| Error::missing().into_value("a price that was removed")), ..quote }
+    }
 
     /// Lets it reach no further than these changes.
     fn narrow(&mut self, since: Stamp, next: Option<Stamp>) {

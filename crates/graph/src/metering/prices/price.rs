@@ -205,7 +205,9 @@ impl<'a> Price<'a> {
         if basis.is_unlisted || basis.is_keyed {
             return self.shown_for_key(basis, stamp, is_before);
         }
-        let Some(record) = basis.recorded.and_then(|price| self.facts.record(price)) else { return Quote::FORGOTTEN };
+        let Some(record) = basis.recorded.and_then(|price| self.facts.record(price)) else {
+            return Quote::forgotten_but_for(&basis.errors.spells, stamp);
+        };
         let Some(last) = Stamp::from(self.arrival).before().filter(|_| is_before) else { return record.as_of(stamp) };
         let quote = record.as_of(stamp.min(last));
         Quote { next: quote.next.filter(|&next| next <= last), ..quote }
@@ -335,10 +337,11 @@ impl<'a> Price<'a> {
         let edited = self.edited_ms(false).map(Stamp::start_of).map(|from| from..from);
         let matters = |times: &Range<Stamp>| self.key.is_some() || !self.stays_an_error(times);
         let changed = joined(self.changed()).into_iter().filter(matters).chain(edited);
+        let doubted = self.doubted().map(|times| Stamp::start_of(times.start)..Stamp::start_of(times.end));
         let widen = |Range { start, end }: Range<Stamp>| {
             self.borrowing_from(start)..Stamp::start_of(end.time_ms + u64::from(end.wave > 0))
         };
-        let shifted = Arc::<[_]>::from(joined(changed.map(widen).collect()));
+        let shifted = Arc::<[_]>::from(joined(changed.map(widen).chain(doubted).collect()));
         self.worked().shifts.insert(self.number(), shifted.clone());
         shifted
     }
@@ -369,6 +372,17 @@ impl<'a> Price<'a> {
             let quote = self.quote(When::at(times.start), version);
             quote.is_error() && quote.wake_ms == u64::MAX && quote.next.is_none_or(|next| next >= times.end)
         })
+    }
+
+    /// The forgotten times that may have ended in an error, and so have taken a price that this wave has changed.
+    /// Their amounts make a bill unknown.
+    pub fn doubted(&self) -> impl Iterator<Item = Range<u64>> {
+        let has_any = self.schedule.all_bases().any(|basis| basis.errors.may_be_more);
+        let starts = has_any.then(|| joined(self.changed())).into_iter().flatten().map(|times| times.start);
+        // What has waited until this wave has taken nothing yet.
+        let lasts = starts.filter(|&it| it < self.arrival.into()).filter_map(|it| self.borrowing_from(it).before());
+        let stretches = lasts.map(|last| self.schedule.at(last.time_ms, false, false));
+        stretches.filter(|(basis, _)| basis.errors.may_be_more).map(|(_, times)| times)
     }
 
     /// The start of the errors before this stamp, whose amounts have a later price.

@@ -2,7 +2,7 @@
 
 use super::{Quote, Stamp};
 use crate::append::append;
-use crate::{Result, Table, Value};
+use crate::{Result, Spell, Table, Value};
 use serde::{Deserialize, Serialize};
 
 /// Begins an entry in postcard. Any other is three bytes: the steps of the time, of the wave and of an int.
@@ -91,6 +91,21 @@ impl Record {
             (quote.since, quote.value) = (since, Some(value));
         }
         quote
+    }
+
+    /// When the value was an error.
+    pub fn errors(&self) -> Vec<Spell> {
+        let (mut spells, mut since) = (Vec::new(), None);
+        let sealed = self.sealed.iter().flat_map(|sealed| sealed.iter()).map(|(_, block)| block);
+        for block in sealed.chain([self.open.clone()]) {
+            for (Stamp { time_ms, wave }, value) in block.entries() {
+                match value.is_error() {
+                    true => _ = since.get_or_insert((time_ms, wave)),
+                    false => spells.extend(since.take().map(|since| since..(time_ms, wave))),
+                }
+            }
+        }
+        spells.into_iter().chain(since.map(|since| since..(u64::MAX, 0))).collect()
     }
 
     pub fn convert(&mut self, convert: impl Fn(&Value) -> Result<Value>) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use super::formula::{Formula, Operand};
 use crate::metering::{first_difference, step_at};
-use crate::{Dated, Graph, PriceForm, SignalId};
+use crate::{Dated, Errors, Graph, PriceForm, SignalId};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,6 +18,8 @@ pub(super) struct Basis {
     pub is_keyed: bool,
     /// It is a place that a lookup's list does not have.
     pub is_unlisted: bool,
+    /// Of a price that is forgotten.
+    pub errors: Errors,
 }
 
 /// Stands for the price in such a place.
@@ -132,7 +134,11 @@ impl Schedules {
     fn bases(&mut self, graph: &Graph, dated: Dated, prices: &[(u64, SignalId)]) -> Bases {
         let mut bases = Bases::new();
         for (&price, times) in prices.iter().map(|(from_ms, _)| step_at(prices, *from_ms)) {
-            let forms = if price == UNLISTED { vec![(0, PriceForm::Forgotten)] } else { dated.price_forms(price) };
+            let forms = if price == UNLISTED {
+                vec![(0, PriceForm::Forgotten(Errors::default()))]
+            } else {
+                dated.price_forms(price)
+            };
             let mut from_ms = times.start;
             while from_ms < times.end {
                 let (form, held) = step_at(&forms, from_ms);
@@ -153,8 +159,9 @@ impl Schedules {
         let is_recorded = *form == PriceForm::ByWaves || formula.as_ref().is_some_and(Formula::has_authors);
         let recorded = Some(price).filter(|price| is_recorded && price.index() < graph.len());
         let is_keyed = form.sources().chain(form.lookups()).chain(recorded).any(|id| graph.space(id).is_some());
-        let basis =
-            Arc::new(Basis { number: self.basis_count, formula, recorded, is_keyed, is_unlisted: price == UNLISTED });
+        let errors = if let PriceForm::Forgotten(errors) = form { errors.clone() } else { Errors::default() };
+        let (number, is_unlisted) = (self.basis_count, price == UNLISTED);
+        let basis = Arc::new(Basis { number, formula, recorded, is_keyed, is_unlisted, errors });
         self.basis_count += 1;
         known.push((form.clone(), basis.clone()));
         basis

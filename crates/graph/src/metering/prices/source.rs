@@ -2,7 +2,7 @@
 
 use super::{Quote, Stamp};
 use crate::store::{Sample, Series};
-use crate::{Change, ExactSum, Merge, Number, SignalId, Value};
+use crate::{Change, ExactSum, Merge, Number, SignalId, Spell, Value};
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
@@ -29,6 +29,13 @@ fn stamp_of(sample: &Sample) -> Stamp {
 /// The stamp of a key's first update after this one.
 pub(super) fn next_after(series: &Series, key: u64, stamp: Stamp) -> Option<Stamp> {
     series.since(key, stamp.time_ms).map(|sample| stamp_of(&sample)).find(|&later| later > stamp)
+}
+
+/// The time before a source's first update, unless that is forgotten.
+pub(crate) fn unwritten_spell(series: &Series) -> Option<Spell> {
+    let firsts = series.keys().filter_map(|key| series.since(key, 0).next());
+    let Stamp { time_ms, wave } = firsts.map(|sample| stamp_of(&sample)).min().unwrap_or(Stamp::NEVER);
+    (series.gap_ms() == 0 && series.keys().all(|key| series.whole_from_ms(key) == 0)).then_some((0, 0)..(time_ms, wave))
 }
 
 impl Undone {

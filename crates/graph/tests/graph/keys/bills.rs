@@ -176,3 +176,20 @@ fn a_sum_of_levels_has_the_keys_of_its_inputs() {
     assert_eq!(rig.write("all", 0, 200, None).wave(START).json("sum")["1"], 206);
     assert_eq!(rig.write("one", 1, Json::Null, Some(START)).wave(START).json("sum").get("1"), None);
 }
+
+#[test]
+fn a_bill_is_unknown_if_a_removed_price_of_its_key_may_have_lacked() {
+    let plain = json!({"name": "own", "starts_empty": true});
+    for (own, shown) in [(per("meter", json!({"name": "own"})), "unknown"), (plain, r#"{"7":70}"#)] {
+        let bill = keyed("bill", "bill", &["own", "use"], json!(null));
+        let mut rig =
+            KeyedRig::new(&[own, per("meter", json!({"name": "use"})), json!({"name": "spot", "initial": 6}), bill]);
+        rig.write("use", 7, 10, Some(START - DAY)).wave(START);
+        let rewire = json!({"rewire": [{"name": "bill", "replace": {"own": "spot"}}]});
+        rig.edit(rewire, None, START + 1).unwrap().wave(START + 1);
+        rig.edit(json!({"remove": ["own"]}), None, START + 5).unwrap().wave(START + 5);
+        assert_eq!(rig.write("spot", 0, 8, Some(START + 3)).wave(START + 6).json("bill"), json!({"7": 60}));
+        let bill = rig.write("spot", 0, 7, Some(START)).wave(START + 7).json("bill");
+        assert!(bill.to_string().contains(shown), "{bill}");
+    }
+}
