@@ -29,6 +29,7 @@ pub use context::job::{Done, Job, JobId, PATIENCE};
 pub use context::{
     AnchorWrite, DiskError, DiskFault, DiskOp, DiskRange, DiskRead, Event, FileOp, Filed, Input, Level, Measure, Output,
 };
+pub use control::SavedStripes;
 pub use ingest::gateway::RULES_UNRAISED;
 pub use log::store::Stored;
 pub use node::Node;
@@ -46,7 +47,7 @@ pub use serve::hub::{Hub, HubInput, HubOutput, Renumbering, Snapshot};
 pub use types::Bug;
 pub use types::chain::{Chain, Era};
 pub use types::{
-    Class, ClusterId, Config, EvictedStatus, Health, Memory, Micros, NodeId, NodeStatus, Now, Profile, Progress,
-    QuarantineStatus, Receipt, Refusal, Remedy, Settings, SinkStatus, Stall, StartError, StateStatus, Status, Term,
-    Usage, Wave, is_within_share, rules,
+    Class, ClusterId, ColdStatus, Config, EvictedStatus, Health, Memory, Micros, NodeId, NodeStatus, Now, Profile,
+    Progress, QuarantineStatus, Receipt, Refusal, Remedy, Settings, SinkStatus, Stall, StartError, StateStatus, Status,
+    Term, Usage, Wave, is_within_share, rules,
 };

@@ -93,6 +93,8 @@ pub enum Promise {
     GlitchFree,
     /// Sinks see every wave in order, snapshots are fresh, history is kept, and wave time is sane.
     InOrder,
+    /// The stripes of every checkpoint on offer would outlive any minority of the disks.
+    Durable,
     /// With a majority, writes are acknowledged within 5 s and reach sinks within 2 s.
     Timely,
     /// When the faults end, every node, writer and sink catches up.

@@ -183,7 +183,10 @@ impl<'a> Setup<'a> {
                     make_odd(&mut update, from_seconds(at_s.min(1e9)), &mut random);
                 }
                 if plan.dated > 0.0 {
-                    dater.date(&self.graph, &mut update, plan.dated, unix_ms(from_seconds(at_s.min(1e9))), &mut random);
+                    let behind_days =
+                        if plan.days_per_s > 0.0 { (100.0 - at_s * plan.days_per_s).max(0.0) } else { 0.0 };
+                    let now_ms = unix_ms(from_seconds(at_s.min(1e9))) - (behind_days * 86_400_000.0) as u64;
+                    dater.date(&self.graph, &mut update, plan.dated, now_ms, &mut random);
                 }
                 let own = reader.and_then(|read| read(self.graph.name(source), draw.value));
                 update.value =

@@ -11,12 +11,14 @@ mod members;
 mod overview;
 mod runners;
 mod sequencing;
+mod stripes;
 
 pub use backfill::recode::Recode;
 pub use changes::jobs::CarryOver;
 pub use checkpoints::pack::Pack;
 pub use leadership::foundation::Foundation;
 pub use sequencing::assembly::Assemble;
+pub use stripes::SavedStripes;
 
 use crate::context::Context;
 use crate::context::job::JobId;
@@ -58,6 +60,7 @@ use sequencing::questions::Questions;
 use sequencing::replicator::{Replicator, audience};
 use sequencing::sequencer::Sequencer;
 use std::sync::Arc;
+use stripes::Stripes;
 
 /// Nodes that fail together are dealt with together.
 const REASSIGN_US: Micros = 5_000;
@@ -82,6 +85,7 @@ pub struct Leader {
     seeding: Seeding,
     inspector: Inspector,
     backfill: Backfill,
+    stripes: Stripes,
     announced: Announced,
     heartbeats: Heartbeats,
     retention: Retention,
@@ -124,7 +128,7 @@ impl Leader {
     pub fn on_follower_message(&mut self, cx: &mut Context, from: NodeId, message: FollowerMessage) {
         match message {
             FollowerMessage::Report(report) => self.on_report(cx, from, report),
-            FollowerMessage::Listing(_) => {}
+            FollowerMessage::Listing(listing) => self.on_listing(cx, from, listing),
             FollowerMessage::QuietSink(quiet) => self.on_quiet_sink(quiet),
             FollowerMessage::WantProgram => _ = self.announced.lacking_program.insert(from),
             FollowerMessage::WantSeed(cell, process) => {
@@ -237,6 +241,8 @@ impl Leader {
         self.review_change(cx);
         self.send_seeds(cx);
         self.retention.count(&self.membership.roster);
+        self.review_stripes(cx);
+        self.retention.on_expired(self.stripes.oldest());
         self.review_reserves(cx);
         self.review_room(cx);
         self.review_space(cx);
@@ -282,6 +288,7 @@ impl Leader {
                 Message::FromLeader(self.term, LeaderMessage::Program(self.checkpoints.latest.program.clone()));
             cx.bus.multicast(std::mem::take(&mut self.announced.lacking_program), &program);
         }
+        self.advance_stripes(cx);
         self.advance_change(cx);
         let (save_us, bytes) = (self.replicator.latency_us, self.sequencer.tail.bytes());
         self.pace.review(cx, &self.peers, &self.placement.assignments, &self.program, save_us, bytes);
@@ -310,7 +317,16 @@ impl Leader {
             roster.members.iter().filter(|member| member.draining).filter(is_needed).map(|member| member.id).collect();
         self.membership.is_put_off = self.checkpoints.renewer.is_put_off;
         if self.shards() == 0 || !self.membership.needs_pause(cx, &self.peers) {
-            self.membership.review(cx, &self.peers, self.sequencer.last + 1, |member| needed.contains(&member.id));
+            let (members_min, mut is_asked) = (self.stripes.members_min(), false);
+            let is_handed_over = |cx: &Context, side| {
+                is_asked = true;
+                self.stripes.are_handed_to(cx, (&roster, &self.peers, &self.retention.failing_disks), side)
+            };
+            let (next_wave, is_needed) = (self.sequencer.last + 1, |member: &Member| needed.contains(&member.id));
+            self.membership.review(cx, &self.peers, next_wave, is_needed, (members_min, is_handed_over));
+            if !is_asked {
+                self.stripes.on_no_change_waiting();
+            }
         }
         self.publish_roster(cx);
     }

@@ -1,7 +1,8 @@
 //! Gets a runner's state into the checkpoint.
 //!
 //! A small state goes to the leader as it is. Of any other, each twin sends a hash, and the leader orders one of them to
-//! write what the latest checkpoint lacks into blobs. The leader then gets only the top of the state.
+//! write what the latest checkpoint lacks into blobs. The leader then gets only the top of the state. Before that, the
+//! writer has its sealed pages put into stripes, as far as the leader sees to it.
 
 use crate::context::Context;
 use crate::context::job::JobId;
@@ -10,15 +11,17 @@ use crate::protocol::blob::{BlobRef, Kept, Key};
 use crate::protocol::carry::Basis;
 use crate::protocol::message::{FollowerMessage, Saving, WriteOrder};
 use crate::protocol::state::{CellState, Entry, Found, Reach};
+use crate::protocol::stripe::{Digest, Sealing};
 use crate::protocol::view::ClusterState;
 use crate::store::packing::{Limits, PackState, Packed};
+use crate::store::sealing::{PlanStripes, Planned};
 use crate::store::{Deposits, StateFetch};
 use crate::types::roster::{Roster, RosterVersion};
 use crate::types::timeout::BEHIND;
 use crate::types::{Micros, NodeId, Wave};
 use rand::Rng;
 use std::sync::Arc;
-use wavefront_graph::SavedState;
+use wavefront_graph::{Chunk, SavedState};
 use xxhash_rust::xxh3::xxh3_128;
 
 /// At this pace the runners of a large cluster take turns, since all states at once would hold up the waves.
@@ -46,6 +49,9 @@ enum Stage {
     Queued(Micros),
     /// Finds out what is stored, since another runner wrote it.
     Learning(Box<(WriteOrder, StateFetch)>),
+    Planning(JobId, Box<WriteOrder>),
+    /// It waits to hear which of these stripes it may name beside what is stored.
+    Sealing(Vec<Planned>, Vec<Entry>),
     Packing(JobId, RosterVersion),
     Depositing(Deposits, RosterVersion, Vec<BlobRef>),
     /// With the new blobs of the known state.
@@ -130,16 +136,57 @@ impl CheckpointWriter {
         (self.allowed, self.has_asked) = (self.allowed.max(order.allowed), false);
         match &self.stage {
             Stage::Written(_) => self.send_written(cx, cluster_state),
-            Stage::Learning(_) | Stage::Packing(..) | Stage::Depositing(..) => {}
+            Stage::Sealing(..) => self.seal(cx, cluster_state, order),
+            Stage::Learning(_) | Stage::Planning(..) | Stage::Packing(..) | Stage::Depositing(..) => {}
             _ if limits(cx, cluster_state).inlines(&self.saved) => self.send_inline(cx, cluster_state),
             _ if order.previous == std::slice::from_ref(&self.known.0) => {
-                self.pack(cx, cluster_state, order, self.known.1.clone())
+                self.plan(cx, cluster_state, order, self.known.1.clone())
             }
             _ => {
                 let fetch = StateFetch::new(cx, order.previous.clone(), Reach::Head, Found::default());
                 self.stage = Stage::Learning((order.clone(), fetch).into());
             }
         }
+    }
+
+    fn plan(&mut self, cx: &mut Context, cluster_state: &ClusterState, order: &WriteOrder, stored: Vec<Entry>) {
+        let Sealing { is_open, covered, lost } = &order.sealing;
+        if (!is_open && covered.is_empty()) || self.saved.pages().next().is_none() {
+            return self.pack(cx, cluster_state, order, stored);
+        }
+        let (saved, lost, stripe_bytes) = (self.saved.clone(), lost.clone(), cx.settings.stripe_bytes);
+        self.stage = Stage::Planning(cx.work(PlanStripes { saved, stored, lost, stripe_bytes }), order.clone().into());
+    }
+
+    pub fn on_planned(
+        &mut self,
+        cx: &mut Context,
+        cluster_state: &ClusterState,
+        (plan, stored): (Vec<Planned>, Vec<Entry>),
+    ) {
+        if let Stage::Planning(_, order) = std::mem::replace(&mut self.stage, Stage::Sealing(plan, stored)) {
+            self.seal(cx, cluster_state, &order);
+        }
+    }
+
+    fn seal(&mut self, cx: &mut Context, cluster_state: &ClusterState, order: &WriteOrder) {
+        let Stage::Sealing(plan, stored) = &mut self.stage else { return };
+        if order.sealing.is_open && !plan.is_empty() {
+            let asked = plan.iter().map(|planned| (planned.digest, planned.len)).collect();
+            return self.tell(cx, cluster_state, Saving::Stripes(asked));
+        }
+        let mut stored = std::mem::take(stored);
+        for &(digest, id) in &order.sealing.covered {
+            stored
+                .extend(plan.iter().filter(|planned| planned.digest == digest).flat_map(|planned| planned.entries(id)));
+        }
+        self.pack(cx, cluster_state, order, stored);
+    }
+
+    /// The pages of a stripe that it has asked for.
+    pub fn planned(&self, digest: Digest) -> Option<Vec<Chunk>> {
+        let Stage::Sealing(plan, _) = &self.stage else { return None };
+        plan.iter().find(|planned| planned.digest == digest).map(|planned| planned.pages.clone())
     }
 
     fn pack(&mut self, cx: &mut Context, cluster_state: &ClusterState, order: &WriteOrder, stored: Vec<Entry>) {
@@ -150,7 +197,7 @@ impl CheckpointWriter {
     }
 
     pub fn is_packing(&self, job: JobId) -> bool {
-        matches!(self.stage, Stage::Packing(own, _) if own == job)
+        matches!(self.stage, Stage::Planning(own, _) | Stage::Packing(own, _) if own == job)
     }
 
     pub fn on_packed(&mut self, cx: &mut Context, Packed { state, entries, blobs }: Packed) {
@@ -190,7 +237,7 @@ impl CheckpointWriter {
                 let stored =
                     order.previous.iter().flat_map(|state| state.entries(&found).unwrap_or_default()).collect();
                 let order = order.clone();
-                self.pack(cx, cluster_state, &order, stored);
+                self.plan(cx, cluster_state, &order, stored);
             }
             &mut Stage::Depositing(Deposits { bytes, .. }, ..) if bytes > self.allowed && !self.has_asked => {
                 self.has_asked = true;

@@ -28,11 +28,14 @@ use crate::protocol::blob::{Kept, Key};
 use crate::protocol::message::{FollowerMessage, Message, RunnerReport, Seed, WriteOrder};
 use crate::protocol::quarantine::Quarantine;
 use crate::protocol::scan::{Place, ScanReply, ScanRequest};
+use crate::protocol::state::Entry;
 use crate::protocol::state::{Found, hash_of};
 use crate::protocol::stream::{Flow, Producer, Pull, Stream};
+use crate::protocol::stripe::Digest;
 use crate::protocol::view::ClusterState;
 use crate::store::packing::Packed;
 use crate::store::quorum::COPIED_BYTES_MAX;
+use crate::store::sealing::Planned;
 use crate::types::roster::Roster;
 use crate::types::timeout::OVERDUE;
 use crate::types::{Invariant, Micros, NodeId, Usage, Wave, holds};
@@ -285,6 +288,22 @@ impl Cells {
         if let Some(runner) = self.runners.values_mut().find(|runner| runner.checkpoint_writer.is_packing(job)) {
             runner.checkpoint_writer.on_packed(cx, packed);
         }
+    }
+
+    pub fn on_planned(
+        &mut self,
+        cx: &mut Context,
+        cluster_state: &ClusterState,
+        job: JobId,
+        plan: (Vec<Planned>, Vec<Entry>),
+    ) {
+        if let Some(runner) = self.runners.values_mut().find(|runner| runner.checkpoint_writer.is_packing(job)) {
+            runner.checkpoint_writer.on_planned(cx, cluster_state, plan);
+        }
+    }
+
+    pub fn planned(&self, digest: Digest) -> Option<Vec<wavefront_graph::Chunk>> {
+        self.runners.values().find_map(|runner| runner.checkpoint_writer.planned(digest))
     }
 
     pub fn on_encoded(&mut self, job: JobId, part: &bytes::Bytes) {

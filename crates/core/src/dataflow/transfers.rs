@@ -6,7 +6,9 @@ use crate::program::moves::Transfer;
 use crate::program::plan::CellId;
 use crate::protocol::blob::Kept;
 use crate::protocol::message::{FollowerMessage, TransferNews, TransferOrder};
+use crate::protocol::state::{Found, Reach};
 use crate::protocol::view::ClusterState;
+use crate::store::StateFetch;
 use crate::store::state_write::{StatePacker, StateWrite};
 use crate::types::roster::Roster;
 use crate::types::{NodeId, Progress, Term, Wave};
@@ -17,7 +19,9 @@ use wavefront_graph::{Graph, SavedState};
 pub struct Transfers(Vec<(Term, TransferOrder, Stage)>);
 
 enum Stage {
-    Waiting,
+    /// For the heads of the stored states, and then for the cell.
+    Learning(Box<StateFetch>),
+    Waiting(StatePacker),
     Filling(JobId),
     /// With whether it has asked to write more than the order allows.
     Writing(StateWrite, bool),
@@ -35,10 +39,13 @@ impl Task for FillTransfer {
 
 impl Transfers {
     /// An order comes again to allow more.
-    pub fn on_order(&mut self, term: Term, order: TransferOrder) {
+    pub fn on_order(&mut self, cx: &Context, term: Term, order: TransferOrder) {
         match self.0.iter_mut().find(|(of, own, _)| (*of, own.wave, own.number) == (term, order.wave, order.number)) {
             Some((_, own, _)) => own.allowed = own.allowed.max(order.allowed),
-            None => self.0.push((term, order, Stage::Waiting)),
+            None => {
+                let fetch = StateFetch::new(cx, order.previous.clone(), Reach::Head, Found::default());
+                self.0.push((term, order, Stage::Learning(fetch.into())))
+            }
         }
     }
 
@@ -82,11 +89,18 @@ impl Transfers {
     ) {
         let ClusterState { view, marks, .. } = cluster_state;
         self.0.retain_mut(|(term, order, stage)| {
+            if let Stage::Learning(fetch) = stage
+                && let Some(found) = fetch.poll(cx).unwrap_or_else(|_| Some(Found::default()))
+            {
+                let mut packer = StatePacker::new(cx, order.wave);
+                order.previous.iter().for_each(|state| packer.keep_cold_pages(state, &found));
+                *stage = Stage::Waiting(packer);
+            }
             match stage {
                 _ if (*term, order.epoch) != (view.term, view.epoch) || marks.saved > order.wave => return false,
-                Stage::Waiting => {
+                Stage::Waiting(packer) => {
                     if let Some(saved) = held(order.transfer.cell, order.wave) {
-                        let (packer, graph) = (StatePacker::new(cx, order.wave), cluster_state.program.graph().clone());
+                        let (packer, graph) = (packer.clone(), cluster_state.program.graph().clone());
                         *stage = Stage::Filling(cx.work(FillTransfer(order.transfer.clone(), saved, packer, graph)));
                     }
                 }
@@ -102,7 +116,7 @@ impl Transfers {
                         return false;
                     }
                 }
-                Stage::Filling(_) | Stage::Writing(..) => {}
+                Stage::Learning(_) | Stage::Filling(_) | Stage::Writing(..) => {}
             }
             true
         });

@@ -45,6 +45,10 @@ impl Node {
         self.cold.holds(file)
     }
 
+    pub fn saved_stripes_led(&self) -> Option<crate::control::SavedStripes<'_>> {
+        self.leader.as_ref()?.saved_stripes()
+    }
+
     /// Names a condition that should hold after each [`Node::flush`], and does not. Its cost grows with the node's state.
     pub fn invariant(&self) -> Result<(), &'static str> {
         let promised = self.store.promised();

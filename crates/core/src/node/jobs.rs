@@ -15,6 +15,8 @@ use crate::log::follower::Unpack;
 use crate::log::store::{CheckSegments, Sift};
 use crate::program::prepare::Prepare;
 use crate::store::packing::PackState;
+use crate::store::sealing::PlanStripes;
+use crate::store::stripe_coder::CutStripe;
 
 impl Node {
     pub(super) fn on_done(&mut self, mut done: Done) {
@@ -34,6 +36,11 @@ impl Node {
             cx.blob_cache.on_joined(joined, cx.now.mono_us);
         } else if let Some(joined) = done.take::<JoinStripe>() {
             cx.stripe_cache.on_joined(joined, cx.now.mono_us);
+        } else if let Some(files) = done.take::<CutStripe>() {
+            self.coder.on_cut(cx, files);
+        } else if let Some(plan) = done.take::<PlanStripes>() {
+            let Some(cluster_state) = &self.follower.cluster_state else { return };
+            self.cells.on_planned(cx, cluster_state, job, plan);
         } else if let Some(verdicts) = done.take::<CheckSegments>() {
             self.store.on_scrubbed(cx, job, verdicts);
         } else if let Some(contents) = done.take::<Sift>() {

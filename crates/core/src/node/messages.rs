@@ -321,13 +321,14 @@ impl Node {
             LeaderMessage::Write(order) => {
                 self.follower.current().into_iter().for_each(|it| self.cells.on_order(cx, it, &order))
             }
-            LeaderMessage::Transfer(order) => self.cells.transfers.on_order(term, *order),
+            LeaderMessage::Transfer(order) => self.cells.transfers.on_order(cx, term, *order),
             LeaderMessage::WantRoot(cell, wave) => {
                 self.follower.current().into_iter().for_each(|it| self.cells.on_root_wanted(cx, it, cell, wave))
             }
             LeaderMessage::Answers { ticket, answers } => self.gateway.on_answers(cx, ticket, answers),
             LeaderMessage::Working { ticket } => self.gateway.on_working(ticket),
             LeaderMessage::Heard(serial, verdict) => self.cold.on_heard(term, serial, verdict),
+            LeaderMessage::Code(order) => self.coder.on_order(cx, order),
             LeaderMessage::Resign => {}
         }
     }

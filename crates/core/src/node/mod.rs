@@ -28,6 +28,7 @@ use crate::protocol::{Command, Reply, Request, RequestId};
 use crate::serve::inquiries::Inquiries;
 use crate::serve::{Feeds, Surroundings};
 use crate::store::ColdStore;
+use crate::store::stripe_coder::StripeCoder;
 use crate::types::timeout::TICK_US;
 use crate::types::{Config, Memory, Micros, NodeId, Now, Refusal, StartError};
 use std::collections::BTreeSet;
@@ -53,6 +54,7 @@ pub struct Node {
     inviter: Option<NodeId>,
     store: Store,
     cold: ColdStore,
+    coder: StripeCoder,
     follower: Follower,
     election: Election,
     founding: Option<Founding>,
@@ -92,6 +94,7 @@ impl Node {
             inviter: None,
             store,
             cold: ColdStore::default(),
+            coder: StripeCoder::default(),
             follower,
             election,
             founding,
@@ -231,6 +234,7 @@ impl Node {
         if let Some((cluster_state, roster)) = cluster {
             self.primaries.flush(&mut self.cx, cluster_state, roster);
             self.cells.write_states(&mut self.cx, cluster_state, roster);
+            self.coder.flush(&mut self.cx, roster.cluster, |digest| self.cells.planned(digest));
             self.cx.blob_cache.flush(&mut self.cx.bus, &cluster_state.view, self.cx.now.mono_us);
             self.cx.stripe_cache.flush(&mut self.cx.bus, &cluster_state.view, self.cx.now.mono_us);
         }

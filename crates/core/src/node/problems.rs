@@ -30,7 +30,13 @@ fn flaws(status: &Status) -> impl Iterator<Item = String> {
         }
         _ => Some(format!("Most clocks jumped {seconds} s ahead. Wave time follows if they stay so for a minute")),
     };
+    let lost = |count| {
+        format!(
+            "Too little is left of {count} stripes of old readings: bring the lost folders back, or restore a backup"
+        )
+    };
     [
+        Some(status.lost_stripes).filter(|&count| count > 0).map(lost),
         nodes("Down", |node| !node.up),
         listed("Evicted, and not yet dismissed", status.evicted.iter().map(|node| &node.name)),
         nodes("Failing disks", |node| node.disk_failing),

@@ -103,6 +103,7 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, cluster_state: Option
         can_lose: roster.spare(|_, member| is_replica(member)).unwrap_or(0),
         nodes,
         evicted: roster.undismissed().map(EvictedStatus::from).collect(),
+        lost_stripes: warnings.lost_stripes,
         sinks_at_risk,
         sinks_without_history,
         quarantined: quarantined.collect(),

@@ -12,7 +12,7 @@ use super::scan::{ScanId, ScanReply, ScanRequest};
 use super::sharding::{Shard, Stamp};
 use super::state::CellState;
 use super::stream::{Course, Flow, Pull, Stream};
-use super::stripe::{Listing, StripeMessage, Verdict};
+use super::stripe::{CodeOrder, Digest, Listing, Sealing, StripeMessage, Verdict};
 use super::view::{DiskGrant, Footing, Marks, View};
 use crate::health::Symptoms;
 use crate::program::moves::Transfer;
@@ -149,6 +149,7 @@ pub enum LeaderMessage {
     },
     /// The serial of the listing that the leader has of the receiver's run, and a verdict that this may lack.
     Heard(Option<u64>, Option<Verdict>),
+    Code(CodeOrder),
     Resign,
 }
 
@@ -207,6 +208,8 @@ pub enum Saving {
     Root(Bytes),
     /// It has so many bytes to write, which is more than its order allows.
     Needs(usize),
+    /// It asks for new stripes, of these lengths.
+    Stripes(Vec<(Digest, u32)>),
     /// It has saved a blob, and has more to save.
     Advanced,
     /// With the blobs that were saved for it.
@@ -223,6 +226,8 @@ pub struct TransferOrder {
     pub wave: Wave,
     pub number: usize,
     pub transfer: Transfer,
+    /// Those of the cell's states at the latest checkpoint that have pages in stripes. Such pages stay where they are.
+    pub previous: Vec<CellState>,
     /// For more bytes in blobs than this, it must ask first.
     pub allowed: usize,
     /// Blobs must be saved under this or a later one.
@@ -247,6 +252,7 @@ pub struct WriteOrder {
     /// States of the latest checkpoint. What they have in blobs need not be written.
     pub previous: Vec<CellState>,
     pub renewal: Renewal,
+    pub sealing: Sealing,
     /// For more bytes in blobs than this, it must ask first.
     pub allowed: usize,
     /// Blobs must be saved under this or a later one.

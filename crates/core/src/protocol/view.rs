@@ -60,7 +60,7 @@ pub enum Footing {
     /// Its disk has yet to record a vote for this run, or to be checked.
     #[default]
     Voteless,
-    /// It votes, but has yet to get its history back.
+    /// It votes, but has yet to get its history back, or fragments of stripes.
     Refilling,
     Whole,
 }
@@ -85,6 +85,7 @@ pub struct Warnings {
     pub blocking_sink: Option<String>,
     /// No runner of some cell can start, as more disks are lost than its state was to outlive.
     pub is_state_lost: bool,
+    pub lost_stripes: usize,
     pub sinks_at_risk: Vec<String>,
     /// With their positions, since this may reach a node before the heartbeat that raises [`Marks::history`].
     pub sinks_without_history: Vec<(String, Wave)>,

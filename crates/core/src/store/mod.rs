@@ -4,6 +4,9 @@
 //! A [`Deposit`] saves a blob and gives a reference to it. Each node finds its fragments through a [`BlobIndex`]. A
 //! [`BlobFetch`](crate::context::blob_cache::BlobFetch) brings blobs back. A cell's state goes in through [`packing`]
 //! and [`Deposits`], and comes out through a [`StateFetch`].
+//!
+//! Sealed pages go into stripes instead. [`sealing`] chooses them, [`stripe_coder`] sends their fragments, and each
+//! node's [`ColdStore`] keeps those.
 
 pub mod blob_index;
 mod cold;
@@ -13,8 +16,10 @@ mod inventory;
 pub mod packing;
 pub mod quorum;
 pub mod record;
+pub mod sealing;
 mod state_fetch;
 pub mod state_write;
+pub mod stripe_coder;
 
 pub use blob_index::BlobIndex;
 pub use cold::ColdStore;

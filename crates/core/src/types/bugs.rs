@@ -53,6 +53,14 @@ pub enum Bug {
     StatesDiffer,
     /// A node that is past its budget deletes its oldest history, though a named sink is owed it.
     OwedHistoryDeleted,
+    /// A node is a replica whatever stripes it lacks.
+    LackingNodesAreReplicas,
+    /// A change of the members does not wait for the new side to hold the stripes.
+    StripesNotHandedOver,
+    /// A node counts as holding the fragments that an earlier run of it has listed.
+    EarlierRunsHold,
+    /// Nodes delete fragments by the catalog of a checkpoint that is not saved yet.
+    UnsavedCatalogSweeps,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -68,6 +68,8 @@ pub struct Settings {
     pub replay_state_bytes: usize,
     /// The size of the blobs that states are written in.
     pub blob_bytes: usize,
+    /// The size of the stripes that sealed pages are coded in. A cell's pages wait in blobs until they fill an eighth of one.
+    pub stripe_bytes: usize,
     /// State that does not change is written again once for this much other data, as a percentage of its size. More
     /// takes more room on the disks, and less takes more writing.
     pub garbage_percent: usize,
@@ -122,6 +124,7 @@ impl Default for Settings {
             cell_state_bytes: 128 << 20,
             replay_state_bytes: 4 << 30,
             blob_bytes: 1 << 20,
+            stripe_bytes: 8 << 20,
             garbage_percent: 100,
             history_s: u32::MAX.into(),
             bookmarks_max: 256,

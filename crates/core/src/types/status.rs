@@ -48,6 +48,12 @@ pub struct Status {
     /// On the leader: those of the graph's present signals, as of about the last checkpoint.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub readings_set_aside: Option<u64>,
+    /// On the leader: where the state lies.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub state: Option<ColdStatus>,
+    /// The stripes of which too little is left on the disks.
+    #[serde(default)]
+    pub lost_stripes: usize,
     /// How many more nodes can be lost right now, disks and all, with the cluster going on.
     pub can_lose: usize,
     /// Wave time less the median of the nodes' clocks. It is 0 unless most clocks have jumped.
@@ -74,6 +80,19 @@ impl Status {
     pub fn own(&self) -> Option<&NodeStatus> {
         self.nodes.iter().find(|node| node.id == self.id)
     }
+}
+
+/// As of the latest checkpoint, and without the copies and codes that the disks add.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ColdStatus {
+    /// What a change of the members writes again.
+    pub hot_bytes: u64,
+    /// The stripes that the state has pages in, and those that only its history has.
+    pub cold_bytes: u64,
+    pub history_bytes: u64,
+    pub stripes: usize,
+    /// What repair is yet to write on the members that are up, all together.
+    pub repair_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -17,6 +17,7 @@ mod old_copies;
 mod reactors;
 mod readers;
 mod readings;
+mod stripes;
 mod tables;
 
 use super::{
@@ -79,6 +80,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("readings", 25, readings::in_any_order),
     ("intervals and dated changes", 15, readings::with_intervals_and_dated_changes),
     ("tiny chunks", 35, tables::in_tiny_chunks),
+    ("stripes", 0, stripes::of_many_days),
     ("crowd", 15, readers::in_a_crowd),
     ("keyed outputs", 25, tables::with_keyed_outputs),
     (KEYS, 8, keys::in_a_keyed_graph),
@@ -211,6 +213,7 @@ impl Draw {
             odd: self.pick(&[0.0, 0.0, 0.0, 0.01, 0.2]),
             dated: 0.0,
             intervals: 0.0,
+            days_per_s: 0.0,
         }
     }
 

@@ -61,6 +61,8 @@ impl Scenario {
             ("traffic.keys", traffic.keys as f64, 1.0, 1e18),
             ("graph.chunk_bytes", graph.chunk_bytes.unwrap_or(32) as f64, 32.0, 1e6),
             ("traffic.odd", traffic.odd, 0.0, 1.0),
+            ("traffic.days_per_s", traffic.days_per_s, 0.0, 100.0),
+            ("machines.file_ms", machines.file_ms, 0.0, SECONDS_MAX * 1e3),
             ("traffic.intervals", traffic.intervals, 0.0, 1.0),
             ("traffic.dated", traffic.dated, 0.0, 1.0),
             ("clients.sinks", clients.sinks as f64, 0.0, 1e4),

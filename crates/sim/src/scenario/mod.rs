@@ -94,6 +94,8 @@ pub struct TrafficPlan {
     pub dated: f64,
     /// The share of those that are intervals. If there are any, some readings are withdrawn too.
     pub intervals: f64,
+    /// With any, the readings begin 100 days ago, and catch up by so many days in each second.
+    pub days_per_s: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -179,6 +181,8 @@ pub struct Machines {
     /// Each disk operation takes a time from this range, and more for its size.
     pub sync_ms: [f64; 2],
     pub disk_mb_s: u64,
+    /// What writing a fragment of a stripe takes beside a sync, as if it were much larger.
+    pub file_ms: f64,
     /// Each disk's size is from this range. Without it, disks have no limit.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disk_kb: Option<[u64; 2]>,
@@ -254,6 +258,7 @@ impl Default for TrafficPlan {
             odd: 0.0,
             dated: 0.0,
             intervals: 0.0,
+            days_per_s: 0.0,
         }
     }
 }
@@ -291,6 +296,7 @@ impl Default for Machines {
             disk_kb: None,
             fixed_disks: false,
             takeover_ms: 0,
+            file_ms: 0.0,
             skew_ms: 20,
             drift_ppm: 50,
         }

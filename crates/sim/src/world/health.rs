@@ -42,6 +42,9 @@ struct Standing {
     /// The run in which the disk was damaged, until a later one has caught up.
     damaged_in: Option<u32>,
     deceptive: bool,
+    /// Since it was last a replica: whether it has lost fragments, and whether a leader may have given up on it.
+    lost_fragments: bool,
+    was_gone: bool,
     run: u32,
 }
 
@@ -69,6 +72,8 @@ pub(crate) struct Health {
     /// The status of the leader that had saved the most when it was asked.
     pub view: Status,
     pub(super) truth: super::truth::Truth,
+    /// Whether a checkpoint has named a stripe. A node gets those back only after its vote.
+    pub(super) has_stripes: bool,
     /// Whether more disks were lost than the promises cover.
     pub doomed: bool,
     /// Whether most clocks within reach have been right all along.
@@ -86,6 +91,7 @@ impl Health {
             evict_after: scenario.settings.evict_after_s.saturating_mul(SECOND),
             view: Status::default(),
             truth: Default::default(),
+            has_stripes: false,
             doomed: false,
             clocks_trusted: true,
             latest_members: Vec::new(),
@@ -163,6 +169,7 @@ impl Health {
             standing.unsound_since = (!standing.sound).then(|| standing.unsound_since.unwrap_or(now));
             let is_back = standing.sound && standing.counted && self.duty.owed_since().is_some();
             standing.back_since = is_back.then(|| standing.back_since.unwrap_or(now));
+            standing.was_gone |= standing.shaky;
             standing.shaky &= standing.back_since.is_none_or(|since| now < since + RETURN_SETTLES);
         }
         let staying = (0..self.nodes.len()).filter(|&node| self.nodes[node].member && !self.nodes[node].draining);
@@ -209,20 +216,41 @@ impl Health {
         !self.has_honest_disk(node) || !self.nodes[node].has_been_member
     }
 
+    fn is_lost(&self, node: &Standing) -> bool {
+        node.is_lost() || (self.has_stripes && node.lost_fragments && !node.outside)
+    }
+
+    fn is_staying(&self, node: &Standing) -> bool {
+        node.is_staying() && !self.is_lost(node)
+    }
+
+    pub(super) fn on_replica(&mut self, node: usize) {
+        let standing = &mut self.nodes[node];
+        standing.lost_fragments &= standing.damaged_in.is_some();
+        standing.was_gone &= standing.shaky;
+    }
+
+    /// Whether it is one of the minority that the stripes are to outlive.
+    pub(super) fn is_harmed(&self, node: usize) -> bool {
+        let Standing { lost_fragments, was_gone, shaky, .. } = self.nodes[node];
+        lost_fragments || was_gone || shaky
+    }
+
     /// Whether the disks that are lost stay a minority of the smallest roster possible, if this one is lost too.
     pub(super) fn can_lose(&self, node: usize) -> bool {
         let own = &self.nodes[node];
-        let lost = self.count(Standing::is_lost) + usize::from(!own.is_lost());
-        !self.doomed && lost < self.count(Standing::is_staying) - usize::from(own.is_staying())
+        let lost = self.count(|it| self.is_lost(it)) + usize::from(!self.is_lost(own));
+        !self.doomed && lost < self.count(|it| self.is_staying(it)) - usize::from(self.is_staying(own))
     }
 
     /// How the lost disks compare with the others that are left after the evictions that are near.
     pub(super) fn lost_against_staying(&self) -> Ordering {
-        self.count(Standing::is_lost).cmp(&self.count(Standing::is_staying))
+        self.count(|it| self.is_lost(it)).cmp(&self.count(|it| self.is_staying(it)))
     }
 
     pub(super) fn can_drain(&self, node: usize) -> bool {
-        self.nodes[node].is_staying() && self.count(Standing::is_lost) + 1 < self.count(Standing::is_staying)
+        self.is_staying(&self.nodes[node])
+            && self.count(|it| self.is_lost(it)) + 1 < self.count(|it| self.is_staying(it))
     }
 
     /// Beyond a minority, even one disk that lies can make the cluster forget.
@@ -233,7 +261,7 @@ impl Health {
     pub(super) fn on_disk_lost(&mut self, node: usize, deceptive: bool) {
         let standing = &mut self.nodes[node];
         standing.deceptive = deceptive || (standing.deceptive && standing.damaged_in.is_some());
-        standing.damaged_in = Some(standing.run);
+        (standing.damaged_in, standing.lost_fragments) = (Some(standing.run), true);
         self.duty.on_disk_lost(node);
         self.history.on_lost(node);
     }

@@ -15,6 +15,7 @@ mod network;
 mod phases;
 mod process;
 mod rosters;
+mod stripes;
 mod targets;
 mod truth;
 
@@ -160,6 +161,7 @@ pub(crate) struct World<'a> {
     clogged: Vec<Packet>,
     faults: faults::Faults,
     health: Health,
+    stripes: stripes::Stripes,
     clients: Clients<'a>,
     phase: phases::Phase,
     /// When the operator steps in, if the cluster goes on needing one.
@@ -186,6 +188,7 @@ impl<'a> World<'a> {
             clogged: Vec::new(),
             faults: faults::Faults::default(),
             health: Health::new(scenario),
+            stripes: Default::default(),
             clients: Clients::new(seed, scenario, setup),
             phase: phases::Phase::Forming,
             operator_due: 0,

@@ -128,7 +128,8 @@ impl World<'_> {
                 return Some(format!("n{node} is still not a replica"));
             }
         }
-        self.with_clients(|clients, env| clients.unfinished_business(env)).or_else(|| {
+        let open = self.with_clients(|clients, env| clients.unfinished_business(env));
+        open.or_else(|| self.unfinished_stripes(&in_touch)).or_else(|| {
             in_touch.into_iter().find_map(|node| {
                 let status = self.status(node)?;
                 let is_replica = status.nodes.iter().any(|entry| entry.replica && entry.name == status.name);
@@ -219,6 +220,13 @@ impl World<'_> {
                 self.stage.violate(Promise::Truthful, format!("the status of n{node} {untruth}"));
             }
             self.health.on_own_status(*node, status);
+            self.note_replica(*node, status);
+            if status.ready
+                && self.health.leader() == Some(*node)
+                && self.machines[*node].condition == Condition::default()
+            {
+                self.check_stripes(Some((*node, status)));
+            }
             self.ledger.on_quarantines(&status.quarantined);
             if let Err(excess) = self.scenario.bounds.check(&self.scenario.settings, &status.usage) {
                 self.stage.violate(Promise::Bounded, format!("n{node} holds {excess}"));

@@ -166,6 +166,7 @@ impl World<'_> {
             let machines_of = |side: Vec<NodeId>| side.iter().map(|id| self.by_id[id]).collect();
             self.health.duty.rosters.on_led(version, is_saved, || process.core.sides_led().map(machines_of).collect());
         }
+        self.health.has_stripes |= !machine.is_outgrown && self.stripes.look(&process.core);
         process.steps += 1;
         if process.steps.is_multiple_of(STEPS_PER_CHECK)
             && let Err(condition) = process.core.invariant().and_then(|()| process.hub.hub.invariant())
@@ -379,6 +380,8 @@ impl World<'_> {
                     FileOp::Read(names) => format!("read: {} cold files, {size} bytes", names.len()),
                     other => format!("cold files: {other:?}"),
                 });
+                let files = if let FileOp::Put(files) = &operation { files.len() as u64 } else { 0 };
+                let latency = latency + files * from_millis(self.scenario.machines.file_ms);
                 match machine.disk.begin_file_op(operation) {
                     Ok(()) => {
                         self.stage.after(latency + size / self.scenario.machines.disk_mb_s, Due::Filed { node, run })
@@ -430,7 +433,11 @@ impl World<'_> {
             return self.stage.after(POLL_INTERVAL, Due::Filed { node, run: machine.run });
         }
         let fault = disk_failing.then_some(DiskFault::Device).or(disk_full.then_some(DiskFault::NoSpace));
+        let bytes = machine.disk.cold.bytes();
         let filed = machine.disk.finish_file_op(fault, &mut self.random);
+        if machine.disk.cold.bytes() < bytes {
+            self.check_stripes(None);
+        }
         self.deliver(node, Input::Filed(filed));
     }
 

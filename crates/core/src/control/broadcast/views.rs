@@ -85,7 +85,7 @@ impl Leader {
             history_k: crate::control::backfill::history_k(roster, &self.peers),
             renewal_bytes: self.room.renewal_bytes,
             warnings: Warnings {
-                footings: self.peers.footings(cx),
+                footings: self.peers.footings(cx, |run| self.stripes.excuses(cx, run)),
                 wrong_clocks: self.clock.wrong.clone(),
                 failing_disks: self.retention.failing_disks.clone(),
                 has_full_disk: self.retention.has_full_disk || self.reserves.are_in_use(),
@@ -102,6 +102,7 @@ impl Leader {
                     .blocker()
                     .or_else(|| self.write_budget.blocking_sink.clone()),
                 is_state_lost: self.is_state_lost(),
+                lost_stripes: self.stripes.lost().count(),
                 sinks_at_risk: self.retention.sinks_at_risk.clone(),
                 sinks_without_history: self.retention.sinks_without_history.clone(),
             },

@@ -54,6 +54,7 @@ impl Task for CarryOver {
         let read = |(state, is_read): &(CellState, bool)| is_read.then(|| state.open(&found)).transpose();
         let contents = transfers.iter().map(read).collect::<Result<Vec<_>, _>>()?;
         let judgement = bridge.judge(&contents, time)?;
+        transfers.iter().filter(|(_, is_read)| *is_read).for_each(|(state, _)| packer.keep_cold_pages(state, &found));
         let (mut patches, mut inherited, mut places) = (vec![], vec![], IndexSet::<usize, FxBuildHasher>::default());
         for (cell, Patch { saved, transfers }) in bridge.patches(&contents, work_ns)?.into_iter().enumerate() {
             patches.push(packer.pack(saved, progress, work_ns));

@@ -307,7 +307,9 @@ impl Leader {
     fn order_transfer(&self, cx: &mut Context, bridge: &Bridge, wave: Wave, number: usize, to: (NodeId, usize)) {
         let (epoch, roster, (runner, allowed)) = (self.program.epoch(), self.membership.roster.version, to);
         let transfer = bridge.moves.transfers[number].clone();
-        let order = TransferOrder { epoch, wave, number, transfer, allowed, roster };
+        let stored = self.checkpoints.latest.stored(transfer.cell).unwrap_or_default();
+        let previous = stored.states().filter(|state| !state.stripes.is_empty()).cloned().collect();
+        let order = TransferOrder { epoch, wave, number, transfer, previous, allowed, roster };
         self.send(cx, runner, LeaderMessage::Transfer(order.into()));
     }
 
@@ -346,12 +348,15 @@ impl Leader {
     pub(in crate::control) fn on_collected(
         &mut self,
         cx: &mut Context,
-        draft: Box<Checkpoint>,
+        mut draft: Box<Checkpoint>,
         dedup_table: DedupTable,
     ) {
-        match &mut self.changes.stage {
-            Stage::Holding(_, hold) => hold.on_collected(Pack { draft, dedup_table }),
-            _ => self.checkpoints.pack(cx, draft, dedup_table),
+        if let Stage::Holding(_, hold) = &mut self.changes.stage {
+            hold.on_collected(Pack { draft, dedup_table });
+        } else if self.catalogue(cx, &mut draft) {
+            self.checkpoints.pack(cx, draft, dedup_table);
+        } else {
+            self.checkpoints.abandon();
         }
     }
 
@@ -424,6 +429,9 @@ impl Leader {
         let Next { bridge, .. } = next;
         let (carried, blob_refs) = hold.finish().expect("it is ready");
         let Carried { mut checkpoint, judgement, .. } = *carried;
+        if !self.catalogue(cx, &mut checkpoint) {
+            return self.refuse_change(cx, Refusal::Unavailable("the state names stripes that are not kept".into()));
+        }
         let (program, wave) = (bridge.new.clone(), self.sequencer.last + 1);
         if program.graph().is_unsettled() {
             let settlement = Settlement { wave, clock_ms: time.clock_ms(), time_ms: time.time_ms, judgement };

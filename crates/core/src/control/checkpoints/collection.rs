@@ -108,6 +108,11 @@ impl Collection {
         true
     }
 
+    /// Its writer waits for news.
+    pub fn owe_order(&mut self, cell: CellId) {
+        self.missing.entry(cell).and_modify(|missing| missing.is_order_owed = true);
+    }
+
     /// A node writes one cell after another.
     pub fn on_advanced(&mut self, cx: &Context, from: NodeId) {
         self.advanced_us = cx.mono_us();
@@ -145,6 +150,6 @@ impl Collection {
         previous.retain(CellState::is_stored);
         let granted = missing.granted.filter(|&(node, _)| node == writer).map(|(_, bytes)| bytes);
         let allowed = granted.unwrap_or(self.quota.allowance.unasked(assignments.len()));
-        Some((writer, WriteOrder { cell, wave, previous, renewal, allowed, roster }))
+        Some((writer, WriteOrder { cell, wave, previous, renewal, sealing: Default::default(), allowed, roster }))
     }
 }

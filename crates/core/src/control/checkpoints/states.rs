@@ -30,7 +30,7 @@ impl Leader {
             Saving::State { state, .. } if matches!(state.top, Top::Head(_)) => {
                 state.head(&Found::default()).ok().map(|head| of_root(head.root))
             }
-            Saving::State { .. } | Saving::Needs(_) | Saving::Advanced => None,
+            Saving::State { .. } | Saving::Needs(_) | Saving::Stripes(_) | Saving::Advanced => None,
         };
         let evidence = evidence.filter(|_| base >= quarantine::last_disagreement(&self.dedup_table.quarantines));
         if evidence.is_some_and(|(hash, root)| self.inspector.on_state(cx, &self.program, (cell, wave), hash, root)) {
@@ -50,6 +50,7 @@ impl Leader {
                     self.checkpoints.make_room(cx)
                 }
             },
+            (Saving::Stripes(asked), Some(_)) => self.on_stripes(cx, runner, wave, asked),
             (Saving::Advanced, Some(collection)) => collection.on_advanced(cx, from),
             (Saving::State { state, blobs }, _) => {
                 if let Some((draft, dedup_table)) = self.checkpoints.on_state(cx, runner, wave, state, blobs) {
@@ -64,9 +65,10 @@ impl Leader {
         (0..self.placement.assignments.len() as CellId).for_each(|cell| self.order_write(cx, cell));
     }
 
-    fn order_write(&mut self, cx: &mut Context, cell: CellId) {
+    pub(in crate::control) fn order_write(&mut self, cx: &mut Context, cell: CellId) {
         let runners = Runners { peers: &self.peers, assignments: &self.placement.assignments };
-        if let Some((writer, order)) = self.checkpoints.order(cx, runners, cell) {
+        if let Some((writer, mut order)) = self.checkpoints.order(cx, runners, cell) {
+            order.sealing = self.sealing(cx, cell, order.wave);
             cx.bus.send_by(Route::Tree, writer, Message::FromLeader(self.term, LeaderMessage::Write(order)));
         }
     }

@@ -61,6 +61,10 @@ impl Retention {
         self.disks.get(&node).copied()
     }
 
+    pub fn on_expired(&mut self, wave: Wave) {
+        self.expired_through = self.expired_through.max(wave);
+    }
+
     pub fn on_lost(&mut self, wave: Wave) {
         self.lost_through = self.lost_through.max(wave);
     }

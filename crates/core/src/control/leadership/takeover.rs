@@ -14,6 +14,7 @@ use crate::control::runners::seeding::Seeding;
 use crate::control::sequencing::clock::Clock;
 use crate::control::sequencing::replicator::Replicator;
 use crate::control::sequencing::sequencer::Sequencer;
+use crate::control::stripes::Stripes;
 use crate::log::election::campaign::{Campaign, Clocks};
 use crate::log::follower::Follower;
 use crate::log::recovery::{Recovered, recover};
@@ -146,6 +147,10 @@ impl Leader {
         }
         let (mut dedup_table, shards) = (DedupTable::decode(&latest.dedup_table)?, latest.deduplicators.len());
         let (term, mut lineage) = (roster.version.0, latest.lineage.clone());
+        let newest = Checkpoint::whole_in(&blocks).max().filter(|&wave| wave > checkpoint);
+        let newest = newest.map(|wave| Checkpoint::require(wave, &blocks)).transpose()?;
+        let last = blocks.last().map_or(checkpoint, |block| block.wave);
+        let stripes = Stripes::new(cx, term, (newest.as_ref().unwrap_or(&latest), last), &peers);
         let mut checkpoints = Checkpoints::new(cx, latest, bookmark, known, &blocks);
         let first_unsaved = blocks.iter().map(|block| block.wave).find(|&wave| wave > saved);
         for block in &blocks {
@@ -157,8 +162,7 @@ impl Leader {
             lineage.extend(block.wave, block.origin);
         }
         dedup_table.sinks.values().for_each(|&position| checkpoints.hold(position));
-        let (last, time) =
-            blocks.last().map_or((checkpoint, checkpoints.latest.time_ms.into()), |it| (it.wave, it.time()));
+        let time = blocks.last().map_or(checkpoints.latest.time_ms.into(), Block::time);
         lineage.extend(last + 1, term);
 
         let view = view.filter(|view| view.epoch == program.epoch());
@@ -187,6 +191,7 @@ impl Leader {
             seeding: Seeding::new(cx, &program, &blocks),
             inspector: Inspector::new(&program, &blocks),
             backfill: Default::default(),
+            stripes,
             resignation: Default::default(),
             program,
             announced: Default::default(),
@@ -196,6 +201,7 @@ impl Leader {
             room: Default::default(),
             write_budget: Default::default(),
         };
+        leader.stripes.on_saved(saved, None);
         leader.publish(cx);
         blocks.into_iter().for_each(|block| leader.append(cx, block.clone(), vec![block.batches]));
         Ok(leader)

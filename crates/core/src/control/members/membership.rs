@@ -1,5 +1,5 @@
 //! Changes the roster. Each change is complete once a checkpoint with a later floor is saved: from then on, nothing
-//! that is still needed rests on how things were before.
+//! that is still needed rests on how things were before. Stripes lie outside the floor, so it also waits for those.
 
 use super::peers::{Peer, Peers};
 use crate::context::Context;
@@ -10,7 +10,7 @@ use crate::types::roster::{Incarnation, MEMBERS_MAX, Member, Role, Roster, Stand
 use crate::types::timeout::{BEHIND, LASTING_US, OVERDUE};
 use crate::types::{Micros, NodeId, Wave};
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// Fewer could not survive the loss of even one node.
@@ -173,7 +173,18 @@ impl Membership {
     }
 
     /// Makes every change that is now safe. `is_needed` tells whether a draining node still has cells or history to pass on.
-    pub fn review(&mut self, cx: &mut Context, peers: &Peers, next_wave: Wave, is_needed: impl Fn(&Member) -> bool) {
+    /// The stripes need `members_min` on each side, and `is_handed_over` tells whether a side holds them.
+    pub fn review(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        next_wave: Wave,
+        is_needed: impl Fn(&Member) -> bool,
+        (members_min, mut is_handed_over): (usize, impl FnMut(&Context, Vec<NodeId>) -> bool),
+    ) {
+        let new_side = |members: &[Member]| {
+            Vec::from_iter(BTreeSet::from_iter(members.iter().filter(|it| it.sides()[1]).map(|it| it.id)))
+        };
         self.call_evicted(cx);
         let mut changes_sides = false;
         let mut draft = Draft { members: Cow::Borrowed(&self.roster.members), next_wave, is_waiting: false };
@@ -191,6 +202,7 @@ impl Membership {
                 changes_sides = true;
             } else if self.settled >= self.sides_since
                 && (!draft.members.iter().any(is_held) || draft.only_learners_stay())
+                && is_handed_over(cx, new_side(&draft.members))
             {
                 draft.admit_joiners();
                 removed.extend(draft.remove(|member| member.role == Role::Leaving));
@@ -198,7 +210,9 @@ impl Membership {
             }
         } else if !self.is_put_off
             && (cx.is_past(self.changed_us, OVERDUE) || !draft.awaits_joiner(peers))
-            && let Some(joint) = draft.joint(cx, &self.roster, peers, is_gone, is_drained)
+            && let Some(joint) = draft.joint(cx, (&self.roster, members_min), peers, is_gone, is_drained)
+            // Repair goes first, so that the joint roster stays brief.
+            && is_handed_over(cx, new_side(&joint))
         {
             match self.settled >= self.sides_since {
                 true => (draft.members, changes_sides) = (Cow::Owned(joint), true),
@@ -325,7 +339,7 @@ impl Draft<'_> {
     fn joint(
         &self,
         cx: &Context,
-        roster: &Roster,
+        (roster, members_min): (&Roster, usize),
         peers: &Peers,
         is_gone: impl Fn(&Member) -> bool,
         is_drained: impl Fn(&Member) -> bool,
@@ -347,7 +361,7 @@ impl Draft<'_> {
         for member in &mut joint.members {
             if is_joining && joins(member) {
                 member.role = Role::Joining;
-            } else if !is_joining && leaves(member) && (member.draining || full > EVICT_TO_MIN) {
+            } else if !is_joining && leaves(member) && (member.draining || full > EVICT_TO_MIN.max(members_min)) {
                 (member.role, member.since, full) = (Role::Leaving, self.next_wave, full - 1);
             }
         }

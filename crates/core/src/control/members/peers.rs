@@ -122,11 +122,18 @@ impl Peers {
         self.up().any(|(_, peer)| peer.is_set_back)
     }
 
-    /// Of those that are up, and not whole.
-    pub fn footings(&self, cx: &Context) -> BTreeMap<NodeId, Footing> {
-        let footing =
-            |peer: &Peer| if cx.is_past(peer.health.alive_us, PROMISE) { Footing::Unheard } else { peer.footing };
-        self.up().map(|(id, peer)| (id, footing(peer))).filter(|&(_, footing)| footing < Footing::Whole).collect()
+    /// Of those that are up, and not whole. A run is whole only if it `has_stripes` enough.
+    pub fn footings(
+        &self,
+        cx: &Context,
+        has_stripes: impl Fn((NodeId, Incarnation)) -> bool,
+    ) -> BTreeMap<NodeId, Footing> {
+        let footing = |id, peer: &Peer| match peer.footing {
+            _ if cx.is_past(peer.health.alive_us, PROMISE) => Footing::Unheard,
+            Footing::Whole if !has_stripes((id, peer.incarnation)) => Footing::Refilling,
+            own => own,
+        };
+        self.up().map(|(id, peer)| (id, footing(id, peer))).filter(|&(_, footing)| footing < Footing::Whole).collect()
     }
 
     pub fn is_up(&self, id: NodeId) -> bool {

@@ -294,7 +294,9 @@ impl Leader {
     pub(in crate::control) fn on_saved(&mut self, cx: &mut Context, before: Wave) {
         let saved = self.replicator.saved;
         self.questions.release(cx, self.term, saved);
-        if self.checkpoints.on_saved(cx, saved) {
+        let has_new_checkpoint = self.checkpoints.on_saved(cx, saved);
+        self.stripes.on_saved(saved, has_new_checkpoint.then_some(&self.checkpoints.latest));
+        if has_new_checkpoint {
             let checkpoint = self.checkpoints.latest.wave;
             let is_planted = crate::types::planted!(cx, OldBlobsNotRenewed);
             self.membership.settled = if is_planted { checkpoint } else { self.checkpoints.floor() };

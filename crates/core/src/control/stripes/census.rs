@@ -1,0 +1,159 @@
+//! What the members say that they hold. It is never stored, since a disk can go back in time and a record would not.
+
+use crate::context::Context;
+use crate::control::members::peers::Peers;
+use crate::protocol::message::{LeaderMessage, Message};
+use crate::protocol::stripe::{Coding, Listing, StripeId, Verdict};
+use crate::types::roster::{Incarnation, Member, Roster, Slot};
+use crate::types::rules::is_covered;
+use crate::types::timeout::{LASTING_US, RETRY};
+use crate::types::{Micros, NodeId, Term};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+#[derive(Default)]
+pub struct Census {
+    listings: BTreeMap<NodeId, Arc<Listing>>,
+    told_us: BTreeMap<NodeId, Micros>,
+}
+
+/// The members at one moment.
+#[derive(Clone, Default, PartialEq)]
+pub struct Roll(pub Vec<Row>);
+
+#[derive(Clone, PartialEq)]
+pub struct Row {
+    pub id: NodeId,
+    pub incarnation: Incarnation,
+    pub slot: Slot,
+    /// Whether it is on the old side, and on the new.
+    pub sides: [bool; 2],
+    /// Whether it is on the new side of the change that waits to begin, or else of the roster.
+    pub is_next: bool,
+    pub presence: Presence,
+    /// Of its present run, for its slot, unless it is gone.
+    pub listing: Option<Arc<Listing>>,
+}
+
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub enum Presence {
+    /// It has been silent for `evict_after_s`.
+    Gone,
+    /// For longer than a reboot takes.
+    Away,
+    Down,
+    /// Its disk takes nothing.
+    Failing,
+    Up,
+}
+
+impl Census {
+    pub fn is_empty(&self) -> bool {
+        self.listings.is_empty()
+    }
+
+    pub fn on_listing(&mut self, cx: &Context, from: NodeId, listing: Arc<Listing>) {
+        let stands = |known: &Arc<Listing>| match known.incarnation == listing.incarnation {
+            true => known.serial > listing.serial,
+            false => crate::types::planted!(cx, EarlierRunsHold),
+        };
+        if !self.listings.get(&from).is_some_and(stands) {
+            self.listings.insert(from, listing);
+        }
+    }
+
+    pub fn roll(
+        &mut self,
+        cx: &Context,
+        (roster, next): (&Roster, Option<&[NodeId]>),
+        peers: &Peers,
+        failing: &BTreeSet<NodeId>,
+    ) -> Roll {
+        self.listings.retain(|&id, _| roster.member(id).is_some());
+        self.told_us.retain(|&id, _| roster.member(id).is_some());
+        let row = |member: &Member| {
+            let (id, slot, peer) = (member.id, member.slot, peers.get(member.id));
+            let presence = match peer {
+                Some(peer) if peer.is_up() && failing.contains(&id) => Presence::Failing,
+                Some(peer) if peer.is_up() => Presence::Up,
+                Some(peer) if peer.is_gone(cx) => Presence::Gone,
+                Some(peer) if cx.since(peer.health.heard_us) > LASTING_US => Presence::Away,
+                _ => Presence::Down,
+            };
+            let incarnation = peer.map_or(member.incarnation, |peer| peer.incarnation);
+            let counts = |listing: &&Arc<Listing>| {
+                let is_of_run = listing.incarnation == incarnation || crate::types::planted!(cx, EarlierRunsHold);
+                is_of_run && listing.slot == slot && presence != Presence::Gone
+            };
+            let (sides, listing) = (member.sides(), self.listings.get(&id).filter(counts).cloned());
+            let is_next = next.map_or(sides[1], |next| next.binary_search(&id).is_ok());
+            Row { id, incarnation, slot, sides, is_next, presence, listing }
+        };
+        Roll(roster.members.iter().map(row).collect())
+    }
+
+    /// Answers a listing, or asks for one.
+    pub fn tell(&mut self, cx: &mut Context, term: Term, node: NodeId, serial: Option<u64>, verdict: Option<&Verdict>) {
+        self.told_us.insert(node, cx.mono_us());
+        cx.send(node, Message::FromLeader(term, LeaderMessage::Heard(serial, verdict.cloned())));
+    }
+
+    /// Turns to those that lack the verdict, and with `needs_all` to those that have said nothing.
+    pub fn remind(&mut self, cx: &mut Context, term: Term, roll: &Roll, verdict: Option<&Verdict>, needs_all: bool) {
+        for Row { id, listing, .. } in roll.0.iter().filter(|row| row.is_up()) {
+            let verdict = verdict.filter(|verdict| listing.as_ref().is_some_and(|it| lacks_verdict(it, verdict)));
+            let is_owed = verdict.is_some() || (needs_all && listing.is_none());
+            if is_owed && self.told_us.get(id).is_none_or(|&told_us| cx.is_past(told_us, RETRY)) {
+                self.tell(cx, term, *id, listing.as_ref().map(|listing| listing.serial), verdict);
+            }
+        }
+    }
+}
+
+pub fn lacks_verdict(listing: &Listing, verdict: &Verdict) -> bool {
+    listing.swept != verdict.wave && !listing.present.is_empty()
+}
+
+impl Row {
+    pub fn is_up(&self) -> bool {
+        self.presence >= Presence::Failing
+    }
+
+    pub fn holds(&self, name: StripeId) -> bool {
+        self.listing.as_ref().is_some_and(|listing| listing.held.contains(name))
+    }
+
+    /// Whether it is sent what it lacks. A node that has not said what that is gets nothing.
+    pub fn takes_fragments(&self) -> bool {
+        self.presence == Presence::Up && self.listing.is_some() && (self.is_next || self.sides.contains(&true))
+    }
+}
+
+impl Roll {
+    pub fn count(&self, test: impl Fn(&Row) -> bool) -> usize {
+        self.0.iter().filter(|row| test(row)).count()
+    }
+
+    /// For the old side and the new: its size, and how many of its members pass the test.
+    pub fn sides(&self, test: impl Fn(&Row) -> bool) -> [(usize, usize); 2] {
+        [0, 1].map(|side| (self.count(|row| row.sides[side]), self.count(|row| row.sides[side] && test(row))))
+    }
+
+    pub fn covers(&self, coding: Coding) -> bool {
+        is_covered(self.sides(|row| row.holds(coding.name)), coding.k.into())
+    }
+
+    /// Whether a new coding with this `k` could be covered now.
+    pub fn reaches(&self, k: usize) -> bool {
+        is_covered(self.sides(|row| row.presence == Presence::Up), k)
+    }
+
+    /// Those that are to be sent their fragments of it.
+    pub fn lacking(&self, name: StripeId) -> Vec<(NodeId, Slot)> {
+        self.0.iter().filter(|row| row.takes_fragments() && !row.holds(name)).map(|row| (row.id, row.slot)).collect()
+    }
+
+    pub fn get(&self, id: NodeId) -> Option<&Row> {
+        self.0.binary_search_by_key(&id, |row| row.id).ok().map(|place| &self.0[place])
+    }
+}

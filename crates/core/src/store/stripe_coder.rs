@@ -1,0 +1,91 @@
+//! Carries out the leader's orders to send members their fragments of a stripe.
+//!
+//! It sends each once, and waits for no answer. The leader sees what arrives, and sets the pace.
+
+use crate::context::Context;
+use crate::context::job::Task;
+use crate::protocol::message::Message;
+use crate::protocol::stripe::{CodeOrder, Digest, StripeId, StripeMessage};
+use crate::protocol::stripe_fragment::StripeFragment;
+use crate::types::timeout::{LASTING_US, PROMISE};
+use crate::types::{Class, Micros, NodeId, Progress};
+use bytes::Bytes;
+use std::collections::BTreeMap;
+use wavefront_graph::Chunk;
+
+/// A node that is slower than the leader thinks drops the orders that come while it has so much.
+const BYTES_MAX: u64 = 64 << 20;
+
+#[derive(Default)]
+pub struct StripeCoder {
+    /// By the coding's name: when each came, its size, and the order until a job has it.
+    orders: BTreeMap<StripeId, (Micros, u64, Option<CodeOrder>)>,
+}
+
+/// A job: makes the fragments.
+pub struct CutStripe {
+    cluster: u64,
+    order: CodeOrder,
+    source: Source,
+}
+
+enum Source {
+    Pages(Vec<Chunk>),
+    Rebuilt(Bytes),
+}
+
+impl Task for CutStripe {
+    type Outcome = (StripeId, Vec<(NodeId, Bytes)>);
+
+    /// A checkpoint waits for a new stripe.
+    fn is_background(&self) -> bool {
+        matches!(self.source, Source::Rebuilt(_))
+    }
+
+    fn run(self, _: &Progress, work_ns: &mut u64) -> Self::Outcome {
+        let (CodeOrder { coding, to, .. }, cluster) = (self.order, self.cluster);
+        *work_ns += 2 * u64::from(coding.len);
+        let plain = match self.source {
+            Source::Pages(pages) => Vec::from_iter(pages.iter().map(Chunk::bytes)).concat().into(),
+            Source::Rebuilt(plain) => plain,
+        };
+        let (nodes, slots): (Vec<_>, Vec<_>) = to.into_iter().filter(|_| plain.len() == coding.len as usize).unzip();
+        (coding.name, nodes.into_iter().zip(StripeFragment::cut(cluster, coding, &plain, &slots)).collect())
+    }
+}
+
+impl StripeCoder {
+    pub fn on_order(&mut self, cx: &Context, order: CodeOrder) {
+        if self.orders.values().map(|(_, bytes, _)| bytes).sum::<u64>() < BYTES_MAX {
+            let (name, bytes) = (order.coding.name, order.coding.len.into());
+            self.orders.entry(name).or_insert((cx.mono_us(), bytes, Some(order)));
+        }
+    }
+
+    /// `planned` gives the pages of a stripe that a runner here has asked for.
+    pub fn flush(&mut self, cx: &mut Context, cluster: u64, planned: impl Fn(Digest) -> Option<Vec<Chunk>>) {
+        self.orders.retain(|_, (since_us, _, waiting)| {
+            let source = match waiting {
+                _ if cx.since(*since_us) > LASTING_US => return false,
+                None => return true,
+                Some(CodeOrder { pages: Some(digest), .. }) => planned(*digest).map(Source::Pages),
+                Some(CodeOrder { coding, .. }) => match cx.stripe_cache.poll_idly(coding.id, cx.now.mono_us) {
+                    Ok(None) => return true,
+                    found => found.ok().flatten().map(Source::Rebuilt),
+                },
+            };
+            source.zip(waiting.take()).map(|(source, order)| cx.work(CutStripe { cluster, order, source })).is_some()
+        });
+    }
+
+    pub fn on_cut(&mut self, cx: &mut Context, (name, files): (StripeId, Vec<(NodeId, Bytes)>)) {
+        self.orders.remove(&name);
+        let stale_us = cx.mono_us().saturating_sub(cx.allow(PROMISE));
+        for (node, file) in files {
+            // Else all would pile up for a member that is hard to reach.
+            if !cx.bus.net.is_sending(node, Class::Bulk, stale_us) {
+                cx.send(node, Message::Stripe(StripeMessage::Keep(file)));
+            }
+        }
+    }
+}
