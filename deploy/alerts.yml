@@ -30,6 +30,11 @@ groups:
         expr: max by (job) (wavefront_sinks_without_history) > 0
         labels: {severity: critical}
         annotations: {summary: "Named sinks that must start again from a snapshot: {{ $value }}."}
+      - alert: WavefrontStripesLost
+        expr: max by (job) (wavefront_lost_stripes) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Stripes of old readings that cannot be rebuilt: {{ $value }}."}
 
       - alert: WavefrontNoSpareNode
         expr: max by (job) (wavefront_nodes_spare) == 0

@@ -881,6 +881,12 @@ components:
               wave: {$ref: "#/components/schemas/Count"}
               lag_ms: {$ref: "#/components/schemas/Count"}
         readings_set_aside: {$ref: "#/components/schemas/Count", description: Only on the leader.}
+        storage:
+          description: Only on the leader. Where the state lies, and the repair that is owed.
+          type: object
+          required: [hot_bytes, cold_bytes, history_bytes, stripes, repair_bytes]
+          additionalProperties: {$ref: "#/components/schemas/Count"}
+        lost_stripes: {$ref: "#/components/schemas/Count", description: The stripes of old readings that cannot be rebuilt.}
         quarantined:
           type: array
           items:

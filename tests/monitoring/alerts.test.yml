@@ -95,6 +95,18 @@ tests:
           - exp_labels: {job: wavefront, severity: critical}
             exp_annotations: {summary: "Named sinks that must start again from a snapshot: 1."}
 
+  - name: stripes are lost
+    interval: 15s
+    input_series:
+      - {series: 'wavefront_lost_stripes{job="wavefront", instance="a"}', values: 0x8 3x12}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: WavefrontStripesLost}
+      - eval_time: 4m
+        alertname: WavefrontStripesLost
+        exp_alerts:
+          - exp_labels: {job: wavefront, severity: critical}
+            exp_annotations: {summary: "Stripes of old readings that cannot be rebuilt: 3."}
+
   - name: no node is spare
     interval: 15s
     input_series:

@@ -47,7 +47,7 @@ pub use serve::hub::{Hub, HubInput, HubOutput, Renumbering, Snapshot};
 pub use types::Bug;
 pub use types::chain::{Chain, Era};
 pub use types::{
-    Class, ClusterId, ColdStatus, Config, EvictedStatus, Health, Memory, Micros, NodeId, NodeStatus, Now, Profile,
-    Progress, QuarantineStatus, Receipt, Refusal, Remedy, Settings, SinkStatus, Stall, StartError, StateStatus, Status,
-    Term, Usage, Wave, is_within_share, rules,
+    Class, ClusterId, Config, EvictedStatus, Health, Memory, Micros, NodeId, NodeStatus, Now, Profile, Progress,
+    QuarantineStatus, Receipt, Refusal, Remedy, Settings, SinkStatus, Stall, StartError, StateStatus, Status,
+    StorageStatus, Term, Usage, Wave, is_within_share, rules,
 };

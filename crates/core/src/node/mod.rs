@@ -24,6 +24,7 @@ use crate::log::store::{Store, Stored};
 use crate::program::Genesis;
 use crate::protocol::feeds::FromHub;
 use crate::protocol::message::{AsOf, Message, Question};
+use crate::protocol::view::Footing;
 use crate::protocol::{Command, Reply, Request, RequestId};
 use crate::serve::inquiries::Inquiries;
 use crate::serve::{Feeds, Surroundings};
@@ -65,6 +66,8 @@ pub struct Node {
     primaries: Primaries,
     sinks: Feeds,
     inquiries: Inquiries,
+    /// Whether a leader has called this run whole.
+    was_whole: bool,
     tick_us: Micros,
     hello_us: Micros,
     fork_warning_us: Micros,
@@ -105,6 +108,7 @@ impl Node {
             primaries,
             sinks,
             inquiries,
+            was_whole: false,
             tick_us,
             hello_us,
             fork_warning_us: 0,
@@ -381,6 +385,7 @@ impl Node {
             self.cx.bus.net.on_down(node);
         }
         self.store.follow(&new.view);
+        self.was_whole = self.was_whole || new.view.footing(self.cx.me).min(self.own_footing()) == Footing::Whole;
         self.cells.on_cluster_state(&mut self.cx, old, &new);
         self.primaries.on_cluster_state(&self.cx, old, &new);
         self.gateway.on_cluster_state(&mut self.cx, &new);

@@ -2,6 +2,7 @@
 
 use super::{Node, problems, status};
 use crate::log::footing::own_footing;
+use crate::protocol::view::Footing;
 use crate::types::roster::Member;
 use crate::types::timeout::PROMISE;
 use crate::types::{Micros, Now, Refusal, Status};
@@ -106,16 +107,18 @@ impl Node {
         }
     }
 
+    pub(super) fn own_footing(&self) -> Footing {
+        own_footing(&self.cx, &self.store, self.follower.marks.kept)
+    }
+
     pub fn status(&self, now: Now) -> Status {
         let cluster_state = self
             .follower
             .current()
             .filter(|_| self.election.has_leader() && self.follower.is_heard() && self.follower.has_fresh_news());
         let missing_history = self.store.gap(self.follower.marks.kept);
-        let disk = status::Disk {
-            footing: own_footing(&self.cx, &self.store, self.follower.marks.kept),
-            is_failing: self.store.disk_report(&self.cx).is_failing,
-        };
+        let disk =
+            status::Disk { footing: self.own_footing(), is_failing: self.store.disk_report(&self.cx).is_failing };
         let cluster = self
             .store
             .roster()
@@ -143,7 +146,8 @@ impl Node {
             checkpoint_wave: marks.checkpoint,
             history_wave: marks.history,
             missing_history,
-            awaits_larger_share: self.store.awaits_larger_share(marks.kept),
+            awaits_larger_share: self.store.awaits_larger_share(marks.kept)
+                || (self.was_whole && disk.footing == Footing::Whole),
             time_ahead_ms: self.follower.time.ahead_ms,
             usage,
             ..cluster

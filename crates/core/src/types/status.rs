@@ -33,7 +33,8 @@ pub struct Status {
     pub history_wave: Wave,
     /// The first and last wave of the oldest run of history of which this node has yet to get its share.
     pub missing_history: Option<(Wave, Wave)>,
-    /// It has all of the history, and takes a larger share of it once named sinks leave room for that.
+    /// It has all of the history, and takes a larger share of it once named sinks leave room for that. Or it has been
+    /// a replica, and now needs fragments of stripes that the cluster had done without.
     #[serde(skip)]
     pub awaits_larger_share: bool,
     /// Named sinks whose history is filling the disks. At most 100.
@@ -50,7 +51,7 @@ pub struct Status {
     pub readings_set_aside: Option<u64>,
     /// On the leader: where the state lies.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub state: Option<ColdStatus>,
+    pub storage: Option<StorageStatus>,
     /// The stripes of which too little is left on the disks.
     #[serde(default)]
     pub lost_stripes: usize,
@@ -84,7 +85,7 @@ impl Status {
 
 /// As of the latest checkpoint, and without the copies and codes that the disks add.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct ColdStatus {
+pub struct StorageStatus {
     /// What a change of the members writes again.
     pub hot_bytes: u64,
     /// The stripes that the state has pages in, and those that only its history has.

@@ -31,6 +31,7 @@ pub struct Meters {
     events: IntCounterVec,
     work_s: Counter,
     synced_bytes: IntCounter,
+    cold_bytes: IntCounter,
     sent_bytes: IntCounter,
     received_bytes: IntCounter,
 }
@@ -55,6 +56,7 @@ impl Meters {
             events: counters("events_total", "event", "Rare events, as named in the log.")?,
             work_s: enlist(&registry, Counter::new("work_seconds_total", "Time spent on reactors and other jobs."))?,
             synced_bytes: counter("disk_written_bytes_total", "Bytes appended to the log.")?,
+            cold_bytes: counter("cold_written_bytes_total", "Bytes of fragments of stripes that were written.")?,
             sent_bytes: counter("peer_sent_bytes_total", "Bytes of packets for other nodes.")?,
             received_bytes: counter("peer_received_bytes_total", "Bytes of packets from other nodes.")?,
             registry,

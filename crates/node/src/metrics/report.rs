@@ -31,6 +31,7 @@ fn gauges(status: &Status) -> prometheus::Result<Registry> {
         ("queued_bytes", "Writes, frames and disk records that wait.", usage.queued_bytes as u64),
         ("state_bytes", "The state of the cells that run on this node.", usage.state_bytes),
         ("disk_bytes", "The size of this node's log on disk.", usage.disk_bytes),
+        ("cold_disk_bytes", "The size of this node's fragments of stripes on disk.", usage.cold_bytes),
     ];
     let cluster = [
         ("saved_wave", "The newest saved wave.", status.saved_wave),
@@ -54,14 +55,26 @@ fn gauges(status: &Status) -> prometheus::Result<Registry> {
             status.sinks_without_history.len() as u64,
         ),
         ("wrong_clocks", "Members whose clocks are far from the median.", count(|node| node.clock_wrong)),
+        ("lost_stripes", "Stripes of which too little is left on the disks.", status.lost_stripes as u64),
         ("cells", "Cells that the graph is cut into.", status.cells as u64),
         ("cells_without_twin", "Cells that run on fewer than two nodes.", status.cells_without_twin as u64),
         ("quarantined_reactors", "Reactors that were stopped for good.", status.quarantined.len() as u64),
     ];
 
+    let storage = status.storage.into_iter().flat_map(|it| {
+        [
+            ("hot_state_bytes", "The cluster's state that a change of the members writes again.", it.hot_bytes),
+            ("cold_state_bytes", "The stripes that the cluster's state has pages in.", it.cold_bytes),
+            ("cold_history_bytes", "The stripes that only the history needs.", it.history_bytes),
+            ("repair_owed_bytes", "Fragments of stripes that repair is yet to write.", it.repair_bytes),
+        ]
+    });
+
     let registry = Registry::new();
     // A node without a leader does not know the cluster, and its zeros would pass for facts.
-    for (name, help, value) in own.into_iter().chain(cluster.into_iter().filter(|_| status.leader.is_some())) {
+    for (name, help, value) in
+        own.into_iter().chain(storage).chain(cluster.into_iter().filter(|_| status.leader.is_some()))
+    {
         enlist(&registry, Gauge::new(format!("wavefront_{name}"), help))?.set(value as f64);
     }
     if status.leader.is_some() {

@@ -2,7 +2,7 @@
 
 use super::METERS;
 use rustc_hash::FxHashMap;
-use wavefront_core::{DiskOp, Input, Micros, Output, Refusal, Reply, Request, RequestId};
+use wavefront_core::{DiskOp, FileOp, Input, Micros, Output, Refusal, Reply, Request, RequestId};
 
 #[derive(Default)]
 pub struct Tap {
@@ -31,6 +31,9 @@ impl Tap {
             Output::Disk(DiskOp::Append { bytes, .. }) => {
                 self.append_us = now_us;
                 METERS.synced_bytes.inc_by(bytes.len() as u64);
+            }
+            Output::Disk(DiskOp::File(FileOp::Put(files))) => {
+                METERS.cold_bytes.inc_by(files.iter().map(|(_, bytes)| bytes.len() as u64).sum())
             }
             Output::Reply { id, reply } => self.on_reply(*id, reply, now_us),
             Output::Event(event) => METERS.events.with_label_values(&[event.name]).inc(),

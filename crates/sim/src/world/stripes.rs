@@ -113,7 +113,7 @@ impl World<'_> {
     /// What repair and the sweep have yet to do, for these nodes.
     pub(super) fn unfinished_stripes(&mut self, in_touch: &[usize]) -> Option<String> {
         let leader = self.health.leader()?;
-        let owed = self.status(leader)?.state?.repair_bytes;
+        let owed = self.status(leader)?.storage?.repair_bytes;
         let saved = self.machines[leader].process.as_ref()?.core.saved_stripes_led()?;
         let has_garbage =
             |&&node: &&usize| self.machines[node].disk.cold.names().any(|it| saved.verdict.condemns(it.name));

@@ -17,6 +17,7 @@ pub fn parse(assignments: &[String]) -> Result<Settings> {
         ("runners", settings.runners == 0),
         ("fixed_tick_us", settings.fixed_tick_us == Some(0)),
         ("large_state_bytes", settings.large_state_bytes == 0),
+        ("stripe_bytes", settings.stripe_bytes == 0),
         ("segment_bytes", settings.segment_bytes == 0),
         ("reactor_timeout_ms", settings.reactor_timeout_ms == 0),
     ] {

@@ -61,8 +61,12 @@ fn print(out: &mut impl Write, status: &Status, cluster_id: Option<&str>, has_al
         alone => format!("{alone} without a twin"),
     };
     writeln!(out, "graph     {} in {}, {twins}", counted(*reactors, "reactor"), counted(*cells, "cell"))?;
+    let mb = |bytes: u64| format!("{:.1} MB", bytes as f64 / 1e6);
+    if let Some(storage) = status.storage.filter(|storage| storage.stripes > 0) {
+        let [hot, cold, owed] = [storage.hot_bytes, storage.cold_bytes, storage.repair_bytes].map(mb);
+        writeln!(out, "storage   {hot} hot and {cold} cold, with {owed} of repair owed")?;
+    }
     if !status.largest_states.is_empty() {
-        let mb = |bytes: u64| format!("{:.1} MB", bytes as f64 / 1e6);
         let largest: Vec<_> =
             status.largest_states.iter().take(3).map(|it| format!("{} ({})", it.signal, mb(it.bytes))).collect();
         writeln!(out, "state     {} on {name}, most in {}", mb(status.usage.state_bytes), largest.join(", "))?;

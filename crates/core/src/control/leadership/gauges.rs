@@ -20,6 +20,6 @@ impl Leader {
         let counts = cells.map(|(cell, nodes)| {
             nodes.iter().filter_map(|&node| self.peers.runner(node, cell)?.readings_set_aside).max()
         });
-        (status.readings_set_aside, status.state) = (counts.sum(), Some(self.cold_status()));
+        (status.readings_set_aside, status.storage) = (counts.sum(), Some(self.storage_status()));
     }
 }

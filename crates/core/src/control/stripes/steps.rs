@@ -11,7 +11,7 @@ use crate::protocol::stripe::{Coding, Digest, Listing, Sealing, StripeSet, Verdi
 use crate::types::roster::{Member, Role, Roster};
 use crate::types::rules::stripe_k;
 use crate::types::timeout::MEMORY_US;
-use crate::types::{ColdStatus, NodeId, Wave};
+use crate::types::{NodeId, StorageStatus, Wave};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -183,13 +183,13 @@ impl Leader {
         }
     }
 
-    pub(in crate::control) fn cold_status(&self) -> ColdStatus {
+    pub(in crate::control) fn storage_status(&self) -> StorageStatus {
         let (stripes, latest) = (&self.stripes.newest().stripes, &self.checkpoints.latest);
         let len = |is_retired| {
             stripes.iter().filter(move |it| it.retired.is_some() == is_retired).map(|it| u64::from(it.coding.len))
         };
         let recoded = self.stripes.recoding.owed_bytes() * self.membership.cluster_size() as u64;
-        ColdStatus {
+        StorageStatus {
             hot_bytes: latest.bytes() as u64,
             cold_bytes: len(false).sum(),
             history_bytes: len(true).sum(),
