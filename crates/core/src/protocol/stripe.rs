@@ -38,7 +38,7 @@ pub struct ColdPlace {
 }
 
 /// Runs of consecutive names: rising, apart, and each within a term.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "Gaps", try_from = "Gaps")]
 pub struct StripeSet(Vec<Range<StripeId>>);
 
@@ -58,7 +58,7 @@ pub enum StripeMessage {
 }
 
 /// The codings of which one run of a node has a file.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
     pub incarnation: Incarnation,
     /// Rises with each change.

@@ -29,9 +29,9 @@ pub fn holders_needed(n: usize, k: usize) -> usize {
     (k + minority(n)).max(n - minority(n))
 }
 
-/// How many fragments rebuild a stripe that is coded for `n` members.
+/// How many fragments rebuild a stripe that is coded for `n` members. From three up, at least one of them may lack it.
 pub fn stripe_k(n: usize) -> usize {
-    (2 * n / 5).max(1)
+    (2 * n / 5).max((n / 2).clamp(1, 2))
 }
 
 /// Whether `k` fragments are left, whichever minority of either side is lost. Each side comes as its size and its holders.

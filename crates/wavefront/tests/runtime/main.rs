@@ -9,6 +9,7 @@ mod backup;
 mod bench;
 mod changes;
 mod client;
+mod cold;
 mod commands;
 mod dated_edits;
 mod formats;
