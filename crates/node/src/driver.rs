@@ -5,6 +5,7 @@ use crate::clock::{Alarm, Clock};
 use crate::disk::{Anchors, Disk, Folder};
 use crate::mailbox::{Mailbox, Message};
 use crate::metrics::Tap;
+use crate::pages::Pages;
 use crate::peers::{Identity, Peers};
 use crate::readers::Readers;
 use crate::requests::Requests;
@@ -16,7 +17,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use wavefront_core::{Config, Event, Input, Level, Micros, Node, Now, Output, ToHub};
+use wavefront_core::{Config, Event, Input, Job, Level, Micros, Node, Now, Output, ToHub};
 
 /// The mailbox and the alarm. They only end a poll. All other tokens belong to [`Peers`].
 const WAKE: Token = Token(usize::MAX);
@@ -32,10 +33,11 @@ pub struct Driver {
     handle: Handle,
     peers: Peers,
     disk: Disk,
-    workers: Workers<wavefront_core::Job>,
+    pages: Pages,
+    workers: Workers<(Job, Pages)>,
     /// These need no watchdog.
-    urgent_workers: Workers<wavefront_core::Job>,
-    background_workers: Workers<wavefront_core::Job>,
+    urgent_workers: Workers<(Job, Pages)>,
+    background_workers: Workers<(Job, Pages)>,
     requests: Requests,
     readers: Arc<Readers>,
     for_readers: Vec<ToHub>,
@@ -62,7 +64,9 @@ impl Driver {
         let identity = Identity::new(&config.profile.address, &config.join);
         let readers = Readers::start(mailbox.clone())?;
         crate::memory::watch(&mailbox, config.settings.memory_bytes)?;
+        folder.pages.limit_to(config.settings.page_disk_bytes.unwrap_or(u64::MAX));
         Ok(Self {
+            pages: Pages::new(config.settings.page_memory_bytes, folder.pages.clone(), mailbox.clone()),
             node,
             #[cfg(feature = "mimalloc")]
             hoard: crate::hoard::Hoard::new(config.settings.huge_pages, clock.mono_us()),
@@ -177,9 +181,12 @@ impl Driver {
                 Output::Send { to, address, class, parts } => self.peers.queue(to, address, class, parts),
                 Output::Redial(peer) => self.peers.redial(peer, now),
                 Output::Disk(operation) => self.disk.submit(operation)?,
-                Output::Work(job) if job.is_urgent() => self.urgent_workers.submit(job, now)?,
-                Output::Work(job) if job.is_background() => self.background_workers.submit(job, now)?,
-                Output::Work(job) => self.workers.submit(job, now)?,
+                Output::Work(job) if job.is_urgent() => self.urgent_workers.submit((job, self.pages.clone()), now)?,
+                Output::Work(job) if job.is_background() => {
+                    self.background_workers.submit((job, self.pages.clone()), now)?
+                }
+                Output::Work(job) => self.workers.submit((job, self.pages.clone()), now)?,
+                Output::Pages { token, pages } => self.pages.on_fetched(token, pages),
                 Output::Reply { id, reply } => self.requests.queue(id, reply),
                 Output::ToHub(notice) => self.for_readers.push(notice),
                 Output::Program(program) => {

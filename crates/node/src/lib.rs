@@ -22,6 +22,7 @@ mod mailbox;
 mod memory;
 mod metrics;
 mod naming;
+mod pages;
 mod parts;
 mod past;
 mod peers;

@@ -1,6 +1,7 @@
 //! The node's inputs and outputs.
 
 use super::job::{Done, Job, JobId};
+use super::pages::WantedPage;
 use crate::program::Program;
 use crate::protocol::feeds::{FromHub, ToHub};
 use crate::protocol::stripe_fragment::FileName;
@@ -36,6 +37,11 @@ pub enum Input {
     /// The node has come to have this much memory left.
     Memory(crate::types::Memory),
     Done(Done),
+    /// A job waits for a page that the driver lacks. One [`Output::Pages`] answers it.
+    PageWanted {
+        token: u64,
+        page: WantedPage,
+    },
     /// An author's code ran out of time or crashed. Its job must never be reported done.
     Stuck {
         job: JobId,
@@ -70,6 +76,11 @@ pub enum Output {
     Disk(DiskOp),
     /// To be run off the node's thread. Jobs are independent of each other.
     Work(Job),
+    /// The page that was wanted and its neighbours, each with the hash that the driver is to check. Or why not.
+    Pages {
+        token: u64,
+        pages: Result<Vec<(u128, Bytes)>, String>,
+    },
     Reply {
         id: RequestId,
         reply: Reply,

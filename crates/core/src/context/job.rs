@@ -2,10 +2,12 @@
 //!
 //! Each layer defines its own [`Task`]s. A [`Job`] hides which one it holds, and the node asks [`Done`] for the outcome.
 
+use super::pages::{self, PageStore};
 use crate::types::{Micros, Progress};
 use std::any::Any;
+use std::rc::Rc;
 use std::sync::Arc;
-use wavefront_graph::Kinds;
+use wavefront_graph::{Kinds, NewPage, with_pages};
 
 /// What a job costs in the simulator before it does anything.
 const OVERHEAD_NS: u64 = 5_000;
@@ -57,6 +59,9 @@ struct Finished<T: Task>(T::Outcome);
 /// Takes the place of any outcome that rests on a value which this program misreads.
 struct Misread(String);
 
+/// Takes the place of the outcome of a job that could not read a page. All that the job had is lost with it.
+struct Unreadable(String);
+
 type Work = dyn FnOnce(&Progress, &mut u64) -> Box<dyn Any + Send> + Send;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -65,6 +70,7 @@ pub struct JobId(pub u64);
 pub struct Job {
     id: JobId,
     work: Box<Work>,
+    kinds: Kinds,
     is_urgent: bool,
     is_background: bool,
     is_patient: bool,
@@ -76,6 +82,8 @@ pub struct Done {
     id: JobId,
     outcome: Option<Box<dyn Any + Send>>,
     work_ns: u64,
+    /// Those that the job has made.
+    pub new_pages: Vec<NewPage>,
     /// How long [`Job::run`] took. The driver sets it.
     pub took_us: Micros,
 }
@@ -88,10 +96,8 @@ impl Job {
             is_background: task.is_background(),
             is_patient: task.is_patient(),
             patience_beside_runs: task.patience_beside_runs(),
-            work: Box::new(move |progress, work_ns| match kinds.reading_whole(|| task.run(progress, work_ns)) {
-                Ok(outcome) => Box::new(Finished::<T>(outcome)),
-                Err(cause) => Box::new(Misread(cause)),
-            }),
+            work: Box::new(move |progress, work_ns| Box::new(Finished::<T>(task.run(progress, work_ns)))),
+            kinds,
             progress: Arc::default(),
         }
     }
@@ -125,10 +131,20 @@ impl Job {
         self.progress.clone()
     }
 
-    pub fn run(self) -> Done {
-        let mut work_ns = OVERHEAD_NS;
-        let outcome = Some((self.work)(&self.progress, &mut work_ns));
-        Done { id: self.id, outcome, work_ns, took_us: 0 }
+    /// It blocks whenever the store does.
+    pub fn run_with(self, store: Rc<dyn PageStore>) -> Done {
+        pages::lend(store, || self.run())
+    }
+
+    pub(crate) fn run(self) -> Done {
+        let (Self { id, work, progress, kinds, .. }, mut work_ns) = (self, OVERHEAD_NS);
+        let (outcome, new_pages): (Box<dyn Any + Send>, _) =
+            match kinds.reading_whole(|| with_pages(|| work(&progress, &mut work_ns))) {
+                Ok(Ok(finished)) => finished,
+                Ok(Err(cause)) => (Box::new(Unreadable(cause)), vec![]),
+                Err(cause) => (Box::new(Misread(cause)), vec![]),
+            };
+        Done { id, outcome: Some(outcome), work_ns, new_pages, took_us: 0 }
     }
 }
 
@@ -144,6 +160,15 @@ impl Done {
 
     pub(crate) fn misreading(&self) -> Option<String> {
         self.outcome.as_ref()?.downcast_ref().map(|Misread(cause)| cause.clone())
+    }
+
+    /// For a simulator, which runs a job at once and learns only later that a page could not be fetched.
+    pub fn lose_page(&mut self, cause: String) {
+        self.outcome = Some(Box::new(Unreadable(cause)));
+    }
+
+    pub(crate) fn lost_page(&self) -> Option<String> {
+        self.outcome.as_ref()?.downcast_ref().map(|Unreadable(cause)| cause.clone())
     }
 
     /// The outcome, if the job was such a task.

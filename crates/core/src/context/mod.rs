@@ -1,15 +1,18 @@
 //! What every part of a node needs: who it is, what time it is, and a way to act.
 
 pub mod blob_cache;
+pub mod blob_loads;
 pub mod bundle;
 pub mod bus;
 mod io;
 pub mod job;
 pub mod stripe_cache;
+pub mod pages;
 
 pub use io::*;
 
 use crate::net::PacketCost;
+use crate::protocol::blob::Key;
 use crate::protocol::message::{FollowerMessage, Message};
 use crate::protocol::view::ClusterState;
 use crate::protocol::{Reply, RequestId};
@@ -17,12 +20,13 @@ use crate::types::roster::Incarnation;
 use crate::types::timeout::Timeout;
 use crate::types::{Config, Micros, NodeId, Now, Profile, Settings, Wave};
 use blob_cache::BlobCache;
+use blob_loads::{BlobLoads, LoadBlob};
 use bus::{MessageBus, Route};
 use job::{Job, JobId, Task};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use stripe_cache::StripeCache;
-use wavefront_graph::Kinds;
+use wavefront_graph::{Chunk, Kinds};
 
 pub struct Context {
     pub now: Now,
@@ -37,6 +41,7 @@ pub struct Context {
     pub packet_cost: PacketCost,
     pub blob_cache: BlobCache,
     pub stripe_cache: StripeCache,
+    pub blob_loads: BlobLoads,
     pub outputs: Vec<Output>,
     /// How many waves like the recent ones this node's disk has room for.
     pub disk_waves: Wave,
@@ -65,6 +70,7 @@ impl Context {
             rng,
             blob_cache: BlobCache::default(),
             stripe_cache: StripeCache::default(),
+            blob_loads: BlobLoads::default(),
             outputs: vec![],
             disk_waves: Wave::MAX,
             unreadable_wave: None,
@@ -124,6 +130,15 @@ impl Context {
         let id = JobId(self.token());
         self.outputs.push(Output::Work(Job::new(id, task, self.kinds.clone())));
         id
+    }
+
+    /// Sets a job to read the parts of a blob, unless they are in memory or it has done so.
+    pub fn prepare_blob(&mut self, key: Key, parts: &[Chunk]) {
+        let is_cold = |part: &Chunk| part.is_pageable() && part.resident().is_none();
+        if !self.blob_loads.renew(key, self.now.mono_us) && parts.iter().any(is_cold) {
+            let job = self.work(LoadBlob(parts.to_vec()));
+            self.blob_loads.begin(key, job, self.now.mono_us);
+        }
     }
 
     pub fn debug(&mut self, name: &'static str, detail: String) {

@@ -136,6 +136,7 @@ impl Leader {
                     self.send_seeds(cx);
                 }
             }
+            FollowerMessage::WantLatest(cell) => self.seeding.send_latest(cx, overview!(self), from, cell),
             // Gateways ask again under the program that raises the rules.
             FollowerMessage::Offer(_) if !self.has_newest_rules() => {}
             FollowerMessage::Offer(offer) => self.offers.push(from, offer, self.stamp()),

@@ -227,6 +227,11 @@ impl Extracts {
         });
     }
 
+    /// The asker is told that the share is lost when it asks again.
+    pub fn on_page_lost(&mut self, job: JobId) {
+        self.0.retain(|_, kept| kept.share.as_ref().err() != Some(&job));
+    }
+
     pub fn on_made(&mut self, cx: &mut Context, job: JobId, (share, place, made): (Box<Share>, Place, Made)) {
         let Some((&key, kept)) = self.0.iter_mut().find(|(_, kept)| kept.share.as_ref().err() == Some(&job)) else {
             cx.work(Discard(share));

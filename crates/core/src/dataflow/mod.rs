@@ -8,6 +8,7 @@ pub mod extracts;
 mod frozen;
 pub mod inlet;
 pub mod outlet;
+pub mod paging;
 pub mod record;
 pub mod run;
 mod runner;
@@ -46,7 +47,7 @@ use run::Ran;
 use runner::CellRunner;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use wavefront_graph::{SavedState, SignalId};
+use wavefront_graph::{NewPage, SavedState, SignalId};
 
 /// Pulls can outrun the view or the seed that lets this node answer them. The consumer repeats one that is dropped.
 const PARKED_MAX: usize = 4096;
@@ -65,6 +66,7 @@ pub struct Cells {
     spare: BTreeMap<(u64, CellId), Arc<SavedState>>,
     pub transfers: transfers::Transfers,
     pub extracts: extracts::Extracts,
+    pub warming: paging::Warming,
 }
 
 /// The cells that may have run waves that would differ with this quarantine.
@@ -103,9 +105,9 @@ impl Cells {
             if old.is_none_or(|old| old.view.term != new.view.term) {
                 runner.checkpoint_writer.on_new_term();
             }
-            // It could not give a runner that starts from the new leader's checkpoint the frames since.
-            let is_ahead =
-                old.is_none_or(|old| old.view.term != new.view.term) && runner.base > new.view.first_checkpoint;
+            // It could not give a runner that starts from the new leader's checkpoint the frames since, or find its pages.
+            let is_ahead = old.is_none_or(|old| old.view.term != new.view.term)
+                && runner.base.max(runner.pages.evicted_through) > new.view.first_checkpoint;
             !assigned.contains(cell) || is_ahead || !(is_on_course || crate::types::planted!(cx, NoRollback))
         }));
         dropped.into_iter().for_each(|(_, runner)| discard(cx, runner));
@@ -170,8 +172,8 @@ impl Cells {
             );
             self.remember_progress();
             let computed_before = self.computed.get(&(cluster_state.view.epoch, cell)).copied().unwrap_or(0);
-            let chunks = self.spare.values().flat_map(|saved| &saved.chunks).map(|it| (hash_of(it), it.clone()));
-            let at_hand = Found { chunks: chunks.collect(), ..Found::default() };
+            let chunks = self.spare.values().flat_map(|saved| &saved.chunks).filter(|it| !it.is_pageable());
+            let at_hand = Found { chunks: chunks.map(|it| (hash_of(it), it.clone())).collect(), ..Found::default() };
             let mut runner = CellRunner::new(cx, cluster_state, seed, at_hand, computed_before);
             runner.twins.emitted = self.emitted.remove(&cell).unwrap_or_default();
             self.runners.insert(cell, runner);
@@ -273,6 +275,21 @@ impl Cells {
         runner.on_ran(cx, cluster_state, ran, took_us)
     }
 
+    /// Comes before [`Self::on_ran`].
+    pub fn on_new_pages(&mut self, job: JobId, pages: Vec<NewPage>) {
+        if let Some(runner) = self.runners.values_mut().find(|runner| runner.has_job(job)) {
+            runner.pages.push(runner.taken, pages);
+        }
+    }
+
+    /// The job has ended without an outcome.
+    pub fn on_page_lost(&mut self, cx: &mut Context, job: JobId, cause: &str) {
+        self.runners.values_mut().filter(|runner| runner.has_job(job)).for_each(|it| it.on_page_lost(cx, cause));
+        self.transfers.on_filled(cx, job, Err(cause.into()));
+        self.extracts.on_page_lost(job);
+        self.warming.on_warmed(job, false);
+    }
+
     pub fn on_order(&mut self, cx: &mut Context, cluster_state: &ClusterState, order: &WriteOrder) {
         self.runners
             .get_mut(&order.cell)
@@ -349,6 +366,10 @@ impl Cells {
         if self.seeding.is_empty() {
             self.spare.clear();
         }
+        if self.seeding.is_empty() && !self.runners.values().any(CellRunner::is_seeding) {
+            let saved = self.runners.values().map(|runner| &runner.checkpoint_writer.saved);
+            self.warming.tick(cx, saved, self.runners.values().any(|runner| runner.pages.has_any));
+        }
         let mut dropped = vec![];
         let history_bytes = cx.settings.history_memory_bytes / self.runners.len().max(1);
         for (&cell, runner) in &mut self.runners {
@@ -387,6 +408,7 @@ impl Cells {
     }
 
     pub fn add_usage(&self, usage: &mut Usage) {
+        self.warming.add_usage(usage);
         for runner in self.runners.values() {
             usage.history_bytes += runner.outlet.bytes();
             usage.queued_bytes += runner.queued_bytes();

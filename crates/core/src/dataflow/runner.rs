@@ -5,12 +5,14 @@ use super::deduplicator::Answers;
 use super::extracts::Orders;
 use super::inlet::Inlet;
 use super::outlet::{Outlet, Want};
+use super::paging::NewPages;
 use super::run::{CellBody, Ran, Run};
 use super::shares;
 use super::snapshots::Snapshots;
 use super::twins::{Computed, Twins};
 use crate::context::blob_cache::BlobFetch;
 use crate::context::job::JobId;
+use crate::context::pages::Home;
 use crate::context::{Context, Output};
 use crate::net::LINKS_MAX;
 use crate::program::cell_state::Sizes;
@@ -19,7 +21,7 @@ use crate::protocol::blob::Key;
 use crate::protocol::carry::StoredCell;
 use crate::protocol::message::{Failure, RunnerReport, Seed, Stuck};
 use crate::protocol::quarantine::is_quarantined;
-use crate::protocol::state::{Found, Reach};
+use crate::protocol::state::Found;
 use crate::protocol::stream::{Consumer, Flow, Producer, Pull, Slice, Stream};
 use crate::protocol::view::ClusterState;
 use crate::store::StateFetch;
@@ -50,6 +52,8 @@ pub struct CellRunner {
     /// When it last began to fetch batches.
     sought_us: Micros,
     pub checkpoint_writer: CheckpointWriter,
+    pub pages: NewPages,
+    has_lost_page: bool,
     /// They hold up checkpoints until the leader has put them in quarantine.
     unsaved: Unsaved,
     /// The log's first, then one for each cell upstream and for each deduplicator.
@@ -92,8 +96,10 @@ fn is_hub(cluster_state: &ClusterState, producer: Producer) -> bool {
 impl CellRunner {
     /// `at_hand` has chunks that need not be fetched.
     pub fn new(cx: &Context, cluster_state: &ClusterState, seed: Seed, at_hand: Found, computed_before: Wave) -> Self {
-        let Seed { cell: id, wave: base, time_ms, stored, patient_through, .. } = seed;
-        let fetch = StateFetch::new(cx, stored.states().cloned().collect(), Reach::Chunks, at_hand);
+        let Seed { generation, cell: id, wave: base, time_ms, stored, patient_through } = seed;
+        let home =
+            Arc::new(Home { states: stored.states().cloned().collect(), wave: base, cell: Some((generation, id)) });
+        let fetch = StateFetch::hot(cx, home.clone(), at_hand);
         let mut runner = Self {
             id,
             base,
@@ -103,6 +109,8 @@ impl CellRunner {
             patient_through,
             time: WaveTime { time_ms, clocks: None, outage_ms: 0 },
             checkpoint_writer: CheckpointWriter::new(id, base),
+            pages: NewPages::new(home),
+            has_lost_page: false,
             unsaved: vec![],
             state: State::Seeding(stored, fetch.into()),
             sought_us: cx.mono_us(),
@@ -240,6 +248,7 @@ impl CellRunner {
             self.sizes = cell.sizes.clone();
         }
         self.state = State::Idle(body);
+        self.pages.has_any |= restored.as_ref().is_some_and(|basis| basis.saved.pages().next().is_some());
         restored.into_iter().for_each(|basis| self.checkpoint_writer.on_restored(basis));
         if !unsaved.is_empty() {
             self.unsaved = unsaved;
@@ -285,6 +294,13 @@ impl CellRunner {
         self.give_up(cx, reactor, wave, Failure::Unfinished { cause, was_patient, key });
     }
 
+    /// It is likely behind a checkpoint that no longer has the page.
+    pub fn on_page_lost(&mut self, cx: &mut Context, cause: &str) {
+        cx.warn("page_lost", format!("cell {} starts again from the latest checkpoint: {cause}", self.id));
+        self.has_lost_page = true;
+        self.stop(cx, None);
+    }
+
     fn give_up(&mut self, cx: &Context, reactor: SignalId, wave: Wave, failure: Failure) {
         let has_timed_out = failure != Failure::Disagreed && self.busy_us(cx) / 1000 >= cx.settings.reactor_timeout_ms;
         self.stop(cx, Some(Stuck { reactor, wave, failure, is_first: self.computed_before < wave, has_timed_out }));
@@ -325,6 +341,7 @@ impl CellRunner {
         // A fetch from the keepers and then from everyone takes less.
         let is_astray = |since_us| cx.is_past(since_us, RETRY.doubled(1));
         match &self.state {
+            _ if self.has_lost_page => Some("runner_left_behind"),
             State::Stopped { stuck, .. } => stuck.as_ref().is_some_and(is_freed).then_some("runner_retried"),
             // What it looks for may have been deleted.
             State::Seeding(..) if self.base < cluster_state.marks.history => Some("runner_left_behind"),
@@ -346,6 +363,7 @@ impl CellRunner {
     pub fn tick(&mut self, cx: &mut Context, cluster_state: &ClusterState, history_bytes: usize) {
         self.checkpoint_writer.send(cx, cluster_state, false);
         self.orders.tick(cx);
+        self.pages.page_out(cx, cluster_state.marks.checkpoint);
         // Deduplicators wait for nothing but the log, so one that is waves behind most others has failed.
         let is_deduplicator = |inlet: &Inlet| inlet.stream.producer >= Producer::Cell(cluster_state.deduplicator(0));
         let mut reached: Vec<_> =

@@ -12,14 +12,16 @@ use super::series::Tabulator;
 use crate::context::Context;
 use crate::context::blob_cache::Lost;
 use crate::context::job::{JobId, Task};
+use crate::context::pages::Home;
 use crate::protocol::Frame;
 use crate::protocol::block::Block;
 use crate::protocol::findings::{Explanation, Page, Scanned, SetAsideReport};
 use crate::protocol::quarantine::Quarantine;
-use crate::protocol::state::{CellState, Reach};
+use crate::protocol::state::{CellState, Entry, Found, Head, Reach};
 use crate::protocol::view::ClusterState;
 use crate::store::StateFetch;
 use crate::types::{Invariant, Progress, Refusal, Wave, holds};
+use std::sync::Arc;
 
 const REPLAY_STEP_NS: u64 = 1_000_000;
 
@@ -31,6 +33,8 @@ pub struct Replay {
     withheld: Option<usize>,
     /// Of the states that its playback waits for, with the oldest checkpoint that they may be of.
     state_fetch: Option<Box<StateFetch>>,
+    /// While that is only of their heads, to learn whether they are too large.
+    weighed: Option<Arc<Home>>,
     after: Wave,
 }
 
@@ -70,7 +74,7 @@ impl Replay {
     /// Reads the waves in `after + 1..=last`.
     pub fn new(subject: Subject, after: Wave, last: Wave) -> Self {
         let log_reader = LogReader::new(after, last, matches!(subject, Subject::Export(_)));
-        Self { log_reader, subject: Ok(Box::new(subject)), withheld: None, state_fetch: None, after }
+        Self { log_reader, subject: Ok(Box::new(subject)), withheld: None, state_fetch: None, weighed: None, after }
     }
 
     pub fn job(&self) -> Option<JobId> {
@@ -110,16 +114,24 @@ impl Replay {
         }
         if let Some(playback) = subject.playback() {
             if let Some((states, found)) = playback.take_awaited() {
-                check_size(cx, cluster_state, &states)?;
-                self.state_fetch = Some(StateFetch::new(cx, states, Reach::Chunks, found).into());
+                let home = Arc::new(Home { states, wave: self.after, cell: None });
+                let bytes = home.states.iter().map(|state| state.bytes).sum::<usize>();
+                self.state_fetch = Some(Box::new(match bytes > state_bytes_max(cx, cluster_state) {
+                    true => StateFetch::new(cx, self.weighed.insert(home).states.clone(), Reach::Head, found),
+                    false => StateFetch::hot(cx, home, found),
+                }));
             }
-            if let Some(fetch) = &mut self.state_fetch {
-                match fetch.poll(cx) {
-                    Ok(Some(found)) => playback.supply(found),
-                    Ok(None) => return Ok(()),
-                    Err(lost) => return Err(refusal(cx, cluster_state, self.after, fetch, lost)),
-                }
+            while let Some(fetch) = &mut self.state_fetch {
+                let found = fetch.poll(cx).map_err(|lost| refusal(cx, cluster_state, self.after, fetch, lost))?;
+                let Some(found) = found else { return Ok(()) };
                 self.state_fetch = None;
+                match self.weighed.take() {
+                    Some(home) => {
+                        check_size(cx, &home.states, &found)?;
+                        self.state_fetch = Some(StateFetch::hot(cx, home, found).into());
+                    }
+                    None => playback.supply(found),
+                }
             }
         }
         let is_hungry = subject.playback().is_none_or(|playback| playback.is_hungry());
@@ -134,9 +146,17 @@ impl Replay {
     }
 }
 
-fn check_size(cx: &Context, cluster_state: &ClusterState, states: &[CellState]) -> Result<(), Refusal> {
-    let (bytes, limit) = (states.iter().map(|state| state.bytes).sum::<usize>(), cx.settings.replay_state_bytes);
-    if bytes <= limit || !cluster_state.program.graph().has_keys() {
+fn state_bytes_max(cx: &Context, cluster_state: &ClusterState) -> usize {
+    if cluster_state.program.graph().has_keys() { cx.settings.replay_state_bytes } else { usize::MAX }
+}
+
+/// Pages are read as they are needed, and do not count.
+fn check_size(cx: &Context, states: &[CellState], found: &Found) -> Result<(), Refusal> {
+    let hot =
+        |head: Head| head.root.len() + head.chunks.iter().filter(|it| !it.is_page()).map(Entry::len).sum::<usize>();
+    let (bytes, limit) =
+        (states.iter().flat_map(|state| state.head(found)).map(hot).sum::<usize>(), cx.settings.replay_state_bytes);
+    if bytes <= limit {
         return Ok(());
     }
     let problem = format!("that needs a replay with {bytes} bytes of state, and replay_state_bytes is {limit}");

@@ -399,12 +399,10 @@ impl Store {
     pub fn usage(&self) -> crate::types::Usage {
         let Stored { tail_bytes, index, .. } = &self.state;
         crate::types::Usage {
-            cold_bytes: 0,
-            state_bytes: 0,
             log_bytes: *tail_bytes,
-            history_bytes: 0,
             queued_bytes: self.queue_bytes + self.refills.bytes,
             disk_bytes: index.bytes(),
+            ..Default::default()
         }
     }
 

@@ -3,10 +3,12 @@
 use super::Node;
 use crate::context::Output;
 use crate::context::blob_cache::Join;
-use crate::context::job::{Discard, Done};
 use crate::context::stripe_cache::JoinStripe;
+use crate::context::blob_loads::LoadBlob;
+use crate::context::job::{Discard, Done, JobId};
 use crate::control::{Assemble, CarryOver, Pack, Recode};
 use crate::dataflow::extracts::MakePage;
+use crate::dataflow::paging::{PageOut, Survey, Warm};
 use crate::dataflow::run::Run;
 use crate::dataflow::snapshots::EncodePart;
 use crate::dataflow::transfers::FillTransfer;
@@ -17,18 +19,33 @@ use crate::program::prepare::Prepare;
 use crate::store::packing::PackState;
 use crate::store::sealing::PlanStripes;
 use crate::store::stripe_coder::CutStripe;
+use crate::types::Refusal;
 
 impl Node {
+    fn on_page_lost(&mut self, job: JobId, cause: String) {
+        if self.foundation.is_some() {
+            return self.cx.output(Output::Halt(Err(format!("cannot restore the backup: {cause}"))));
+        }
+        self.cx.blob_loads.on_loaded(job, None);
+        self.cells.on_page_lost(&mut self.cx, job, &cause);
+        self.leader.iter_mut().for_each(|leader| leader.on_page_lost(&mut self.cx, job, &cause));
+        self.on_replayed(job, Err(Refusal::Unavailable(cause)));
+    }
+
     pub(super) fn on_done(&mut self, mut done: Done) {
         let (cx, job, took_us) = (&mut self.cx, done.id(), done.took_us);
         if let Some(cause) = done.misreading() {
             return cx.output(Output::Halt(Err(cause)));
         }
-        if done.take::<Discard>().is_some() {
+        if let Some(cause) = done.lost_page() {
+            return self.on_page_lost(job, cause);
+        }
+        if done.take::<Discard>().or_else(|| done.take::<PageOut>()).is_some() {
             return;
         }
         if let Some(ran) = done.take::<Run>() {
             let Some(cluster_state) = &self.follower.cluster_state else { return };
+            self.cells.on_new_pages(job, done.new_pages);
             for (wave, key, answers) in self.cells.on_ran(cx, cluster_state, job, ran, took_us) {
                 self.primaries.on_answered(wave, key, answers);
             }
@@ -41,6 +58,12 @@ impl Node {
         } else if let Some(plan) = done.take::<PlanStripes>() {
             let Some(cluster_state) = &self.follower.cluster_state else { return };
             self.cells.on_planned(cx, cluster_state, job, plan);
+        } else if let Some(content) = done.take::<LoadBlob>() {
+            cx.blob_loads.on_loaded(job, Some(content));
+        } else if let Some(found) = done.take::<Survey>() {
+            self.cells.warming.on_surveyed(found);
+        } else if let Some(has_room) = done.take::<Warm>() {
+            self.cells.warming.on_warmed(job, has_room);
         } else if let Some(verdicts) = done.take::<CheckSegments>() {
             self.store.on_scrubbed(cx, job, verdicts);
         } else if let Some(contents) = done.take::<Sift>() {

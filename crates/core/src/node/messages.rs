@@ -318,6 +318,7 @@ impl Node {
                     self.cells.on_seed(cx, cluster_state, seed);
                 }
             }
+            LeaderMessage::Latest(latest) => self.page_fetches.on_latest(&latest),
             LeaderMessage::Write(order) => {
                 self.follower.current().into_iter().for_each(|it| self.cells.on_order(cx, it, &order))
             }

@@ -30,6 +30,7 @@ use crate::serve::inquiries::Inquiries;
 use crate::serve::{Feeds, Surroundings};
 use crate::store::ColdStore;
 use crate::store::stripe_coder::StripeCoder;
+use crate::store::PageFetches;
 use crate::types::timeout::TICK_US;
 use crate::types::{Config, Memory, Micros, NodeId, Now, Refusal, StartError};
 use std::collections::BTreeSet;
@@ -63,6 +64,7 @@ pub struct Node {
     leader: Option<Box<Leader>>,
     gateway: Gateway,
     cells: Cells,
+    page_fetches: PageFetches,
     primaries: Primaries,
     sinks: Feeds,
     inquiries: Inquiries,
@@ -105,6 +107,7 @@ impl Node {
             leader,
             gateway,
             cells,
+            page_fetches: PageFetches::default(),
             primaries,
             sinks,
             inquiries,
@@ -150,6 +153,7 @@ impl Node {
                 }
             }
             Input::Done(done) => self.on_done(done),
+            Input::PageWanted { token, page } => self.page_fetches.on_wanted(&self.cx, token, page),
             Input::Stuck { job, reactor, key, wave, cause } => {
                 // The job may be of an earlier program.
                 let cluster_state = self.follower.cluster_state.as_ref().filter(|_| self.cells.has_job(job));
@@ -235,6 +239,7 @@ impl Node {
         let cluster = self.follower.current().filter(|_| self.election.has_leader()).zip(self.store.roster());
         let cluster = cluster.filter(|(cluster_state, roster)| roster.version.0 == cluster_state.view.term);
         self.primaries.deadline_us = None;
+        self.page_fetches.flush(&mut self.cx, cluster.map(|(cluster_state, _)| cluster_state));
         if let Some((cluster_state, roster)) = cluster {
             self.primaries.flush(&mut self.cx, cluster_state, roster);
             self.cells.write_states(&mut self.cx, cluster_state, roster);
@@ -274,6 +279,8 @@ impl Node {
         self.gateway.tick(&mut self.cx);
         self.cx.blob_cache.tick(self.cx.now.mono_us);
         self.cx.stripe_cache.tick(self.cx.now.mono_us);
+        self.cx.blob_loads.tick(self.cx.now.mono_us);
+        self.page_fetches.tick(&self.cx);
         self.store.roster().into_iter().for_each(|roster| self.primaries.tick(&self.cx, roster));
         self.adopt_cluster_state();
         if let Some(cluster_state) = self.follower.current().filter(|_| self.election.has_leader()) {

@@ -18,7 +18,7 @@ impl Message {
     pub fn class(&self) -> Class {
         match self {
             Self::FromLeader(_, LeaderMessage::Program(_) | LeaderMessage::Refill { .. } | LeaderMessage::Seed(_))
-            | Self::FromLeader(_, LeaderMessage::Write(_) | LeaderMessage::Transfer(_))
+            | Self::FromLeader(_, LeaderMessage::Write(_) | LeaderMessage::Transfer(_) | LeaderMessage::Latest(_))
             | Self::ToLeader(_, FollowerMessage::Transfer { news: TransferNews::Made(..), .. })
             | Self::ToLeader(_, FollowerMessage::Saving { saving: Saving::State { .. } | Saving::Root(_), .. })
             | Self::Blob(BlobMessage::Keep { is_bulk: true, .. } | BlobMessage::Fetched { .. })

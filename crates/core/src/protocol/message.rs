@@ -136,6 +136,8 @@ pub enum LeaderMessage {
     },
     /// The state of a cell at the latest checkpoint.
     Seed(Seed),
+    /// The same for a runner that goes on, and looks for its pages.
+    Latest(Seed),
     Write(WriteOrder),
     /// Asks for the root of a cell's state at this checkpoint.
     WantRoot(CellId, Wave),
@@ -162,6 +164,7 @@ pub enum FollowerMessage {
     /// Whether the node can run the program of this epoch.
     Fit(u64, Result<(), String>),
     WantSeed(CellId, Incarnation),
+    WantLatest(CellId),
     Offer(Offer),
     /// This node reaches too few nodes to save a blob.
     Stranded,

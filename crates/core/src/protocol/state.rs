@@ -15,7 +15,8 @@ use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use wavefront_graph::{Chunk, SavedState};
+use std::sync::Arc;
+use wavefront_graph::{Chunk, ChunkSource, SavedState};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CellState {
@@ -75,6 +76,8 @@ pub struct Place {
 pub struct Found {
     pub blobs: BTreeMap<Key, Bytes>,
     pub chunks: FxHashMap<Hash, Chunk>,
+    /// With one, pages are not looked for either, but opened by reference to it.
+    pub home: Option<Arc<dyn ChunkSource>>,
 }
 
 /// How much of a state is wanted.
@@ -148,7 +151,7 @@ impl CellState {
             _ if !self.has_blobs() => vec![],
             Err(Unread::Missing(blob_refs)) => blob_refs,
             Ok(head) if reach == Reach::Chunks => {
-                found.lacks(head.chunks.iter().filter(|entry| found.chunk(entry).is_none()).flat_map(Entry::places))
+                found.lacks(head.chunks.iter().filter(|entry| !found.has(entry)).flat_map(Entry::places))
             }
             Ok(_) | Err(Unread::Damaged) => vec![],
         }
@@ -169,15 +172,7 @@ impl CellState {
     /// Its chunks are copied, so that they keep no blob in memory.
     pub fn open(&self, found: &Found) -> Result<SavedState, String> {
         let Head { root, chunks } = self.head(found)?;
-        let read = |entry: &Entry| match (entry, found.chunk(entry)) {
-            (Entry::Inline(bytes), _) => Ok(Chunk::new(bytes.clone())),
-            (_, Some(chunk)) => Ok(chunk.clone()),
-            (_, None) => Some(found.join(entry.places())?)
-                .map(if entry.is_page() { Chunk::pageable } else { Chunk::new })
-                .filter(|chunk| Some(hash_of(chunk)) == entry.hash())
-                .ok_or(Unread::Damaged),
-        };
-        Ok(SavedState { root, chunks: chunks.iter().map(read).collect::<Result<_, _>>()? })
+        Ok(SavedState { root, chunks: chunks.iter().map(|entry| found.open(entry)).collect::<Result<_, _>>()? })
     }
 
     /// Adds the places that it passes to `passed`.
@@ -237,8 +232,12 @@ impl Entry {
         if let Self::Cold(place) = self { Some(place) } else { None }
     }
 
-    /// Outside stripes.
-    fn len(&self) -> usize {
+    /// What is fetched whole, for a single chunk of it too.
+    pub fn container(&self) -> Option<Key> {
+        self.places().first().map(|place| place.blob)
+    }
+
+    pub fn len(&self) -> usize {
         match self {
             Self::Inline(bytes) => bytes.len(),
             stored => stored.places().iter().map(|place| place.len as usize).sum(),
@@ -258,11 +257,32 @@ impl Found {
         self.blobs = self.blobs.split_off(&Key::first_after(floor));
     }
 
-    fn chunk(&self, entry: &Entry) -> Option<&Chunk> {
-        self.chunks.get(&entry.hash()?).filter(|chunk| chunk.is_pageable() == entry.is_page())
+    /// Whether it needs no blob for that.
+    fn has(&self, entry: &Entry) -> bool {
+        entry.hash().is_none_or(|hash| self.chunks.contains_key(&hash)) || (entry.is_page() && self.home.is_some())
     }
 
-    fn lacks<'a>(&self, places: impl IntoIterator<Item = &'a Place>) -> Vec<BlobRef> {
+    fn open(&self, entry: &Entry) -> Result<Chunk, Unread> {
+        let new = if entry.is_page() { Chunk::pageable } else { Chunk::new };
+        let Some(hash) = entry.hash() else {
+            return self.bytes(entry).map(new).ok_or(Unread::Damaged);
+        };
+        match (self.chunks.get(&hash), &self.home) {
+            (_, Some(home)) if entry.is_page() => {
+                Ok(Chunk::by_reference(u128::from_le_bytes(hash), entry.len(), home.clone()))
+            }
+            (Some(chunk), _) if chunk.is_pageable() == entry.is_page() => Ok(chunk.clone()),
+            (Some(chunk), _) => Ok(new(chunk.bytes())),
+            (None, _) => Some(new(self.join(entry.places())?)).filter(|it| hash_of(it) == hash).ok_or(Unread::Damaged),
+        }
+    }
+
+    /// A copy out of its blobs.
+    pub fn bytes(&self, entry: &Entry) -> Option<Bytes> {
+        if let Entry::Inline(bytes) = entry { Some(bytes.clone()) } else { self.join(entry.places()).ok() }
+    }
+
+    pub fn lacks<'a>(&self, places: impl IntoIterator<Item = &'a Place>) -> Vec<BlobRef> {
         let lacking = places.into_iter().filter(|place| !self.blobs.contains_key(&place.blob));
         let lens: BTreeMap<Key, usize> = lacking.map(|place| (place.blob, place.blob_len as usize)).collect();
         lens.into_iter().map(|(key, len)| BlobRef { key, len, keepers: vec![] }).collect()

@@ -6,9 +6,13 @@ use crate::protocol::blob::{BlobRef, Kept};
 use crate::protocol::view::View;
 use crate::types::NodeId;
 use crate::types::roster::Roster;
+use bytes::Bytes;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use wavefront_graph::Chunk;
+
+/// So many blobs have their pages read before their turn.
+const READ_AHEAD: usize = 3;
 
 pub struct Deposits {
     waiting: VecDeque<(BlobRef, Vec<Chunk>)>,
@@ -29,6 +33,10 @@ impl Deposits {
         self.waiting.is_empty() && self.under_way.is_empty()
     }
 
+    pub fn bytes_waiting(&self) -> usize {
+        self.waiting.iter().map(|(blob_ref, _)| blob_ref.len).sum()
+    }
+
     /// Counting all fragments.
     pub fn bytes_under_way(&self) -> usize {
         self.under_way.iter().map(Deposit::coded_bytes).sum()
@@ -39,6 +47,13 @@ impl Deposits {
         self.under_way.iter_mut().for_each(|deposit| deposit.on_kept(cx, from, kept));
         let saved = self.under_way.extract_if(.., |deposit| deposit.is_saved);
         saved.map(|deposit| self.k_max = self.k_max.min(deposit.k_max)).count() > 0
+    }
+
+    fn next_blob(&mut self, cx: &mut Context) -> Option<(BlobRef, Bytes)> {
+        self.waiting.iter().take(READ_AHEAD).for_each(|(blob_ref, parts)| cx.prepare_blob(blob_ref.key, parts));
+        let (blob_ref, parts) = self.waiting.front()?;
+        let content = cx.blob_loads.take(blob_ref.key, parts)?;
+        Some((self.waiting.pop_front()?.0, content))
     }
 
     /// Begins further blobs while `room` lasts, and takes their bytes from it.
@@ -53,8 +68,9 @@ impl Deposits {
             deposit.follow(cx, roster);
             flush(cx, deposit);
         }
-        while let Some((blob_ref, parts)) = self.waiting.pop_front_if(|_| *room > 0) {
-            let content = Vec::from_iter(parts.iter().map(Chunk::bytes)).concat().into();
+        while *room > 0
+            && let Some((blob_ref, content)) = self.next_blob(cx)
+        {
             let deposit = self.under_way.push_mut(Deposit::new(cx, roster, blob_ref, content, false));
             flush(cx, deposit);
             *room = room.saturating_sub(deposit.coded_bytes());

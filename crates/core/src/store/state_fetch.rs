@@ -2,10 +2,12 @@
 
 use crate::context::Context;
 use crate::context::blob_cache::{BlobFetch, Lost};
+use crate::context::pages::Home;
 use crate::protocol::blob::{BlobRef, Key};
 use crate::protocol::state::{CellState, Found, Reach};
 use crate::types::Micros;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 pub struct StateFetch {
     /// Those that may still lead to more blobs.
@@ -24,6 +26,11 @@ impl StateFetch {
     pub fn new(cx: &Context, states: Vec<CellState>, reach: Reach, found: Found) -> Self {
         let (keys, blob_fetch) = Default::default();
         Self { states, reach, found, keys, blob_fetch, advanced_us: cx.mono_us(), is_lost: false }
+    }
+
+    /// For all of the home's states but their pages, which are then opened by reference.
+    pub fn hot(cx: &Context, home: Arc<Home>, found: Found) -> Self {
+        Self::new(cx, home.states.clone(), Reach::Chunks, Found { home: Some(home), ..found })
     }
 
     /// Gives all that it takes to read them, once.

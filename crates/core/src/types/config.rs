@@ -64,8 +64,13 @@ pub struct Settings {
     pub large_state_bytes: usize,
     /// A cell with more state than this is split, so that it restores quickly.
     pub cell_state_bytes: usize,
-    /// One node holds all that a replay depends on. In a graph with keys, one that needs more state than this is refused.
+    /// One node holds all that a replay depends on, but for pages. In a graph with keys, one that needs more is refused.
     pub replay_state_bytes: usize,
+    /// The pages of readings that a node keeps in memory once a checkpoint has them.
+    pub page_memory_bytes: u64,
+    /// The most that it keeps of them on disk, beside its share of the cluster's copies. It never takes more than it
+    /// leaves free.
+    pub page_disk_bytes: Option<u64>,
     /// The size of the blobs that states are written in.
     pub blob_bytes: usize,
     /// The size of the stripes that sealed pages are coded in. A cell's pages wait in blobs until they fill an eighth of one.
@@ -123,6 +128,8 @@ impl Default for Settings {
             large_state_bytes: 512 << 10,
             cell_state_bytes: 128 << 20,
             replay_state_bytes: 4 << 30,
+            page_memory_bytes: 32 << 20,
+            page_disk_bytes: None,
             blob_bytes: 1 << 20,
             stripe_bytes: 8 << 20,
             garbage_percent: 100,

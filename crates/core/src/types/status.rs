@@ -244,4 +244,10 @@ pub struct Usage {
     /// The states of its cells, as of their last checkpoint.
     #[serde(default)]
     pub state_bytes: u64,
+    /// The part of that which is pages of readings, and need not be in memory.
+    #[serde(default)]
+    pub page_bytes: u64,
+    /// The part of those that this node has to fetch from others when it needs them.
+    #[serde(default)]
+    pub remote_page_bytes: u64,
 }

@@ -2,6 +2,7 @@
 
 use super::cold::COLD;
 use super::reserve::Reserve;
+use crate::pages::{self, PageFiles};
 use bytes::Bytes;
 use rustix::fs::{Advice, fadvise};
 use std::fs::{self, DirBuilder, File, Permissions};
@@ -9,7 +10,7 @@ use std::io::{self, ErrorKind};
 use std::num::NonZeroU64;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use wavefront_core::{DiskRange, Measure};
 
 const SUFFIX: &str = ".segment";
@@ -21,6 +22,7 @@ pub struct Folder {
     /// The lock is on the folder itself, so no lock file can be copied or deleted by mistake.
     locked: File,
     reserve: Mutex<Reserve>,
+    pub pages: Arc<PageFiles>,
 }
 
 impl Folder {
@@ -30,7 +32,7 @@ impl Folder {
         let locked = File::open(path)?;
         locked.try_lock()?;
         let reserve = Mutex::new(Reserve { path: path.join(RESERVE), was_refused: false });
-        let folder = Self { path: path.into(), locked, reserve };
+        let folder = Self { path: path.into(), locked, reserve, pages: PageFiles::open(path).into() };
         folder.drop_unnamed();
         // A process that was killed may have named a segment that the node is about to rely on.
         folder.locked.sync_all()?;
@@ -41,7 +43,8 @@ impl Folder {
     /// Leaves a folder that holds other things as it is, since it may be `/tmp` or a home. The segments have the data.
     fn make_private(&self) -> io::Result<()> {
         let mut paths: Vec<_> = self.segments()?.into_iter().map(|segment| self.path_of(segment)).collect();
-        paths.extend([RESERVE, COLD].map(|name| self.path.join(name)).into_iter().filter(|path| path.exists()));
+        paths
+            .extend([RESERVE, COLD, pages::FOLDER].map(|name| self.path.join(name)).into_iter().filter(|path| path.exists()));
         paths.extend((fs::read_dir(&self.path)?.count() == paths.len()).then(|| self.path.clone()));
         for path in paths {
             let mode = fs::metadata(&path)?.permissions().mode();
@@ -87,7 +90,8 @@ impl Folder {
         // Some file systems in user space do not say.
         let system = rustix::fs::fstatvfs(&self.locked).ok().filter(|it| it.f_blocks > 0);
         let (free, mut reserve) = (system.map(|it| it.f_bavail * it.f_frsize), self.reserve());
-        let all = free.map(|free| used + free + reserve.bytes());
+        let cached = self.pages.make_way(free);
+        let all = free.map(|free| used + free + cached + reserve.bytes());
         // A folder without segments is to stay empty.
         let has_room = segments.is_empty() || reserve.fill(Measure::reserve_of(all.unwrap_or(u64::MAX)));
         let room = all.map(|all| if has_room { all.saturating_sub(reserve.bytes()) } else { used });

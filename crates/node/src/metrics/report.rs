@@ -30,6 +30,8 @@ fn gauges(status: &Status) -> prometheus::Result<Registry> {
         ("history_memory_bytes", "Outputs kept for other runners and for sinks.", usage.history_bytes as u64),
         ("queued_bytes", "Writes, frames and disk records that wait.", usage.queued_bytes as u64),
         ("state_bytes", "The state of the cells that run on this node.", usage.state_bytes),
+        ("page_bytes", "The part of that state which is pages of readings.", usage.page_bytes),
+        ("remote_page_bytes", "The part of those pages that is not on this node.", usage.remote_page_bytes),
         ("disk_bytes", "The size of this node's log on disk.", usage.disk_bytes),
         ("cold_disk_bytes", "The size of this node's fragments of stripes on disk.", usage.cold_bytes),
     ];

@@ -10,7 +10,7 @@ use crate::mailbox::Mailbox;
 use libc::{SIGABRT, SIGSEGV, c_int, c_void, siginfo_t};
 use std::cell::Cell;
 use std::os::unix::thread::JoinHandleExt;
-use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 use std::{mem, ptr};
@@ -38,11 +38,49 @@ pub struct Guard {
     mailbox: Option<Arc<Mailbox>>,
     crashed_by: AtomicI32,
     is_condemned: AtomicBool,
+    is_aside: AtomicBool,
+    /// Counts the beginnings and the ends of waits.
+    waits: AtomicU64,
+}
+
+fn with_own_guard(act: impl FnOnce(&Guard)) {
+    // SAFETY: `PROTECTED` is null or points to a live frame of this same thread.
+    unsafe { PROTECTED.get().as_ref() }.into_iter().zip([act]).for_each(|(protected, act)| act(protected.guard));
+}
+
+/// For what a reactor has the node do with locks that other threads need. The thread is not stopped until that is over.
+pub fn aside<T>(work: impl FnOnce() -> T) -> T {
+    with_own_guard(|guard| guard.is_aside.store(true, SeqCst));
+    let outcome = work();
+    with_own_guard(|guard| {
+        guard.is_aside.store(false, SeqCst);
+        if guard.is_condemned.load(SeqCst) {
+            sleep_for_good();
+        }
+    });
+    outcome
+}
+
+/// For a wait for the disk or the cluster, which is no reactor's fault.
+pub fn waiting<T>(wait: impl FnOnce() -> T) -> T {
+    with_own_guard(|guard| _ = guard.waits.fetch_add(1, SeqCst));
+    let outcome = wait();
+    with_own_guard(|guard| _ = guard.waits.fetch_add(1, SeqCst));
+    outcome
 }
 
 impl Guard {
     pub fn new(mailbox: Option<Arc<Mailbox>>) -> Self {
-        Self { mailbox, crashed_by: AtomicI32::new(0), is_condemned: AtomicBool::new(false) }
+        Self { mailbox, crashed_by: 0.into(), is_condemned: false.into(), is_aside: false.into(), waits: 0.into() }
+    }
+
+    /// It grows with each beginning and end of a [wait](waiting).
+    pub fn waits(&self) -> u64 {
+        self.waits.load(SeqCst)
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.waits() % 2 == 1
     }
 
     /// Runs `body`. If that crashes while `is_in_reactor`, wakes the mailbox's reader and never returns.
@@ -112,7 +150,7 @@ extern "C" fn on_signal(signal: c_int, info: *mut siginfo_t, _: *mut c_void) {
     // SAFETY: the kernel passes a valid `info`. `PROTECTED` is null or points to a live frame of this same thread.
     let (info, protected) = unsafe { (&*info, PROTECTED.get().as_ref()) };
     let Some(position) = CRASH_SIGNALS.iter().position(|crash| *crash == signal) else {
-        if protected.is_some_and(|protected| protected.guard.is_condemned.load(SeqCst)) {
+        if protected.is_some_and(|it| it.guard.is_condemned.load(SeqCst) && !it.guard.is_aside.load(SeqCst)) {
             sleep_for_good();
         }
         return;

@@ -9,14 +9,17 @@ mod tests;
 mod watchdog;
 
 pub use errands::guard_authors_code;
+pub use guard::{aside, waiting};
 
 use crate::clock::NEVER;
 use crate::mailbox::{Mailbox, Message};
+use crate::pages::Pages;
 use crate::process::{lower_priority, named, spawn_vital};
 use guard::{Guard, STACK_BYTES};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::io;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::thread::{self, Thread};
 use std::time::Instant;
@@ -42,20 +45,20 @@ pub trait Probe: Send + 'static {
     fn stuck(&self, call: Sighting, cause: String) -> Input;
 }
 
-impl Work for Job {
+impl Work for (Job, Pages) {
     type Probe = (JobId, Arc<Progress>);
 
     fn probe(&self) -> Self::Probe {
-        (self.id(), self.progress())
+        (self.0.id(), self.0.progress())
     }
 
     fn patience(&self) -> (u64, Option<u64>) {
-        (Job::patience(self), self.patience_beside_runs())
+        (self.0.patience(), self.0.patience_beside_runs())
     }
 
     fn run(self) -> Input {
         let start = Instant::now();
-        let mut done = Job::run(self);
+        let mut done = self.0.run_with(Rc::new(self.1));
         done.took_us = start.elapsed().as_micros() as Micros;
         Input::Done(done)
     }
@@ -125,10 +128,15 @@ impl<W: Work> Workers<W> {
         };
         match idle {
             Some(thread) => thread.unpark(),
-            None if self.workers.len() < self.workers_max => self.hire()?,
+            None if self.working() < self.workers_max => self.hire()?,
             None => {}
         }
         Ok(())
+    }
+
+    /// One that waits for a page needs no processor, and may need the outcome of another job.
+    fn working(&self) -> usize {
+        self.workers.iter().filter(|worker| !worker.watched.guard.is_waiting()).count()
     }
 
     fn hire(&mut self) -> io::Result<()> {
@@ -168,8 +176,8 @@ impl<W: Work> Workers<W> {
         }
         // Slow calls must not keep other cells from running.
         let held_up = self.workers.iter().filter(|worker| worker.is_held_up(self.timeout_us)).count();
-        if self.workers.len() < self.workers_max + held_up.min(self.workers_max)
-            && held_up > 0
+        if self.working() < self.workers_max + held_up.min(self.workers_max)
+            && (held_up > 0 || self.working() < self.workers.len())
             && !self.queue.lock().waiting.is_empty()
         {
             self.hire()?;

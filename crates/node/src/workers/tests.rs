@@ -135,3 +135,34 @@ fn slow_saves_are_never_stopped_and_leave_threads_for_other_work() {
     freed.wait();
     assert!((0..2).all(|_| matches!(reader.next_input(), Input::Appended(Ok(())))));
 }
+
+#[test]
+fn a_wait_for_a_page_stops_no_reactor_and_holds_up_no_other_job() {
+    let mut reader = Reader::new();
+    let (mut workers, mut inputs) = (Workers::new(reader.mailbox.clone(), 2, 3 * WATCH_EVERY_US), vec![]);
+    let together = Arc::new(Barrier::new(6));
+    for together in vec![together.clone(); 5] {
+        workers.submit(call(move || _ = aside(|| waiting(|| together.wait()))), 0).unwrap();
+    }
+    let mut looks = 1..;
+    while looks.start < 100 || workers.workers.len() < 5 {
+        workers.watch(looks.next().unwrap() * WATCH_EVERY_US, &mut inputs).unwrap();
+        thread::sleep(Duration::from_millis(1));
+        assert!(inputs.is_empty() && looks.start < 60_000);
+    }
+    together.wait();
+    assert!((0..5).all(|_| matches!(reader.next_input(), Input::Appended(Ok(())))));
+}
+
+#[test]
+fn an_endless_reactor_that_reads_pages_is_stopped_without_their_lock() {
+    static LOCK: Mutex<()> = Mutex::new(());
+    let mut workers = Workers::new(Reader::new().mailbox.clone(), 2, 3 * WATCH_EVERY_US);
+    let read = || {
+        let _held = LOCK.lock();
+        thread::sleep(Duration::from_millis(5));
+    };
+    workers.submit(call(move || std::iter::repeat(()).for_each(|()| aside(read))), 0).unwrap();
+    watch_until_stuck(&mut workers, WATCH_EVERY_US);
+    assert!(LOCK.try_lock_for(Duration::from_secs(60)).is_some());
+}

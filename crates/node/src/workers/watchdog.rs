@@ -34,11 +34,12 @@ pub struct Watchdog {
     pub seen_for_us: Micros,
     /// The thread's time on a processor at the last look.
     ran_us: Micros,
+    waits: u64,
 }
 
 impl Watchdog {
     pub fn new(thread: JoinHandle<()>) -> Self {
-        Self { thread, seen: None, seen_for_us: 0, ran_us: 0 }
+        Self { thread, seen: None, seen_for_us: 0, ran_us: 0, waits: 0 }
     }
 
     /// Tells where and why the thread has been lost, if it has.
@@ -53,7 +54,9 @@ impl Watchdog {
         // Read first: after a crash, the call no longer changes.
         let (crash, call) = (guard.crash(), watch.look());
         let before_us = std::mem::replace(&mut self.ran_us, guard::processor_time_us(&self.thread));
-        let charged_us = charged_us(elapsed_us, self.ran_us.saturating_sub(before_us));
+        let has_waited = std::mem::replace(&mut self.waits, guard.waits()) != self.waits || guard.is_waiting();
+        let ran_us = self.ran_us.saturating_sub(before_us);
+        let charged_us = if has_waited { ran_us.min(elapsed_us) } else { charged_us(elapsed_us, ran_us) };
         self.seen_for_us = if call.is_some() && self.seen == call { self.seen_for_us + charged_us } else { 0 };
         self.seen = call;
         let call = call?;

@@ -188,6 +188,8 @@ pub struct Machines {
     pub disk_kb: Option<[u64; 2]>,
     /// Otherwise a disk is doubled when the log since the last checkpoint takes half of it.
     pub fixed_disks: bool,
+    /// The share of reads from a cache of pages on disk that fail, or give damaged bytes.
+    pub page_faults: f64,
     /// How long a node's own thread is busy once it has won an election.
     pub takeover_ms: u64,
     /// Each clock is off, and runs fast or slow, by up to this much.
@@ -295,6 +297,7 @@ impl Default for Machines {
             disk_mb_s: 500,
             disk_kb: None,
             fixed_disks: false,
+            page_faults: 0.0,
             takeover_ms: 0,
             file_ms: 0.0,
             skew_ms: 20,

@@ -1,6 +1,7 @@
 //! Machines: their clocks, and starting and stopping the node on them.
 
 use super::disk::Disk;
+use super::pages::PageCache;
 use super::process::Process;
 use super::{Packet, World};
 use crate::report::Promise;
@@ -10,6 +11,7 @@ use crate::time::{MILLISECOND, Micros, SECOND, unix_ms};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use std::cmp::Reverse;
+use std::rc::Rc;
 use std::sync::Arc;
 use wavefront_core::{Config, Genesis, Node, NodeId, Now, Profile, StartError, Status};
 
@@ -23,6 +25,7 @@ pub(super) struct Machine {
     pub zone: usize,
     pub clock: Clock,
     pub disk: Disk,
+    pub pages: Rc<PageCache>,
     pub load: Load,
     pub process: Option<Process>,
     /// How often the node was started.
@@ -110,6 +113,7 @@ impl World<'_> {
             zone: node % self.scenario.zones,
             clock,
             disk: Disk::of_size(room),
+            pages: PageCache::new(self.seed, node, self.scenario, self.all_pages.clone()).into(),
             load: Load::default(),
             process: None,
             run: 0,
@@ -131,6 +135,7 @@ impl World<'_> {
                 let machine = &mut self.machines[node];
                 machine.run += 1;
                 machine.dark = false;
+                machine.pages.on_start();
                 machine.process = Some(Process::new(core, self.scenario, self.stage.now));
                 self.health.on_start(node);
                 // Clients that called while the machine was dark now have their connections reset.

@@ -12,6 +12,7 @@ pub(crate) mod history;
 mod hub;
 mod machine;
 mod network;
+mod pages;
 mod phases;
 mod process;
 mod rosters;
@@ -158,6 +159,7 @@ pub(crate) struct World<'a> {
     machines: Vec<Machine>,
     by_id: FxHashMap<NodeId, usize>,
     network: Network,
+    all_pages: pages::AllPages,
     clogged: Vec<Packet>,
     faults: faults::Faults,
     health: Health,
@@ -185,6 +187,7 @@ impl<'a> World<'a> {
             machines: Vec::new(),
             by_id: FxHashMap::default(),
             network: Network::new(seed, &scenario.links),
+            all_pages: pages::AllPages::default(),
             clogged: Vec::new(),
             faults: faults::Faults::default(),
             health: Health::new(scenario),

@@ -4,6 +4,7 @@ use super::hub::HubDriver;
 use super::machine::Condition;
 use super::network::{Fate, SOCKET_BYTES};
 use super::{Due, POLL_INTERVAL, Packet, World};
+use super::pages::Blocked;
 use crate::clients::{Call, Response};
 use crate::hostile;
 use crate::report::Promise;
@@ -11,6 +12,7 @@ use crate::scenario::{Scenario, node_name};
 use crate::time::{MILLISECOND, Micros, SECOND, from_millis, unix_ms};
 use crate::trace::{Actor, Kind};
 use rand::Rng;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use wavefront_core::{
     DiskError, DiskFault, DiskOp, DiskRead, Event, FileOp, HubInput, Input, Job, Level, Node, NodeId, Output, Program,
@@ -55,6 +57,9 @@ pub(super) struct Process {
     workers: Vec<Micros>,
     /// Whether an append would have finished, were the disk not stalled.
     sync_is_stalled: bool,
+    pub stalled_jobs: Vec<Blocked>,
+    /// By the token of the page that each waits for.
+    pub blocked_jobs: BTreeMap<u64, Blocked>,
     idle_steps: u32,
     steps: u64,
 }
@@ -77,6 +82,8 @@ impl Process {
             next_step: Micros::MAX,
             workers: vec![0; cores],
             sync_is_stalled: false,
+            stalled_jobs: Vec::new(),
+            blocked_jobs: BTreeMap::new(),
             idle_steps: 0,
             steps: 0,
         }
@@ -84,7 +91,7 @@ impl Process {
 }
 
 impl World<'_> {
-    fn process(&mut self, node: usize) -> &mut Process {
+    pub(super) fn process(&mut self, node: usize) -> &mut Process {
         self.machines[node].process.as_mut().expect("the caller has checked that the node runs")
     }
 
@@ -114,6 +121,7 @@ impl World<'_> {
     /// Picks up what a pause or a stalled disk held back.
     pub(super) fn resume(&mut self, node: usize) {
         self.wake_at(node, self.stage.now);
+        self.resume_jobs(node);
         if std::mem::take(&mut self.process(node).sync_is_stalled) {
             self.stage.after(0, Due::Synced { node, run: self.machines[node].run });
         }
@@ -226,6 +234,7 @@ impl World<'_> {
                 Output::Redial(peer) => self.redial(node, peer),
                 Output::Disk(op) => self.use_disk(node, op),
                 Output::Work(job) => self.work(node, job),
+                Output::Pages { token, pages } => self.on_pages(node, token, pages),
                 Output::Reply { id, reply } => self.respond(id, Response::Reply(reply)),
                 Output::Program(program) => self.process(node).program = Some(program),
                 Output::Event(event) => self.on_event(node, event),
@@ -449,15 +458,17 @@ impl World<'_> {
         let started_ms =
             (now < started + STARTING).then(|| unix_ms(started) - u64::from(self.scenario.machines.skew_ms));
         let setting = hostile::Setting { progress: job.progress(), node, started_ms, patience };
-        let (mut done, hang) = hostile::watch_for_hangs(setting, || job.run());
+        let (pages, is_failing) = (self.machines[node].pages.clone(), self.machines[node].condition.disk_failing);
+        let ((mut done, reads), hang) = hostile::watch_for_hangs(setting, || pages.run(job, is_failing));
         let took = self.machines[node].condition.stretch(JOB_US + done.work_ns() / 1_000);
         self.stage.record(Actor::Node(node), Kind::Work, [took, hang.is_some().into()], || format!("job: {took} µs"));
-        let (at, input) = if let Some((reactor, key, wave)) = hang {
+        if let Some((reactor, key, wave)) = hang {
             let timeout = self.scenario.settings.reactor_timeout_ms * MILLISECOND * patience;
             self.stage.note("reactor_hung", || format!("in wave {wave} on n{node}"));
             self.on_hang(node, timeout);
             let cause = "it did not return in time".into();
-            (now + timeout, Input::Stuck { job: id, reactor: Some(reactor), key, wave, cause })
+            let input = Input::Stuck { job: id, reactor: Some(reactor), key, wave, cause };
+            self.stage.agenda.add(now + timeout, Due::Input { node, run, input });
         } else {
             self.machines[node].load.busy += took;
             let process = self.process(node);
@@ -466,9 +477,9 @@ impl World<'_> {
             let worker = process.workers.iter_mut().min().expect("a machine has a core");
             *worker = (*worker).max(start) + took;
             done.took_us = took;
-            (*worker, Input::Done(done))
-        };
-        self.stage.agenda.add(at, Due::Input { node, run, input });
+            let at = *worker;
+            self.finish_job(node, at, done, reads);
+        }
     }
 
     /// Notes what a reactor that will not return in time means for what is owed.

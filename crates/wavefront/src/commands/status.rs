@@ -70,6 +70,10 @@ fn print(out: &mut impl Write, status: &Status, cluster_id: Option<&str>, has_al
         let largest: Vec<_> =
             status.largest_states.iter().take(3).map(|it| format!("{} ({})", it.signal, mb(it.bytes))).collect();
         writeln!(out, "state     {} on {name}, most in {}", mb(status.usage.state_bytes), largest.join(", "))?;
+        let (all, remote) = (status.usage.page_bytes, status.usage.remote_page_bytes);
+        if all > 0 {
+            writeln!(out, "pages     {} of that, of which {} is on this node", mb(all), mb(all - remote))?;
+        }
     }
 
     let is_notable = |node: &&NodeStatus| has_all || nodes.len() <= LISTED_MAX || state(node, status) != "up";

@@ -6,13 +6,14 @@
 use super::jobs::{Carried, CarryOver};
 use crate::context::Context;
 use crate::context::job::JobId;
+use crate::context::pages::Home;
 use crate::control::checkpoints::pack::Pack;
 use crate::control::disks::space::Allowance;
 use crate::program::change::Bridge;
 use crate::program::moves::{Purpose, Transfer};
 use crate::protocol::blob::{BlobRef, Kept};
 use crate::protocol::message::TransferNews;
-use crate::protocol::state::{CellState, Found, Reach};
+use crate::protocol::state::{CellState, Found};
 use crate::protocol::view::View;
 use crate::store::StateFetch;
 use crate::store::quorum::COPIED_BYTES_MAX;
@@ -131,8 +132,8 @@ impl Hold {
                 let reshared =
                     pack.draft.deduplicators.iter().filter(|_| pack.draft.deduplicators.len() != self.shards);
                 let read = self.read_transfers().filter(|(_, is_read)| *is_read).map(|(state, _)| state);
-                let fetch =
-                    StateFetch::new(cx, read.chain(reshared.cloned()).collect(), Reach::Chunks, Found::default());
+                let home = Home { states: read.chain(reshared.cloned()).collect(), wave: self.wave, cell: None };
+                let fetch = StateFetch::hot(cx, home.into(), Found::default());
                 self.fetch(cx, pack, fetch.into())
             }
             Step::Fetching(pack, fetch) => self.fetch(cx, pack, fetch),

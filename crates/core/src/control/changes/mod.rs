@@ -254,6 +254,12 @@ impl Leader {
         self.refuse_change(cx, Refusal::Invalid(cause));
     }
 
+    pub fn on_page_lost(&mut self, cx: &mut Context, job: JobId, cause: &str) {
+        if self.changes.next_for(job).is_some() {
+            self.refuse_change(cx, Refusal::Unavailable(cause.into()));
+        }
+    }
+
     /// A node's word on whether it can run the program that it was sent.
     pub(in crate::control) fn on_fit(
         &mut self,

@@ -24,7 +24,7 @@ use crate::store::quorum::COPIED_BYTES_MAX;
 use crate::types::roster::Roster;
 use crate::types::rules::continues;
 use crate::types::tie::Invitation;
-use crate::types::timeout::RETRY;
+use crate::types::timeout::{MEMORY_US, RETRY};
 use crate::types::{Micros, NodeId, Term};
 use bytes::Bytes;
 use rand::Rng;
@@ -40,6 +40,8 @@ pub struct Foundation {
     checkpoint: Checkpoint,
     blobs: Vec<(BlobRef, Vec<Chunk>)>,
     deposits: Deposits,
+    /// When it last logged how far those are.
+    told_us: Micros,
     unnamed: VecDeque<BlobRef>,
     /// Those that have synced the invitation, and when the others are next sent it.
     invited: BTreeSet<NodeId>,
@@ -91,7 +93,7 @@ impl Foundation {
         let view = View { term, leader: cx.me, up: roster.members.iter().map(|it| it.id).collect(), ..View::default() };
         let (roster, deposits) = (roster.into(), Deposits::new(blobs.clone()));
         let (invited, invite_us, blocks) = ([cx.me].into(), 0, vec![]);
-        Self { program, roster, clocks, past, checkpoint, blobs, deposits, unnamed, invited, invite_us, view, blocks }
+        Self { program, roster, clocks, past, checkpoint, blobs, deposits, told_us: cx.mono_us(), unnamed, invited, invite_us, view, blocks }
     }
 
     pub fn on_kept(&mut self, cx: &Context, from: NodeId, kept: Kept) {
@@ -134,6 +136,11 @@ impl Foundation {
     pub fn flush(&mut self, cx: &mut Context, store: &mut Store) -> bool {
         let mut room = COPIED_BYTES_MAX.saturating_sub(self.deposits.bytes_under_way());
         self.deposits.flush(cx, &self.view, &self.roster, &mut room);
+        if cx.since(self.told_us) > MEMORY_US && !self.deposits.is_done() {
+            let (all, done) = (self.deposits.bytes, self.deposits.bytes - self.deposits.bytes_waiting());
+            cx.info("restoring", format!("{} of {} MB are with the nodes", done / 1_000_000, all / 1_000_000));
+            self.told_us = cx.mono_us();
+        }
         if !self.is_laid() && self.invite(cx) && self.deposits.is_done() {
             self.blocks = self.first_blocks(cx);
             store.adopt(cx, self.roster.clone(), self.checkpoint.wave);

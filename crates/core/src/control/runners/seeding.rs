@@ -276,13 +276,22 @@ impl Seeding {
         patient.get(&cell).copied().unwrap_or(at_first)
     }
 
-    fn send_seed(&self, cx: &mut Context, overview: &Overview, node: NodeId, cell: CellId) {
+    fn seed(&self, overview: &Overview, cell: CellId) -> Option<Seed> {
         let latest = &overview.checkpoints.latest;
-        if let Some(stored) = latest.stored(cell) {
-            let (generation, wave, time_ms) = (overview.program.generation(), latest.wave, latest.time_ms);
-            let patient_through = self.patient_through(overview, cell);
-            let seed = LeaderMessage::Seed(Seed { generation, cell, wave, time_ms, stored, patient_through });
-            cx.send(node, Message::FromLeader(overview.term, seed));
+        let (generation, wave, time_ms) = (overview.program.generation(), latest.wave, latest.time_ms);
+        let stored = latest.stored(cell)?;
+        Some(Seed { generation, cell, wave, time_ms, stored, patient_through: self.patient_through(overview, cell) })
+    }
+
+    fn send_seed(&self, cx: &mut Context, overview: &Overview, node: NodeId, cell: CellId) {
+        if let Some(seed) = self.seed(overview, cell) {
+            cx.send(node, Message::FromLeader(overview.term, LeaderMessage::Seed(seed)));
+        }
+    }
+
+    pub fn send_latest(&self, cx: &mut Context, overview: &Overview, node: NodeId, cell: CellId) {
+        if let Some(seed) = self.seed(overview, cell) {
+            cx.send(node, Message::FromLeader(overview.term, LeaderMessage::Latest(seed)));
         }
     }
 }

@@ -1,0 +1,75 @@
+//! How a job gets at the pages that are not in memory.
+//!
+//! A job reads through its driver's [`PageStore`], and blocks there. What that lacks it asks of the node, which
+//! fetches it from the cluster. So the node's own thread never waits for a page.
+
+use crate::program::plan::CellId;
+use crate::protocol::state::CellState;
+use crate::types::Wave;
+use bytes::Bytes;
+use rustc_hash::FxHashSet;
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use wavefront_graph::ChunkSource;
+use xxhash_rust::xxh3::xxh3_128;
+
+/// A driver's copies of pages. It is only a cache, and may lose any.
+pub trait PageStore {
+    /// Gives bytes that have the page's hash. If it has none, it sends `Input::PageWanted`, and waits for the answer.
+    fn read(&self, page: WantedPage) -> Result<Bytes, String>;
+
+    fn keep(&self, hash: u128, bytes: Bytes);
+
+    fn has(&self, hash: u128) -> bool;
+
+    /// Whether it can keep more without dropping any.
+    fn has_room(&self) -> bool;
+
+    /// Tells it the pages of the cells that run here. It may drop the others.
+    fn retain(&self, live: &FxHashSet<u128>);
+}
+
+#[derive(Clone)]
+pub struct WantedPage {
+    pub hash: u128,
+    pub len: usize,
+    pub(crate) home: Arc<Home>,
+}
+
+impl WantedPage {
+    pub fn is(&self, bytes: &[u8]) -> bool {
+        bytes.len() == self.len && xxh3_128(bytes) == self.hash
+    }
+}
+
+/// Says where in the cluster some pages are.
+pub struct Home {
+    /// They are of this checkpoint.
+    pub states: Vec<CellState>,
+    pub wave: Wave,
+    /// Of a runner, with its program's generation. Its pages are also in the cell's latest checkpoint.
+    pub cell: Option<(u32, CellId)>,
+}
+
+thread_local! {
+    static STORE: RefCell<Option<Rc<dyn PageStore>>> = const { RefCell::new(None) };
+}
+
+/// Lends the store to the work of this thread.
+pub(super) fn lend<T>(store: Rc<dyn PageStore>, work: impl FnOnce() -> T) -> T {
+    STORE.set(Some(store));
+    let outcome = work();
+    STORE.set(None);
+    outcome
+}
+
+pub(crate) fn store() -> Rc<dyn PageStore> {
+    STORE.with_borrow(Clone::clone).expect("only a job reads pages, and its driver lends it a store")
+}
+
+impl ChunkSource for Home {
+    fn read(self: Arc<Self>, hash: u128, len: usize) -> Result<Bytes, String> {
+        store().read(WantedPage { hash, len, home: self })
+    }
+}

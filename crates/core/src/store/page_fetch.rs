@@ -1,0 +1,202 @@
+//! Finds the pages that jobs wait for, in the cluster.
+//!
+//! A page is known only by its hash and its [`Home`]. The heads of the home's states say where it is, and are read at
+//! the first miss. A runner's pages may be newer than those, or have been written again since, and it then asks the
+//! leader for its cell's latest checkpoint.
+
+use super::{EntryFetch, StateFetch};
+use crate::context::blob_cache::Lost;
+use crate::context::pages::{Home, WantedPage};
+use crate::context::{Context, Output};
+use crate::protocol::message::{FollowerMessage, Seed};
+use crate::protocol::state::{CellState, Entry, Found, Hash, Reach};
+use crate::protocol::view::ClusterState;
+use crate::types::timeout::{LASTING_US, OPERATION_US, RETRY};
+use crate::types::{Micros, Wave};
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use std::sync::Arc;
+
+#[derive(Default)]
+pub struct PageFetches {
+    searches: Vec<Search>,
+    directories: Vec<Directory>,
+}
+
+struct Search {
+    token: u64,
+    page: WantedPage,
+    began_us: Micros,
+    /// Of the page and its neighbours, with the checkpoint that tells their places.
+    fetch: Option<(EntryFetch, Wave)>,
+}
+
+/// Where the pages of one home are.
+struct Directory {
+    home: Arc<Home>,
+    /// The states that it is made of, and their checkpoint.
+    states: Vec<CellState>,
+    wave: Wave,
+    listing: Listing,
+    /// When it asked the leader for the answer that it waits for, first and last, and for the one that it has.
+    asking_us: Option<(Micros, Micros)>,
+    asked_us: Option<Micros>,
+    used_us: Micros,
+}
+
+enum Listing {
+    Unread,
+    Reading(Box<StateFetch>),
+    /// In order of container.
+    Read(Vec<Entry>, FxHashMap<Hash, u32>),
+}
+
+/// `Ok(None)` is a wait.
+type Step<T> = Result<Option<T>, &'static str>;
+
+impl PageFetches {
+    pub fn on_wanted(&mut self, cx: &Context, token: u64, page: WantedPage) {
+        self.searches.push(Search { token, page, began_us: cx.mono_us(), fetch: None });
+    }
+
+    pub fn on_latest(&mut self, latest: &Seed) {
+        let is_for = |it: &&mut Directory| it.home.cell == Some((latest.generation, latest.cell));
+        for directory in self.directories.iter_mut().filter(is_for) {
+            let Some((first_us, _)) = directory.asking_us.take() else { continue };
+            directory.asked_us = Some(first_us);
+            if directory.wave != latest.wave {
+                (directory.states, directory.wave) = (latest.stored.states().cloned().collect(), latest.wave);
+                directory.listing = Listing::Unread;
+            }
+        }
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, cluster_state: Option<&ClusterState>) {
+        let Self { searches, directories } = self;
+        searches.retain_mut(|search| {
+            let home = search.page.home.clone();
+            let place = directories.iter().position(|it| Arc::ptr_eq(&it.home, &home)).unwrap_or_else(|| {
+                directories.push(Directory::new(home.clone()));
+                directories.len() - 1
+            });
+            directories[place].used_us = cx.mono_us();
+            let pages = match cluster_state.map_or(Ok(None), |it| search.step(cx, it, &mut directories[place])) {
+                Ok(None) if cx.since(search.began_us) < LASTING_US => return true,
+                Ok(None) => Err("too few nodes answered"),
+                Ok(Some(pages)) => Ok(pages),
+                Err(cause) => Err(cause),
+            };
+            let pages = pages.map_err(|cause| format!("a page of readings could not be fetched: {cause}"));
+            cx.output(Output::Pages { token: search.token, pages });
+            false
+        });
+    }
+
+    pub fn tick(&mut self, cx: &Context) {
+        self.directories.retain(|it| Arc::strong_count(&it.home) > 1 && cx.since(it.used_us) < OPERATION_US);
+    }
+}
+
+impl Search {
+    fn step(
+        &mut self,
+        cx: &mut Context,
+        cluster_state: &ClusterState,
+        directory: &mut Directory,
+    ) -> Step<Vec<(u128, Bytes)>> {
+        if self.fetch.is_none() {
+            let entries = directory.find(cx, cluster_state, self.page.hash.to_le_bytes(), self.began_us)?;
+            self.fetch = entries.map(|entries| (EntryFetch::new(entries), directory.wave));
+        }
+        let Some((fetch, wave)) = &mut self.fetch else { return Ok(None) };
+        match fetch.poll(cx) {
+            Ok(pages) => Ok(pages),
+            Err(lost) => {
+                let wave = *wave;
+                self.fetch.take_if(|_| directory.is_outdated(cluster_state, wave));
+                directory.on_lost(cx, cluster_state, wave, lost)
+            }
+        }
+    }
+}
+
+impl Directory {
+    fn new(home: Arc<Home>) -> Self {
+        let (states, wave) = (home.states.clone(), home.wave);
+        Self { home, states, wave, listing: Listing::Unread, asking_us: None, asked_us: None, used_us: 0 }
+    }
+
+    /// The entries of the page's container. Only an answer that was asked for since that time proves that it has none.
+    fn find(
+        &mut self,
+        cx: &mut Context,
+        cluster_state: &ClusterState,
+        hash: Hash,
+        since_us: Micros,
+    ) -> Step<Vec<Entry>> {
+        let is_fresh = self.asked_us >= Some(since_us) || !self.may_ask(cluster_state);
+        let has_expired = self.wave < cluster_state.marks.history;
+        if self.may_ask(cluster_state) && (self.asking_us.is_some() || (has_expired && !is_fresh)) {
+            return self.ask(cx, cluster_state);
+        }
+        if let Listing::Unread = self.listing {
+            let fetch = StateFetch::new(cx, self.states.clone(), Reach::Head, Found::default());
+            self.listing = Listing::Reading(fetch.into());
+        }
+        if let Listing::Reading(fetch) = &mut self.listing {
+            match fetch.poll(cx) {
+                Ok(Some(found)) => self.listing = Listing::of(&self.states, &found),
+                Ok(None) => return Ok(None),
+                Err(lost) => return self.on_lost(cx, cluster_state, self.wave, lost),
+            }
+        }
+        let Listing::Read(entries, places) = &self.listing else { return Ok(None) };
+        match places.get(&hash).map(|&place| entries[place as usize].container()) {
+            Some(own) => {
+                let rest = &entries[entries.partition_point(|entry| entry.container() < own)..];
+                Ok(Some(rest.iter().take_while(|entry| entry.container() == own).cloned().collect()))
+            }
+            None if is_fresh => Err("no checkpoint has it any more"),
+            None => self.ask(cx, cluster_state),
+        }
+    }
+
+    fn may_ask(&self, cluster_state: &ClusterState) -> bool {
+        self.home.cell.is_some_and(|(generation, _)| generation == cluster_state.program.generation())
+    }
+
+    /// Whether the leader may know of better places than the checkpoint of this wave.
+    fn is_outdated(&self, cluster_state: &ClusterState, wave: Wave) -> bool {
+        self.may_ask(cluster_state) && wave < cluster_state.marks.checkpoint
+    }
+
+    fn on_lost<T>(&mut self, cx: &mut Context, cluster_state: &ClusterState, wave: Wave, lost: Lost) -> Step<T> {
+        match self.is_outdated(cluster_state, wave) {
+            true if self.wave > wave => Ok(None),
+            true => self.ask(cx, cluster_state),
+            false if wave < cluster_state.marks.history => Err("its checkpoint has left the history"),
+            false if lost.for_good => Err("too few nodes hold it"),
+            false => Ok(None),
+        }
+    }
+
+    fn ask<T>(&mut self, cx: &mut Context, cluster_state: &ClusterState) -> Step<T> {
+        if let Some((_, cell)) = self.home.cell
+            && self.asking_us.is_none_or(|(_, last_us)| cx.is_past(last_us, RETRY))
+        {
+            self.asking_us = Some((self.asking_us.map_or(cx.mono_us(), |(first_us, _)| first_us), cx.mono_us()));
+            cx.tell_leader(cluster_state, FollowerMessage::WantLatest(cell));
+        }
+        Ok(None)
+    }
+}
+
+impl Listing {
+    fn of(states: &[CellState], found: &Found) -> Self {
+        let all = states.iter().flat_map(|state| state.head(found).unwrap_or_default().chunks);
+        let mut entries = Vec::from_iter(all.filter(Entry::is_page));
+        entries.sort_by_key(Entry::container);
+        let places = entries.iter().zip(0..).filter_map(|(entry, place)| Some((entry.hash()?, place))).collect();
+        Self::Read(entries, places)
+    }
+}

@@ -1,0 +1,221 @@
+//! Pages on disk, a file for each, named by its hash. Nothing rests on them, so none is synced, and each is checked
+//! when it is read.
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+pub const FOLDER: &str = "pages";
+/// A cell may come back to this node, so its pages stay this long.
+const GRACE: Duration = Duration::from_secs(300);
+/// A full cache drops this part at once, since that takes a sort.
+const TRIMMED_PART: u64 = 16;
+/// A file takes whole blocks.
+const BLOCK_BYTES: u64 = 4 << 10;
+
+pub struct PageFiles {
+    path: PathBuf,
+    /// Nobody holds it while waiting for the disk.
+    index: Mutex<Index>,
+}
+
+struct Index {
+    files: FxHashMap<u128, Held>,
+    bytes: u64,
+    /// What it may take now, and ever.
+    limit: u64,
+    setting: u64,
+    uses: u64,
+    /// Whether a write has failed since the disk was last measured.
+    is_failing: bool,
+}
+
+struct Held {
+    bytes: u64,
+    /// The count of all uses at its last.
+    used: u64,
+    /// Since when no cell here has it.
+    dead_since: Option<Instant>,
+}
+
+impl Index {
+    fn add(&mut self, hash: u128, len: u64) {
+        self.remove(hash);
+        let bytes = len.next_multiple_of(BLOCK_BYTES);
+        (self.bytes, self.uses) = (self.bytes + bytes, self.uses + 1);
+        self.files.insert(hash, Held { bytes, used: self.uses, dead_since: None });
+    }
+
+    fn remove(&mut self, hash: u128) {
+        self.bytes -= self.files.remove(&hash).map_or(0, |held| held.bytes);
+    }
+
+    /// Takes out the dead, and then those that were used longest ago.
+    fn surplus(&mut self) -> Vec<u128> {
+        if self.bytes <= self.limit {
+            return vec![];
+        }
+        let mut all = Vec::from_iter(self.files.iter().map(|(&hash, it)| (it.dead_since.is_none(), it.used, hash)));
+        all.sort_unstable();
+        let goal = self.limit - self.limit / TRIMMED_PART;
+        all.into_iter().map_while(|(.., hash)| (self.bytes > goal).then(|| self.remove(hash)).map(|()| hash)).collect()
+    }
+}
+
+impl PageFiles {
+    /// The folder is made with the first page.
+    pub fn open(data_folder: &Path) -> Self {
+        let (path, setting) = (data_folder.join(FOLDER), u64::MAX);
+        let mut index =
+            Index { files: FxHashMap::default(), bytes: 0, limit: setting, setting, uses: 0, is_failing: false };
+        for file in fs::read_dir(&path).into_iter().flatten().flatten() {
+            let hash = file.file_name().to_str().and_then(|name| u128::from_str_radix(name, 16).ok());
+            hash.zip(file.metadata().ok()).into_iter().for_each(|(hash, it)| index.add(hash, it.len()));
+        }
+        Self { path, index: index.into() }
+    }
+
+    pub fn limit_to(&self, bytes: u64) {
+        let mut index = self.index.lock();
+        (index.limit, index.setting) = (bytes, bytes);
+    }
+
+    fn path_of(&self, hash: u128) -> PathBuf {
+        self.path.join(format!("{hash:032x}"))
+    }
+
+    pub fn has(&self, hash: u128) -> bool {
+        self.index.lock().files.contains_key(&hash)
+    }
+
+    pub fn has_room(&self) -> bool {
+        let index = self.index.lock();
+        !index.is_failing && index.bytes < index.limit - index.limit.div_ceil(TRIMMED_PART / 2)
+    }
+
+    /// One that is not sound is dropped.
+    pub fn read(&self, hash: u128, is_sound: impl FnOnce(&[u8]) -> bool) -> Option<Bytes> {
+        let mut index = self.index.lock();
+        index.uses += 1;
+        index.files.get_mut(&hash)?.used = index.uses;
+        drop(index);
+        let cause = match fs::read(self.path_of(hash)) {
+            Ok(bytes) if is_sound(&bytes) => return Some(bytes.into()),
+            Ok(_) => Some("it is damaged".into()),
+            // It may have just made way for another.
+            Err(error) => (error.kind() != ErrorKind::NotFound).then(|| error.to_string()),
+        };
+        if let Some(cause) = cause {
+            tracing::warn!(event = %"page_damaged", "fetching {} again: {cause}", self.path_of(hash).display());
+        }
+        self.index.lock().remove(hash);
+        self.delete([hash]);
+        None
+    }
+
+    /// Tells whether it has the page now.
+    pub fn keep(&self, hash: u128, bytes: &[u8]) -> bool {
+        if self.has(hash) || self.index.lock().limit < bytes.len() as u64 {
+            return self.has(hash);
+        }
+        let outcome = self.write(hash, bytes);
+        let mut index = self.index.lock();
+        index.add(hash, bytes.len() as u64);
+        index.is_failing |= outcome.is_err();
+        let unwanted = if outcome.is_ok() { index.surplus() } else { vec![hash] };
+        unwanted.iter().for_each(|&hash| index.remove(hash));
+        drop(index);
+        self.delete(unwanted);
+        self.has(hash)
+    }
+
+    /// Another thread may be writing the same bytes, and a third reading them, so nothing is cut off first.
+    fn write(&self, hash: u128, bytes: &[u8]) -> io::Result<()> {
+        let open = || File::options().write(true).create(true).truncate(false).mode(0o600).open(self.path_of(hash));
+        open().or_else(|_| DirBuilder::new().mode(0o700).create(&self.path).and_then(|()| open()))?.write_all(bytes)
+    }
+
+    fn delete(&self, hashes: impl IntoIterator<Item = u128>) {
+        hashes.into_iter().for_each(|hash| _ = fs::remove_file(self.path_of(hash)));
+    }
+
+    pub fn retain(&self, live: &FxHashSet<u128>) {
+        self.retain_at(live, Instant::now());
+    }
+
+    fn retain_at(&self, live: &FxHashSet<u128>, now: Instant) {
+        let (mut index, mut dead) = (self.index.lock(), vec![]);
+        for (&hash, held) in &mut index.files {
+            held.dead_since = held.dead_since.or(Some(now)).filter(|_| !live.contains(&hash));
+            dead.extend(held.dead_since.filter(|&since| now - since >= GRACE).map(|_| hash));
+        }
+        dead.iter().for_each(|&hash| index.remove(hash));
+        drop(index);
+        self.delete(dead);
+    }
+
+    /// Shrinks until the disk has as much free as it takes. Gives what it took before, which counts as free.
+    pub fn make_way(&self, free_bytes: Option<u64>) -> u64 {
+        let mut index = self.index.lock();
+        let bytes = index.bytes;
+        (index.limit, index.is_failing) =
+            (free_bytes.map_or(u64::MAX, |free| (free + bytes) / 2).min(index.setting), false);
+        let surplus = index.surplus();
+        drop(index);
+        self.delete(surplus);
+        bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PAGE: [u8; BLOCK_BYTES as usize] = [7; _];
+
+    fn on_disk(dir: &Path) -> usize {
+        fs::read_dir(dir.join(FOLDER)).map_or(0, Iterator::count)
+    }
+
+    #[test]
+    fn it_keeps_those_in_use_within_its_limit_and_across_a_restart() {
+        let dir = tempfile::tempdir().unwrap();
+        let files = PageFiles::open(dir.path());
+        files.limit_to(10 * BLOCK_BYTES);
+        for hash in 0..100 {
+            assert!(files.keep(hash, &PAGE) && files.read(0, |_| true).is_some() && on_disk(dir.path()) <= 10);
+        }
+        let files = PageFiles::open(dir.path());
+        assert_eq!([0, 1, 99].map(|hash| files.read(hash, |bytes| bytes == PAGE).is_some()), [true, false, true]);
+    }
+
+    #[test]
+    fn a_damaged_or_missing_page_is_dropped_and_can_be_kept_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let files = PageFiles::open(dir.path());
+        let harms: [fn(&Path) -> io::Result<()>; 2] =
+            [|file| fs::write(file, [8; 9000]), |file| fs::remove_dir_all(file.parent().unwrap())];
+        for harm in harms {
+            assert!(files.keep(1, &PAGE));
+            harm(&files.path_of(1)).unwrap();
+            assert!(files.read(1, |bytes| bytes == PAGE).is_none() && !files.has(1));
+            assert!(files.keep(1, &PAGE) && files.read(1, |bytes| bytes == PAGE).is_some());
+        }
+    }
+
+    #[test]
+    fn it_makes_way_on_a_filling_disk_and_drops_dead_pages_first_or_in_time() {
+        let (dir, now) = (tempfile::tempdir().unwrap(), Instant::now());
+        let (files, live) = (PageFiles::open(dir.path()), FxHashSet::from_iter(0..4));
+        (0..20).for_each(|hash| assert!(files.keep(hash, &PAGE)));
+        files.retain_at(&live, now);
+        assert_eq!((files.make_way(Some(0)), on_disk(dir.path())), (20 * BLOCK_BYTES, 9));
+        files.retain_at(&live, now + GRACE);
+        assert!(on_disk(dir.path()) == 4 && live.iter().all(|&hash| files.has(hash)));
+    }
+}
