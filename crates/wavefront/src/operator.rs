@@ -89,6 +89,11 @@ impl Remote {
         self.post_within(route, json, COMMAND_PATIENCE)
     }
 
+    /// For a download, which may take any time.
+    pub fn post_bytes(&self, route: &str, bytes: &[u8]) -> Result<Response<Body>, ureq::Error> {
+        self.authorize(self.agent().post(format!("{}/v1/{route}", self.url()))).send(bytes)
+    }
+
     fn post_within(&self, route: &str, json: &[u8], patience: Duration) -> Result<Response<Body>, ureq::Error> {
         let request = self.authorize(self.agent().post(format!("{}/v1/{route}", self.url())));
         let config = request.content_type("application/json").config().timeout_per_read(Some(patience));

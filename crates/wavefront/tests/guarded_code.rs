@@ -350,7 +350,7 @@ fn a_quarantine_is_restored_and_spares_a_mended_reactor_in_a_replay() {
 
     let restored = Cluster::launch(std::env::current_exe().unwrap(), 1, |launch| {
         std::fs::write(launch.dir.join("backup.wfa"), backup).unwrap();
-        Launch { restore: Some(launch.dir.join("backup.wfa")), ..launch }
+        Launch { restore: vec![launch.dir.join("backup.wfa")], ..launch }
     });
     restored.node(0).write(2, "in", 1);
     assert_eq!(restored.node(0).get("/v1/status")["quarantined"][0]["reactor"], "used");

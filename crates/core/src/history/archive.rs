@@ -1,110 +1,114 @@
-//! A stretch of the log outside its cluster: the blocks from one checkpoint until another is whole. Before them come
-//! those since the first one's floor, with nothing in them but the blobs of states.
-//!
-//! ```text
-//! archive = "wavefront archive\n" version(1) section(Contents) section([Block])+
-//! section = length(4) crc32c(4) postcard
-//! ```
+//! A stretch of the log outside its cluster, with the states of its checkpoints.
 
 use super::evaluator::Bench;
 use super::explain::Explainer;
+use super::format::{ArchiveError, Contents, Section, Sections, VERSION};
 use super::playback::{Playback, Scope};
-use crate::past::Format1Bookmark;
 use crate::protocol::block::Block;
 use crate::protocol::bookmark::Bookmark;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::findings::Explanation;
-use crate::protocol::quarantine::Quarantine;
-use crate::protocol::state::{Found, Reach};
+use crate::protocol::state::{Found, Hash, hash_of};
 use crate::types::{Moment, Progress, Wave};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use std::io::{self, Read};
-use wavefront_graph::Kinds;
+use std::mem::take;
+use std::sync::Arc;
+use wavefront_graph::{Chunk, ChunkSource, Kinds, with_pages};
+use xxhash_rust::xxh3::xxh3_128;
 
-const MAGIC: &[u8] = b"wavefront archive\n";
-/// Blocks tell their own form, so those of earlier versions are read in the same way.
-const VERSION: u8 = 4;
-
-/// Reads an archive once, from its start. It holds the cells' states, and a few megabytes of the rest at a time.
+/// Reads an archive once, from its start. With a [`Shelf`] it holds a few megabytes of it at a time.
 pub struct Archive<R> {
-    reader: R,
+    reader: Reader<R>,
     pub(super) contents: Contents,
     /// The last block that was read.
     read: Wave,
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct Contents {
-    pub first: Bookmark,
-    pub last: Bookmark,
-    pub quarantines: Vec<Quarantine>,
+/// Reads any part of an archive again.
+pub trait Shelf: Send + Sync {
+    fn read_at(&self, offset: u64, len: usize) -> io::Result<Vec<u8>>;
 }
 
-#[derive(Debug, thiserror::Error)]
-pub enum ArchiveError {
-    #[error("it is not a Wavefront archive: make one with `backup` or `export`")]
-    NotAnArchive,
-    #[error("it has format version {0}, and this program knows version {VERSION}: use a newer program")]
-    UnknownFormat(u8),
-    #[error("it is cut short: copy it again, or make a new one")]
-    CutShort,
-    #[error("it is damaged: use another copy, or make a new one")]
-    Damaged,
-    #[error(transparent)]
-    Unreadable(#[from] io::Error),
-    /// The archive is sound, but does not fit this program or this question.
-    #[error("{0}")]
-    Unfit(String),
+struct Reader<R> {
+    sections: Sections<R>,
+    shelf: Option<Arc<dyn Shelf>>,
+    /// What it has passed of states, and not handed on.
+    found: Found,
 }
 
-impl From<String> for ArchiveError {
-    fn from(cause: String) -> Self {
-        Self::Unfit(cause)
+/// The chunks of one section, each with its offset.
+struct Shelved(Arc<dyn Shelf>, FxHashMap<u128, u64>);
+
+impl ChunkSource for Shelved {
+    fn read(self: Arc<Self>, hash: u128, len: usize) -> Result<Bytes, String> {
+        let bytes = self.0.read_at(self.1[&hash], len).map_err(|error| format!("it cannot be read again: {error}"))?;
+        (xxh3_128(&bytes) == hash).then(|| bytes.into()).ok_or_else(|| "it has changed while it was being read".into())
     }
 }
 
-pub fn head(contents: &Contents) -> Vec<u8> {
-    put_section([MAGIC, &[VERSION]].concat(), contents)
-}
-
-pub fn put_section(mut bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
-    let body = crate::types::encode(value);
-    bytes.extend(u32::try_from(body.len()).expect("a read of the log is bounded").to_le_bytes());
-    bytes.extend(crc32c::crc32c(&body).to_le_bytes());
-    bytes.extend(body);
-    bytes
-}
-
-/// Fewer bytes only at the reader's end. A wrong length takes no more memory than the reader has bytes.
-fn take(reader: &mut impl Read, count: usize) -> io::Result<Vec<u8>> {
-    let mut bytes = vec![];
-    reader.take(count as u64).read_to_end(&mut bytes)?;
-    Ok(bytes)
-}
-
-fn take_section<T: DeserializeOwned>(reader: &mut impl Read) -> Result<T, ArchiveError> {
-    let mut word = || take(reader, 4)?.try_into().map(u32::from_le_bytes).map_err(|_| ArchiveError::CutShort);
-    let (length, checksum) = (word()? as usize, word()?);
-    let body = take(reader, length)?;
-    if body.len() < length {
-        return Err(ArchiveError::CutShort);
+impl<R: Read> Reader<R> {
+    /// Takes in the chunks before it.
+    fn next(&mut self, is_first: bool) -> Result<Section, ArchiveError> {
+        loop {
+            let body = self.sections.next_body()?;
+            let decoded = match self.sections.version {
+                VERSION => postcard::take_from_bytes(&body),
+                earlier => crate::past::archive_section(earlier, is_first, &body).map(|section| (section, &[][..])),
+            };
+            match decoded.map_err(|_| ArchiveError::Damaged)? {
+                (Section::Chunks(lens), rest) => self.take_chunks(&lens, body.slice_ref(rest))?,
+                (Section::Root(key, root), _) => _ = self.found.blobs.insert(key, root),
+                (section, _) => return Ok(section),
+            }
+        }
     }
-    (crc32c::crc32c(&body) == checksum).then(|| postcard::from_bytes(&body).ok()).flatten().ok_or(ArchiveError::Damaged)
+
+    /// They end the section that was read last.
+    fn take_chunks(&mut self, lens: &[u32], mut bytes: Bytes) -> Result<(), ArchiveError> {
+        if lens.iter().map(|&len| len as usize).sum::<usize>() != bytes.len() {
+            return Err(ArchiveError::Damaged);
+        }
+        let next = |&len: &u32| (self.sections.offset - bytes.len() as u64, bytes.split_to(len as usize));
+        let (offsets, contents): (Vec<_>, Vec<_>) = lens.iter().map(next).unzip();
+        let mut chunks = Vec::from_iter(contents.into_iter().map(Chunk::new));
+        if let Some(shelf) = self.shelf.clone() {
+            let source = Arc::new(Shelved(shelf, chunks.iter().map(Chunk::hash).zip(offsets).collect()));
+            chunks.iter_mut().for_each(|it| *it = Chunk::by_reference(it.hash(), it.len(), source.clone()));
+        }
+        self.found.chunks.extend(chunks.into_iter().map(|chunk| (hash_of(&chunk), chunk)));
+        Ok(())
+    }
+}
+
+/// For work that reads chunks from a shelf.
+pub(super) fn reading<T>(work: impl FnOnce() -> Result<T, ArchiveError>) -> Result<T, ArchiveError> {
+    with_pages(work)?.0
 }
 
 impl<R: Read> Archive<R> {
-    pub fn open(mut reader: R) -> Result<Self, ArchiveError> {
-        let contents: Contents = match take(&mut reader, MAGIC.len() + 1)?.strip_prefix(MAGIC) {
-            Some([1]) => {
-                let (first, last, quarantines): (Format1Bookmark, Format1Bookmark, _) = take_section(&mut reader)?;
-                Contents { first: first.into(), last: last.into(), quarantines }
-            }
-            Some([2..=VERSION]) => take_section(&mut reader)?,
-            Some(&[other]) => return Err(ArchiveError::UnknownFormat(other)),
-            _ => return Err(ArchiveError::NotAnArchive),
-        };
-        Ok(Self { reader, read: contents.first.floor, contents })
+    /// It keeps all chunks in memory.
+    pub fn open(reader: R) -> Result<Self, ArchiveError> {
+        Self::open_with(reader, None)
+    }
+
+    /// The shelf has the reader's bytes.
+    pub fn open_with(reader: R, shelf: Option<Arc<dyn Shelf>>) -> Result<Self, ArchiveError> {
+        let mut reader = Reader { sections: Sections::open(reader)?, shelf, found: Found::default() };
+        let Section::Contents(contents) = reader.next(true)? else { return Err(ArchiveError::Damaged) };
+        let read = if reader.sections.version == VERSION { contents.first.wave } else { contents.first.floor };
+        Ok(Self { reader, contents, read })
+    }
+
+    /// Takes the chunks of a backup that this one adds to.
+    pub fn add_to(&mut self, earlier: &Self) {
+        self.reader.found.chunks.extend(earlier.reader.found.chunks.iter().map(|(&hash, it)| (hash, it.clone())));
+    }
+
+    /// Those of a backup, which one that adds to it can leave out.
+    pub fn hashes(&self) -> impl Iterator<Item = Hash> {
+        self.reader.found.chunks.keys().copied()
     }
 
     /// It holds the state after this wave,
@@ -119,7 +123,7 @@ impl<R: Read> Archive<R> {
 
     /// Reads it to its end, to see that it is whole.
     pub fn check(self) -> Result<(), ArchiveError> {
-        self.last_checkpoint().map(drop)
+        reading(|| self.last_checkpoint()).map(drop)
     }
 
     pub fn explain(self, kinds: &Kinds, signal: &str, wave: Wave) -> Result<Explanation, ArchiveError> {
@@ -139,9 +143,10 @@ impl<R: Read> Archive<R> {
             (self.playback(kinds, Scope::Upstream(signal.into(), key)), self.contents.quarantines.clone());
         let (mut explainer, progress) = (Explainer::new(playback, signal.into(), key, wave), Progress::default());
         while (first..=last).contains(&wave)
-            && let Some(blocks) = self.next_blocks()?
+            && let Some(blocks) = self.next_blocks(&mut explainer.playback.found)?
         {
-            if let Some(explanation) = explainer.run(blocks, &mut Bench::unlimited(&quarantines, &progress))? {
+            let mut bench = Bench::unlimited(&quarantines, &progress);
+            if let Some(explanation) = reading(|| Ok(explainer.run(blocks, &mut bench)?))? {
                 return Ok(explanation);
             }
         }
@@ -152,7 +157,7 @@ impl<R: Read> Archive<R> {
     pub fn wave_at(mut self, time_ms: u64) -> Result<Wave, ArchiveError> {
         let (first, last, mut found) = (self.first(), self.last(), None);
         while time_ms <= last.time_ms
-            && let Some(blocks) = self.next_blocks()?
+            && let Some(blocks) = self.next_blocks(&mut Found::default())?
         {
             let fits = |block: &&Block| block.time_ms <= time_ms && block.wave <= last.wave;
             found = blocks.iter().rfind(fits).map(|block| block.wave).or(found);
@@ -165,46 +170,55 @@ impl<R: Read> Archive<R> {
         Playback::new(self.contents.first, kinds.clone(), scope, None)
     }
 
-    pub(super) fn next_blocks(&mut self) -> Result<Option<Vec<Block>>, ArchiveError> {
+    /// Hands on what it has passed of states.
+    pub(super) fn next_blocks(&mut self, found: &mut Found) -> Result<Option<Vec<Block>>, ArchiveError> {
         if self.read >= self.contents.last.end {
             return Ok(None);
         }
-        let blocks: Vec<Block> = take_section(&mut self.reader)?;
+        let Section::Blocks(blocks) = self.reader.next(false)? else { return Err(ArchiveError::Damaged) };
         if !blocks.iter().zip(self.read + 1..).all(|(block, wave)| block.wave == wave) {
             return Err(ArchiveError::Damaged);
         }
         self.read += blocks.len() as Wave;
+        found.add(take(&mut self.reader.found));
         Ok(Some(blocks))
     }
 
-    /// With the blobs of its states.
+    /// With what it takes to open its states.
     pub(super) fn last_checkpoint(mut self) -> Result<(Checkpoint, Found), ArchiveError> {
         let (Bookmark { wave, floor, .. }, mut tail, mut found) = (self.contents.last, vec![], Found::default());
-        while let Some(mut blocks) = self.next_blocks()? {
+        while let Some(mut blocks) = self.next_blocks(&mut found)? {
             blocks.iter_mut().filter(|block| block.wave > floor).for_each(|block| found.take_from(block));
             tail.extend(blocks.into_iter().filter(|block| block.wave > wave && block.chunk.is_some()));
         }
         let checkpoint = Checkpoint::require(wave, &tail)?;
-        let is_whole = checkpoint.states().all(|state| state.missing(&found, Reach::Chunks).is_empty());
-        is_whole.then_some((checkpoint, found)).ok_or(ArchiveError::Damaged)
+        let is_whole = checkpoint.states().all(|state| state.is_whole(&found));
+        match is_whole {
+            true => Ok((checkpoint, found)),
+            false if self.contents.first.wave == wave => Err(ArchiveError::LacksEarlier),
+            false => Err(ArchiveError::Damaged),
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::history::format;
     use proptest::prelude::*;
 
     fn archive() -> Vec<u8> {
         let bookmark = Bookmark { wave: 4, time_ms: 0, end: 7, since: 0, floor: 4 };
         let block = |wave| crate::protocol::block::samples::block(wave, 1, 1);
-        let head = head(&Contents { first: bookmark, last: bookmark, quarantines: vec![] });
-        put_section(put_section(head, &vec![block(5), block(6)]), &vec![block(7)])
+        let contents = Section::Contents(Contents { first: bookmark, last: bookmark, quarantines: vec![] });
+        let sections = [contents, Section::Blocks(vec![block(5), block(6)]), Section::Blocks(vec![block(7)])];
+        let start = [format::start(), format::chunks([&b"one"[..], b"", b"two"].into_iter())];
+        [start.concat(), sections.map(|it| format::section(&it)).concat()].concat()
     }
 
     fn waves(bytes: &[u8]) -> Result<Vec<Wave>, ArchiveError> {
         let (mut archive, mut waves) = (Archive::open(bytes)?, vec![]);
-        while let Some(blocks) = archive.next_blocks()? {
+        while let Some(blocks) = archive.next_blocks(&mut Found::default())? {
             waves.extend(blocks.iter().map(|block| block.wave));
         }
         Ok(waves)
@@ -214,7 +228,7 @@ mod tests {
     fn only_the_whole_of_it_is_read_to_an_end() {
         let bytes = archive();
         assert_eq!(waves(&bytes).unwrap(), [5, 6, 7]);
-        for kept in MAGIC.len() + 1..bytes.len() {
+        for kept in format::start().len()..bytes.len() {
             assert!(matches!(waves(&bytes[..kept]), Err(ArchiveError::CutShort)), "{kept} bytes");
         }
     }
@@ -222,8 +236,27 @@ mod tests {
     #[test]
     fn a_later_format_is_refused_by_its_number() {
         let mut bytes = archive();
-        bytes[MAGIC.len()] = 9;
+        bytes[format::start().len() - 1] = 9;
         assert!(waves(&bytes).unwrap_err().to_string().contains("format version 9"));
+    }
+
+    impl Shelf for Bytes {
+        fn read_at(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+            Ok(self[offset as usize..][..len].to_vec())
+        }
+    }
+
+    #[test]
+    fn chunks_stay_on_the_shelf_and_one_that_has_changed_there_is_an_error() {
+        let read = |shelf: Vec<u8>| {
+            let bytes = archive();
+            let archive = Archive::open_with(&bytes[..], Some(Arc::new(Bytes::from(shelf)))).unwrap();
+            let chunk = &archive.reader.found.chunks[&hash_of(&Chunk::new("two".into()))];
+            assert!(chunk.resident().is_none());
+            reading(|| Ok(chunk.bytes()))
+        };
+        assert_eq!(read(archive()).unwrap(), "two");
+        assert!(read(vec![0; 1000]).unwrap_err().to_string().contains("has changed"));
     }
 
     proptest! {

@@ -1,33 +1,160 @@
-//! An archive leaves a cluster in pages. Saved blocks never change, so any node can give any page.
+//! An archive leaves a cluster in pages. Saved blocks and chunks never change, so any node can give any page.
 
-use super::archive::{self, Contents};
+use super::format::{self, Contents, Section};
+use crate::context::Context;
+use crate::context::blob_cache::Lost;
+use crate::protocol::blob::Key;
 use crate::protocol::block::Block;
-use crate::protocol::bookmark::Bookmark;
-use crate::protocol::findings::{Cursor, Page};
+use crate::protocol::checkpoint::Checkpoint;
+use crate::protocol::cursor::Cursor;
+use crate::protocol::findings::Page;
 use crate::protocol::quarantine::Quarantine;
-use crate::types::Wave;
+use crate::protocol::state::{CellState, Entry, Found, Reach, Top};
+use crate::store::{EntryFetch, StateFetch};
+use bytes::Bytes;
+use std::mem::take;
+use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_128;
+
+/// One page takes the chunks out of about so many bytes of blobs or stripes, or reads the heads of so many states.
+const PAGE_BYTES: usize = 8 << 20;
+const HEADS_MAX: usize = 8;
 
 pub struct Pager {
-    /// The checkpoints at both ends, for the first page.
-    pub ends: Option<(Bookmark, Bookmark)>,
-    /// The first checkpoint, and the last block.
-    pub first: Wave,
-    pub last: Wave,
+    pub cursor: Cursor,
+    stage: Stage,
+}
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    FetchingHeads(Vec<CellState>, Box<StateFetch>),
+    Heads(Vec<CellState>, Found),
+    FetchingChunks(Box<EntryFetch>),
+    Chunks(Vec<(u128, Bytes)>),
 }
 
 impl Pager {
-    /// The blocks before the first checkpoint are there only for the blobs of its states.
+    pub fn new(cursor: Cursor) -> Self {
+        Self { cursor, stage: Stage::Idle }
+    }
+
+    /// Whether its next job is to have blocks.
+    pub fn is_hungry(&self) -> bool {
+        matches!(self.stage, Stage::Idle) && self.cursor.due().is_empty() && self.cursor.states.is_empty()
+    }
+
+    /// Tells whether it has all for its next job but the blocks. A loss comes with the blob that it concerns.
+    pub fn poll(&mut self, cx: &mut Context) -> Result<bool, (Option<Key>, Lost)> {
+        let cursor = &mut self.cursor;
+        match &mut self.stage {
+            Stage::Idle if !cursor.due().is_empty() => {
+                let mut bytes = 0;
+                let fits = |entries: &&[Entry]| take_room(&mut bytes, entries[0].container_len());
+                let containers = cursor.due().chunk_by(|one, next| one.container() == next.container());
+                let entries = containers.take_while(fits).flatten().cloned().collect();
+                self.stage = Stage::FetchingChunks(EntryFetch::new(entries).into());
+            }
+            Stage::Idle if !cursor.states.is_empty() => {
+                let states = Vec::from_iter(cursor.states.drain(..HEADS_MAX.min(cursor.states.len())));
+                let fetch = StateFetch::new(cx, states.clone(), Reach::Head, Found::default());
+                self.stage = Stage::FetchingHeads(states, fetch.into());
+            }
+            Stage::FetchingHeads(states, fetch) => match fetch.poll(cx).map_err(|lost| (fetch.awaited(), lost))? {
+                Some(found) => self.stage = Stage::Heads(take(states), found),
+                None => return Ok(false),
+            },
+            Stage::FetchingChunks(fetch) => match fetch.poll(cx).map_err(|lost| (fetch.awaited(), lost))? {
+                Some(chunks) => self.stage = Stage::Chunks(chunks),
+                None => return Ok(false),
+            },
+            Stage::Idle | Stage::Heads(..) | Stage::Chunks(_) => return Ok(true),
+        }
+        self.poll(cx)
+    }
+
+    /// The blocks after the last checkpoint's wave are there only for that checkpoint.
     pub fn strip(&self, blocks: &mut [Block]) {
-        for block in blocks.iter_mut().filter(|block| block.wave <= self.first) {
-            (block.batches, block.log_commands, block.chunk, block.blobs.batches) = Default::default();
+        for block in blocks.iter_mut().filter(|block| block.wave > self.cursor.last.wave) {
+            (block.batches, block.blobs) = Default::default();
         }
     }
 
-    pub fn run(&self, blocks: &[Block], quarantines: &[Quarantine]) -> Page {
-        let head =
-            self.ends.map(|(first, last)| archive::head(&Contents { first, last, quarantines: quarantines.to_vec() }));
-        let after = blocks.last().map_or(self.last, |block| block.wave);
-        let next = (after < self.last).then_some(Cursor { after, first: self.first, last: self.last });
-        Page { bytes: archive::put_section(head.unwrap_or_default(), &blocks).into(), next }
+    /// Gives a page unless that would be empty.
+    pub fn run(&mut self, blocks: Vec<Block>, quarantines: &[Quarantine]) -> Result<Option<Page>, String> {
+        let mut out = vec![];
+        match take(&mut self.stage) {
+            Stage::Heads(states, found) => states.iter().try_for_each(|it| self.plan(it, &found, &mut out))?,
+            Stage::Chunks(chunks) => {
+                if chunks.iter().any(|(hash, bytes)| xxh3_128(bytes) != *hash) {
+                    return Err("a cell's saved state is damaged".into());
+                }
+                self.cursor.next += chunks.len();
+                out.push(format::chunks(chunks.iter().map(|(_, bytes)| &bytes[..])));
+            }
+            _ => self.take_blocks(blocks, quarantines, &mut out)?,
+        }
+        let cursor = &mut self.cursor;
+        if cursor.due().is_empty() && cursor.states.is_empty() {
+            let later = take(&mut cursor.later);
+            cursor.set_due(Arc::unwrap_or_clone(later));
+        }
+        let is_settled = cursor.due().is_empty() && cursor.states.is_empty();
+        let is_over = is_settled && cursor.after >= cursor.last.end;
+        if is_over || (is_settled && !cursor.is_backup) {
+            out.append(&mut cursor.held);
+        }
+        if out.is_empty() {
+            return Ok(None);
+        }
+        out.splice(..0, (!std::mem::replace(&mut cursor.has_begun, true)).then(format::start));
+        Ok(Some(Page { bytes: out.concat().into(), next: (!is_over).then(|| cursor.clone().into()) }))
     }
+
+    fn take_blocks(
+        &mut self,
+        blocks: Vec<Block>,
+        quarantines: &[Quarantine],
+        out: &mut Vec<Bytes>,
+    ) -> Result<(), String> {
+        let cursor = &mut self.cursor;
+        if cursor.after == cursor.first.wave {
+            let contents = Contents { first: cursor.first, last: cursor.last, quarantines: quarantines.to_vec() };
+            if cursor.is_backup { &mut cursor.held } else { out }.push(format::section(&Section::Contents(contents)));
+        }
+        for block in &blocks {
+            let Some(chunk) = block.chunk.as_ref().filter(|it| it.checkpoint >= cursor.first.wave) else { continue };
+            cursor.parts.push(Block { batches: Default::default(), blobs: Default::default(), ..block.clone() });
+            if chunk.is_last {
+                let checkpoint = Checkpoint::require(chunk.checkpoint, &take(&mut cursor.parts))?;
+                cursor.checkpoint = if cursor.states.is_empty() { checkpoint.wave } else { cursor.checkpoint };
+                cursor.states.extend(checkpoint.states().filter(|state| !state.is_all_inline()).cloned());
+            }
+        }
+        cursor.after = blocks.last().map_or(cursor.last.end, |block| block.wave);
+        cursor.held.push(format::section(&Section::Blocks(blocks)));
+        Ok(())
+    }
+
+    /// Pages come first. They stay the same from one checkpoint to the next, so a slow reader loses nothing by them.
+    fn plan(&mut self, state: &CellState, found: &Found, out: &mut Vec<Bytes>) -> Result<(), String> {
+        if let Top::Root(blob_ref) = &state.top {
+            out.push(format::section(&Section::Root(blob_ref.key, state.head(found)?.root)));
+        }
+        let cursor = &mut self.cursor;
+        let known = Arc::make_mut(&mut cursor.known);
+        let is_new = |entry: &Entry| entry.hash().is_some_and(|hash| known.insert(hash));
+        let new = state.entries(found)?.into_iter().flat_map(Entry::into_pieces).filter(is_new);
+        let (mut pages, others): (Vec<_>, Vec<_>) = new.partition(Entry::is_page);
+        Arc::make_mut(&mut cursor.later).extend(others);
+        pages.extend_from_slice(cursor.due());
+        cursor.set_due(pages);
+        Ok(())
+    }
+}
+
+/// The first always fits.
+fn take_room(taken: &mut usize, bytes: usize) -> bool {
+    std::mem::replace(taken, *taken + bytes) < PAGE_BYTES
 }

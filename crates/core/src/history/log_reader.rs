@@ -18,8 +18,6 @@ pub struct LogReader {
     /// The last wave that was handed out, and the last that is wanted.
     read: Wave,
     last: Wave,
-    /// An export takes the states' blobs too, and begins before the history on offer.
-    is_export: bool,
     block_fetch: Option<BlockFetch>,
     /// Blocks that name blobs, and the fetch for the first so many.
     unfilled: VecDeque<Block>,
@@ -33,13 +31,13 @@ pub enum Haul {
 }
 
 /// Those that a reader needs to have in the block.
-pub fn blobs_of(block: &Block, is_export: bool) -> impl Iterator<Item = &BlobRef> {
-    block.blobs.blob_refs().take(if is_export { usize::MAX } else { block.blobs.batches.len() })
+pub fn blobs_of(block: &Block) -> impl Iterator<Item = &BlobRef> {
+    block.blobs.blob_refs().take(block.blobs.batches.len())
 }
 
 impl LogReader {
-    pub fn new(after: Wave, last: Wave, is_export: bool) -> Self {
-        Self { read: after, last, is_export, block_fetch: None, unfilled: VecDeque::new(), blob_fetch: None }
+    pub fn new(after: Wave, last: Wave) -> Self {
+        Self { read: after, last, block_fetch: None, unfilled: VecDeque::new(), blob_fetch: None }
     }
 
     /// The next waves, once they are here. It then asks for more, which come while the caller works on these.
@@ -50,7 +48,7 @@ impl LogReader {
         self.ask(cx, cluster_state);
         let Some(block_fetch) = &mut self.block_fetch else { return Ok(None) };
         let (first, oldest) = (self.read + 1, cluster_state.marks.history);
-        let is_gone = first <= if self.is_export { cluster_state.marks.kept } else { oldest };
+        let is_gone = first <= oldest;
         match block_fetch.poll(cx, &cluster_state.view) {
             // Every node deletes expired waves, so one that is out of reach is not worth waiting for.
             FetchState::Waiting if is_gone && block_fetch.awaits_stragglers() => Err(Refusal::HistoryGone { oldest }),
@@ -73,16 +71,16 @@ impl LogReader {
     }
 
     fn fill(&mut self, cx: &mut Context, cluster_state: &ClusterState) -> Result<Option<Haul>, Refusal> {
-        let (is_export, marks) = (self.is_export, cluster_state.marks);
+        let marks = cluster_state.marks;
         let (count, blob_fetch) = &mut **self.blob_fetch.get_or_insert_with(|| {
             let (mut blob_refs, mut bytes, mut count) = (vec![], 0, 0);
             while let Some(block) = self.unfilled.get(count).filter(|_| bytes < HAUL_BYTES_MAX) {
-                blob_refs.extend(blobs_of(block, is_export).inspect(|blob_ref| bytes += blob_ref.len).cloned());
+                blob_refs.extend(blobs_of(block).inspect(|blob_ref| bytes += blob_ref.len).cloned());
                 count += 1;
             }
             Box::new((count, BlobFetch::new(blob_refs)))
         });
-        let (first, gone) = (self.unfilled[0].wave, if is_export { marks.kept } else { marks.history });
+        let (first, gone) = (self.unfilled[0].wave, marks.history);
         let mut contents = match blob_fetch.poll(&mut cx.blob_cache, cx.now.mono_us) {
             Ok(Some(contents)) => contents.into_iter(),
             // An expired blob that nobody has is not on its way either.
@@ -90,7 +88,7 @@ impl LogReader {
             Ok(None) => return Err(Refusal::HistoryGone { oldest: marks.history }),
             Err(_) if first <= gone => return Err(Refusal::HistoryGone { oldest: marks.history }),
             Err(Lost { for_good }) => {
-                let mut waves = self.unfilled.iter().flat_map(|block| blobs_of(block, is_export).map(|_| block.wave));
+                let mut waves = self.unfilled.iter().flat_map(|block| blobs_of(block).map(|_| block.wave));
                 let wave = waves.nth(blob_fetch.found()).unwrap_or(first);
                 // Only the leader gives history up, so that the status, the warnings and every node's answers agree.
                 if for_good {
@@ -101,7 +99,7 @@ impl LogReader {
         };
         let mut blocks: Vec<Block> = self.unfilled.drain(..*count).collect();
         for block in &mut blocks {
-            block.blobs.contents = contents.by_ref().take(blobs_of(block, is_export).count()).collect();
+            block.blobs.contents = contents.by_ref().take(blobs_of(block).count()).collect();
         }
         self.blob_fetch = None;
         Ok(Some(Haul::Filled(blocks)))

@@ -29,7 +29,7 @@ pub struct Playback {
     pub reads_checkpoints: bool,
     /// The blocks that it has passed of the next checkpoint.
     parts: Vec<Block>,
-    found: Found,
+    pub(super) found: Found,
     /// Whether it can be given blobs again. Out of an archive they come once.
     is_supplied: bool,
     /// It goes no further until it is given the blobs of these.

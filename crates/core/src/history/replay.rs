@@ -14,7 +14,9 @@ use crate::context::blob_cache::Lost;
 use crate::context::job::{JobId, Task};
 use crate::context::pages::Home;
 use crate::protocol::Frame;
+use crate::protocol::blob::Key;
 use crate::protocol::block::Block;
+use crate::protocol::cursor::Cursor;
 use crate::protocol::findings::{Explanation, Page, Scanned, SetAsideReport};
 use crate::protocol::quarantine::Quarantine;
 use crate::protocol::state::{CellState, Entry, Found, Head, Reach};
@@ -45,7 +47,7 @@ pub enum Subject {
     Probe,
     SetAside(Lister),
     Series(Tabulator),
-    Export(Pager),
+    Export(Box<Pager>),
     /// Its job met blocks whose blobs must be fetched first.
     Waiting(Box<Subject>, Vec<Block>),
 }
@@ -73,7 +75,7 @@ pub type Replayed = Result<(Box<Subject>, Yield), Refusal>;
 impl Replay {
     /// Reads the waves in `after + 1..=last`.
     pub fn new(subject: Subject, after: Wave, last: Wave) -> Self {
-        let log_reader = LogReader::new(after, last, matches!(subject, Subject::Export(_)));
+        let log_reader = LogReader::new(after, last);
         Self { log_reader, subject: Ok(Box::new(subject)), withheld: None, state_fetch: None, weighed: None, after }
     }
 
@@ -107,10 +109,14 @@ impl Replay {
                 "a reactor was quarantined in waves that may have been run already".into(),
             ));
         }
-        // An export begins with the quarantines, and this node has all of them once it knows of the last checkpoint.
-        if matches!(**subject, Subject::Export(Pager { ends: Some((_, last)), .. }) if last.wave > cluster_state.marks.checkpoint)
-        {
-            return Ok(());
+        if let Subject::Export(pager) = &mut **subject {
+            let Cursor { first, last, after, checkpoint, .. } = pager.cursor;
+            // An archive has the quarantines, and this node has all of them once it knows of the last checkpoint.
+            if (after == first.wave && last.wave > cluster_state.marks.checkpoint)
+                || !pager.poll(cx).map_err(|(key, lost)| refusal(cx, cluster_state, checkpoint, key, lost))?
+            {
+                return Ok(());
+            }
         }
         if let Some(playback) = subject.playback() {
             if let Some((states, found)) = playback.take_awaited() {
@@ -122,7 +128,8 @@ impl Replay {
                 }));
             }
             while let Some(fetch) = &mut self.state_fetch {
-                let found = fetch.poll(cx).map_err(|lost| refusal(cx, cluster_state, self.after, fetch, lost))?;
+                let found =
+                    fetch.poll(cx).map_err(|lost| refusal(cx, cluster_state, self.after, fetch.awaited(), lost))?;
                 let Some(found) = found else { return Ok(()) };
                 self.state_fetch = None;
                 match self.weighed.take() {
@@ -134,7 +141,10 @@ impl Replay {
                 }
             }
         }
-        let is_hungry = subject.playback().is_none_or(|playback| playback.is_hungry());
+        let is_hungry = match &mut **subject {
+            Subject::Export(pager) => pager.is_hungry(),
+            other => other.playback().is_none_or(|playback| playback.is_hungry()),
+        };
         let haul = if is_hungry { self.log_reader.poll(cx, cluster_state)? } else { None };
         if (haul.is_some() || !is_hungry)
             && let Ok(subject) = std::mem::replace(&mut self.subject, Err(JobId(0)))
@@ -164,12 +174,12 @@ fn check_size(cx: &Context, states: &[CellState], found: &Found) -> Result<(), R
 }
 
 /// For a replay from this checkpoint, whose fetch has failed.
-fn refusal(cx: &mut Context, cluster_state: &ClusterState, after: Wave, fetch: &StateFetch, lost: Lost) -> Refusal {
+fn refusal(cx: &mut Context, cluster_state: &ClusterState, after: Wave, awaited: Option<Key>, lost: Lost) -> Refusal {
     if after < cluster_state.marks.history {
         return Refusal::HistoryGone { oldest: cluster_state.marks.history };
     }
     // Only the leader gives history up.
-    cx.lost_wave = cx.lost_wave.max(fetch.awaited().filter(|_| lost.for_good).map_or(0, |key| key.until));
+    cx.lost_wave = cx.lost_wave.max(awaited.filter(|_| lost.for_good).map_or(0, |key| key.until));
     Refusal::Unavailable(format!("too few nodes that hold wave {after} answered"))
 }
 
@@ -202,8 +212,7 @@ impl Task for ReplayStep {
         if let Subject::Export(pager) = &*self.subject {
             pager.strip(&mut blocks);
         }
-        let is_export = matches!(*self.subject, Subject::Export(_));
-        if blocks.iter().any(|block| block.blobs.contents.len() < blobs_of(block, is_export).count()) {
+        if blocks.iter().any(|block| block.blobs.contents.len() < blobs_of(block).count()) {
             return Ok((Box::new(Subject::Waiting(self.subject, blocks)), Yield::Nothing));
         }
         let mut bench = Bench { quarantines: &self.quarantines, progress, work_ns: 0, budget_ns: REPLAY_STEP_NS };
@@ -219,7 +228,9 @@ impl Task for ReplayStep {
                 tabulator.run(blocks, &mut bench).map(|found| found.map_or(Yield::Nothing, Yield::Series))
             }
             Subject::Probe | Subject::Waiting(..) => Ok(Yield::Nothing),
-            Subject::Export(pager) => Ok(Yield::Page(pager.run(&blocks, &self.quarantines))),
+            Subject::Export(pager) => {
+                pager.run(blocks, &self.quarantines).map(|page| page.map_or(Yield::Nothing, Yield::Page))
+            }
         };
         *work_ns += bench.work_ns;
         Ok((self.subject, found.map_err(Refusal::Invalid)?))

@@ -1,15 +1,20 @@
 //! Founds a new cluster on an archive's last checkpoint.
 
-use super::archive::{Archive, ArchiveError};
+use super::archive::{Archive, reading};
 use super::evaluator::States;
+use super::format::ArchiveError;
 use crate::program::{Genesis, Past};
 use crate::protocol::quarantine::Quarantine;
 use std::io::Read;
 use wavefront_graph::{Graph, Kinds};
 
 impl<R: Read> Archive<R> {
-    /// States are migrated to this program's code, or refused.
+    /// States are migrated to this program's code, or refused. Pages stay on the shelf until the founder writes them.
     pub fn restore(self, kinds: &Kinds, nodes: usize) -> Result<Genesis, ArchiveError> {
+        reading(|| self.genesis(kinds, nodes))
+    }
+
+    fn genesis(self, kinds: &Kinds, nodes: usize) -> Result<Genesis, ArchiveError> {
         let quarantines = self.contents.quarantines.clone();
         let (end, (checkpoint, found)) = (self.last(), self.last_checkpoint()?);
         let program = checkpoint.program.unpack_for_any_code(kinds)?;

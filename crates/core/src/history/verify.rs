@@ -1,8 +1,9 @@
 //! Runs an archive again, and compares the outcome with what its cluster computed.
 
-use super::archive::{Archive, ArchiveError};
+use super::archive::{Archive, reading};
 use super::evaluator::Bench;
 use super::examiner::{Examiner, Mismatch};
+use super::format::ArchiveError;
 use super::playback::Scope;
 use super::what_if::{Divergence, Rival, WhatIf};
 use crate::program::batch;
@@ -29,14 +30,18 @@ pub struct Verdict {
 
 impl<R: Read> Archive<R> {
     /// Replays it with the graph that the cluster had, and beside that with another if one is given.
-    pub fn replay(mut self, kinds: &Kinds, mut what_if: Option<WhatIf>) -> Result<Verdict, ArchiveError> {
+    pub fn replay(self, kinds: &Kinds, what_if: Option<WhatIf>) -> Result<Verdict, ArchiveError> {
+        reading(|| self.run(kinds, what_if))
+    }
+
+    fn run(mut self, kinds: &Kinds, mut what_if: Option<WhatIf>) -> Result<Verdict, ArchiveError> {
         let (first, last, quarantines, progress) =
             (self.first(), self.last(), self.contents.quarantines.clone(), Progress::default());
         let (mut playback, mut bench) = (self.playback(kinds, Scope::All), Bench::unlimited(&quarantines, &progress));
         playback.reads_checkpoints = true;
         let (mut examiner, mut rival) = (Examiner::after(first.wave), None);
         let (mut updates, mut outputs, mut changed) = (0, 0, vec![]);
-        while let Some(blocks) = self.next_blocks()? {
+        while let Some(blocks) = self.next_blocks(&mut playback.found)? {
             playback.feed(blocks)?;
             if let Some(state) = &playback.state
                 && let Some(what_if) = what_if.take()

@@ -2,11 +2,13 @@
 //!
 //! This is the one folder that every layer may call. It keeps no state.
 
+mod archives;
 mod batches;
 mod checkpoints;
 mod programs;
 mod records;
 
+pub use archives::archive_section;
 pub use batches::take_provenance;
 pub use checkpoints::{Format1Bookmark, checkpoint};
 pub use programs::program;

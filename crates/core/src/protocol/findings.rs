@@ -1,9 +1,12 @@
 //! What clients ask about the past, and what they are told.
 
 use super::Selection;
+use super::cursor::Cursor;
+use super::state::Hash;
 use crate::program::{Program, codec};
 use crate::types::{Moment, Wave, json};
 use bytes::Bytes;
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::sync::Arc;
@@ -30,9 +33,9 @@ pub enum Inquiry {
         after: Option<Wave>,
         to: Option<Wave>,
     },
-    /// The first page of an archive of the present alone.
-    Backup,
-    NextPage(Cursor),
+    /// The first page of an archive of the present alone. It leaves out the chunks with these hashes.
+    Backup(Arc<FxHashSet<Hash>>),
+    NextPage(Box<Cursor>),
     /// The readings that these signals have set aside up to the present.
     SetAside(Selection),
     /// The first pages of a series, as fresh as a read.
@@ -219,14 +222,5 @@ impl Scanned {
 #[derive(Clone, Debug)]
 pub struct Page {
     pub bytes: Bytes,
-    pub next: Option<Cursor>,
-}
-
-/// The waves that an export has yet to give.
-#[derive(Clone, Copy, Debug)]
-pub struct Cursor {
-    pub(crate) after: Wave,
-    pub(crate) last: Wave,
-    /// The checkpoint that it begins with. Of the waves up to there, it gives only the states' blobs.
-    pub(crate) first: Wave,
+    pub next: Option<Box<Cursor>>,
 }

@@ -6,6 +6,7 @@ pub mod bookmark;
 pub mod carry;
 pub mod catalog;
 pub mod checkpoint;
+pub mod cursor;
 pub mod dedup_table;
 mod delivery;
 pub mod erasure;

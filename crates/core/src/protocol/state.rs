@@ -8,7 +8,7 @@
 
 use super::blob::{BlobRef, Key};
 use super::block::Block;
-use super::stripe::{ColdPlace, StripeSet};
+use super::stripe::{ColdPlace, StripeId, StripeSet};
 use crate::types::Wave;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -117,8 +117,8 @@ impl CellState {
     pub fn new(top: Top, head: &Head, passed: &[Place]) -> Self {
         let floor = head.places().chain(passed).map(|place| place.blob.checkpoint()).min().unwrap_or(Wave::MAX);
         let cold = || head.chunks.iter().filter_map(Entry::cold);
-        let (stripes, cold_bytes) = (cold().map(|it| it.stripe).collect(), cold().map(|it| u64::from(it.len)).sum());
-        let bytes = head.root.len() + head.chunks.iter().map(Entry::len).sum::<usize>();
+        let (stripes, cold_bytes) = (cold().map(|it| it.stripe).collect(), cold().map(|it| u64::from(it.len)).sum::<u64>());
+        let bytes = head.root.len() + head.chunks.iter().map(Entry::len).sum::<usize>() - cold_bytes as usize;
         Self { top, floor, bytes, stripes, cold_bytes }
     }
 
@@ -133,6 +133,10 @@ impl CellState {
     /// Whether it has anything in blobs or stripes.
     pub fn is_stored(&self) -> bool {
         self.has_blobs() || !self.stripes.is_empty()
+    }
+
+    pub fn is_all_inline(&self) -> bool {
+        !self.is_stored()
     }
 
     /// About what it takes in a checkpoint.
@@ -155,6 +159,13 @@ impl CellState {
             }
             Ok(_) | Err(Unread::Damaged) => vec![],
         }
+    }
+
+    /// Whether it can be opened.
+    pub fn is_whole(&self, found: &Found) -> bool {
+        let is_found =
+            |entry: &Entry| found.has(entry) || (!entry.places().is_empty() && found.lacks(entry.places()).is_empty());
+        self.head(found).is_ok_and(|head| head.chunks.iter().all(is_found))
     }
 
     pub fn head(&self, found: &Found) -> Result<Head, String> {
@@ -233,13 +244,24 @@ impl Entry {
     }
 
     /// What is fetched whole, for a single chunk of it too.
-    pub fn container(&self) -> Option<Key> {
-        self.places().first().map(|place| place.blob)
+    pub fn container(&self) -> (Option<Key>, Option<StripeId>) {
+        (self.places().first().map(|place| place.blob), self.cold().map(|place| place.stripe))
+    }
+
+    pub fn container_len(&self) -> usize {
+        let of_blob = self.places().first().map(|place| place.blob_len);
+        of_blob.or(self.cold().map(|place| place.stripe_len)).unwrap_or(0) as usize
+    }
+
+    /// Each has one place.
+    pub fn into_pieces(self) -> Vec<Self> {
+        if let Self::Pieces(_, places) = self { places.into_iter().map(Self::Whole).collect() } else { vec![self] }
     }
 
     pub fn len(&self) -> usize {
         match self {
             Self::Inline(bytes) => bytes.len(),
+            Self::Cold(place) => place.len as usize,
             stored => stored.places().iter().map(|place| place.len as usize).sum(),
         }
     }
@@ -250,6 +272,11 @@ impl Found {
     pub fn take_from(&mut self, Block { blobs, .. }: &mut Block) {
         let contents = blobs.contents.split_off(blobs.batches.len().min(blobs.contents.len()));
         self.blobs.extend(blobs.states.iter().map(|blob_ref| blob_ref.key).zip(contents));
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.blobs.extend(other.blobs);
+        self.chunks.extend(other.chunks);
     }
 
     /// Lets go of the blobs that no checkpoint with this floor can need.
@@ -283,13 +310,17 @@ impl Found {
     }
 
     pub fn lacks<'a>(&self, places: impl IntoIterator<Item = &'a Place>) -> Vec<BlobRef> {
-        let lacking = places.into_iter().filter(|place| !self.blobs.contains_key(&place.blob));
+        let lacking =
+            places.into_iter().filter(|it| !self.blobs.contains_key(&it.blob) && !self.chunks.contains_key(&it.hash));
         let lens: BTreeMap<Key, usize> = lacking.map(|place| (place.blob, place.blob_len as usize)).collect();
         lens.into_iter().map(|(key, len)| BlobRef { key, len, keepers: vec![] }).collect()
     }
 
     fn join(&self, places: &[Place]) -> Result<Bytes, Unread> {
-        let part = |place: &Place| self.blobs.get(&place.blob)?.get(place.offset as usize..)?.get(..place.len as usize);
+        let part = |place: &Place| match self.blobs.get(&place.blob) {
+            Some(blob) => Some(blob.slice_ref(blob.get(place.offset as usize..)?.get(..place.len as usize)?)),
+            None => self.chunks.get(&place.hash).map(Chunk::bytes),
+        };
         match places.iter().map(part).collect::<Option<Vec<_>>>() {
             Some(parts) => Ok(parts.concat().into()),
             None => Err(Some(self.lacks(places)).filter(|it| !it.is_empty()).map_or(Unread::Damaged, Unread::Missing)),

@@ -14,15 +14,18 @@ use crate::history::withheld::{self, Withheld};
 use crate::ingest::gateway::Asker;
 use crate::program::Program;
 use crate::protocol::bookmark::{Bookmark, Bracket};
-use crate::protocol::findings::{Cursor, Explanation, Finding, Inquiry};
+use crate::protocol::cursor::Cursor;
+use crate::protocol::findings::{Explanation, Finding, Inquiry};
 use crate::protocol::fragment::Fragment;
 use crate::protocol::message::{Answer, Question};
 use crate::protocol::scan::Sought;
+use crate::protocol::state::Hash;
 use crate::protocol::view::ClusterState;
 use crate::protocol::{Reply, RequestId, Selection};
 use crate::types::timeout::{OPERATION_US, TICK_US};
 use crate::types::{Invariant, Micros, NodeId, Refusal, Wave};
 use rand::Rng;
+use rustc_hash::FxHashSet;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use wavefront_graph::{Holders, SeriesQuery};
@@ -48,6 +51,13 @@ struct Case {
     replay: Option<Replay>,
     /// When to ask again for the checkpoint that ends an export.
     seal_us: Option<Micros>,
+    backup: Option<Backup>,
+}
+
+/// What a backup has before this page.
+enum Backup {
+    Known(Arc<FxHashSet<Hash>>),
+    Begun(Box<Cursor>),
 }
 
 enum Goal {
@@ -151,7 +161,7 @@ impl Inquiries {
 
     fn add(&mut self, cx: &mut Context, request: Option<RequestId>, goal: Goal) -> u64 {
         let (token, opened_us) = (cx.rng.random(), cx.mono_us());
-        self.open.insert(token, Case { token, request, opened_us, goal, replay: None, seal_us: None });
+        self.open.insert(token, Case { token, request, opened_us, goal, replay: None, seal_us: None, backup: None });
         token
     }
 
@@ -285,9 +295,13 @@ impl Case {
             Inquiry::SetAside(selection) => self.pursue(around, Goal::SetAside { selection, wave: None }),
             Inquiry::Series(program, query) => self.pursue(around, Goal::Series { program, query, wave: None }),
             Inquiry::Values(_) | Inquiry::GoOn(_) | Inquiry::GiveUp(_) => unreachable!("they are for scans"),
-            Inquiry::Backup => self.pursue(around, Goal::Seal { from: Since::TheEnd, to: None }),
-            Inquiry::NextPage(Cursor { after, first, last }) => {
-                self.replay(Subject::Export(Pager { ends: None, first, last }), after, last)
+            Inquiry::Backup(known) => {
+                self.backup = Some(Backup::Known(known));
+                self.pursue(around, Goal::Seal { from: Since::TheEnd, to: None })
+            }
+            Inquiry::NextPage(cursor) => {
+                self.backup = cursor.may_move_on().then(|| Backup::Begun(cursor.clone()));
+                self.page(*cursor)
             }
         }
     }
@@ -321,11 +335,16 @@ impl Case {
         if first.wave > last.wave {
             return Err(Refusal::Invalid("an export cannot begin after its end".into()));
         }
-        self.replay(
-            Subject::Export(Pager { ends: Some((first, last)), first: first.wave, last: last.end }),
-            first.floor,
-            last.end,
-        )
+        self.page(match &self.backup {
+            Some(Backup::Known(known)) => Cursor::of_backup(last, known.clone()),
+            Some(Backup::Begun(cursor)) => Cursor::clone(cursor).moved_on(last),
+            None => Cursor::of_export(first, last),
+        })
+    }
+
+    fn page(&mut self, cursor: Cursor) -> Step {
+        let (after, last) = (cursor.after, cursor.last.end);
+        self.replay(Subject::Export(Pager::new(cursor).into()), after, last)
     }
 
     fn seek(&mut self) -> Step {
@@ -443,6 +462,10 @@ impl Case {
                 if oldest > wave =>
             {
                 self.pursue(around, Goal::Seal { from, to: Some(oldest) })
+            }
+            (Refusal::HistoryGone { .. }, _) if self.backup.is_some() && self.replay.is_some() => {
+                around.cx.debug("backup_moved_on", String::new());
+                self.pursue(around, Goal::Seal { from: Since::TheEnd, to: None })
             }
             // Its checkpoint has expired, and a later one still comes before the wave that is wanted.
             (&Refusal::HistoryGone { oldest }, goal) if self.replay.is_some() && goal.after() >= Some(oldest) => {

@@ -1,5 +1,6 @@
-//! `GET /v1/explain`, `/v1/set-aside`, `/v1/export` and `/v1/backup`.
+//! `GET /v1/explain`, `/v1/set-aside`, `/v1/export` and `/v1/backup`, which also takes a `POST`.
 
+use super::body::read_admins_body;
 use super::{ApiResult, json_response, to_json};
 use crate::Handle;
 use crate::access::Caller;
@@ -14,10 +15,13 @@ use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
+use std::sync::Arc;
 use std::time::Duration;
 use wavefront_core::history::{Cursor, Finding, Inquiry, Page};
 use wavefront_core::{Refusal, Wave};
 
+/// The hashes of some 500 GB of chunks.
+const KNOWN_BYTES_MAX: usize = 256 << 20;
 const PAGE_AGAIN: Duration = Duration::from_millis(200);
 
 #[derive(Deserialize)]
@@ -50,7 +54,7 @@ pub async fn explain(State(handle): State<Handle>, query: Result<Query<ExplainQu
     let Finding::Explanation(explanation) = handle.stand_by(&program, finding).await? else {
         unreachable!("the node answers each inquiry in kind")
     };
-    let mut explanation = std::sync::Arc::unwrap_or_clone(explanation);
+    let mut explanation = Arc::unwrap_or_clone(explanation);
     if let Some((alarm, signal)) = explanation.alarm.as_mut().zip(program.graph().find(&explanation.signal))
         && !program.graph().is_source(signal)
     {
@@ -88,8 +92,14 @@ pub async fn export(State(handle): State<Handle>, query: Result<Query<ExportQuer
     archive(handle, Inquiry::Export { after, to }).await
 }
 
-pub async fn backup(State(handle): State<Handle>) -> ApiResult {
-    archive(handle, Inquiry::Backup).await
+/// A body has the hashes of the chunks that earlier backups have, end to end.
+pub async fn backup(State(handle): State<Handle>, body: Body) -> ApiResult {
+    let body = read_admins_body(body, KNOWN_BYTES_MAX).await?;
+    let known = aside_if(!body.is_empty(), move || match body.as_chunks() {
+        (hashes, []) => Ok(hashes.iter().copied().collect()),
+        _ => Err(Refusal::Invalid("the body must be hashes of 16 bytes each".into())),
+    });
+    archive(handle, Inquiry::Backup(Arc::new(known.await?))).await
 }
 
 /// A page is asked for only when the client has taken the last. A refusal after the first breaks the connection.
@@ -105,9 +115,9 @@ async fn archive(handle: Handle, inquiry: Inquiry) -> ApiResult {
 }
 
 /// Waits out an election, so that a long export need not start again.
-async fn next_page(handle: &Handle, cursor: Cursor) -> Result<Page, Refusal> {
+async fn next_page(handle: &Handle, cursor: Box<Cursor>) -> Result<Page, Refusal> {
     loop {
-        match page(handle, Inquiry::NextPage(cursor)).await {
+        match page(handle, Inquiry::NextPage(cursor.clone())).await {
             Err(Refusal::Unavailable(_) | Refusal::Overloaded) => tokio::time::sleep(PAGE_AGAIN).await,
             outcome => return outcome,
         }

@@ -61,7 +61,7 @@ fn router(handle: Handle) -> Router {
         .route_with_query("/v1/explain", Role::ReadAll, get(history::explain))
         .route_with_query("/v1/set-aside", Role::AnyToken, get(history::set_aside))
         .route_with_query("/v1/export", Role::Admin, get(history::export))
-        .route("/v1/backup", Role::Admin, get(history::backup))
+        .route("/v1/backup", Role::Admin, get(history::backup).post(history::backup))
         .route_with_query("/v1/drain", Role::Admin, post(drain::drain))
         .route_with_query("/v1/dismiss", Role::Admin, post(admin::dismiss))
         .route("/v1/recover", Role::Admin, post(admin::recover))

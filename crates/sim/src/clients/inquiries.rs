@@ -39,7 +39,7 @@ impl Clients<'_> {
         let key = self.setup.graph.space(drawn).and_then(|_| keys.choose(&mut self.random));
         let has_room = (env.ledger.archives.len() as Micros) < (env.stage.now / ARCHIVE_EVERY).min(ARCHIVES_MAX);
         let first = match self.random.random_range(0..10) {
-            0 if has_room => Inquiry::Backup,
+            0 if has_room => Inquiry::Backup(Default::default()),
             1 | 2 if has_room => {
                 let (after, to) =
                     (self.random.random_bool(0.7).then_some(wave), self.random.random_range(wave..=heard));

@@ -81,7 +81,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("readings", 25, readings::in_any_order),
     ("intervals and dated changes", 15, readings::with_intervals_and_dated_changes),
     ("tiny chunks", 35, tables::in_tiny_chunks),
-    ("stripes", 0, stripes::of_many_days),
+    ("stripes", 12, stripes::of_many_days),
     ("pages of many readings", 8, pages::of_many_readings),
     ("tiny page caches", 70, pages::in_tiny_faulty_caches),
     ("crowd", 15, readers::in_a_crowd),

@@ -2,21 +2,37 @@
 
 use super::target::Target;
 use crate::courier::Courier;
+use crate::operator::Remote;
 use crate::whole_file::{self, Readers};
 use anstream::{eprintln, println};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use std::fs::File;
-use std::io::{self, BufReader, Seek};
+use std::io::{self, BufReader, Read, Seek, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use wavefront_core::history::{Archive, ArchiveError, Moment};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use ureq::Body;
+use ureq::http::Response;
+use wavefront_core::history::{Archive, ArchiveError, Moment, Shelf};
 use wavefront_node::{Time, WaveOrTime};
 
 /// A download that breaks off begins again, on whichever node is ready then.
 const DOWNLOADS_MAX: usize = 3;
+const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct BackupArgs {
+    #[command(flatten)]
+    output: Output,
+    /// Leave out what this earlier backup has; a restore then needs both. Repeat it for each that is to be left out
+    #[arg(long, value_name = "EARLIER")]
+    adds_to: Vec<PathBuf>,
+}
+
+#[derive(clap::Args)]
+struct Output {
     /// Where to write it; a file that is there is replaced only by a whole new one, and a pipe gets it once it is whole
     file: PathBuf,
     #[command(flatten)]
@@ -26,7 +42,7 @@ pub struct BackupArgs {
 #[derive(clap::Args)]
 pub struct ExportArgs {
     #[command(flatten)]
-    output: BackupArgs,
+    output: Output,
     #[command(flatten)]
     stretch: Stretch,
 }
@@ -48,16 +64,20 @@ impl Stretch {
     pub fn download(&self, target: &Target, file: &mut File) -> Result<u64> {
         let bounds = [("after", self.after), ("to", self.to), ("at", self.at.map(WaveOrTime::Time))].into_iter();
         let query = Vec::from_iter(bounds.filter_map(|(key, wave)| Some((key, wave?.to_string()))));
-        download(target, "export", &query, file)
+        download(target, |node| node.get("export").query_pairs(query.clone()).call(), file)
     }
 }
 
 /// Gives the number of bytes, and leaves the file ready to be read.
-fn download(target: &Target, route: &str, query: &[(&str, String)], file: &mut File) -> Result<u64> {
+fn download(
+    target: &Target,
+    request: impl Fn(&Remote) -> Result<Response<Body>, ureq::Error>,
+    file: &mut File,
+) -> Result<u64> {
     let (mut courier, mut downloads) = (Courier::new(&target.nodes()?)?, 1..DOWNLOADS_MAX);
     loop {
-        let (node, response) = courier.send(|node| node.get(route).query_pairs(query.to_vec()).call())?;
-        let copied = io::copy(&mut node.body(response)?.into_reader(), file);
+        let (node, response) = courier.send(&request)?;
+        let copied = io::copy(&mut Counted::new(node.body(response)?.into_reader(), "the archive"), file);
         file.rewind()?;
         if copied.is_ok() || downloads.next().is_none() {
             return copied.context("the archive broke off");
@@ -66,14 +86,22 @@ fn download(target: &Target, route: &str, query: &[(&str, String)], file: &mut F
     }
 }
 
-pub fn backup(BackupArgs { file, target }: BackupArgs) -> Result<ExitCode> {
-    let (_, last, bytes) = save(&file, |draft| download(&target, "backup", &[], draft))?;
-    report(&file, &format!("the cluster as of {}, in {bytes} bytes", describe(last)));
+pub fn backup(BackupArgs { output: Output { file, target }, adds_to }: BackupArgs) -> Result<ExitCode> {
+    let is_replaced =
+        |earlier: &PathBuf| earlier.canonicalize().ok().is_some_and(|it| Some(it) == file.canonicalize().ok());
+    ensure!(!adds_to.iter().any(is_replaced), "a backup cannot replace one that it adds to: give it another name");
+    let earlier = adds_to.iter().map(|path| read(path, Ok)).collect::<Result<Vec<_>>>()?;
+    let known = Vec::from_iter(earlier.iter().flat_map(Archive::hashes).flatten());
+    let request =
+        |node: &Remote| if known.is_empty() { node.get("backup").call() } else { node.post_bytes("backup", &known) };
+    let (_, last, bytes) = save(&file, &earlier, |draft| download(&target, request, draft))?;
+    let beside = String::from_iter(adds_to.iter().map(|path| format!(", with {}", path.display())));
+    report(&file, &format!("the cluster as of {}, in {bytes} bytes{beside}", describe(last)));
     Ok(ExitCode::SUCCESS)
 }
 
-pub fn export(ExportArgs { output: BackupArgs { file, target }, stretch }: ExportArgs) -> Result<ExitCode> {
-    let (first, last, bytes) = save(&file, |draft| stretch.download(&target, draft))?;
+pub fn export(ExportArgs { output: Output { file, target }, stretch }: ExportArgs) -> Result<ExitCode> {
+    let (first, last, bytes) = save(&file, &[], |draft| stretch.download(&target, draft))?;
     report(&file, &format!("all after {} up to {}, in {bytes} bytes", describe(first), describe(last)));
     Ok(ExitCode::SUCCESS)
 }
@@ -85,11 +113,16 @@ fn report(path: &Path, content: &str) {
 }
 
 /// The file gets its name once it is synced and has been read back.
-fn save(path: &Path, fetch: impl FnOnce(&mut File) -> Result<u64>) -> Result<(Moment, Moment, u64)> {
+fn save(
+    path: &Path,
+    earlier: &[ArchiveFile],
+    fetch: impl FnOnce(&mut File) -> Result<u64>,
+) -> Result<(Moment, Moment, u64)> {
     whole_file::write_with(path, Readers::Owner, |draft| {
         let bytes =
             fetch(draft).with_context(|| format!("no whole archive came, and {} is as it was", path.display()))?;
-        let checked = Archive::open(BufReader::new(draft)).and_then(|archive| {
+        let checked = open(draft.try_clone()?, "the new archive").and_then(|mut archive| {
+            earlier.iter().for_each(|earlier| archive.add_to(earlier));
             let outcome = (archive.first(), archive.last(), bytes);
             archive.check().map(|()| outcome)
         });
@@ -97,9 +130,66 @@ fn save(path: &Path, fetch: impl FnOnce(&mut File) -> Result<u64>) -> Result<(Mo
     })
 }
 
-pub fn read<T>(path: &Path, work: impl FnOnce(Archive<BufReader<File>>) -> Result<T, ArchiveError>) -> Result<T> {
-    let open = || Archive::open(BufReader::new(File::open(path)?));
-    open().and_then(work).with_context(|| format!("cannot use {}", path.display()))
+pub type ArchiveFile = Archive<BufReader<Counted<File>>>;
+
+struct OnDisk(File);
+
+impl Shelf for OnDisk {
+    fn read_at(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; len];
+        self.0.read_exact_at(&mut bytes, offset).map(|()| bytes)
+    }
+}
+
+/// Its chunks are read again as they are needed, so a pipe is first copied to a temporary file.
+pub fn open(mut file: File, name: &str) -> Result<ArchiveFile, ArchiveError> {
+    if !file.metadata()?.is_file() {
+        let mut stream = std::mem::replace(&mut file, tempfile::tempfile()?);
+        io::copy(&mut stream, &mut file)?;
+    }
+    file.rewind()?;
+    let shelf = Arc::new(OnDisk(file.try_clone()?));
+    Archive::open_with(BufReader::new(Counted::new(file, name)), Some(shelf))
+}
+
+pub fn read<T>(path: &Path, work: impl FnOnce(ArchiveFile) -> Result<T, ArchiveError>) -> Result<T> {
+    let opened = File::open(path).map_err(Into::into).and_then(|file| open(file, &path.display().to_string()));
+    opened.and_then(work).with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// The newest of these, with the chunks of all.
+pub fn read_newest<T>(paths: &[PathBuf], work: impl FnOnce(ArchiveFile) -> Result<T, ArchiveError>) -> Result<T> {
+    let mut all = paths.iter().map(|path| Ok((read(path, Ok)?, path))).collect::<Result<Vec<_>>>()?;
+    all.sort_by_key(|(archive, _)| archive.last().wave);
+    let (mut newest, path) = all.pop().context("no backup was named")?;
+    all.into_iter().for_each(|(earlier, _)| newest.add_to(&earlier));
+    work(newest).with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// Tells on the standard error how far a long read has come.
+pub struct Counted<R> {
+    reader: R,
+    name: String,
+    bytes: u64,
+    told: Instant,
+}
+
+impl<R> Counted<R> {
+    fn new(reader: R, name: &str) -> Self {
+        Self { reader, name: name.into(), bytes: 0, told: Instant::now() }
+    }
+}
+
+impl<R: Read> Read for Counted<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let len = self.reader.read(buffer)?;
+        self.bytes += len as u64;
+        if self.told.elapsed() >= PROGRESS_EVERY && self.bytes >= 1_000_000 {
+            self.told = Instant::now();
+            _ = writeln!(io::stderr(), "read {} MB of {}", self.bytes / 1_000_000, self.name);
+        }
+        Ok(len)
+    }
 }
 
 /// Such as `wave 812 (2027-01-05T12:00:00.250Z)`.

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 use wavefront_core::{Genesis, Profile};
@@ -58,9 +58,9 @@ pub struct Args {
     /// The new cluster's graph [default: this program's own]
     #[arg(long, value_name = "FILE", requires = "found")]
     graph: Option<PathBuf>,
-    /// Found the cluster on this backup, with its graph and state
+    /// Found the cluster on this backup, with its graph and state; repeat it for each backup that this one adds to
     #[arg(long, value_name = "FILE", requires = "found", conflicts_with = "graph")]
-    restore: Option<PathBuf>,
+    restore: Vec<PathBuf>,
     /// How many nodes the new cluster waits for, this one included [default: 1]
     #[arg(long, requires = "found", value_parser = clap::value_parser!(u16).range(1..))]
     nodes: Option<u16>,
@@ -122,16 +122,16 @@ pub fn unused_graph(refusal: &anyhow::Error) -> String {
 }
 
 /// The cluster that a backup holds, cut for so many nodes.
-pub fn restore(backup: &Path, app: &App, nodes: usize) -> Result<Genesis> {
-    let (backup, kinds) = (backup.to_owned(), app.kinds().clone());
-    isolated(move || super::archive::read(&backup, |archive| archive.restore(&kinds, nodes)))
+pub fn restore(backups: &[PathBuf], app: &App, nodes: usize) -> Result<Genesis> {
+    let (backups, kinds) = (backups.to_owned(), app.kinds().clone());
+    isolated(move || super::archive::read_newest(&backups, |archive| archive.restore(&kinds, nodes)))
 }
 
 impl Args {
     fn genesis(&self, app: &App) -> Result<Option<Genesis>> {
         let nodes = self.nodes.unwrap_or(1).into();
-        if let Some(backup) = &self.restore {
-            return restore(backup, app, nodes).map(Some);
+        if !self.restore.is_empty() {
+            return restore(&self.restore, app, nodes).map(Some);
         }
         let graph = app.load_graph(self.graph.as_deref());
         match graph.and_then(|graph| isolated(move || Ok(Genesis::new(graph, nodes)?))) {

@@ -4,11 +4,11 @@ use super::archive::{self, Stretch, describe};
 use super::target::Target;
 use crate::App;
 use anyhow::{Context, Result};
-use std::io::{self, BufReader, BufWriter, Write};
+use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
-use wavefront_core::history::{Archive, Difference, Divergence, Mismatch, Verdict, WhatIf};
+use wavefront_core::history::{Difference, Divergence, Mismatch, Verdict, WhatIf};
 
 const SHOWN_MAX: usize = 20;
 
@@ -56,7 +56,7 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
         None => {
             let mut file = tempfile::tempfile().context("cannot make a temporary file for the cluster's archive")?;
             args.stretch.download(&args.target, &mut file)?;
-            Archive::open(BufReader::new(file))
+            archive::open(file, "the cluster's archive")
                 .and_then(|archive| archive.replay(app.kinds(), what_if))
                 .context("cannot use the cluster's archive")?
         }

@@ -20,9 +20,9 @@ pub struct Args {
     /// The graph file [default: this program's own graph]
     #[arg(long, value_name = "FILE")]
     graph: Option<PathBuf>,
-    /// Found the cluster on this backup, with its graph and state
+    /// Found the cluster on this backup, with its graph and state; repeat it for each backup that this one adds to
     #[arg(long, value_name = "FILE", conflicts_with = "graph")]
-    restore: Option<PathBuf>,
+    restore: Vec<PathBuf>,
     /// The folder for data, logs and cluster.json; if it holds a cluster, that cluster is restarted
     #[arg(long)]
     dir: PathBuf,
@@ -97,14 +97,15 @@ pub fn run(mut args: Args, app: &App) -> Result<ExitCode> {
     wavefront_node::guard_authors_code(super::settings::parse(&args.set)?.reactor_timeout_ms);
     let machine = args.machine.machine(args.tls.clone(), args.nodes)?;
     // The file is checked here, and read again by the founder.
-    let file = args.graph.as_mut().or(args.restore.as_mut());
-    let kept = file.map(|file| Rereadable::new(file).inspect(|kept| file.clone_from(&kept.path))).transpose()?;
+    let files = args.graph.iter_mut().chain(&mut args.restore);
+    let kept = files.map(|file| Rereadable::new(file).inspect(|kept| file.clone_from(&kept.path)));
+    let kept = kept.collect::<Result<Vec<_>>>()?;
     // Nodes that only join get the graph from their cluster, and a cluster that is restarted has it in its data.
     let is_founder = machine.as_ref().is_none_or(|machine| machine.found.is_some());
     let mut graph_digest = None;
-    if let Some(backup) = &args.restore {
+    if !args.restore.is_empty() {
         ensure!(is_founder, "--restore goes with --found, on the first machine");
-        super::node::restore(backup, app, 1)?;
+        super::node::restore(&args.restore, app, 1)?;
     } else if is_founder && (args.graph.is_some() || app.own_graph().is_some() || !LocalCluster::is_in(&args.dir)) {
         match app.load_graph(args.graph.as_deref()) {
             Err(error) if LocalCluster::is_in(&args.dir) => {

@@ -17,7 +17,7 @@ pub struct Launch {
     /// `None` for the program's own graph.
     pub graph: Option<PathBuf>,
     /// A backup to found the cluster on, instead of a graph.
-    pub restore: Option<PathBuf>,
+    pub restore: Vec<PathBuf>,
     /// If given, a restart with a graph file of another digest is refused.
     pub graph_digest: Option<u64>,
     pub link_delay: Option<LinkDelay>,
@@ -37,7 +37,7 @@ impl Launch {
             dir,
             nodes,
             graph: None,
-            restore: None,
+            restore: vec![],
             graph_digest: None,
             link_delay: None,
             settings: Vec::new(),
@@ -95,7 +95,9 @@ impl Launch {
     pub(super) fn founding_flags(&self, founders: usize) -> Result<Vec<String>> {
         let mut flags = vec!["--found".into(), format!("--nodes={founders}")];
         flags.extend(self.graph.as_deref().map(text).transpose()?.map(|path| format!("--graph={path}")));
-        flags.extend(self.restore.as_deref().map(text).transpose()?.map(|path| format!("--restore={path}")));
+        for path in &self.restore {
+            flags.push(format!("--restore={}", text(path)?));
+        }
         Ok(flags)
     }
 }

@@ -51,12 +51,15 @@ impl LocalCluster {
         let with_data = nodes_with_data(&dir)?;
         let machine = launch.machine.as_ref();
         ensure!(
-            launch.restore.is_none() || with_data.is_empty(),
+            launch.restore.is_empty() || with_data.is_empty(),
             "{} holds a cluster already: restore into an empty folder, or restart it without --restore",
             dir.display()
         );
         ensure!(
-            !with_data.is_empty() || launch.restore.is_some() || machine.is_some() || !has_anchors(&dir, launch.nodes),
+            !with_data.is_empty()
+                || !launch.restore.is_empty()
+                || machine.is_some()
+                || !has_anchors(&dir, launch.nodes),
             "{} held a cluster whose data is gone: restore a backup, or remove the whole folder to start anew",
             dir.display()
         );
@@ -82,8 +85,8 @@ impl LocalCluster {
             ca: ca.map(std::path::absolute).transpose()?,
             token_file,
         };
-        // Other machines come when they come.
-        let ready_timeout = if machine.is_some() { Duration::MAX } else { READY_TIMEOUT };
+        // Other machines come when they come, and a restore takes as long as its backup is large.
+        let ready_timeout = if machine.is_some() || !launch.restore.is_empty() { Duration::MAX } else { READY_TIMEOUT };
         let mut cluster = Self { dir, file, processes: Vec::new(), layout, ready_timeout, _lock: lock };
         // Data on any other node means that the cluster exists, even if the founder's own folder is empty.
         let may_found = with_data.is_empty() || (with_data == [0] && launch.graph_digest.is_some());

@@ -27,6 +27,7 @@ mod losing_nodes;
 mod machines;
 mod meters;
 mod other_clusters;
+mod pages;
 mod past;
 mod pipes;
 mod process;
