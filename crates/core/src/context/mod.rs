@@ -6,8 +6,8 @@ pub mod bundle;
 pub mod bus;
 mod io;
 pub mod job;
-pub mod stripe_cache;
 pub mod pages;
+pub mod stripe_cache;
 
 pub use io::*;
 

@@ -3,9 +3,9 @@
 use super::Node;
 use crate::context::Output;
 use crate::context::blob_cache::Join;
-use crate::context::stripe_cache::JoinStripe;
 use crate::context::blob_loads::LoadBlob;
 use crate::context::job::{Discard, Done, JobId};
+use crate::context::stripe_cache::JoinStripe;
 use crate::control::{Assemble, CarryOver, Pack, Recode};
 use crate::dataflow::extracts::MakePage;
 use crate::dataflow::paging::{PageOut, Survey, Warm};

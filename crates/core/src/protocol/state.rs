@@ -117,7 +117,8 @@ impl CellState {
     pub fn new(top: Top, head: &Head, passed: &[Place]) -> Self {
         let floor = head.places().chain(passed).map(|place| place.blob.checkpoint()).min().unwrap_or(Wave::MAX);
         let cold = || head.chunks.iter().filter_map(Entry::cold);
-        let (stripes, cold_bytes) = (cold().map(|it| it.stripe).collect(), cold().map(|it| u64::from(it.len)).sum::<u64>());
+        let (stripes, cold_bytes) =
+            (cold().map(|it| it.stripe).collect(), cold().map(|it| u64::from(it.len)).sum::<u64>());
         let bytes = head.root.len() + head.chunks.iter().map(Entry::len).sum::<usize>() - cold_bytes as usize;
         Self { top, floor, bytes, stripes, cold_bytes }
     }

@@ -21,7 +21,12 @@ impl EntryFetch {
     pub fn new(entries: Vec<Entry>) -> Self {
         let blob_refs = Found::default().lacks(entries.iter().flat_map(Entry::places));
         let stripes = entries.iter().filter_map(Entry::cold).map(|place| (place.stripe, None)).collect();
-        Self { entries, keys: blob_refs.iter().map(|it| it.key).collect(), blob_fetch: BlobFetch::new(blob_refs), stripes }
+        Self {
+            entries,
+            keys: blob_refs.iter().map(|it| it.key).collect(),
+            blob_fetch: BlobFetch::new(blob_refs),
+            stripes,
+        }
     }
 
     /// The blob that it waits for.

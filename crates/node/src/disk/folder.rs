@@ -43,8 +43,9 @@ impl Folder {
     /// Leaves a folder that holds other things as it is, since it may be `/tmp` or a home. The segments have the data.
     fn make_private(&self) -> io::Result<()> {
         let mut paths: Vec<_> = self.segments()?.into_iter().map(|segment| self.path_of(segment)).collect();
-        paths
-            .extend([RESERVE, COLD, pages::FOLDER].map(|name| self.path.join(name)).into_iter().filter(|path| path.exists()));
+        paths.extend(
+            [RESERVE, COLD, pages::FOLDER].map(|name| self.path.join(name)).into_iter().filter(|path| path.exists()),
+        );
         paths.extend((fs::read_dir(&self.path)?.count() == paths.len()).then(|| self.path.clone()));
         for path in paths {
             let mode = fs::metadata(&path)?.permissions().mode();

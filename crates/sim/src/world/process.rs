@@ -3,8 +3,8 @@
 use super::hub::HubDriver;
 use super::machine::Condition;
 use super::network::{Fate, SOCKET_BYTES};
-use super::{Due, POLL_INTERVAL, Packet, World};
 use super::pages::Blocked;
+use super::{Due, POLL_INTERVAL, Packet, World};
 use crate::clients::{Call, Response};
 use crate::hostile;
 use crate::report::Promise;
