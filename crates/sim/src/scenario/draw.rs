@@ -44,9 +44,11 @@ const SEEDS_PER_HALVARD: u32 = 4_000;
 
 const FAULTS_MIN: usize = 3;
 
-/// Each of these seeds gets the pattern of that name, so that a sweep can keep to graphs with keys.
-const KEYED_SEEDS: std::ops::Range<u64> = 900_000_000..1_000_000_000;
+/// Each of these seeds gets the pattern of that name, so that a sweep can keep to it.
+const SURE_SEEDS: [(&str, std::ops::Range<u64>); 2] =
+    [(STRIPES, 800_000_000..900_000_000), (KEYS, 900_000_000..1_000_000_000)];
 const KEYS: &str = "graph with keys";
+const STRIPES: &str = "stripes of many days";
 
 /// Adds faults to a drawn scenario, or changes it in any other way.
 type Pattern = fn(&mut Draw, &mut Scenario);
@@ -81,12 +83,13 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("readings", 25, readings::in_any_order),
     ("intervals and dated changes", 15, readings::with_intervals_and_dated_changes),
     ("tiny chunks", 35, tables::in_tiny_chunks),
-    ("stripes", 12, stripes::of_many_days),
     ("pages of many readings", 8, pages::of_many_readings),
     ("tiny page caches", 70, pages::in_tiny_faulty_caches),
     ("crowd", 15, readers::in_a_crowd),
     ("keyed outputs", 25, tables::with_keyed_outputs),
     (KEYS, 8, keys::in_a_keyed_graph),
+    ("tiny stripes", 80, stripes::tiny),
+    (STRIPES, 10, stripes::of_many_days),
 ];
 
 struct Draw(Random);
@@ -127,7 +130,7 @@ impl Scenario {
         draw.strand_a_head(&mut scenario);
         for &(name, percent, pattern) in PATTERNS {
             let mut draw = Draw(stream(seed, name, 0));
-            if draw.percent(percent) || (name == KEYS && KEYED_SEEDS.contains(&seed)) {
+            if draw.percent(percent) || SURE_SEEDS.iter().any(|(sure, seeds)| name == *sure && seeds.contains(&seed)) {
                 pattern(&mut draw, &mut scenario);
             }
         }

@@ -7,10 +7,16 @@ use crate::scenario::{Action, Count, Fault, Scenario, Shape, Target};
 const NODES_MAX: usize = 30;
 const STATE_KB: u64 = 4_000;
 
+/// Whatever pages are sealed then go into stripes.
+pub(super) fn tiny(draw: &mut Draw, scenario: &mut Scenario) {
+    scenario.settings.stripe_bytes = draw.pick(&[300, 1_000, 4_000]);
+}
+
 /// The readings of days arrive in each second, so their pages are sealed, corrected and expired within the run.
 pub(super) fn of_many_days(draw: &mut Draw, scenario: &mut Scenario) {
+    tiny(draw, scenario);
     let Scenario { graph, traffic, settings, machines, .. } = scenario;
-    if graph.shape == Shape::Halvard || scenario.nodes > NODES_MAX {
+    if matches!(graph.shape, Shape::Halvard | Shape::Keyed) || scenario.nodes > NODES_MAX {
         return;
     }
     if graph.shape == Shape::Mesh || graph.shape == Shape::Chain {
@@ -19,7 +25,6 @@ pub(super) fn of_many_days(draw: &mut Draw, scenario: &mut Scenario) {
     (graph.reactors, graph.chunk_bytes) = (graph.reactors.min(12), Some(draw.pick(&[256, 256, 1024])));
     (traffic.dated, traffic.days_per_s) = (draw.pick(&[0.9, 1.0, 1.0]), draw.pick(&[0.3, 1.0]));
     (traffic.updates_per_s, traffic.batch, traffic.keys) = (draw.pick(&[50.0, 100.0]), draw.pick(&[5, 10]), 3);
-    settings.stripe_bytes = draw.pick(&[300, 1_000, 4_000]);
     // Checkpoints come four times within this, and else only every 10 s.
     settings.history_s = draw.pick(&[3, 5, 12, settings.history_s]);
     machines.disk_kb = machines.disk_kb.map(|sizes| sizes.map(|kb| kb + STATE_KB));
