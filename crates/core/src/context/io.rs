@@ -8,6 +8,7 @@ use crate::protocol::stripe_fragment::FileName;
 use crate::protocol::{Reply, Request, RequestId};
 use crate::types::{Class, NodeId, Wave};
 use bytes::Bytes;
+use std::ops::Range;
 use std::sync::Arc;
 use wavefront_graph::SignalId;
 
@@ -34,6 +35,11 @@ pub enum Input {
     Measured(Result<Measure, DiskError>),
     /// The end of the one outstanding [`DiskOp::File`].
     Filed(Filed),
+    /// The end of a [`DiskOp::ReadFiles`].
+    FilesRead {
+        token: u64,
+        contents: Vec<Result<Bytes, DiskFault>>,
+    },
     /// The node has come to have this much memory left.
     Memory(crate::types::Memory),
     Done(Done),
@@ -118,6 +124,11 @@ pub enum DiskOp {
     Measure,
     /// One is outstanding at a time, and no append waits for it.
     File(FileOp),
+    /// It waits for no [`FileOp`]. Each file comes whole, or else these ranges of it end to end.
+    ReadFiles {
+        token: u64,
+        files: Vec<(FileName, Option<Vec<Range<u64>>>)>,
+    },
 }
 
 /// On the files that hold fragments of stripes. One that fails may have been done in part.
@@ -127,7 +138,6 @@ pub enum FileOp {
     List,
     /// Each is synced before it gets its name, and the names are synced too.
     Put(Vec<(FileName, Bytes)>),
-    Read(Vec<FileName>),
     /// Synced.
     Rename(FileName, FileName),
     /// A power cut may bring them back.
@@ -137,7 +147,6 @@ pub enum FileOp {
 pub enum Filed {
     /// With their sizes.
     Listed(Vec<(FileName, u64)>),
-    Read(Vec<Result<Bytes, DiskFault>>),
     Done,
     Failed(DiskError),
 }

@@ -10,7 +10,7 @@ use crate::net::Unreadable;
 use crate::protocol::blob::BlobMessage;
 use crate::protocol::message::{LeaderMessage, Message, Promise};
 use crate::protocol::stream::{Consumer, Producer, Pull, Stream};
-use crate::protocol::stripe::StripeMessage;
+use crate::protocol::stripe_fragment::StripeMessage;
 use crate::types::rules::Mandate;
 use crate::types::{Class, NodeId, Term};
 use bytes::Bytes;
@@ -214,12 +214,11 @@ impl Node {
         let cx = &mut self.cx;
         match message {
             StripeMessage::Keep(file) => self.cold.on_keep(cx, file, |bytes| self.store.has_room_for(bytes)),
-            StripeMessage::Fetch(id) => self.cold.on_fetch(from, id),
-            StripeMessage::Fetched(id, files) => cx
-                .stripe_cache
-                .on_fetched(from, id, &files, cx.now.mono_us)
-                .into_iter()
-                .for_each(|join| _ = cx.work(join)),
+            StripeMessage::Fetch(wanted) => self.cold.on_fetch(from, wanted),
+            StripeMessage::Fetched(wanted, fragments) => {
+                let join = cx.stripe_cache.on_fetched(from, wanted, fragments, cx.now.mono_us);
+                join.into_iter().for_each(|join| _ = cx.work(join))
+            }
         }
     }
 

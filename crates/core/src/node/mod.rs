@@ -141,6 +141,7 @@ impl Node {
             }
             Input::Read { token, chunks } => self.store.on_read(&mut self.cx, token, chunks),
             Input::Measured(measure) => self.store.on_measured(&mut self.cx, measure),
+            Input::FilesRead { token, contents } => self.cold.on_read(&mut self.cx, token, contents),
             Input::Filed(filed) => self.cold.on_filed(&mut self.cx, filed),
             Input::Memory(memory) => {
                 self.follower.symptoms.memory = memory;
@@ -245,7 +246,7 @@ impl Node {
             self.cells.write_states(&mut self.cx, cluster_state, roster);
             self.coder.flush(&mut self.cx, roster.cluster, |digest| self.cells.planned(digest));
             self.cx.blob_cache.flush(&mut self.cx.bus, &cluster_state.view, self.cx.now.mono_us);
-            self.cx.stripe_cache.flush(&mut self.cx.bus, &cluster_state.view, self.cx.now.mono_us);
+            self.cx.stripe_cache.flush(&mut self.cx.bus, (&cluster_state.view, roster), self.cx.now.mono_us);
         }
         let leader = self.follower.leader.filter(|_| self.election.has_leader());
         self.cold.flush(&mut self.cx, self.store.roster().map(Arc::as_ref), leader);

@@ -6,7 +6,7 @@ use super::message::{FollowerMessage, LeaderMessage, Message, Question, Saving, 
 use super::scan::ScanReply;
 use super::state::{CellState, Top};
 use super::stream::Flow;
-use super::stripe::StripeMessage;
+use super::stripe_fragment::StripeMessage;
 use crate::types::Class;
 use bytes::Bytes;
 
@@ -17,6 +17,8 @@ impl Message {
     /// Messages that must stay in order have the same class.
     pub fn class(&self) -> Class {
         match self {
+            // A wave may be waiting for it.
+            Self::Stripe(StripeMessage::Fetched(wanted, _)) if wanted.page.is_some() => Class::Live,
             Self::FromLeader(_, LeaderMessage::Program(_) | LeaderMessage::Refill { .. } | LeaderMessage::Seed(_))
             | Self::FromLeader(_, LeaderMessage::Write(_) | LeaderMessage::Transfer(_) | LeaderMessage::Latest(_))
             | Self::ToLeader(_, FollowerMessage::Transfer { news: TransferNews::Made(..), .. })
@@ -65,7 +67,9 @@ impl Message {
                 }
             }
             Self::Stripe(StripeMessage::Keep(file)) => visit(file),
-            Self::Stripe(StripeMessage::Fetched(_, files)) => files.iter_mut().for_each(visit),
+            Self::Stripe(StripeMessage::Fetched(_, fragments)) => {
+                fragments.iter_mut().for_each(|it| visit(&mut it.shard))
+            }
             Self::Promise(promise) => promise.fragments.iter_mut().for_each(|fragment| visit(&mut fragment.bytes)),
             _ => {}
         }

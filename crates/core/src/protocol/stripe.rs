@@ -28,7 +28,7 @@ pub struct Coding {
 }
 
 /// A page in a stripe.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ColdPlace {
     pub hash: [u8; 16],
     pub stripe: StripeId,
@@ -48,13 +48,12 @@ type Gaps = Vec<(Term, Vec<(u64, u32)>)>;
 /// A stripe that is yet to be named, by a hash of its pages' hashes. So no name can come to mean other pages.
 pub type Digest = u128;
 
-#[derive(Clone, Serialize, Deserialize)]
-pub enum StripeMessage {
-    /// A fragment's file. The answer is the receiver's next [`Listing`].
-    Keep(Bytes),
-    Fetch(StripeId),
-    /// With the files that the sender has of it, in any code.
-    Fetched(StripeId, Vec<Bytes>),
+/// A stripe, or one page of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Wanted {
+    pub id: StripeId,
+    pub len: u32,
+    pub page: Option<ColdPlace>,
 }
 
 /// The codings of which one run of a node has a file.
@@ -130,6 +129,15 @@ impl Coding {
 }
 
 impl ColdPlace {
+    /// For this page alone.
+    pub fn alone(self) -> Wanted {
+        Wanted { page: Some(self), ..self.with_its_stripe() }
+    }
+
+    pub fn with_its_stripe(self) -> Wanted {
+        Wanted { id: self.stripe, len: self.stripe_len, page: None }
+    }
+
     /// A copy of its bytes, so that it keeps no stripe in memory. `None` if the stripe has others there.
     pub fn page(&self, stripe: &[u8]) -> Option<Bytes> {
         let page = stripe.get(self.offset as usize..)?.get(..self.len as usize)?;

@@ -7,12 +7,13 @@
 //! The slots below `k` have the plain bytes, and the others a Reed-Solomon code of them. Slots come and go, so a shard
 //! must not depend on how many there are. That holds for the low-rate code, and not for the one that blocks use.
 
-use super::stripe::{Coding, StripeId};
+use super::stripe::{Coding, ColdPlace, StripeId, Wanted};
 use crate::types::roster::Slot;
 use bytes::Bytes;
 use reed_solomon_simd::engine::DefaultEngine;
 use reed_solomon_simd::rate::{LowRateDecoder, LowRateEncoder, RateDecoder, RateEncoder};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_128;
 
 const MAGIC: [u8; 4] = *b"WFC\x01";
@@ -29,10 +30,29 @@ pub struct Header {
     pub hash: u128,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StripeFragment {
     pub header: Header,
-    shard: Bytes,
+    /// Or only its [`Columns`] for one page, which come without the stripe's hash.
+    pub shard: Bytes,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum StripeMessage {
+    /// A fragment's file. The answer is the receiver's next listing.
+    Keep(Bytes),
+    Fetch(Wanted),
+    /// With what the sender has of it, in any code.
+    Fetched(Wanted, Vec<StripeFragment>),
+}
+
+/// The part of every shard that it takes to rebuild one page. If the page lies in two shards, it wraps around.
+#[derive(Clone, Copy)]
+pub struct Columns {
+    place: ColdPlace,
+    shard_len: usize,
+    first: usize,
+    len: usize,
 }
 
 /// It tells all that a listing needs, so that a start reads no file.
@@ -42,11 +62,67 @@ pub struct FileName {
     pub id: StripeId,
     /// Of the coding.
     pub name: StripeId,
+    pub k: u16,
     pub slot: Slot,
 }
 
 fn shard_len(coding: Coding) -> usize {
     (coding.share_bytes() as usize).max(1).next_multiple_of(CHUNK_BYTES)
+}
+
+impl Columns {
+    pub fn of(place: ColdPlace, k: u16) -> Self {
+        let shard_len = shard_len(Coding { name: place.stripe, id: place.stripe, k, len: place.stripe_len });
+        let start = place.offset as usize % shard_len;
+        let (first, len) = (start - start % CHUNK_BYTES, start % CHUNK_BYTES + place.len.max(1) as usize);
+        Self { place, shard_len, first, len: len.next_multiple_of(CHUNK_BYTES).min(shard_len) }
+    }
+
+    /// Those that have the page's plain bytes.
+    pub fn slots(self) -> Range<usize> {
+        let start = self.place.offset as usize;
+        start / self.shard_len..(start + self.place.len as usize).div_ceil(self.shard_len)
+    }
+
+    /// Where they are in a file of this size. `None` if it is too short.
+    pub fn in_file(self, file_len: u64) -> Option<Vec<Range<u64>>> {
+        let (at, end) = (file_len.checked_sub(self.shard_len as u64)?, self.first + self.len);
+        let ranges = [self.first..end.min(self.shard_len), 0..end.saturating_sub(self.shard_len)].into_iter();
+        Some(ranges.filter(|it| !it.is_empty()).map(|it| at + it.start as u64..at + it.end as u64).collect())
+    }
+
+    /// The page, from those slots or from any `k`. `None` unless it has its hash.
+    pub fn join(self, fragments: &[StripeFragment]) -> Option<Bytes> {
+        let (shards, mut page) = (plain_shards(fragments, self.slots())?, vec![]);
+        let start = self.place.offset as usize;
+        for (slot, shard) in self.slots().zip(shards) {
+            let (base, whole) = (slot * self.shard_len, start..start + self.place.len as usize);
+            let columns = whole.start.max(base) - base..whole.end.min(base + self.shard_len) - base;
+            let from = (columns.start + self.shard_len - self.first) % self.shard_len;
+            page.extend(shard.iter().cycle().skip(from).take(columns.len()));
+        }
+        ColdPlace { offset: 0, ..self.place }.page(&page)
+    }
+}
+
+/// The shards of these slots below `k`. What the fragments lack of them is decoded, which takes `k` different slots.
+fn plain_shards(fragments: &[StripeFragment], slots: Range<usize>) -> Option<Vec<Bytes>> {
+    let (k, len) = fragments.first().map(|it| (usize::from(it.header.coding.k), it.shard.len()))?;
+    let slot = |it: &StripeFragment| usize::from(it.header.slot);
+    let given = |index| fragments.iter().find(|it| slot(it) == index || k == 1).map(|it| it.shard.clone());
+    if let Some(shards) = slots.clone().map(given).collect() {
+        return Some(shards);
+    }
+    let recovery_count = fragments.iter().map(|it| (slot(it) + 1).saturating_sub(k)).max()?;
+    let mut decoder = LowRateDecoder::new(k, recovery_count, len, DefaultEngine::new(), None).ok()?;
+    for fragment in fragments {
+        match slot(fragment).checked_sub(k) {
+            Some(index) => decoder.add_recovery_shard(index, &fragment.shard).ok()?,
+            None => decoder.add_original_shard(slot(fragment), &fragment.shard).ok()?,
+        }
+    }
+    let restored = decoder.decode().ok()?;
+    slots.map(|index| given(index).or_else(|| restored.restored_original(index).map(Bytes::copy_from_slice))).collect()
 }
 
 impl StripeFragment {
@@ -92,31 +168,14 @@ impl StripeFragment {
     }
 
     pub fn file_name(&self) -> FileName {
-        let Header { cluster, coding: Coding { id, name, .. }, slot, .. } = self.header;
-        FileName { cluster, id, name, slot }
+        let Header { cluster, coding: Coding { id, name, k, .. }, slot, .. } = self.header;
+        FileName { cluster, id, name, k, slot }
     }
 
     /// The plain bytes, from `k` fragments of one coding with different slots. `None` unless they have its hash.
     pub fn join(fragments: &[Self]) -> Option<Bytes> {
         let Header { coding, hash, .. } = fragments.first()?.header;
-        let (k, len, slot) = (usize::from(coding.k), shard_len(coding), |it: &Self| usize::from(it.header.slot));
-        let recovery_count = fragments.iter().map(|it| (slot(it) + 1).saturating_sub(k)).max()?;
-        let mut decoder = None;
-        if k > 1 && recovery_count > 0 {
-            let decoder = decoder.insert(LowRateDecoder::new(k, recovery_count, len, DefaultEngine::new(), None).ok()?);
-            for fragment in fragments {
-                match slot(fragment).checked_sub(k) {
-                    Some(index) => decoder.add_recovery_shard(index, &fragment.shard).ok()?,
-                    None => decoder.add_original_shard(slot(fragment), &fragment.shard).ok()?,
-                }
-            }
-        }
-        let restored = decoder.as_mut().map(LowRateDecoder::decode).transpose().ok()?;
-        let shard = |index| match fragments.iter().find(|it| slot(it) == index || k == 1) {
-            Some(fragment) => Some(&fragment.shard[..]),
-            None => restored.as_ref()?.restored_original(index),
-        };
-        let mut plain = (0..k).map(shard).collect::<Option<Vec<_>>>()?.concat();
+        let mut plain = plain_shards(fragments, 0..coding.k.into())?.concat();
         plain.truncate(coding.len as usize);
         (xxh3_128(&plain) == hash).then(|| plain.into())
     }
@@ -124,15 +183,16 @@ impl StripeFragment {
 
 impl std::fmt::Display for FileName {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(out, "{:016x}-{}-{}-{}", self.cluster, self.id, self.name, self.slot)
+        write!(out, "{:016x}-{}-{}-{}-{}", self.cluster, self.id, self.name, self.k, self.slot)
     }
 }
 
 impl FileName {
     pub fn parse(text: &str) -> Option<Self> {
-        let [cluster, id, name, slot] = Vec::from_iter(text.split('-'))[..] else { return None };
+        let [cluster, id, name, k, slot] = Vec::from_iter(text.split('-'))[..] else { return None };
         let (cluster, slot) = (u64::from_str_radix(cluster, 16).ok()?, slot.parse().ok()?);
-        Some(Self { cluster, id: id.parse().ok()?, name: name.parse().ok()?, slot }).filter(|it| it.to_string() == text)
+        Some(Self { cluster, id: id.parse().ok()?, name: name.parse().ok()?, k: k.parse().ok()?, slot })
+            .filter(|it| it.to_string() == text)
     }
 }
 
@@ -175,6 +235,19 @@ mod tests {
             let mut fragments = Vec::from_iter(files.iter().map(|file| StripeFragment::open(file).unwrap()));
             prop_assert_eq!(StripeFragment::join(&fragments), Some(cut(len, k, &[]).0));
             prop_assert_eq!(FileName::parse(&fragments[0].file_name().to_string()), Some(fragments[0].file_name()));
+
+            let (plain, (offset, page_len)) = (cut(len, k, &[]).0, (bit % len, 1 + bit / len % (len - bit % len)));
+            let (hash, stripe) = (xxh3_128(&plain[offset..][..page_len]).to_le_bytes(), StripeId::default());
+            let place = ColdPlace { hash, stripe, stripe_len: len as u32, offset: offset as u32, len: page_len as u32 };
+            let columns = Columns::of(place, k);
+            let part = |file: &Bytes| {
+                let ranges = columns.in_file(file.len() as u64).unwrap();
+                let shard = ranges.into_iter().flat_map(|it| file.slice(it.start as usize..it.end as usize)).collect();
+                StripeFragment { shard, ..StripeFragment::open(file).unwrap() }
+            };
+            for files in [&files, &cut(len, k, &Vec::from_iter(columns.slots().map(|slot| slot as Slot))).1] {
+                prop_assert_eq!(columns.join(&Vec::from_iter(files.iter().map(part))), place.page(&plain));
+            }
 
             let mut rotten = files[0].to_vec();
             rotten[bit / 8 % files[0].len()] ^= 1 << (bit % 8);

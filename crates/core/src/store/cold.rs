@@ -1,18 +1,19 @@
 //! The fragments of stripes on this node's disk: it keeps them, hands them out, checks them, and tells the leader.
 //!
-//! One operation on the files is under way at a time, so what is known here never overtakes the disk.
+//! One operation changes the files at a time, so what is known here never overtakes the disk. Reads go beside that, as
+//! a wave may be waiting for one while a repair fills the disk.
 
 use crate::context::{Context, DiskFault, DiskOp, FileOp, Filed, Output};
 use crate::protocol::message::{FollowerMessage, Message};
-use crate::protocol::stripe::{Listing, StripeId, StripeMessage, Verdict};
-use crate::protocol::stripe_fragment::{FileName, StripeFragment};
+use crate::protocol::stripe::{Coding, Listing, StripeId, Verdict, Wanted};
+use crate::protocol::stripe_fragment::{Columns, FileName, Header, StripeFragment, StripeMessage};
 use crate::types::roster::{Roster, Slot};
 use crate::types::timeout::{LASTING_US, RETRY, REVIEW_US};
 use crate::types::{Micros, NodeId, Term};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 
 /// A damaged file gets this slot, which is no member's. So no later run lists it as held, and yet a read that failed
 /// only for a while has destroyed nothing.
@@ -22,6 +23,8 @@ const QUEUED_BYTES_MAX: usize = 128 << 20;
 /// So much is synced together, or read by a step of the scrub.
 const BATCH_BYTES: usize = 1 << 20;
 const BATCH_FILES: usize = 64;
+/// So many reads are under way at most. Single pages do not count.
+const READS_MAX: usize = 8;
 const SCRUB_BYTES_PER_US: usize = 2;
 /// For each file, the folder is listed this much less often, and the leader told this much less often.
 const LIST_US_PER_FILE: Micros = 1000;
@@ -42,10 +45,10 @@ pub struct ColdStore {
     op: Option<Op>,
     to_put: VecDeque<(FileName, Bytes)>,
     queued_bytes: usize,
-    to_read: VecDeque<(NodeId, StripeId)>,
+    to_read: VecDeque<(NodeId, Wanted)>,
+    /// By token: the files, and whom they are for unless that is the scrub.
+    reads: BTreeMap<u64, (Vec<FileName>, Option<(NodeId, Wanted)>)>,
     to_delete: BTreeSet<FileName>,
-    /// Whether a read went last, so that a write is next.
-    has_read: bool,
     /// The last file that the scrub has read, and when it goes on.
     scrubbed: FileName,
     scrub_us: Micros,
@@ -58,8 +61,6 @@ pub struct ColdStore {
 enum Op {
     List,
     Put(Vec<(FileName, u64)>),
-    /// For a node, or else for the scrub.
-    Read(Vec<FileName>, Option<(NodeId, StripeId)>),
     SetAside(FileName),
     Delete,
 }
@@ -101,9 +102,27 @@ impl ColdStore {
         }
     }
 
-    pub fn on_fetch(&mut self, from: NodeId, id: StripeId) {
-        if !self.to_read.contains(&(from, id)) {
-            self.to_read.push_back((from, id));
+    pub fn on_fetch(&mut self, from: NodeId, wanted: Wanted) {
+        let asked = (from, wanted);
+        if !self.to_read.contains(&asked) && self.reads.values().all(|(_, asker)| *asker != Some(asked)) {
+            self.to_read.insert(if wanted.page.is_some() { 0 } else { self.to_read.len() }, asked);
+        }
+    }
+
+    pub fn on_read(&mut self, cx: &mut Context, token: u64, contents: Vec<Result<Bytes, DiskFault>>) {
+        let Some((files, asker)) = self.reads.remove(&token) else { return };
+        // Only an answer that is sure may tell that there is no more.
+        let has_failed = contents.iter().any(|read| matches!(read, Err(DiskFault::Other | DiskFault::Device)));
+        let open = |(file @ FileName { cluster, id, name, k, slot }, read): (_, Result<_, _>)| match asker {
+            Some((_, Wanted { len, page: Some(_), .. })) => {
+                let header = Header { cluster, coding: Coding { name, id, k, len }, slot, hash: 0 };
+                read.ok().map(|shard| StripeFragment { header, shard })
+            }
+            _ => self.check(cx, file, read),
+        };
+        let fragments = Vec::from_iter(files.into_iter().zip(contents).filter_map(open));
+        if let Some((node, wanted)) = asker.filter(|_| !has_failed || !fragments.is_empty()) {
+            cx.send(node, Message::Stripe(StripeMessage::Fetched(wanted, fragments)));
         }
     }
 
@@ -147,14 +166,6 @@ impl ColdStore {
         match (self.op.take(), filed) {
             (Some(Op::List), Filed::Listed(files)) => self.on_listed(cx, files.into_iter().collect()),
             (Some(Op::Put(files)), Filed::Done) => files.into_iter().for_each(|(file, len)| self.add(file, len)),
-            (Some(Op::Read(files, asker)), Filed::Read(contents)) => {
-                let is_sure = !contents.contains(&Err(DiskFault::Other));
-                let sound = files.into_iter().zip(contents).filter_map(|(file, read)| self.check(cx, file, read));
-                let sound = sound.collect();
-                if let Some((node, id)) = asker.filter(|_| is_sure) {
-                    cx.send(node, Message::Stripe(StripeMessage::Fetched(id, sound)));
-                }
-            }
             (Some(Op::SetAside(file)), Filed::Done) => {
                 self.remove(file).into_iter().for_each(|len| self.add(FileName { slot: SET_ASIDE, ..file }, len))
             }
@@ -180,14 +191,16 @@ impl ColdStore {
         }
     }
 
-    /// Gives the bytes if they are sound.
-    fn check(&mut self, cx: &mut Context, file: FileName, read: Result<Bytes, DiskFault>) -> Option<Bytes> {
-        let is_sound = |bytes: &Bytes| {
-            let own = StripeFragment::open(bytes).map(|fragment| fragment.file_name());
-            own.is_some_and(|own| own == file || FileName { slot: SET_ASIDE, ..own } == file)
-        };
-        match read {
-            Ok(bytes) if is_sound(&bytes) => return Some(bytes),
+    /// Gives the fragment if it is sound.
+    fn check(&mut self, cx: &mut Context, file: FileName, read: Result<Bytes, DiskFault>) -> Option<StripeFragment> {
+        let is_its =
+            |it: &StripeFragment| [it.file_name(), FileName { slot: SET_ASIDE, ..it.file_name() }].contains(&file);
+        match read.map(|bytes| StripeFragment::open(&bytes).filter(is_its)) {
+            Ok(Some(fragment)) => {
+                // The device has only failed for a while.
+                self.serial += u64::from(self.op.is_none() && self.damaged.remove(&file).is_some());
+                return Some(fragment);
+            }
             Err(DiskFault::Other | DiskFault::NoSpace) => {}
             _ if file.slot == SET_ASIDE || !self.is_sound(file) => {}
             _ => {
@@ -205,7 +218,11 @@ impl ColdStore {
         if std::mem::replace(&mut self.seat, seat) != seat {
             self.tidy_all();
         }
-        while self.op.is_none()
+        if self.is_listed {
+            self.begin_reads(cx);
+            self.scrub(cx);
+        }
+        if self.op.is_none()
             && let Some((op, file_op)) = self.next_op(cx)
         {
             self.op = Some(op);
@@ -234,28 +251,39 @@ impl ColdStore {
             *is_tried = true;
             return Some((Op::SetAside(file), FileOp::Rename(file, FileName { slot: SET_ASIDE, ..file })));
         }
-        if (self.to_put.is_empty() || !take(&mut self.has_read))
-            && let Some(read) = self.next_read(cx)
-        {
-            self.has_read = true;
-            return Some(read);
-        }
-        self.next_put(cx).or_else(|| self.next_scrub(cx))
+        self.next_put(cx)
     }
 
     fn next_list_us(&self, cx: &Context) -> Micros {
         cx.mono_us() + REVIEW_US + self.files.len() as Micros * LIST_US_PER_FILE
     }
 
-    fn next_read(&mut self, cx: &mut Context) -> Option<(Op, FileOp)> {
-        while let Some((node, id)) = self.to_read.pop_front() {
+    fn begin_reads(&mut self, cx: &mut Context) {
+        while let Some((node, wanted)) =
+            self.to_read.pop_front_if(|(_, it)| it.page.is_some() || self.reads.len() < READS_MAX)
+        {
             let Some((cluster, _)) = self.seat else { continue };
-            match Vec::from_iter(self.files_of(cluster, id)) {
-                files if files.is_empty() => cx.send(node, Message::Stripe(StripeMessage::Fetched(id, vec![]))),
-                files => return Some((Op::Read(files.clone(), Some((node, id))), FileOp::Read(files))),
+            let part = |file: FileName| match wanted.page {
+                Some(_) if file.slot == SET_ASIDE => None,
+                Some(place) => Some((file, Some(Columns::of(place, file.k).in_file(self.files[&file])?))),
+                None => Some((file, None)),
+            };
+            match Vec::from_iter(self.files_of(cluster, wanted.id).filter_map(part)) {
+                files if files.is_empty() => cx.send(node, Message::Stripe(StripeMessage::Fetched(wanted, vec![]))),
+                files => self.read(cx, files, Some((node, wanted))),
             }
         }
-        None
+    }
+
+    fn read(
+        &mut self,
+        cx: &mut Context,
+        files: Vec<(FileName, Option<Vec<Range<u64>>>)>,
+        asker: Option<(NodeId, Wanted)>,
+    ) {
+        let token = cx.token();
+        self.reads.insert(token, (files.iter().map(|&(file, _)| file).collect(), asker));
+        cx.output(Output::Disk(DiskOp::ReadFiles { token, files }));
     }
 
     fn next_put(&mut self, cx: &Context) -> Option<(Op, FileOp)> {
@@ -274,9 +302,12 @@ impl ColdStore {
         })
     }
 
-    fn next_scrub(&mut self, cx: &Context) -> Option<(Op, FileOp)> {
-        if cx.mono_us() < self.scrub_us || self.files.is_empty() {
-            return None;
+    fn scrub(&mut self, cx: &mut Context) {
+        if cx.mono_us() < self.scrub_us
+            || self.files.is_empty()
+            || self.reads.values().any(|(_, asker)| asker.is_none())
+        {
+            return;
         }
         let (mut batch, mut bytes) = (vec![], 0);
         for (&file, &len) in self.files.range((Bound::Excluded(self.scrubbed), Bound::Unbounded)).take(BATCH_FILES) {
@@ -289,7 +320,9 @@ impl ColdStore {
         self.scrubbed = batch.last().copied().unwrap_or_default();
         self.scrub_us =
             cx.mono_us() + if batch.is_empty() { LASTING_US } else { (bytes / SCRUB_BYTES_PER_US) as Micros };
-        (!batch.is_empty()).then(|| (Op::Read(batch.clone(), None), FileOp::Read(batch)))
+        if !batch.is_empty() {
+            self.read(cx, batch.into_iter().map(|file| (file, None)).collect(), None);
+        }
     }
 
     /// A node without files says nothing until it is asked.

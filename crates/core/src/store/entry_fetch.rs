@@ -4,7 +4,7 @@ use crate::context::Context;
 use crate::context::blob_cache::{BlobFetch, Lost};
 use crate::protocol::blob::Key;
 use crate::protocol::state::{Entry, Found};
-use crate::protocol::stripe::StripeId;
+use crate::protocol::stripe::Wanted;
 use bytes::Bytes;
 use std::collections::BTreeMap;
 
@@ -14,13 +14,13 @@ pub struct EntryFetch {
     keys: Vec<Key>,
     blob_fetch: BlobFetch,
     /// Each with its bytes, once it is here.
-    stripes: BTreeMap<StripeId, Option<Bytes>>,
+    stripes: BTreeMap<Wanted, Option<Bytes>>,
 }
 
 impl EntryFetch {
     pub fn new(entries: Vec<Entry>) -> Self {
         let blob_refs = Found::default().lacks(entries.iter().flat_map(Entry::places));
-        let stripes = entries.iter().filter_map(Entry::cold).map(|place| (place.stripe, None)).collect();
+        let stripes = entries.iter().filter_map(Entry::cold).map(|place| (place.with_its_stripe(), None)).collect();
         Self {
             entries,
             keys: blob_refs.iter().map(|it| it.key).collect(),
@@ -36,8 +36,8 @@ impl EntryFetch {
 
     /// Gives each entry's bytes with the hash that they are to have, once. Nothing has checked that yet.
     pub fn poll(&mut self, cx: &mut Context) -> Result<Option<Vec<(u128, Bytes)>>, Lost> {
-        for (&id, plain) in self.stripes.iter_mut().filter(|(_, plain)| plain.is_none()) {
-            *plain = cx.stripe_cache.poll(id, cx.now.mono_us)?;
+        for (&wanted, plain) in self.stripes.iter_mut().filter(|(_, plain)| plain.is_none()) {
+            *plain = cx.stripe_cache.poll(wanted, cx.now.mono_us)?;
         }
         if self.stripes.values().any(Option::is_none) {
             return Ok(None);
@@ -45,7 +45,7 @@ impl EntryFetch {
         let Some(contents) = self.blob_fetch.poll(&mut cx.blob_cache, cx.now.mono_us)? else { return Ok(None) };
         let found = Found { blobs: self.keys.iter().copied().zip(contents).collect(), ..Found::default() };
         let bytes = |entry: &Entry| match entry.cold() {
-            Some(place) => place.page(self.stripes[&place.stripe].as_ref()?),
+            Some(place) => place.page(self.stripes[&place.with_its_stripe()].as_ref()?),
             None => found.bytes(entry),
         };
         let read = |entry: &Entry| Some((u128::from_le_bytes(entry.hash()?), bytes(entry)?));

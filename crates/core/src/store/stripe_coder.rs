@@ -5,8 +5,8 @@
 use crate::context::Context;
 use crate::context::job::Task;
 use crate::protocol::message::Message;
-use crate::protocol::stripe::{CodeOrder, Digest, StripeId, StripeMessage};
-use crate::protocol::stripe_fragment::StripeFragment;
+use crate::protocol::stripe::{CodeOrder, Digest, StripeId, Wanted};
+use crate::protocol::stripe_fragment::{StripeFragment, StripeMessage};
 use crate::types::timeout::{LASTING_US, PROMISE};
 use crate::types::{Class, Micros, NodeId, Progress};
 use bytes::Bytes;
@@ -69,7 +69,10 @@ impl StripeCoder {
                 _ if cx.since(*since_us) > LASTING_US => return false,
                 None => return true,
                 Some(CodeOrder { pages: Some(digest), .. }) => planned(*digest).map(Source::Pages),
-                Some(CodeOrder { coding, .. }) => match cx.stripe_cache.poll_idly(coding.id, cx.now.mono_us) {
+                Some(CodeOrder { coding, .. }) => match cx
+                    .stripe_cache
+                    .poll_idly(Wanted { id: coding.id, len: coding.len, page: None }, cx.now.mono_us)
+                {
                     Ok(None) => return true,
                     found => found.ok().flatten().map(Source::Rebuilt),
                 },

@@ -1,11 +1,12 @@
 //! The folder `cold` within the data folder: one file for each fragment of a stripe.
 
-use super::{described, fault_of};
+use super::described;
 use bytes::Bytes;
 use rustix::fs::{Advice, fadvise};
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::ops::Range;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use wavefront_core::{FileName, FileOp, Filed};
 
@@ -26,9 +27,6 @@ impl ColdFolder {
         let outcome = match operation {
             FileOp::List => self.list().map(Filed::Listed),
             FileOp::Put(files) => self.put(&files).map(|()| Filed::Done),
-            FileOp::Read(names) => {
-                Ok(Filed::Read(names.iter().map(|&name| self.read(name).map_err(|error| fault_of(&error))).collect()))
-            }
             FileOp::Rename(from, to) => {
                 fs::rename(self.path_of(from), self.path_of(to)).and_then(|()| self.sync()).map(|()| Filed::Done)
             }
@@ -81,10 +79,20 @@ impl ColdFolder {
         self.sync()
     }
 
-    fn read(&self, name: FileName) -> io::Result<Bytes> {
+    /// All of it, or else these ranges end to end.
+    pub fn read(&self, name: FileName, ranges: Option<Vec<Range<u64>>>) -> io::Result<Bytes> {
         let (mut file, mut bytes) = (File::open(self.path_of(name))?, vec![]);
-        file.read_to_end(&mut bytes)?;
-        forget(&file);
+        let Some(ranges) = ranges else {
+            forget(&file);
+            file.read_to_end(&mut bytes)?;
+            forget(&file);
+            return Ok(bytes.into());
+        };
+        for range in ranges {
+            let start = bytes.len();
+            bytes.resize(start + (range.end - range.start) as usize, 0);
+            file.read_exact_at(&mut bytes[start..], range.start)?;
+        }
         Ok(bytes.into())
     }
 }
@@ -97,7 +105,6 @@ fn forget(file: &File) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use wavefront_core::DiskFault;
 
     #[test]
     fn files_are_listed_and_read_back_until_they_are_renamed_or_deleted() {
@@ -114,7 +121,7 @@ mod tests {
         assert_eq!(list(), [(a, 3), (b, 5)].into());
         cold.carry_out(FileOp::Rename(b, c));
         assert!(matches!(cold.carry_out(FileOp::Delete(vec![b, a])), Filed::Failed(_)));
-        let Filed::Read(contents) = cold.carry_out(FileOp::Read(vec![a, c])) else { panic!("no read") };
-        assert_eq!((contents, list()), (vec![Err(DiskFault::Missing), Ok("three".into())], [(c, 5)].into()));
+        assert_eq!((cold.read(a, None).unwrap_err().kind(), list()), (ErrorKind::NotFound, [(c, 5)].into()));
+        assert_eq!([None, Some(vec![3..5, 0..1])].map(|ranges| cold.read(c, ranges).unwrap()), ["three", "eet"]);
     }
 }

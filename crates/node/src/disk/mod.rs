@@ -1,4 +1,4 @@
-//! The disk's threads: one appends, one reads and deletes, and one keeps the cold files. So an append waits for nothing else.
+//! The disk's threads: one appends, one reads and deletes, and two write and read the cold files. So an append waits for nothing else.
 
 mod anchors;
 mod appender;
@@ -30,6 +30,7 @@ struct Append {
     may_use_reserve: bool,
 }
 
+type FileReads = Vec<(wavefront_core::FileName, Option<Vec<std::ops::Range<u64>>>)>;
 type Errand = Box<dyn FnOnce(&Folder) + Send>;
 
 /// Its queues hold only what the node has asked for and waits on.
@@ -38,6 +39,7 @@ pub struct Disk {
     mailbox: Arc<Mailbox>,
     appends: Sender<Append>,
     files: Sender<FileOp>,
+    file_reads: Sender<(u64, FileReads)>,
     errands: Option<Sender<Errand>>,
 }
 
@@ -57,7 +59,12 @@ impl Disk {
         let (cold, answers) = (ColdFolder::within(folder.path()), mailbox.clone());
         let files =
             serve("disk-cold", move |operation| answers.send(Message::Input(Input::Filed(cold.carry_out(operation)))))?;
-        Ok(Self { folder, mailbox, appends, files, errands: None })
+        let (cold, answers) = (ColdFolder::within(folder.path()), mailbox.clone());
+        let file_reads = serve("disk-cold-read", move |(token, files): (u64, FileReads)| {
+            let read = |(name, ranges)| cold.read(name, ranges).map_err(|error| fault_of(&error));
+            answers.send(Message::Input(Input::FilesRead { token, contents: files.into_iter().map(read).collect() }))
+        })?;
+        Ok(Self { folder, mailbox, appends, files, file_reads, errands: None })
     }
 
     /// Fails only if a thread cannot be started. The disk's own errors go to the node.
@@ -78,6 +85,7 @@ impl Disk {
                 }))
             }
             DiskOp::File(operation) => self.files.send(operation).map_err(io::Error::other),
+            DiskOp::ReadFiles { token, files } => self.file_reads.send((token, files)).map_err(io::Error::other),
             DiskOp::Measure => {
                 let mailbox = self.mailbox.clone();
                 self.run_errand(Box::new(move |folder| {

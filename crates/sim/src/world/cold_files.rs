@@ -7,6 +7,7 @@ use crate::random::Random;
 use bytes::Bytes;
 use rand::Rng;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use wavefront_core::{DiskError, DiskFault, FileName, FileOp, Filed, StripeFragment};
 
 #[derive(Clone, Default)]
@@ -47,13 +48,17 @@ impl ColdFiles {
         self.files.get(&name).is_some_and(|file| file.sound.is_some())
     }
 
-    /// How many bytes it reads or writes.
+    pub fn read(&self, name: FileName, ranges: Option<Vec<Range<u64>>>) -> Result<Bytes, DiskFault> {
+        let bytes = &self.files.get(&name).ok_or(DiskFault::Missing)?.bytes;
+        let Some(ranges) = ranges else { return Ok(bytes.clone()) };
+        let parts = ranges.into_iter().map(|range| bytes.get(range.start as usize..range.end as usize));
+        Ok(parts.collect::<Option<Vec<_>>>().ok_or(DiskFault::Missing)?.concat().into())
+    }
+
+    /// How many bytes it writes.
     pub fn size_of(&self, operation: &FileOp) -> u64 {
         match operation {
             FileOp::Put(files) => files.iter().map(|(_, bytes)| bytes.len() as u64).sum(),
-            FileOp::Read(names) => {
-                names.iter().filter_map(|name| self.files.get(name)).map(|it| it.bytes.len() as u64).sum()
-            }
             FileOp::List | FileOp::Rename(..) | FileOp::Delete(_) => 0,
         }
     }
@@ -65,13 +70,6 @@ impl ColdFiles {
             (operation @ FileOp::Put(_), Some(fault)) => {
                 self.abort(operation, random);
                 return failed(fault);
-            }
-            (FileOp::Read(names), _) => {
-                let read = |name| match fault {
-                    Some(DiskFault::Device) => Err(DiskFault::Device),
-                    _ => self.files.get(name).map(|file| file.bytes.clone()).ok_or(DiskFault::Missing),
-                };
-                return Filed::Read(names.iter().map(read).collect());
             }
             (_, Some(DiskFault::Device)) => return failed(DiskFault::Device),
             (FileOp::List, _) => {

@@ -386,7 +386,6 @@ impl World<'_> {
                 let size = machine.disk.cold.size_of(&operation);
                 self.stage.record(actor, Kind::Disk, [size, 2], || match &operation {
                     FileOp::Put(files) => format!("put: {} cold files, {size} bytes", files.len()),
-                    FileOp::Read(names) => format!("read: {} cold files, {size} bytes", names.len()),
                     other => format!("cold files: {other:?}"),
                 });
                 let files = if let FileOp::Put(files) = &operation { files.len() as u64 } else { 0 };
@@ -397,6 +396,17 @@ impl World<'_> {
                     }
                     Err(cause) => self.stage.violate(Promise::Running, format!("n{node} misused its disk: {cause}")),
                 }
+            }
+            DiskOp::ReadFiles { token, files } => {
+                let read = |(name, ranges)| match machine.condition.disk_failing {
+                    true => Err(DiskFault::Device),
+                    false => machine.disk.cold.read(name, ranges),
+                };
+                let contents = Vec::from_iter(files.into_iter().map(read));
+                let size = contents.iter().flatten().map(|bytes| bytes.len() as u64).sum();
+                self.stage.record(actor, Kind::Disk, [token, size], || format!("read: {size} bytes of cold files"));
+                let input = Input::FilesRead { token, contents };
+                self.stage.after(latency + size / self.scenario.machines.disk_mb_s, Due::Input { node, run, input });
             }
             DiskOp::Measure => {
                 let input = Input::Measured(Ok(machine.disk.measure()));

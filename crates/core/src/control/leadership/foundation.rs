@@ -93,7 +93,21 @@ impl Foundation {
         let view = View { term, leader: cx.me, up: roster.members.iter().map(|it| it.id).collect(), ..View::default() };
         let (roster, deposits) = (roster.into(), Deposits::new(blobs.clone()));
         let (invited, invite_us, blocks) = ([cx.me].into(), 0, vec![]);
-        Self { program, roster, clocks, past, checkpoint, blobs, deposits, told_us: cx.mono_us(), unnamed, invited, invite_us, view, blocks }
+        Self {
+            program,
+            roster,
+            clocks,
+            past,
+            checkpoint,
+            blobs,
+            deposits,
+            told_us: cx.mono_us(),
+            unnamed,
+            invited,
+            invite_us,
+            view,
+            blocks,
+        }
     }
 
     pub fn on_kept(&mut self, cx: &Context, from: NodeId, kept: Kept) {

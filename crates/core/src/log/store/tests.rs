@@ -132,7 +132,7 @@ impl Machine {
                 }
                 store.on_appended(cx, Ok(()));
             }
-            DiskOp::File(_) => unreachable!("the log has no cold files"),
+            DiskOp::File(_) | DiskOp::ReadFiles { .. } => unreachable!("the log has no cold files"),
             DiskOp::Read { token, ranges } => {
                 let fault = |at: DiskRange| {
                     let len = self.segments.get(&at.segment).map_or(0, Vec::len) as u64;
