@@ -69,8 +69,7 @@ impl Task for PlanStripes {
             place.map_or(page.is_sealed(), |place| live.contains_key(&place.stripe))
         };
         let due = Vec::from_iter(pages.into_iter().filter(is_due).map(|(page, _)| page));
-        let (bytes, stripe_bytes) =
-            (due.iter().map(|page| page.len()).sum::<usize>(), stripe_bytes.clamp(1, STRIPE_BYTES_MAX));
+        let (bytes, stripe_bytes) = (due.iter().map(|page| page.len()).sum::<usize>(), stripe_bytes.max(1));
         let freed: u64 = live.values().map(|(live, len)| len.saturating_sub(*live)).sum();
         if bytes == 0
             || (bytes + (freed as usize) < stripe_bytes / LEAST_PART && !live.keys().any(|id| lost.contains(id)))
@@ -78,7 +77,7 @@ impl Task for PlanStripes {
             return (vec![], stored);
         }
         // Neighbours in the state's order mostly expire together.
-        let (even_bytes, mut end) = (bytes.div_ceil(bytes.div_ceil(stripe_bytes)), 0);
+        let (even_bytes, mut end) = (bytes.div_ceil(bytes.div_ceil(stripe_bytes.min(STRIPE_BYTES_MAX))), 0);
         let numbered = Vec::from_iter(due.into_iter().map(|page| {
             end += page.len();
             ((end - page.len()) / even_bytes, page)

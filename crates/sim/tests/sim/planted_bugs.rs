@@ -13,6 +13,9 @@ fn betrays(bug: Bug, violation: &Violation) -> bool {
     match bug {
         Bug::StatesDiffer => violation.message.contains("saved different states"),
         Bug::OwedHistoryDeleted => violation.message.contains("deleted the waves"),
+        Bug::LackingNodesAreReplicas | Bug::StripesNotHandedOver | Bug::EarlierRunsHold | Bug::UnsavedCatalogSweeps => {
+            violation.promise == Promise::Durable
+        }
         Bug::NoRepair => violation.promise == Promise::Timely,
         // The log then names a parcel that no disk has, which stops the intake or leaves a hole in the history.
         Bug::BlobOfferedUnsaved if loses_history || violation.message.contains("no write was acknowledged") => true,
