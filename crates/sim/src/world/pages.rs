@@ -33,6 +33,8 @@ struct Cache {
 
 #[derive(Default)]
 pub(super) struct Reads {
+    /// The operating system has these at hand for the rest of the job.
+    pages: FxHashSet<u128>,
     misses: VecDeque<WantedPage>,
     disk_reads: u64,
     disk_bytes: u64,
@@ -141,9 +143,12 @@ impl PageStore for PageCache {
     fn read(&self, page: WantedPage) -> Result<Bytes, String> {
         let cache = &mut *self.0.borrow_mut();
         let bytes = cache.all.borrow().get(&page.hash).cloned().expect("some job has made the page");
+        if !cache.reads.pages.insert(page.hash) {
+            return Ok(bytes);
+        }
         if cache.memory.has(page.hash) || (cache.disk.has(page.hash) && cache.read_disk(&page, &bytes)) {
             cache.memory.put(page.hash, page.len);
-        } else if cache.reads.misses.iter().all(|missed| missed.hash != page.hash) {
+        } else {
             cache.reads.misses.push_back(page);
         }
         Ok(bytes)
