@@ -326,6 +326,17 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Archive"}
         default: {$ref: "#/components/responses/Refused"}
+    post:
+      operationId: backupAddingToEarlier
+      summary: The same without the chunks that earlier backups have, as `wavefront backup --adds-to` asks for it
+      x-role: Admin
+      requestBody:
+        description: The hashes of those chunks, 16 bytes each
+        content:
+          application/octet-stream: {}
+      responses:
+        "200": {$ref: "#/components/responses/Archive"}
+        default: {$ref: "#/components/responses/Refused"}
 
   /v1/status:
     get:

@@ -1,4 +1,4 @@
-"""A backup is read so slowly that its checkpoint leaves the history first, which is a second long here. The download breaks off.
+"""A backup is read so slowly that its checkpoint leaves the history first, which is a second long here. It must come whole all the same.
 
 With --control the history has its default length.
 """
