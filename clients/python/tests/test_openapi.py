@@ -39,7 +39,7 @@ def send_example(node, path, method, operation, **more):
         for parameter in parameters(operation, "query")
         if "example" in parameter
     }
-    body = operation["requestBody"]["content"]["application/json"]["example"] if "requestBody" in operation else None
+    body = operation.get("requestBody", {}).get("content", {}).get("application/json", {}).get("example")
     url = f"http://{node['http']}{path}?{urlencode(query | more)}"
     retries = urllib3.Retry(100, allowed_methods=None, status_forcelist=[429, 503], backoff_factor=0.1, backoff_max=1)
     return urllib3.request(method.upper(), url, json=body, preload_content=False, retries=retries)
