@@ -111,6 +111,10 @@ impl Chunk {
         }
     }
 
+    pub fn is_resident(&self) -> bool {
+        !matches!(&self.content, Content::Pageable(page) if page.resident().is_none())
+    }
+
     /// The content's pieces, if it is in memory.
     pub fn resident(&self) -> Option<Vec<Bytes>> {
         match &self.content {

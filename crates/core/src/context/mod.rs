@@ -134,8 +134,7 @@ impl Context {
 
     /// Sets a job to read the parts of a blob, unless they are in memory or it has done so.
     pub fn prepare_blob(&mut self, key: Key, parts: &[Chunk]) {
-        let is_cold = |part: &Chunk| part.is_pageable() && part.resident().is_none();
-        if !self.blob_loads.renew(key, self.now.mono_us) && parts.iter().any(is_cold) {
+        if !self.blob_loads.renew(key, self.now.mono_us) && !parts.iter().all(Chunk::is_resident) {
             let job = self.work(LoadBlob(parts.to_vec()));
             self.blob_loads.begin(key, job, self.now.mono_us);
         }

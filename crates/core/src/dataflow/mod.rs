@@ -107,7 +107,7 @@ impl Cells {
             }
             // It could not give a runner that starts from the new leader's checkpoint the frames since, or find its pages.
             let is_ahead = old.is_none_or(|old| old.view.term != new.view.term)
-                && runner.base.max(runner.pages.evicted_through) > new.view.first_checkpoint;
+                && runner.base.max(runner.pages.evicted_for) > new.view.first_checkpoint;
             !assigned.contains(cell) || is_ahead || !(is_on_course || crate::types::planted!(cx, NoRollback))
         }));
         dropped.into_iter().for_each(|(_, runner)| discard(cx, runner));
@@ -172,7 +172,7 @@ impl Cells {
             );
             self.remember_progress();
             let computed_before = self.computed.get(&(cluster_state.view.epoch, cell)).copied().unwrap_or(0);
-            let chunks = self.spare.values().flat_map(|saved| &saved.chunks).filter(|it| !it.is_pageable());
+            let chunks = self.spare.values().flat_map(|saved| &saved.chunks).filter(|it| it.is_resident());
             let at_hand = Found { chunks: chunks.map(|it| (hash_of(it), it.clone())).collect(), ..Found::default() };
             let mut runner = CellRunner::new(cx, cluster_state, seed, at_hand, computed_before);
             runner.twins.emitted = self.emitted.remove(&cell).unwrap_or_default();
@@ -278,7 +278,7 @@ impl Cells {
     /// Comes before [`Self::on_ran`].
     pub fn on_new_pages(&mut self, job: JobId, pages: Vec<NewPage>) {
         if let Some(runner) = self.runners.values_mut().find(|runner| runner.has_job(job)) {
-            runner.pages.push(runner.taken, pages);
+            runner.pages.new.push(runner.taken, pages);
         }
     }
 

@@ -15,15 +15,17 @@ const WORK_NS_PER_PAGE: u64 = 100;
 const WARM_BYTES: usize = 1 << 20;
 const LACKING_MAX: usize = 16 << 10;
 
-/// The pages that one runner has made, and has in memory.
-pub struct NewPages {
+/// The pages that a runner or a replay has made and has in memory, each with a wave by which it was made.
+#[derive(Default)]
+pub struct NewPages(VecDeque<(Wave, Vec<NewPage>)>);
+
+pub struct RunnerPages {
+    pub new: NewPages,
     home: Arc<Home>,
     /// Whether it has started with any, or has evicted any since,
     pub has_any: bool,
-    /// and the last wave by which one of the latter was made.
-    pub evicted_through: Wave,
-    /// Each with a wave by which they were made.
-    made: VecDeque<(Wave, Vec<NewPage>)>,
+    /// and the last checkpoint for which it did so.
+    pub evicted_for: Wave,
 }
 
 pub struct PageOut(Vec<NewPage>, Arc<dyn ChunkSource>);
@@ -45,23 +47,31 @@ impl Task for PageOut {
 }
 
 impl NewPages {
-    pub fn new(home: Arc<Home>) -> Self {
-        Self { home, has_any: false, evicted_through: 0, made: VecDeque::new() }
+    pub fn push(&mut self, wave: Wave, pages: Vec<NewPage>) {
+        self.0.extend((!pages.is_empty()).then_some((wave, pages)));
     }
 
-    pub fn push(&mut self, wave: Wave, pages: Vec<NewPage>) {
-        self.made.extend((!pages.is_empty()).then_some((wave, pages)));
+    pub fn has_any_by(&self, wave: Wave) -> bool {
+        self.0.front().is_some_and(|&(first, _)| first <= wave)
     }
 
     /// A page that was made by the wave of a checkpoint, and is alive after it, is in it.
-    pub fn page_out(&mut self, cx: &mut Context, checkpoint: Wave) {
-        let saved = self.made.drain(..self.made.partition_point(|&(wave, _)| wave <= checkpoint));
-        let pages =
-            Vec::from_iter(saved.inspect(|&(wave, _)| self.evicted_through = wave).flat_map(|(_, pages)| pages));
-        if !pages.is_empty() {
-            self.has_any = true;
+    pub fn page_out(&mut self, checkpoint: Wave, home: Arc<Home>) -> PageOut {
+        let saved = self.0.drain(..self.0.partition_point(|&(wave, _)| wave <= checkpoint));
+        PageOut(saved.flat_map(|(_, pages)| pages).collect(), home)
+    }
+}
+
+impl RunnerPages {
+    pub fn new(home: Arc<Home>) -> Self {
+        Self { new: NewPages::default(), home, has_any: false, evicted_for: 0 }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, checkpoint: Wave) {
+        if self.new.has_any_by(checkpoint) {
+            (self.has_any, self.evicted_for) = (true, checkpoint);
             cx.debug("paged_out", String::new());
-            cx.work(PageOut(pages, self.home.clone()));
+            cx.work(self.new.page_out(checkpoint, self.home.clone()));
         }
     }
 }
@@ -95,7 +105,7 @@ impl Task for Survey {
         for saved in &self.0 {
             let pages = saved.pages().filter(|page| live.insert(page.hash()));
             let pages = pages.inspect(|page| found.bytes += page.len() as u64);
-            let lacking = Vec::from_iter(pages.filter(|page| page.resident().is_none() && !store.has(page.hash())));
+            let lacking = Vec::from_iter(pages.filter(|page| !page.is_resident() && !store.has(page.hash())));
             found.lacking_bytes += lacking.iter().map(|page| page.len() as u64).sum::<u64>();
             found.lacking.extend(lacking[lacking.len().saturating_sub(share)..].iter().copied().cloned());
         }

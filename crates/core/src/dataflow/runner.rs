@@ -5,7 +5,7 @@ use super::deduplicator::Answers;
 use super::extracts::Orders;
 use super::inlet::Inlet;
 use super::outlet::{Outlet, Want};
-use super::paging::NewPages;
+use super::paging::RunnerPages;
 use super::run::{CellBody, Ran, Run};
 use super::shares;
 use super::snapshots::Snapshots;
@@ -52,7 +52,7 @@ pub struct CellRunner {
     /// When it last began to fetch batches.
     sought_us: Micros,
     pub checkpoint_writer: CheckpointWriter,
-    pub pages: NewPages,
+    pub pages: RunnerPages,
     has_lost_page: bool,
     /// They hold up checkpoints until the leader has put them in quarantine.
     unsaved: Unsaved,
@@ -109,7 +109,7 @@ impl CellRunner {
             patient_through,
             time: WaveTime { time_ms, clocks: None, outage_ms: 0 },
             checkpoint_writer: CheckpointWriter::new(id, base),
-            pages: NewPages::new(home),
+            pages: RunnerPages::new(home),
             has_lost_page: false,
             unsaved: vec![],
             state: State::Seeding(stored, fetch.into()),
@@ -363,7 +363,7 @@ impl CellRunner {
     pub fn tick(&mut self, cx: &mut Context, cluster_state: &ClusterState, history_bytes: usize) {
         self.checkpoint_writer.send(cx, cluster_state, false);
         self.orders.tick(cx);
-        self.pages.page_out(cx, cluster_state.marks.checkpoint);
+        self.pages.tick(cx, cluster_state.marks.checkpoint);
         // Deduplicators wait for nothing but the log, so one that is waves behind most others has failed.
         let is_deduplicator = |inlet: &Inlet| inlet.stream.producer >= Producer::Cell(cluster_state.deduplicator(0));
         let mut reached: Vec<_> =

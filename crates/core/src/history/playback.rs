@@ -3,7 +3,10 @@
 pub use super::evaluator::{Bench, Evaluator};
 
 use super::evaluator::{States, cone};
+use crate::context::job::Task;
+use crate::context::pages::Home;
 use crate::dataflow::deduplicator::Deduplicator;
+use crate::dataflow::paging::NewPages;
 use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::protocol::Selection;
@@ -11,10 +14,10 @@ use crate::protocol::block::Block;
 use crate::protocol::bookmark::Bookmark;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::state::{CellState, Found, Reach};
-use crate::types::{Invariant, Wave, holds};
+use crate::types::{Invariant, Progress, Wave, holds};
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
-use wavefront_graph::{Kinds, SignalId, WaveTime};
+use wavefront_graph::{Kinds, NewPage, SignalId, WaveTime};
 
 pub struct Playback {
     bookmark: Bookmark,
@@ -34,6 +37,8 @@ pub struct Playback {
     is_supplied: bool,
     /// It goes no further until it is given the blobs of these.
     awaited: Vec<CellState>,
+    /// On a node, they leave memory as it passes the checkpoints that have them.
+    new_pages: NewPages,
 }
 
 /// Which signals must have values.
@@ -123,6 +128,7 @@ impl Playback {
             found,
             is_supplied: false,
             awaited,
+            new_pages: NewPages::default(),
         }
     }
 
@@ -138,6 +144,10 @@ impl Playback {
 
     pub fn supply(&mut self, found: Found) {
         (self.found, self.is_supplied) = (found, true);
+    }
+
+    pub fn on_new_pages(&mut self, pages: Vec<NewPage>) {
+        self.new_pages.push(self.state.as_ref().map_or(self.bookmark.wave, |state| state.wave), pages);
     }
 
     /// Takes the next blocks. Those up to the checkpoint's wave count only for their blobs.
@@ -205,7 +215,8 @@ impl Playback {
         let Some(last) = block.chunk.as_ref().filter(|it| it.is_last && it.checkpoint > self.bookmark.wave) else {
             return Ok(());
         };
-        if !(last.is_change || self.reads_checkpoints || !self.found.blobs.is_empty()) {
+        let has_pages = self.new_pages.has_any_by(last.checkpoint);
+        if !(last.is_change || self.reads_checkpoints || !self.found.blobs.is_empty() || has_pages) {
             return Ok(());
         }
         let (checkpoint, program) =
@@ -216,6 +227,11 @@ impl Playback {
         } else if self.reads_checkpoints {
             let recorded = self.read(&checkpoint, &program, &self.scope.owned(&program))?;
             self.state.as_mut().expect("it has begun").recorded = recorded;
+        } else if has_pages {
+            let cells = cells_around(&program, &self.scope.owned(&program));
+            let states = cells.into_iter().filter_map(|cell| checkpoint.cells.get(cell as usize)).cloned().collect();
+            let home = Home { states, wave: checkpoint.wave, cell: None };
+            self.new_pages.page_out(checkpoint.wave, home.into()).run(&Progress::default(), &mut 0);
         }
         Ok(())
     }

@@ -184,7 +184,7 @@ fn refusal(cx: &mut Context, cluster_state: &ClusterState, after: Wave, awaited:
 }
 
 impl Subject {
-    fn playback(&mut self) -> Option<&mut Playback> {
+    pub fn playback(&mut self) -> Option<&mut Playback> {
         match self {
             Self::Frames(FrameReplay { playback, .. })
             | Self::Explain(Explainer { playback, .. })

@@ -76,7 +76,10 @@ impl Node {
             self.cells.extracts.on_made(cx, job, page);
         } else if let Some(filled) = done.take::<FillTransfer>() {
             self.cells.transfers.on_filled(cx, job, filled);
-        } else if let Some(replayed) = done.take::<ReplayStep>() {
+        } else if let Some(mut replayed) = done.take::<ReplayStep>() {
+            if let Some(playback) = replayed.as_mut().ok().and_then(|(subject, _)| subject.playback()) {
+                playback.on_new_pages(done.new_pages);
+            }
             self.on_replayed(job, replayed);
         } else if let Some((epoch, program)) = done.take::<Unpack>() {
             match self.follower.on_unpacked(cx, epoch, program) {

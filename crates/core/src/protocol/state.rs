@@ -296,9 +296,11 @@ impl Found {
             return self.bytes(entry).map(new).ok_or(Unread::Damaged);
         };
         match (self.chunks.get(&hash), &self.home) {
-            (_, Some(home)) if entry.is_page() => {
-                Ok(Chunk::by_reference(u128::from_le_bytes(hash), entry.len(), home.clone()))
-            }
+            // One at hand may be evicted to another home.
+            (at_hand, Some(home)) if entry.is_page() => Ok(match at_hand.and_then(Chunk::resident).as_deref() {
+                Some([bytes]) => new(bytes.clone()),
+                _ => Chunk::by_reference(u128::from_le_bytes(hash), entry.len(), home.clone()),
+            }),
             (Some(chunk), _) if chunk.is_pageable() == entry.is_page() => Ok(chunk.clone()),
             (Some(chunk), _) => Ok(new(chunk.bytes())),
             (None, _) => Some(new(self.join(entry.places())?)).filter(|it| hash_of(it) == hash).ok_or(Unread::Damaged),

@@ -12,6 +12,7 @@ mod keyed;
 #[expect(clippy::disallowed_types, reason = "it times the store")]
 mod measure;
 mod page;
+mod page_list;
 mod run;
 mod series;
 mod straddlers;

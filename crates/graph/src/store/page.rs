@@ -110,6 +110,10 @@ impl SealedPage {
         Self { chunk, first: (first.key, first.time_ms), last: (last.first.key, last.last_ms()) }
     }
 
+    pub fn of(chunk: Chunk, [first, last]: [(u64, u64); 2]) -> Self {
+        Self { chunk, first, last }
+    }
+
     pub fn open(&self) -> PageReader {
         PageReader::new(self.chunk.bytes()).expect("a chunk is known by its hash, so it is the page that was written")
     }

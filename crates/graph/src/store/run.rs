@@ -2,6 +2,7 @@
 
 use super::datum::{Datum, Direction, Place};
 use super::page::{PageReader, SealedPage};
+use super::page_list::PageList;
 use super::stretch::{self, Stretch};
 use crate::chunk::chunk_bytes;
 use serde::{Deserialize, Serialize};
@@ -10,7 +11,7 @@ use std::ops::Range;
 /// Data in order of key and time.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct SortedRun {
-    pages: Vec<SealedPage>,
+    pages: PageList,
     pub len: u64,
     /// The least and the greatest time.
     pub first_ms: u64,
@@ -19,7 +20,7 @@ pub(super) struct SortedRun {
 
 impl SortedRun {
     pub fn new(data: &[Stretch]) -> Self {
-        let mut run = Self { pages: Vec::with_capacity(1), ..Self::default() };
+        let mut run = Self::default();
         run.extend(data);
         run
     }
