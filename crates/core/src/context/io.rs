@@ -47,6 +47,8 @@ pub enum Input {
     PageWanted {
         token: u64,
         page: WantedPage,
+        /// For the page's neighbours too.
+        has_room: bool,
     },
     /// An author's code ran out of time or crashed. Its job must never be reported done.
     Stuck {
@@ -82,7 +84,7 @@ pub enum Output {
     Disk(DiskOp),
     /// To be run off the node's thread. Jobs are independent of each other.
     Work(Job),
-    /// The page that was wanted and its neighbours, each with the hash that the driver is to check. Or why not.
+    /// The page that was wanted and maybe its neighbours, each with the hash that the driver is to check. Or why not.
     Pages {
         token: u64,
         pages: Result<Vec<(u128, Bytes)>, String>,

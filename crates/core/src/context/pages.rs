@@ -5,7 +5,7 @@
 
 use crate::program::plan::CellId;
 use crate::protocol::state::CellState;
-use crate::types::Wave;
+use crate::types::{Micros, Wave};
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use std::cell::RefCell;
@@ -13,6 +13,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use wavefront_graph::ChunkSource;
 use xxhash_rust::xxh3::xxh3_128;
+
+/// A driver whose disk has not given it a page by then does without that disk until it answers.
+pub const DISK_PATIENCE_US: Micros = 200_000;
 
 /// A driver's copies of pages. It is only a cache, and may lose any.
 pub trait PageStore {
@@ -27,7 +30,7 @@ pub trait PageStore {
     fn has_room(&self) -> bool;
 
     /// Tells it the pages of the cells that run here. It may drop the others.
-    fn retain(&self, live: &FxHashSet<u128>);
+    fn retain(&self, live: FxHashSet<u128>);
 }
 
 #[derive(Clone)]

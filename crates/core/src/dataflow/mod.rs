@@ -172,7 +172,7 @@ impl Cells {
             );
             self.remember_progress();
             let computed_before = self.computed.get(&(cluster_state.view.epoch, cell)).copied().unwrap_or(0);
-            let chunks = self.spare.values().flat_map(|saved| &saved.chunks).filter(|it| it.is_resident());
+            let chunks = self.spare.values().flat_map(|saved| &saved.chunks);
             let at_hand = Found { chunks: chunks.map(|it| (hash_of(it), it.clone())).collect(), ..Found::default() };
             let mut runner = CellRunner::new(cx, cluster_state, seed, at_hand, computed_before);
             runner.twins.emitted = self.emitted.remove(&cell).unwrap_or_default();

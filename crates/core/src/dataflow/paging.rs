@@ -110,7 +110,7 @@ impl Task for Survey {
             found.lacking.extend(lacking[lacking.len().saturating_sub(share)..].iter().copied().cloned());
         }
         *work_ns += WORK_NS_PER_PAGE * live.len() as u64;
-        store.retain(&live);
+        store.retain(live);
         found
     }
 }

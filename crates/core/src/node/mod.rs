@@ -154,7 +154,7 @@ impl Node {
                 }
             }
             Input::Done(done) => self.on_done(done),
-            Input::PageWanted { token, page } => self.page_fetches.on_wanted(&self.cx, token, page),
+            Input::PageWanted { token, page, has_room } => self.page_fetches.on_wanted(&self.cx, token, page, has_room),
             Input::Stuck { job, reactor, key, wave, cause } => {
                 // The job may be of an earlier program.
                 let cluster_state = self.follower.cluster_state.as_ref().filter(|_| self.cells.has_job(job));

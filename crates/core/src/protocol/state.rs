@@ -78,6 +78,8 @@ pub struct Found {
     pub chunks: FxHashMap<Hash, Chunk>,
     /// With one, pages are not looked for either, but opened by reference to it.
     pub home: Option<Arc<dyn ChunkSource>>,
+    /// The next waves will likely read a state's newest pages, so this much of their blobs is looked for all the same.
+    pub page_bytes: usize,
 }
 
 /// How much of a state is wanted.
@@ -156,7 +158,8 @@ impl CellState {
             _ if !self.has_blobs() => vec![],
             Err(Unread::Missing(blob_refs)) => blob_refs,
             Ok(head) if reach == Reach::Chunks => {
-                found.lacks(head.chunks.iter().filter(|entry| !found.has(entry)).flat_map(Entry::places))
+                let hot = head.chunks.iter().filter(|entry| !found.has(entry)).flat_map(Entry::places);
+                found.lacks(hot.chain(found.newest_pages(&head)))
             }
             Ok(_) | Err(Unread::Damaged) => vec![],
         }
@@ -290,17 +293,31 @@ impl Found {
         entry.hash().is_none_or(|hash| self.chunks.contains_key(&hash)) || (entry.is_page() && self.home.is_some())
     }
 
+    fn newest_pages<'a>(&self, head: &'a Head) -> impl Iterator<Item = &'a Place> {
+        let pages = head.chunks.iter().filter(|entry| entry.is_page()).flat_map(Entry::places);
+        let lacking = pages.filter(|place| !self.chunks.contains_key(&place.hash));
+        let mut room = Some(self.page_bytes);
+        let blobs = BTreeMap::from_iter(lacking.map(|place| (place.blob, place))).into_values().rev();
+        blobs.take_while(move |place| {
+            room = room.and_then(|room| room.checked_sub(place.blob_len as usize));
+            room.is_some()
+        })
+    }
+
     fn open(&self, entry: &Entry) -> Result<Chunk, Unread> {
         let new = if entry.is_page() { Chunk::pageable } else { Chunk::new };
         let Some(hash) = entry.hash() else {
             return self.bytes(entry).map(new).ok_or(Unread::Damaged);
         };
-        match (self.chunks.get(&hash), &self.home) {
+        let is_fetched = entry.places().first().is_some_and(|place| self.blobs.contains_key(&place.blob));
+        match (self.chunks.get(&hash).filter(|_| !(entry.is_page() && is_fetched)), &self.home) {
             // One at hand may be evicted to another home.
-            (at_hand, Some(home)) if entry.is_page() => Ok(match at_hand.and_then(Chunk::resident).as_deref() {
-                Some([bytes]) => new(bytes.clone()),
-                _ => Chunk::by_reference(u128::from_le_bytes(hash), entry.len(), home.clone()),
-            }),
+            (at_hand, Some(home)) if entry.is_page() && !is_fetched => {
+                Ok(match at_hand.and_then(Chunk::resident).as_deref() {
+                    Some([bytes]) => new(bytes.clone()),
+                    _ => Chunk::by_reference(u128::from_le_bytes(hash), entry.len(), home.clone()),
+                })
+            }
             (Some(chunk), _) if chunk.is_pageable() == entry.is_page() => Ok(chunk.clone()),
             (Some(chunk), _) => Ok(new(chunk.bytes())),
             (None, _) => Some(new(self.join(entry.places())?)).filter(|it| hash_of(it) == hash).ok_or(Unread::Damaged),

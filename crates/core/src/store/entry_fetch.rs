@@ -29,6 +29,16 @@ impl EntryFetch {
         }
     }
 
+    /// Of a stripe it then reads only this page. That is quicker, and may fail where the whole stripe can be had.
+    pub fn alone(entry: Entry) -> Self {
+        let stripes = entry.cold().map(|place| (place.alone(), None)).into_iter().collect();
+        Self { stripes, ..Self::new(vec![entry]) }
+    }
+
+    pub fn is_alone(&self) -> bool {
+        self.stripes.keys().any(|wanted| wanted.page.is_some())
+    }
+
     /// The blob that it waits for.
     pub fn awaited(&self) -> Option<Key> {
         self.keys.get(self.blob_fetch.found()).copied()
@@ -45,6 +55,7 @@ impl EntryFetch {
         let Some(contents) = self.blob_fetch.poll(&mut cx.blob_cache, cx.now.mono_us)? else { return Ok(None) };
         let found = Found { blobs: self.keys.iter().copied().zip(contents).collect(), ..Found::default() };
         let bytes = |entry: &Entry| match entry.cold() {
+            Some(place) if let Some(page) = self.stripes.get(&place.alone()) => page.clone(),
             Some(place) => place.page(self.stripes[&place.with_its_stripe()].as_ref()?),
             None => found.bytes(entry),
         };

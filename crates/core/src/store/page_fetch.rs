@@ -10,12 +10,17 @@ use crate::context::pages::{Home, WantedPage};
 use crate::context::{Context, Output};
 use crate::protocol::message::{FollowerMessage, Seed};
 use crate::protocol::state::{CellState, Entry, Found, Hash, Reach};
+use crate::protocol::stripe::StripeId;
 use crate::protocol::view::ClusterState;
 use crate::types::timeout::{LASTING_US, OPERATION_US, RETRY};
 use crate::types::{Micros, Wave};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
 use std::sync::Arc;
+
+/// So many misses in one stripe each fetch only their page. Further ones suggest that the others will be read too.
+const LONE_MISSES_MAX: u32 = 2;
 
 #[derive(Default)]
 pub struct PageFetches {
@@ -26,8 +31,12 @@ pub struct PageFetches {
 struct Search {
     token: u64,
     page: WantedPage,
+    /// Whether the driver has room for its neighbours,
+    has_room: bool,
+    /// and whether the page has been sought without them.
+    was_alone: bool,
     began_us: Micros,
-    /// Of the page and its neighbours, with the checkpoint that tells their places.
+    /// With the checkpoint that tells their places.
     fetch: Option<(EntryFetch, Wave)>,
 }
 
@@ -38,6 +47,7 @@ struct Directory {
     states: Vec<CellState>,
     wave: Wave,
     listing: Listing,
+    misses: BTreeMap<StripeId, u32>,
     /// When it asked the leader for the answer that it waits for, first and last, and for the one that it has.
     asking_us: Option<(Micros, Micros)>,
     asked_us: Option<Micros>,
@@ -55,8 +65,8 @@ enum Listing {
 type Step<T> = Result<Option<T>, &'static str>;
 
 impl PageFetches {
-    pub fn on_wanted(&mut self, cx: &Context, token: u64, page: WantedPage) {
-        self.searches.push(Search { token, page, began_us: cx.mono_us(), fetch: None });
+    pub fn on_wanted(&mut self, cx: &Context, token: u64, page: WantedPage, has_room: bool) {
+        self.searches.push(Search { token, page, has_room, was_alone: false, began_us: cx.mono_us(), fetch: None });
     }
 
     pub fn on_latest(&mut self, latest: &Seed) {
@@ -106,11 +116,15 @@ impl Search {
     ) -> Step<Vec<(u128, Bytes)>> {
         if self.fetch.is_none() {
             let entries = directory.find(cx, cluster_state, self.page.hash.to_le_bytes(), self.began_us)?;
-            self.fetch = entries.map(|entries| (EntryFetch::new(entries), directory.wave));
+            self.fetch = entries.map(|entries| (self.begin(entries, directory), directory.wave));
         }
         let Some((fetch, wave)) = &mut self.fetch else { return Ok(None) };
         match fetch.poll(cx) {
             Ok(pages) => Ok(pages),
+            Err(_) if fetch.is_alone() => {
+                self.fetch = None;
+                self.step(cx, cluster_state, directory)
+            }
             Err(lost) => {
                 let wave = *wave;
                 self.fetch.take_if(|_| directory.is_outdated(cluster_state, wave));
@@ -118,12 +132,37 @@ impl Search {
             }
         }
     }
+
+    /// The entries are those of the page's container.
+    fn begin(&mut self, mut entries: Vec<Entry>, directory: &mut Directory) -> EntryFetch {
+        let is_own = |entry: &Entry| entry.hash() == Some(self.page.hash.to_le_bytes());
+        let own = entries.iter().find(|entry| is_own(entry)).expect("its container has it").clone();
+        if let Some(place) = own.cold().filter(|_| !self.was_alone) {
+            let misses = directory.misses.entry(place.stripe).or_default();
+            *misses += u32::from(self.has_room);
+            if !self.has_room || *misses <= LONE_MISSES_MAX {
+                self.was_alone = true;
+                return EntryFetch::alone(own);
+            }
+        }
+        entries.retain(|entry| self.has_room || is_own(entry));
+        EntryFetch::new(entries)
+    }
 }
 
 impl Directory {
     fn new(home: Arc<Home>) -> Self {
         let (states, wave) = (home.states.clone(), home.wave);
-        Self { home, states, wave, listing: Listing::Unread, asking_us: None, asked_us: None, used_us: 0 }
+        Self {
+            home,
+            states,
+            wave,
+            listing: Listing::Unread,
+            misses: BTreeMap::new(),
+            asking_us: None,
+            asked_us: None,
+            used_us: 0,
+        }
     }
 
     /// The entries of the page's container. Only an answer that was asked for since that time proves that it has none.

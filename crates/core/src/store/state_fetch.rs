@@ -9,6 +9,9 @@ use crate::types::Micros;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+/// So much of `page_memory_bytes` is fetched with the hot state, which spares the first waves several round trips.
+const NEWEST_PAGES_PART: u64 = 8;
+
 pub struct StateFetch {
     /// Those that may still lead to more blobs.
     states: Vec<CellState>,
@@ -28,9 +31,10 @@ impl StateFetch {
         Self { states, reach, found, keys, blob_fetch, advanced_us: cx.mono_us(), is_lost: false }
     }
 
-    /// For all of the home's states but their pages, which are then opened by reference.
+    /// For all of the home's states but their older pages, which are then opened by reference.
     pub fn hot(cx: &Context, home: Arc<Home>, found: Found) -> Self {
-        Self::new(cx, home.states.clone(), Reach::Chunks, Found { home: Some(home), ..found })
+        let page_bytes = (cx.settings.page_memory_bytes / NEWEST_PAGES_PART) as usize / home.states.len().max(1);
+        Self::new(cx, home.states.clone(), Reach::Chunks, Found { home: Some(home), page_bytes, ..found })
     }
 
     /// Gives all that it takes to read them, once.

@@ -93,6 +93,10 @@ impl PageFiles {
         self.index.lock().files.contains_key(&hash)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.index.lock().files.is_empty()
+    }
+
     pub fn has_room(&self) -> bool {
         let index = self.index.lock();
         !index.is_failing && index.bytes < index.limit - index.limit.div_ceil(TRIMMED_PART / 2)

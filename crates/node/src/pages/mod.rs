@@ -10,13 +10,19 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
-use wavefront_core::{Input, PageStore, WantedPage};
+use std::sync::{Arc, OnceLock, Weak, mpsc};
+use std::time::Duration;
+use wavefront_core::{DISK_PATIENCE_US, Input, PageStore, WantedPage};
 use xxhash_rust::xxh3::xxh3_128;
 
 const USUAL_PAGE_BYTES: u64 = 32 << 10;
+const DISK_THREADS: usize = 4;
+/// The first is for what a wave may wait for.
+const READ_PATIENCE: Duration = Duration::from_micros(DISK_PATIENCE_US);
+const WRITE_PATIENCE: Duration = Duration::from_secs(5);
 
 type Fetched = Result<Vec<(u128, Bytes)>, String>;
 
@@ -27,6 +33,9 @@ pub struct Pages(Arc<Shared>);
 struct Shared {
     memory: Cache<u128, Bytes, ByLen>,
     files: Arc<PageFiles>,
+    /// They start with the first page. The work that the disk is late with holds the other.
+    disk_threads: OnceLock<Option<ThreadPool>>,
+    overdue: Mutex<Weak<()>>,
     mailbox: Arc<Mailbox>,
     /// The jobs that wait for the node, by token.
     askers: Mutex<FxHashMap<u64, mpsc::SyncSender<Fetched>>>,
@@ -45,7 +54,8 @@ impl Weighter<u128, Bytes> for ByLen {
 impl Pages {
     pub fn new(memory_bytes: u64, files: Arc<PageFiles>, mailbox: Arc<Mailbox>) -> Self {
         let memory = Cache::with_weighter((memory_bytes / USUAL_PAGE_BYTES).max(1) as usize, memory_bytes, ByLen);
-        Self(Arc::new(Shared { memory, files, mailbox, askers: Mutex::default(), tokens: 0.into() }))
+        let (disk_threads, overdue, askers, tokens) = Default::default();
+        Self(Arc::new(Shared { memory, files, disk_threads, overdue, mailbox, askers, tokens }))
     }
 
     pub fn on_fetched(&self, token: u64, pages: Fetched) {
@@ -54,37 +64,59 @@ impl Pages {
 }
 
 impl Shared {
-    /// Its neighbours are likely to be read next, and go to the disk.
+    fn is_disk_late(&self) -> bool {
+        self.overdue.lock().strong_count() > 0
+    }
+
+    /// Gives up on a disk that takes longer, and leaves it alone until it has done that work.
+    fn on_disk<T: Send + 'static>(
+        &self,
+        patience: Duration,
+        work: impl FnOnce(&PageFiles) -> T + Send + 'static,
+    ) -> Option<T> {
+        let threads = ThreadPoolBuilder::new().num_threads(DISK_THREADS).thread_name(|_| "disk-pages".into());
+        let threads =
+            self.disk_threads.get_or_init(|| threads.build().ok()).as_ref().filter(|_| !self.is_disk_late())?;
+        let (files, under_way, (sender, outcome)) = (self.files.clone(), Arc::new(()), mpsc::sync_channel(1));
+        let overdue = Arc::downgrade(&under_way);
+        threads.spawn(move || _ = (sender.send(work(&files)), under_way));
+        outcome.recv_timeout(patience).inspect_err(|_| *self.overdue.lock() = overdue).ok()
+    }
+
+    fn read(&self, page: &WantedPage) -> Result<Bytes, String> {
+        let own = page.clone();
+        let read = || self.on_disk(READ_PATIENCE, move |files| files.read(own.hash, |bytes| own.is(bytes)))?;
+        self.files.has(page.hash).then(read).flatten().map_or_else(|| self.fetch(page), Ok)
+    }
+
     fn fetch(&self, page: &WantedPage) -> Result<Bytes, String> {
         let (token, (asker, answer)) = (self.tokens.fetch_add(1, Relaxed), mpsc::sync_channel(1));
         self.askers.lock().insert(token, asker);
-        self.mailbox.send(Message::Input(Input::PageWanted { token, page: page.clone() }));
+        self.mailbox.send(Message::Input(Input::PageWanted { token, page: page.clone(), has_room: self.has_room() }));
         let mut pages = answer.recv().map_err(|_| "the node has stopped")??;
         pages.retain(|(hash, bytes)| xxh3_128(bytes) == *hash);
-        for (hash, bytes) in &pages {
-            if !self.files.keep(*hash, bytes) {
-                self.memory.insert(*hash, bytes.clone());
-            }
-        }
-        let own = pages.into_iter().find(|&(hash, _)| hash == page.hash);
-        own.map(|(_, bytes)| bytes).ok_or_else(|| "a page of readings came damaged".into())
+        let own = pages.iter().find(|&&(hash, _)| hash == page.hash).map(|(_, bytes)| bytes.clone());
+        self.on_disk(READ_PATIENCE, move |files| pages.iter().for_each(|(hash, bytes)| _ = files.keep(*hash, bytes)));
+        own.ok_or_else(|| "a page of readings came damaged".into())
+    }
+
+    fn has_room(&self) -> bool {
+        self.files.has_room() && !self.is_disk_late()
     }
 }
 
 impl PageStore for Pages {
     fn read(&self, page: WantedPage) -> Result<Bytes, String> {
-        let Shared { memory, files, .. } = &*self.0;
-        aside(|| {
-            if let Some(bytes) = memory.get(&page.hash) {
-                return Ok(bytes);
-            }
-            let read = || files.read(page.hash, |bytes| page.is(bytes)).map_or_else(|| self.0.fetch(&page), Ok);
-            waiting(read).inspect(|bytes| memory.insert(page.hash, bytes.clone()))
+        let memory = &self.0.memory;
+        aside(|| match memory.get(&page.hash) {
+            Some(bytes) => Ok(bytes),
+            None => waiting(|| self.0.read(&page)).inspect(|bytes| memory.insert(page.hash, bytes.clone())),
         })
     }
 
     fn keep(&self, hash: u128, bytes: Bytes) {
-        if !waiting(|| self.0.files.keep(hash, &bytes)) {
+        let own = bytes.clone();
+        if waiting(|| self.0.on_disk(WRITE_PATIENCE, move |files| files.keep(hash, &own))) != Some(true) {
             self.0.memory.insert(hash, bytes);
         }
     }
@@ -94,10 +126,31 @@ impl PageStore for Pages {
     }
 
     fn has_room(&self) -> bool {
-        self.0.files.has_room()
+        self.0.has_room()
     }
 
-    fn retain(&self, live: &FxHashSet<u128>) {
-        waiting(|| self.0.files.retain(live));
+    fn retain(&self, live: FxHashSet<u128>) {
+        if !self.0.files.is_empty() {
+            waiting(|| self.0.on_disk(WRITE_PATIENCE, move |files| files.retain(&live)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mailbox::testing::Reader;
+
+    #[test]
+    fn a_disk_that_hangs_is_left_alone_until_it_answers() {
+        let (dir, (release, released)) = (tempfile::tempdir().unwrap(), mpsc::channel::<()>());
+        let pages = Pages::new(1 << 20, PageFiles::open(dir.path()).into(), Reader::new().mailbox.clone());
+        assert_eq!(pages.0.on_disk(Duration::ZERO, move |_| released.recv()), None);
+        pages.keep(1, "page".into());
+        assert!(!pages.has_room() && !pages.has(1) && pages.0.memory.contains_key(&1));
+        drop(release);
+        while !pages.has(2) {
+            pages.keep(2, "page".into());
+        }
     }
 }

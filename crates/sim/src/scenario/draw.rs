@@ -84,7 +84,7 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     ("intervals and dated changes", 15, readings::with_intervals_and_dated_changes),
     ("tiny chunks", 35, tables::in_tiny_chunks),
     ("pages of many readings", 8, pages::of_many_readings),
-    ("tiny page caches", 0, pages::in_tiny_faulty_caches),
+    ("tiny page caches", 70, pages::in_tiny_faulty_caches),
     ("crowd", 15, readers::in_a_crowd),
     ("keyed outputs", 25, tables::with_keyed_outputs),
     (KEYS, 8, keys::in_a_keyed_graph),

@@ -3,6 +3,7 @@
 //! A real job blocks while its node fetches a page. Here it runs at once, on a page from a list of all that were ever
 //! made, and its outcome is held back until the node has really fetched that page. Jobs are pure, so nobody can tell.
 
+use super::machine::Condition;
 use super::{Due, World};
 use crate::random::{Random, stream};
 use crate::report::Promise;
@@ -14,7 +15,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
-use wavefront_core::{Done, Input, Job, PageStore, WantedPage};
+use wavefront_core::{DISK_PATIENCE_US, Done, Input, Job, PageStore, WantedPage};
 
 pub(super) type AllPages = Rc<RefCell<FxHashMap<u128, Bytes>>>;
 
@@ -26,7 +27,9 @@ struct Cache {
     disk: Lru,
     random: Random,
     fault_share: f64,
-    is_failing: bool,
+    condition: Condition,
+    /// Whether a job has waited for the disk since it stalled.
+    is_disk_late: bool,
     /// Of the job that runs.
     reads: Reads,
 }
@@ -39,9 +42,10 @@ pub(super) struct Reads {
     disk_reads: u64,
     disk_bytes: u64,
     faults: u64,
+    waited_us: Micros,
 }
 
-/// A job that has run, and waits for its disk or for pages.
+/// A job that has run, and waits for pages.
 pub(super) struct Blocked {
     done: Done,
     misses: VecDeque<WantedPage>,
@@ -80,9 +84,15 @@ impl Lru {
     }
 }
 
+impl Condition {
+    fn takes_pages(&self) -> bool {
+        !(self.disk_failing || self.disk_stalled || self.disk_full || self.disk_crowded)
+    }
+}
+
 impl Cache {
     fn keep(&mut self, hash: u128, len: usize) {
-        if !self.is_failing {
+        if self.condition.takes_pages() {
             self.disk.put(hash, len);
         }
         if !self.disk.has(hash) {
@@ -91,10 +101,14 @@ impl Cache {
     }
 
     fn read_disk(&mut self, page: &WantedPage, bytes: &[u8]) -> bool {
+        if self.condition.disk_stalled {
+            self.reads.waited_us += if std::mem::replace(&mut self.is_disk_late, true) { 0 } else { DISK_PATIENCE_US };
+            return false;
+        }
         (self.reads.disk_reads, self.reads.disk_bytes) =
             (self.reads.disk_reads + 1, self.reads.disk_bytes + page.len as u64);
         let mut read = bytes.to_vec();
-        if self.is_failing || self.random.random_bool(self.fault_share) {
+        if self.condition.disk_failing || self.random.random_bool(self.fault_share) {
             match self.random.random_range(0..3) {
                 0 => read.clear(),
                 1 => read.truncate(self.random.random_range(0..page.len)),
@@ -118,7 +132,8 @@ impl PageCache {
         let [memory, disk] = [settings.page_memory_bytes, settings.page_disk_bytes.unwrap_or(u64::MAX)]
             .map(|limit| Lru { limit, ..Lru::default() });
         let fault_share = scenario.machines.page_faults;
-        Self(Cache { all, memory, disk, random, fault_share, is_failing: false, reads: Reads::default() }.into())
+        let (condition, is_disk_late, reads) = Default::default();
+        Self(Cache { all, memory, disk, random, fault_share, condition, is_disk_late, reads }.into())
     }
 
     /// No page is synced, and no wipe or old image need be told from a power cut that took them.
@@ -130,8 +145,9 @@ impl PageCache {
         *memory = Lru { limit: memory.limit, ..Lru::default() };
     }
 
-    pub fn run(self: Rc<Self>, job: Job, is_failing: bool) -> (Done, Reads) {
-        self.0.borrow_mut().is_failing = is_failing;
+    pub fn run(self: Rc<Self>, job: Job, condition: Condition) -> (Done, Reads) {
+        self.0.borrow_mut().is_disk_late &= condition.disk_stalled;
+        self.0.borrow_mut().condition = condition;
         let done = job.run_with(self.clone());
         let mut cache = self.0.borrow_mut();
         cache.all.borrow_mut().extend(done.new_pages.iter().filter_map(|page| page.resident()));
@@ -165,11 +181,11 @@ impl PageStore for PageCache {
     }
 
     fn has_room(&self) -> bool {
-        let Cache { disk, is_failing, .. } = &*self.0.borrow();
-        !is_failing && disk.bytes < disk.limit / 2
+        let Cache { disk, condition, .. } = &*self.0.borrow();
+        condition.takes_pages() && disk.bytes < disk.limit / 2
     }
 
-    fn retain(&self, live: &FxHashSet<u128>) {
+    fn retain(&self, live: FxHashSet<u128>) {
         let disk = &mut self.0.borrow_mut().disk;
         let dead = Vec::from_iter(disk.pages.keys().copied().filter(|hash| !live.contains(hash)));
         dead.into_iter().for_each(|hash| disk.remove(hash));
@@ -180,22 +196,13 @@ impl World<'_> {
     /// Reports a job that would end at this time, once it has had its pages.
     pub(super) fn finish_job(&mut self, node: usize, at: Micros, mut done: Done, reads: Reads) {
         let machines = &self.scenario.machines;
-        let disk_us = reads.disk_reads * from_millis(machines.sync_ms[0]) + reads.disk_bytes / machines.disk_mb_s;
+        let disk_us = reads.waited_us
+            + reads.disk_reads * from_millis(machines.sync_ms[0])
+            + reads.disk_bytes / machines.disk_mb_s;
         done.took_us += disk_us;
         (0..reads.disk_reads.min(1)).for_each(|_| self.stage.counters.add("page_read"));
         (0..reads.faults).for_each(|_| self.stage.counters.add("page_damaged"));
-        let blocked = Blocked { done, misses: reads.misses };
-        match reads.disk_bytes > 0 && self.machines[node].condition.disk_stalled {
-            true => self.process(node).stalled_jobs.push(blocked),
-            false => self.go_on(node, at + disk_us, blocked),
-        }
-    }
-
-    pub(super) fn resume_jobs(&mut self, node: usize) {
-        if !self.machines[node].condition.disk_stalled {
-            let jobs = std::mem::take(&mut self.process(node).stalled_jobs);
-            jobs.into_iter().for_each(|blocked| self.go_on(node, self.stage.now, blocked));
-        }
+        self.go_on(node, at + disk_us, Blocked { done, misses: reads.misses });
     }
 
     fn go_on(&mut self, node: usize, at: Micros, blocked: Blocked) {
@@ -203,7 +210,7 @@ impl World<'_> {
         let input = match blocked.misses.front().cloned() {
             Some(page) => {
                 self.process(node).blocked_jobs.insert(token, blocked);
-                Input::PageWanted { token, page }
+                Input::PageWanted { token, page, has_room: self.machines[node].pages.has_room() }
             }
             None => Input::Done(blocked.done),
         };

@@ -57,7 +57,6 @@ pub(super) struct Process {
     workers: Vec<Micros>,
     /// Whether an append would have finished, were the disk not stalled.
     sync_is_stalled: bool,
-    pub stalled_jobs: Vec<Blocked>,
     /// By the token of the page that each waits for.
     pub blocked_jobs: BTreeMap<u64, Blocked>,
     idle_steps: u32,
@@ -82,7 +81,6 @@ impl Process {
             next_step: Micros::MAX,
             workers: vec![0; cores],
             sync_is_stalled: false,
-            stalled_jobs: Vec::new(),
             blocked_jobs: BTreeMap::new(),
             idle_steps: 0,
             steps: 0,
@@ -121,7 +119,6 @@ impl World<'_> {
     /// Picks up what a pause or a stalled disk held back.
     pub(super) fn resume(&mut self, node: usize) {
         self.wake_at(node, self.stage.now);
-        self.resume_jobs(node);
         if std::mem::take(&mut self.process(node).sync_is_stalled) {
             self.stage.after(0, Due::Synced { node, run: self.machines[node].run });
         }
@@ -468,8 +465,8 @@ impl World<'_> {
         let started_ms =
             (now < started + STARTING).then(|| unix_ms(started) - u64::from(self.scenario.machines.skew_ms));
         let setting = hostile::Setting { progress: job.progress(), node, started_ms, patience };
-        let (pages, is_failing) = (self.machines[node].pages.clone(), self.machines[node].condition.disk_failing);
-        let ((mut done, reads), hang) = hostile::watch_for_hangs(setting, || pages.run(job, is_failing));
+        let (pages, condition) = (self.machines[node].pages.clone(), self.machines[node].condition);
+        let ((mut done, reads), hang) = hostile::watch_for_hangs(setting, || pages.run(job, condition));
         let took = self.machines[node].condition.stretch(JOB_US + done.work_ns() / 1_000);
         self.stage.record(Actor::Node(node), Kind::Work, [took, hang.is_some().into()], || format!("job: {took} µs"));
         if let Some((reactor, key, wave)) = hang {

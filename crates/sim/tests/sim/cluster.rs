@@ -37,7 +37,7 @@ fn drawn_scenarios() {
     assert_reached(&sweep, &["time_dated", "log_searched"]);
     assert_reached(&sweep, &["struck_on_graph_changed", "feed_probed", "refused_at_head", "refusal_in_doubt"]);
     assert_reached(&sweep, &["spare_released", "chunks_reused"]);
-    assert_reached(&sweep, &["paged_out", "page_read", "page_fetched"]);
+    assert_reached(&sweep, &["paged_out", "page_read", "page_damaged", "page_fetched"]);
     assert_reached(&sweep, &["stripes_sealed", "stripe_repaired", "stripes_expired", "fragments_deleted"]);
 }
 

@@ -58,8 +58,9 @@ impl Meters {
     }
 
     fn used_from(&self, first_day: u64) -> Value {
-        let used = |meter| (first_day..DAYS).flat_map(|day| readings(meter, day, self.revisions[day as usize])).sum();
-        json!({"keys": Value::from_iter((0..METERS).map(|meter| (meter.to_string(), used(meter))).map(|it: (_, u64)| it))})
+        let used =
+            |meter| (first_day..DAYS).flat_map(|day| readings(meter, day, self.revisions[day as usize])).sum::<u64>();
+        json!({"keys": Value::from_iter((0..METERS).map(|meter| (meter.to_string(), used(meter))))})
     }
 }
 
@@ -92,8 +93,8 @@ fn pages_far_beyond_the_caches_are_corrected_replayed_backed_up_and_restored() {
     shell.ok("backup second.wfa --adds-to first.wfa");
     let [first, second] = ["first.wfa", "second.wfa"].map(|name| shell.0.join(name));
     assert!(2 * second.metadata().unwrap().len() < first.metadata().unwrap().len());
-    shell.fails("up --nodes 1 --dir alone --restore second.wfa", "name them all");
     let dir = tempfile::tempdir().unwrap();
+    Shell(dir.path().into()).fails(&format!("up --restore {}", second.display()), "name them all");
     let mut up = Shell(dir.path().into()).command("up --nodes 3 --set page_memory_bytes=0");
     let _up = Running::start(up.arg("--restore").arg(second).arg("--restore").arg(first).stdout(Stdio::null()));
     let restored = Http(eventually("the cluster", || ClusterFile::load(dir.path()).ok()).nodes.remove(0).http);
