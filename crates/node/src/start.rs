@@ -14,8 +14,10 @@ use std::time::{Duration, Instant};
 use wavefront_core::{Config, Genesis, Node, Profile, Settings, StartError};
 use wavefront_graph::Kinds;
 
-/// How long a start waits for a predecessor that was just killed to let go of the folder and the ports.
-const CLAIM_PATIENCE: Duration = Duration::from_millis(500);
+/// How long a start waits for a predecessor that was just killed to let go of the folder and the ports. It
+/// holds them until its last sync has returned, which takes seconds on a busy disk.
+const CLAIM_PATIENCE: Duration = Duration::from_secs(10);
+const CLAIM_POLL: Duration = Duration::from_millis(10);
 const LISTEN_BACKLOG: i32 = 4096;
 
 pub struct Options {
@@ -71,7 +73,7 @@ pub fn run(options: Options, kinds: Kinds, genesis: Option<Genesis>) -> Result<(
         ErrorKind::WouldBlock => Error::FolderInUse(dir.clone()),
         _ => Error::Folder { path: dir.clone(), cause },
     };
-    let folder = claim(|| Folder::lock(&dir)).map_err(folder_error)?;
+    let folder = claim(dir.display(), || Folder::lock(&dir)).map_err(folder_error)?;
     let peer_listener = listen("peers", options.listen_peers)?;
     let client_listener = listen("clients", options.listen_clients)?;
 
@@ -119,16 +121,37 @@ fn listen(whom: &'static str, address: SocketAddr) -> Result<TcpListener, Error>
         socket.listen(LISTEN_BACKLOG)?;
         Ok(socket.into())
     };
-    claim(bind).map_err(|cause| Error::Listen { whom, address, cause })
+    claim(address, bind).map_err(|cause| Error::Listen { whom, address, cause })
 }
 
-fn claim<T>(attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
-    let deadline = Instant::now() + CLAIM_PATIENCE;
+fn claim<T>(what: impl std::fmt::Display, attempt: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let (deadline, mut is_told) = (Instant::now() + CLAIM_PATIENCE, false);
     let is_taken = |error: &io::Error| matches!(error.kind(), ErrorKind::AddrInUse | ErrorKind::WouldBlock);
     loop {
         match attempt() {
-            Err(error) if is_taken(&error) && Instant::now() < deadline => std::thread::sleep(CLAIM_PATIENCE / 50),
+            Err(error) if is_taken(&error) && Instant::now() < deadline => {
+                if !std::mem::replace(&mut is_told, true) {
+                    tracing::info!("{what} is taken, so the node waits up to {} s for it", CLAIM_PATIENCE.as_secs());
+                }
+                std::thread::sleep(CLAIM_POLL);
+            }
             outcome => return outcome,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_port_is_waited_for_while_a_killed_node_lingers() {
+        let lingering = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = lingering.local_addr().unwrap();
+        std::thread::spawn(move || {
+            std::thread::sleep(Duration::from_secs(1));
+            drop(lingering);
+        });
+        assert_eq!(listen("peers", address).unwrap().local_addr().unwrap(), address);
     }
 }
