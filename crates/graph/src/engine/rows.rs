@@ -115,7 +115,9 @@ impl Facts<'_> {
         if graph.gathers(id) {
             let mut kept = Amounts::default();
             let lost = self.ledger(id).map_or(all, |ledger| ledger.pull(0, times, &mut kept));
-            unknown.borrow_mut().extend(kept.doubts.iter().map(|doubt| (doubt.window(), DOUBTED)));
+            // A plain signal passes on no doubts, so any of its times may lack an amount.
+            let is_unknown = crate::Error::unknown_in(self.value(id)).is_some();
+            unknown.borrow_mut().extend(is_unknown.then_some((0..u64::MAX, DOUBTED)));
             kept.pieces.into_iter().for_each(each);
             return lost;
         }

@@ -79,6 +79,14 @@ impl Graph {
         self.space(id).is_some() && !self.is_source(id) && self.meters(id).chain(self.reseated(id)).any(is_plain)
     }
 
+    /// Whether a pull stops there. A keyed total that divides keeps only its numerators.
+    fn keeps_its_amounts(&self, id: SignalId) -> bool {
+        self.is_source(id)
+            || self.gathers(id)
+            || self.has_own_kind(id)
+            || (self.divides(id) && self.space(id).is_none())
+    }
+
     fn past_and_present_prices(&self, reactor: SignalId) -> impl Iterator<Item = SignalId> {
         self.read_over_time(reactor).chain(self.changed_prices(reactor)).filter(|id| id.index() < self.len())
     }
@@ -101,7 +109,13 @@ impl Walk<'_> {
             self.add(input, self.reach(reactor, input, Reach::Own), used);
         }
         if graph.setup(reactor).recipe.tracking() == Some(crate::Tracking::Newest) {
-            graph.leaves(reactor).into_iter().for_each(|(_, leaf)| self.add_facts(leaf, Reach::Own));
+            for (_, leaf) in graph.leaves(reactor) {
+                self.add_facts(leaf, Reach::Own);
+                // It pulls the newest of such increments.
+                if graph.space(leaf).is_some() && graph.has_increments(leaf) && !graph.keeps_its_amounts(leaf) {
+                    self.pull(leaf, Reach::Own);
+                }
+            }
         }
         self.price(reactor, Reach::Own);
         let sort = graph.setup(reactor).kind.traits.sort;
@@ -128,10 +142,7 @@ impl Walk<'_> {
                 if graph.shares_plain_amounts(input) {
                     self.add(input, reach, Use::VALUE);
                 }
-                // A keyed total that divides keeps only its numerators.
-                let is_kept = graph.is_source(input) || graph.gathers(input) || graph.has_own_kind(input);
-                let is_kept = is_kept || (graph.divides(input) && graph.space(input).is_none());
-                if !is_kept && graph.feed(id, input) == Feed::Amounts {
+                if !graph.keeps_its_amounts(input) && graph.feed(id, input) == Feed::Amounts {
                     unvisited.extend(self.pulled.insert((input, reach)).then_some(input));
                 }
             }

@@ -4,7 +4,7 @@
 //! pass through keyed signals, so here they are refused.
 
 use crate::error::excerpt;
-use crate::{Feed, Graph, GraphError, Merge, SignalId, Sort, Tracking, Value};
+use crate::{Feed, Graph, GraphError, Merge, SignalId, Sort, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
 impl Graph {
@@ -13,14 +13,6 @@ impl Graph {
         for reactor in self.ids().skip(first).filter(|&id| self.rests_on_keys(id) && !self.has_own_kind(id)) {
             let (kind, refusal) =
                 (self.kind(reactor), |problem| GraphError::about("reactor", self.name(reactor), problem));
-            let is_untracked =
-                |&(_, leaf): &(SignalId, SignalId)| self.space(leaf).is_some() && self.has_increments(leaf);
-            let watches = self.setup(reactor).recipe.tracking() == Some(Tracking::Newest);
-            if let Some((input, _)) = watches.then(|| self.leaves(reactor)).into_iter().flatten().find(is_untracked) {
-                let problem =
-                    format!("{kind} cannot tell when the meters behind {:?} reported", excerpt(self.name(input)));
-                return Err(refusal(format!("{problem}: list the keyed sources, or a register or an energy of them")));
-            }
             let remedy = match self.setup(reactor).kind.traits.sort {
                 Sort::Adding if self.is_tracking(reactor) => "list the keyed source itself",
                 Sort::Adding => "list a source, a register, an energy, or a sum of those",

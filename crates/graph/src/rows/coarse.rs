@@ -13,10 +13,10 @@ pub(super) fn has_own_sums(graph: &Graph, id: SignalId, ruler: &Ruler) -> bool {
     ruler.over(ruler.times.clone()).all(|step| kept.has(step.start)) && kept.has(ruler.times.end)
 }
 
-/// Whether it makes its inputs keep each amount.
+/// Whether it makes the groups behind it keep each amount. A divisor of ints makes do with their sums.
 fn takes_each(graph: &Graph, id: SignalId) -> bool {
     let traits = graph.setup(id).kind.traits;
-    let rounds = graph.divides(id) || (traits.weights.is_some() && graph.value_type(id) == f64::TYPE);
+    let rounds = traits.weights.is_some() && graph.value_type(id) == f64::TYPE;
     rounds || graph.read_over_time(id).next().is_some() || !matches!(traits.sort, Sort::Adding | Sort::Relaying)
 }
 

@@ -211,6 +211,8 @@ impl Auditor<'_> {
             for explained in explanations() {
                 explained.check_after(wave, &oracle, &changed, || self.written(batches))?;
             }
+            let mut series = ledger.series.iter().filter(|it| it.wave == wave && withheld.is_empty());
+            series.try_for_each(|tabled| tabled.check(&oracle))?;
             let values = Values { wave, time_ms, oracle: &oracle };
             if let Some(broken) = self.invariants.iter().find(|invariant| !(invariant.holds)(&values)) {
                 return Err(violation(Promise::Invariant, at, format!("{:?} is not true in wave {wave}", broken.name)));

@@ -8,6 +8,9 @@ use wavefront_core::history::{Account, Written};
 use wavefront_graph::{Graph, SignalId, Value};
 use wavefront_workload::Oracle;
 
+/// An account with its signal, and its key if it is about one.
+type Subject<'a> = (&'a Account, SignalId, Option<u64>);
+
 /// Whether the wave that has changed these signals has changed this one, or this key of it.
 pub(super) fn has_changed(oracle: &Oracle, changed: &[SignalId], signal: SignalId, key: Option<u64>) -> bool {
     changed.contains(&signal)
@@ -28,8 +31,8 @@ impl Explained {
         graph.has_keys() && graph.find(&self.found.signal).is_some_and(|signal| graph.rests_on_keys(signal))
     }
 
-    /// Each account with its signal, and its key if it is about one. It has that of the first reader that names it.
-    fn accounts(&self, graph: &Graph) -> Result<Vec<(&Account, SignalId, Option<u64>)>, Violation> {
+    /// Each has the key of the first reader that names it.
+    fn accounts(&self, graph: &Graph) -> Result<Vec<Subject<'_>>, Violation> {
         let (mut keys, mut accounts) = (BTreeMap::from([(&self.found.signal, self.found.key)]), Vec::new());
         for account in &self.found.signals {
             let found = graph.find(&account.name).zip(keys.get(&account.name).copied());

@@ -1,7 +1,7 @@
 //! Everything that clients sent and heard.
 
 use super::time::{TIME_ERROR_MS_MAX, Times};
-use super::{Explained, Exported};
+use super::{Explained, Exported, Tabled};
 use crate::clients::FIRST_SINK;
 use crate::report::Promise;
 use crate::scenario::Scenario;
@@ -54,6 +54,7 @@ pub(crate) struct Ledger {
     pub clocks: Times,
     pub logged: super::logged::Logged,
     pub explanations: Vec<Explained>,
+    pub series: Vec<Tabled>,
     pub archives: Vec<Exported>,
     pub(super) writers: Vec<Writer>,
     /// Each change that was confirmed: a wave in which it was in force, and its number.

@@ -11,6 +11,7 @@ mod explained_keys;
 mod history;
 mod ledger;
 mod logged;
+mod series;
 mod time;
 mod withheld;
 
@@ -19,3 +20,4 @@ pub(crate) use audit::{Invariant, audit};
 pub(crate) use coverage::{LAG_MAX, Sample, measure};
 pub(crate) use history::{Explained, Exported};
 pub(crate) use ledger::Ledger;
+pub(crate) use series::{Asked, Tabled};

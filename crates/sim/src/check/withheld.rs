@@ -35,8 +35,12 @@ impl<'a> Withheld<'a> {
         self.signals.contains(&signal)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.signals.is_empty()
+    }
+
     pub fn is_about(&self, graph: &Graph, explained: &Explained) -> bool {
-        !self.signals.is_empty() && graph.find(&explained.found.signal).is_some_and(|signal| self.has(signal))
+        !self.is_empty() && graph.find(&explained.found.signal).is_some_and(|signal| self.has(signal))
     }
 
     pub fn check(&self, Sighting { at, client, frame, .. }: &Sighting) -> Result<(), Violation> {

@@ -11,13 +11,11 @@ use rand::seq::IteratorRandom;
 use std::sync::Arc;
 use wavefront_core::history::{Explanation, Finding, Inquiry, Page};
 use wavefront_core::{Refusal, Reply, Wave};
-use wavefront_workload::KeyedTraffic;
 
 /// Each archive is replayed after the run, so there are few, and they are spread over it.
 const ARCHIVE_EVERY: Micros = 2 * SECOND;
 const ARCHIVES_MAX: Micros = 8;
 const PAGE_ATTEMPTS_MAX: u32 = 8;
-const KEYS_EXPLAINED: u64 = 16;
 
 #[derive(Clone)]
 pub(super) struct Errand {
@@ -35,8 +33,7 @@ impl Clients<'_> {
         let (wave, heard) = (Some(self.draw_old_wave(env)).filter(|&wave| wave > 0)?, env.ledger.heard);
         let drawn = self.setup.graph.ids().choose(&mut self.random)?;
         let signal = self.setup.graph.name(drawn).into();
-        let keys = KeyedTraffic::keys(self.scenario.traffic.keys.min(KEYS_EXPLAINED));
-        let key = self.setup.graph.space(drawn).and_then(|_| keys.choose(&mut self.random));
+        let key = self.draw_key(drawn);
         let has_room = (env.ledger.archives.len() as Micros) < (env.stage.now / ARCHIVE_EVERY).min(ARCHIVES_MAX);
         let first = match self.random.random_range(0..10) {
             0 if has_room => Inquiry::Backup(Default::default()),

@@ -5,6 +5,7 @@
 mod changes;
 mod guides;
 mod inquiries;
+mod series;
 mod sinks;
 mod visits;
 mod wire;

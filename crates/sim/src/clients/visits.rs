@@ -2,6 +2,7 @@
 
 use super::inquiries::Errand;
 use super::{Call, Clients, Purpose, Response, VISITOR};
+use crate::check::Tabled;
 use crate::report::Promise;
 use crate::scenario::node_name;
 use crate::time::{Micros, SECOND, from_seconds};
@@ -43,6 +44,7 @@ pub(super) enum Visit {
     Drop,
     Drain(usize),
     Inquire(Box<Errand>),
+    Series(Box<Tabled>),
     Vouch {
         may_be_refused: bool,
     },
@@ -77,6 +79,7 @@ impl Clients<'_> {
             0..3 => Some(self.draw_read(env, None)),
             3 => Some(self.draw_old_wave(env)).filter(|&wave| wave > 0).map(|wave| self.draw_read(env, Some(wave))),
             4..6 => self.draw_inquiry(env),
+            6..9 if self.setup.graph.has_keys() => self.draw_series(env),
             _ => self.draw_write(env),
         };
         // A crowd reads at once, and more than the hub's budget allows one by one.
@@ -109,8 +112,10 @@ impl Clients<'_> {
     }
 
     pub(super) fn on_visit_answered(&mut self, env: &mut ClientEnv, visit: Visit, node: usize, response: Response) {
-        if let Visit::Inquire(errand) = visit {
-            return self.on_inquiry_answered(env, *errand, node, response);
+        match visit {
+            Visit::Inquire(errand) => return self.on_inquiry_answered(env, *errand, node, response),
+            Visit::Series(tabled) => return self.on_series_answered(env, *tabled, node, response),
+            _ => {}
         }
         if let (Visit::Read { signals, waves, is_final }, Response::Frame(frame)) = (&visit, &response)
             && frame.snapshot

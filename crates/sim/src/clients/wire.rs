@@ -1,5 +1,6 @@
 //! What passes between a client and a node's driver.
 
+use crate::check::Asked;
 use crate::editions::{Editions, SPARE};
 use crate::random::mix;
 use std::fmt;
@@ -18,12 +19,13 @@ pub(crate) enum Call {
     Subscribe { signals: Arc<[SignalId]>, start: Start, quiet_ms: u64 },
     Command(Command),
     Inquire(Inquiry),
+    Series(Asked),
     Apply(Apply),
     Cancel,
 }
 
 impl Call {
-    /// Does the driver's part. Returns nothing if that takes a program and the node has announced none.
+    /// Does the driver's part. Returns nothing if that takes a program and the node has announced none that fits.
     pub fn into_inputs(
         self,
         id: RequestId,
@@ -44,6 +46,7 @@ impl Call {
             }
             Self::Command(command) => Request::Command(command),
             Self::Inquire(inquiry) => Request::Inquire(inquiry),
+            Self::Series(asked) => Request::Inquire(Inquiry::Series(program?.clone(), asked.query(program?.graph())?)),
             Self::Apply(apply) => Request::Apply(apply),
             Self::Cancel => return Some((Some(Input::Cancel(id)), Some(HubInput::Cancel(id)))),
         };
@@ -68,6 +71,7 @@ impl fmt::Display for Call {
             Self::Subscribe { signals, start, .. } => write!(f, "subscribe: {} signals from {start:?}", signals.len()),
             Self::Command(command) => write!(f, "command: {command:?}"),
             Self::Inquire(inquiry) => write!(f, "inquire: {inquiry:?}"),
+            Self::Series(asked) => write!(f, "series: {asked:?}"),
             Self::Apply(apply) => write!(f, "apply: graph {}", apply.graph_id()),
             Self::Cancel => write!(f, "cancel"),
         }

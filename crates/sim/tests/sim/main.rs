@@ -5,6 +5,7 @@ mod clocks;
 mod cluster;
 mod disks;
 mod excuses;
+mod keys;
 mod meters;
 mod open;
 mod overload;

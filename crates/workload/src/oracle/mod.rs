@@ -31,7 +31,7 @@ use sources::Merged;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tallies::Tallies;
-use wavefront_graph::{Engine, Graph, SignalId, Update, Value, WaveTime};
+use wavefront_graph::{Engine, Graph, SeriesQuery, SeriesRow, SignalId, Update, Value, WaveTime};
 
 /// A wave that tallies this many sources has its reactors worked out level by level, if the levels are few.
 const PARALLEL_SOURCES_MIN: usize = 10_000;
@@ -223,7 +223,7 @@ impl Oracle {
             state,
             models,
             witness,
-            keys: KeyJudge::default(),
+            keys: KeyJudge::new(&graph),
             merged,
             timed,
             news,
@@ -273,6 +273,11 @@ impl Oracle {
     /// What rests on keys has the witness's values. This tells of the first that the facts did not allow.
     pub fn fault(&self) -> Option<&str> {
         self.keys.fault.as_deref()
+    }
+
+    /// Judges the rows, by key, that a signal which rests on keys has told of its past in the last wave.
+    pub fn check_series(&self, query: &SeriesQuery, told: &[(u64, Vec<SeriesRow>)]) -> Result<(), String> {
+        self.state.scene().map_or(Ok(()), |scene| self.keys.check_series(scene, query, told))
     }
 
     pub fn witness(&self) -> Option<&Engine> {
@@ -343,7 +348,7 @@ impl Oracle {
                 books.release(graph, *now);
                 let mut updates = batches.iter().flat_map(updates).collect();
                 if let Some(witness) = self.witness.as_ref().filter(|_| graph.has_keys()) {
-                    updates = self.keys.admit(graph, witness, *now, updates);
+                    updates = self.keys.admit(graph, witness, wave, time, updates);
                 }
                 books.write(graph, updates, *now);
                 books.settle_sources(graph)
@@ -357,7 +362,7 @@ impl Oracle {
             _ => self.work_out_in_turn(),
         }
         if let Some(scene) = self.state.scene() {
-            self.keys.judge(scene, &self.changed);
+            self.keys.judge(scene);
         }
         match &mut self.state.memory {
             Memory::Tallies(tallies) => {

@@ -4,6 +4,7 @@
 //! gets the plain inputs and has none of the keyed ones. A new key starts as a copy of that, so what it makes of the
 //! plain inputs does not depend on when it came.
 
+mod newest;
 mod news;
 mod stage;
 mod state;

@@ -1,5 +1,6 @@
 //! Shows one key's inputs on a board, as the plain engine would, and runs the key's reactor there.
 
+use super::newest::newest_increment;
 use super::news::{Item, Topic};
 use super::state::{Heard, Row};
 use super::view::{KeySupplies, KeyView};
@@ -268,7 +269,7 @@ impl Stage {
             self.runner.quarantine(&format!("its saved state cannot be used: {error}"));
         }
         if self.wiring.watches_ages {
-            self.hear(part, row);
+            self.hear(part, key, row);
         }
         let (wake_ms, listed) = (self.runner.wake_ms(), self.runner.set_aside().map_or(0, |aside| aside.count));
         let passed = self.react(part, key, Moment::wave(facts.arrival().wave, facts.time()), row, value);
@@ -282,14 +283,25 @@ impl Stage {
         Ran { wakes_ms: [wake_ms, self.dismiss()], passed, aside: aside.unwrap_or_default() }
     }
 
-    /// A keyed level has no track that would tell when it last changed.
-    fn hear(&self, part: PartView, row: &mut Row) {
+    /// A keyed reactor has no track that would tell when it last had an update.
+    fn hear(&self, part: PartView, key: Option<u64>, row: &mut Row) {
+        let (graph, time_ms) = (part.wave.graph(), part.wave.facts.time().time_ms);
         for (slot, signal, _) in self.wiring.own_signals() {
-            if let Some(value) = self.board.signals[slot as usize].new_value() {
-                let name_hash = xxh3_64(part.wave.graph().name(signal.id).as_bytes());
-                row.heard.retain(|heard| heard.name_hash != name_hash);
-                row.heard.push(Heard { name_hash, time_ms: part.wave.facts.time().time_ms, value: value.clone() });
-            }
+            let name_hash = xxh3_64(graph.name(signal.id).as_bytes());
+            let before = row.heard.iter().position(|heard| heard.name_hash == name_hash);
+            let heard = if graph.is_source(signal.id) || graph.is_tracking(signal.id) {
+                continue;
+            } else if !graph.has_increments(signal.id) {
+                let Some(value) = self.board.signals[slot as usize].new_value() else { continue };
+                Some((time_ms, value.clone()))
+            } else if let Some(key) = key.filter(|_| self.has_amounts[slot as usize] || before.is_none()) {
+                let since_ms = before.map_or(0, |place| row.heard[place].time_ms);
+                newest_increment(&self.puller, part, signal.id, key, since_ms)
+            } else {
+                continue;
+            };
+            before.map(|place| row.heard.remove(place));
+            row.heard.extend(heard.map(|(time_ms, value)| Heard { name_hash, time_ms, value }));
         }
     }
 

@@ -37,7 +37,7 @@ pub(super) struct Row {
     pub heard: Vec<Heard>,
 }
 
-/// The last new value of a keyed level whose age the reactor watches.
+/// The last update of a keyed reactor whose age the reactor watches.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Heard {
     pub name_hash: u64,

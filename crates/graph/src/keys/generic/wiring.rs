@@ -68,7 +68,7 @@ impl Wiring {
         ids.dedup();
         let slot = |edge: &Edge| ids.partition_point(|&id| Some(id) < edge.signal) as u32;
         let (slots, traits, is_users) = (Vec::from_iter(edges.iter().map(slot)), setup.kind.traits, graph.is_users(id));
-        let counts = traits.sort == Sort::Counting;
+        let (counts, watches_ages) = (traits.sort == Sort::Counting, setup.recipe.tracking() == Some(Tracking::Newest));
         let signal = |&input: &SignalId| Signal {
             id: input,
             role: Role::in_graph(graph, input),
@@ -85,7 +85,9 @@ impl Wiring {
         for (nth, (edge, &slot)) in edges.iter().zip(&slots).enumerate() {
             let (signal, feeding) = (&mut signals[slot as usize], feedings.get(edge.feeding as usize));
             let reads_changes = is_users || traits.counts_updates;
-            let is_heard = edge.hears.amounts && (reads_changes || feeding.is_some_and(|it| it.form != Form::Nothing));
+            let is_watched = watches_ages && !graph.is_tracking(signal.id);
+            let is_heard = edge.hears.amounts
+                && (reads_changes || is_watched || feeding.is_some_and(|it| it.form != Form::Nothing));
             signal.is_input |= nth < input_count;
             signal.is_heard |= is_heard;
             signal.is_logged |= reads_changes && (is_heard || edge.needs_each_update || edge.is_tallied);
@@ -100,7 +102,7 @@ impl Wiring {
             feedings,
             is_users,
             counts,
-            watches_ages: setup.recipe.tracking() == Some(Tracking::Newest),
+            watches_ages,
             passes_on,
             tells_all_growth: passes_on && !graph.has_increments(id),
         }

@@ -95,14 +95,11 @@ pub(super) struct Schedules {
     list_lens: BTreeMap<SignalId, usize>,
 }
 
-/// A place that a lookup's list gains holds for all times.
 fn prices_of(graph: &Graph, dated: Dated, reader: SignalId, nth: usize) -> DatedPrices {
     if !graph.looks_up(reader) {
         return dated.prices(reader, nth);
     }
-    let lists = dated.price_lists(reader);
-    let latest = lists.last().and_then(|(_, list)| list.get(nth)).unwrap_or(&UNLISTED);
-    lists.iter().map(|(from_ms, list)| (*from_ms, *list.get(nth).unwrap_or(latest))).collect()
+    dated.price_lists(reader).iter().map(|(from_ms, list)| (*from_ms, *list.get(nth).unwrap_or(&UNLISTED))).collect()
 }
 
 impl Schedules {

@@ -5,7 +5,7 @@ use crate::rig::{reactor, source};
 use rand::{Rng, SeedableRng};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
-use wavefront_graph::{Clocks, WaveTime};
+use wavefront_graph::{Clocks, SeriesQuery, Value, WaveTime};
 
 const HOUR: u64 = 3_600_000;
 const DAY: u64 = 24 * HOUR;
@@ -352,4 +352,74 @@ fn an_amount_without_a_price_spoils_no_reader_that_was_wired_after_its_time() {
     rig.write("dial", 7, 110, Some(THEN + 2 * HOUR)).wave(NOW);
     assert!(error(&rig.json("due")["7"]).contains("no price"));
     assert_eq!([rig.json("today"), rig.json("dues")], [json!({"7": 0}), json!({NONE: 30})]);
+}
+
+#[test]
+fn a_plan_that_is_added_with_a_date_prices_nothing_before_it() {
+    let mut rig = feeders(&[
+        json!({"name": "flat", "initial": 3}),
+        json!({"name": "spot", "initial": 5}),
+        per("meter", json!({"name": "plan_of"})),
+        per("meter", plain("price", "lookup", &["plan_of", "flat"])),
+        per("meter", plain("bill", "bill", &["price", "used"])),
+    ]);
+    rig.series("dial", 7, THEN, HOUR, &[0, 100, 110]).write("plan_of", 7, 1, Some(THEN)).wave(NOW);
+    rig.edit(json!({"rewire": [{"name": "price", "add": ["spot"]}]}), Some(THEN + HOUR), NOW).unwrap().wave(NOW);
+    assert!(error(&rig.json("bill")["7"]).contains("no price"));
+    rig.write("plan_of", 7, 0, Some(THEN)).write("plan_of", 7, 1, Some(THEN + HOUR)).wave(NOW);
+    assert_eq!(rig.json("bill"), json!({"7": 350}));
+}
+
+#[test]
+fn a_sum_or_a_group_of_registers_is_as_fresh_as_its_newest_increment() {
+    let fresh = |name, kind, input| reactor(name, kind, &[input], json!({"ms": HOUR}));
+    let mut rig = feeders(&[
+        per("meter", reactor("twice", "linear", &["used"], json!({"weights": [2]}))),
+        per("meter", fresh("heard", "fresh", "twice")),
+        per("meter", fresh("last", "fresh_sum", "twice")),
+        per("group", fresh("fed", "fresh_sum", "energy")),
+    ]);
+    let shown = |rig: &KeyedRig| {
+        json!([rig.json("heard")["7"], rig.json("last")["7"].as_i64(), rig.json("fed")[NONE].as_i64()])
+    };
+    rig.series("dial", 7, NOW - 5 * HOUR, HOUR, &[10, 30]).wave(NOW);
+    assert_eq!(shown(&rig), json!([0, null, null]));
+    assert_eq!(shown(rig.write("dial", 7, 70, Some(NOW - 1_000)).wave(NOW)), json!([1, 80, 40]));
+    assert_eq!(shown(rig.write("dial", 7, 60, Some(NOW - 2 * HOUR)).wave(NOW)), json!([1, 20, 10]));
+    assert_eq!(shown(rig.write("dial", 7, Json::Null, Some(NOW - 1_000)).wave(NOW)), json!([0, null, null]));
+    assert_eq!(shown(rig.write("dial", 7, 65, None).wave(NOW)), json!([1, 10, 5]));
+    assert_eq!(shown(rig.wave(NOW + HOUR)), json!([0, null, null]));
+}
+
+fn steps(rig: &KeyedRig, name: &str, key: Option<u64>, step_ms: u64) -> Vec<Value> {
+    let query = SeriesQuery::new(rig.whole.graph(), rig.id(name), key, THEN..THEN + DAY, Some(step_ms));
+    let (mut page, _) = rig.whole.extract(&query.unwrap()).page(Default::default()).unwrap();
+    page.keys.remove(0).1.into_iter().map(|row| row.value).collect()
+}
+
+#[test]
+fn the_series_of_a_reader_of_all_keys_has_no_number_while_an_amount_has_no_price() {
+    let mut rig = feeders(&[
+        json!({"name": "spot", "initial": 3}),
+        per("meter", json!({"name": "plan_of"})),
+        per("meter", plain("price", "lookup", &["plan_of", "spot"])),
+        per("meter", plain("bill", "bill", &["price", "used"])),
+        plain("bills", "group_sum", &["bill"]),
+        reactor("half", "linear", &["bills"], json!({"weights": [0.5]})),
+    ])
+    .uncut();
+    rig.series("dial", 7, THEN, HOUR, &[0, 100, 110]).write("plan_of", 7, 0, Some(THEN + HOUR)).wave(NOW);
+    assert!(steps(&rig, "half", None, DAY)[0].is_error());
+    rig.write("plan_of", 7, 0, Some(THEN)).wave(NOW);
+    assert_eq!(steps(&rig, "half", None, DAY), [Value::Float(165.0)]);
+}
+
+#[test]
+fn a_quotient_of_a_group_tells_only_the_steps_that_the_group_keeps() {
+    let third = per("group", reactor("third", "linear", &["energy"], json!({"weights": [1], "divisor": 3})));
+    let mut rig = feeders(&[third, per("group", daily("days", "close", "energy"))]).uncut();
+    rig.series("dial", 7, THEN + HOUR, HOUR, &[0, 30, 90]).write("feeder_of", 7, 1, Some(THEN)).wave(NOW);
+    let steps = |step_ms| steps(&rig, "third", Some(1), step_ms);
+    assert_eq!(steps(DAY), [Value::Int(30)]);
+    assert!(steps(HOUR).iter().all(Value::is_error), "{:?}", steps(HOUR));
 }

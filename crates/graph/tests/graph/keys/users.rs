@@ -215,14 +215,16 @@ fn a_peak_keeps_no_more_readings_than_can_be_corrected() {
 }
 
 #[test]
-fn ages_behind_keyed_increments_are_refused() {
+fn the_increments_of_a_users_kind_have_an_age() {
     let signals = [
         per("meter", source("in", "last")),
         of_meters("doubled"),
         per("meter", reactor("alive", "fresh", &["own"], json!({"ms": 1000}))),
     ];
-    let refusal = graph(&kinds(), &signals).unwrap_err().to_string();
-    assert!(refusal.contains("\"alive\"") && refusal.contains("when the meters behind \"own\" reported"), "{refusal}");
+    let mut rig = KeyedRig::of(graph(&kinds(), &signals).unwrap());
+    rig.write("in", 1, 5, Some(NOW - 5000)).write("in", 2, 5, Some(NOW - 500)).wave(NOW);
+    assert_eq!(rig.json("alive"), json!({"1": 0, "2": 1}));
+    assert_eq!(rig.wave(NOW + 500).json("alive"), json!({"1": 0, "2": 0}));
 }
 
 #[test]

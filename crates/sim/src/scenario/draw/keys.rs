@@ -18,7 +18,7 @@ pub(super) fn in_a_keyed_graph(draw: &mut Draw, scenario: &mut Scenario) {
     (traffic.updates_per_s, traffic.batch, traffic.keys) =
         (UPDATES_PER_S, draw.pick(&[2, 3, 6]), draw.pick(&[3, 6, 12]));
     (traffic.dated, traffic.intervals) = (draw.pick(&[0.8, 1.0, 1.0, 1.0]), draw.pick(&[0.0, 0.5]));
-    traffic.odd = 0.0;
+    (traffic.odd, scenario.clients.visits_per_s) = (0.0, scenario.clients.visits_per_s.max(1.0));
     traffic.storm.iter_mut().for_each(|storm| storm.times = 5.0);
     machines.disk_kb = machines.disk_kb.map(|sizes| sizes.map(|kb| kb + STATE_KB));
     for _ in 0..draw.pick(&[0, 0, 1, 2]) {

@@ -5,6 +5,7 @@ use crate::oracle::number::Number;
 use crate::oracle::rules::definition::Role;
 use crate::oracle::rules::growth::{Cuts, Part, Stretch, spread};
 use crate::oracle::rules::readings::Meter;
+use crate::oracle::rules::time::Moment;
 use crate::oracle::rules::tracks::{Metering, Quantity};
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -48,7 +49,9 @@ impl Walk<'_> {
     /// In parts of which none lies across a cut. Of a `so_far` or a `close`, it gives what that takes.
     pub fn growth(&self, id: SignalId, key: u64, share: Share, cuts: Cuts, each: Each) {
         let (Scene { graph, facts, .. }, definition) = (self.scene, &self.scene.facts.definitions[id.index()]);
-        if self.is_removed(id) {
+        // A total may rest on the growth of a user's kind.
+        if self.is_removed(id) || !(definition.is_total || definition.role == Role::Follows) {
+            self.is_open.set(true);
         } else if definition.is_source() {
             self.readings(id, None, key, share, cuts, each);
         } else if !graph.rests_on_keys(id) {
@@ -86,7 +89,8 @@ impl Walk<'_> {
         if mappings.all().any(|&mapping| self.may_name(mapping, member, group)) {
             let cuts = |ms| cuts(ms).min(self.next_price_change(mappings, member, ms));
             self.inputs(id, member, Share::Whole, &cuts, &mut |part, lacks_price| {
-                if group_or_none(self.mapped(*mappings.at(part.at), member, part.at)) == group {
+                // A mapping holds for all of its millisecond.
+                if group_or_none(self.mapped(*mappings.at(part.at), member, Moment::dated(part.at.time_ms))) == group {
                     each(part, lacks_price);
                 }
             });

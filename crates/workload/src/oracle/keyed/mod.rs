@@ -5,15 +5,18 @@
 //! | `retention` | which readings may be set aside as too old |
 //! | `amounts`, `quotes` | one key's growth, and its prices and mappings |
 //! | `sums` | that growth by periods, kept until a fact behind it changes |
-//! | `values`, `statements` | what a key may show |
+//! | `values`, `statements`, `series` | what a key may show |
+//! | `twins` | the same for other kinds, by a plain engine for each key |
 //!
 //! The values themselves are the witness's, so the first that is not allowed is the oracle's [`fault`](super::Oracle::fault).
 
 mod amounts;
 mod quotes;
 mod retention;
+mod series;
 mod statements;
 mod sums;
+mod twins;
 mod values;
 
 pub use retention::limits_of;
@@ -25,7 +28,8 @@ use retention::Retention;
 use statements::Statements;
 use std::collections::{BTreeMap, BTreeSet};
 use sums::Memo;
-use wavefront_graph::{Engine, Graph, KeyDelta, SignalId, Update, Value};
+use twins::Twins;
+use wavefront_graph::{Engine, Graph, KeyDelta, SignalId, Update, Value, WaveTime};
 
 /// What the witness shows of one signal with `per`.
 #[derive(Clone, Default)]
@@ -53,13 +57,12 @@ pub struct Scene<'a> {
 pub struct KeyJudge {
     retention: Retention,
     memo: Memo,
+    twins: Twins,
     statements: BTreeMap<(SignalId, u64), Statements>,
     /// By space, the keys that have been written to or grouped into.
     keys: BTreeMap<String, BTreeSet<u64>>,
     /// Those of all spaces together.
     members: BTreeSet<u64>,
-    /// The second of the clocks in which it last judged, unless there has been an edit since.
-    judged_s: Option<u64>,
     pub fault: Option<String>,
 }
 
@@ -85,12 +88,24 @@ impl Shown {
 }
 
 impl KeyJudge {
+    pub fn new(graph: &Graph) -> Self {
+        Self { twins: Twins::of(graph), ..Self::default() }
+    }
+
     /// The updates that count as facts, one for each reading. The witness has run the wave.
-    pub fn admit(&mut self, graph: &Graph, witness: &Engine, now: Moment, updates: Vec<Update>) -> Vec<Update> {
+    pub fn admit(
+        &mut self,
+        graph: &Graph,
+        witness: &Engine,
+        wave: u64,
+        time: WaveTime,
+        updates: Vec<Update>,
+    ) -> Vec<Update> {
         for update in &updates {
             graph.per(update.source).map(|space| self.keys.entry(space.into()).or_default().insert(update.key));
         }
-        let (admitted, fault) = self.retention.admit(graph, witness, now, updates);
+        let (admitted, fault) = self.retention.admit(graph, witness, Moment::of_wave(wave, time), updates);
+        self.twins.step(graph, wave, time, &admitted);
         self.fault = self.fault.take().or(fault);
         admitted
     }
@@ -99,14 +114,14 @@ impl KeyJudge {
         let heirs = BTreeMap::from_iter(new.ids().filter_map(|id| Some((new.predecessor(id, old)?, id))));
         let carried = std::mem::take(&mut self.statements).into_iter();
         self.statements = carried.filter_map(|((was, key), it)| Some(((*heirs.get(&was)?, key), it))).collect();
-        (self.memo, self.judged_s) = (Memo::default(), None);
+        self.twins.carry(old, new);
+        self.memo = Memo::default();
     }
 
-    /// `changed` are the signals whose values the wave has changed.
-    pub fn judge(&mut self, scene: Scene, changed: &[SignalId]) {
-        let (graph, second) = (scene.graph, scene.now.date_ms / 1_000);
-        let has_news = self.memo.forget_what_is_outdated(scene) || !changed.is_empty();
-        if self.fault.is_some() || (self.judged_s.replace(second) == Some(second) && !has_news) {
+    pub fn judge(&mut self, scene: Scene) {
+        let graph = scene.graph;
+        self.memo.forget_what_is_outdated(scene);
+        if self.fault.is_some() {
             return;
         }
         for id in graph.ids().filter(|&id| graph.rests_on_keys(id)) {

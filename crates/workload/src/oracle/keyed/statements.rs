@@ -34,12 +34,14 @@ impl Statements {
         (self.shown, self.settled_ms) = (shown.cloned(), None);
     }
 
+    /// It `may_wait` with a period whose amounts are unknown.
     pub fn follow(
         &mut self,
         scene: Scene,
         id: SignalId,
         (sums, are_new): (&Sums, bool),
         shown: Option<&Value>,
+        may_wait: bool,
     ) -> Result<(), String> {
         let settle_after_ms = scene.facts.definitions[id.index()].form.newest().params["settle_after_ms"].as_u64();
         let due_ms = scene.now.date_ms.saturating_sub(settle_after_ms.unwrap_or(0));
@@ -67,7 +69,7 @@ impl Statements {
             Some((stated, _)) => !sums.amount(*end_ms).agrees_with(*stated),
             None => *end_ms <= due_ms && !sums.amount(*end_ms).agrees_with(Number::ZERO),
         };
-        let owed = sums.amounts.keys().chain(self.stated.keys()).copied().find(is_owed);
+        let owed = sums.amounts.keys().chain(self.stated.keys()).copied().filter(|_| !may_wait).find(is_owed);
         let fault = owed.map(|end_ms| format!("it owes a statement of {} up to {end_ms}", sums.amount(end_ms)));
         let fault = fault.or((is_error && spoilt.is_empty()).then(|| "each period that is due has an amount".into()));
         self.settled_ms = fault.is_none().then_some(due_ms);
@@ -90,7 +92,7 @@ impl Statements {
         let (next, was_doubted) = (before.map_or(0, |(_, revision)| revision + 1), self.doubted.remove(&end_ms));
         let was_closed = before.is_some() || was_doubted;
         // A period that a later calendar has done away with is stated as 0, and the first may begin with an edit.
-        let is_gone = was_closed && period.1 != end_ms;
+        let is_gone = was_closed && (period.1 != end_ms || amount.is_zero());
         let is_first = start_ms > period.0 && scene.onsets.iter().any(|onset| onset.date_ms == start_ms);
         let faults = [
             (!is_gone && period != (if is_first { period.0 } else { start_ms }, end_ms), format!("is {period:?}")),

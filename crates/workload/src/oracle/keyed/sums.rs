@@ -93,13 +93,10 @@ struct Known {
 pub struct Memo(BTreeMap<SignalId, (Basis, BTreeMap<u64, Known>)>);
 
 impl Memo {
-    /// Tells whether the wave has any new fact.
-    pub fn forget_what_is_outdated(&mut self, scene: Scene) -> bool {
-        let mut has_news = false;
+    pub fn forget_what_is_outdated(&mut self, scene: Scene) {
         for id in scene.graph.ids() {
             let is_fact = scene.graph.is_source(id) || !scene.graph.rests_on_keys(id);
             let keys = if is_fact { &scene.facts.updates(id).touched } else { &scene.shown[id.index()].new_keys };
-            has_news |= !keys.is_empty();
             for (basis, known) in self.0.values_mut().filter(|_| !keys.is_empty()) {
                 let Some(&all_matter) = basis.signals.get(&id) else { continue };
                 known.retain(|key, _| !all_matter && !basis.divides_groups && !keys.contains(key));
@@ -109,7 +106,6 @@ impl Memo {
                 }
             }
         }
-        has_news
     }
 
     /// Also tells whether they may differ from those of the last call.

@@ -63,7 +63,7 @@ impl Scene<'_> {
     fn read(self, input: SignalId, key: u64) -> Value {
         self.shown_of(input, key).cloned().unwrap_or_else(|| match self.graph.is_source(input) {
             true if !self.graph.options(input).starts_empty => self.graph.initial(input).clone(),
-            _ if self.facts.definitions[input.index()].is_total => Value::Int(0),
+            _ if self.graph.is_total(input) => Value::Int(0),
             _ => Value::Error(Error::missing().to_string().into()),
         })
     }
@@ -134,7 +134,7 @@ impl KeyJudge {
             }
             ("pick", &[input], _) => Right::like(scene.read(input, form.params["key"].as_u64().unwrap_or(0))),
             ("group_sum", &[input], _) => Right::sum(scene.shown[input.index()].values.values()),
-            ("group_sum", &[mapping, input], _) if !definition.is_total => {
+            ("group_sum", &[mapping, input], _) if !graph.is_total(id) => {
                 let members = scene.members(mapping, input, key);
                 if members.is_empty() { Right::Absent } else { Right::sum(members.iter()) }
             }
@@ -144,13 +144,13 @@ impl KeyJudge {
                 return self.judge_amounts(scene, id, key);
             }
             _ if shown.is_none() && is_held => Right::Fails("an input has that key"),
-            _ => Right::Open,
+            _ => return self.twins.check(scene, id, key),
         };
-        right.check(shown.or(definition.is_total.then_some(&Value::Int(0)).filter(|_| !matches!(right, Right::Absent))))
+        right.check(shown.or(graph.is_total(id).then_some(&Value::Int(0)).filter(|_| !matches!(right, Right::Absent))))
     }
 
     /// Whether a price has come for amounts that had expired, or an edit may need undated updates that were not kept.
-    fn may_lack_facts(&self, scene: Scene) -> bool {
+    pub(super) fn may_lack_facts(&self, scene: Scene) -> bool {
         self.retention.has_late_price || scene.facts.written.iter().any(|written| written.kept_from_ms > 0)
     }
 
@@ -184,7 +184,8 @@ impl KeyJudge {
             return Ok(());
         }
         if scene.kind(id) == "close" {
-            return self.statements.entry((id, key)).or_default().follow(scene, id, (sums, are_new), shown);
+            let may_wait = may_lack_facts && read.iter().any(may_be_forgotten);
+            return self.statements.entry((id, key)).or_default().follow(scene, id, (sums, are_new), shown, may_wait);
         }
         let end_ms = sums.present_ms;
         // An amount without a price spoils only its own group and period.

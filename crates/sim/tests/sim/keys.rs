@@ -1,0 +1,68 @@
+//! Graphs with keys, on a cluster that fails. The simulator judges every key in every wave.
+
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use wavefront_graph::{GraphSpec, Kinds, Level, Reactor, Result, View, Wave};
+use wavefront_sim::{Scenario, Simulation};
+
+const GRAPH: &str = r#"
+    keys = { meter = { expected = 100, retain_days = 2 }, feeder = { expected = 3, retain_days = 2 } }
+    sources = [
+        { name = "dial", per = "meter" },
+        { name = "plan_of", per = "meter" },
+        { name = "feeder_of", per = "meter" },
+        { name = "spot", initial = 30 },
+    ]
+    reactors = [
+        { name = "used", kind = "register", per = "meter", inputs = ["dial"] },
+        { name = "price", kind = "lookup", per = "meter", inputs = ["plan_of", "spot"] },
+        { name = "bill", kind = "bill", per = "meter", inputs = ["price", "used"] },
+        { name = "invoice", kind = "close", per = "meter", inputs = ["bill"], params = { zone = "UTC", period = "day" } },
+        { name = "fed", kind = "group_sum", per = "feeder", inputs = ["feeder_of", "used"] },
+        { name = "all", kind = "group_sum", inputs = ["used"] },
+        { name = "highest", kind = "highest", per = "meter", inputs = ["dial"] },
+        { name = "highs", kind = "group_sum", per = "feeder", inputs = ["feeder_of", "highest"] },
+    ]"#;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Highest(i64);
+
+impl Reactor for Highest {
+    type Inputs = Level<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, input: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        self.0 = self.0.max(input.value()?);
+        Ok(self.0)
+    }
+}
+
+#[test]
+fn a_users_graph_with_keys_stays_right_through_failures_and_expiry() {
+    let scenario = r#"
+        nodes = 3
+        seconds = 15
+        traffic = { updates_per_s = 15, batch = 3, keys = 6, dated = 1 }
+        clients = { named = 1, visits_per_s = 4 }
+        fault = [
+            { at = 3, do = "kill", nodes = "leader", for = 1 },
+            { at = 6, do = "clock-jump", nodes = "all", by = 100_000 },
+            { at = 8, do = "join" },
+            { at = 11, do = "wipe", nodes = "busiest", for = 1 },
+        ]"#;
+    let has_billed = Arc::new(AtomicBool::new(false));
+    let seen = has_billed.clone();
+    let sweep = Simulation::new(Kinds::standard().kind::<Highest>("highest"))
+        .graph(GraphSpec::from_toml(GRAPH).unwrap())
+        .scenario(Scenario::from_toml(scenario).unwrap())
+        .invariant("the feeders add up", move |wave| {
+            seen.fetch_or(wave.get_key::<i64>("bill", 0).is_some_and(|bill| bill != 0), Ordering::Relaxed);
+            let fed = [0, 1, 2, 3, u64::MAX].into_iter().filter_map(|feeder| wave.get_key::<i64>("fed", feeder));
+            wave.get("all") == Some(fed.sum::<i64>())
+        })
+        .check(0..3);
+    assert!(has_billed.load(Ordering::Relaxed));
+    assert!(["series_read", "wave_explained"].iter().all(|visit| sweep.reached.contains_key(*visit)));
+}
