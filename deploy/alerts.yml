@@ -51,6 +51,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Disks that are full, failing or frozen: {{ $value }}."}
+      - alert: WavefrontDisksFilling
+        expr: min by (job) (wavefront_disks_full_in_seconds) < 14 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "At this rate the disks refuse writes in {{ $value | humanizeDuration }}."}
       - alert: WavefrontMemoryShort
         expr: max by (job) (wavefront_nodes_short_of_memory) > 0
         for: 1m

@@ -867,6 +867,7 @@ components:
         sinks_without_history: {$ref: "#/components/schemas/Names", description: Named sinks that are behind the history.}
         time_ahead_ms: {type: integer, description: Wave time less the median of the nodes' clocks.}
         can_lose: {$ref: "#/components/schemas/Count", description: "How many more nodes can be lost, disks and all."}
+        days_until_full: {type: [number, "null"], description: "Until writes are refused, if the disks go on filling."}
         reactors: {$ref: "#/components/schemas/Count"}
         cells: {$ref: "#/components/schemas/Count"}
         cells_without_twin: {$ref: "#/components/schemas/Count", description: Those that run on fewer than two nodes.}

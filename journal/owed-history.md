@@ -51,6 +51,5 @@ A disk that is too small for a lagging sink is full and no replica until that si
 With `history_disk_bytes` set too near the size of the disks, writes wait for a sink. Each folder takes 4 MiB more. When the reserves run low, waves stop, and timers with them.
 
 ## Left
-The room for checkpoints, drains and larger shares is still forecast (`control/disks/forecast.rs`), so the check of a drain stays. A wrong forecast now ends in a refusal or a wait, and not in a loss.
-Owning that room means a larger `Measure::reserve_of`, and byte credits in `DiskGrant`. Writes that were under way can exceed the reserve, and then only more room helps.
+The room for checkpoints has [an entry of its own](owned-room.md). Writes that were under way can exceed the reserve, and then only more room helps.
 `history_wave` is told and remembered, but not logged. So a leader that is being replaced can still let go of waves that a first commit under the next one names.

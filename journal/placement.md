@@ -48,7 +48,19 @@ Nearly every machine now has a head, so losing a machine usually means losing on
 The new runner took the empty first lane, and so was the head before it had the shard's state. Now the twin moves up, and the next run gave 257 ms and 1.14 s.
 That it was a head that died is inferred, in the second run from the machine's traffic.
 
+## Memory, disks and homes
+After a restart of all, two of five nodes once got all the state. The first leader filled every lane on the nodes that had started first, and state counted only as a little more work, at 256 bytes a nanosecond.
+
+- **Quotas.** Each node may hold its part of the state by the size of its memory, and of the pages by the size of its disk, and an eighth more. That ranks after zones and before load, and a node that is over gives cells away.
+  One weight for all three would let a cheap, large cell and a costly, small one cancel out. Limits in bytes would need to know what a saved byte takes in memory, which differs by kind.
+- **Homes.** The block that completes a checkpoint names the runners of large cells. A leader without a view starts from those, and for 10 s leaves a twin's lane empty for one that is late.
+  Asking the nodes which pages they have would tell nothing of those that have yet to start.
+  A home that had lost power at first lost its cells again, since its links had just been stalled and so looked flaky. For 10 s that is not held against it.
+
+The property test found that preferring to relieve a node over its quota, ahead of one in a shared zone, made the move for the zones' sake again for ever.
+
 ## Limits
+- A cell whose homes are both late starts elsewhere, and only one of them gets it back. A single node that restarts gets cells by the usual rules, and not those whose pages it has.
 - Zones come before load. If one zone has a single node and the other has all the rest, that node runs every cell.
 - Only distances to the leader are known, so the hub is not chosen for its distance to the other nodes.
 - Cells move one at a time and never swap, so a node can stay about one cell plus 15% above the lightest.

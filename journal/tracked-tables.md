@@ -42,7 +42,7 @@ I weighed three structures.
 |---|---|---|
 | Leaves with deltas in memory, and a journal | two searches for a read; least written | a restore must replay the journal, a quarter of all rows; the deltas are not compact |
 | Size-tiered runs | each row is written once for each level | 15 to 25 runs to search, and up to four times the space |
-| **Levelled runs** | a restore reads only headers; merges are one page at a time; a third more space at most | each row is written about 12 times |
+| **Levelled runs** | a restore reads only headers; merges are one page at a time; a third more space at most, and [now a sixth](owned-room.md#rewritten-keys) | each row is written about 12 times |
 
 Only the last was built. On 100,000 random keys with a save every 100 writes, a ratio between levels of 2, 4 and 8 wrote 77, 84 and 110 bytes for each write,
 and held 10.3, 7.9 and 6.9 bytes a row. Four it is.

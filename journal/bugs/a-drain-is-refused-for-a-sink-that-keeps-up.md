@@ -1,4 +1,4 @@
-# A drain is refused for a named sink that keeps up (open)
+# A drain was refused for a named sink that kept up
 
 **Found by** a model tester of the operator's tools. 7880328 has no such check.
 
@@ -6,6 +6,6 @@
 
 **Cause.** By reading: the join's checkpoints raise the floor, so the sink is behind that until its next commit. The drain then needs room for its states beside the old ones.
 
-**No fix was tried,** for lack of time. The leader could answer 503 at first, and name the sink only if it stays behind.
+**Fix.** Only a sink that is behind the floor of 2 s ago counts against a drain. The checkpoints' times tell that, so a new leader knows it too.
 
 **Test.** `storage/drain_is_refused_for_a_sink_that_keeps_up`.

@@ -41,3 +41,5 @@ The old size no longer showed the count at all with a state that fits.
 
 **Failed attempt.** Keeping up to a quarter of the state's size from the log, for growth. 3 of 600 seeds still failed so, 7007153 among them, and 29 of 200 of `log-fills-the-disks.toml` against 37. It was not kept.
 Telling the shards how much room there is was not tried.
+
+**Since.** [The room is owned](../owned-room.md), and these scenarios are regressions.

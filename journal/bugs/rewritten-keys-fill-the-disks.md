@@ -1,4 +1,4 @@
-# New values for the same keys fill the disks (open)
+# New values for the same keys filled the disks
 
 **Found by** a model tester of the clients' record.
 
@@ -12,6 +12,6 @@ Such writes touch nearly all pages between two checkpoints, so each writes nearl
 481,600 updates in place of 289,600, in one run each. Freeing replaced blobs sooner cannot help while one checkpoint replaces nearly all.
 Keeping room for the next whole checkpoint when writes are admitted did not help either: the state twice is more than the disk.
 
-**Not tried.** Tables that merge sooner. That changes their pages, and so needs a branch for the old rules.
+**Fix.** Tables and packs [keep fewer dead bytes](../owned-room.md#rewritten-keys).
 
 **Test.** `storage/rewritten_keys_fill_the_disks_for_good`.

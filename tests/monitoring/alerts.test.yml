@@ -146,6 +146,18 @@ tests:
           - exp_labels: {job: wavefront, severity: warning}
             exp_annotations: {summary: "Disks that are full, failing or frozen: 1."}
 
+  - name: the disks begin to fill
+    interval: 1m
+    input_series:
+      - {series: 'wavefront_disks_full_in_seconds{job="wavefront", instance="a"}', values: 2000000x30 864000x90}
+    alert_rule_test:
+      - {eval_time: 80m, alertname: WavefrontDisksFilling}
+      - eval_time: 100m
+        alertname: WavefrontDisksFilling
+        exp_alerts:
+          - exp_labels: {job: wavefront, severity: warning}
+            exp_annotations: {summary: "At this rate the disks refuse writes in 10d 0h 0m 0s."}
+
   - name: memory runs short
     interval: 15s
     input_series:

@@ -52,7 +52,7 @@ fn report(name: &str, graph: &Graph, nodes: u64) {
         round_trip_us: 2 * delay_us(LEADER, id),
         is_leader: id == LEADER,
         is_root: false,
-        draining: false,
+        ..Host::default()
     };
     let hosts: Vec<Host> = (0..nodes).map(host).collect();
     for runners in [1, 2] {

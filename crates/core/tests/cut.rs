@@ -63,7 +63,7 @@ fn settle(cells: &[CellShape], assignments: &mut Vec<Vec<Assignment>>, nodes: u6
         round_trip_us: id,
         is_leader: id == 0,
         is_root: false,
-        draining: false,
+        ..Host::default()
     };
     let hosts: Vec<Host> = (0..nodes).map(host).collect();
     let caught_up = |nodes: Vec<NodeId>| nodes.into_iter().map(|node| Assignment { node, caught_up: true }).collect();
@@ -213,8 +213,14 @@ fn costly_reactors_are_rebalanced_by_measured_cost_on_any_small_cluster() {
     let graph = generated(Shape::Costly);
     for nodes in [2, 3, 5, 8, 16] {
         let mut cells = shapes(&graph, nodes);
-        let host =
-            |id| Host { id: NodeId(id), zone: "", round_trip_us: 0, is_leader: false, is_root: false, draining: false };
+        let host = |id| Host {
+            id: NodeId(id),
+            zone: "",
+            round_trip_us: 0,
+            is_leader: false,
+            is_root: false,
+            ..Host::default()
+        };
         let hosts: Vec<Host> = (0..nodes as u64).map(host).collect();
         let mut assignments = place(&cells, &hosts, &[], 1, false);
         // The worst hot spot: all that one node runs turns out to cost three times the estimate.

@@ -32,12 +32,17 @@ impl Room {
 
 /// Watches for as long as the node runs. `limit` is one on the process's own resident memory.
 pub fn watch(mailbox: &Arc<Mailbox>, limit: Option<u64>) -> io::Result<()> {
-    let (mailbox, mut present) = (Arc::downgrade(mailbox), Memory::Ample);
+    let (mailbox, mut present, mut told_total) = (Arc::downgrade(mailbox), Memory::Ample, None);
     let gauge = move || {
         while let Some(mailbox) = mailbox.upgrade() {
             let own = || Some(Room { total: limit?, free: limit?.saturating_sub(process::resident_bytes()?) });
-            let rooms = machine().into_iter().chain(control_groups()).chain(own());
-            let level = rooms.map(|room| room.level(present)).max().unwrap_or_default();
+            let rooms = Vec::from_iter(machine().into_iter().chain(control_groups()).chain(own()));
+            if let Some(total) = rooms.iter().map(|room| room.total).min()
+                && told_total.replace(total) != Some(total)
+            {
+                mailbox.send(Message::Input(Input::MemoryLimit(total)));
+            }
+            let level = rooms.iter().map(|room| room.level(present)).max().unwrap_or_default();
             if std::mem::replace(&mut present, level) != level {
                 mailbox.send(Message::Input(Input::Memory(level)));
             }

@@ -3,8 +3,10 @@
 
 Needs Linux, Python 3.9, and root or user namespaces: each of three nodes gets a tmpfs of 128 MB, most of which another file takes.
 Keys are written until a write is refused. Then that file is removed. With --control there is no such file, and 40 batches are written.
+REBOOT=1: while writes are refused, a backup is taken and a node reboots. Both need a checkpoint, for which room must be left.
 """
 
+# Also: REBOOT=1
 from lib import *
 
 own_mounts()
@@ -13,7 +15,7 @@ GRAPH = {
     "sources": [{"name": "k", "merge": "sum_by_key"}],
     "reactors": [{"name": "total", "kind": "total", "inputs": ["k"]}],
 }
-KEYS = 20000
+KEYS, REBOOT = 20000, "REBOOT" in os.environ
 
 
 def batch(seq):
@@ -24,9 +26,11 @@ def batch(seq):
 def test(control):
     c, seq, saved_at = Cluster(3, [], GRAPH, prepare=small_disk(128 << 20)), 1, now()
     others = [] if control else [f"{c.dir}/n{i}/other" for i in c.members]
+    # So that all have made their reserves of 4 MB, and none is left with less room than the others.
+    sleep(3 * REBOOT)
     for path in others:
         with open(path, "wb") as file:
-            file.write(bytes(118 << 20))
+            file.write(bytes((114 if REBOOT else 118) << 20))
     while seq <= (40 if control else 400):
         code, answer = c.request(0, "POST", "/v1/write", {"writer": "w", "seq": seq, "updates": batch(seq)})
         if code == 200:
@@ -39,6 +43,20 @@ def test(control):
     log("batch", seq, "got", code, answer)
     if code == 200 and not control:
         raise CannotRun("the disks did not fill")
+    if REBOOT and not control:
+        # The first refusal may last only until a checkpoint has shown the state's size.
+        while c.write("w", seq, batch(seq), 3):
+            seq += 1
+        if (days := c.status(0)["days_until_full"]) != 0:
+            return f"expected: 0 days until the disks are full. Got: {days}"
+        node = next(i for i in (1, 2) if i != c.leader())
+        c.kill(node), c.reboot(node), c.start(node)
+        if c.whole(30) is None:
+            c.show()
+            return "expected: the node is a replica again on the full disks. Got: it is not"
+        command = [c.program, "backup", c.dir + "/backup", "--http", f"127.0.0.1:{c.ports[0][1]}"]
+        if (done := subprocess.run(command, capture_output=True, text=True, timeout=30)).returncode:
+            return f"expected: a backup. Got: {done.stderr}"
     for path in others:
         os.remove(path)
     if not c.write("w", seq, batch(seq), 60) or c.whole() is None:

@@ -42,6 +42,8 @@ pub enum Input {
     },
     /// The node has come to have this much memory left.
     Memory(crate::types::Memory),
+    /// The most bytes of memory that the node may use.
+    MemoryLimit(u64),
     Done(Done),
     /// A job waits for a page that the driver lacks. One [`Output::Pages`] answers it.
     PageWanted {

@@ -41,10 +41,10 @@ use broadcast::views::Announced;
 use bytes::Bytes;
 use changes::Changes;
 use checkpoints::Checkpoints;
+use disks::credit::Credit;
 use disks::reserves::Reserves;
 use disks::retention::Retention;
 use disks::room::Room;
-use disks::write_budget::WriteBudget;
 use leadership::resignation::Resignation;
 use members::membership::Membership;
 use members::peers::Peers;
@@ -91,7 +91,7 @@ pub struct Leader {
     retention: Retention,
     reserves: Reserves,
     room: Room,
-    write_budget: WriteBudget,
+    credit: Credit,
 }
 
 impl Leader {
@@ -249,7 +249,7 @@ impl Leader {
         self.review_space(cx);
         let (sinks, saved) = (&self.dedup_table.sinks, self.replicator.saved);
         self.retention.review(cx, &mut self.checkpoints, sinks, &self.sequencer, saved);
-        self.review_write_budget(cx);
+        self.review_credit(cx);
         self.sequencer.lineage.forget_before(self.checkpoints.kept());
         self.review_membership(cx);
         self.backfill.review(&self.membership.roster, &self.peers);

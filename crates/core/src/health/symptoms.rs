@@ -17,6 +17,8 @@ pub struct Symptoms {
     /// Of its links in use.
     pub poor_links_percent: u8,
     pub memory: Memory,
+    /// The most that it may use, or 0 if it cannot tell.
+    pub memory_mib: u32,
 }
 
 impl Symptoms {

@@ -52,10 +52,20 @@ struct Primary {
     /// In the order in which they were made, which a writer's batches must keep.
     blobs: VecDeque<Blob>,
     roster: RosterVersion,
+    /// What it has taken since the last heartbeat, with what it held then. Without a leader nothing is given back.
+    charged: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Asker {
+    node: NodeId,
+    ticket: u64,
+    /// So many of its last batches were past the credit.
+    refused: usize,
 }
 
 struct Asked {
-    asker: (NodeId, u64),
+    asker: Asker,
     stamp: Stamp,
     epoch: u64,
     entries: Bytes,
@@ -64,7 +74,7 @@ struct Asked {
 
 struct Blob {
     deposit: Deposit,
-    askers: Vec<(NodeId, u64)>,
+    askers: Vec<Asker>,
     /// What was on the links once it was sent, with all copies.
     load_bytes: usize,
     is_offered: bool,
@@ -88,6 +98,7 @@ impl Primaries {
     pub fn on_heartbeat(&mut self, heartbeat: Heartbeat) {
         self.has_heartbeat |= heartbeat.serial != self.heartbeat;
         (self.tempo, self.heartbeat) = (heartbeat.tempo, heartbeat.serial);
+        self.primaries.values_mut().for_each(|primary| primary.charged = primary.bytes());
     }
 
     /// Whether it must hear at once when a wave is saved.
@@ -108,11 +119,19 @@ impl Primaries {
         if own != cx.incarnation || !self.tickets.entry((from, theirs, shard)).or_default().insert(ticket) {
             return;
         }
-        if self.tempo.has_room && primary.has_room(cx, copies(cluster_state, self.tempo.k)) {
-            primary.open.push(Asked { asker: (from, ticket), stamp, epoch, entries, since_us: cx.mono_us() });
-        } else {
-            refuse(cx, (from, ticket), &entries);
+        let (mut asker, credit) = (Asker { node: from, ticket, refused: 0 }, self.tempo.credit as usize);
+        if primary.charged >= credit || !primary.has_room(cx, copies(cluster_state, self.tempo.k)) {
+            return refuse(cx, asker, &entries);
         }
+        let mut len = 0;
+        for entry in batch::entries(&entries) {
+            match primary.charged + len < credit {
+                true => len += entry.whole.len(),
+                false => asker.refused += 1,
+            }
+        }
+        primary.charged += len;
+        primary.open.push(Asked { asker, stamp, epoch, entries: entries.slice(..len), since_us: cx.mono_us() });
     }
 
     pub fn on_kept(&mut self, cx: &Context, from: NodeId, kept: Kept) {
@@ -276,10 +295,11 @@ fn copies(cluster_state: &ClusterState, k: usize) -> usize {
     cluster_state.view.up.len().div_ceil(k.max(1)).max(1)
 }
 
-fn refuse(cx: &mut Context, asker: (NodeId, u64), entries: &[u8]) {
+fn refuse(cx: &mut Context, asker: Asker, entries: &[u8]) {
     answer(cx, asker, batch::entries(entries).map(|_| Answer::Refused(Refusal::Overloaded)).collect());
 }
 
-fn answer(cx: &mut Context, (node, ticket): (NodeId, u64), answers: Vec<Answer>) {
+fn answer(cx: &mut Context, Asker { node, ticket, refused }: Asker, mut answers: Vec<Answer>) {
+    answers.extend((0..refused).map(|_| Answer::Refused(Refusal::Overloaded)));
     cx.bus.send_by(Route::FanOut(0), node, Message::FromPrimary { ticket, answers });
 }

@@ -2,6 +2,7 @@
 
 mod budget;
 mod opening;
+mod outlook;
 mod reads;
 mod replaced;
 mod scrub;
@@ -70,7 +71,7 @@ pub struct Store {
     first_vote: Option<RosterVersion>,
     history_k: Option<usize>,
     offset: u64,
-    /// Since the last segment began, some were replaced.
+    /// The present segment is to end, as when some were replaced since it began.
     owes_summary: bool,
     /// The largest useful `k`, the floor and the segment when it last looked for outdated segments.
     reviewed: (usize, Wave, u64),

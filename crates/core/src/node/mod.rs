@@ -143,6 +143,9 @@ impl Node {
             Input::Measured(measure) => self.store.on_measured(&mut self.cx, measure),
             Input::FilesRead { token, contents } => self.cold.on_read(&mut self.cx, token, contents),
             Input::Filed(filed) => self.cold.on_filed(&mut self.cx, filed),
+            Input::MemoryLimit(bytes) => {
+                self.follower.symptoms.memory_mib = (bytes >> 20).try_into().unwrap_or(u32::MAX)
+            }
             Input::Memory(memory) => {
                 self.follower.symptoms.memory = memory;
                 match memory {

@@ -11,6 +11,8 @@ const LOST_STATE: &str = "the state of the last checkpoint, of which too little 
                           bring the lost folders back, or restore a backup";
 const HELD: &str = "the disks are full: give them more room, or commit or drop a named sink that is behind";
 
+const MINUTES_PER_DAY: f64 = 1440.0;
+
 impl Node {
     pub fn has_leader(&self) -> bool {
         self.election.has_leader()
@@ -148,6 +150,7 @@ impl Node {
             missing_history,
             awaits_larger_share: self.store.awaits_larger_share(marks.kept)
                 || (self.was_whole && disk.footing == Footing::Whole),
+            days_until_full: self.store.minutes_left(&self.cx).map(|minutes| f64::from(minutes) / MINUTES_PER_DAY),
             time_ahead_ms: self.follower.time.ahead_ms,
             usage,
             ..cluster

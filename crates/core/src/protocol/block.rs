@@ -79,6 +79,8 @@ pub enum LogCommand {
     /// See [`WaveTime::outage_ms`].
     Outage(u64),
     QuietSink(Quiet),
+    /// The nodes that run each large cell, and so have its pages.
+    Homes(Vec<(crate::program::plan::CellId, Vec<crate::types::NodeId>)>),
 }
 
 /// A named sink, as one reader follows it.

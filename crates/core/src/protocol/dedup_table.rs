@@ -195,7 +195,7 @@ impl DedupTable {
                 self.quiet_sinks.entry(sink.clone()).or_insert((*interest, before)).0 = *interest;
             }
             LogCommand::QuietSink(_) => {}
-            LogCommand::Clocks(_) | LogCommand::Signpost(_) | LogCommand::Outage(_) => {}
+            LogCommand::Clocks(_) | LogCommand::Signpost(_) | LogCommand::Outage(_) | LogCommand::Homes(_) => {}
             LogCommand::DropSink { sink } => _ = (self.sinks.remove(sink), self.quiet_sinks.remove(sink)),
             LogCommand::Quarantine(quarantine) => self.quarantines.push(quarantine.clone()),
             LogCommand::Enrol(_) => {}

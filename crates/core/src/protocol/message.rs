@@ -294,11 +294,12 @@ pub struct Offer {
 /// The longest that a cluster goes without a wave.
 pub const IDLE_WAVE_US: Micros = 200_000;
 
-/// What primaries go by: the least time between two waves, whether writes are let in, and the code for blobs.
+/// What primaries go by: the least time between two waves, how many writes are let in, and the code for blobs.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Tempo {
     pub gap_us: Micros,
-    pub has_room: bool,
+    /// The bytes of batches that each may hold, until those have their places in saved waves.
+    pub credit: u32,
     pub k: usize,
     /// How many waves the smallest of the disks holds that a quorum needs.
     pub disk_waves: Wave,
@@ -459,12 +460,19 @@ pub struct DiskReport {
     pub unswept_part: u8,
     /// So many hold what named sinks are owed in fragments that are no whole copies.
     pub coded_part: u8,
+    /// Until it has no room for writes, if it is filling.
+    pub minutes_left: Option<u32>,
 }
 
 impl DiskReport {
     /// The rest of a disk's room is kept for the record of a later checkpoint, and as its reserve.
     pub fn usable_of(room: u64) -> u64 {
         room / 16 * 15
+    }
+
+    /// What writes may yet take of it, beside so much that cannot be deleted and a whole checkpoint.
+    pub fn left_of(room: u64, kept: u64, state: u64) -> u64 {
+        Self::usable_of(Self::usable_of(room)).saturating_sub(kept.saturating_add(state))
     }
 
     /// What history may take of it.

@@ -229,6 +229,8 @@ pub struct DiskGrant {
     pub may_use_reserve: bool,
     /// What a whole checkpoint would add to a disk, once the leader has worked that out.
     pub state_bytes: Option<u64>,
+    /// Until more than a minority of the disks have no room for writes, if so many are filling.
+    pub minutes_left: Option<u32>,
 }
 
 /// No leader will ever save a checkpoint of a wave between these two.

@@ -29,6 +29,8 @@ pub struct BlobIndex {
     extents: Vec<Extent>,
     /// A checkpoint may have gigabytes under one wave, so the blobs of states are listed one by one.
     states: BTreeMap<(Key, DiskRange), Label>,
+    /// What those take, by checkpoint and segment.
+    state_bytes: BTreeMap<(Wave, u64), u64>,
     reads: BTreeMap<u64, Reading>,
     was_read: bool,
 }
@@ -130,11 +132,17 @@ impl BlobIndex {
         for (&BlobFragment { key, code, index, ref bytes }, before_end) in record.blob_fragments_from_end() {
             if key.is_of_state() {
                 let at = DiskRange { offset: at.offset + at.len - before_end, len: bytes.len() as u64, ..at };
-                self.states.insert((key, at), Label { code, index, checksum: crc32c::crc32c(bytes) });
+                self.note_state(key, at, Label { code, index, checksum: crc32c::crc32c(bytes) });
             }
         }
         self.note_batches(at, record.blob_fragments.iter().map(|it| it.key).filter(|key| !key.is_of_state()));
         record.blob_fragments.iter().map(|it| it.key.until).max().unwrap_or(0)
+    }
+
+    fn note_state(&mut self, key: Key, at: DiskRange, label: Label) {
+        if self.states.insert((key, at), label).is_none() && at.len > 0 {
+            *self.state_bytes.entry((key.checkpoint(), at.segment)).or_default() += at.len;
+        }
     }
 
     fn note_batches(&mut self, at: DiskRange, keys: impl Iterator<Item = Key>) {
@@ -166,7 +174,7 @@ impl BlobIndex {
     /// For one that is newer than all that it has.
     pub fn add_segment(&mut self, BlobsOfSegment(extents, states): BlobsOfSegment) {
         self.extents.extend(extents);
-        self.states.extend(states);
+        states.into_iter().for_each(|((key, at), label)| self.note_state(key, at, label));
     }
 
     /// Where the fragments of states are that are no whole copies, each with its `k`.
@@ -176,10 +184,10 @@ impl BlobIndex {
 
     /// What the blobs of these checkpoints take, in each segment where they take any room.
     pub fn bytes_by_segment(&self, given_up: GivenUp) -> BTreeMap<u64, u64> {
-        let later = self.states.range((Key::first_after(given_up.after + 1), DiskRange::default())..);
+        let later = self.state_bytes.range((given_up.after + 1, 0)..);
         let mut bytes = BTreeMap::new();
-        for ((_, at), _) in later.take_while(|((key, _), _)| given_up.has(*key)).filter(|((_, at), _)| at.len > 0) {
-            *bytes.entry(at.segment).or_default() += at.len;
+        for (&(_, segment), len) in later.take_while(|((checkpoint, _), _)| *checkpoint < given_up.before) {
+            *bytes.entry(segment).or_default() += len;
         }
         bytes
     }
@@ -192,6 +200,7 @@ impl BlobIndex {
     pub fn forget(&mut self, segment: u64) {
         self.extents.retain(|extent| extent.at.segment != segment);
         self.states.retain(|(_, at), _| at.segment != segment);
+        self.state_bytes.retain(|&(_, id), _| id != segment);
     }
 
     fn ranges_for(&self, keys: &[Key]) -> Vec<DiskRange> {

@@ -57,6 +57,9 @@ pub struct Status {
     pub lost_stripes: usize,
     /// How many more nodes can be lost right now, disks and all, with the cluster going on.
     pub can_lose: usize,
+    /// Until writes are refused for lack of room, if the disks go on filling as they have. `None` if they are not filling.
+    #[serde(default)]
+    pub days_until_full: Option<f64>,
     /// Wave time less the median of the nodes' clocks. It is 0 unless most clocks have jumped.
     #[serde(default)]
     pub time_ahead_ms: i64,

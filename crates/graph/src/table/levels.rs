@@ -1,6 +1,7 @@
 //! The stored part of a table: a log-structured merge tree with levelled compaction.
 //!
-//! Each level is a sorted run of pages, and holds a quarter as many rows as the one below. A row hides those of its key
+//! Each level is a sorted run of pages, and holds a quarter as many rows as the one below, or an eighth if that is the
+//! bottom. So rows that were replaced add a sixth at most. A row hides those of its key
 //! further down. A level that is too full merges one page at a time into the next, in proportion to what is written, so
 //! no write waits for much. Rows beyond all stored keys go straight to the bottom, so a series that grows at its end has
 //! one level.
@@ -13,6 +14,8 @@ use std::ops::Range;
 
 /// Of the sizes of two levels, as a power of two.
 const RATIO_BITS: usize = 2;
+/// Added to that above the bottom.
+const BOTTOM_BITS: usize = 1;
 /// Of the lower level's pages in one merge.
 const MERGED_PAGES_MAX: usize = 8;
 /// Pages at the end are joined until they have this many rows, or a quarter of all. Rows that are removed from the front
@@ -233,7 +236,7 @@ impl Levels {
             self.0[0].append(rows, within..rows.len());
         }
         if within > 0 {
-            let height = (self.0[0].rows / (2 * usual_rows)).max(1).ilog2() as usize / RATIO_BITS;
+            let height = ((self.0[0].rows >> BOTTOM_BITS) / (2 * usual_rows)).max(1).ilog2() as usize / RATIO_BITS;
             let top = height.max(self.0.len() - 1);
             self.0.resize_with(top + 1, Level::default);
             self.0[top].merge(rows, within, top == 0);
@@ -245,7 +248,7 @@ impl Levels {
     /// Each level that is too full passes down about this many rows at most.
     fn compact(&mut self, rows_max: usize) {
         for height in (1..self.0.len()).rev() {
-            let (room, mut moved) = (self.0[0].rows >> (height * RATIO_BITS), 0);
+            let (room, mut moved) = (self.0[0].rows >> (height * RATIO_BITS + BOTTOM_BITS), 0);
             let [lower, upper] = self.0.get_disjoint_mut([height - 1, height]).expect("both exist");
             while upper.rows > room && moved < rows_max {
                 moved += upper.merge_into(lower, height == 1);

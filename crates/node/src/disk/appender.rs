@@ -36,8 +36,19 @@ impl Appender {
         Self { folder, open: None }
     }
 
-    pub fn append(&mut self, segment: u64, offset: u64, bytes: &[u8], may_use_reserve: bool) -> io::Result<()> {
-        let outcome = self.attempt(segment, offset, bytes);
+    pub fn append(
+        &mut self,
+        segment: u64,
+        offset: u64,
+        bytes: &[u8],
+        may_use_reserve: bool,
+        await_deletions: impl FnOnce(),
+    ) -> io::Result<()> {
+        let mut outcome = self.attempt(segment, offset, bytes);
+        if outcome.as_ref().is_err_and(is_lack_of_room) {
+            await_deletions();
+            outcome = self.attempt(segment, offset, bytes);
+        }
         if !outcome.as_ref().is_err_and(is_lack_of_room) {
             return outcome;
         }
@@ -116,7 +127,7 @@ mod tests {
                     appender = Appender::new(folder.clone());
                 }
                 let bytes = vec![index as u8 + 1; len];
-                appender.append(3, expected.len() as u64, &bytes, false).unwrap();
+                appender.append(3, expected.len() as u64, &bytes, false, || ()).unwrap();
                 expected.extend(bytes);
             }
             let stored = std::fs::read(folder.path_of(3)).unwrap();

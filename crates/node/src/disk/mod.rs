@@ -28,6 +28,8 @@ struct Append {
     bytes: Bytes,
     anchor: AnchorWrite,
     may_use_reserve: bool,
+    /// The node counts on the room of the deletions that it has queued here.
+    errands: Option<Sender<Errand>>,
 }
 
 type FileReads = Vec<(wavefront_core::FileName, Option<Vec<std::ops::Range<u64>>>)>;
@@ -47,15 +49,17 @@ impl Disk {
     pub fn new(folder: Folder, mut anchors: Anchors, mailbox: Arc<Mailbox>) -> io::Result<Self> {
         let folder = Arc::new(folder);
         let (mut appender, answers) = (Appender::new(folder.clone()), mailbox.clone());
-        let appends = serve("disk-append", move |Append { segment, offset, bytes, anchor, may_use_reserve }| {
-            let outcome = appender.append(segment, offset, &bytes, may_use_reserve);
-            let outcome = outcome.map_err(|error| described(&format!("cannot write segment {segment}"), &error));
-            // It may lie on another disk, where no segment's deletion would make room.
-            let of_anchor =
-                |error| DiskError { fault: DiskFault::Other, ..described("cannot write the anchor", &error) };
-            let outcome = outcome.and_then(|()| anchors.write(&anchor).map_err(of_anchor));
-            answers.send(Message::Input(Input::Appended(outcome)));
-        })?;
+        let appends =
+            serve("disk-append", move |Append { segment, offset, bytes, anchor, may_use_reserve, errands }| {
+                let outcome = appender
+                    .append(segment, offset, &bytes, may_use_reserve, || errands.iter().for_each(await_errands));
+                let outcome = outcome.map_err(|error| described(&format!("cannot write segment {segment}"), &error));
+                // It may lie on another disk, where no segment's deletion would make room.
+                let of_anchor =
+                    |error| DiskError { fault: DiskFault::Other, ..described("cannot write the anchor", &error) };
+                let outcome = outcome.and_then(|()| anchors.write(&anchor).map_err(of_anchor));
+                answers.send(Message::Input(Input::Appended(outcome)));
+            })?;
         let (cold, answers) = (ColdFolder::within(folder.path()), mailbox.clone());
         let files =
             serve("disk-cold", move |operation| answers.send(Message::Input(Input::Filed(cold.carry_out(operation)))))?;
@@ -71,7 +75,10 @@ impl Disk {
     pub fn submit(&mut self, operation: DiskOp) -> io::Result<()> {
         match operation {
             DiskOp::Append { segment, offset, bytes, anchor, may_use_reserve } => {
-                self.appends.send(Append { segment, offset, bytes, anchor, may_use_reserve }).map_err(io::Error::other)
+                let errands = self.errands.clone();
+                self.appends
+                    .send(Append { segment, offset, bytes, anchor, may_use_reserve, errands })
+                    .map_err(io::Error::other)
             }
             DiskOp::Read { token, ranges } => {
                 let mailbox = self.mailbox.clone();
@@ -111,6 +118,12 @@ impl Disk {
         };
         errands.send(errand).map_err(|error| io::Error::other(error.to_string()))
     }
+}
+
+fn await_errands(errands: &Sender<Errand>) {
+    let (done, wait) = channel::<()>();
+    _ = errands.send(Box::new(move |_| drop(done)));
+    _ = wait.recv();
 }
 
 fn described(what: &str, error: &io::Error) -> DiskError {

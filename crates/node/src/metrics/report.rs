@@ -82,6 +82,9 @@ fn gauges(status: &Status) -> prometheus::Result<Registry> {
     if status.leader.is_some() {
         let ahead = Gauge::new("wavefront_time_ahead_seconds", "Wave time less the median of the nodes' clocks.");
         enlist(&registry, ahead)?.set(status.time_ahead_ms as f64 / 1e3);
+        let full =
+            Gauge::new("wavefront_disks_full_in_seconds", "Until writes are refused, if the disks go on filling.");
+        enlist(&registry, full)?.set(status.days_until_full.map_or(f64::INFINITY, |days| days * 86_400.0));
     }
     if let Some(age_ms) = status.output_age_ms {
         let age = Gauge::new("wavefront_output_age_seconds", "The age of the newest wave that every cell has run.");

@@ -159,6 +159,7 @@ impl<'a> Clients<'a> {
             let is_drain = matches!(purpose, Purpose::Visit(visits::Visit::Drain(_)));
             self.on_sink_blamed(env, name, node, is_drain);
         }
+        env.health.lacks_room |= matches!(response, Response::Reply(Reply::Refused(Refusal::OutOfDisk)));
         match purpose {
             Purpose::Write { writer, ticket } => self.on_write_answered(env, writer, ticket, node, response),
             Purpose::Stream { sink, round } => self.on_stream(env, sink, round, response),

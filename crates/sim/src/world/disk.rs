@@ -116,6 +116,11 @@ impl Disk {
         self.size.as_mut().filter(|size| self.unreplaced_bytes > **size / 2).map(|size| *size *= 2).is_some()
     }
 
+    /// They also assume room for three times the node's share of the state. Tells whether it lacked that, and was doubled.
+    pub fn grow_for_state(&mut self, share: u64) -> bool {
+        self.size.as_mut().filter(|size| **size < 3 * share).map(|size| *size *= 2).is_some()
+    }
+
     pub fn on_checkpoint_started(&mut self) {
         self.newest_bytes = 0;
     }

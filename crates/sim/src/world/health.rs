@@ -74,6 +74,8 @@ pub(crate) struct Health {
     pub(super) truth: super::truth::Truth,
     /// Whether a checkpoint has named a stripe. A node gets those back only after its vote.
     pub(super) has_stripes: bool,
+    /// Whether a client has been told that the disks are full, since the operator last looked at them.
+    pub lacks_room: bool,
     /// Whether more disks were lost than the promises cover.
     pub doomed: bool,
     /// Whether most clocks within reach have been right all along.
@@ -92,6 +94,7 @@ impl Health {
             view: Status::default(),
             truth: Default::default(),
             has_stripes: false,
+            lacks_room: false,
             doomed: false,
             clocks_trusted: true,
             latest_members: Vec::new(),

@@ -5,7 +5,7 @@ use super::machine::Condition;
 use super::{Due, World};
 use crate::check::{LAG_MAX, Sample};
 use crate::report::Promise;
-use crate::scenario::{Action, node_named};
+use crate::scenario::{Action, node_name, node_named};
 use crate::time::{MILLISECOND, Micros, SECOND, from_seconds, seconds};
 use wavefront_core::Status;
 
@@ -47,6 +47,9 @@ impl World<'_> {
         if now.is_multiple_of(BACKUP_INTERVAL) && rolls_back() {
             let members = self.health.members();
             self.machines.iter_mut().for_each(|machine| machine.disk.back_up(members));
+        }
+        if std::mem::take(&mut self.health.lacks_room) {
+            self.make_room_for_state();
         }
         match self.phase {
             Phase::Forming => return self.while_forming(),
@@ -185,6 +188,17 @@ impl World<'_> {
         for node in 0..self.machines.len() {
             if self.health.duty.is_connected(node) && self.health.duty.disk(node) == Disk::Unverified {
                 self.vouch(node);
+            }
+        }
+    }
+
+    /// Only on disks that the last saved state has outgrown, going by the shares in the manual.
+    fn make_room_for_state(&mut self) {
+        let members = self.health.members() as u64;
+        let share = self.health.history.state_bytes / if members <= 3 { 1 } else { (members / 4).max(2) };
+        for (node, machine) in self.machines.iter_mut().enumerate() {
+            if machine.disk.grow_for_state(share) {
+                self.stage.note("disk_outgrown", || node_name(node));
             }
         }
     }

@@ -67,3 +67,35 @@ fn busy_cells_that_start_on_one_node_spread_out() {
         assert!(share <= busy_cells.len().div_ceil(NODES), "{} has {share} of the cells {busy_cells:?}", node.name);
     }
 }
+
+#[test]
+fn after_a_restart_of_all_large_cells_go_back_to_their_nodes_even_if_those_are_late() {
+    let sources = Vec::from_iter((0..10).map(|it| json!({"name": format!("keys/{it}"), "merge": "sum_by_key"})));
+    let sum = |it| json!({"name": format!("sum/{it}"), "kind": "sum", "inputs": [format!("keys/{it}")]});
+    let graph = json!({"sources": sources, "reactors": Vec::from_iter((0..10).map(sum))}).to_string();
+    for action in ["kill", "power-loss"] {
+        let scenario = format!(
+            r#"nodes = 5
+            traffic = {{ updates_per_s = 2000, batch = 200, keys = 1000000000000 }}
+            clients = {{ sinks = 0, visits_per_s = 0 }}
+            settings = {{ blob_bytes = 4096 }}
+            fault = [{{ at = 15, do = "{action}", nodes = "n3,n4", for = 4 }}, {{ at = 15, do = "kill", nodes = "n0,n1,n2", for = 1 }}]"#
+        );
+        let simulation = Simulation::new(Kinds::standard()).graph(GraphSpec::from_json(&graph).unwrap());
+        let simulation = simulation.scenario(Scenario::from_toml(&scenario).unwrap());
+        let [before, early, after] = [14.9, 18.9, 22.0].map(|until| {
+            let mut report = simulation.run(1, Watch { until: Some(until), ..Watch::default() }).unwrap();
+            assert_eq!(report.violations, []);
+            let nodes = report.statuses.swap_remove(0).nodes.into_iter();
+            Vec::from_iter(nodes.map(|node| BTreeSet::from_iter(node.cells)))
+        });
+        // A cell whose nodes are both late has to run on another.
+        let homeless = before[3].intersection(&before[4]).count();
+        let strangers = |now: &[BTreeSet<u32>]| {
+            now.iter().zip(&before).map(|(now, was)| now.difference(was).count()).sum::<usize>()
+        };
+        assert!(before.iter().all(|cells| cells.len() >= 3) && homeless < before[3].len(), "{before:?}");
+        assert!(strangers(&early) <= homeless && strangers(&after) <= homeless, "{before:?}, {early:?}, {after:?}");
+        assert_eq!(after.iter().flatten().count(), before.iter().flatten().count());
+    }
+}

@@ -63,3 +63,24 @@ fn history_that_is_being_cut_again_outlasts_a_minority() {
         assert_eq!(report.counters.get("history_missing"), 0, "seed {seed}");
     }
 }
+
+#[test]
+fn the_status_tells_when_a_growing_state_will_stop_writes() {
+    let graph = r#"{"sources": [{"name": "a", "merge": "sum_by_key"}], "reactors": [{"name": "sum", "kind": "sum", "inputs": ["a"]}]}"#;
+    let status_at = |until| {
+        let scenario = "nodes = 3
+            seconds = 400
+            traffic = { updates_per_s = 200, batch = 200, keys = 1000000000000 }
+            clients = { sinks = 0, visits_per_s = 0 }
+            machines = { disk_kb = [1500, 1500], fixed_disks = true }";
+        let simulation = Simulation::new(Kinds::standard()).graph(GraphSpec::from_json(graph).unwrap());
+        let simulation = simulation.scenario(Scenario::from_toml(scenario).unwrap());
+        let mut report = simulation.run(0, Watch { until: Some(until), ..Watch::default() }).unwrap();
+        assert_eq!(report.violations, []);
+        (report.statuses.swap_remove(0).days_until_full, report.counters.get("disk_outgrown"))
+    };
+    assert_eq!(status_at(20.0), (None, 0));
+    // It counts whole minutes.
+    let least_s = 100.0 + status_at(100.0).0.unwrap() * 86_400.0;
+    assert!(least_s > 150.0 && status_at(least_s - 60.0).1 == 0 && status_at(least_s + 60.0).1 > 0, "{least_s} s");
+}

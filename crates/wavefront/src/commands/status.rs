@@ -75,6 +75,12 @@ fn print(out: &mut impl Write, status: &Status, cluster_id: Option<&str>, has_al
             writeln!(out, "pages     {} of that, of which {} is on this node", mb(all), mb(all - remote))?;
         }
     }
+    match status.days_until_full {
+        Some(0.0) => writeln!(out, "disks     full")?,
+        Some(days) if days < 2.0 => writeln!(out, "disks     full in {:.1} hours, if they go on filling", days * 24.0)?,
+        Some(days) => writeln!(out, "disks     full in {days:.0} days, if they go on filling")?,
+        None => {}
+    }
 
     let is_notable = |node: &&NodeStatus| has_all || nodes.len() <= LISTED_MAX || state(node, status) != "up";
     let listed: Vec<_> = nodes.iter().filter(is_notable).collect();

@@ -93,8 +93,13 @@ impl Leader {
         }
         let k = usize::from(audience!(self).code(cx, usize::MAX).k);
         let k = if cx.bus.net.slack.is_large_cluster() { bolder_k(k).min(self.membership.roster.k_max()) } else { k };
-        let has_room = self.pace.has_room && self.write_budget.admits(0);
-        Tempo { gap_us: self.pace.gap_us, has_room, k, disk_waves: self.checkpoints.disk_waves }
+        let credit = if self.pace.has_room { self.credit.left().div_ceil(self.shards()) } else { 0 };
+        Tempo {
+            gap_us: self.pace.gap_us,
+            credit: credit.try_into().unwrap_or(u32::MAX),
+            k,
+            disk_waves: self.checkpoints.disk_waves,
+        }
     }
 
     /// How many waves the smallest disk holds that a quorum needs.
@@ -126,7 +131,8 @@ impl Leader {
         let disk_grant = DiskGrant {
             unowed_through: self.checkpoints.unowed_through(),
             may_use_reserve: self.reserves.are_in_use(),
-            state_bytes: self.write_budget.state_bytes,
+            state_bytes: self.credit.state_bytes,
+            minutes_left: if self.credit.is_full { Some(0) } else { self.retention.minutes_left },
         };
         let (sent_us, next_us) =
             (cx.mono_us(), self.heartbeats.due_us.saturating_sub(cx.mono_us()) + self.start_up_us(cx));

@@ -50,7 +50,8 @@ impl Leader {
                 overran: self.seeding.overran(&self.peers),
             };
             self.placement.weigh(&self.checkpoints.latest);
-            self.placement.review(cx, roster, &self.peers, &self.pace, &replay);
+            let disk_bytes = |node| self.retention.disk(node).map_or(0, |disk| disk.room);
+            self.placement.review(cx, roster, &self.peers, &self.pace, &replay, disk_bytes);
             self.seeding.is_stale = true;
             self.announced.assigned_us = Some(cx.mono_us());
         }
@@ -95,12 +96,8 @@ impl Leader {
                     &self.placement.assignments,
                 ),
                 holds_waves: self.reserves.are_low(),
-                lacks_room: self.room.refuses_writes || self.write_budget.is_full,
-                blocking_sink: self
-                    .retention
-                    .sink_backlog
-                    .blocker()
-                    .or_else(|| self.write_budget.blocking_sink.clone()),
+                lacks_room: self.room.refuses_writes || self.credit.is_full,
+                blocking_sink: self.retention.sink_backlog.blocker().or_else(|| self.credit.blocking_sink.clone()),
                 is_state_lost: self.is_state_lost(),
                 lost_stripes: self.stripes.lost().count(),
                 sinks_at_risk: self.retention.sinks_at_risk.clone(),

@@ -36,7 +36,7 @@ const WORK_US_MAX: Micros = 250_000;
 const WAVES_MAX: Wave = 2048;
 const BYTES_MIN: usize = 1 << 20;
 /// About what a wave takes on a disk beside its batches.
-pub const RECORD_BYTES: usize = 128;
+const RECORD_BYTES: usize = 128;
 const BUSY_US_MAX: Micros = 10_000_000;
 const IDLE_US_MAX: Micros = 60_000_000;
 // These bound what checkpoints cost.
@@ -165,6 +165,19 @@ impl Checkpoints {
         self.bookmarks[self.bookmarks.len() - 1].floor
     }
 
+    /// That of the last that was taken by this time, or else of the oldest.
+    pub fn floor_at(&self, time_ms: u64) -> Wave {
+        self.bookmarks
+            .iter()
+            .rfind(|bookmark| bookmark.time_ms <= time_ms)
+            .map_or(self.kept(), |bookmark| bookmark.floor)
+    }
+
+    /// The last that is all in the log, saved or not.
+    pub fn last_written(&self) -> &Checkpoint {
+        if let Stage::Saving { draft, .. } = &self.stage { draft } else { &self.latest }
+    }
+
     pub fn is_idle(&self) -> bool {
         matches!(self.stage, Stage::Idle)
     }
@@ -240,7 +253,7 @@ impl Checkpoints {
         (roster, space): (RosterVersion, Space),
         holds_waves: bool,
     ) {
-        cx.debug("checkpoint_started", format!("wave {}", block.wave));
+        cx.debug("checkpoint_started", format!("wave {}, {space:?}", block.wave));
         let draft = Box::new(Checkpoint {
             wave: block.wave,
             floor: block.wave,

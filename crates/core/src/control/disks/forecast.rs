@@ -6,7 +6,7 @@ use crate::control::Leader;
 use crate::control::runners::placement::KEEPERS_MAX;
 use crate::protocol::message::DiskReport;
 use crate::protocol::view::GivenUp;
-use crate::types::roster::{Member, Role, Roster, minority};
+use crate::types::roster::{Member, Role, Roster, Standing, minority};
 use crate::types::timeout::{BEHIND, PROMISE, RETRY};
 use crate::types::{NodeId, Refusal, Wave};
 
@@ -35,10 +35,20 @@ fn fits_drain(disk: &DiskReport, state: u64, [k, k_after]: [u64; 2], recut: Opti
 }
 
 impl Leader {
-    pub(in crate::control) fn disks(&self) -> impl Iterator<Item = DiskReport> {
+    fn members_with_disks(&self) -> impl Iterator<Item = (&Member, DiskReport)> {
         let members = self.membership.roster.members.iter();
         let present = members.filter(|member| member.role != Role::Learner && self.peers.is_up(member.id));
-        present.filter_map(|member| self.retention.disk(member.id))
+        present.filter_map(|member| Some((member, self.retention.disk(member.id)?)))
+    }
+
+    pub(in crate::control) fn disks(&self) -> impl Iterator<Item = DiskReport> {
+        self.members_with_disks().map(|(_, disk)| disk)
+    }
+
+    /// Whether some have yet to show what the latest checkpoint has taken and freed.
+    pub(super) fn are_reports_outdated(&self, cx: &Context) -> bool {
+        !cx.is_past(self.checkpoints.saved_us, BEHIND)
+            && self.disks().any(|disk| disk.checkpoint < self.checkpoints.saved())
     }
 
     /// The sink that is furthest behind, if it holds more than the latest checkpoint does.
@@ -47,17 +57,22 @@ impl Leader {
         furthest.filter(|_| self.checkpoints.unowed_through() < self.checkpoints.floor())
     }
 
-    /// That of the fullest disk among those that it takes to save a blob. If a minority has no room, the rest do without it.
+    /// That of the fullest disk among those that it takes to save a blob. If a minority is too small, the rest do without it.
     pub(in crate::control) fn space(&self) -> Space {
         let (Some(view), roster) = (&self.announced.view, &self.membership.roster) else { return Space::AMPLE };
         let (k, usual_k) = (roster.state_k(|_, member| view.takes_states(member.id)), roster.state_k(|_, _| true));
-        let mut disks: Vec<_> = self.disks().map(|disk| (disk.free(), disk.usable())).collect();
+        // No wave is saved by a node that has yet to count again, however empty its disk.
+        let room = |(member, disk): (&Member, DiskReport)| {
+            (member.standing != Standing::Returning).then(|| (disk.free(), disk.usable(), disk.is_failing))
+        };
+        let mut disks: Vec<_> = self.members_with_disks().filter_map(room).collect();
         if disks.is_empty() {
             return Space::AMPLE;
         }
         disks.sort_unstable();
         let (latest, renewer) = (&self.checkpoints.latest, &self.checkpoints.renewer);
         let (state, top) = (latest.blob_bytes().max(renewer.least_whole), latest.log_bytes() as u64);
+        let growth = (latest.blob_bytes() + self.credit.growth(latest.blob_bytes())).saturating_sub(state);
         let (is_put_off, minority) = (renewer.is_put_off && state > 0, minority(roster.members.len()));
         // Writes need a majority of the disks, so those that they can do without decide nothing.
         let spare = self.sink_behind_floor().and_then(|_| {
@@ -65,23 +80,25 @@ impl Leader {
             spares.sort_unstable();
             spares.get(spares.len().saturating_sub(roster.holders_needed(1))).copied()
         });
-        let with = |k: usize| {
+        let of_disk = |k: usize, &(free, usable, _): &(u64, u64, bool)| {
             let of_state = |bytes: u64| usize::try_from(bytes).unwrap_or(usize::MAX).saturating_mul(k);
-            let (free, usable) = disks[disks.len().saturating_sub(k + minority)];
             let (free, usable, top, spare) = (of_state(free), of_state(usable), of_state(top), spare.map(of_state));
-            Space { k, state, usual: state.saturating_mul(k) / usual_k, top, usable, free, spare, is_put_off }
+            Space { k, state, growth, usual: state.saturating_mul(k) / usual_k, top, usable, free, spare, is_put_off }
         };
+        let with = |k: usize| of_disk(k, &disks[disks.len().saturating_sub(k + minority)]);
         let is_enough = |space: &Space| space.keeps_room() && space.without_sinks().for_log(0, false) > 0;
         // The fullest then fail, which lowers `k`.
-        (1..=k).rev().map(with).find(is_enough).unwrap_or_else(|| with(k))
+        let needed = (1..=k).rev().map(with).find(is_enough).unwrap_or_else(|| with(k));
+        // One that is as large and only holds more may be needed after the next fault, so it keeps its reserve too.
+        let working = disks.iter().filter(|(.., is_failing)| !is_failing).map(|disk| of_disk(needed.k, disk));
+        let is_its_like = |it: &Space| it.usable >= needed.usable / 16 * 15 && it.keeps_room();
+        working.take_while(|it| it.free < needed.free).find(is_its_like).unwrap_or(needed)
     }
 
     /// Whether the next checkpoint waits to hear what the last has taken and freed, or for that to be swept.
     pub(in crate::control) fn awaits_disks(&self, cx: &Context) -> bool {
         let space = self.space();
-        let is_outdated = space.state > space.usable / SMALL_PART
-            && !cx.is_past(self.checkpoints.saved_us, BEHIND)
-            && self.disks().any(|disk| disk.checkpoint < self.checkpoints.saved());
+        let is_outdated = space.state > space.usable / SMALL_PART && self.are_reports_outdated(cx);
         // Reports show what the last has left only a little later.
         let (since_us, drawn) = (cx.since(self.checkpoints.ended_us), self.checkpoints.allowance.drawn);
         let is_fresh = self.checkpoints.started() > self.checkpoints.latest.wave && since_us < cx.allow(RETRY);
@@ -108,7 +125,7 @@ impl Leader {
     }
 
     /// A drain writes all state again, and fewer members each hold a larger share. That must fit beside a named sink's history.
-    pub(in crate::control) fn check_drain(&self, name: &str) -> Result<(), Refusal> {
+    pub(in crate::control) fn check_drain(&self, cx: &Context, name: &str) -> Result<(), Refusal> {
         let roster = &self.membership.roster;
         let is_meant = |member: &Member| member.profile.name == name && member.is_staying();
         let Some(leaver) = roster.members.iter().position(is_meant) else { return Ok(()) };
@@ -139,7 +156,10 @@ impl Leader {
             let is_keeper = are_all_keepers || self.placement.keepers.contains(id);
             !fits_drain(disk, state, state_ks, recut, is_keeper)
         };
-        match self.sink_behind_floor().filter(|_| disks().filter(lacks_room).count() > minority) {
+        // Each checkpoint leaves behind a sink that keeps up, but only until its next commit.
+        let lately_ms = self.sequencer.time_ms.saturating_sub(cx.allow(PROMISE) / 1000);
+        let is_overdue = self.checkpoints.unowed_through() < self.checkpoints.floor_at(lately_ms);
+        match self.sink_behind_floor().filter(|_| is_overdue && disks().filter(lacks_room).count() > minority) {
             Some(sink) => Err(Refusal::SinkBehind(sink.clone())),
             None => Ok(()),
         }
@@ -167,7 +187,7 @@ impl Leader {
             // Refills take room too, and no more is owed while writes are refused.
             space.keeps_room()
                 && space.slack() == 0
-                && (is_worthwhile || (self.write_budget.is_full && space.has_garbage()))
+                && (is_worthwhile || (self.credit.is_full && (space.growth > 0 || space.has_garbage())))
         };
         if self.checkpoints.is_idle() && is_due(self.space()) && !self.awaits_disks(cx) {
             self.checkpoints.seal(self.sequencer.last + 1);

@@ -43,6 +43,7 @@ pub struct Retention {
     wants_renewal: bool,
     pub failing_disks: BTreeSet<NodeId>,
     pub has_full_disk: bool,
+    pub minutes_left: Option<u32>,
     pub sinks_at_risk: Vec<String>,
     pub sinks_without_history: Vec<(String, Wave)>,
 }
@@ -88,6 +89,9 @@ impl Retention {
         self.crowded_through = most(|disk| disk.crowded_through.max(disk.dropped_through));
         self.exceeded_through = most(|disk| disk.exceeded_through);
         self.blocked = (most(|disk| disk.tight_through), most(|disk| disk.full_through));
+        let mut minutes_left = Vec::from_iter(self.disks.values().filter_map(|disk| disk.minutes_left));
+        minutes_left.sort_unstable();
+        self.minutes_left = minutes_left.get(minority(roster.members.len())).copied();
         self.wants_renewal = self.disks.values().any(|disk| disk.wants_renewal);
         self.has_full_disk = self.disks.values().any(|disk| disk.is_failing && disk.is_full);
         self.failing_disks = self.disks.iter().filter(|(_, disk)| disk.is_failing).map(|(&id, _)| id).collect();

@@ -13,11 +13,13 @@ const UNASKED_PART: usize = 32;
 pub(super) const LAST_PARTS: [usize; 3] = [16, 32, 64];
 
 /// What the disks have, counted in bytes of state.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct Space {
     /// So many of those take one byte of a disk.
     pub k: usize,
+    /// The last size that is known, and what it may have gained since.
     pub state: usize,
+    pub(super) growth: usize,
     /// What the state takes of this room with all members there. While some are away or failing, each of the rest gets more.
     pub(super) usual: usize,
     /// What a checkpoint takes in the log itself.
@@ -31,8 +33,17 @@ pub struct Space {
 }
 
 impl Space {
-    pub(super) const AMPLE: Self =
-        Self { k: 1, state: 0, usual: 0, top: 0, usable: usize::MAX, free: usize::MAX, spare: None, is_put_off: false };
+    pub(super) const AMPLE: Self = Self {
+        k: 1,
+        state: 0,
+        growth: 0,
+        usual: 0,
+        top: 0,
+        usable: usize::MAX,
+        free: usize::MAX,
+        spare: None,
+        is_put_off: false,
+    };
 
     /// As it would be once no named sink is behind.
     pub fn without_sinks(self) -> Self {
@@ -67,17 +78,15 @@ impl Space {
 
     /// What writes may add to the log, beside a checkpoint that has been allowed so much and may be a whole one.
     pub fn for_log(self, drawn: usize, is_whole: bool) -> usize {
-        let last = self.usable / LAST_PARTS[0] + self.top;
-        let whole = self.state + last;
-        let whole = match self.keeps_room() {
-            // Otherwise the state has outgrown the disks, and writes would stay refused after the checkpoint.
-            true if self.state + whole + last <= self.usable => whole,
-            true => last,
-            false if self.awaits_members() => (self.usual / 4 * 5).max(last),
-            false => last,
+        let (state, last) = (self.state + self.growth, self.usable / LAST_PARTS[0] + self.top);
+        let (whole, beside_next) = match self.awaits_members() {
+            true => ((self.usual / 4 * 5).max(last), usize::MAX),
+            // The state that it writes must fit twice too, or that checkpoint would be the last.
+            false => (state + last, self.usable.saturating_sub(2 * state + last)),
         };
         let kept = if is_whole { whole.max(drawn + last) } else { whole + drawn };
-        self.free.saturating_sub(kept).min(self.spare.map_or(usize::MAX, |spare| spare.saturating_sub(drawn + last)))
+        let beside_sinks = self.spare.map_or(usize::MAX, |spare| spare.saturating_sub(drawn + last));
+        self.free.saturating_sub(kept).min(beside_next).min(beside_sinks)
     }
 
     /// What checkpoints and the log may take before a whole checkpoint is due. The disks keep a margin too, for a state
@@ -161,6 +170,9 @@ mod tests {
         for usable in (state / 2 * 5..16 * state).step_by(state / 7) {
             for free in (state / 16 * 19..=usable - state).step_by(state / 11) {
                 let space = Space { state, usual: state, usable, free, ..Space::AMPLE };
+                let grown = Space { growth: state / 5, ..space };
+                let after = Space { state: state + grown.growth, free: free - grown.for_log(0, false), ..space };
+                assert!(grown.for_log(0, false) == 0 || after.fits_whole());
                 if space.keeps_room() {
                     assert!(free - space.slack() >= state && free - space.for_change() >= state);
                     assert!(Space { free: free - space.for_log(0, false), ..space }.fits_whole());

@@ -8,6 +8,7 @@ use crate::control::changes::Changes;
 use crate::control::checkpoints::Checkpoints;
 use crate::control::members::membership::Membership;
 use crate::control::members::peers::Peers;
+use crate::control::runners::homes::Homes;
 use crate::control::runners::placement::Placement;
 use crate::control::runners::quarantine::Inspector;
 use crate::control::runners::seeding::Seeding;
@@ -107,7 +108,10 @@ impl Leader {
         }
         let clocks = tally.clocks.clone();
         let programs = follower.programs().cloned().collect();
-        let leader = Self::new(cx, TermStart { roster, peers, checkpoint, blocks, saved, clocks, programs, view })?;
+        let mut leader = Self::new(cx, TermStart { roster, peers, checkpoint, blocks, saved, clocks, programs, view })?;
+        // Writers have a backlog by now. Until the other disks report, this one stands for them.
+        leader.retention.on_report(cx.me, store.disk_report(cx));
+        leader.review_credit(cx);
         cx.info(
             "elected",
             format!("round {}, from wave {next_wave}, saved {saved}, checkpoint {checkpoint}", term.round()),
@@ -166,6 +170,7 @@ impl Leader {
         lineage.extend(last + 1, term);
 
         let view = view.filter(|view| view.epoch == program.epoch());
+        let homes = if view.is_none() { Homes::new(cx, &blocks) } else { Homes::default() };
         let (mut assignments, keepers) =
             view.map(|view| (view.assignments.clone(), view.keepers.clone())).unwrap_or_default();
         // Runners start again with the term, so this is the time to take cells from nodes on flaky links at no cost.
@@ -199,9 +204,10 @@ impl Leader {
             retention: Default::default(),
             reserves: Default::default(),
             room: Default::default(),
-            write_budget: Default::default(),
+            credit: Default::default(),
         };
         leader.stripes.on_saved(saved, None);
+        leader.placement.homes = homes;
         leader.publish(cx);
         blocks.into_iter().for_each(|block| leader.append(cx, block.clone(), vec![block.batches]));
         Ok(leader)

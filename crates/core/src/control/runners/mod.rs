@@ -1,6 +1,7 @@
 //! Which nodes run each cell, how they start, and when a reactor is stopped.
 
 mod enrolment;
+pub mod homes;
 pub mod memory;
 pub mod placement;
 pub mod quarantine;

@@ -1,5 +1,6 @@
 //! Decides who runs each cell and who keeps whole blocks.
 
+use super::homes::{self, Homes};
 use super::memory;
 use crate::context::Context;
 use crate::control::members::peers::Peers;
@@ -9,6 +10,7 @@ use crate::net::{Groups, LINKS_MAX};
 use crate::program::Program;
 use crate::program::change::Bridge;
 use crate::program::plan::{self, Assignment, CellShape, Host};
+use crate::protocol::block::LogCommand;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::types::roster::{Member, Role, Roster, Standing};
 use crate::types::timeout::{LAG, REVIEW_US};
@@ -55,8 +57,8 @@ enum Reluctance {
 pub struct Placement {
     pub assignments: Vec<Vec<NodeId>>,
     pub keepers: Vec<NodeId>,
+    pub homes: Homes,
     shapes: Vec<CellShape>,
-
     rebalanced_us: Micros,
 }
 
@@ -95,7 +97,7 @@ impl Placement {
         let cost_ns = program.cells.iter().map(|part| part.estimate_ns).max().unwrap_or(1);
         let deduplicators = (0..shards).map(|_| CellShape { cost_ns, is_deduplicator: true, ..CellShape::default() });
         let shapes: Vec<CellShape> = program.cells.iter().map(shape).chain(deduplicators).collect();
-        Self { assignments, keepers, shapes, rebalanced_us: cx.mono_us() }
+        Self { assignments, keepers, homes: Homes::default(), shapes, rebalanced_us: cx.mono_us() }
     }
 
     /// The assignments with which the next program starts: each cell's runners stay where its state is.
@@ -109,8 +111,12 @@ impl Placement {
     /// A new program's first checkpoint does not tell what each cell keeps of what it inherits.
     pub fn weigh(&mut self, latest: &Checkpoint) {
         for (shape, state) in self.shapes.iter_mut().zip(latest.states()).filter(|_| latest.carry.is_none()) {
-            shape.state_bytes = state.bytes as u64;
+            (shape.state_bytes, shape.cold_bytes) = (state.bytes as u64, state.cold_bytes);
         }
+    }
+
+    pub fn homes_to_log(&self, cx: &Context) -> Option<LogCommand> {
+        homes::log_command(cx, &self.shapes, &self.assignments)
     }
 
     pub fn is_assigned(&self, node: NodeId) -> bool {
@@ -122,7 +128,15 @@ impl Placement {
             || self.assignments.iter().any(|assignments| assignments.len() > cx.settings.runners)
     }
 
-    pub fn review(&mut self, cx: &Context, roster: &Roster, peers: &Peers, pace: &Pace, replay: &CatchUp) {
+    pub fn review(
+        &mut self,
+        cx: &Context,
+        roster: &Roster,
+        peers: &Peers,
+        pace: &Pace,
+        replay: &CatchUp,
+        disk_bytes: impl Fn(NodeId) -> u64,
+    ) {
         // A reactor that hangs would hang on the next node too, and have its time-out anew.
         let may_hang = || peers.up().flat_map(|(_, peer)| &peer.runners).any(|it| it.busy_us > LAG.base_us);
         let rebalance = !may_hang() && cx.since(self.rebalanced_us) > REVIEW_US;
@@ -156,7 +170,9 @@ impl Placement {
         let shuns_suspects = (0..).zip(&self.assignments).any(is_starved)
             && 2 * up.iter().filter(|member| is_suspect(member.id)).count() < up.len();
         // A node that has just started may be busy with that, so no cell depends on it while most others have long run.
-        let newest = newest(&up, peers, replay.span_us);
+        let mut newest = newest(&up, peers, replay.span_us);
+        self.homes.review(cx, (peers, replay.is_paired), (&mut self.shapes, &mut self.assignments), &mut newest);
+        let rebalance = rebalance && !self.homes.are_awaited();
         let is_new = |node| newest.contains(&node);
         for (cell, assignments) in (0..).zip(&mut self.assignments) {
             assignments.retain(|&node| !is_new(node) || peers.runner(node, cell).is_some());
@@ -170,7 +186,7 @@ impl Placement {
             node if is_new(node) => Reluctance::New,
             node if relieved.contains_key(&node) => Reluctance::OutOfMemory,
             _ if member.draining || member.role == Role::Leaving => Reluctance::Leaving,
-            node if peers.is_slow(node) => Reluctance::Flaky,
+            node if peers.is_slow(node) && !self.homes.has_just_returned(cx, node) => Reluctance::Flaky,
             _ => Reluctance::None,
         };
         // An unwanted runner is better than none, so the best nodes are open to cells whatever ails them.
@@ -186,6 +202,8 @@ impl Placement {
                 is_leader: member.id == cx.me,
                 is_root: roots.contains(&member.id),
                 draining: Some(reluctance(member)) > borne,
+                memory_bytes: peers.get(member.id).map_or(0, |peer| u64::from(peer.symptoms.memory_mib) << 20),
+                disk_bytes: disk_bytes(member.id),
             })
             .collect();
         let current: Vec<Vec<Assignment>> = (0..)

@@ -1,5 +1,6 @@
 //! What clients and operators ask of the leader, other than writes and changes of the graph.
 
+use crate::context::Context;
 use crate::control::Leader;
 use crate::protocol::Command;
 use crate::protocol::block::LogCommand;
@@ -11,6 +12,7 @@ impl Leader {
     /// Gives what `wave` must log. The answer waits until that wave is saved, and with it the present roster.
     pub(in crate::control) fn command(
         &mut self,
+        cx: &Context,
         command: Command,
         as_of: AsOf,
         wave: Wave,
@@ -34,7 +36,7 @@ impl Leader {
             }
             Command::DropSink { sink } => Ok(Some(LogCommand::DropSink { sink })),
             Command::Drain { node, id } => {
-                self.check_drain(&node)?;
+                self.check_drain(cx, &node)?;
                 self.membership.drain(&self.peers, (&node, id), wave).map(|()| None)
             }
             Command::ConfirmLeft { node } if self.membership.is_draining(&node) => {

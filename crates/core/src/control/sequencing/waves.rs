@@ -6,7 +6,6 @@ use super::replicator::audience;
 use crate::context::Context;
 use crate::context::job::JobId;
 use crate::control::Leader;
-use crate::control::checkpoints::RECORD_BYTES;
 use crate::control::overview::overview;
 use crate::control::runners::quarantine;
 use crate::dataflow::outlet::Outlet;
@@ -91,7 +90,7 @@ impl Leader {
         while draft.bytes < bytes_max
             && let Some(Asked { from, ticket, question, has_room, .. }) = self.questions.pop(self.has_newest_rules())
         {
-            draft.has_room = has_room && self.pace.has_room && self.write_budget.admits(draft.bytes);
+            draft.has_room = has_room && self.pace.has_room;
             let answers = self.answer(cx, &mut draft, question);
             self.questions.answer_after(receipt.wave, from, ticket, answers);
         }
@@ -118,7 +117,6 @@ impl Leader {
 
         let Receipt { wave, time_ms, .. } = receipt;
         self.checkpoints.count(bytes, self.pace.work_us + std::mem::take(&mut self.dedup_table.work_us));
-        self.write_budget.count(bytes + RECORD_BYTES);
         let awaits_resync = self.checkpoints.latest.wave < quarantine::last_disagreement(&self.dedup_table.quarantines);
         if self.is_change_due(cx) {
             self.hold_waves(cx);
@@ -132,6 +130,11 @@ impl Leader {
             is_wanted && self.checkpoints.is_idle() && (self.changes.is_holding() || self.may_begin_checkpoint(cx));
         let copies = if self.checkpoints.has_chunks() { audience!(self).copies(cx) } else { 1 };
         let states = self.checkpoints.next_names(self.pace.gap_us);
+        let chunk = self.checkpoints.next_chunk(wave, self.replicator.saved, self.pace.gap_us, draft.bytes, copies);
+        if chunk.as_ref().is_some_and(|chunk| chunk.is_last) {
+            self.placement.weigh(self.checkpoints.last_written());
+            draft.log_commands.extend(self.placement.homes_to_log(cx));
+        }
         let block = Block {
             wave,
             origin: self.term,
@@ -141,7 +144,7 @@ impl Leader {
             checkpoint: begins_checkpoint,
             batches: Bytes::new(),
             log_commands: draft.log_commands,
-            chunk: self.checkpoints.next_chunk(wave, self.replicator.saved, self.pace.gap_us, draft.bytes, copies),
+            chunk,
             blobs: Blobs { batches: offered, states, contents: vec![] },
         };
         if block.checkpoint {
@@ -149,7 +152,6 @@ impl Leader {
                 if crate::types::planted!(cx, OldBlobsNotRenewed) { 0 } else { self.membership.wanted_floor() };
             self.checkpoints.renewer.wanted = wanted.max(self.retention.wanted_floor());
             let space = self.space();
-            self.write_budget.on_checkpoint(space);
             self.checkpoints.start(
                 cx,
                 &block,
@@ -168,6 +170,7 @@ impl Leader {
     /// Has a block assembled, and then saved and run.
     pub(in crate::control) fn append(&mut self, cx: &mut Context, block: Block, batches: Vec<Bytes>) {
         (self.sequencer.last, self.sequencer.time_ms) = (block.wave, block.time_ms);
+        self.credit.count(&block, batches.iter().map(Bytes::len).sum());
         let mut assemble =
             Assemble { block, batches, saving: None, program: self.program.clone(), shards: self.shards() };
         if self.sequencer.last > self.replicator.saved {
@@ -205,7 +208,7 @@ impl Leader {
             Question::Writes { epoch, entries } => {
                 return self.admit_all(cx, draft, epoch, &entries);
             }
-            Question::Command(command, as_of) => match self.command(command, as_of, draft.receipt.wave) {
+            Question::Command(command, as_of) => match self.command(cx, command, as_of, draft.receipt.wave) {
                 Ok(log_command) => {
                     log_command.into_iter().for_each(|log_command| self.decree(draft, log_command));
                     Answer::Done
@@ -253,7 +256,8 @@ impl Leader {
         }
         let (mut answers, mut admitted) = (vec![], 0..0);
         for entry in batch::entries(entries) {
-            let (receipt, is_admitted) = match self.dedup_table.admit(&entry, draft.receipt, draft.has_room) {
+            let has_room = draft.has_room && draft.bytes + admitted.len() < self.credit.left();
+            let (receipt, is_admitted) = match self.dedup_table.admit(&entry, draft.receipt, has_room) {
                 Verdict::Refused(refusal) => (Err(refusal), false),
                 Verdict::Repeat(receipt) => (Ok(receipt), crate::types::planted!(cx, RetryAppliedTwice)),
                 Verdict::New => (Ok(draft.receipt), true),

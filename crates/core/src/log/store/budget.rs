@@ -4,6 +4,7 @@
 //! Past its budget it deletes what the leader has just said that no named sink is owed, and nothing else. If that is
 //! not enough, its disk is full. See `journal/owed-history.md`.
 
+use super::outlook::Outlook;
 use super::{Store, Stored};
 use crate::context::{Context, DiskError, DiskFault, DiskOp, Measure, Output};
 use crate::protocol::message::DiskReport;
@@ -67,6 +68,7 @@ pub(super) struct Budget {
     pub awaits_sinks: bool,
     /// A checkpoint of this wave or a later one may make room for a refill that was refused.
     wanted_checkpoint: Wave,
+    outlook: Outlook,
 }
 
 impl Budget {
@@ -121,6 +123,7 @@ impl Store {
                     self.budget.end = room.saturating_add(reserve);
                     self.budget.room = Some(room.saturating_add(reserve.min(Measure::reserve_of(self.budget.end))));
                 }
+                self.review_outlook(cx);
                 self.budget.measured_segment.into_iter().for_each(|newest| self.on_listed(cx, newest, &segments));
             }
             Err(DiskError { fault: DiskFault::Missing, text }) => cx.output(Output::Halt(Err(format!(
@@ -128,6 +131,20 @@ impl Store {
             )))),
             Err(_) => {}
         }
+    }
+
+    /// It leaves out what the next whole checkpoint would free.
+    fn review_outlook(&mut self, cx: &Context) {
+        let DiskGrant { unowed_through, state_bytes, .. } = self.budget.fresh_grant(cx);
+        let Some((room, state)) = self.budget.room.zip(state_bytes) else { return };
+        let Stored { index, floor, .. } = &self.state;
+        let owed = index.bytes_after(unowed_through.min(*floor)) - index.bytes_after(*floor);
+        self.budget.outlook.note(cx.mono_us(), DiskReport::left_of(room, owed + state, state));
+    }
+
+    /// Until more than a minority of the members' disks have no room for writes.
+    pub fn minutes_left(&self, cx: &Context) -> Option<u32> {
+        self.budget.fresh_grant(cx).minutes_left
     }
 
     /// Heartbeats may come twice or out of order. Of two from one instant, the lower has heard of a first commit.
@@ -202,14 +219,7 @@ impl Store {
             return true;
         }
         let (bytes, grant) = (self.queue_bytes as u64, self.budget.fresh_grant(cx));
-        // The leader counts history as free, and a burst may come between two ticks.
-        let room = self.budget.room.unwrap_or(u64::MAX);
-        let fits = |kept: u64| kept + bytes <= DiskReport::usable_of(room);
-        while !fits(self.state.index.bytes())
-            && fits(self.state.index.bytes_after(self.synced.floor))
-            && self.drop_segment(cx, grant.unowed_through, self.budget.disk_limit()).is_some()
-        {}
-        if self.has_room_for(bytes) {
+        if self.make_room_for(cx, bytes) {
             self.budget.refused_bytes = 0;
             return grant.may_use_reserve && self.state.blob_index.is_idle();
         }
@@ -222,6 +232,17 @@ impl Store {
         }
         self.budget.headroom += bytes - self.queue_bytes as u64;
         true
+    }
+
+    /// Returns whether so many more bytes fit. The leader counts history as free, and a burst may come between two ticks.
+    pub(super) fn make_room_for(&mut self, cx: &mut Context, bytes: u64) -> bool {
+        let (room, unowed) = (self.budget.room.unwrap_or(u64::MAX), self.budget.fresh_grant(cx).unowed_through);
+        let fits = |kept: u64| kept + bytes <= DiskReport::usable_of(room);
+        while !fits(self.state.index.bytes())
+            && fits(self.state.index.bytes_after(self.synced.floor))
+            && self.drop_segment(cx, unowed, self.budget.disk_limit()).is_some()
+        {}
+        self.has_room_for(bytes)
     }
 
     /// Whether this part of the reserve is left after so many more bytes.
@@ -267,10 +288,12 @@ impl Store {
         self.budget.refused_bytes > 0 && self.synced.floor < self.state.floor.min(self.budget.grant.unowed_through)
     }
 
-    /// A small refill shares its segment with new waves, and so cannot be deleted before the next checkpoint.
-    pub(super) fn admits_refill(&mut self, cx: &Context) -> bool {
-        let pinned = self.state.index.bytes_after(self.synced.checkpoint) + self.queue_bytes as u64;
-        let has_room = pinned < self.budget.limit(cx).saturating_sub(self.budget.state_bytes) / 2;
+    /// Whether so much more that cannot be deleted leaves the reserve for a whole checkpoint, which would free it.
+    pub(super) fn claim_for_refill(&mut self, bytes: u64) -> bool {
+        let pinned = self.state.index.bytes_after(self.state.floor).saturating_sub(self.unsaved_bytes());
+        let Budget { renewal_bytes, grant, .. } = self.budget;
+        let state = if renewal_bytes > 0 { renewal_bytes } else { grant.state_bytes.unwrap_or(0) };
+        let has_room = self.budget.room.is_none_or(|room| bytes <= DiskReport::left_of(room, pinned, state));
         if !has_room {
             self.budget.wanted_checkpoint = self.synced.checkpoint + 1;
         }
@@ -308,9 +331,10 @@ impl Store {
         let rounded = |room: u64| room & (u64::MAX << (room | 1).ilog2().saturating_sub(ROOM_BITS));
         let room = rounded(self.budget.room.unwrap_or(u64::MAX));
         let part = (DiskReport::usable_of(room) / u64::from(u8::MAX)).max(1);
-        // The leader reads this between two checkpoints, when what is not saved is given up.
+        // The leader knows what it has allowed a checkpoint that is under way, and any other is swept.
+        let unsaved = self.unsaved_bytes();
         let parts_beside = |wave: Wave| {
-            let parts = self.state.index.bytes_after(wave).saturating_sub(self.unsaved_bytes()).div_ceil(part);
+            let parts = self.state.index.bytes_after(wave).saturating_sub(unsaved).div_ceil(part);
             u8::MAX - u8::try_from(parts).unwrap_or(u8::MAX)
         };
         let unowed = self.budget.grant.unowed_through.min(self.state.floor);
@@ -320,7 +344,8 @@ impl Store {
             free_part: parts_beside(self.state.floor),
             spare_part: parts_beside(unowed),
             coded_part: u8::try_from(self.budget.coded_bytes / part).unwrap_or(u8::MAX),
-            unswept_part: u8::try_from(self.unsaved_bytes() / part).unwrap_or(u8::MAX),
+            unswept_part: u8::try_from(unsaved / part).unwrap_or(u8::MAX),
+            minutes_left: self.budget.outlook.minutes_left.map(|minutes| rounded(minutes.into()) as u32),
             is_full: self.budget.is_full,
             is_reserve_low: self.budget.is_full && !self.leaves_reserve(0, 2),
             is_stuck: is_frozen || (self.has_failed && !self.has_room(cx)),

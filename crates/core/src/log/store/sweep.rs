@@ -26,8 +26,6 @@ pub(super) struct Sweep {
     segment: u64,
     due_us: Micros,
     given_up: GivenUp,
-    /// A checkpoint, and what sweeps would free if all later ones were given up.
-    unsaved: (Wave, u64),
 }
 
 #[derive(Default)]
@@ -92,26 +90,26 @@ impl Store {
             return vec![];
         }
         let is_worthwhile = |&(id, freed): &(u64, u64)| {
-            let is_sound = Some(id) < index.newest_segment() && scrub.is_trusted(id);
-            is_sound && index.segment(id).is_some_and(|it| !it.has_damage() && freed >= it.bytes / FREED_PART_MIN)
+            scrub.is_trusted(id)
+                && index.segment(id).is_some_and(|it| !it.has_damage() && freed >= it.bytes / FREED_PART_MIN)
         };
         blob_index.bytes_by_segment(given_up).into_iter().filter(is_worthwhile).collect()
     }
 
     /// What sweeps would free if no checkpoint after the latest were ever saved.
     pub(super) fn unsaved_bytes(&self) -> u64 {
-        let (checkpoint, bytes) = self.sweep.unsaved;
-        if checkpoint == self.checkpoint() { bytes } else { 0 }
+        self.freed_by_sweeps(GivenUp { after: self.checkpoint(), before: Wave::MAX })
+    }
+
+    fn freed_by_sweeps(&self, given_up: GivenUp) -> u64 {
+        self.worth_sweeping(given_up).iter().map(|(_, freed)| freed).sum()
     }
 
     /// Gives what is yet to be freed.
     pub(super) fn sweep(&mut self, cx: &mut Context, given_up: GivenUp) -> u64 {
-        let sum = |segments: &[(u64, u64)]| segments.iter().map(|(_, freed)| freed).sum();
-        let unsaved = self.worth_sweeping(GivenUp { after: self.checkpoint(), before: Wave::MAX });
-        self.sweep.unsaved = (self.checkpoint(), sum(&unsaved));
         self.sweep.given_up = given_up;
         self.sweep_next(cx);
-        sum(&self.worth_sweeping(given_up))
+        self.freed_by_sweeps(given_up)
     }
 
     fn sweep_next(&mut self, cx: &mut Context) {
@@ -120,7 +118,11 @@ impl Store {
         }
         let given_up = self.sweep.given_up;
         let sealed = |(id, freed): (u64, u64)| Some((id, freed, self.state.scrub.seal(id)?));
-        let segments = self.worth_sweeping(given_up).into_iter().filter_map(sealed);
+        let mut segments = self.worth_sweeping(given_up);
+        // The newest is ended first.
+        let newest = segments.pop_if(|(id, _)| Some(*id) == self.state.index.newest_segment());
+        self.owes_summary |= newest.is_some_and(|(id, _)| id == self.state.segment);
+        let segments = segments.into_iter().filter_map(sealed);
         let best = segments.min_by_key(|&(_, freed, seal)| seal.end.saturating_sub(freed));
         if let Some((segment, _, seal)) = best.filter(|it| self.has_last_room_for(it.2.end.saturating_sub(it.1))) {
             let (token, ranges) = (cx.token(), vec![DiskRange { segment, offset: 0, len: seal.end }]);

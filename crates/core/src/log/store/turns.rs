@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::protocol::blob::BlobFragment;
 use crate::protocol::fragment::Fragment;
 use crate::types::timeout::BEHIND;
-use crate::types::{Micros, Term};
+use crate::types::{Micros, Term, Wave};
 use bytes::Bytes;
 use std::mem::take;
 
@@ -20,6 +20,8 @@ pub(super) struct Refills {
     fragments: Vec<Fragment>,
     blob_fragments: Vec<BlobFragment>,
     pub bytes: usize,
+    /// The last wave that any of it is kept for.
+    until: Wave,
     /// When no more is waited for.
     due_us: Micros,
 }
@@ -44,7 +46,7 @@ pub(super) enum Bulk {
 
 impl Refills {
     pub fn take(&mut self) -> (Vec<Fragment>, Vec<BlobFragment>) {
-        self.bytes = 0;
+        (self.bytes, self.until) = (0, 0);
         (take(&mut self.fragments), take(&mut self.blob_fragments))
     }
 }
@@ -66,7 +68,10 @@ impl Store {
         let (bytes, queued) = (payloads.map(Bytes::len).sum::<usize>(), self.queue_bytes + self.refills.bytes);
         let unsynced = queued + self.appending.as_ref().map_or(0, |append| append.at.len as usize);
         self.budget.awaits_sinks = !self.has_room_for_refill(cx, unsynced + bytes);
-        if queued > QUEUE_BYTES_MAX || self.budget.awaits_sinks || !self.admits_refill(cx) {
+        // What is gathered shares a segment, so the floor holds all of it or none.
+        let until = blob_fragments.iter().map(|it| it.key.until).fold(last.max(self.refills.until), Wave::max);
+        let pinned = if until > self.state.floor { self.refills.bytes + bytes } else { 0 };
+        if queued > QUEUE_BYTES_MAX || self.budget.awaits_sinks || !self.claim_for_refill(pinned as u64) {
             return;
         }
         self.queued_acks.push(ack);
@@ -75,17 +80,18 @@ impl Store {
         let awaits_more = !is_repeated && self.gap(last).is_some_and(|(next, _)| next == last + 1);
         self.refills.due_us = if awaits_more { cx.mono_us() + BEHIND.base_us } else { 0 };
         if !is_repeated {
-            self.refills.bytes += bytes;
+            (self.refills.bytes, self.refills.until) = (self.refills.bytes + bytes, until);
             self.refills.fragments.extend(fragments);
             self.refills.blob_fragments.extend(blob_fragments);
         }
     }
 
     /// Decides what the next record holds, and gives it the segment for that.
-    pub(super) fn next_turn(&mut self, cx: &Context) -> Turn {
+    pub(super) fn next_turn(&mut self, cx: &mut Context) -> Turn {
         let (bytes, bytes_max) = (self.refills.bytes as u64, self.budget.segment_bytes(cx).min(GATHERED_BYTES_MAX));
         let is_due = !self.refills.fragments.is_empty() && (bytes >= bytes_max || cx.mono_us() >= self.refills.due_us);
-        match self.turn {
+        let last = self.turn;
+        match last {
             Turn::Opening(bulk) if self.offset > 0 => return Turn::Bulk(bulk),
             Turn::Bulk(_) if self.offset > 0 => self.start_segment(),
             Turn::Live if self.sweep.is_ready() => {
@@ -96,7 +102,10 @@ impl Store {
                 self.start_segment();
                 return Turn::Opening(Bulk::State);
             }
-            Turn::Live if is_due && bytes >= bytes_max / 4 && self.has_room_for(bytes) => {
+            // It stays a gap.
+            Turn::Live if is_due && !self.make_room_for(cx, bytes) => _ = self.refills.take(),
+            // Beside new waves it could not be deleted before them, which only a disk with ample room can afford.
+            Turn::Live if is_due && (bytes >= bytes_max / 4 || self.budget.wants_renewal) => {
                 self.start_segment();
                 return Turn::Opening(Bulk::Old);
             }
@@ -111,9 +120,9 @@ impl Store {
         Turn::Live
     }
 
-    fn has_bulk_of_state(&self, cx: &Context) -> bool {
+    fn has_bulk_of_state(&mut self, cx: &mut Context) -> bool {
         let (Stored { blob_index, index, .. }, half) = (&self.state, self.budget.segment_bytes(cx) / 2);
         let is_bulk = self.queue_bytes as u64 >= half && blob_index.queued_state_bytes() as u64 >= half;
-        is_bulk && index.last_wave() > self.state.newest_wave() && self.has_room_for(self.queue_bytes as u64)
+        is_bulk && index.last_wave() > self.state.newest_wave() && self.make_room_for(cx, self.queue_bytes as u64)
     }
 }

@@ -8,6 +8,8 @@ use wavefront_graph::Chunk;
 
 /// With more packs than this under a quarter of the full size, the smaller half of them are joined.
 const SMALL_PACKS_MAX: usize = 32;
+/// Spare bytes go to packs of which more than this part is dead.
+const DEAD_PART: usize = 8;
 const UNSEALED: u64 = u64::MAX;
 
 #[derive(Default)]
@@ -81,11 +83,11 @@ impl Packs {
         self.bury(removed);
     }
 
-    /// Packs what was put, and gives all packs.
-    pub fn seal(&mut self, pack_bytes: usize) -> impl Iterator<Item = &Chunk> {
+    /// Packs what was put, and gives all packs. It may move `spare_bytes` more, to be rid of what is dead sooner.
+    pub fn seal(&mut self, pack_bytes: usize, spare_bytes: usize) -> impl Iterator<Item = &Chunk> {
         let mut numbers = std::mem::take(&mut self.unsealed);
         let new_bytes: usize = numbers.iter().filter_map(|&number| self.get(number)).map(Bytes::len).sum();
-        for pack in self.to_rewrite(new_bytes, pack_bytes) {
+        for pack in self.to_rewrite(new_bytes, spare_bytes, pack_bytes) {
             numbers.extend(self.live(pack));
             self.packs.remove(&pack);
         }
@@ -105,9 +107,16 @@ impl Packs {
     }
 
     /// The emptiest go first, and only so many that a save stays in proportion to what changed.
-    fn to_rewrite(&self, new_bytes: usize, pack_bytes: usize) -> Vec<u64> {
+    fn to_rewrite(&self, new_bytes: usize, mut spare_bytes: usize, pack_bytes: usize) -> Vec<u64> {
         let mut by_live: Vec<_> = self.packs.iter().collect();
         by_live.sort_by_key(|(_, pack)| pack.live_bytes);
+        let is_paid_for = |(_, pack): &mut (_, &Pack)| {
+            let is_worthwhile = pack.bytes - pack.live_bytes > pack.bytes / DEAD_PART;
+            is_worthwhile
+                && spare_bytes > 0
+                && spare_bytes.checked_sub(pack.live_bytes).map(|left| spare_bytes = left).is_some()
+        };
+        let paid_for = Vec::from_iter(by_live.extract_if(.., is_paid_for));
         let (half_dead, rest): (Vec<_>, Vec<_>) = by_live.into_iter().partition(|(_, it)| 2 * it.live_bytes < it.bytes);
         let mut moved = 0;
         let is_affordable = |(_, pack): &(_, &Pack)| {
@@ -117,7 +126,7 @@ impl Packs {
         };
         let small = rest.iter().take_while(|(_, pack)| pack.live_bytes < pack_bytes / 4).count();
         let joined = rest.into_iter().take(if small > SMALL_PACKS_MAX { small / 2 } else { 0 });
-        half_dead.into_iter().take_while(is_affordable).chain(joined).map(|(&id, _)| id).collect()
+        half_dead.into_iter().take_while(is_affordable).chain(joined).chain(paid_for).map(|(&id, _)| id).collect()
     }
 
     fn live(&self, pack: u64) -> impl Iterator<Item = u64> {

@@ -119,7 +119,7 @@ impl StateSaver {
             return Ok(root.into());
         }
         self.is_packed = true;
-        let graph = Arc::clone(engine.graph());
+        let (graph, first_serial) = (Arc::clone(engine.graph()), self.next_serial);
         let (own_kinds, mut digests, item) = (graph.own_kinds(), Vec::new(), &mut Vec::new());
         let is_users = |signal| !own_kinds.is_empty() && own_kinds.contains(graph.kind(graph.visible(signal)));
         let unsaved = engine.save_changed(|signal, state| {
@@ -132,9 +132,11 @@ impl StateSaver {
         }
         std::mem::take(&mut self.ending).into_iter().for_each(|serial| self.end_use(serial));
 
-        let mut chunks: Vec<_> = self.roots.seal(PACK * chunk_bytes).cloned().collect();
+        let mut chunks: Vec<_> = self.roots.seal(PACK * chunk_bytes, 0).cloned().collect();
         let root_packs = chunks.len();
-        chunks.extend(self.small.seal(PACK * chunk_bytes).cloned());
+        // Small pages die as they are merged into large ones, so those pay for the packs that this leaves sparse.
+        let new_large: usize = self.large.range(first_serial..).map(|(_, chunk)| chunk.len()).sum();
+        chunks.extend(self.small.seal(PACK * chunk_bytes, new_large).cloned());
         let small_packs = chunks.len() - root_packs;
         chunks.extend(self.large.values().cloned());
         let sizes = Sizes::by_signal(&graph, self.signals.iter().map(|(&signal, &(bytes, _))| (signal, bytes)));

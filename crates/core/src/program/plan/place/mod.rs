@@ -5,6 +5,7 @@
 //! that is least wanted.
 
 mod placer;
+mod quota;
 #[cfg(test)]
 mod tests;
 
@@ -29,13 +30,17 @@ pub struct CellShape {
     pub reactors: u32,
     /// Work per wave: an estimate at first, and measured later.
     pub cost_ns: u64,
+    /// What a runner holds in memory, and in pages on its disk.
     pub state_bytes: u64,
+    pub cold_bytes: u64,
+    /// So many of its lanes stay empty for nodes that are expected back. One never does.
+    pub awaited: usize,
     /// An ingest shard's, whose runners send far more bytes than any other.
     pub is_deduplicator: bool,
 }
 
 /// A node that is up.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Host<'a> {
     pub id: NodeId,
     pub zone: &'a str,
@@ -45,6 +50,9 @@ pub struct Host<'a> {
     /// Whether it passes each wave on to its group, which is as much work as the leader's.
     pub is_root: bool,
     pub draining: bool,
+    /// The size of each, or 0 if that is not known.
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
 }
 
 /// One runner of a cell.
@@ -81,7 +89,7 @@ pub fn place(
     if rebalance {
         let moves_max = MOVES_MIN + hosts.len() / NODES_PER_MOVE;
         for _ in placer.moves()..moves_max {
-            if !separate_zones(&mut placer) && !bring_near(&mut placer) && !lighten(&mut placer) {
+            if ![separate_zones, unload, bring_near, lighten].iter().any(|start_move| start_move(&mut placer)) {
                 break;
             }
         }
@@ -116,6 +124,26 @@ fn separate_zones(placer: &mut Placer) -> bool {
         if let Some(lane) = placer.lane_in_shared_zone(cell)
             && let Some(taker) = placer.best_host(cell, lane, |host| placer.clashes(cell, lane, host) == 0)
         {
+            placer.start_move(cell, lane, taker);
+            return true;
+        }
+    }
+    false
+}
+
+/// Starts one move off the node that is furthest over its quota of memory or disk, of those that a move would help.
+fn unload(placer: &mut Placer) -> bool {
+    let excess =
+        |(cell, lane, giver)| (Reverse(placer.excess(cell, giver)), Reverse(placer.bytes(cell)), cell, lane, giver);
+    let mut options = Vec::from_iter(placer.movable_assignments().map(excess).filter(|it| it.0.0 > 0));
+    options.sort_unstable();
+    for (_, _, cell, lane, giver) in options {
+        let suits = |host| {
+            placer.would_even_out(cell, giver, host)
+                && placer.clashes(cell, lane, host) <= placer.clashes(cell, lane, giver)
+                && placer.least_wanted_lane(cell, host) == Some(lane)
+        };
+        if let Some(taker) = placer.best_host(cell, lane, suits) {
             placer.start_move(cell, lane, taker);
             return true;
         }

@@ -1,5 +1,6 @@
 //! The assignments of all cells and the load that they put on each node, during one call of [`place`](super::place).
 
+use super::quota::Quotas;
 use super::{Assignment, CellShape, Host};
 use crate::program::plan::CROWD_REACTORS;
 use crate::types::NodeId;
@@ -66,6 +67,7 @@ pub(super) struct Placer<'a> {
     open_zones: usize,
     leader: Option<usize>,
     reactors_max: u64,
+    quotas: Quotas,
 }
 
 impl<'a> Placer<'a> {
@@ -102,7 +104,8 @@ impl<'a> Placer<'a> {
         let leader_ns = mean(rows.iter().map(|row| row.weight).sum()) / LEADER_PART + slots.len() as u64 * LINK_NS;
 
         let leader = hosts.iter().position(|host| host.is_leader);
-        let mut placer = Self { shapes, rows, hosts: slots, open_zones, leader, reactors_max };
+        let quotas = Quotas::new(shapes, &hosts, lanes);
+        let mut placer = Self { shapes, rows, hosts: slots, open_zones, leader, reactors_max, quotas };
         for (slot, _) in placer.hosts.iter_mut().zip(&hosts).filter(|(_, host)| host.is_leader || host.is_root) {
             slot.load = leader_ns;
         }
@@ -163,8 +166,13 @@ impl<'a> Placer<'a> {
 
     /// As (cell, lane).
     pub fn empty_lanes(&self) -> Vec<(usize, usize)> {
-        let lanes = self.rows.iter().enumerate().flat_map(|(cell, row)| (0..row.lanes.len()).map(move |l| (cell, l)));
-        lanes.filter(|&(cell, lane)| self.rows[cell].lanes[lane].is_none()).collect()
+        let empty = |cell: usize| {
+            let lanes = &self.rows[cell].lanes;
+            let awaited = self.shapes[cell].awaited.min(lanes.len().saturating_sub(1));
+            let count = lanes.iter().filter(|lane| lane.is_none()).count().saturating_sub(awaited);
+            (0..lanes.len()).filter(|&lane| lanes[lane].is_none()).take(count).map(move |lane| (cell, lane))
+        };
+        (0..self.cells()).flat_map(empty).collect()
     }
 
     /// The assignments of cells at rest, as (cell, lane, host). A deduplicator stays, since a new primary makes its
@@ -219,12 +227,27 @@ impl<'a> Placer<'a> {
         others.filter(|(_, runner)| self.hosts[runner.host].zone == self.hosts[host].zone).count()
     }
 
+    /// Whether it would have too many reactors, or more than its quota.
     pub fn would_crowd(&self, cell: usize, host: usize) -> bool {
         let held = self.hosts[host].reactors;
-        held > 0 && held + u64::from(self.shapes[cell].reactors) > self.reactors_max
+        (held > 0 && held + u64::from(self.shapes[cell].reactors) > self.reactors_max)
+            || self.quotas.excess_with(&self.shapes[cell], host) > 0
     }
 
-    /// The node that should get a new assignment for this lane: by zone, then by load, then by distance from the
+    pub fn bytes(&self, cell: usize) -> u64 {
+        self.shapes[cell].state_bytes.saturating_add(self.shapes[cell].cold_bytes)
+    }
+
+    /// How far a host that runs the cell is over a quota to which that adds.
+    pub fn excess(&self, cell: usize, host: usize) -> u64 {
+        self.quotas.excess(&self.shapes[cell], host)
+    }
+
+    pub fn would_even_out(&self, cell: usize, giver: usize, taker: usize) -> bool {
+        self.quotas.would_even_out(&self.shapes[cell], giver, taker)
+    }
+
+    /// The node that should get a new assignment for this lane: by zone, then by room, then by load, then by distance from the
     /// leader. A deduplicator goes first of all to a zone whose network has little to carry.
     pub fn best_host(&self, cell: usize, lane: usize, suits: impl Fn(usize) -> bool) -> Option<usize> {
         let row = &self.rows[cell];
@@ -246,7 +269,8 @@ impl<'a> Placer<'a> {
             let detour = if needs_near && !self.can_stay_near(host, row.weight) { NEAR_LOAD_NS_MAX } else { 0 };
             let load = slot.load + other_lane + extra_hop + other_zone + detour;
             let traffic = traffic.as_ref().map(|zones| zones[slot.zone]);
-            (self.clashes(cell, lane, host), self.would_crowd(cell, host), traffic, load, slot.round_trip_us)
+            let crowding = (self.quotas.excess_with(&self.shapes[cell], host), self.would_crowd(cell, host));
+            (self.clashes(cell, lane, host), crowding, traffic, load, slot.round_trip_us)
         })
     }
 
@@ -333,12 +357,13 @@ impl<'a> Placer<'a> {
         leaver.is_some_and(|leaver| self.load(leaver.host) >= self.load(giver))
     }
 
-    fn least_wanted_lane(&self, cell: usize, taker: usize) -> Option<usize> {
+    pub fn least_wanted_lane(&self, cell: usize, taker: usize) -> Option<usize> {
         let worst = self.rows[cell].assigned().max_by_key(|&(lane, runner)| {
             let slot = &self.hosts[runner.host];
             let clashes_after = self.clashes(cell, lane, taker);
             let stays_near = self.is_near(taker) || self.is_near_without(cell, lane) || !self.is_near(runner.host);
-            (slot.draining, Reverse(clashes_after), stays_near, self.clashes(cell, lane, runner.host), slot.load)
+            let (clashes, excess) = (self.clashes(cell, lane, runner.host), self.excess(cell, runner.host));
+            (slot.draining, Reverse(clashes_after), stays_near || excess > 0, clashes, excess, slot.load)
         });
         worst.map(|(lane, _)| lane)
     }
@@ -351,11 +376,13 @@ impl<'a> Placer<'a> {
     }
 
     fn charge(&mut self, cell: usize, host: usize) {
+        self.quotas.charge(&self.shapes[cell], host);
         self.hosts[host].load += self.rows[cell].weight;
         self.hosts[host].reactors += u64::from(self.shapes[cell].reactors);
     }
 
     fn refund(&mut self, cell: usize, host: usize) {
+        self.quotas.refund(&self.shapes[cell], host);
         self.hosts[host].load -= self.rows[cell].weight;
         self.hosts[host].reactors -= u64::from(self.shapes[cell].reactors);
     }

@@ -19,7 +19,7 @@ fn host(id: u64, zones: usize) -> Host<'static> {
         round_trip_us: id * 7919 % 100_000,
         is_leader: id == 0,
         is_root: false,
-        draining: false,
+        ..Host::default()
     }
 }
 
@@ -138,6 +138,33 @@ fn a_hot_spot_is_spread() {
 }
 
 #[test]
+fn states_spread_by_the_size_of_each_nodes_memory_and_disk() {
+    let cell = |number: u64| CellShape {
+        // The cells with the most state have the least work.
+        cost_ns: (20 - number) * 2_000_000,
+        state_bytes: (20 + number) << 22,
+        cold_bytes: (20 + number * 7 % 20) << 27,
+        ..CellShape::default()
+    };
+    for sizes in [[1, 1, 1, 1, 1], [1, 1, 1, 2, 2]] {
+        // All begins on two nodes.
+        let mut cluster = Cluster::new((0..20).map(cell).collect(), 2, 1, 2);
+        let sized = |(id, size): (u64, u64)| Host { memory_bytes: size << 32, disk_bytes: size << 35, ..host(id, 1) };
+        cluster.hosts = (0..).zip(sizes).map(sized).collect();
+        cluster.settle();
+        for bytes in [|cell: &CellShape| cell.state_bytes, |cell: &CellShape| cell.cold_bytes] {
+            let even = 2 * cluster.cells.iter().map(bytes).sum::<u64>() / sizes.iter().sum::<u64>();
+            for (id, size) in (0..).zip(sizes) {
+                let is_here = |(_, runners): &(_, &Vec<Assignment>)| runners.iter().any(|it| it.node == NodeId(id));
+                let held: u64 =
+                    cluster.cells.iter().zip(&cluster.assignments).filter(is_here).map(|it| bytes(it.0)).sum();
+                assert!(held <= even * size * 5 / 4, "node {id} of {sizes:?} has {held}, and {even} is even");
+            }
+        }
+    }
+}
+
+#[test]
 fn noise_in_the_costs_moves_nothing() {
     let mut cluster = Cluster::new(independent(vec![1_000_000; 20]), 9, 3, 2);
     cluster.settle();
@@ -169,6 +196,7 @@ proptest! {
         let mut cells = independent(costs.iter().map(|&(cost_ns, _)| cost_ns));
         for (id, (cell, (_, links))) in (0..).zip(cells.iter_mut().zip(costs)) {
             cell.upstream = (0..id).filter(|other| links >> other & 3 == 0).collect();
+            (cell.state_bytes, cell.cold_bytes) = (u64::from(links >> (4 + zones)), u64::from(links.reverse_bits()));
         }
         let mut cluster = Cluster::new(cells, nodes, zones, runners);
         for (event, node) in events {
@@ -219,7 +247,7 @@ fn twins_do_not_pile_up_in_the_few_zones_without_a_primary() {
         round_trip_us: 0,
         is_leader: node == 0,
         is_root: false,
-        draining: false,
+        ..Host::default()
     };
     let deduplicators = vec![CellShape { is_deduplicator: true, ..CellShape::default() }; 32];
     let assignments = place(&deduplicators, &Vec::from_iter((0..1000).map(host)), &[], 2, false);
