@@ -121,8 +121,9 @@ impl Clients<'_> {
             (Step::Apply { may_drop: false }, Reply::Refused(Refusal::Invalid(cause))) if cause.contains("drop") => {
                 env.stage.counters.add("change_would_drop_state");
             }
-            // It is tried again until they have caught up.
-            (Step::Apply { .. }, Reply::Refused(Refusal::Invalid(cause))) if cause.contains("have been set back") => {}
+            // It is tried again until the clocks have caught up.
+            (Step::Apply { .. }, Reply::Refused(Refusal::Invalid(cause)))
+                if cause.contains("have been set back") || cause.contains("lies ahead of the clocks") => {}
             (Step::Apply { .. }, _) => {
                 let message = format!("n{node} answered change {} with \"{response}\"", operator.applied + 1);
                 env.stage.violate(Promise::Running, message);

@@ -121,7 +121,13 @@ impl Graph {
                 Needed::Gone(until_ms) => until_ms,
                 _ => 0,
             };
-            if refusal.is_none() && need.from_ms < time.time_ms.max(time.clock_ms()).max(ahead_ms) {
+            // Without a date, only dated amounts get another price.
+            let is_priced_anew = self.edited_from_ms().is_none() && self.read_over_time(need.reactor).next().is_some();
+            let until_ms = match need.of {
+                Needed::Removed(_) if is_priced_anew => ahead_ms,
+                _ => time.time_ms.max(time.clock_ms()).max(ahead_ms),
+            };
+            if refusal.is_none() && need.from_ms < until_ms {
                 refusal = self.lack(old, &need, &kept).map(|lack| {
                     let problem = format!("the edit cannot hold from {}, as {lack}", date(need.from_ms));
                     GraphError::about(self.role(need.reactor), self.name(need.reactor), problem)
@@ -281,7 +287,9 @@ impl Graph {
             }
             Needed::Removed(was) => kept(was).has_updates.then(|| {
                 let name = excerpt(old.name(was));
-                format!("that needs the past of {name:?}: disconnect that first, and remove it in a later edit")
+                let lack =
+                    if self.edited_from_ms().is_some() { "the past of" } else { "what lies ahead of the clocks in" };
+                format!("that needs {lack} {name:?}: disconnect that first, and remove it in a later edit")
             }),
             Needed::Gone(until_ms) => {
                 Some(format!("an input that it had then has been removed: make it from {} on", date(until_ms)))
