@@ -33,7 +33,6 @@ pub struct StripeCache {
 #[derive(Default)]
 struct Search {
     wanted_us: Micros,
-    /// Whether more than a repair waits for it.
     is_urgent: bool,
     step: Step,
     fragments: BTreeMap<Coding, BTreeMap<Slot, StripeFragment>>,
@@ -87,16 +86,14 @@ impl StripeCache {
     ///
     /// No checksum covers the parts of a single page, so rot makes that fail where its whole stripe is still found.
     pub fn poll(&mut self, wanted: Wanted, now_us: Micros) -> Result<Option<Bytes>, Lost> {
-        let outcome = self.poll_idly(wanted, now_us);
-        self.searches.entry(wanted).and_modify(|search| search.is_urgent = true);
-        outcome
+        self.poll_as(true, wanted, now_us)
     }
 
-    /// The same, with only the time that other jobs leave.
-    pub fn poll_idly(&mut self, wanted: Wanted, now_us: Micros) -> Result<Option<Bytes>, Lost> {
+    /// The same. What is not urgent gets only the time that other jobs leave.
+    pub fn poll_as(&mut self, is_urgent: bool, wanted: Wanted, now_us: Micros) -> Result<Option<Bytes>, Lost> {
         self.has_news |= !self.searches.contains_key(&wanted);
         let search = self.searches.entry(wanted).or_default();
-        search.wanted_us = now_us;
+        (search.wanted_us, search.is_urgent) = (now_us, search.is_urgent || is_urgent);
         let Step::Found(plain) = &search.step else { return search.failure.map_or(Ok(None), Err) };
         let plain = plain.clone();
         self.searches.remove(&wanted);

@@ -86,6 +86,8 @@ pub struct CodeOrder {
     /// For a new stripe, whose pages one of its runners has. Any other is rebuilt from its fragments.
     pub pages: Option<Digest>,
     pub to: Vec<(NodeId, Slot)>,
+    /// Whether a checkpoint, a replica or a change of the members waits for it. Else it gets the time that other jobs leave.
+    pub is_urgent: bool,
 }
 
 /// What a runner is to do with the sealed pages of the state that it writes.

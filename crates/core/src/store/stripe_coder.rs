@@ -37,9 +37,8 @@ enum Source {
 impl Task for CutStripe {
     type Outcome = (StripeId, Vec<(NodeId, Bytes)>);
 
-    /// A checkpoint waits for a new stripe.
     fn is_background(&self) -> bool {
-        matches!(self.source, Source::Rebuilt(_))
+        !self.order.is_urgent
     }
 
     fn run(self, _: &Progress, work_ns: &mut u64) -> Self::Outcome {
@@ -69,10 +68,11 @@ impl StripeCoder {
                 _ if cx.since(*since_us) > LASTING_US => return false,
                 None => return true,
                 Some(CodeOrder { pages: Some(digest), .. }) => planned(*digest).map(Source::Pages),
-                Some(CodeOrder { coding, .. }) => match cx
-                    .stripe_cache
-                    .poll_idly(Wanted { id: coding.id, len: coding.len, page: None }, cx.now.mono_us)
-                {
+                Some(CodeOrder { coding, is_urgent, .. }) => match cx.stripe_cache.poll_as(
+                    *is_urgent,
+                    Wanted { id: coding.id, len: coding.len, page: None },
+                    cx.now.mono_us,
+                ) {
                     Ok(None) => return true,
                     found => found.ok().flatten().map(Source::Rebuilt),
                 },

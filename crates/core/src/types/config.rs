@@ -131,7 +131,7 @@ impl Default for Settings {
             page_memory_bytes: 32 << 20,
             page_disk_bytes: None,
             blob_bytes: 1 << 20,
-            stripe_bytes: 1 << 60,
+            stripe_bytes: 8 << 20,
             garbage_percent: 100,
             history_s: u32::MAX.into(),
             bookmarks_max: 256,

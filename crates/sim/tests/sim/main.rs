@@ -14,3 +14,4 @@ mod planted_bugs;
 mod readings;
 mod room;
 mod status;
+mod stripes;

@@ -6,6 +6,10 @@ use wavefront_graph::Kinds;
 use wavefront_sim::{Promise, Simulation, Violation, Watch};
 
 const SEEDS: u64 = 1_000;
+const OF_STRIPES: [Bug; 4] =
+    [Bug::LackingNodesAreReplicas, Bug::StripesNotHandedOver, Bug::EarlierRunsHold, Bug::UnsavedCatalogSweeps];
+/// Every seed from here on has stripes.
+const WITH_STRIPES: u64 = 800_000_000;
 
 /// A bug that loses or garbles data must be caught doing that, not by some delay or loss of history that it causes on the way.
 fn betrays(bug: Bug, violation: &Violation) -> bool {
@@ -13,9 +17,7 @@ fn betrays(bug: Bug, violation: &Violation) -> bool {
     match bug {
         Bug::StatesDiffer => violation.message.contains("saved different states"),
         Bug::OwedHistoryDeleted => violation.message.contains("deleted the waves"),
-        Bug::LackingNodesAreReplicas | Bug::StripesNotHandedOver | Bug::EarlierRunsHold | Bug::UnsavedCatalogSweeps => {
-            violation.promise == Promise::Durable
-        }
+        _ if OF_STRIPES.contains(&bug) => violation.promise == Promise::Durable,
         Bug::NoRepair => violation.promise == Promise::Timely,
         // The log then names a parcel that no disk has, which stops the intake or leaves a hole in the history.
         Bug::BlobOfferedUnsaved if loses_history || violation.message.contains("no write was acknowledged") => true,
@@ -30,13 +32,22 @@ fn betrays(bug: Bug, violation: &Violation) -> bool {
 
 #[test]
 fn each_is_found_within_a_thousand_seeds() {
+    find(Bug::ALL.iter().copied().filter(|bug| !OF_STRIPES.contains(bug)), 0);
+}
+
+#[test]
+fn so_is_each_that_puts_stripes_at_risk() {
+    find(OF_STRIPES, WITH_STRIPES);
+}
+
+fn find(bugs: impl IntoIterator<Item = Bug>, first_seed: u64) {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let sound = Simulation::new(Kinds::standard());
     let mut missed = Vec::new();
-    for bug in Bug::ALL.iter().copied() {
+    for bug in bugs {
         let buggy = Simulation::new(Kinds::standard()).settings(move |settings| settings.bug = Some(bug));
         let mut found = None;
-        let sweep = buggy.sweep(0..SEEDS, threads, |report| {
+        let sweep = buggy.sweep(first_seed..first_seed + SEEDS, threads, |report| {
             // A seed that fails anyway proves nothing about this bug.
             let passes_without_it = || sound.run(report.seed, Watch::default()).unwrap().violations.is_empty();
             let evidence = report.violations.iter().find(|violation| betrays(bug, violation));

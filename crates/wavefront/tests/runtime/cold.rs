@@ -7,7 +7,7 @@ use std::fs;
 
 const NODES: usize = 5;
 const METERS: u64 = 100;
-const DAYS: u64 = 8;
+const DAYS: u64 = 20;
 const DAY_MS: u64 = 86_400_000;
 
 fn readings(meter: u64, day: u64) -> Vec<u64> {

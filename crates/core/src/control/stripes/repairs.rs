@@ -62,8 +62,15 @@ impl Repairs {
         Some(roll.0[self.turn].id)
     }
 
-    /// Does nothing if no member that takes fragments lacks one.
-    pub fn begin(&mut self, cx: &mut Context, term: Term, roll: &Roll, worker: NodeId, coding: Coding) {
+    /// Does nothing if no member that takes fragments lacks one. No checkpoint needs a coding that `is_new` yet.
+    pub fn begin(
+        &mut self,
+        cx: &mut Context,
+        term: Term,
+        roll: &Roll,
+        worker: NodeId,
+        (coding, is_new): (Coding, bool),
+    ) {
         let (to, len) = (roll.lacking(coding.name), coding.len as usize);
         if to.is_empty() || self.is_under_way(coding.name) {
             return;
@@ -73,7 +80,12 @@ impl Repairs {
         let due_us = cx.mono_us() + cx.allow(PROMISE) + (*bytes / BYTES_PER_US_MIN) as Micros;
         self.under_way
             .insert(coding.name, Repair { worker, len, to: to.iter().map(|&(node, _)| node).collect(), due_us });
+        let is_changing = roll.0.iter().any(|row| row.sides != [row.is_next; 2]);
+        let is_urgent = is_changing || (!is_new && !roll.covers(coding));
         cx.debug("stripe_repaired", format!("{} for {} members", coding.name, to.len()));
-        cx.send(worker, Message::FromLeader(term, LeaderMessage::Code(CodeOrder { coding, pages: None, to })));
+        cx.send(
+            worker,
+            Message::FromLeader(term, LeaderMessage::Code(CodeOrder { coding, pages: None, to, is_urgent })),
+        );
     }
 }

@@ -103,7 +103,7 @@ impl Seals {
                 *bytes += coding.len as usize;
                 *step = Step::Ordered(cx.mono_us() + cx.allow(BEHIND) + (*bytes / BYTES_PER_US_MIN) as Micros);
                 let to = to.iter().map(|row| (row.id, row.slot)).collect();
-                let order = CodeOrder { coding: *coding, pages: Some(*digest), to };
+                let order = CodeOrder { coding: *coding, pages: Some(*digest), to, is_urgent: true };
                 cx.send(cell.writer, Message::FromLeader(term, LeaderMessage::Code(order)));
             }
         }

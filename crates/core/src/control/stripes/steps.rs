@@ -95,7 +95,7 @@ impl Leader {
             && let Some(worker) = repairs.free_worker(cx, &roll)
             && let Some(coding) = judgement.due.pop_front()
         {
-            repairs.begin(cx, self.term, &roll, worker, coding);
+            repairs.begin(cx, self.term, &roll, worker, (coding, false));
         }
         self.advance_recoding(cx, &roll);
     }
@@ -125,8 +125,9 @@ impl Leader {
         }
         let Stripes { recoding, repairs, .. } = &mut self.stripes;
         let under_way = Vec::from_iter(recoding.pending().map(|it| it.name).filter(|&it| repairs.is_under_way(it)));
-        let order =
-            |coding| repairs.free_worker(cx, roll).map(|it| repairs.begin(cx, self.term, roll, it, coding)).is_some();
+        let order = |coding| {
+            repairs.free_worker(cx, roll).map(|it| repairs.begin(cx, self.term, roll, it, (coding, true))).is_some()
+        };
         if recoding.advance(roll, &under_way, order)
             && recoding.pending().next().is_some()
             && self.checkpoints.is_idle()
