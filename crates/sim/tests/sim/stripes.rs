@@ -30,7 +30,7 @@ fn a_lost_disk_gets_what_it_lacks_unless_the_code_has_slack() {
         r#"{ at = 8, do = "wipe", nodes = "follower", count = 1, for = 0 }"#,
         ["stripe_repaired", "fragment_not_needed"],
     );
-    assert!(matches!(play(5, wipe, events), [1.., 0]));
+    assert!(matches!(play(5, wipe, events), [(1..), 0]));
     assert_eq!(play(15, wipe, events), [0, 0]);
 }
 
@@ -39,7 +39,7 @@ fn stripes_are_coded_again_to_shrink_and_after_doubling() {
     for (nodes, change) in [(9, r#"do = "drain", count = 7"#), (3, r#"do = "join", count = 4"#)] {
         assert!(matches!(
             play(nodes, &format!("{{ at = 6, {change} }}"), ["stripes_recoded", "sides_changed"]),
-            [1.., 1..]
+            [(1..), (1..)]
         ));
     }
 }
