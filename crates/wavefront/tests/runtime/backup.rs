@@ -23,10 +23,10 @@ fn graph() -> Value {
 }
 
 /// `up --restore`, running.
-struct Restored {
+pub struct Restored {
     _up: Running,
     dir: TempDir,
-    nodes: Vec<Http>,
+    pub nodes: Vec<Http>,
 }
 
 fn up(dir: &Path, flags: &str) -> Command {
@@ -45,7 +45,7 @@ fn start(dir: TempDir, command: &mut Command) -> Restored {
     Restored { _up: up, dir, nodes: file.nodes.into_iter().map(|node| Http(node.http)).collect() }
 }
 
-fn restore(backup: &Path, nodes: usize) -> Restored {
+pub fn restore(backup: &Path, nodes: usize) -> Restored {
     let dir = tempfile::tempdir().unwrap();
     let mut command = up(dir.path(), &format!("--nodes {nodes} --restore"));
     start(dir, command.arg(backup))

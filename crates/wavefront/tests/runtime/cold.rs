@@ -1,6 +1,7 @@
 //! Old readings lie in stripes, which outlive one lost minority after another.
 
-use crate::common::{Cluster, WAVEFRONT, eventually};
+use crate::common::shell::Shell;
+use crate::common::{Cluster, Http, WAVEFRONT, eventually};
 use crate::series::start_ms;
 use serde_json::{Value, json};
 use std::fs;
@@ -23,7 +24,7 @@ fn await_replicas(cluster: &Cluster) {
 }
 
 #[test]
-fn every_disk_is_lost_or_rots_in_turn_and_every_reading_is_still_there() {
+fn every_disk_is_lost_or_rots_in_turn_and_every_reading_is_still_there_and_in_a_backup() {
     let graph = json!({
         "keys": {"meter": {"expected": METERS, "retain_days": 30}},
         "sources": [{"name": "used", "per": "meter"}],
@@ -58,10 +59,14 @@ fn every_disk_is_lost_or_rots_in_turn_and_every_reading_is_still_there() {
     (0..NODES).for_each(|node| cluster.kill(node));
     dirs.iter().for_each(|dir| _ = fs::remove_dir_all(dir.join("pages")));
     (0..NODES).for_each(|node| cluster.restart(node).unwrap());
-    let to_ms = first_ms + DAYS * DAY_MS;
-    for meter in 0..METERS {
-        let rows = cluster.node(0).get(&format!("/v1/series?signal=used&key={meter}&from_ms={first_ms}&to_ms={to_ms}"));
-        let values = rows["rows"].as_array().unwrap().iter().map(|row| row["value"].as_u64().unwrap());
+    Shell::of(&cluster).ok("backup grid.wfa");
+    let restored = crate::backup::restore(&cluster.dir.path().join("grid.wfa"), 1);
+    let times = format!("from_ms={first_ms}&to_ms={}", first_ms + DAYS * DAY_MS);
+    for (node, meter) in
+        (0..METERS).flat_map(|meter| [(cluster.node(0), meter), (Http(restored.nodes[0].0.clone()), meter)])
+    {
+        let rows = node.get(&format!("/v1/series?signal=used&key={meter}&{times}"));
+        let values = rows["rows"].as_array().unwrap().iter().map(|row| row[1].as_u64().unwrap());
         assert!(values.eq((0..DAYS).flat_map(|day| readings(meter, day))), "meter {meter}");
     }
 }

@@ -50,7 +50,10 @@ fn resized(draw: &mut Draw, scenario: &mut Scenario, mut at: f64) {
     for _ in 0..draw.pick(&[1, 2, 3]) {
         let (action, count) = match draw.pick(&[0, 1, 2]) {
             0 => (Action::Join, Count::Exactly(draw.pick(&[1, 2, 4, 6]))),
-            1 => (Action::Drain, draw.pick(&[Count::Minority, Count::Majority, Count::Exactly(scenario.nodes.max(2) - 1)])),
+            1 => (
+                Action::Drain,
+                draw.pick(&[Count::Minority, Count::Majority, Count::Exactly(scenario.nodes.max(2) - 1)]),
+            ),
             _ => (draw.pick(&[Action::Replace, Action::Destroy]), Count::Minority),
         };
         scenario.faults.push(Fault { count: Some(count), ..Fault::new(at, action, Target::Any) });
