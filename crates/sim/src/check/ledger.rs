@@ -48,6 +48,8 @@ pub(crate) struct Ledger {
     pub heard_at: Micros,
     /// When the last reactor that was given longer than the default time-out runs out of time.
     pub hang_ends_at: Micros,
+    /// When jobs have waited for pages, if the settings make the caches too small for them. In order of beginning.
+    pub page_waits: Vec<std::ops::Range<Micros>>,
     /// The longest that a healthy sink has waited for an acknowledged wave while progress was owed, and until when.
     pub sink_lag_max: (Micros, Micros),
     pub updates_saved: u64,
@@ -177,6 +179,16 @@ impl Ledger {
             let frame = Arc::new(Frame { program, wave, values: vec![], removed: vec![], ..*next });
             self.silences.push(Sighting { at: stage.now, client, node, signals, frame });
         }
+    }
+
+    /// How much of this time some job did.
+    pub fn waited_for_pages(&self, mut times: std::ops::Range<Micros>) -> Micros {
+        let within = |wait: &std::ops::Range<Micros>| {
+            let (start, end) = (wait.start.max(times.start), wait.end.min(times.end));
+            times.start = times.start.max(end);
+            end.saturating_sub(start)
+        };
+        self.page_waits.iter().map(within).sum()
     }
 
     pub fn on_wave(&mut self, stage: &mut Stage, wave: Wave, time_ms: u64) {

@@ -8,7 +8,7 @@ use super::{Due, World};
 use crate::random::{Random, stream};
 use crate::report::Promise;
 use crate::scenario::{Scenario, node_name};
-use crate::time::{Micros, from_millis};
+use crate::time::{MILLISECOND, Micros, from_millis};
 use bytes::Bytes;
 use rand::Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -16,6 +16,9 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use wavefront_core::{DISK_PATIENCE_US, Done, Input, Job, PageStore, WantedPage};
+
+/// A cache that is set too small costs a round trip or two for each page. It excuses no fetch that takes longer.
+const EXCUSED_MAX: Micros = 500 * MILLISECOND;
 
 pub(super) type AllPages = Rc<RefCell<FxHashMap<u128, Bytes>>>;
 
@@ -49,6 +52,8 @@ pub(super) struct Reads {
 pub(super) struct Blocked {
     done: Done,
     misses: VecDeque<WantedPage>,
+    /// The place of this wait in the ledger, if it is excused.
+    excuse: Option<usize>,
 }
 
 #[derive(Default)]
@@ -202,13 +207,16 @@ impl World<'_> {
         done.took_us += disk_us;
         (0..reads.disk_reads.min(1)).for_each(|_| self.stage.counters.add("page_read"));
         (0..reads.faults).for_each(|_| self.stage.counters.add("page_damaged"));
-        self.go_on(node, at + disk_us, Blocked { done, misses: reads.misses });
+        self.go_on(node, at + disk_us, Blocked { done, misses: reads.misses, excuse: None });
     }
 
-    fn go_on(&mut self, node: usize, at: Micros, blocked: Blocked) {
+    fn go_on(&mut self, node: usize, at: Micros, mut blocked: Blocked) {
         let (token, run) = (blocked.done.id().0, self.machines[node].run);
         let input = match blocked.misses.front().cloned() {
             Some(page) => {
+                let waits = &mut self.ledger.page_waits;
+                blocked.excuse = self.scenario.settings.page_disk_bytes.map(|_| waits.len());
+                waits.extend(blocked.excuse.map(|_| self.stage.now..self.stage.now + EXCUSED_MAX));
                 self.process(node).blocked_jobs.insert(token, blocked);
                 Input::PageWanted { token, page, has_room: self.machines[node].pages.has_room() }
             }
@@ -219,6 +227,9 @@ impl World<'_> {
 
     pub(super) fn on_pages(&mut self, node: usize, token: u64, pages: Result<Vec<(u128, Bytes)>, String>) {
         let mut blocked = self.process(node).blocked_jobs.remove(&token).expect("a node answers each wish once");
+        if let Some(wait) = blocked.excuse.map(|place| &mut self.ledger.page_waits[place]) {
+            wait.end = wait.end.min(self.stage.now);
+        }
         let mut cache = self.machines[node].pages.0.borrow_mut();
         match pages {
             Ok(pages) => {
