@@ -38,6 +38,7 @@ The first three counts include one seed that failed for the series of a `linear`
 
 **Where the oracle gave way.** A group takes an undated amount by the last mapping of its millisecond, even one of a later wave. A plain `close` of a sum of all keys
 waits while any amount has no price. Without keys, the age of a `sum`'s increments depends on their order, so the `fresh` kinds are not compared there.
+While the clocks are behind, a series takes an undated amount by its wave's time, and puts it into its first step.
 
 **Left open.** A mapping's source judges old readings by time alone. So it sets aside an old mapping of a key that had no amounts, which the contract does not allow. It also takes
 the first mapping of a key whose amounts have expired, and that key's bill and groups are then unknown for good. The oracle allows both. To mend them, every engine that holds a part

@@ -62,6 +62,12 @@ impl KeyJudge {
         rows: &[&SeriesRow],
     ) -> Result<(), String> {
         let (scene, id, times) = (walk.scene, query.signal, &query.times);
+        // A series takes an undated amount by its wave's time, and puts it at the clocks' time. Those may differ.
+        let mut entries =
+            scene.facts.written.iter().flat_map(|it| it.meters.values()).flat_map(|it| it.entries.items());
+        if entries.any(|it| times.contains(&it.at.time_ms) != times.contains(&it.at.date_ms)) {
+            return Ok(());
+        }
         let around = |ms: u64| match ms.checked_sub(times.start).map(|since| ms - since % step_ms) {
             None => (0, times.start),
             Some(_) if ms >= times.end => (times.end, NEVER),
