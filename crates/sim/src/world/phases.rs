@@ -239,7 +239,7 @@ impl World<'_> {
                 && self.health.leader() == Some(*node)
                 && self.machines[*node].condition == Condition::default()
             {
-                self.check_stripes(Some((*node, status)));
+                self.check_stripes(Some(status));
             }
             self.ledger.on_quarantines(&status.quarantined);
             if let Err(excess) = self.scenario.bounds.check(&self.scenario.settings, &status.usage) {

@@ -6,7 +6,7 @@ use crate::scenario::node_named;
 use crate::time::{Micros, SECOND};
 use std::collections::{BTreeMap, BTreeSet};
 use wavefront_core::rules::holders_needed;
-use wavefront_core::{Node, Status, StripeId, Wave};
+use wavefront_core::{Node, NodeId, Status, StripeId, Term, Wave};
 
 /// Once a node has found its rot, a status that is this much later knows of it.
 const NEWS_MAX: Micros = SECOND;
@@ -16,8 +16,9 @@ pub(super) struct Stripes {
     /// For each saved checkpoint that a leader may still offer: the stripes that it names.
     named: BTreeMap<Wave, Vec<StripeId>>,
     oldest: Wave,
-    /// The old side of the roster in force.
-    members: Vec<usize>,
+    /// The latest roster that a leader has made, and its old side.
+    roster: (Term, u64),
+    members: Vec<NodeId>,
     /// When each node was last seen to believe in a file that has rotted.
     deceived: BTreeMap<usize, Micros>,
 }
@@ -28,6 +29,9 @@ type Fragments = BTreeMap<StripeId, (usize, Vec<(usize, u16)>)>;
 impl Stripes {
     /// Call it after each step of a node. Returns whether there are any stripes.
     pub fn look(&mut self, core: &Node) -> bool {
+        if let Some((version, _)) = core.roster_led().filter(|&(version, _)| version > self.roster) {
+            (self.roster, self.members) = (version, core.sides_led().next().unwrap_or_default());
+        }
         if let Some(saved) = core.saved_stripes_led() {
             self.oldest = self.oldest.max(saved.oldest);
             if saved.named.iter().any(|set| !set.is_empty()) {
@@ -73,18 +77,17 @@ impl World<'_> {
     }
 
     /// With the status of a leader that is in touch, or else after a deletion.
-    pub(super) fn check_stripes(&mut self, leaders: Option<(usize, &Status)>) {
+    pub(super) fn check_stripes(&mut self, leaders: Option<&Status>) {
         if self.stripes.named.is_empty() || self.health.doomed {
             return;
         }
-        let core = leaders.and_then(|(node, _)| Some(&self.machines[node].process.as_ref()?.core));
-        if let Some(side) = core.and_then(|core| core.sides_led().next()) {
-            self.stripes.members = side.iter().map(|id| self.by_id[id]).collect();
-        }
-        let status = leaders.map(|(_, status)| status).filter(|status| status.can_lose > 0);
+        let status = leaders.filter(|status| status.can_lose > 0);
         let replicas = status.iter().flat_map(|status| &status.nodes).filter(|entry| entry.replica);
         let replicas = Vec::from_iter(replicas.filter_map(|entry| node_named(&entry.name)));
-        let (members, is_harmed) = (&self.stripes.members, |node: usize| self.health.is_harmed(node));
+        let (members, is_harmed) =
+            (&Vec::from_iter(self.stripes.members.iter().map(|id| self.by_id[id])), |node: usize| {
+                self.health.is_harmed(node)
+            });
         // Of these nodes: the different fragments that they have, and one for each that is of the minority already.
         let count = |fragments: &[(usize, u16)], nodes: &[usize]| {
             slots(fragments, |node| nodes.contains(&node) && !is_harmed(node))
@@ -94,7 +97,7 @@ impl World<'_> {
             let none = |test: &dyn Fn(usize, &[(usize, u16)]) -> bool| !codings.values().any(|(k, all)| test(*k, all));
             let (promise, claim) = if none(&|k, all| slots(all, |_| true) >= k) {
                 (Promise::Durable, "cannot be rebuilt".into())
-            } else if !members.is_empty() && none(&|k, all| count(all, members) >= holders_needed(members.len(), k)) {
+            } else if none(&|k, all| count(all, members) >= holders_needed(members.len(), k)) {
                 let harmed = Vec::from_iter(members.iter().filter(|&&node| is_harmed(node)));
                 (Promise::Durable, format!("would not outlive a minority of {members:?}, with {harmed:?} among it"))
             } else {

@@ -24,6 +24,10 @@ pub(super) fn of_many_days(draw: &mut Draw, scenario: &mut Scenario) {
     }
     (graph.reactors, graph.chunk_bytes) = (graph.reactors.min(12), Some(draw.pick(&[256, 256, 1024])));
     (traffic.dated, traffic.days_per_s) = (draw.pick(&[0.9, 1.0, 1.0]), draw.pick(&[0.3, 1.0]));
+    // A change can be dated back only if all updates are kept, and undated ones may not be.
+    if graph.changes.iter().any(|change| change.from.is_some()) {
+        traffic.dated = 1.0;
+    }
     (traffic.updates_per_s, traffic.batch, traffic.keys) = (draw.pick(&[50.0, 100.0]), draw.pick(&[5, 10]), 3);
     // Checkpoints come four times within this, and else only every 10 s.
     settings.history_s = draw.pick(&[3, 5, 12, settings.history_s]);
