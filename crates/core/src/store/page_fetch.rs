@@ -21,6 +21,8 @@ use std::sync::Arc;
 
 /// So many misses in one stripe each fetch only their page. Further ones suggest that the others will be read too.
 const LONE_MISSES_MAX: u32 = 2;
+/// A small stripe costs a round trip like any other, so neighbours come together, up to so many bytes and stripes.
+const TOGETHER_MAX: (usize, usize) = (256 << 10, 64);
 
 #[derive(Default)]
 pub struct PageFetches {
@@ -33,8 +35,9 @@ struct Search {
     page: WantedPage,
     /// Whether the driver has room for its neighbours,
     has_room: bool,
-    /// and whether the page has been sought without them.
+    /// and whether the page has been sought in another way than with its own container, or is being so now.
     was_alone: bool,
+    is_with_others: bool,
     began_us: Micros,
     /// With the checkpoint that tells their places.
     fetch: Option<(EntryFetch, Wave)>,
@@ -66,7 +69,15 @@ type Step<T> = Result<Option<T>, &'static str>;
 
 impl PageFetches {
     pub fn on_wanted(&mut self, cx: &Context, token: u64, page: WantedPage, has_room: bool) {
-        self.searches.push(Search { token, page, has_room, was_alone: false, began_us: cx.mono_us(), fetch: None });
+        self.searches.push(Search {
+            token,
+            page,
+            has_room,
+            was_alone: false,
+            is_with_others: false,
+            began_us: cx.mono_us(),
+            fetch: None,
+        });
     }
 
     pub fn on_latest(&mut self, latest: &Seed) {
@@ -121,8 +132,8 @@ impl Search {
         let Some((fetch, wave)) = &mut self.fetch else { return Ok(None) };
         match fetch.poll(cx) {
             Ok(pages) => Ok(pages),
-            Err(_) if fetch.is_alone() => {
-                self.fetch = None;
+            Err(_) if fetch.is_alone() || self.is_with_others => {
+                (self.fetch, self.is_with_others) = (None, false);
                 self.step(cx, cluster_state, directory)
             }
             Err(lost) => {
@@ -138,6 +149,10 @@ impl Search {
         let is_own = |entry: &Entry| entry.hash() == Some(self.page.hash.to_le_bytes());
         let own = entries.iter().find(|entry| is_own(entry)).expect("its container has it").clone();
         if let Some(place) = own.cold().filter(|_| !self.was_alone) {
+            if let Some(together) = directory.small_stripes_with(place.stripe).filter(|_| self.has_room) {
+                (self.was_alone, self.is_with_others) = (true, true);
+                return EntryFetch::new(together.to_vec());
+            }
             let misses = directory.misses.entry(place.stripe).or_default();
             *misses += u32::from(self.has_room);
             if !self.has_room || *misses <= LONE_MISSES_MAX {
@@ -198,6 +213,24 @@ impl Directory {
             None if is_fresh => Err("no checkpoint has it any more"),
             None => self.ask(cx, cluster_state),
         }
+    }
+
+    /// The entries of the stripes that come together with this one. `None` if it is large.
+    fn small_stripes_with(&self, stripe: StripeId) -> Option<&[Entry]> {
+        let Listing::Read(entries, _) = &self.listing else { return None };
+        let (mut group, mut size, mut has_it) = (0..0, (0, 0), false);
+        for one in entries.chunk_by(|one, next| one.container() == next.container()) {
+            let Some(place) = one[0].cold() else { break };
+            let len = place.stripe_len as usize;
+            match (size.0 + len > TOGETHER_MAX.0 || size.1 == TOGETHER_MAX.1, has_it) {
+                (true, true) => break,
+                (true, false) => (group.start, size) = (group.end, (0, 0)),
+                (false, _) => {}
+            }
+            (group.end, size) = (group.end + one.len(), (size.0 + len, size.1 + 1));
+            has_it |= place.stripe == stripe;
+        }
+        (has_it && size.0 <= TOGETHER_MAX.0).then(|| &entries[group])
     }
 
     fn may_ask(&self, cluster_state: &ClusterState) -> bool {
