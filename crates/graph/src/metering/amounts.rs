@@ -1,6 +1,7 @@
 //! The dated amounts of many keys: columns of ints where they are regular, and pieces where they are not.
 
-use crate::metering::piece::{Original, Piece, Scalar};
+use crate::metering::QUARTER_HOUR_MS;
+use crate::metering::piece::{Factor, Original, Piece, Scalar};
 use crate::{Change, ExactSum, Fact, IntSum, Number, Reading, Value};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -71,6 +72,32 @@ impl<'a> Run<'a> {
         (0..self.ints.len())
             .filter(move |&step| self.shape != Shape::Rise || self.ints[step] != 0)
             .map(move |step| self.piece(step))
+    }
+
+    /// The parts of a long span of an int, for each of its whole quarter hours.
+    pub(crate) fn of_quarters(piece: &Piece, ints: &'a mut Vec<i64>) -> Option<Self> {
+        /// Of fewer the columns spare nothing, and more would take too much room.
+        const QUARTERS: Range<u64> = 4..1 << 17;
+        let &Piece { key, original: Original::Even(Scalar::Int(whole)), at_ms, until_ms, is_taken_back, .. } = piece
+        else {
+            return None;
+        };
+        let (start_ms, step_ms) = (piece.from_ms.checked_next_multiple_of(QUARTER_HOUR_MS)?, QUARTER_HOUR_MS);
+        let (count, length_ms) = (piece.to_ms.saturating_sub(start_ms) / step_ms, u128::from(until_ms - at_ms));
+        if !QUARTERS.contains(&count) || piece.factor != Factor::ONE || piece.arrival.is_some() {
+            return None;
+        }
+        // What lies before a time is a quotient, whose rest is carried from step to step.
+        let share = |ms: u64| u128::from(whole.unsigned_abs()) * u128::from(ms);
+        let (each, more) = ((share(step_ms) / length_ms) as i64, share(step_ms) % length_ms);
+        let mut rest = share(start_ms - at_ms) % length_ms;
+        ints.clear();
+        ints.extend((0..count).map(|_| {
+            let has_carry = rest + more >= length_ms;
+            rest = rest + more - if has_carry { length_ms } else { 0 };
+            (each + i64::from(has_carry)) * whole.signum()
+        }));
+        Some(Self { key, start_ms, step_ms, shape: Shape::Span, is_taken_back, ints })
     }
 
     /// The steps that lie wholly in these times.

@@ -6,7 +6,7 @@
 use super::logbook::{Intake, Logbook, Unusual, datum_of};
 use super::overlaps::SHORT_SPAN_MS_MAX;
 use crate::limits::DUE_LEAD_MS;
-use crate::store::{Datum, Direction, KeyHead, KnownBy, Stretch};
+use crate::store::{Datum, Direction, KeyHead, KnownBy};
 use crate::{Cause, OnConflict, Run, Sender, Shape};
 
 /// What holds for all readings of a run.
@@ -59,7 +59,7 @@ impl Logbook {
     /// Adds readings that are [new](Arrived).
     pub fn add_run(&mut self, run: Run, revision: u64) {
         let first = datum_of(run.facts(revision).next().expect("a run has a value"));
-        self.series.dated.insert_all(Stretch::new(first, run.step_ms, run.ints.to_vec()));
+        self.series.dated.insert_column(first, run.step_ms, &run.ints[1..]);
     }
 
     pub(super) fn take_reading(

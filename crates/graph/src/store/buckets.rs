@@ -86,6 +86,8 @@ impl<const DAYS: u64> Buckets<DAYS> {
     pub fn add(&mut self, data: Vec<Stretch>, horizons: Horizons) {
         let (mut data, day) = (stretch::by_day(data, DAYS * DAY_MS), |it: &Stretch| Self::day(it.first.time_ms));
         data.sort_by_key(day);
+        // Merging must keep up with the writing, however much comes at once.
+        let steps = 1 + FAN_IN as usize * stretch::len_of(&data) / step_len();
         let mut rest = &mut data[..];
         while let Some(first) = rest.first() {
             let (index, last_day) = self.bucket_for(day(first), horizons);
@@ -97,7 +99,8 @@ impl<const DAYS: u64> Buckets<DAYS> {
             });
             rest = later;
         }
-        if let Some(index) = self.buckets.iter().position(|bucket| bucket.merge.is_some()) {
+        for _ in 0..steps {
+            let Some(index) = self.buckets.iter().position(|bucket| bucket.merge.is_some()) else { break };
             self.change(index, horizons, |bucket| {
                 bucket.step(horizons);
                 bucket.outgrown()

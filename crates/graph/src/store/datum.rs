@@ -90,6 +90,11 @@ impl Datum {
     }
 
     #[inline]
+    pub fn int(&self) -> Option<i64> {
+        if let Some(Value::Int(int)) = self.value { Some(int) } else { None }
+    }
+
+    #[inline]
     pub fn until_ms(&self) -> Option<u64> {
         (self.span_ms > 0 && self.known_by != KnownBy::Arrival).then(|| self.time_ms.saturating_add(self.span_ms))
     }

@@ -2,6 +2,7 @@
 
 use super::buckets::{Buckets, unexpired};
 use super::datum::{Datum, Direction, Place};
+use super::open::{Heads, OpenLog};
 use super::run::Extent;
 use super::stretch::{self, Stretch, batch_len_max};
 use crate::{Result, Table, Value};
@@ -9,20 +10,19 @@ use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
 use std::ops::{Range, RangeInclusive};
 
-/// Data are sealed once there are this many for each key, but at least twice as many in all.
+/// Data are sealed once there have been this many writes for each key, but at least twice as many in all.
 const OPEN_LEN_PER_KEY: usize = 8;
-/// Stretches are cheaper to hold, so their data may make this many batches.
-const OPEN_BATCHES_MAX: usize = 4;
+/// Columns are cheaper to hold and to seal than lone data, so their writes may make this many batches.
+const COLUMN_BATCHES_MAX: usize = 16;
+/// Their data may come to this many for each key, and to as many batches. So a day of quarter hours is sealed at once.
+const COLUMN_LEN_MAX: [usize; 2] = [128, 512];
 
 /// `DAYS` is the length of a busy store's buckets. `journal/one-series-store.md` compares a day with a week.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct KeyedStore<const DAYS: u64 = 1> {
-    heads: Table<u64, KeyHead>,
-    /// Rising. They hide the sealed data of their places.
-    open: Vec<Stretch>,
-    /// How many data were added to those, and in how many writes.
-    open_len: usize,
-    open_writes: usize,
+    heads: Heads,
+    /// It hides the heads of its keys, and the sealed data of its places.
+    open: OpenLog,
     sealed: Buckets<DAYS>,
     /// Of all keys, without what has expired.
     len: u64,
@@ -65,13 +65,18 @@ impl KeyHead {
         (self.len > 0 && first <= last).then_some(Extent { first, last, direction })
     }
 
-    fn add(&mut self, stretch: &Stretch) {
-        let (datum, last_ms) = (&stretch.first, stretch.last_ms());
-        let end_ms = self.end_ms().max(datum.end_ms().saturating_add(last_ms - datum.time_ms));
-        self.oldest_ms = if self.len == 0 { datum.time_ms } else { self.oldest_ms.min(datum.time_ms) };
-        (self.newest_ms, self.len) = (self.newest_ms.max(last_ms), self.len + stretch.len() as u64);
+    pub(super) fn newest_ms(&self) -> u64 {
+        self.newest_ms
+    }
+
+    /// Takes so many new data that are like the first, and gives its newest time.
+    pub(super) fn add(&mut self, first: &Datum, last_ms: u64, len: usize) -> u64 {
+        let end_ms = self.end_ms().max(first.end_ms().saturating_add(last_ms - first.time_ms));
+        self.oldest_ms = if self.len == 0 { first.time_ms } else { self.oldest_ms.min(first.time_ms) };
+        (self.newest_ms, self.len) = (self.newest_ms.max(last_ms), self.len + len as u64);
         self.overhang_ms = (end_ms - self.newest_ms).saturating_sub(1);
-        self.span_ms_max = self.span_ms_max.max(datum.until_ms().map_or(0, |_| datum.span_ms));
+        self.span_ms_max = self.span_ms_max.max(first.until_ms().map_or(0, |_| first.span_ms));
+        self.newest_ms
     }
 }
 
@@ -93,12 +98,12 @@ pub(super) fn include(hull: &mut Option<Range<u64>>, range: Range<u64>) {
 
 impl<const DAYS: u64> KeyedStore<DAYS> {
     pub fn is_blank(&self) -> bool {
-        self.heads.is_empty() && self.expired.is_none()
+        self.heads.is_empty() && self.open.is_empty() && self.expired.is_none()
     }
 
     #[inline]
     pub fn head(&self, key: u64) -> KeyHead {
-        self.heads.get(key).unwrap_or_default()
+        self.open.head(key, &self.heads).or_else(|| self.heads.get(key)).unwrap_or_default()
     }
 
     pub fn len(&self, key: Option<u64>) -> u64 {
@@ -107,7 +112,8 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
 
     /// In order of key.
     pub fn heads(&self) -> impl Iterator<Item = (u64, KeyHead)> {
-        self.heads.iter()
+        let open = self.open.heads(&self.heads).into_iter();
+        open.merge_join_by(self.heads.iter(), |open, sealed| open.0.cmp(&sealed.0)).map(EitherOrBoth::into_left)
     }
 
     pub fn floor(&self, key: u64) -> Option<Datum> {
@@ -136,7 +142,7 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     /// Within one key, given its head.
     pub fn scan(&self, head: KeyHead, extent: Extent) -> impl Iterator<Item = Datum> + use<'_, DAYS> {
         let (direction, extent) = (extent.direction, head.narrow(extent));
-        let mut open = extent.map(|extent| stretch::scan(&self.open, extent));
+        let mut open = extent.map(|extent| self.open.scan(extent, &self.heads));
         let mut sealed = extent.map(|extent| self.sealed.scan(extent));
         std::iter::from_fn(move || open.as_mut()?.next())
             .merge_join_by(std::iter::from_fn(move || sealed.as_mut()?.next()), move |open, sealed| {
@@ -154,13 +160,13 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         let (first, last) = (Place::first(key, *times.start()), Place::last(key, *times.end()));
         head.narrow(Extent { first, last, direction: Direction::Rising }).into_iter().flat_map(move |extent| {
             let sealed = self.sealed.read(extent).filter(|data| !data.is_empty()).chain([Vec::new()]);
-            let mut first = extent.first;
+            let (mut first, open) = (extent.first, self.open.read(&extent, &self.heads));
             // Each bucket takes the open data up to its last time, and the empty one at the end takes the rest.
             sealed.flat_map(move |mut data| {
                 let last_ms = data.last().map(Stretch::last_ms);
                 let last = last_ms.map_or(extent.last, |last_ms| extent.last.min(Place::last(first.key, last_ms)));
                 let (len, part) = (data.len(), Extent { first, last, ..extent });
-                data.extend(stretch::touching(&self.open, &part).iter().filter_map(|it| it.part(it.rows_in(&part))));
+                data.extend(stretch::touching(&open, &part).iter().filter_map(|it| it.part(it.rows_in(&part))));
                 first = Place::first(first.key, last.time_ms.saturating_add(1));
                 if data.len() > len { stretch::merge(data) } else { data }
             })
@@ -169,43 +175,55 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
 
     /// Adds a datum whose place is free. One from before its key's `first_ms` is lost at once.
     pub fn insert(&mut self, datum: Datum) {
-        self.insert_all(datum.into());
+        match self.expired.is_some() && datum.time_ms < self.head(datum.key).first_ms {
+            true => self.lose(datum.time_ms..datum.end_ms()),
+            false => self.insert_column(datum, 0, &[]),
+        }
     }
 
-    /// Likewise. Several data must be of times that the key still takes, and among which it has none.
-    pub fn insert_all(&mut self, stretch: Stretch) {
-        let Datum { key, time_ms, .. } = stretch.first;
-        let len =
-            self.heads.update(key, |head| (head.first_ms <= time_ms).then(|| head.add(&stretch)).map(|()| head.len));
-        let Some(len) = len else { return self.lose(time_ms..stretch.first.end_ms()) };
+    /// Adds an int, and a like one a step later for each of `more`. The key still takes those times, and has nothing among them.
+    #[inline]
+    pub fn insert_column(&mut self, first: Datum, step_ms: u64, more: &[i64]) {
+        let key = first.key;
+        let head = self.open.push(first, step_ms, more, true, &self.heads);
         self.grown.pop_if(|(last, _)| *last == key);
-        self.grown.push((key, len));
-        self.len += stretch.len() as u64;
-        self.put(stretch);
+        self.grown.push((key, head.len));
+        self.len += 1 + more.len() as u64;
+        self.seal_if_full();
     }
 
     /// Takes the place of a datum that it has.
     pub fn replace(&mut self, datum: Datum) {
-        self.put(datum.into());
+        self.open.push(datum, 0, &[], false, &self.heads);
+        self.seal_if_full();
     }
 
-    fn put(&mut self, new: Stretch) {
-        (self.open_len, self.open_writes) = (self.open_len + new.len(), self.open_writes + 1);
-        stretch::insert(&mut self.open, new);
-        let len_max = (OPEN_LEN_PER_KEY * self.heads.len().max(2)).min(batch_len_max());
-        if self.open_writes >= len_max || self.open_len >= OPEN_BATCHES_MAX * batch_len_max() {
+    fn set_head(&mut self, key: u64, head: KeyHead) {
+        self.open.set_head(key, head, &self.heads);
+    }
+
+    #[inline]
+    fn seal_if_full(&mut self) {
+        let (index, batch) = (self.open.index(&self.heads), batch_len_max());
+        let keys = self.heads.len().max(index.key_count()).max(2);
+        let writes_max = |batches| (OPEN_LEN_PER_KEY * keys).min(batches * batch);
+        let len_max = (COLUMN_LEN_MAX[0] * keys).clamp(4 * batch, COLUMN_LEN_MAX[1] * batch);
+        let is_full = |count: usize, max: usize| 2 * count >= max && count >= self.open.staggered(max);
+        if index.lone_count >= writes_max(1)
+            || is_full(index.entry_count(), writes_max(COLUMN_BATCHES_MAX))
+            || is_full(index.len, len_max)
+        {
             self.seal();
         }
     }
 
     #[inline(never)]
     fn seal(&mut self) {
-        self.open_writes = 0;
-        self.open_len = 0;
         let Self { heads, open, sealed, len, expired, .. } = self;
+        let data = open.drain(heads);
         let has_expired = expired.is_some();
         let first_ms = |key| if has_expired { heads.get(key).map_or(0, |head| head.first_ms) } else { 0 };
-        sealed.add(unexpired(std::mem::take(open), &first_ms), &first_ms);
+        sealed.add(unexpired(data, &first_ms), &first_ms);
         // Going through all heads is paid for by as many data that have expired.
         if let Some(expired) = expired.as_mut().filter(|it| it.unswept >= heads.len() as u64) {
             let oldest_ms = heads.iter().filter(|(_, head)| head.len > 0).map(|(_, head)| head.oldest_ms).min();
@@ -222,7 +240,7 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
 
     /// Starts a key that has no data as if this one were the last that has expired.
     pub fn begin_after(&mut self, floor: Datum) {
-        self.heads.update(floor.key, |_| ());
+        self.set_head(floor.key, self.head(floor.key));
         self.expired.get_or_insert_default().floors.insert(floor.key, floor);
     }
 
@@ -230,7 +248,7 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     pub fn forget_through(&mut self, floor: Datum) {
         let (key, first_ms) = (floor.key, floor.time_ms + 1);
         self.begin_after(floor);
-        self.heads.update(key, |head| head.first_ms = first_ms);
+        self.set_head(key, KeyHead { first_ms, ..self.head(key) });
         self.lose(0..first_ms);
     }
 
@@ -274,7 +292,7 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
             }
         }
         head.expired_overhang_ms = horizon_ms - head.first_ms;
-        self.heads.insert(key, head);
+        self.set_head(key, head);
         self.len -= old.len - head.len;
         let expired = self.expired.get_or_insert_default();
         (expired.lost, expired.unswept) = (lost, expired.unswept + old.len - head.len);
@@ -304,6 +322,6 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     /// With what is hidden or has expired.
     #[cfg(test)]
     pub(super) fn stored_len(&self) -> u64 {
-        self.sealed.len() + stretch::len_of(&self.open) as u64
+        self.sealed.len() + self.open.index(&self.heads).len as u64
     }
 }

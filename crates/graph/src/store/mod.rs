@@ -1,6 +1,6 @@
 //! The series store, in which a signal's updates are kept once for all who read them again.
 //!
-//! [`Series`] is what readers see. Below it, a [`KeyedStore`] has a head for each key and a few open data, and seals
+//! [`Series`] is what readers see. Below it, a [`KeyedStore`] has a head for each key and a log of open data, and seals
 //! the rest into buckets of time, which are made of sorted runs of bit-packed pages.
 
 mod bits;
@@ -11,6 +11,7 @@ mod keyed;
 #[cfg(test)]
 #[expect(clippy::disallowed_types, reason = "it times the store")]
 mod measure;
+mod open;
 mod page;
 mod page_list;
 mod run;

@@ -106,6 +106,12 @@ impl Stretch {
         }
     }
 
+    /// `None` if it has nothing there.
+    pub fn into_part(self, extent: &Extent) -> Option<Self> {
+        let rows = self.rows_in(extent);
+        if rows.len() == self.len() { Some(self) } else { self.part(rows) }
+    }
+
     /// Takes the next one if the two make a stretch, and else gives it back.
     fn join(&mut self, next: Self) -> Option<Self> {
         let sort = |it: &Datum| (it.key, it.span_ms, it.tag, it.count, it.number, it.known_by);
@@ -133,7 +139,7 @@ pub(super) fn push(list: &mut Vec<Stretch>, next: Stretch) {
 }
 
 /// Puts a stretch into a rising list. Of several data, none may lie among those of the list.
-pub(super) fn insert(list: &mut Vec<Stretch>, new: Stretch) {
+fn insert(list: &mut Vec<Stretch>, new: Stretch) {
     let place = new.first.place();
     let is_before = |it: &Stretch| it.first.key < place.key || it.count_before(place, false) == it.len();
     let index = list.partition_point(is_before);
@@ -150,22 +156,6 @@ pub(super) fn insert(list: &mut Vec<Stretch>, new: Stretch) {
             apart.into_iter().for_each(|apart| list.insert(index, apart));
         }
     }
-}
-
-/// The data of a rising list.
-pub(super) fn scan(list: &[Stretch], extent: Extent) -> impl Iterator<Item = Datum> {
-    let (mut stretches, direction, mut open) = (touching(list, &extent).iter(), extent.direction, None);
-    std::iter::from_fn(move || {
-        loop {
-            if let Some((stretch, ref mut rows)) = open
-                && let Some(row) = direction.next::<Range<usize>>(rows)
-            {
-                return Some(Stretch::get(stretch, row));
-            }
-            let stretch = direction.next(&mut stretches)?;
-            open = Some((stretch, stretch.rows_in(&extent)));
-        }
-    })
 }
 
 /// Those of a rising list that may have data in the extent.

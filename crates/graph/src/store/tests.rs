@@ -62,8 +62,9 @@ fn play(seed: u64) {
         if seed.is_multiple_of(2) && at_ms >= *first_ms.entry(key).or_default() && model.range(gap).next().is_none() {
             let ints = (0..random.random_range(1..10)).map(|_| random.random_range(-999..999)).collect();
             let stretch = Stretch::new(reading(key, at_ms + step_ms, 0), step_ms, ints);
+            let more = &stretch.ints().unwrap()[1..];
             model.extend(stretch.data().map(|datum| (datum.place(), datum)));
-            stores.iter_mut().for_each(|store| store.insert_all(stretch.clone()));
+            stores.iter_mut().for_each(|store| store.insert_column(stretch.first.clone(), step_ms, more));
         }
         for store in &mut stores {
             let old = store.get(datum.place());

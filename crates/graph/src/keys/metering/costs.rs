@@ -7,6 +7,7 @@ use crate::metering::piece::{Original, Piece, Scalar};
 use crate::metering::prices::{IRREGULAR, Price, Schedule, UnitCost, Version, is_nothing, parts};
 use crate::{IntSum, Number, SignalId};
 use std::cell::RefCell;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// The price of one bill.
@@ -61,45 +62,73 @@ impl<N: Number> Charging<'_, N> {
 
     /// This wave's undated amounts have the present price in any version.
     pub fn charge(&mut self, amounts: &Amounts, version: Version) {
-        for run in amounts.runs() {
-            let [column, _] = &mut *self.costs.columns.borrow_mut();
-            self.column(run, version, column);
-            self.take_run(run, column, |this, piece| this.charge_piece(piece, version));
-        }
-        amounts.pieces.iter().for_each(|piece| self.charge_piece(piece, version));
+        let prices = |this: &Self, run: Run, [column, _]: &mut [Vec<i64>; 2]| this.column(run, version, column);
+        self.take(amounts, prices, |this, piece| this.charge_piece(piece, version));
         amounts.doubts.iter().for_each(|doubt| self.teller.doubt(doubt));
     }
 
     /// Brings amounts from their former price to their present one.
     pub fn charge_anew(&mut self, amounts: &Amounts) {
-        for run in amounts.runs() {
-            let [former, steps] = &mut *self.costs.columns.borrow_mut();
-            self.column(run, Version::Former, former);
-            self.column(run, Version::Present, steps);
+        let prices = |this: &Self, run: Run, [steps, former]: &mut [Vec<i64>; 2]| {
+            this.column(run, Version::Former, former);
+            this.column(run, Version::Present, steps);
             for (new, &old) in steps.iter_mut().zip(&*former) {
-                *new = new.checked_sub(old).filter(|_| *new != IRREGULAR && old != IRREGULAR).unwrap_or(IRREGULAR);
+                let (step, has_overflowed) = new.overflowing_sub(old);
+                *new = if has_overflowed | (*new == IRREGULAR) | (old == IRREGULAR) { IRREGULAR } else { step };
             }
-            self.take_run(run, steps, Self::charge_piece_anew);
+        };
+        self.take(amounts, prices, Self::charge_piece_anew);
+    }
+
+    /// `prices` puts those of a run into the first column. What has no such price goes to `irregular`.
+    fn take(
+        &mut self,
+        amounts: &Amounts,
+        prices: impl Fn(&Self, Run, &mut [Vec<i64>; 2]),
+        irregular: impl Fn(&mut Self, &Piece),
+    ) {
+        let (columns, mut ints) = (&mut *self.costs.columns.borrow_mut(), Vec::new());
+        for run in amounts.runs() {
+            prices(self, run, columns);
+            self.take_run(run, &columns[0], &|steps| run.steps(steps).pieces().collect(), &irregular);
         }
-        amounts.pieces.iter().for_each(|piece| self.charge_piece_anew(piece));
+        for piece in &amounts.pieces {
+            // A rise across a gap may meet thousands of prices.
+            let Some(run) = self.teller.adds_up().then(|| Run::of_quarters(piece, &mut ints)).flatten() else {
+                irregular(self, piece);
+                continue;
+            };
+            prices(self, run, columns);
+            let parts = |steps| Vec::from_iter(piece.clip(run.steps(steps).times()));
+            self.take_run(run, &columns[0], &parts, &irregular);
+            let ends = [0..run.start_ms, run.times().end..u64::MAX].map(|times| piece.clip(times));
+            ends.iter().flatten().for_each(|end| irregular(self, end));
+        }
     }
 
     fn column(&self, run: Run, version: Version, column: &mut Vec<i64>) {
         if N::IS_EXACT { self.price.column(run, version, column) } else { *column = vec![IRREGULAR; run.ints.len()] }
     }
 
-    fn take_run(&mut self, run: Run, prices: &[i64], irregular: impl Fn(&mut Self, &Piece)) {
+    /// `pieces` gives what some of its steps are cut from.
+    fn take_run(
+        &mut self,
+        run: Run,
+        prices: &[i64],
+        pieces: &dyn Fn(Range<usize>) -> Vec<Piece>,
+        irregular: impl Fn(&mut Self, &Piece),
+    ) {
         if !prices.contains(&IRREGULAR) {
-            return self.teller.priced_run(run, prices);
+            return self.teller.priced_run(run, prices, |step| pieces(step..step + 1).pop());
         }
-        let mut step = 0;
+        let mut first = 0;
         for alike in prices.chunk_by(|one, next| (*one == IRREGULAR) == (*next == IRREGULAR)) {
-            let steps = run.steps(step..step + alike.len());
+            let steps = first..first + alike.len();
             match alike[0] {
-                IRREGULAR => steps.pieces().for_each(|piece| irregular(self, &piece)),
-                _ => self.teller.priced_run(steps, alike),
+                IRREGULAR => pieces(steps).iter().for_each(|piece| irregular(self, piece)),
+                _ => self.teller.priced_run(run.steps(steps), alike, |it| pieces(first + it..first + it + 1).pop()),
             }
-            step += alike.len();
+            first += alike.len();
         }
     }
 

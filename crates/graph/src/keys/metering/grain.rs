@@ -175,9 +175,14 @@ impl<'a, N: Number> Teller<'a, N> {
         self.cut(run, |sum, steps| run.steps(steps).add_to::<N>(sum), |step| run.piece(step));
     }
 
-    /// Each step times its price. `N` is `i64`.
-    pub fn priced_run(&mut self, run: Run, prices: &[i64]) {
-        let piece = |step: usize| run.piece(step).times(prices[step]);
+    /// Whether it tells only sums of ints, so that nobody sees where it has cut an amount.
+    pub fn adds_up(&self) -> bool {
+        N::IS_EXACT && self.bounds.is_some()
+    }
+
+    /// Each step times its price. `N` is `i64`, and `amount` gives a step as it is to be cut, unless it is nothing.
+    pub fn priced_run(&mut self, run: Run, prices: &[i64], amount: impl Fn(usize) -> Option<Piece>) {
+        let piece = |step: usize| amount(step).unwrap_or_else(|| run.piece(step)).times(prices[step]);
         if self.bounds.is_none() {
             let steps = (0..prices.len()).filter(|&step| run.ints[step] != 0 && prices[step] != 0);
             return steps.for_each(|step| self.piece(&piece(step)));

@@ -13,8 +13,8 @@ pub(crate) struct Calendar {
     stretches: Vec<(u64, PeriodParams)>,
     /// The reactor has no amounts before this, so the period that holds it starts here.
     pub first_ms: u64,
-    /// The period that was asked for last, which the next amount is likely to be in too.
-    last: Cell<(u64, u64)>,
+    /// The periods that were asked for last, the latest first. The next amount is likely to be in one of them too.
+    last: Cell<[(u64, u64); 4]>,
 }
 
 impl Calendar {
@@ -39,10 +39,10 @@ impl Calendar {
 
     #[inline]
     pub fn around(&self, time_ms: u64) -> Result<Range<u64>> {
-        match self.last.get() {
-            (start_ms, end_ms) if (start_ms..end_ms).contains(&time_ms) => Ok(start_ms..end_ms),
-            _ => self.find(time_ms).inspect(|period| self.last.set((period.start, period.end))),
-        }
+        let last @ [first, second, third, _] = self.last.get();
+        let known = last.into_iter().map(|(start_ms, end_ms)| start_ms..end_ms).find(|it| it.contains(&time_ms));
+        let keep = |period: &Range<u64>| self.last.set([(period.start, period.end), first, second, third]);
+        known.map_or_else(|| self.find(time_ms).inspect(keep), Ok)
     }
 
     fn find(&self, time_ms: u64) -> Result<Range<u64>> {
