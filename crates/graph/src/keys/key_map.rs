@@ -2,103 +2,137 @@
 
 use crate::Chunk;
 use crate::chunk::{chunk_bytes, unscoped};
+use rustc_hash::FxHashMap;
 use serde::de::{DeserializeOwned, Error as _};
 use serde::ser::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-/// A sorted map in pages, which clones share until one is written to. A save encodes only the pages that have changed.
+/// A hash map, which clones share until one is written to. A save encodes only the pages that have changed.
 ///
-/// A key's hash says whether a page begins with it, so the saved bytes depend on the rows and not on their history.
+/// A key's hash and the map's length give its page, so the saved bytes depend on the rows and not on their history.
 #[derive(Debug)]
-pub struct KeyMap<T> {
-    /// The first key of each page.
-    firsts: Vec<u64>,
-    pages: Vec<Arc<Page<T>>>,
-    len: usize,
-}
+pub struct KeyMap<T>(Option<Arc<Rows<T>>>);
 
 #[derive(Debug)]
-struct Page<T> {
-    keys: Vec<u64>,
-    rows: Vec<T>,
-    saved: OnceLock<Chunk>,
+struct Rows<T> {
+    all: FxHashMap<u64, T>,
+    saved: Mutex<Saved>,
 }
 
-impl<T: Clone> Clone for Page<T> {
-    fn clone(&self) -> Self {
-        Self::new(self.keys.clone(), self.rows.clone())
-    }
+/// The pages of the last save, which are a power of two.
+#[derive(Clone, Debug, Default)]
+struct Saved {
+    pages: Vec<Chunk>,
+    /// A bit for each that has changed since.
+    stale: Vec<u64>,
 }
 
-impl<T> Page<T> {
-    fn new(keys: Vec<u64>, rows: Vec<T>) -> Self {
-        Self { keys, rows, saved: OnceLock::new() }
-    }
+fn page_of(key: u64, count: usize) -> usize {
+    xxhash_rust::xxh3::xxh3_64_with_seed(&key.to_le_bytes(), 1) as usize & (count - 1)
 }
 
-fn begins_a_page(key: u64) -> bool {
+fn page_count(len: usize) -> usize {
     const ROW_BYTES: usize = 256;
-    xxhash_rust::xxh3::xxh3_64_with_seed(&key.to_le_bytes(), 1)
-        .is_multiple_of((chunk_bytes() / ROW_BYTES).max(2) as u64)
+    if len == 0 { 0 } else { len.div_ceil((chunk_bytes() / ROW_BYTES).max(2)).next_power_of_two() }
+}
+
+impl Saved {
+    fn of(pages: Vec<Chunk>) -> Self {
+        Self { stale: vec![0; pages.len().div_ceil(64)], pages }
+    }
+
+    fn is_stale(&self, page: usize) -> bool {
+        self.stale[page / 64] >> (page % 64) & 1 == 1
+    }
+}
+
+impl<T> Rows<T> {
+    fn saved(&self) -> MutexGuard<'_, Saved> {
+        self.saved.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl<T: Clone> Clone for Rows<T> {
+    fn clone(&self) -> Self {
+        Self { all: self.all.clone(), saved: self.saved().clone().into() }
+    }
 }
 
 impl<T> Default for KeyMap<T> {
     fn default() -> Self {
-        Self { firsts: Vec::new(), pages: Vec::new(), len: 0 }
+        Self(None)
     }
 }
 
 impl<T> Clone for KeyMap<T> {
     fn clone(&self) -> Self {
-        Self { firsts: self.firsts.clone(), pages: self.pages.clone(), len: self.len }
+        Self(self.0.clone())
     }
 }
 
 impl<T> KeyMap<T> {
     pub fn len(&self) -> usize {
-        self.len
+        self.0.as_ref().map_or(0, |rows| rows.all.len())
     }
 
     pub fn is_empty(&self) -> bool {
-        self.len == 0
-    }
-
-    /// The page that has the key or lies around it, and the key's place there.
-    #[inline]
-    fn find(&self, key: u64) -> (usize, Result<usize, usize>) {
-        let page = self.firsts.partition_point(|&first| first <= key).saturating_sub(1);
-        (page, self.pages.get(page).map_or(Err(0), |page| page.keys.binary_search(&key)))
+        self.len() == 0
     }
 
     #[inline]
     pub fn get(&self, key: u64) -> Option<&T> {
-        let (page, place) = self.find(key);
-        place.ok().map(|place| &self.pages[page].rows[place])
+        self.0.as_ref()?.all.get(&key)
     }
 
-    /// Rising.
+    /// Brings these keys' rows into the processor's cache. Their misses overlap here, and would not in the work itself.
+    #[inline]
+    pub(crate) fn prefetch(&self, keys: impl Iterator<Item = u64>) {
+        if let Some(rows) = &self.0 {
+            std::hint::black_box(keys.filter(|key| rows.all.contains_key(key)).count());
+        }
+    }
+
+    /// In an order that depends on its history.
+    pub(crate) fn unordered(&self) -> impl Iterator<Item = (u64, &T)> {
+        self.0.iter().flat_map(|rows| &rows.all).map(|(&key, row)| (key, row))
+    }
+
+    /// Rising, which takes a sort.
     pub fn iter(&self) -> impl Iterator<Item = (u64, &T)> {
-        self.pages.iter().flat_map(|page| page.keys.iter().copied().zip(&page.rows))
+        let mut rows = Vec::from_iter(self.unordered());
+        rows.sort_unstable_by_key(|&(key, _)| key);
+        rows.into_iter()
     }
 
     pub fn keys(&self) -> impl Iterator<Item = u64> {
         self.iter().map(|(key, _)| key)
     }
+
+    /// Costs nothing unless they are wanted.
+    pub(crate) fn keys_if(&self, are_wanted: bool) -> impl Iterator<Item = u64> {
+        are_wanted.then(|| self.keys()).into_iter().flatten()
+    }
 }
 
 impl<T: Clone> KeyMap<T> {
+    /// For a change of this key.
     #[inline]
-    fn open(&mut self, page: usize) -> &mut Page<T> {
-        let page = Arc::make_mut(&mut self.pages[page]);
-        page.saved.take();
-        page
+    fn open(&mut self, key: u64) -> &mut FxHashMap<u64, T> {
+        let new = || Arc::new(Rows { all: FxHashMap::default(), saved: Mutex::default() });
+        let Rows { all, saved } = Arc::make_mut(self.0.get_or_insert_with(new));
+        let Saved { pages, stale } = saved.get_mut().unwrap_or_else(PoisonError::into_inner);
+        if !pages.is_empty() {
+            let page = page_of(key, pages.len());
+            stale[page / 64] |= 1 << (page % 64);
+        }
+        all
     }
 
     #[inline]
     pub fn get_mut(&mut self, key: u64) -> Option<&mut T> {
-        let (page, place) = self.find(key);
-        place.ok().map(|place| &mut self.open(page).rows[place])
+        self.get(key)?;
+        self.open(key).get_mut(&key)
     }
 
     #[inline]
@@ -106,91 +140,52 @@ impl<T: Clone> KeyMap<T> {
     where
         T: Default,
     {
-        let (page, place) = match self.find(key) {
-            (page, Ok(place)) => (page, place),
-            (page, Err(place)) => self.add(page, place, key, T::default()),
-        };
-        &mut self.open(page).rows[place]
+        self.open(key).entry(key).or_default()
     }
 
+    #[inline]
     pub fn insert(&mut self, key: u64, row: T) -> Option<T> {
-        match self.find(key) {
-            (page, Ok(place)) => Some(std::mem::replace(&mut self.open(page).rows[place], row)),
-            (page, Err(place)) => {
-                self.add(page, place, key, row);
-                None
-            }
-        }
+        self.open(key).insert(key, row)
     }
 
-    fn add(&mut self, page: usize, place: usize, key: u64, row: T) -> (usize, usize) {
-        self.len += 1;
-        if place == 0 && self.firsts.first().is_none_or(|&first| begins_a_page(first)) {
-            self.firsts.insert(0, key);
-            self.pages.insert(0, Arc::new(Page::new(vec![key], vec![row])));
-            return (0, 0);
-        }
-        let open = self.open(page);
-        open.keys.insert(place, key);
-        open.rows.insert(place, row);
-        if place == 0 || !begins_a_page(key) {
-            self.firsts[page] = open.keys[0];
-            return (page, place);
-        }
-        let next = Page::new(open.keys.split_off(place), open.rows.split_off(place));
-        open.keys.shrink_to_fit();
-        open.rows.shrink_to_fit();
-        self.firsts.insert(page + 1, key);
-        self.pages.insert(page + 1, Arc::new(next));
-        (page + 1, 0)
-    }
-
+    #[inline]
     pub fn remove(&mut self, key: u64) -> Option<T> {
-        let (page, Ok(place)) = self.find(key) else { return None };
-        self.len -= 1;
-        let open = self.open(page);
-        open.keys.remove(place);
-        let (row, first) = (open.rows.remove(place), open.keys.first().copied());
-        match first {
-            Some(first) if place > 0 || page == 0 => self.firsts[page] = first,
-            _ => {
-                self.firsts.remove(page);
-                let rest = Arc::unwrap_or_clone(self.pages.remove(page));
-                if first.is_some() {
-                    let before = self.open(page - 1);
-                    before.keys.extend(rest.keys);
-                    before.rows.extend(rest.rows);
-                }
-            }
-        }
-        Some(row)
+        self.get(key)?;
+        self.open(key).remove(&key)
     }
 }
 
 impl<T: Serialize> Serialize for KeyMap<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        for Page { keys, rows, saved } in
-            self.pages.iter().map(|page| &**page).filter(|page| page.saved.get().is_none())
-        {
-            let bytes = unscoped(|| postcard::to_stdvec(&(keys, rows))).map_err(S::Error::custom)?;
-            _ = saved.set(Chunk::new(bytes.into()));
+        let Some(rows) = &self.0 else { return Vec::<Chunk>::new().serialize(serializer) };
+        let (count, mut saved) = (page_count(rows.all.len()), rows.saved());
+        let is_kept = |page| saved.pages.len() == count && !saved.is_stale(page);
+        let mut stale = Vec::from_iter((0..count).map(|page| (!is_kept(page)).then(Vec::new)));
+        let has_changed = stale.iter().any(Option::is_some);
+        for (key, row) in self.unordered().take_while(|_| has_changed) {
+            stale[page_of(key, count)].iter_mut().for_each(|page| page.push((key, row)));
         }
-        serializer.collect_seq(self.pages.iter().map(|page| page.saved.get().expect("it has just been encoded")))
+        let encode = |(page, rows): (usize, Option<Vec<(u64, &T)>>)| {
+            let Some(mut rows) = rows else { return Ok(saved.pages[page].clone()) };
+            rows.sort_unstable_by_key(|&(key, _)| key);
+            unscoped(|| postcard::to_stdvec(&rows)).map(|bytes| Chunk::new(bytes.into_boxed_slice().into()))
+        };
+        let pages = stale.into_iter().enumerate().map(encode).collect::<Result<_, _>>().map_err(S::Error::custom)?;
+        *saved = Saved::of(pages);
+        saved.pages.serialize(serializer)
     }
 }
 
 impl<'de, T: DeserializeOwned> Deserialize<'de> for KeyMap<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let mut map = Self::default();
-        for chunk in Vec::<Chunk>::deserialize(deserializer)? {
-            let (keys, rows): (Vec<u64>, Vec<T>) =
-                unscoped(|| postcard::from_bytes(&chunk.bytes())).map_err(D::Error::custom)?;
-            let first = keys.first().filter(|_| keys.len() == rows.len());
-            map.firsts.push(*first.ok_or_else(|| D::Error::custom("a page's keys do not match its rows"))?);
-            map.len += keys.len();
-            map.pages.push(Arc::new(Page { keys, rows, saved: chunk.into() }));
+        let (pages, mut all) = (Vec::<Chunk>::deserialize(deserializer)?, FxHashMap::default());
+        if !pages.is_empty() && !pages.len().is_power_of_two() {
+            return Err(D::Error::custom("the pages of a map of keys are no power of two"));
         }
-        Ok(map)
+        for page in &pages {
+            all.extend(unscoped(|| postcard::from_bytes::<Vec<(u64, T)>>(&page.bytes())).map_err(D::Error::custom)?);
+        }
+        Ok(Self((!all.is_empty()).then(|| Rows { all, saved: Saved::of(pages).into() }.into())))
     }
 }
 

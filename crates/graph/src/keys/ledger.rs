@@ -151,11 +151,11 @@ impl Ledger {
     fn record(&mut self, news: &News, values: &KeyMap<Value>, facts: Facts) {
         let (arrival, name) = (facts.arrival(), facts.graph().name(facts.reactor()));
         // An edit that makes it a price finds values whose past nobody has kept.
-        let begins = !self.values.has_undated() && values.keys().any(|key| news.previous(key) != Some(None));
+        let begins = !self.values.has_undated() && values.unordered().any(|(key, _)| news.previous(key) != Some(None));
         if begins {
             self.values.note_gap(arrival.time_ms.min(arrival.clock_ms()));
         }
-        let all = values.keys().take_while(|_| begins);
+        let all = values.keys_if(begins);
         for key in all.chain(news.changed.iter().map(|&(key, _)| key).filter(|_| !begins)) {
             let value = values.get(key).cloned().unwrap_or_else(|| Error::missing().into_value(name));
             self.values.push_undated(key, value.clone(), arrival);

@@ -86,7 +86,7 @@ impl News {
 impl HeldPart {
     pub fn new(values: KeyMap<Value>, body: Body, outputs: Outputs, is_owned: bool) -> Self {
         Self {
-            error_count: values.iter().filter(|(_, value)| value.is_error()).count(),
+            error_count: values.unordered().filter(|(_, value)| value.is_error()).count(),
             values,
             ledger: None,
             body,
@@ -104,6 +104,8 @@ impl HeldPart {
         given.reverse();
         given.sort_by_key(|&(key, _)| key);
         given.dedup_by_key(|&mut (key, _)| key);
+        self.values.prefetch(given.iter().map(|&(key, _)| key));
+        self.news.changed.reserve(given.len());
         let start = delta.bytes().len();
         for (key, value) in given.drain(..) {
             if self.values.get(key) != value.as_ref() {

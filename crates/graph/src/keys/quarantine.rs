@@ -56,7 +56,7 @@ impl Quarantine {
     ) {
         let is_new = std::mem::take(&mut self.is_new);
         if let Some(error) = &self.all {
-            let known = shown.iter().map(|(key, _)| key).take_while(|_| is_new);
+            let known = shown.keys_if(is_new);
             let keys = known.chain(inputs.flat_map(|news| &news.changed).map(|&(key, _)| key));
             given.extend(keys.map(|key| (key, Some(error.clone()))));
         }

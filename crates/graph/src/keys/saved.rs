@@ -11,7 +11,7 @@ pub(crate) fn kept_by_part(state: &SignalState, is_source: bool) -> Result<Kept>
         return Ok(Kept { has_updates: state.outputs.last_change > 0, from_ms: u64::MAX, ..Kept::default() });
     }
     let (values, source): (KeyMap<Value>, SourcePart) = postcard::from_bytes(&state.state)?;
-    Ok(source.kept(values.iter().next().is_some()))
+    Ok(source.kept(!values.is_empty()))
 }
 
 /// With each value that a key shows, or that a source keeps, in another `Custom` type.

@@ -48,7 +48,12 @@ impl Grouping {
         }
         let mappings = if let Routing::Mapped(_, sources) = &self.routing { &sources[..] } else { &[] };
         let mut remapped = Vec::from_iter(mappings.iter().flat_map(|&it| &part.news(it).changes).map(|it| it.key));
+        remapped.retain(|&key| !self.intake.is_blank(part, key));
         remapped.sort_unstable();
+        mappings
+            .iter()
+            .flat_map(|&id| part.source(id))
+            .for_each(|it| it.newest.prefetch(self.intake.likely_keys(part)));
         let restated_ms = restated_ms(graph, id, wave.facts.is_edit_wave());
         let inputs = graph.restated(id).iter().take_while(|_| restated_ms.is_some());
         let more = inputs.flat_map(|&(input, _)| part.values(input).keys()).chain(remapped.iter().copied());

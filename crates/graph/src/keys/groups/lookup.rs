@@ -71,7 +71,7 @@ impl Operator for KeyedLookup {
         let space = graph.space(mapping).expect("a mapping has keys");
         for to in changed_targets(wave, choices).into_iter().take_while(|_| !wave.facts.is_edit_wave()) {
             let named = self.named.get_or_insert_with(|| {
-                let all = wave.held(mapping).flat_map(|part| part.values(mapping).iter());
+                let all = wave.held(mapping).flat_map(|part| part.values(mapping).unordered());
                 all.filter_map(|(key, mapped)| Some((target(Some(mapped))?, key))).collect()
             });
             for &(_, key) in named.range((to, 0)..=(to, u64::MAX)) {
@@ -85,7 +85,7 @@ impl Operator for KeyedLookup {
         let (wave, (mapping, choices)) = (part.wave, inputs(part.wave));
         let (mapped, mut keys) = (part.values(mapping), self.due.remove(&part.index).unwrap_or_default());
         keys.extend(part.news(mapping).changed.iter().map(|&(key, _)| key));
-        keys.extend(mapped.keys().chain(out.shown.keys()).take_while(|_| wave.facts.is_edit_wave()));
+        keys.extend([mapped, out.shown].into_iter().flat_map(|it| it.keys_if(wave.facts.is_edit_wave())));
         let (name, mut last) = (wave.graph().name(wave.facts.reactor()), None::<(&Value, Value)>);
         for key in keys {
             let value = mapped.get(key).map(|to| {

@@ -136,6 +136,9 @@ impl<N: Number> Operator for PartialSum<N> {
             doubts.entry(*key).add_sum(more);
             (doubts.get(*key) == Some(&IntSum::default())).then(|| doubts.remove(*key));
         }
+        if is_by_amounts && errors.is_empty() && !part.has_errors(inputs.summed) {
+            return;
+        }
         let (values, graph) = (part.values(inputs.summed), part.wave.graph());
         for key in inputs.changed().into_iter().merge(doubted.into_iter().map(|(key, _)| key)).dedup() {
             let value = values.get(key);
@@ -157,6 +160,6 @@ impl<N: Number> Operator for PartialSum<N> {
 
     /// The final side begins anew with an edit, so it must run then.
     fn finish(&mut self, wave: KeyedWave) -> Option<Bytes> {
-        (!self.report.is_empty() || wave.facts.is_edit_wave()).then(|| std::mem::take(&mut self.report).encode())
+        (!self.report.is_empty() || wave.facts.is_edit_wave()).then(|| self.report.drain())
     }
 }

@@ -49,10 +49,14 @@ impl<N: Number> Report<N> {
         self.0.is_empty()
     }
 
-    pub fn encode(self) -> Bytes {
-        let mut shares = Vec::from_iter(self.0);
-        shares.sort_unstable_by_key(|&(group, _)| group);
-        postcard::to_stdvec(&shares).expect("numbers and values encode").into()
+    /// Gives it encoded, and keeps its room for the next wave.
+    pub fn drain(&mut self) -> Bytes {
+        let mut shares = Vec::from_iter(&self.0);
+        shares.sort_unstable_by_key(|&(group, _)| *group);
+        let (bytes, len) = (postcard::to_stdvec(&shares).expect("numbers and values encode"), shares.len());
+        self.0.clear();
+        self.0.shrink_to(4 * len);
+        bytes.into()
     }
 }
 

@@ -146,12 +146,14 @@ impl<N: Number> Operator for KeyedBill<N> {
         }
         remapped.sort_unstable();
         let has_errors = intake.has_plain_values(wave, true);
-        let all = accounts.all.iter().take_while(|_| has_errors || accounts.until_ms > self.moved_ms);
+        let all = accounts.all.unordered().take_while(|_| has_errors || accounts.until_ms > self.moved_ms);
         let moved = all.filter(|(_, account)| has_errors || account.times.end > self.moved_ms).map(|(key, _)| key);
         let (more, [mut pulled, mut untold]) = (
             Vec::from_iter(moved.chain(remapped.iter().copied().filter(|&key| shown.get(key).is_some()))),
             <[Amounts; 2]>::default(),
         );
+        accounts.all.prefetch(intake.likely_keys(part));
+        setup.own.iter().flat_map(|&id| part.source(id)).for_each(|it| it.newest.prefetch(intake.likely_keys(part)));
         intake.each_key(part, shown, more, |mut news| {
             let (key, account) = (news.key, accounts.all.entry(news.key));
             intake.rewire(part, None, &mut news);
@@ -164,7 +166,8 @@ impl<N: Number> Operator for KeyedBill<N> {
             grain.with_bounds(wave, key, |bounds| {
                 let mut charging = costs.charging(&wave, key, Teller::<N>::new(key, bounds, told));
                 charging.charge(news.amounts, Version::Former);
-                if account.times.end > self.moved_ms || remapped.binary_search(&key).is_ok() {
+                let is_remapped = || !account.times.is_empty() && remapped.binary_search(&key).is_ok();
+                if account.times.end > self.moved_ms || is_remapped() {
                     let sought = Sought { part, key, times: account.times.clone(), bounds: None };
                     join(&mut news.lost, setup.reprice(&sought, &mut charging, &mut pulled));
                 }

@@ -15,8 +15,8 @@ pub(super) struct Costs {
     bill: SignalId,
     pub schedule: Arc<Schedule>,
     pub fallback: Option<Scalar>,
-    /// Room for the former and the present prices of a run.
-    columns: RefCell<[Vec<i64>; 2]>,
+    /// Room for the former and the present prices of a run, and of a long span.
+    columns: RefCell<[[Vec<i64>; 2]; 2]>,
 }
 
 /// What has got no price, beside what is told.
@@ -87,23 +87,23 @@ impl<N: Number> Charging<'_, N> {
         prices: impl Fn(&Self, Run, &mut [Vec<i64>; 2]),
         irregular: impl Fn(&mut Self, &Piece),
     ) {
-        let (columns, mut ints) = (&mut *self.costs.columns.borrow_mut(), Vec::new());
-        for run in amounts.runs() {
-            prices(self, run, columns);
-            self.take_run(run, &columns[0], &|steps| run.steps(steps).pieces().collect(), &irregular);
-        }
-        for piece in &amounts.pieces {
+        let ([of_runs, of_spans], mut ints) = (&mut *self.costs.columns.borrow_mut(), Vec::new());
+        let mut take_piece = |this: &mut Self, piece: &Piece| {
             // A rise across a gap may meet thousands of prices.
-            let Some(run) = self.teller.adds_up().then(|| Run::of_quarters(piece, &mut ints)).flatten() else {
-                irregular(self, piece);
-                continue;
+            let Some(run) = this.teller.adds_up().then(|| Run::of_quarters(piece, &mut ints)).flatten() else {
+                return irregular(this, piece);
             };
-            prices(self, run, columns);
+            prices(this, run, of_spans);
             let parts = |steps| Vec::from_iter(piece.clip(run.steps(steps).times()));
-            self.take_run(run, &columns[0], &parts, &irregular);
+            this.take_run(run, &of_spans[0], &parts, &irregular);
             let ends = [0..run.start_ms, run.times().end..u64::MAX].map(|times| piece.clip(times));
-            ends.iter().flatten().for_each(|end| irregular(self, end));
+            ends.iter().flatten().for_each(|end| irregular(this, end));
+        };
+        for run in amounts.runs() {
+            prices(self, run, of_runs);
+            self.take_run(run, &of_runs[0], &|steps| run.steps(steps).pieces().collect(), &mut take_piece);
         }
+        amounts.pieces.iter().for_each(|piece| take_piece(self, piece));
     }
 
     fn column(&self, run: Run, version: Version, column: &mut Vec<i64>) {
@@ -116,7 +116,7 @@ impl<N: Number> Charging<'_, N> {
         run: Run,
         prices: &[i64],
         pieces: &dyn Fn(Range<usize>) -> Vec<Piece>,
-        irregular: impl Fn(&mut Self, &Piece),
+        mut irregular: impl FnMut(&mut Self, &Piece),
     ) {
         if !prices.contains(&IRREGULAR) {
             return self.teller.priced_run(run, prices, |step| pieces(step..step + 1).pop());

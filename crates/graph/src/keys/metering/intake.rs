@@ -9,7 +9,7 @@ use crate::keys::{Amounts, KeyMap, KeyedWave, PartView, Run};
 use crate::metering::piece::Piece;
 use crate::metering::prices::Version;
 use crate::store::Lost;
-use crate::{Change, Error, Result, SignalId, Value};
+use crate::{Change, Error, Result, SignalId, Sort, Value};
 use std::borrow::Cow;
 use std::sync::Arc;
 
@@ -70,6 +70,21 @@ impl Intake {
     pub fn has_plain_values(&self, wave: KeyedWave, only_errors: bool) -> bool {
         let values = self.plain.iter().map(|&id| (wave.facts.value(id), wave.facts.previous(id)));
         values.filter(|(new, old)| new != old).any(|(new, old)| !only_errors || new.is_error() || old.is_error())
+    }
+
+    /// Most of the keys that the open wave concerns, found without a search.
+    pub fn likely_keys<'a>(&'a self, part: PartView<'a>) -> impl Iterator<Item = u64> + 'a {
+        self.keyed.last().into_iter().flat_map(move |&input| &part.news(input).changed).map(|&(key, _)| key)
+    }
+
+    /// Whether the key can have had no amount, by any wiring.
+    pub fn is_blank(&self, part: PartView, key: u64) -> bool {
+        let mut leads = [Version::Former, Version::Present].into_iter().flat_map(|it| self.wiring.leads(it));
+        let graph = part.wave.graph();
+        // Such a kind gives a value to each key that has had an amount.
+        let adds = |id| !graph.is_source(id) && !graph.is_users(id) && graph.setup(id).kind.traits.sort == Sort::Adding;
+        let is_absent = |id| adds(id) && part.values(id).get(key).is_none();
+        graph.dated().removed_until_ms(self.id) == 0 && leads.all(|it| it.is_keyed && is_absent(it.input))
     }
 
     /// Visits, rising, each key that has amounts or another value on an input, and those among `more`.

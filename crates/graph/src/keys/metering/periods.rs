@@ -205,10 +205,13 @@ impl<N: Number, K: PeriodKind<N>> Operator for ByPeriods<N, K> {
         let (clock_ms, mut due) = (facts.arrival().clock_ms(), Vec::from_iter(std::mem::take(&mut rows.backlog)));
         let is_all_due = clock_ms < std::mem::replace(&mut rows.clock_ms, clock_ms) || facts.is_edit_wave();
         if is_all_due || rows.due_ms <= clock_ms {
-            due.extend(rows.all.iter().filter(|(_, row)| is_all_due || row.due_ms <= clock_ms).map(|(key, _)| key));
-            let later = rows.all.iter().map(|(_, row)| row.due_ms).filter(|&due_ms| due_ms > clock_ms);
+            due.extend(
+                rows.all.unordered().filter(|(_, row)| is_all_due || row.due_ms <= clock_ms).map(|(key, _)| key),
+            );
+            let later = rows.all.unordered().map(|(_, row)| row.due_ms).filter(|&due_ms| due_ms > clock_ms);
             rows.due_ms = later.min().unwrap_or(u64::MAX);
         }
+        rows.all.prefetch(intake.likely_keys(part));
         intake.each_key(part, shown, due, |mut news| {
             let (key, input) = (news.key, intake.check(part, news.key));
             let row = rows.all.entry(key);

@@ -55,8 +55,9 @@ impl<N: Number> Operator for KeyedTotal<N> {
             }
         }
         let has_errors = intake.has_plain_values(wave, true);
-        let more = Vec::from_iter(shown.keys().take_while(|_| has_errors).chain(left_out.keys().copied()));
+        let more = Vec::from_iter(shown.keys_if(has_errors).chain(left_out.keys().copied()));
         let mut untold = Amounts::default();
+        sums.prefetch(intake.likely_keys(part));
         intake.each_key(part, shown, more, |mut news| {
             let (key, sum) = (news.key, sums.entry(news.key));
             grain.with_bounds(wave, key, |bounds| {

@@ -35,6 +35,12 @@ impl NewestReadings {
         self.0.get_mut().remove(&key);
     }
 
+    /// As [`KeyMap::prefetch`](crate::KeyMap::prefetch).
+    pub fn prefetch(&self, keys: impl Iterator<Item = u64>) {
+        let known = self.0.borrow();
+        std::hint::black_box(keys.filter(|key| known.contains_key(key)).count());
+    }
+
     /// The time is `u64::MAX` if there is none.
     fn of(&self, series: &Series, key: u64) -> (u64, i64) {
         *self.0.borrow_mut().entry(key).or_insert_with(|| match series.newest(key).map(|it| (it.time_ms, it.value)) {

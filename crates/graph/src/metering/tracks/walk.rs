@@ -143,7 +143,10 @@ impl<R: Rule> Landmarks<R> {
 
     /// Gives what readings add and take back that the series has just taken.
     pub fn add_run(&mut self, series: &Series, run: Run, is_newest: bool, out: &mut Amounts) {
-        let tip = self.tips.remove(&run.key).filter(|_| is_newest);
+        let tip = match is_newest {
+            true => self.tips.get_mut(&run.key).map(std::mem::take),
+            false => self.tips.remove(&run.key).and(None),
+        };
         let mut state = tip.unwrap_or_else(|| self.state_before(series, run.key, run.start_ms << 1));
         let old = (!is_newest).then(|| state.clone());
         Self::step_through(self.params, &mut state, run, out, |state, sample, made| {
