@@ -231,15 +231,13 @@ fn goes_by_meter(graph: &Graph, id: SignalId) -> bool {
 pub(crate) struct Facts<'a> {
     pub(super) held: &'a Holdings,
     pub(super) board: &'a Board,
-    /// The inputs of the view that gave it.
-    wires: Option<Wires<'a>>,
     /// Between waves, the reactor for which it is read.
     reader: Option<SignalId>,
 }
 
 impl<'a> Facts<'a> {
     pub(super) fn of(held: &'a Holdings, board: &'a Board) -> Self {
-        Self { held, board, wires: None, reader: None }
+        Self { held, board, reader: None }
     }
 
     pub fn for_reactor(self, reactor: SignalId) -> Self {
@@ -250,7 +248,7 @@ impl<'a> Facts<'a> {
     #[inline]
     pub fn behind(wires: Wires<'a>) -> Option<Self> {
         let Some(held) = wires.names.holdings() else { return wires.names.key().map(KeyView::facts) };
-        Some(Self { held, board: wires.board, wires: Some(wires), reader: None })
+        Some(Self::of(held, wires.board))
     }
 
     pub fn graph(self) -> &'a Arc<Graph> {
@@ -351,9 +349,9 @@ impl<'a> Facts<'a> {
         self.held.rebased.get(&slot)
     }
 
-    /// The inputs with news in this wave, and the signals behind them that have some. It may repeat.
-    pub fn news(self) -> impl Iterator<Item = SignalId> {
-        let inputs = self.wires.into_iter().flat_map(Wires::changed_slots);
+    /// These inputs with news in this wave, and the signals behind the reactor's inputs that have some. It may repeat.
+    pub fn news(self, inputs: Option<Wires<'a>>) -> impl Iterator<Item = SignalId> {
+        let inputs = inputs.into_iter().flat_map(Wires::changed_slots);
         let slots = inputs.chain(self.board.intake.hidden.iter().copied());
         slots.filter_map(move |slot| self.held.ids.get_index(slot as usize).copied())
     }

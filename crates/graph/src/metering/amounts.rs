@@ -176,13 +176,21 @@ impl Amounts {
     }
 
     pub fn push(&mut self, run: Run) {
-        self.push_with(run, run.ints.iter().copied());
+        let start = self.ints.len();
+        self.ints.extend_from_slice(run.ints);
+        self.add_head(run, start);
     }
 
     /// Adds a run like this one that has other values.
     pub fn push_with(&mut self, like: Run, ints: impl IntoIterator<Item = i64>) {
-        let (Run { key, start_ms, step_ms, shape, is_taken_back, .. }, start) = (like, self.ints.len());
+        let start = self.ints.len();
         self.ints.extend(ints);
+        self.add_head(like, start);
+    }
+
+    /// For the values from `start` on.
+    #[inline]
+    fn add_head(&mut self, Run { key, start_ms, step_ms, shape, is_taken_back, .. }: Run, start: usize) {
         if self.ints.len() > start {
             let end = u32::try_from(self.ints.len()).expect("a part's amounts of one wave fit memory");
             let len = |last: usize| start - last.checked_sub(1).map_or(0, |before| self.heads[before].end as usize);

@@ -48,3 +48,16 @@ pub(super) fn bits_at(bytes: &[u8], position: u64, width: u8) -> u64 {
     });
     (u128::from_le_bytes(window) >> (position % 8)) as u64 & u64::MAX >> 64_u8.saturating_sub(width)
 }
+
+/// So many numbers from a position on.
+#[inline]
+pub(super) fn unpack(bytes: &[u8], position: u64, width: u8, count: u64) -> impl Iterator<Item = u64> {
+    let mask = u64::MAX.checked_shr(64_u32.saturating_sub(width.into())).unwrap_or(0);
+    (0..count).map(move |nth| {
+        let position = position.wrapping_add(nth * u64::from(width));
+        match bytes.get((position / 8) as usize..).and_then(<[u8]>::first_chunk) {
+            Some(&window) if width <= 57 => u64::from_le_bytes(window) >> (position % 8) & mask,
+            _ => bits_at(bytes, position, width),
+        }
+    })
+}

@@ -4,7 +4,7 @@
 //! from it, so regular times and constant fields take no room, and a dial takes only its noise. The *directory* has a
 //! row for each segment, with its key and its lines, and is packed by column too.
 
-use super::bits::{BitWriter, bits_at, width_of};
+use super::bits::{BitWriter, bits_at, unpack, width_of};
 use super::datum::{Datum, KnownBy, Place};
 use super::stretch::{self, Stretch};
 use crate::append::append;
@@ -74,7 +74,9 @@ impl SealedPage {
         }
         let (mut distances, mut segments, mut start) = (BitWriter::default(), Vec::<[u64; FIELDS]>::new(), 0);
         for of_key in rows.chunk_by(|one, next| one.of.first.key == next.of.first.key) {
-            for (column, counts, scale) in &mut varying {
+            // Most keys have one stretch, all of whose columns but its values are lines.
+            let is_line = |column: usize| of_key.len() == 1 && column != BITS;
+            for (column, counts, scale) in varying.iter_mut().filter(|it| !is_line(it.0)) {
                 counts.clear();
                 of_key.iter().for_each(|rows| rows.scaled(*column, *scale, counts));
             }
@@ -83,8 +85,11 @@ impl SealedPage {
                 let mut fields = [0; FIELDS];
                 (fields[KEY], fields[POSITION]) = (of_key[0].of.first.key, distances.position());
                 fields[EXTRA_DATA] = (start + first - segments.len()) as u64;
-                for (column, counts, _) in &varying {
-                    let line = fit(&counts[first..len.min(first + SEGMENT_DATA_MAX)], &mut distances);
+                for (column, counts, scale) in &varying {
+                    let line = match is_line(*column) {
+                        true => of_key[0].line(*column, *scale, first as u64),
+                        false => fit(&counts[first..len.min(first + SEGMENT_DATA_MAX)], &mut distances),
+                    };
                     fields[LINES + 3 * column..][..3].copy_from_slice(&line);
                 }
                 segments.push(fields);
@@ -198,6 +203,12 @@ impl Rows<'_> {
         self.ints(column).map_or_else(ends, |ints| hull(ints.iter().copied()).into())
     }
 
+    /// What [`fit`] gives for a column that is a line, from a row on.
+    fn line(&self, column: usize, (least, stride): (u64, u64), row: u64) -> [u64; 3] {
+        let slope = self.step(column) / stride;
+        [zigzag((self.first[column].wrapping_sub(least) / stride + row * slope) as i64), slope, 0]
+    }
+
     /// Appends a column as counts of a stride from its least.
     fn scaled(&self, column: usize, (least, stride): (u64, u64), out: &mut Vec<u64>) {
         match self.ints(column) {
@@ -240,8 +251,12 @@ fn fit(counts: &[u64], out: &mut BitWriter) -> [u64; 3] {
     if width > 0 {
         distances(slope).for_each(|distance| out.put(distance.wrapping_sub(base as u64), width));
     }
-    // A base may lie just below 0, and must not widen its whole field then.
-    [(base << 1 ^ base >> 63) as u64, slope, width.into()]
+    [zigzag(base), slope, width.into()]
+}
+
+/// A base may lie just below 0, and must not widen its whole field then.
+fn zigzag(base: i64) -> u64 {
+    (base << 1 ^ base >> 63) as u64
 }
 
 /// Any bytes that it opens can be read without a panic.
@@ -351,6 +366,20 @@ impl PageReader {
         least.wrapping_add(on_line.wrapping_add(bits_at(distances, position, line.width)).wrapping_mul(stride))
     }
 
+    /// The values of some rows of the segment that was read last.
+    fn ints(&self, rows: Range<u64>) -> Vec<i64> {
+        let ((least, stride), first) = (self.scales[BITS], rows.start.wrapping_sub(self.segment.rows.start));
+        let Line { base, slope, position, width } = self.segment.lines[BITS];
+        let position = position.wrapping_add(first.wrapping_mul(width.into()));
+        let distances = unpack(&self.page[self.distances..self.texts], position, width, rows.end - rows.start);
+        let mut on_line = base.wrapping_add(slope.wrapping_mul(first)).wrapping_sub(slope);
+        let int = |distance: u64| {
+            on_line = on_line.wrapping_add(slope);
+            least.wrapping_add(on_line.wrapping_add(distance).wrapping_mul(stride)) as i64
+        };
+        distances.map(int).collect()
+    }
+
     #[inline]
     fn time_ms(&mut self, row: u64) -> u64 {
         if !self.segment.rows.contains(&row) {
@@ -378,7 +407,7 @@ impl PageReader {
                 end = (row + 1..end).find(|&next| self.column(column, next) != self.column(column, row)).unwrap_or(end);
             }
             if is_regular && end > row && matches!(first.value, Some(Value::Int(_))) {
-                out.push(Stretch::new(first, step_ms, (row..end).map(|row| self.column(BITS, row) as i64).collect()));
+                out.push(Stretch::new(first, step_ms, self.ints(row..end)));
                 rows.start = end;
             } else {
                 stretch::push(out, first.into());
@@ -389,9 +418,20 @@ impl PageReader {
 
     /// How many data lie before this place, or with `is_included` up to it.
     pub fn count_before(&mut self, place: Place, is_included: bool) -> u64 {
-        let first = partition_point(0..self.segments, |segment| self.field(KEY, segment) < place.key);
-        let end = partition_point(first..self.segments, |segment| self.field(KEY, segment) <= place.key);
-        partition_point(self.first_row(first)..self.first_row(end), |row| {
+        self.search(self.rows_of(place.key), place, is_included)
+    }
+
+    pub fn rows_of(&self, key: u64) -> Range<u64> {
+        let first = partition_point(0..self.segments, |segment| self.field(KEY, segment) < key);
+        // Most keys have one segment.
+        let is_alone = first + 1 < self.segments && self.field(KEY, first + 1) > key;
+        let last = if is_alone { first + 1 } else { self.segments };
+        self.first_row(first)..self.first_row(partition_point(first..last, |it| self.field(KEY, it) <= key))
+    }
+
+    /// As [`count_before`](Self::count_before), given the rows of the place's key.
+    pub fn search(&mut self, rows: Range<u64>, place: Place, is_included: bool) -> u64 {
+        partition_point(rows, |row| {
             let order = self.time_ms(row).cmp(&place.time_ms).then_with(|| self.get(row).place().cmp(&place));
             order.is_lt() || (is_included && order.is_eq())
         })

@@ -67,9 +67,19 @@ pub(super) fn read(runs: &[SortedRun], extent: &Extent) -> Vec<Stretch> {
     for run in runs {
         for page in run.pages_in(extent) {
             let (mut reader, bound) = (page.open(), |place: Place| (place.key, place.time_ms));
-            let start = if page.first > bound(extent.first) { 0 } else { reader.count_before(extent.first, false) };
-            let end =
-                if page.last < bound(extent.last) { reader.len() } else { reader.count_before(extent.last, true) };
+            let of_key = (extent.first.key == extent.last.key).then(|| reader.rows_of(extent.first.key));
+            let start = match of_key.clone() {
+                _ if page.first > bound(extent.first) => 0,
+                Some(rows) if extent.first.time_ms < run.first_ms => rows.start,
+                Some(rows) => reader.search(rows, extent.first, false),
+                None => reader.count_before(extent.first, false),
+            };
+            let end = match of_key {
+                _ if page.last < bound(extent.last) => reader.len(),
+                Some(rows) if run.last_ms < extent.last.time_ms => rows.end,
+                Some(rows) => reader.search(rows, extent.last, true),
+                None => reader.count_before(extent.last, true),
+            };
             reader.read(start..end, &mut layer);
         }
         layers.append(&mut layer);

@@ -11,6 +11,7 @@ use crate::metering::prices::Version;
 use crate::store::Lost;
 use crate::{Change, Error, Result, SignalId, Sort, Value};
 use std::borrow::Cow;
+use std::cell::RefCell;
 use std::sync::Arc;
 
 /// Of one reactor. It may be kept from wave to wave.
@@ -25,6 +26,8 @@ pub(crate) struct Intake {
     fallible: Vec<SignalId>,
     /// Its present value, which changes for very many keys at once, is no part of the reactor's.
     price_lookup: Option<SignalId>,
+    /// Room for one key's amounts.
+    room: RefCell<Amounts>,
 }
 
 /// One reason to visit a key, with the place of its lead.
@@ -54,7 +57,16 @@ impl Intake {
         let fallible = meters.filter(|&input| !graph.is_source(input)).collect();
         let price_lookup =
             graph.read_over_time(id).find(|&it| graph.looks_up(it) && !graph.inputs(id)[1..].contains(&it));
-        Self { id, price_lookup, wiring: puller.wiring(wave, id), puller, keyed, plain, fallible }
+        Self {
+            id,
+            price_lookup,
+            wiring: puller.wiring(wave, id),
+            puller,
+            keyed,
+            plain,
+            fallible,
+            room: RefCell::default(),
+        }
     }
 
     fn leads(&self, wave: KeyedWave) -> &[Lead] {
@@ -99,6 +111,7 @@ impl Intake {
         let (wave, leads) = (part.wave, self.leads(part.wave));
         let (mut items, arrival) =
             (Vec::from_iter(more.into_iter().map(|key| (key, Item::Nothing))), wave.facts.arrival());
+        items.reserve(4 * self.likely_keys(part).count());
         for &input in &self.keyed {
             let changed = part.news(input).changed.iter();
             let only_new = self.price_lookup == Some(input);
@@ -133,7 +146,7 @@ impl Intake {
             items.extend(known.keys().map(|key| (key, Item::Nothing)));
         }
         items.sort_by_key(|&(key, _)| key);
-        let (amounts, has_plain) = (&mut Amounts::default(), leads.iter().any(|lead| !lead.is_keyed));
+        let (amounts, has_plain) = (&mut *self.room.borrow_mut(), leads.iter().any(|lead| !lead.is_keyed));
         for items in items.chunk_by(|one, next| one.0 == next.0) {
             let (key, mut lost) = (items[0].0, Lost::default());
             amounts.clear();

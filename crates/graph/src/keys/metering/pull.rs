@@ -82,7 +82,10 @@ impl Puller {
         let bounds = sought.bounds.filter(|_| !matches!(lead.tap.factor, Some(Scalar::Float(_))));
         let (sought, mut uncut, mut lost) = (Sought { times, bounds, ..*sought }, Amounts::default(), Lost::default());
         let behind = deeper(|| self.uncut(lead, &sought, &mut uncut));
-        lead.pass(sought.key, &uncut, &sought.times, out);
+        match out.is_empty() && lead.leaves_alone(sought.key, &uncut, &sought.times) {
+            true => *out = uncut,
+            false => lead.pass(sought.key, &uncut, &sought.times, out),
+        }
         widen(&mut lost.dated, behind.dated, &common(lead.tap.dated.clone(), sought.times.clone()));
         widen(&mut lost.undated, behind.undated, &common(lead.tap.undated.clone(), sought.times));
         lost

@@ -1,5 +1,6 @@
 //! A keyed reactor's dated wiring, before and after the latest edit.
 
+use super::common;
 use crate::engine::taps::{Supply, Tap};
 use crate::keys::{Amounts, Run, Shape};
 use crate::metering::piece::{Phase, Piece, Scalar};
@@ -87,6 +88,14 @@ impl Lead {
     /// If dated and undated amounts have other times, each sort has a lead of its own.
     pub fn times(&self) -> Range<u64> {
         if self.tap.dated.is_empty() { self.tap.undated.clone() } else { self.tap.dated.clone() }
+    }
+
+    /// Whether [`pass`](Self::pass) would only copy them.
+    pub fn leaves_alone(&self, key: u64, amounts: &Amounts, times: &Range<u64>) -> bool {
+        let Range { start, end } = common(times.clone(), self.tap.dated.clone());
+        let is_within = |run: Run| run.key == key && start <= run.start_ms && run.times().end <= end;
+        let has_only_runs = amounts.pieces.is_empty() && amounts.doubts.is_empty() && amounts.numerators.is_empty();
+        has_only_runs && self.tap.factor.is_none() && self.tap.via == 0 && amounts.runs().all(is_within)
     }
 
     /// Lets through what lies in these times.

@@ -6,6 +6,7 @@ use super::FreshParams;
 use super::outages::Outages;
 use crate::engine::Facts;
 use crate::keys::KeyView;
+use crate::live::Wires;
 use crate::store::Series;
 use crate::time::GAP_MS_MAX;
 use crate::{Data, ExactSum, Number, SignalId, Tracking, Updates, View, Wave};
@@ -84,7 +85,7 @@ impl<N: Number> Census<N> {
         }
         let is_anew = roll.as_ref().is_none_or(|roll| roll.feeders.is_empty());
         let roll = roll.get_or_insert_default();
-        let due = if is_anew { roll.list(facts, view) } else { roll.news(facts) };
+        let due = if is_anew { roll.list(facts, view) } else { roll.news(facts, inputs.wires) };
         for meter @ (_, key, place) in due {
             roll.enter(meter, roll.feeders[place].report(facts, view, key, detail));
         }
@@ -159,8 +160,8 @@ impl<N: Number> Roll<N> {
     }
 
     /// The meters that have a change in this wave.
-    fn news(&self, facts: Facts) -> BTreeSet<MeterId> {
-        let meters = facts.news().flat_map(|id| {
+    fn news<'a>(&self, facts: Facts<'a>, wires: Wires<'a>) -> BTreeSet<MeterId> {
+        let meters = facts.news(wires.names.holdings().map(|_| wires)).flat_map(|id| {
             let first = self.feeders.partition_point(|feeder| feeder.id < id);
             let feeders = (first..).zip(&self.feeders[first..]).take_while(move |(_, feeder)| feeder.id == id);
             // A level has no changes but those of its value, which is key 0.
