@@ -243,3 +243,24 @@ impl Amounts {
         all.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end)).unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{Rng, SeedableRng};
+
+    #[test]
+    fn the_quarters_of_a_span_are_its_parts() {
+        let (mut random, mut ints) = (rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1), Vec::new());
+        for _ in 0..500 {
+            let whole = [i64::MIN, i64::MAX, 0, random.random::<i64>() >> random.random_range(0..64)];
+            let (at_ms, length_ms) = (random.random_range(0..1 << 42), random.random_range(7..99) * 900_001);
+            let span = Piece::span(at_ms, at_ms + length_ms, whole[random.random_range(0..8).min(3)]);
+            let piece = span.clip(at_ms + random.random_range(0..QUARTER_HOUR_MS)..u64::MAX).unwrap();
+            let run = Run::of_quarters(&piece, &mut ints).unwrap();
+            for (step, &int) in run.ints.iter().enumerate() {
+                assert_eq!(piece.clip(run.steps(step..step + 1).times()).unwrap().sum::<i64>().get().unwrap(), int);
+            }
+        }
+    }
+}

@@ -11,7 +11,8 @@ use crate::append::append;
 use crate::chunk::chunk_bytes;
 use crate::{Chunk, Table};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize};
 use std::sync::OnceLock;
 
 /// The log is cut into blocks of this part of a chunk. Every save writes the rest again.
@@ -24,7 +25,7 @@ pub(super) type Heads = Table<u64, KeyHead>;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct OpenLog {
     blocks: Vec<Chunk>,
-    #[serde(serialize_with = "crate::append::put_bytes", deserialize_with = "crate::append::take_bytes")]
+    #[serde(serialize_with = "crate::append::put_bytes", deserialize_with = "take_tail")]
     tail: Vec<u8>,
     #[serde(skip)]
     index: OnceLock<Box<Index>>,
@@ -109,6 +110,29 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> T {
     item
 }
 
+/// Goes past one entry. `None` unless it can be read.
+fn skip_entry(bytes: &mut &[u8]) -> Option<Entry> {
+    let (entry, mut rest) = postcard::take_from_bytes(bytes).ok()?;
+    if let Entry::Data { ref first, step_ms, len, .. } = entry {
+        (len as u64).checked_sub(1)?.checked_mul(step_ms)?.checked_add(first.time_ms)?;
+        (len == 1 || (first.int().is_some() && step_ms > 0)).then_some(())?;
+        for _ in 1..len {
+            rest = postcard::take_from_bytes::<i64>(rest).ok()?.1;
+        }
+    }
+    *bytes = rest;
+    Some(entry)
+}
+
+fn take_tail<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+    let tail: Vec<u8> = crate::append::take_bytes(deserializer)?;
+    let mut rest = &tail[..];
+    while !rest.is_empty() {
+        skip_entry(&mut rest).ok_or_else(|| D::Error::custom("a series' open data are malformed"))?;
+    }
+    Ok(tail)
+}
+
 impl OpenLog {
     pub fn is_empty(&self) -> bool {
         self.blocks.is_empty() && self.tail.is_empty()
@@ -132,10 +156,9 @@ impl OpenLog {
             index.ends.push(end);
             while !bytes.is_empty() {
                 let position = end - bytes.len();
-                match take(&mut bytes) {
+                match skip_entry(&mut bytes).expect(WRITTEN) {
                     Entry::Head(key, head) => index.tip(key, heads).head = head,
                     Entry::Data { first, step_ms, len, is_new } => {
-                        (1..len).for_each(|_| _ = take::<i64>(&mut bytes));
                         index.link((&first, step_ms, len), is_new, position, heads);
                     }
                 }

@@ -185,6 +185,24 @@ fn a_damaged_page_is_read_without_a_panic() {
 }
 
 #[test]
+fn a_damaged_open_log_is_refused_or_read_without_a_panic() {
+    let (random, mut log) = (&mut Random::seed_from_u64(1), super::open::OpenLog::default());
+    let heads = &super::open::Heads::default();
+    for step in 0..12 {
+        log.push(any_datum(random, step % 3, START_MS + step * QUARTER_MS, 0.5), 0, &[], true, heads);
+        log.push(reading(9, START_MS + step * QUARTER_MS, 5), 1000, &[6, -7, i64::MAX], true, heads);
+    }
+    for _ in 0..5000 {
+        let mut bytes = postcard::to_stdvec(&log).unwrap();
+        let place = random.random_range(1..bytes.len());
+        bytes[place] = *[0, 1, 0xff, 0x7f, random.random()].choose(random).unwrap();
+        let Ok(mut damaged) = postcard::from_bytes::<super::open::OpenLog>(&bytes) else { continue };
+        let len = damaged.index(heads).len;
+        assert!(stretch::len_of(&damaged.drain(&mut heads.clone())) <= len);
+    }
+}
+
+#[test]
 fn a_record_of_increments_adds_up_to_what_was_passed_on() {
     let (mut series, arrival) = (Series::default(), Arrival { wave: 1, time_ms: START_MS, behind_ms: 0 });
     let at_ms = Some(START_MS - 5);
