@@ -19,7 +19,7 @@ None of these was built, so the reasons are estimates.
 - **Pushing each amount of a repricing.** That is 2,976 for each key and month, or gigabytes in one wave. So a total tells sums between its readers' bounds.
 
 ## A row for each key
-`KeyMap` is a sorted map in pages that clones share. A key's hash says whether a page begins with it, so saved bytes do not depend on the order of writes or on the cut.
+`KeyMap` is a [hash map](the-cost-of-a-key.md) that clones share. A key's hash gives its page in a save, so saved bytes do not depend on the order of writes or on the cut.
 **It saves whole pages.** Under sparse writes to millions of keys, each checkpoint will rewrite nearly all rows. It needs a log of changed rows that is sealed by the waves,
 never by saves, before the target for disk writes can be met.
 

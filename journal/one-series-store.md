@@ -6,7 +6,7 @@ readings wrote into every page. A review measured 162 new bytes for each reading
 16,000 keys over 430 days, a million sources of one to five keys, and one key at thousands of readings a second.
 
 ## The layout
-A store has a head for each key, up to 1,024 open readings, and buckets of whole days. A bucket is a stack of sorted runs. A run is merged once those above it
+A store has a head for each key, a [log of open readings](the-cost-of-a-key.md), and buckets of whole days. A bucket is a stack of sorted runs. A run is merged once those above it
 are as large, and the whole bucket when the writing moves on. So a correction is a small run on a sealed day. A merge of over 32,768 readings goes in steps.
 A page fits a line to each column of up to 128 readings of one key, and packs the distances from it. Only writes change any of this, so twins save equal bytes.
 
