@@ -48,7 +48,7 @@ pub enum Harm {
 pub enum Word {
     #[default]
     Awaited,
-    /// It has been silent for `evict_after_s`.
+    /// It has been silent for long.
     Gone,
     Holds([bool; CODES]),
 }

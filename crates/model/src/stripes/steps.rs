@@ -48,7 +48,7 @@ pub enum Step {
         node: usize,
         code: usize,
     },
-    /// It has been silent for `evict_after_s`. It may yet return.
+    /// It has been silent for long. It may yet return.
     GiveUp {
         node: usize,
     },

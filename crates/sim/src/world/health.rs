@@ -14,6 +14,9 @@ const EVICTION_SETTLES: Micros = 500 * MILLISECOND;
 /// How long a returned node must be part of a working majority before no eviction of it can still be under way.
 const RETURN_SETTLES: Micros = 3 * SECOND;
 
+/// A little after this, a leader no longer counts on a node's fragments of stripes.
+const SILENCE_MAX: Micros = 9 * SECOND;
+
 #[derive(Clone, Copy, Default)]
 struct Standing {
     running: bool,
@@ -172,7 +175,8 @@ impl Health {
             standing.unsound_since = (!standing.sound).then(|| standing.unsound_since.unwrap_or(now));
             let is_back = standing.sound && standing.counted && self.duty.owed_since().is_some();
             standing.back_since = is_back.then(|| standing.back_since.unwrap_or(now));
-            standing.was_gone |= standing.shaky;
+            let is_long = |since: Option<Micros>| since.is_some_and(|since| now - since >= SILENCE_MAX);
+            standing.was_gone |= standing.shaky || is_long(standing.down_since) || is_long(standing.unsound_since);
             standing.shaky &= standing.back_since.is_none_or(|since| now < since + RETURN_SETTLES);
         }
         let staying = (0..self.nodes.len()).filter(|&node| self.nodes[node].member && !self.nodes[node].draining);

@@ -7,7 +7,7 @@ const LOAD: &str = r#"
     seconds = 14
     graph = { shape = "metering", reactors = 8, chunk_bytes = 256 }
     traffic = { updates_per_s = 100, batch = 10, dated = 1, days_per_s = 1 }
-    settings = { stripe_bytes = 1000, history_s = 3, evict_after_s = 3 }
+    settings = { stripe_bytes = 1000, history_s = 3 }
 "#;
 
 /// How often each of these events came about.
@@ -42,4 +42,12 @@ fn stripes_are_coded_again_to_shrink_and_after_doubling() {
             [(1..), (1..)]
         ));
     }
+}
+
+/// The newcomers and the living are too few to cover the code, and the next leader never hears from the dead.
+#[test]
+fn newcomers_join_beside_a_dead_minority_long_before_it_is_evicted() {
+    let faults = r#"{ at = 6, do = "destroy", count = "minority" }, { at = 7, do = "kill", nodes = "leader", for = 0.1 },
+                    { at = 8, do = "join", count = 2 }"#;
+    assert!(matches!(play(15, faults, ["sides_changed", "node_evicted"]), [(4..), 0]));
 }

@@ -37,10 +37,8 @@ pub struct Row {
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub enum Presence {
-    /// It has been silent for `evict_after_s`.
+    /// It is not expected back soon, and counts as one of the minority that have lost their disks.
     Gone,
-    /// For longer than a reboot takes.
-    Away,
     Down,
     /// Its disk takes nothing.
     Failing,
@@ -76,8 +74,7 @@ impl Census {
             let presence = match peer {
                 Some(peer) if peer.is_up() && failing.contains(&id) => Presence::Failing,
                 Some(peer) if peer.is_up() => Presence::Up,
-                Some(peer) if peer.is_gone(cx) => Presence::Gone,
-                Some(peer) if cx.since(peer.health.heard_us) > LASTING_US => Presence::Away,
+                Some(peer) if peer.is_gone(cx) || cx.since(peer.health.heard_us) > LASTING_US => Presence::Gone,
                 _ => Presence::Down,
             };
             let incarnation = peer.map_or(member.incarnation, |peer| peer.incarnation);

@@ -67,9 +67,8 @@ impl Judgement {
         let holders = [0, 1, 2].map(|side| held.tally(|row| is_on(side, row)));
         let gone = roll.count(|row| row.is_next && row.presence == Presence::Gone);
         // A reboot moves nothing, so for the pace of repair a node that is about to be heard counts as a holder.
-        let is_near = |side, row: &Row| is_on(side, row) && row.presence > Presence::Away;
-        let near = [0, 1, 2].map(|side| held.tally(|row| is_near(side, row)));
-        let awaited = [0, 1, 2].map(|side| roll.count(|row| is_near(side, row) && row.listing.is_none()));
+        let is_awaited = |row: &Row| row.listing.is_none() && row.presence != Presence::Gone;
+        let awaited = [0, 1, 2].map(|side| roll.count(|row| is_on(side, row) && is_awaited(row)));
         let (takers, served) = (roll.count(Row::takes_fragments), held.tally(Row::takes_fragments));
         let (sources, have_all_answered) =
             (present.tally(Row::is_up), roll.0.iter().all(|row| row.is_up() && row.listing.is_some()));
@@ -82,7 +81,7 @@ impl Judgement {
             let is_handed_over = is_handed_over(sizes[2], holders[2][at], gone, k);
             let is_thin = |side: usize| {
                 let slack = sizes[side].saturating_sub(holders_needed(sizes[side], k));
-                2 * (sizes[side] - near[side][at] - awaited[side]) > slack
+                2 * (sizes[side] - holders[side][at] - awaited[side]) > slack
             };
             uncovered.push(isize::from(!is_covered));
             judgement.is_handed_over &= is_handed_over;
