@@ -5,7 +5,7 @@ All state lies under the checkpoint's floor, so every reboot, join and drain wri
 430 days of four million meters are 165 billion readings: about 300 GB at the [series store's](one-series-store.md) 1.8 bytes. They must be coded once and then stay where they are.
 
 That takes away the one rule that made rosters safe: a change is complete once nothing from before it is needed. This entry has the rule that replaces it for cold pages,
-its model, and a design for the code. **Only the model is built.** The figures in the design are arithmetic, unless they say otherwise.
+its model, and the code as it was built. [Pages on disk](pages-on-disk.md) has the runners' side: their cache, and backups.
 
 ## The rule
 A *stripe* is a few megabytes of one cell's sealed pages, coded so that any k fragments rebuild it. Each member has a *slot*, and its fragment of every stripe is the one with that number.
@@ -13,10 +13,10 @@ The *catalog*, which is part of each checkpoint, lists the stripes. A stripe is 
 It is *covered* if `holders_needed(n, k)` members hold it on each side of the roster. That is k + f, or a majority if that is more.
 
 1. **Holders are never stored.** The leader counts a member as a holder only by the listing of its present run. A fragment is listed once it is synced, and only if it is for the member's slot.
-   A new leader counts nobody until it has heard from them, and judges nothing until it has read the catalog.
+   A new leader counts nobody until it has heard from them. It takes the catalog of the last checkpoint in its log, and judges nothing until it has saved that log.
 2. **A checkpoint names a new stripe only while it is covered.** Until then its pages stay in ordinary blobs.
 3. **A member that lacks a needed stripe is a `replica` only while that stripe is covered without it.**
-4. **A change of the members ends only when the new side covers every needed stripe.** Members that have been silent for `evict_after_s` are *gone*, and count as holders for this alone.
+4. **A change of the members ends only when the new side covers every needed stripe.** Members that have been silent for 10 s are *gone*, and are not waited for once all the others hold it.
    So no side may have fewer than 2k − 2 members. To shrink further, the stripes are first coded again, and the old code is needed until the checkpoint that replaces it is saved.
 5. **Repair sends a member only what its listing lacks,** and checks what it rebuilt against the stripe's hash.
 6. **A fragment is deleted only if the catalog of a saved checkpoint does not list its stripe, and the stripe's name is below that catalog's *horizon*.** A catalog lists the stripes of all checkpoints that
@@ -28,7 +28,7 @@ The assumption is the log's, with rot spelled out: those that have lost a fragme
 holds without it, and rule 4 proves the count again for the new side. So k true holders are left. **`can_lose` needs no new term.** It is the replicas less n − f. Either the stripe is covered, and then at most n − f − k replicas lack it, or every replica holds it.
 
 ## The models
-`crates/model` has two, which count with the node's own `holders_needed` and `minority`.
+`crates/model` has two, which count with the node's own functions in `types/rules.rs`: `is_covered`, `is_handed_over`, `code_fits` and `is_garbage`.
 
 **`stripes`** has one stripe, up to nine nodes, and a second code. Wipes, old images, rot, reboots, power cuts, late reports, elections and repairs have no bound: the search ends because the states do.
 It claims that the stripe can be rebuilt, that `can_lose` tells the truth, that repair moves only what is missing, and that from every state repair ends the change and makes all present members replicas, even if the gone never return.
@@ -99,85 +99,91 @@ The first six are weakened forms in the table, and the others were dropped on pa
 | Each cell's runner looks after its own stripes | Cells split, signals are removed, and history outlives both. Such stripes would have no owner |
 | An object store | Durability would rest on an outside service |
 
-## The code that follows
+## The code
 
 ### Sizes
-k is 2n/5, rounded down, at least 1 and at most `Roster::k_max`. The *slack* is n − f − k: so many members may lack a stripe.
+k is 2n/5, rounded down, but at least 1, and 2 from four members on. The *slack* is n − f − k: so many members may lack a stripe.
 
-| n | k | slack | coded bytes a reading | with both runners' copies |
-|---|---|---|---|---|
-| 3 | 1 | 1 | 5.4 | 9.0 |
-| 5 | 2 | 1 | 4.5 | 8.1 |
-| 15 | 6 | 2 | 4.5 | 8.1 |
-| 150 | 60 | 16 | 4.5 | 8.1 |
+| n | k | slack | coded bytes for each byte of pages |
+|---|---|---|---|
+| 3 | 1 | 1 | 3 |
+| 5 | 2 | 1 | 2.5 |
+| 15 | 6 | 2 | 2.5 |
+| 150 | 60 | 16 | 2.5 |
 
-The target is 8, so the runners' copies must be a cache that need not be whole, or pages must shrink a little. The k of blobs, 38 of 150, would give 10.7.
-A day of one of 256 parts is 2.8 MB. So the full size has 110,000 stripes, and each node as many files of 46 KB, 5 GB in all. The catalog takes 5 MB, and the leader's bitmaps 2 MB.
+The k of blobs, 38 of 150, would give 3.9. By arithmetic, a day of one of 256 parts is 2.8 MB. So the full size has 110,000 stripes, and each node as many files of 46 KB, 5 GB in all.
 
 **A fragment must not depend on how many there are,** since slots come and go. With `reed-solomon-simd` 3.1 that is false for `ReedSolomonEncoder`, which blocks use, and true for `rate::LowRateEncoder`.
-We compared 1 to 3n recovery shards for five codes from 2 of 5 to 400 of 1,000. On a busy machine a stripe of 4 MiB took 3 to 11 ms to encode, and 20 to 46 ms to decode from recovery shards alone. The crate does not promise this, so a test must pin the bytes.
+We compared 1 to 3n recovery shards for five codes from 2 of 5 to 400 of 1,000. On a busy machine a stripe of 4 MiB took 3 to 11 ms to encode, and 20 to 46 ms to decode from recovery shards alone. The crate does not promise this, so a test pins the bytes.
 
-### Types
-```rust
-// protocol/stripe.rs
-pub struct StripeId { term: Term, number: u64 }             // ordered; given out by the leader
-pub struct Coding { name: StripeId, k: u16 }                // a stripe's first coding has the stripe's own id
-pub struct Stripe { id: StripeId, coding: Coding, len: u32, hash: Hash, retired: Option<Wave> }
-pub struct StripeFragment { coding: Coding, slot: u16, bytes: Bytes }
-pub struct ColdPlace { hash: Hash, stripe: StripeId, offset: u32, len: u32 }
+### How a stripe comes and goes
+1. Ordered to write its state, a runner plans stripes of its sealed pages, and asks for them by a *digest* of their pages' hashes (`store/sealing.rs`).
+2. The leader gives names if the usual k is in reach and the checkpoint's allowance has room. It orders a few at a time, and the runner's node sends each member its fragment, once (`store/stripe_coder.rs`).
+3. Members sync the files and send their listings (`store/cold.rs`). The leader tells the runner which stripes are covered, at the latest after 1 s and 4 MB/s. The runner's state names those, and has the other pages in blobs.
+4. The leader tests the coverage again as it makes the catalog, and gives the checkpoint up if it has been lost meanwhile. After any failure, pages go into blobs for 5 s.
+5. The first checkpoint that does not name a stripe *retires* it. The entry goes once the history begins there, and when that catalog is saved the nodes get its *verdict*: the listed names and the horizon.
 
-// protocol/catalog.rs; saved in chunks, as a shard's table is, so that a checkpoint writes only what changed
-pub struct Catalog { stripes: Table<StripeId, Stripe>, horizon: StripeId }
+A repair and a new coding are step 2 for any member, which first rebuilds the stripe. Nobody but the leader counts or tries again.
 
-Entry::Cold(ColdPlace)          // protocol/state.rs. It has no `places`, so no floor and no renewal sees it
-Checkpoint::catalog: CellState  // among `states()`, and so under the floor itself
-Member::slot: u16               // the lowest that is free when the node is greeted; core's `past` numbers old rosters in order
-Chunk::is_sealed                // graph: the series store says which pages will stay. It is in no hash
-```
-`retired` is the first checkpoint that does not name the stripe. The entry goes once a checkpoint's oldest bookmark has reached that. Cells name stripes and never codings, so coding again changes only the catalog.
+A file is `cold/<cluster>-<stripe>-<coding>-<k>-<slot>`, so a start reads none. Its header has the same, the stripe's length and hash, and one CRC-32C covers it all.
 
-### Messages
-| message | from, to | |
+### Where it departs from the design
+| designed | built | why |
 |---|---|---|
-| `Saving::Stripes(Vec<(len, hash)>)` | writer, leader | asks for names and room |
-| `WriteOrder::stripes: Vec<Coding>` | leader, writer | grants them. With none, the pages go into blobs |
-| `StripeMessage::Keep(StripeFragment)` | writer or repairer, member | bulk, by the relays. Its answer is the member's next listing |
-| `FollowerMessage::Holds { incarnation, serial, slot, is_whole, gained, lost }` | member, leader | ranges of names. Whole for a new run or term, and after a gap in `serial`; else the difference |
-| `Saving::State { .., stripes: Vec<StripeId> }` | writer, leader | all that the state names, as ranges. The leader sums them over the cells |
-| `LeaderMessage::Sweep(Vec<StripeId>)` | leader, member | those of its listing that rule 6 condemns. It is safe from any leader, at any time |
-| `LeaderMessage::Repair { stripe, to: Vec<(NodeId, u16)> }` | leader, repairer | |
-| `StripeMessage::Fetch { coding, range }`, `Fetched` | any node, member | slots below k hold the plain bytes, so one page is mostly one read from one or two nodes |
-| `Warnings::cold: ColdStatus` | leader, all | bytes, repair owed, and the stripes that cannot be rebuilt |
+| The catalog is a table in blobs | It is in the checkpoint itself, at about 8 bytes a stripe, or 20 once that is coded again. The hashes are in the files | A leader then has it as it begins, and writes no blobs of its own. The price is about 1 MB in each checkpoint at the full size, which is not measured |
+| Writers tell the leader their states' stripes | Each `CellState` has them | A transfer, a patch or an inherited state cannot then be forgotten |
+| Listings are differences, with a whole one after a gap | They are always whole, as runs of names | There is no gap to handle, and the leader counts runs and not names (`judgement.rs`) |
+| The leader tells each node what to delete | It sends the verdict, and each node applies it | That is the model's own step, and it also catches a fragment that comes late |
+| A rotten file stays until it is replaced | It is also renamed to a slot that nobody has | Else a restart would list it again, after its node had left the minority |
+| A runner with the pages repairs, or else the node that lacks them | All members take turns | A repair reads the whole stripe. One new node of 150 would have read 300 GB |
+| Stripes are named as soon as they are asked for | Names are bound to digests | A runner that starts again may plan other pages, and must not take the old names for them |
+| A member that is gone counts as a holder for a change | It is excused only once all the others hold the stripe | With two gone of seven, the first rule left k + 1 holders where five were to be had |
 
-### Files
-`cold/<term>-<number>.<slot>` holds one fragment: a header with the coding, the slot and the cluster's id, and a CRC-32C for each 4 KiB. It is written under another name, synced, renamed, and its folder synced.
-One sync of the folder serves a batch. Deleting is an unlink, so nothing is compacted. `pages/<term>-<number>` is a runner's whole copy. It is never synced or counted, and each page is checked by its hash when it is read.
-The driver gets `DiskOp::{PutFile, ReadFile, DeleteFile, ListFiles}`, on a thread of their own, so that the log's syncs never wait behind them. Neither folder is under the anchors.
+### Wrong guesses
+- **A new leader starts from the last saved checkpoint.** It starts from the last that it *knows* to be saved. The next may be whole in its log, and its verdict carried out. So the catalog has a line of its own:
+  it goes on from the last in the log, and the history begins no earlier than that says. The cells may then name a stripe again that was retired, which the `catalog` model now allows.
+- **Gone can wait for `evict_after_s`.** A seed replaced 8 of 18 machines, and the newcomers could not join for two minutes, with `can_lose` at 0. The model lets a leader give up on a member at any time, so 10 s is as safe by its assumption.
+- **One operation on the files at a time is enough.** Reads then stood behind a repair's syncs, and sinks that replayed were late. Reads have a thread of their own.
+- **Repair can always run in the background.** We did not measure it starving, but a machine with no idle time would keep `can_lose` down for good. A stripe that is not covered now gets ordinary jobs.
+- **Whole stripes are enough to fetch.** With a cache below the working set, every miss moved megabytes. A page now comes from the one or two slots with its plain bytes, or as the same columns of any k.
 
-### Steps
-Each lands by itself, with the simulator green. 1 to 3 and 4 to 7 can go side by side.
+## What the simulator checks
+`world/stripes.rs` goes by the cells' states and by the files on the disks, and not by the catalog or the listings. At each look at the leader, and after each deletion, it requires of every stripe of every checkpoint on offer:
 
-1. **Pages by reference** (`graph/chunk.rs`, `graph/store`). A `Chunk` may hold only its hash and length, and is read through a `ChunkSource` that the job is given. A bucket's index holds each page's first and last key, so that a restore opens no page.
-   A failed read sets a flag that discards the job, as `Kinds::reading_whole` does for a misread value. It must never become a panic, which would be a signal's value. Test: saved bytes are equal with every page resident and with none.
-2. **A runner's page cache** (`node/pages.rs`, `sim/world/pages.rs`, `dataflow/runner.rs`). The source is `quick_cache` over `pages/`. The watchdog's clock stops during a read. After a miss the runner fetches the page and starts again from its checkpoint.
-   So a runner asks for the pages that a wave's corrections touch before it hands the wave to a job. The simulator charges for reads, and fails and rots them.
-3. **Files in the driver and the simulator** (`context/io.rs`, `node/disk/files.rs`), with torn writes, power cuts and old images.
-4. **Slots, the code and the types** (`types/roster.rs`, `protocol/{stripe,catalog,erasure}.rs`), with the pinned bytes, a fuzz target for each decoder, and "slots differ" in `Roster::invariant`.
-5. **Holding** (`store/fragments.rs`): `Keep`, `Fetch`, `Sweep`, the listing and the scrub. A fragment that is rotten or unreadable is reported as lost, and stays until it is replaced. One of another slot is readable but not listed as held, and goes once its stripe is covered.
-6. **The leader's census** (`control/stripes/{census,catalog}.rs`). Rules 1, 3, 4 and 6, with no stripe in use yet. Rule 3 lowers the node's `Footing`, so that `replica` and `can_lose` follow. Rule 4 is one more condition in `Membership::review`, where the sides change, and
-   in `Draft::joint`, which evicts down to 2k − 2 and no further. As in a takeover today, a node in the same run keeps its footing until the new leader can judge. Move the model's `is_covered` and `may_finish` to `types/rules.rs`, so that both count with one function.
-7. **Sealing** (`store/packing.rs`, `dataflow/checkpoint_writer.rs`, `control/checkpoints/collection.rs`). Once a cell has 1 MiB of sealed pages without a stripe, its writer packs them by bucket, in stripes of up to 8 MiB.
-   The leader grants names only if the usual k is in reach and the disks have room. It tests rule 2 as it packs the checkpoint, and gives the checkpoint up if a stripe is late. The next then takes blobs, so cold state never stops checkpoints.
-   A change of the graph hands entries on as they are. From here the simulator checks the models' four claims on its disks, and gets a planted bug for `replicas`, `handover`, `runs` and `saved`.
-8. **Repair** (`control/stripes/repair.rs`, `store/repair.rs`). A stripe is due once more than half of its slack is used, or if a change of the members needs it. Learners get theirs before the joint roster, so that it stays brief. The least covered go first, and all of a stripe's gaps are filled together.
-   The repairer is a runner with the whole copy, if there is one: then only the missing fragments cross the network. Otherwise it is one of those that lack it. It is paced as `backfill/refill.rs` is.
-9. **Coding again,** as a repair under a new name, for a drain below 2k − 2 members and once the cluster has doubled. A stripe that is mostly dead is retired by packing its live pages anew.
-10. **Nothing holds a whole state.** `CellState::open` gives cold chunks by reference, and replays read through the same source. A backup streams stripes in order of name and pins its checkpoint meanwhile. A later one adds only the stripes that the earlier lacks.
-    A restore deposits them before anyone leads, as `leadership/foundation.rs` does with blobs.
+- k sound fragments exist;
+- its true holders and the harmed members together are k + f, which is the argument above. So a bug shows without the losses that would exploit it;
+- it outlives `can_lose` replicas.
 
-**Steps 1, 2 and 10 are safe without 4 to 9,** but then each change of the members still writes all state again. **Step 7 must not land before 6 and 8.**
+At the end no repair may be owed and no garbage left. A tenth of the drawn seeds, and all from 800,000,000, catch up on days of readings in stripes of 300 to 4,000 bytes. Most add disks lost in turn, joins, drains and evictions, or faults as the catalog changes.
 
-### What users will notice
-- When a loss takes a stripe past its slack, the members that lacked it stop being replicas until repair catches up. `/readyz` must not fail for that alone.
-- A cluster of 150 evicts down to 118. Further dead members stay listed until others have joined, and `can_lose` counts them as lost.
-- On five nodes a replaced machine is repaired at once. On 150, eight can be replaced before anything moves.
+| planted bug | the model's rule | found by seed |
+|---|---|---|
+| `LackingNodesAreReplicas` | `replicas` | 800000019 |
+| `StripesNotHandedOver` | `handover` | 800000005 |
+| `EarlierRunsHold` | `runs` | 800000009 |
+| `UnsavedCatalogSweeps` | `saved` | 800000002 |
+
+On 150 simulated nodes, wiping 8 moved nothing, and further wipes set off the repair. With 60 destroyed, evictions stopped at 118, and 30 newcomers got their fragments and joined.
+
+## Measured
+`benchmarks/cold.py meters=8000 days=120`: 92 million readings on five nodes that share four cores of a busy machine, in a debug build, with `history_s=10`. "Before" is the same program with sealing off. One run each, so go by the bytes and not the times.
+
+| | before | after |
+|---|---|---|
+| written for a reading, to the log and to `cold` | 25.6 B | 14.7 + 4.3 B |
+| on the disks for a reading, the same | 5.4 B | 2.7 + 4.0 B |
+| the runners' copies beside that | 3.2 B | 3.3 B |
+| a reboot writes | 434 MB, in 5.0 s | 66 + 0 MB, in 2.0 s |
+| a wipe | 615 MB, in 11.0 s | 127 + 74 MB, in 5.4 s |
+| a drain | 693 MB, in 3.4 s | 106 + 0 MB, in 0.9 s |
+| processor time for a reading | 604 ns | 621 ns |
+
+The wipe wrote just that node's share of the stripes. All else is the hot state, which hardly grows with the days. So the disks hold *more* at rest: the log still had 247 MB, though the hot state takes 66 MB of it. It goes a segment
+and a renewal at a time, and an idle cluster renews nothing. Without the rest of the log, a reading takes 8.0 bytes with the runners' copies, and 4.7 without.
+
+## Left
+- Nothing larger than this has run on real disks. The leader's work for 110,000 stripes is arithmetic: a pass over them for each checkpoint and, at most every 0.2 s, for each change of a listing.
+- Repair fetches k fragments even where a runner has the pages.
+- A member with no room drops what it is sent, and its repairs then hold a place in the window until they are late.
+- While dead members keep the usual k out of reach, nothing is sealed, and new pages wait in blobs.
+- Sweeping needs a checkpoint, and an idle cluster takes one a minute.

@@ -98,6 +98,10 @@ impl Leader {
             repairs.begin(cx, self.term, &roll, worker, (coding, false));
         }
         self.advance_recoding(cx, &roll);
+        // The runners' own copies are all that is left of those, and only a checkpoint writes them again.
+        if self.stripes.lost().next().is_some() && self.checkpoints.is_idle() && cx.mono_us() >= self.stripes.rest_us {
+            self.checkpoints.seal(self.sequencer.last);
+        }
     }
 
     fn advance_seals(&mut self, cx: &mut Context, roll: &Roll) {
