@@ -60,6 +60,8 @@ fn resized(draw: &mut Draw, scenario: &mut Scenario, mut at: f64) {
             ),
             _ => (draw.pick(&[Action::Replace, Action::Destroy]), Count::Minority),
         };
+        // Without a twin, nothing shows that a reactor is not deterministic.
+        scenario.graph.differing_at.retain(|_| action != Action::Drain);
         scenario.faults.push(Fault { count: Some(count), ..Fault::new(at, action, Target::Any) });
         at = draw.between(at, at + 0.25 * scenario.seconds);
     }
