@@ -16,6 +16,8 @@ pub struct Traits {
     pub has_places: bool,
     /// Whether it asks how many updates an input has, of which it reads only the value.
     pub counts_updates: bool,
+    /// Whether it has a value though an input has none for lack of readings.
+    pub skips_missing: bool,
     pub of_combined: OfCombined,
     /// Whether it must not come on for lack of a reading.
     pub is_alarm: bool,
@@ -104,6 +106,7 @@ impl Traits {
             dated_params: &[],
             has_places: false,
             counts_updates: false,
+            skips_missing: false,
             of_combined: OfCombined::Allowed,
             is_alarm: false,
             has_statements: false,

@@ -6,8 +6,7 @@ use super::{Facts, Slot, pieces};
 use crate::keys::Told;
 use crate::live::Role;
 use crate::metering::piece::{Phase, Piece};
-use crate::metering::quotient::numerator_of;
-use crate::{Change, Data, IntSum, SignalId, Sort, Value};
+use crate::{Change, Data, ExactSum, IntSum, SignalId, Sort, Value};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -128,6 +127,9 @@ impl Circuit {
             true => std::mem::take(&mut self.board.intake.pieces),
             false => self.board.emitted.take(),
         };
+        if self.held.is_edit_wave && self.held.graph.is_upgrade() && self.held.graph.keeps_numerator(id) {
+            self.recover_numerator(slot, &pieces);
+        }
         if self.held.graph.divides(id) {
             let numerator = pieces.iter().take_while(|_| self.held.graph.is_priced(id));
             self.passed_on.extend(numerator.map(|piece| (id, Passed(Tidings::Numerator(piece.clone())))));
@@ -182,14 +184,19 @@ impl Circuit {
     fn add_undivided(&mut self, slot: u32, pieces: &[Piece]) {
         let sum = &mut self.held.facts.entry(slot).or_default().undivided;
         pieces.iter().for_each(|piece| piece.add_to::<i64>(sum));
-        // An earlier release kept only the value.
-        if self.held.is_edit_wave
-            && self.held.graph.upgrade().is_some_and(|upgrade| upgrade.wave == self.held.wave)
-            && let Value::Int(value) = self.board.signals[slot as usize].value
-        {
-            *sum = numerator_of(value, &self.held.graph, self.held.ids[slot as usize]);
-        }
         self.unsaved.insert(slot);
+    }
+
+    /// Finds the sum of its amounts before the wave of an upgrade, which restates those that are kept.
+    #[cold]
+    fn recover_numerator(&mut self, slot: u32, pieces: &[Piece]) {
+        let value_of = |input| &self.board.signals[self.held.slot(input).expect("an input is held") as usize].value;
+        let by_values = crate::past::upgrade::numerator(&self.held.graph, self.held.ids[slot as usize], value_of);
+        let (mut sum, mut growth) = (by_values.unwrap_or_default(), IntSum::default());
+        let counted = pieces.iter().filter(|it| !it.is_unknown() && (by_values.is_some() || it.phase == Phase::Former));
+        counted.for_each(|piece| piece.add_to::<i64>(&mut growth));
+        sum.remove_sum(&growth);
+        self.held.facts.entry(slot).or_default().undivided = sum;
     }
 
     fn begin_dividing(&mut self, slot: u32, undivided: IntSum) {

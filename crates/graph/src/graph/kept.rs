@@ -2,7 +2,7 @@
 
 use crate::chunk::scoped;
 use crate::engine::{source_rules, split_facts};
-use crate::metering::prices::{Record, unwritten_spell};
+use crate::metering::prices::{Record, bits_of, unwritten_spell};
 use crate::source::Sources;
 use crate::store::Series;
 use crate::{Graph, Kept, Result, SignalId, SignalState};
@@ -22,8 +22,9 @@ impl Graph {
     fn kept_by_source(&self, id: SignalId, SignalState { value, state, .. }: &SignalState) -> Result<Kept> {
         let starts_empty = self.source_setup(id).options.starts_empty;
         let errors = |series| Vec::from_iter(starts_empty.then(|| unwritten_spell(series)).flatten());
+        let bits = |series| if self.is_price_source(id) { bits_of(series, self.source_setup(id)) } else { 0 };
         if state.is_empty() {
-            return Ok(Kept { errors: errors(Series::empty()), ..Kept::default() });
+            return Ok(Kept { errors: errors(Series::empty()), bits: bits(Series::empty()), ..Kept::default() });
         }
         let mut sources = Sources::default();
         sources.restore(self.source_setup(id), source_rules(self, id), true, value, state)?;
@@ -34,6 +35,7 @@ impl Graph {
             dated_from_ms: dated_from_ms(sources.series(0)),
             undated_until_ms: sources.undated_times(0).map_or(0, |times| times.end),
             errors: errors(sources.series(0)),
+            bits: bits(sources.series(0)),
         })
     }
 }

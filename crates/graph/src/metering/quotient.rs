@@ -77,12 +77,6 @@ pub(crate) fn place_of(term: &Piece) -> Place {
     (term.from_ms, term.arrival.filter(|_| is_stray(term)).map_or(u64::MAX, |arrival| arrival.wave))
 }
 
-/// The sum of the amounts of a total that shows this value, and has no divisor.
-pub(crate) fn numerator_of(value: i64, graph: &Graph, id: SignalId) -> IntSum {
-    let division: Division = graph.read_params(graph.params(id)).unwrap_or_default();
-    IntSum::from(i128::from(value) - i128::from(division.offset))
-}
-
 impl Quotient {
     /// Comes before the wave in which it begins to divide. What that wave does not restate stays in the numerator.
     pub fn start_from(&mut self, undivided: IntSum) {
@@ -99,8 +93,9 @@ impl Quotient {
         out: &mut Vec<Piece>,
     ) {
         let begins = is_edit && self.exact_from_ms.is_none() && graph.begins_to_divide(id);
+        let is_upgrade = is_edit && graph.is_upgrade();
         for unknown in numerator.extract_if(.., |piece| piece.is_unknown()) {
-            self.lost_ms = self.lost_ms.max(if begins { unknown.to_ms } else { 0 });
+            self.lost_ms = self.lost_ms.max(if begins || is_upgrade { unknown.to_ms } else { 0 });
             out.push(unknown);
         }
         if begins {
@@ -125,6 +120,12 @@ impl Quotient {
         let is_priced = graph.is_priced(id);
         self.exact_from_ms.get_or_insert(if is_priced { 0 } else { u64::MAX });
         let numerator = Vec::from_iter(numerator.into_iter().map(placed));
+        if is_upgrade {
+            // What the wave takes back was passed on divided, and is in the numerator already.
+            let (sum, former) = (self.numerator, numerator.iter().filter(|it| it.phase == Phase::Former));
+            former.for_each(|piece| self.add(&piece.clone().undone()));
+            self.numerator = sum;
+        }
         let changed = numerator.iter().map(|term| self.first_changed_by(term));
         let Some((first_ms, wave)) = changed.chain(cuts.clone().map(|it| self.first_wired_from(it))).min() else {
             return;

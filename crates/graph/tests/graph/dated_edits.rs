@@ -214,6 +214,53 @@ fn amounts_follow_the_price_that_they_took_though_the_one_that_lacked_is_gone() 
     }
 }
 
+/// The bill has had `mixed` until hour 4, and then `next`. One of the sources of `mixed` is gone.
+fn with_half_a_price(mixed: &[Json], gone: i64, spot: i64) -> Rig {
+    let gone_source = json!({"name": "gone", "starts_empty": true});
+    let mut rig = rig_of(
+        &[&[gone_source, source("next", "last")], mixed, &[plain("bill", "bill", &["mixed", "meter"])]].concat(),
+    );
+    if gone != 0 {
+        rig.send("gone", &[(0, gone)], 1);
+    }
+    rig.send("spot", &[(0, spot)], 1).send("next", &[(0, 6)], 1).send("meter", &[(2, 10)], 3);
+    rig.change(swapping("bill", "mixed", "next"), None, 4).change(json!({"remove": ["gone", "mixed"]}), None, 5);
+    rig
+}
+
+#[test]
+fn a_late_fact_of_what_is_left_of_a_price_makes_the_bill_unknown() {
+    let mut rig = with_half_a_price(&[plain("mixed", "max", &["gone", "spot"])], 3, 2);
+    assert_eq!(rig.write("spot", 50).send("spot", &[(4, 9)], 6).get("bill"), 30);
+    assert!(rig.send("spot", &[(1, 5)], 7).error("bill").contains("fallback_price"));
+}
+
+#[test]
+fn what_is_left_of_a_price_cannot_be_retuned_for_its_time() {
+    let mut rig = with_half_a_price(&[tariff("floor", 2), plain("mixed", "max", &["gone", "floor"])], 3, 2);
+    let retune = json!({"retune": [{"name": "floor", "params": {"price": 5}}]});
+    rig.refuses(retune.clone(), 1, 6, "has been removed");
+    assert_eq!(rig.change(retune, Some(4), 6).get("bill"), 30);
+}
+
+#[test]
+fn a_bill_is_unknown_if_a_removed_price_may_have_overflowed() {
+    let mixed = reactor("mixed", "linear", &["gone", "spot"], json!({"weights": [1000, 1000]}));
+    for (gone, spot) in [(1 << 60, 1), (1, 1 << 60), (1 << 40, 1)] {
+        let mut rig = with_half_a_price(std::slice::from_ref(&mixed), gone, spot);
+        let (before, after) = (rig.get("bill"), rig.send("next", &[(3, 7)], 6).get("bill"));
+        let is_right = if before == 60 { after.to_string().contains("fallback_price") } else { after == before };
+        assert!(is_right, "{gone} and {spot}: {before}, and then {after}");
+    }
+}
+
+#[test]
+fn a_removed_price_that_did_without_its_empty_source_has_taken_no_other() {
+    let mut rig = with_half_a_price(&[plain("mixed", "sum_known", &["gone", "spot"])], 0, 2);
+    assert_eq!(rig.get("bill"), 20);
+    assert_eq!(rig.send("next", &[(3, 7)], 6).get("bill"), 20);
+}
+
 #[test]
 fn an_edit_that_needs_what_is_not_kept_is_refused_by_name() {
     let mut rig = rig_of(&[

@@ -109,3 +109,42 @@ fn yesterdays_invoice_stays_until_it_changes_or_is_mended() {
     rig.try_edit(&Edit::default(), Some(NOW), NOW + 27 * HOUR).unwrap().wave(NOW + 27 * HOUR);
     assert_eq!([&rig.get("bill"), &rig.get("invoice")["amount"]], [70, 28]);
 }
+
+/// A dial's rises and a source's events, of which only the first are kept at the upgrade.
+#[test]
+fn a_divisor_rounds_on_from_where_the_upgrade_found_it() {
+    let hourly = |name, kind| reactor(name, kind, &["tenths"], json!({"zone": "UTC", "period": "hour"}));
+    for case in 0..16 {
+        let [has_events, has_reader, is_nested, divides] = [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let params = json!({"weights": [3], "offset": 1, "divisor": if divides { 10 } else { 1 }});
+        let mut signals = vec![
+            if has_events { source("used", "sum") } else { plain("used", "total", &["m"]) },
+            source("m", "last"),
+            reactor("inner", "linear", &["used"], json!({"weights": [1], "offset": 2})),
+            reactor("tenths", "linear", &[if is_nested { "inner" } else { "used" }], params),
+        ];
+        let readers = [hourly("hour", "so_far"), hourly("closed", "close")];
+        signals.extend(readers.iter().filter(|_| has_reader).cloned());
+        let mut rigs = [RuleSet::Three, RuleSet::NEWEST].map(|it| under(it, &signals));
+        let input = if has_events { "used" } else { "m" };
+        for step in 0..16 {
+            if step == 5 {
+                raise(&mut rigs[0]);
+            }
+            for rig in &mut rigs {
+                let now = NOW + step * HOUR / 3;
+                if step == 6 {
+                    let retune = json!([{"name": "tenths", "params": {"divisor": 10}}]);
+                    let added = if has_reader { &[][..] } else { &readers };
+                    let edit = serde_json::from_value(json!({"retune": retune, "reactors": added})).unwrap();
+                    rig.try_edit(&edit, None, now).unwrap();
+                }
+                rig.reading(input, 0, 1 + step % 4, Some(now)).wave(now);
+            }
+            for name in ["hour", "closed"].into_iter().filter(|_| step >= 9) {
+                let [upgraded, native] = rigs.each_ref().map(|rig| rig.get(name));
+                assert_eq!(upgraded, native, "case {case}, {name} at {step}");
+            }
+        }
+    }
+}

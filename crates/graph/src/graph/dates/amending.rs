@@ -339,7 +339,8 @@ impl<'a> Amending<'a> {
             let may_be_empty = matches!(parts.latest(), PricePart::Source { unwritten, .. } if unwritten.is_error());
             if self.old.space(was).is_some() {
                 errors.may_be_more |= may_be_empty || !self.old.is_source(was);
-            } else if may_be_empty || self.old.is_price_by_waves(was) {
+                errors.bits = Errors::SAFE_BITS;
+            } else if may_be_empty || self.old.is_price_source(was) || self.old.is_price_by_waves(was) {
                 self.annals.leaving.insert(id, (was, parts.end_of(|it| *it == PricePart::Gone).unwrap_or(0)));
             }
         }

@@ -19,8 +19,8 @@ pub enum PriceForm {
     Formula(Vec<Term>),
     /// The price's values in the waves are the facts.
     ByWaves,
-    /// It needs a signal that has been removed.
-    Forgotten(Errors),
+    /// It needs a signal that has been removed. Some of its terms are [gone](Term::Gone).
+    Forgotten(Vec<Term>),
 }
 
 /// From one wave until another, each with its time first. Wave 0 stands for the start of a millisecond.
@@ -32,6 +32,13 @@ pub struct Errors {
     pub spells: Vec<Spell>,
     /// Whether it may have been one at other times too, as for some keys.
     pub may_be_more: bool,
+    /// No value of it had more binary digits before the point. That tells whether a formula over it can have overflowed.
+    pub bits: u8,
+}
+
+impl Errors {
+    /// A number of this size is still far from overflowing.
+    pub(crate) const SAFE_BITS: u8 = 62;
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -52,6 +59,8 @@ pub enum Term {
     },
     /// For each key, one of the [prices](Dated::prices) of this reactor. The first of those is its mapping.
     Lookup(SignalId),
+    /// A signal whose facts have been dropped.
+    Gone(Errors),
 }
 
 /// Gathers a formula as of one time.
@@ -63,9 +72,6 @@ struct Gathering<'a> {
     terms: Vec<Term>,
     places: BTreeMap<SignalId, Option<u32>>,
     is_by_waves: bool,
-    /// Of the parts that are gone.
-    errors: Errors,
-    has_own_kind: bool,
 }
 
 impl PriceForm {
@@ -75,14 +81,16 @@ impl PriceForm {
         *self == Self::ByWaves || matches!(self, Self::Formula(terms) if terms.iter().any(is_own))
     }
 
+    pub(crate) fn terms(&self) -> &[Term] {
+        if let Self::Formula(terms) | Self::Forgotten(terms) = self { terms } else { &[] }
+    }
+
     pub fn sources(&self) -> impl Iterator<Item = SignalId> {
-        let terms = if let Self::Formula(terms) = self { &terms[..] } else { &[] };
-        terms.iter().filter_map(|term| if let Term::Source { id, .. } = term { Some(*id) } else { None })
+        self.terms().iter().filter_map(|term| if let Term::Source { id, .. } = term { Some(*id) } else { None })
     }
 
     pub fn lookups(&self) -> impl Iterator<Item = SignalId> {
-        let terms = if let Self::Formula(terms) = self { &terms[..] } else { &[] };
-        terms.iter().filter_map(|term| if let Term::Lookup(id) = term { Some(*id) } else { None })
+        self.terms().iter().filter_map(|term| if let Term::Lookup(id) = term { Some(*id) } else { None })
     }
 }
 
@@ -95,14 +103,15 @@ impl<'a> Dated<'a> {
     pub(crate) fn forms(self, price: SignalId) -> Steps<PriceForm> {
         let (mut forms, mut at_ms) = (Vec::new(), 0);
         while at_ms < u64::MAX {
-            let ((terms, places, is_by_waves, errors, has_own_kind), until_ms) = (Default::default(), u64::MAX);
-            let mut gathering =
-                Gathering { dated: self, at_ms, until_ms, terms, places, is_by_waves, errors, has_own_kind };
+            let ((terms, places, is_by_waves), until_ms) = (Default::default(), u64::MAX);
+            let mut gathering = Gathering { dated: self, at_ms, until_ms, terms, places, is_by_waves };
             let form = match gathering.add(price) {
+                None if price.index() < self.graph.len() => PriceForm::ByWaves,
+                None => PriceForm::Forgotten(vec![Term::Gone(self.errors(price))]),
+                Some(_) if gathering.terms.iter().any(|it| matches!(it, Term::Gone(_))) => {
+                    PriceForm::Forgotten(gathering.terms)
+                }
                 Some(_) => PriceForm::Formula(gathering.terms),
-                None if gathering.is_by_waves && price.index() < self.graph.len() => PriceForm::ByWaves,
-                None if gathering.is_by_waves => PriceForm::Forgotten(self.errors(price)),
-                None => PriceForm::Forgotten(gathering.errors_of_price()),
             };
             forms.push((std::mem::replace(&mut at_ms, gathering.until_ms), form));
         }
@@ -123,6 +132,7 @@ impl<'a> Dated<'a> {
             };
             let own = spells.map(|(_, spell)| spell.start.max((from_ms, 0))..spell.end.min(until));
             errors.spells.extend(own.filter(|spell| !spell.is_empty()));
+            errors.bits = errors.bits.max(settlement.judgement.bits.get(&was).copied().unwrap_or(0));
         }
         errors
     }
@@ -134,18 +144,7 @@ impl<'a> Dated<'a> {
 }
 
 impl Gathering<'_> {
-    /// A standard kind passes an error on. What a user's kind makes of one cannot be told without its other inputs.
-    fn errors_of_price(&mut self) -> Errors {
-        let may_be_empty = |term: &Term| matches!(term, Term::Source { unwritten, .. } if unwritten.is_error());
-        let mut errors = std::mem::take(&mut self.errors);
-        errors.may_be_more |= self.terms.iter().any(may_be_empty);
-        if self.has_own_kind {
-            errors = Errors { spells: vec![], may_be_more: true };
-        }
-        errors
-    }
-
-    /// Gives the signal's place, if it is a formula.
+    /// Gives the signal's place, unless it goes by the waves.
     fn add(&mut self, id: SignalId) -> Option<u32> {
         if let Some(&place) = self.places.get(&id) {
             return place;
@@ -162,20 +161,13 @@ impl Gathering<'_> {
         let term = match part.clone() {
             PricePart::Source { initial, unwritten } => Term::Source { id, initial, unwritten },
             PricePart::Reactor { kind, kind_hash, params, inputs } => {
-                self.has_own_kind |= !self.dated.graph.kinds.is_standard(&kind);
-                // It goes on past a removed input, since a later one may show that the waves tell the price.
                 let inputs = Vec::from_iter(inputs.into_iter().map(|input| self.add(input)));
                 let (name, inputs) = (self.dated.graph.part_name(id).into(), Option::from_iter(inputs)?);
                 Term::Reactor { name, kind, kind_hash, params, inputs }
             }
             PricePart::Lookup => Term::Lookup(id),
             PricePart::Opaque => return None,
-            PricePart::Gone => {
-                let Errors { spells, may_be_more } = self.dated.errors(id);
-                self.errors.spells.extend(spells);
-                self.errors.may_be_more |= may_be_more;
-                return None;
-            }
+            PricePart::Gone => Term::Gone(self.dated.errors(id)),
         };
         let place = Some(self.terms.len() as u32);
         self.terms.push(term);

@@ -45,6 +45,8 @@ pub struct Judgement {
     pub removed_until_ms: u64,
     /// When the parts of prices that it removes were errors, as far as amounts may have taken a later price for that.
     pub errors: Vec<(SignalId, Spell)>,
+    /// The [sizes](Errors::bits) of those parts.
+    pub bits: BTreeMap<SignalId, u8>,
 }
 
 /// When a cluster of an earlier release came under the present rules.
@@ -136,7 +138,7 @@ impl Settlement {
         wave: u64::MAX,
         clock_ms: u64::MAX - 1,
         time_ms: u64::MAX - 1,
-        judgement: Judgement { unused: Vec::new(), removed_until_ms: 0, errors: Vec::new() },
+        judgement: Judgement { unused: Vec::new(), removed_until_ms: 0, errors: Vec::new(), bits: BTreeMap::new() },
     };
 
     fn is_unused(&self, was: SignalId) -> bool {
@@ -277,8 +279,13 @@ impl Graph {
             |it: &Reseating| it.timeless.condition().is_some() && !self.is_source(it.input) && self.is_total(it.input);
         let wires_a_total = || self.dates.annals.amendments.values().flat_map(|it| &it.seats).any(is_of_total);
         self.edited_from_ms().is_some()
-            || self.dates.annals.latest == Latest::Upgrade
+            || self.is_upgrade()
             || *self.dates.may_restate_the_past.get_or_init(|| self.new_dividers().next().is_some() || wires_a_total())
+    }
+
+    /// Whether its first wave is that of the upgrade.
+    pub(crate) fn is_upgrade(&self) -> bool {
+        self.dates.annals.latest == Latest::Upgrade
     }
 
     fn new_dividers(&self) -> impl Iterator<Item = SignalId> {

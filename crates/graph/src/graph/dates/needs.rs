@@ -23,6 +23,8 @@ pub struct Kept {
     pub dated_until_ms: u64,
     /// When it was an error, as a plain price.
     pub errors: Vec<Spell>,
+    /// And its [size](super::Errors::bits).
+    pub bits: u8,
 }
 
 impl Kept {
@@ -36,6 +38,7 @@ impl Kept {
             dated_from_ms: latest(|it| it.dated_from_ms).unwrap_or(0),
             dated_until_ms: self.dated_until_ms.max(other.dated_until_ms),
             undated_until_ms: self.undated_until_ms.max(other.undated_until_ms),
+            bits: self.bits.max(other.bits),
             errors: [self.errors, other.errors].concat(),
         }
     }
@@ -137,7 +140,8 @@ impl Graph {
         let removed = self.dates.annals.amendments.values().flat_map(|amendment| &amendment.removed);
         let removed_until_ms = BTreeSet::from_iter(removed.map(|it| it.0)).into_iter().map(reach_ms).max().unwrap_or(0);
         let errors = self.errors_at_changes(&kept);
-        refusal.map_or_else(|| Ok(Judgement { unused: self.unused(old, &kept), removed_until_ms, errors }), Err)
+        let bits = self.dates.annals.leaving.values().map(|&(was, _)| (was, kept(was).bits)).collect();
+        refusal.map_or_else(|| Ok(Judgement { unused: self.unused(old, &kept), removed_until_ms, errors, bits }), Err)
     }
 
     /// The errors of the removed parts of prices that last until some price has another definition.

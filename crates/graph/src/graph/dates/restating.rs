@@ -4,7 +4,7 @@
 //! works that out from the graph, so none has to ask another.
 
 use super::steps::Steps;
-use super::{Dated, Era, Latest, Wire};
+use super::{Dated, Era, Wire};
 use crate::{Feed, Graph, SignalId, Sort};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -81,12 +81,16 @@ impl<'a> Dated<'a> {
         let mut found = Restating::default();
         self.by_either_time().flat_map(|dated| graph.repriced(dated)).for_each(|it| lower(&mut found.recounted, it));
         // Periods learn what the present rules make of their facts. That needs no more than is kept, so it is not judged.
-        let mended_ms = graph.mends_from_ms().or((graph.dates.annals.latest == Latest::Upgrade).then_some(0));
+        let mended_ms = graph.mends_from_ms().or(graph.is_upgrade().then_some(0));
         if let Some(from_ms) = mended_ms.filter(|_| self.era == Era::Settled) {
             graph.reactors_of(Sort::Following).into_iter().for_each(|id| lower(&mut found.recounted, (id, from_ms)));
         }
         // Nor is this, which only decides how amounts round.
-        let dividing = graph.new_dividers().filter(|_| self.era == Era::Settled);
+        let upgraded = graph.is_upgrade().then(|| graph.reactors_of(Sort::Relaying)).into_iter().flatten();
+        let dividing = graph
+            .new_dividers()
+            .chain(upgraded.filter(|&id| graph.keeps_numerator(id)))
+            .filter(|_| self.era == Era::Settled);
         dividing.for_each(|id| lower(&mut found.recounted, (id, 0)));
         let mut unvisited = BTreeSet::from_iter(graph.dates.annals.amendments.keys().copied());
         unvisited.extend(found.recounted.keys());

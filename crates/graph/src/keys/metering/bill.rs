@@ -39,6 +39,8 @@ struct Setup {
     plans: Vec<Arc<Schedule>>,
     /// Whether the price rests on nothing but those and mappings.
     has_only_plans: bool,
+    /// Whether any price that it rests on may be forgotten.
+    can_doubt: bool,
     /// The keyed signals on which it may rest, of the bill's own space and of others.
     own: Vec<SignalId>,
     foreign: Vec<SignalId>,
@@ -81,12 +83,13 @@ impl Setup {
         let (graph, id) = (wave.graph(), wave.facts.reactor());
         let (costs, price) = (Costs::of(wave, id), graph.inputs(id)[0]);
         let (plans, has_only_plans) = wave.facts.prices().plans(graph, &costs.schedule);
+        let can_doubt = !has_only_plans || plans.iter().any(|plan| plan.is_ever_forgotten());
         let is_in_price = |&held: &SignalId| graph.is_price_source(held) || graph.is_price_by_waves(held);
         let keyed = graph.held(id).into_iter().filter(|&held| graph.space(held).is_some()).filter(is_in_price);
         let (own, foreign) = keyed.partition(|&held| graph.space(held) == graph.space(id));
         let (intake, grain, shown_price) =
             (Intake::of(wave), Grain::of(wave, id), Some(price).filter(|&it| !graph.looks_up(it)));
-        Self { intake, grain, costs, plans, has_only_plans, own, foreign, shown_price }
+        Self { intake, grain, costs, plans, has_only_plans, can_doubt, own, foreign, shown_price }
     }
 
     /// Prices anew a key's amounts of the times whose price this wave has changed, and tells which were lost.
@@ -105,7 +108,8 @@ impl Setup {
                 changed.for_each(|(part, _)| widen(&mut lost.dated, Some(part.window()), &ALWAYS));
             }
         }
-        for times in price.doubted().map(|it| common(it, sought.times.clone())).filter(|it| !it.is_empty()) {
+        let doubted = if self.can_doubt { price.doubted() } else { Vec::new() };
+        for times in doubted.into_iter().map(|it| common(it, sought.times.clone())).filter(|it| !it.is_empty()) {
             widen(&mut lost.dated, Some(times), &ALWAYS);
         }
         lost

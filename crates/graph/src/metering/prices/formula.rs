@@ -54,7 +54,7 @@ pub(super) fn barred() -> Option<Barred> {
 }
 
 impl Formula {
-    /// `None` if the program no longer has one of its kinds.
+    /// `None` if a term is gone, or the program no longer has one of its kinds.
     pub fn new(graph: &Graph, terms: &[Term]) -> Option<Self> {
         let operand = |term: &Term| match term.clone() {
             Term::Source { id, initial, unwritten } => {
@@ -65,6 +65,7 @@ impl Formula {
                 Some((name, Operand::Reactor(graph.reopen(&kind, kind_hash, &params)?, inputs)))
             }
             Term::Lookup(id) => Some((graph.name(id).to_owned(), Operand::Lookup(id))),
+            Term::Gone(_) => None,
         };
         terms.iter().map(operand).collect::<Option<_>>().map(|operands| Self(operands, graph.rule_set()))
     }

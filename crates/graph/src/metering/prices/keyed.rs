@@ -1,6 +1,6 @@
 //! Prices that differ from key to key, and the mappings by which they are looked up.
 
-use super::formula::{Formula, Operand};
+use super::formula::Operand;
 use super::schedule::Basis;
 use super::source::SourceTerm;
 use super::{Price, Prices, Quote, Schedule, Stamp, UnitCost, Version, When};
@@ -77,7 +77,7 @@ impl Prices {
         if !schedule.is_keyed {
             return (vec![schedule.clone()], true);
         }
-        let lookups = schedule.all_bases().flat_map(|basis| basis.formula.iter().flat_map(Formula::lookups));
+        let lookups = schedule.all_bases().flat_map(|basis| basis.lookups.iter().copied());
         let mut plans = Vec::new();
         for lookup in std::collections::BTreeSet::from_iter(lookups) {
             let len = self.schedules.borrow_mut().list_len(graph, lookup);
@@ -150,20 +150,24 @@ impl<'a> Price<'a> {
         self.source_as_of(&SourceTerm { id, merge: Merge::Last, initial: Value::Int(0), unwritten }, stamp, is_before)
     }
 
-    /// The times for which this wave may have changed what a lookup gives. They may overlap.
-    pub(super) fn each_move_behind(&self, lookup: SignalId, mut each: impl FnMut(Range<u64>)) {
+    /// Gives the times that `of_mapping` finds in a lookup's mapping, and those that `of_plan` finds in each plan while
+    /// that is the key's. They may overlap.
+    pub(super) fn each_time_behind<T: AsRef<[Range<u64>]>>(
+        &self,
+        lookup: SignalId,
+        of_mapping: impl Fn(&Price) -> Vec<Range<u64>>,
+        of_plan: impl Fn(&Price) -> T,
+        mut each: impl FnMut(Range<u64>),
+    ) {
         self.with_mapping(lookup, |mapping| {
-            mapping.remapped().into_iter().for_each(&mut each);
+            of_mapping(&mapping).into_iter().for_each(&mut each);
             let mut until_ms = u64::MAX;
             while let Some(last_ms) = until_ms.checked_sub(1) {
                 let Mapped { to, times, .. } = mapping.mapped(last_ms, Version::Present);
                 // An undated amount may come before a mapping of its own millisecond.
                 let end_ms = until_ms.saturating_add(1);
-                let moved = to.map(|to| self.with_plan(lookup, to, |plan| plan.moved()));
-                moved
-                    .iter()
-                    .flat_map(|it| it.iter())
-                    .for_each(|it| each(it.start.max(times.start)..it.end.min(end_ms)));
+                let found = to.map(|to| self.with_plan(lookup, to, |plan| of_plan(&plan)));
+                found.iter().flat_map(T::as_ref).for_each(|it| each(it.start.max(times.start)..it.end.min(end_ms)));
                 until_ms = times.start;
             }
         });

@@ -10,6 +10,7 @@ mod keyed;
 mod price;
 mod quarterly;
 mod record;
+mod remains;
 mod schedule;
 mod source;
 
@@ -20,7 +21,7 @@ pub(crate) use keyed::{KeyedFacts, KeyedSource, Mapped, NewestReadings};
 pub(crate) use price::{Price, UnitCost, Version};
 pub(crate) use record::Record;
 pub(crate) use schedule::Schedule;
-pub(crate) use source::unwritten_spell;
+pub(crate) use source::{bits_of, unwritten_spell};
 
 use super::piece::Arrival;
 use crate::{Error, Graph, SignalId, Spell, Value};

@@ -2,6 +2,7 @@
 
 use super::formula::{Barred, Formula, Operand, Unworked, barred};
 use super::keyed::{KeyedFacts, is_unmapped};
+use super::remains::Leaf;
 use super::schedule::{Basis, Schedule};
 use super::source::{KeyTerm, KeyTerms, SourceTerm, Undone, next_after};
 use super::{Quote, Record, Stamp, When};
@@ -202,11 +203,11 @@ impl<'a> Price<'a> {
     }
 
     fn shown(&self, basis: &Basis, stamp: Stamp, is_before: bool) -> Quote {
-        if basis.is_unlisted || basis.is_keyed {
+        if basis.is_unlisted || (basis.is_keyed && basis.remains.is_empty()) {
             return self.shown_for_key(basis, stamp, is_before);
         }
         let Some(record) = basis.recorded.and_then(|price| self.facts.record(price)) else {
-            return Quote::forgotten_but_for(&basis.errors.spells, stamp);
+            return Quote::forgotten_but_for(&basis.remains.spells, stamp);
         };
         let Some(last) = Stamp::from(self.arrival).before().filter(|_| is_before) else { return record.as_of(stamp) };
         let quote = record.as_of(stamp.min(last));
@@ -294,11 +295,11 @@ impl<'a> Price<'a> {
                 let until = until.unwrap_or(Stamp::NEVER).min(Stamp::start_of(times.end));
                 changed.extend(Some(from.max(Stamp::start_of(times.start))..until).filter(|it| !it.is_empty()));
             };
-            let sources = basis.formula.iter().flat_map(Formula::sources).map(|source| source.id);
             let keyed = basis.recorded.filter(|_| basis.is_keyed);
-            sources.chain(keyed).for_each(|source| self.each_change(source, &mut note));
-            for lookup in basis.formula.iter().flat_map(Formula::lookups) {
-                self.each_move_behind(lookup, |it| note(Stamp::start_of(it.start), Some(Stamp::start_of(it.end))));
+            basis.sources.iter().chain(&keyed).for_each(|&source| self.each_change(source, &mut note));
+            for &lookup in &basis.lookups {
+                let note = |it: Range<u64>| note(Stamp::start_of(it.start), Some(Stamp::start_of(it.end)));
+                self.each_time_behind(lookup, |mapping| mapping.remapped(), |plan| plan.moved(), note);
             }
             // A price that replaces another has its first value already, and only its record shows the step.
             let has_changed = |(price, record): (SignalId, &Record)| {
@@ -337,7 +338,8 @@ impl<'a> Price<'a> {
         let edited = self.edited_ms(false).map(Stamp::start_of).map(|from| from..from);
         let matters = |times: &Range<Stamp>| self.key.is_some() || !self.stays_an_error(times);
         let changed = joined(self.changed()).into_iter().filter(matters).chain(edited);
-        let doubted = self.doubted().map(|times| Stamp::start_of(times.start)..Stamp::start_of(times.end));
+        let doubted =
+            self.own_doubts().into_iter().map(|times| Stamp::start_of(times.start)..Stamp::start_of(times.end));
         let widen = |Range { start, end }: Range<Stamp>| {
             self.borrowing_from(start)..Stamp::start_of(end.time_ms + u64::from(end.wave > 0))
         };
@@ -374,15 +376,51 @@ impl<'a> Price<'a> {
         })
     }
 
-    /// The forgotten times that may have ended in an error, and so have taken a price that this wave has changed.
-    /// Their amounts make a bill unknown.
-    pub fn doubted(&self) -> impl Iterator<Item = Range<u64>> {
-        let has_any = self.schedule.all_bases().any(|basis| basis.errors.may_be_more);
-        let starts = has_any.then(|| joined(self.changed())).into_iter().flatten().map(|times| times.start);
-        // What has waited until this wave has taken nothing yet.
-        let lasts = starts.filter(|&it| it < self.arrival.into()).filter_map(|it| self.borrowing_from(it).before());
-        let stretches = lasts.map(|last| self.schedule.at(last.time_ms, false, false));
-        stretches.filter(|(basis, _)| basis.errors.may_be_more).map(|(_, times)| times)
+    /// The times whose price is forgotten, and may have changed in this wave. Their amounts make a bill unknown.
+    pub fn doubted(&self) -> Vec<Range<u64>> {
+        let mut doubted = self.own_doubts();
+        for (basis, times) in self.schedule.stretches() {
+            for &lookup in &basis.lookups {
+                let note = |it: Range<u64>| doubted.push(it.start.max(times.start)..it.end.min(times.end));
+                self.each_time_behind(lookup, |_| Vec::new(), |plan| plan.doubted(), note);
+            }
+        }
+        doubted.retain(|times| !times.is_empty());
+        doubted
+    }
+
+    /// A forgotten price changes with a part that is kept. If it may have ended in an error, it does so with the next too.
+    fn own_doubts(&self) -> Vec<Range<u64>> {
+        let mut doubted = Vec::new();
+        let changed = if self.schedule.is_ever_forgotten() { joined(self.changed()) } else { Vec::new() };
+        for changed in changed.into_iter().filter(|times| !self.stays_an_error(times)) {
+            let end_ms = changed.end.time_ms + u64::from(changed.end.wave > 0);
+            for (_, times) in self.schedule.stretches().filter(|(basis, _)| !basis.remains.is_empty()) {
+                let start = changed.start.max(Stamp::start_of(times.start));
+                if start.time_ms < end_ms.min(times.end) {
+                    doubted.push(self.borrowing_from(start).time_ms..end_ms.min(times.end));
+                }
+            }
+            // What has waited until this wave has taken nothing yet.
+            let mut start =
+                Some(changed.start).filter(|&it| it < self.arrival.into()).map(|it| self.borrowing_from(it));
+            while let Some(last) = start.and_then(Stamp::before)
+                && let (basis, times) = self.schedule.at(last.time_ms, false, false)
+                && basis.remains.may_have_failed(|leaf| self.value_of(leaf, last))
+            {
+                let first = self.borrowing_from(Stamp::start_of(times.start));
+                doubted.push(first.time_ms..times.end);
+                start = Some(first);
+            }
+        }
+        doubted
+    }
+
+    fn value_of(&self, leaf: &Leaf, stamp: Stamp) -> Option<Value> {
+        match leaf {
+            Leaf::Source(source) => self.source_as_of(source, stamp, false).value,
+            Leaf::Lookup(lookup) => self.looked_up(*lookup, When::at(stamp), Version::Present).value,
+        }
     }
 
     /// The start of the errors before this stamp, whose amounts have a later price.

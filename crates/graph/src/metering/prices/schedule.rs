@@ -1,8 +1,9 @@
 //! What a reader's price rests on at each time.
 
 use super::formula::{Formula, Operand};
+use super::remains::Remains;
 use crate::metering::{first_difference, step_at};
-use crate::{Dated, Errors, Graph, PriceForm, SignalId};
+use crate::{Dated, Graph, PriceForm, SignalId};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,8 +19,11 @@ pub(super) struct Basis {
     pub is_keyed: bool,
     /// It is a place that a lookup's list does not have.
     pub is_unlisted: bool,
-    /// Of a price that is forgotten.
-    pub errors: Errors,
+    /// Those that are kept of the signals that it rests on, with a formula or without.
+    pub sources: Vec<SignalId>,
+    pub lookups: Vec<SignalId>,
+    /// Empty unless it is forgotten.
+    pub remains: Remains,
 }
 
 /// Stands for the price in such a place.
@@ -80,6 +84,10 @@ impl Schedule {
         first.formula.is_none() && self.bases.iter().flatten().flatten().all(|(_, basis)| basis == first)
     }
 
+    pub fn is_ever_forgotten(&self) -> bool {
+        self.stretches().any(|(basis, _)| !basis.remains.is_empty())
+    }
+
     pub(super) fn is_ever_by_waves(&self) -> bool {
         self.stretches().any(|(basis, _)| basis.formula.is_none() && basis.recorded.is_some())
     }
@@ -131,11 +139,8 @@ impl Schedules {
     fn bases(&mut self, graph: &Graph, dated: Dated, prices: &[(u64, SignalId)]) -> Bases {
         let mut bases = Bases::new();
         for (&price, times) in prices.iter().map(|(from_ms, _)| step_at(prices, *from_ms)) {
-            let forms = if price == UNLISTED {
-                vec![(0, PriceForm::Forgotten(Errors::default()))]
-            } else {
-                dated.price_forms(price)
-            };
+            let forms =
+                if price == UNLISTED { vec![(0, PriceForm::Forgotten(Vec::new()))] } else { dated.price_forms(price) };
             let mut from_ms = times.start;
             while from_ms < times.end {
                 let (form, held) = step_at(&forms, from_ms);
@@ -156,9 +161,10 @@ impl Schedules {
         let is_recorded = *form == PriceForm::ByWaves || formula.as_ref().is_some_and(Formula::has_authors);
         let recorded = Some(price).filter(|price| is_recorded && price.index() < graph.len());
         let is_keyed = form.sources().chain(form.lookups()).chain(recorded).any(|id| graph.space(id).is_some());
-        let errors = if let PriceForm::Forgotten(errors) = form { errors.clone() } else { Errors::default() };
+        let remains = if formula.is_none() { Remains::new(graph, form.terms()) } else { Remains::default() };
+        let (sources, lookups) = (form.sources().collect(), form.lookups().collect());
         let (number, is_unlisted) = (self.basis_count, price == UNLISTED);
-        let basis = Arc::new(Basis { number, formula, recorded, is_keyed, is_unlisted, errors });
+        let basis = Arc::new(Basis { number, formula, recorded, is_keyed, is_unlisted, sources, lookups, remains });
         self.basis_count += 1;
         known.push((form.clone(), basis.clone()));
         basis

@@ -1,6 +1,8 @@
 //! A source's value as of any time, by its series as it is now or as it was before this wave.
 
 use super::{Quote, Stamp};
+use crate::graph::SourceSetup;
+use crate::metering::piece::Scalar;
 use crate::store::{Sample, Series};
 use crate::{Change, ExactSum, Merge, Number, SignalId, Spell, Value};
 use std::collections::BTreeMap;
@@ -36,6 +38,16 @@ pub(crate) fn unwritten_spell(series: &Series) -> Option<Spell> {
     let firsts = series.keys().filter_map(|key| series.since(key, 0).next());
     let Stamp { time_ms, wave } = firsts.map(|sample| stamp_of(&sample)).min().unwrap_or(Stamp::NEVER);
     (series.gap_ms() == 0 && series.keys().all(|key| series.whole_from_ms(key) == 0)).then_some((0, 0)..(time_ms, wave))
+}
+
+/// The [size](crate::Errors::bits) of a source as a price.
+pub(crate) fn bits_of(series: &Series, setup: &SourceSetup) -> u8 {
+    let size = |value: &Value| Scalar::of_value(value).map_or(0.0, |number| number.to_float().abs());
+    let of_key =
+        |key| series.floor(key).into_iter().chain(series.since(key, 0)).map(|it| size(&it.value)).fold(0.0, f64::max);
+    let join = |all: f64, own: f64| if setup.merge == Merge::Last { all.max(own) } else { all + own };
+    let largest = series.keys().map(of_key).fold(size(&setup.initial), join);
+    (u128::BITS - (largest as u128).leading_zeros()) as u8
 }
 
 impl Undone {

@@ -193,3 +193,27 @@ fn a_bill_is_unknown_if_a_removed_price_of_its_key_may_have_lacked() {
         assert!(bill.to_string().contains(shown), "{bill}");
     }
 }
+
+#[test]
+fn a_late_fact_of_what_is_left_of_a_price_makes_its_keys_unknown() {
+    for (price, is_keyed) in [("mixed", false), ("mixed", true), ("planned", false)] {
+        let spot = json!({"name": "spot", "initial": 2});
+        let mixed = json!({"name": "mixed", "kind": "max", "inputs": ["gone", "spot"]});
+        let [spot, mixed] = [spot, mixed].map(|it| if is_keyed { per("meter", it) } else { it });
+        let mut signals =
+            vec![spot, mixed, json!({"name": "gone", "initial": 3}), json!({"name": "next", "initial": 6})];
+        signals.extend(["use", "plan"].map(|name| per("meter", json!({"name": name}))));
+        signals.extend((!is_keyed).then(|| keyed("planned", "lookup", &["plan", "mixed"], json!(null))));
+        signals.push(keyed("bill", "bill", &[price, "use"], json!(null)));
+        let (mut rig, key) = (KeyedRig::new(&signals), if is_keyed { 7 } else { 0 });
+        rig.write("plan", 7, 0, Some(START - 3 * DAY)).write("spot", key, 2, Some(START - 3 * DAY));
+        rig.write("use", 7, 10, Some(START - DAY)).wave(START);
+        let rewire = json!({"rewire": [{"name": "mixed", "replace": {"gone": "next"}}]});
+        rig.edit(rewire, None, START + 1).unwrap().wave(START + 1);
+        rig.edit(json!({"remove": ["gone"]}), None, START + 5).unwrap().wave(START + 5);
+        rig.write("next", 0, 9, Some(START)).write("spot", key, 8, Some(START + 3));
+        assert_eq!(rig.wave(START + 6).json("bill"), json!({"7": 30}), "{price} {is_keyed}");
+        let bill = rig.write("spot", key, 5, Some(START - 2 * DAY)).wave(START + 7).json("bill");
+        assert!(bill.to_string().contains("unknown"), "{price} {is_keyed}: {bill}");
+    }
+}
