@@ -55,24 +55,24 @@ Each row is a test. All claims hold with the rule, and one breaks `--without` it
 | | | `gone-excused` | the change waits for ever for a dead member |
 | `--members 4 -k 3,2 --changes 0:1` | 7,255 | `width` | all three that stay hold it, and three are needed |
 | | | `old-code` | the old code decays while the new one is not yet saved |
-| `catalog` | 123,307 | `saved`, `logged-expiry` | history that one leader let go is offered again by the next |
+| `catalog` | 134,904 | `saved`, `logged-expiry` | history that one leader let go is offered again by the next |
 | | | `history` | an older checkpoint on offer loses its pages |
 | | | `horizon`, `pending` | a stripe under way is deleted, and then named |
 | | | `fresh-names`, `own-stripes` | a stripe that was condemned is named after all |
 | | | `earlier-terms` | a lost leader's stripes stay for ever |
 
-Larger searches, all safe:
+Larger searches, all safe. Those with † were not run again after the two changes of the rule that are [told below](#where-it-departs-from-the-design):
 
 | bounds | states |
 |---|---|
-| `stripes --members 9 -k 3` | 413,647 |
-| `stripes --members 9 -k 5` | 159,687 |
-| `stripes --members 5 -k 2 --changes 2:0,0:2` | 2,452,637 |
+| `stripes --members 9 -k 3` † | 413,647 |
+| `stripes --members 9 -k 5` † | 159,687 |
+| `stripes --members 5 -k 2 --changes 2:0,0:2` † | 2,452,637 |
 | `stripes --members 5 -k 2 --changes 1:1,1:1` | 736,950 |
 | `stripes --members 7 -k 3 --changes 0:1,0:1,2:0` | 1,473,650 |
-| `stripes --members 1 -k 1,2 --changes 2:0,2:0,0:2` | 6,342,441 |
-| `catalog --stripes 3 --checkpoints 3` | 1,616,991 |
-| `catalog --checkpoints 5 --elections 3` | 21,336,197 |
+| `stripes --members 1 -k 1,2 --changes 2:0,2:0,0:2` † | 6,342,441 |
+| `catalog --stripes 3 --checkpoints 3` | 1,869,107 |
+| `catalog --checkpoints 5 --elections 3` † | 21,336,197 |
 
 Two were stopped after four minutes, with nothing found: seven nodes that shrink to three with a second code, and three that grow to seven with one.
 
@@ -180,6 +180,9 @@ On 150 simulated nodes, wiping 8 moved nothing, and further wipes set off the re
 
 The wipe wrote just that node's share of the stripes. All else is the hot state, which hardly grows with the days. So the disks hold *more* at rest: the log still had 247 MB, though the hot state takes 66 MB of it. It goes a segment
 and a renewal at a time, and an idle cluster renews nothing. Without the rest of the log, a reading takes 8.0 bytes with the runners' copies, and 4.7 without.
+
+Two runs of a client that checks every bill, 2,000 meters for 40 days on five real nodes, had replicas wiped throughout, each as soon as `can_lose` allowed. That was 35 and 41 disks, with about 70 stripes, and every value was right.
+When we deleted `cold` on four of five running nodes, the status named 15 lost stripes after 0.6 s. The runners wrote them again from their own pages, and `can_lose` was 2 after 1.5 s.
 
 ## Left
 - Nothing larger than this has run on real disks. The leader's work for 110,000 stripes is arithmetic: a pass over them for each checkpoint and, at most every 0.2 s, for each change of a listing.
