@@ -300,6 +300,7 @@ impl Books {
         self.touched.sort();
         let sources = &self.touched[..self.touched.partition_point(|&id| graph.is_source(id))];
         for_each_of(&mut self.facts.written, sources, |place, written| {
+            written.has_skewed_reading |= written.has_new_reading && now.date_ms != now.time_ms;
             written.end_wave(limits_of(graph, sources[place]).1, now.date_ms)
         });
         for id in self.touched.drain(..) {

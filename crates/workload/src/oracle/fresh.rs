@@ -48,8 +48,8 @@ impl Freshness {
         for (input, id) in view.inputs().iter().enumerate() {
             let metering = facts.definitions[id.index()].form.newest().metering();
             for &leaf in if metering.is_some() { view.graph.inputs(*id) } else { std::slice::from_ref(id) } {
-                let written =
-                    Some(&facts.written[leaf.index()]).filter(|it| view.graph.is_source(leaf) && !it.has_straggler)?;
+                let written = &facts.written[leaf.index()];
+                (view.graph.is_source(leaf) && !written.has_straggler && !written.has_skewed_reading).then_some(())?;
                 for (&key, meter) in &written.meters {
                     let mut counting = meter.entries.items().iter().filter(|entry| entry.counts);
                     let Some(last) = counting.clone().next_back() else { continue };

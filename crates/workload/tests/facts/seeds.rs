@@ -50,3 +50,8 @@ fn an_edit_is_right_or_refused_while_the_clocks_are_behind() {
 fn an_amount_follows_the_price_that_it_took_though_its_own_empty_source_is_removed() {
     agree(&[4_000_520]);
 }
+
+#[test]
+fn a_reading_ages_by_wave_time_for_a_reader_that_is_added_later() {
+    agree(&[3_025_733]);
+}

@@ -58,6 +58,8 @@ pub struct Updates {
     pub kept_from_ms: u64,
     /// A dated update has come after a cluster may have let go of a later one without identity.
     pub has_straggler: bool,
+    /// A reading has begun to count while the clocks differed from wave time.
+    pub has_skewed_reading: bool,
     /// How many it has set aside as too far ahead or forgotten.
     pub set_aside: u64,
     pub has_intervals: bool,
