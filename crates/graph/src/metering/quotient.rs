@@ -37,12 +37,14 @@ pub(crate) struct Quotient {
 #[serde(default)]
 struct Division {
     offset: i64,
+    /// Of the inputs.
+    start: i64,
     divisor: i64,
 }
 
 impl Default for Division {
     fn default() -> Self {
-        Self { offset: 0, divisor: 1 }
+        Self { offset: 0, start: 0, divisor: 1 }
     }
 }
 
@@ -275,6 +277,7 @@ impl Divisions {
 impl Division {
     fn with_offset(self, mut numerator: IntSum) -> IntSum {
         numerator.add(self.offset);
+        numerator.add(self.start);
         numerator
     }
 }

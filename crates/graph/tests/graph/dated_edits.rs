@@ -214,6 +214,20 @@ fn amounts_follow_the_price_that_they_took_though_the_one_that_lacked_is_gone() 
     }
 }
 
+#[test]
+fn growth_with_a_divisor_is_that_of_the_value_whatever_its_inputs_began_with() {
+    let mut rig = rig_of(&[
+        json!({"name": "events", "merge": "sum", "initial": 2}),
+        reactor("inner", "linear", &["events"], json!({"weights": [1], "offset": 3})),
+        plain("all", "sum", &["inner"]),
+        reactor("tens", "linear", &["all"], json!({"weights": [1], "divisor": 10})),
+        daily("today", "so_far", "tens"),
+    ]);
+    assert_eq!(rig.send("events", &[(1, 5)], 2).numbers(["tens", "today"]), [1.0; 2]);
+    rig.change(json!({"retune": [{"name": "inner", "params": {"offset": 9}}]}), None, 3);
+    assert_eq!(rig.send("events", &[(4, 4)], 5).numbers(["tens", "today"]), [2.0; 2]);
+}
+
 /// The bill has had `mixed` until hour 4, and then `next`. One of the sources of `mixed` is gone.
 fn with_half_a_price(mixed: &[Json], gone: i64, spot: i64) -> Rig {
     let gone_source = json!({"name": "gone", "starts_empty": true});

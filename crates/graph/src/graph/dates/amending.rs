@@ -90,6 +90,8 @@ impl<'a> Amending<'a> {
                         (old.shape(was), old.params(was), old.is_total(was))
                             == (new.shape(id), new.params(id), new.is_total(id))
                             && self.has_the_same_inputs(id, was)
+                            && (new.setup(id).kind.traits.divisor.is_none()
+                                || old.start_of_inputs(was) == new.start_of_inputs(id))
                     }
                 }
         })

@@ -34,7 +34,7 @@ pub(crate) struct Seat {
 /// The params by which a reactor counts amounts.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Measure {
-    /// A JSON object.
+    /// A JSON object. Beside the dated params, it has the [start of the inputs](Graph::start_of_inputs).
     pub params: Arc<str>,
     pub tracking: Option<Tracking>,
 }
@@ -182,6 +182,8 @@ impl Graph {
         let (names, tracking) = (setup.kind.traits.dated_params, setup.recipe.tracking());
         let all = if names.is_empty() { Json::Null } else { setup.params_json() };
         let dated = names.iter().filter_map(|&name| Some((name.to_owned(), all.get(name)?.clone())));
+        let start = setup.kind.traits.divisor.map(|_| self.start_of_inputs(reactor)).filter(|&start| start != 0);
+        let dated = dated.chain(start.map(|start| ("start".to_owned(), start.into())));
         Measure { params: Json::Object(dated.collect()).to_string().into(), tracking }
     }
 

@@ -9,6 +9,7 @@ mod forms;
 mod needs;
 mod restating;
 mod shown;
+pub(crate) mod starts;
 pub(crate) mod steps;
 mod wires;
 
@@ -107,6 +108,8 @@ pub(crate) struct Dates {
     /// By [`Era`], but for the first.
     outcomes: [OnceLock<Amended>; 3],
     may_restate_the_past: OnceLock<bool>,
+    /// Those that are not 0.
+    starts: OnceLock<BTreeMap<SignalId, i64>>,
 }
 
 struct Amended {

@@ -15,6 +15,8 @@ pub struct Definition {
     pub is_total: bool,
     pub has_increments: bool,
     pub is_float: bool,
+    /// What a running total of ints shows before any amount, by the latest graph.
+    pub start: Number,
     /// Some reactor has lost it as an input.
     pub was_lost: bool,
     /// At the latest edit, a cluster took it for used since it may lack some of its amounts.
@@ -106,7 +108,7 @@ impl Form {
 
     pub fn offset_and_divisor(&self) -> (Number, Number) {
         match &self.rule {
-            Rule::Stateless(Stateless::Linear(line)) => (line.offset, line.divisor),
+            Rule::Stateless(Stateless::Linear(line)) => (line.offset + line.start, line.divisor),
             _ => (Number::ZERO, Number::ONE),
         }
     }

@@ -7,7 +7,7 @@ use super::time::{Onset, Steps};
 use crate::oracle::number::Number;
 use crate::oracle::{is_float, params, standard_kind};
 use std::collections::BTreeMap;
-use wavefront_graph::{Graph, Merge, SignalId};
+use wavefront_graph::{Graph, Merge, SignalId, Value};
 
 const ONCE: &[Number] = &[Number::ONE];
 
@@ -54,6 +54,7 @@ impl Facts {
             }
             old.listings.retain(|_| old.role == new.role);
             (old.role, old.is_total, old.has_increments) = (new.role, new.is_total, new.has_increments);
+            old.start = new.start;
         }
         self.rewire(graph, id, &form, date);
     }
@@ -71,7 +72,19 @@ impl Facts {
             "so_far" | "close" => Role::Follows,
             _ => Role::Other,
         };
-        let params = params(graph, id);
+        let (mut params, fitting) = (params(graph, id), |it: Number| it.to_value().and_then(|it| Number::of(&it)));
+        let starts = || meters.iter().map(|it| Some(self.definitions[it.index()].start));
+        let stateless = Stateless::new(kind, &params, false).filter(|_| role == Role::Relays && !is_float);
+        if let Some(Stateless::Linear(line)) = &stateless {
+            let weighed: Number = starts().flatten().zip(&line.weights).map(|(start, &weight)| start * weight).sum();
+            if let Some(Value::Int(start)) = weighed.to_value().filter(|_| !weighed.is_zero()) {
+                params["start"] = start.into();
+            }
+        }
+        let start = match role {
+            Role::Source(Merge::Sum) => Number::of(graph.initial(id)),
+            _ => stateless.and_then(|it| fitting(it.of(starts())?)),
+        };
         let rule = match graph.is_source(id) {
             true => Rule::Source { initial: graph.initial(id).clone(), starts_empty: graph.options(id).starts_empty },
             false => Rule::new(kind, &params, is_float),
@@ -82,6 +95,7 @@ impl Facts {
             has_increments: matches!(rule, Rule::Meters(_))
                 || (role == Role::Relays && all(|input| input.has_increments)),
             is_float,
+            start: start.unwrap_or_default(),
             form: Steps::new(Form { params, inputs: graph.inputs(id).to_vec(), rule, is_float }),
             price: has_price.then(|| Steps::new(graph.inputs(id)[0])),
             ..Definition::default()

@@ -17,6 +17,8 @@ pub enum Stateless {
 pub struct Line {
     pub weights: Vec<Number>,
     pub offset: Number,
+    /// Of the inputs, weighed. It is in their values, but in none of their amounts.
+    pub start: Number,
     pub divisor: Number,
 }
 
@@ -32,6 +34,7 @@ impl Stateless {
             "linear" => Self::Linear(Box::new(Line {
                 weights: params["weights"].as_array()?.iter().map(number).collect::<Option<_>>()?,
                 offset: number(params.get("offset").unwrap_or(&0.into()))?,
+                start: number(params.get("start").unwrap_or(&0.into()))?,
                 divisor: number(params.get("divisor").unwrap_or(&1.into()))?,
             })),
             _ => return None,

@@ -1,0 +1,56 @@
+//! What running totals of ints show before any amount. To a reader with a divisor, that counts like its own offset.
+
+use crate::{ExactSum, Graph, IntSum, SignalId, Sort, Value};
+use serde::Deserialize;
+use std::collections::BTreeMap;
+
+/// A kind that relays amounts, as a function of its inputs. An input without a weight counts once.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(crate) struct Line {
+    weights: Vec<i64>,
+    offset: i64,
+    divisor: Option<i64>,
+}
+
+impl Line {
+    pub fn of(graph: &Graph, reactor: SignalId) -> Self {
+        graph.read_params(graph.params(reactor)).unwrap_or_default()
+    }
+
+    pub fn weighed(&self, values: impl Iterator<Item = i64>) -> IntSum {
+        let (mut sum, weights) = (IntSum::default(), self.weights.iter().copied().chain(std::iter::repeat(1)));
+        weights.zip(values).for_each(|(weight, value)| sum.add_product(weight, value));
+        sum
+    }
+}
+
+impl Graph {
+    /// The weighed sum of what its inputs show before any amount, if it is a total of ints that can have a divisor.
+    pub(crate) fn start_of_inputs(&self, id: SignalId) -> i64 {
+        self.dates.starts.get_or_init(|| self.find_starts()).get(&id).copied().unwrap_or(0)
+    }
+
+    fn find_starts(&self) -> BTreeMap<SignalId, i64> {
+        let (mut own, mut of_inputs, mut lines) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+        for id in self.ids().take(self.source_count()).filter(|&id| self.is_total(id)) {
+            if let Value::Int(initial @ (..0 | 1..)) = *self.initial(id) {
+                own.insert(id, initial);
+            }
+        }
+        let mut ids = self.ids().skip(self.source_count());
+        self.each_reactor(|setup, inputs| {
+            let (id, kind) = (ids.next().expect("each has an id"), &self.setups[setup].kind);
+            let relays = kind.traits.sort == Sort::Relaying && kind.output == <i64 as crate::Data>::TYPE;
+            if relays && self.is_total(id) && !self.gathers(id) {
+                let line = lines.entry(setup).or_insert_with(|| Line::of(self, id));
+                let mut sum = line.weighed(inputs.iter().map(|input| own.get(input).copied().unwrap_or(0)));
+                let entry = |start: crate::Result<i64>| start.ok().filter(|&it| it != 0).map(|it| (id, it));
+                of_inputs.extend(entry(sum.get()).filter(|_| kind.traits.divisor.is_some()));
+                sum.add(line.offset);
+                own.extend(entry(sum.divided_by(line.divisor.unwrap_or(1))));
+            }
+        });
+        of_inputs
+    }
+}

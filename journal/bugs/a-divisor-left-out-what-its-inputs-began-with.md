@@ -1,0 +1,16 @@
+# A divisor left out what its inputs began with
+
+**Found by** comparing an upgraded graph with one that always had the present rules.
+
+**How it showed.** A `linear` divided a `sum` source with `initial = 5` by 10. An event of 5 took its value from 0 to 1, and its `so_far` stayed 0.
+
+**Cause.** It rounded the sum of its inputs' amounts. Their `initial`s and offsets are in their values, but are no amounts. The oracle had the same gap, so no seed showed it.
+
+**Fix.** The graph works out what each running total of ints shows before any amount. The weighed sum of that over a `linear`'s inputs is one more of its dated params.
+So an edit anywhere behind it that changes the sum has a date, and is restated and judged like a change of its offset.
+
+**What lost.** To work the sum out for each time from the dated wiring needs no param. But an `initial` has no date, and a removed input leaves no wire, so either edit would round the past anew.
+
+**Not covered.** What a `group_sum`, a `pick` or a user's kind shows before any amount is taken as 0.
+
+**Test.** `growth_with_a_divisor_is_that_of_the_value_whatever_its_inputs_began_with`.
