@@ -9,6 +9,9 @@ use rand::Rng;
 use wavefront_core::{Refusal, Reply, RequestId};
 use wavefront_graph::{Update, Value};
 
+/// The refusals of an edit without a date that end as the clocks go on.
+const TOO_EARLY: [&str; 3] = ["have been set back", "lies ahead of the clocks", "has been removed: make it from"];
+
 const TURN: Micros = 100 * MILLISECOND;
 const PATIENCE: Micros = 4 * SECOND;
 
@@ -123,7 +126,7 @@ impl Clients<'_> {
             }
             // It is tried again until the clocks have caught up.
             (Step::Apply { .. }, Reply::Refused(Refusal::Invalid(cause)))
-                if cause.contains("have been set back") || cause.contains("lies ahead of the clocks") => {}
+                if TOO_EARLY.iter().any(|it| cause.contains(it)) => {}
             (Step::Apply { .. }, _) => {
                 let message = format!("n{node} answered change {} with \"{response}\"", operator.applied + 1);
                 env.stage.violate(Promise::Running, message);
