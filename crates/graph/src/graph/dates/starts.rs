@@ -34,7 +34,9 @@ impl Graph {
     fn find_starts(&self) -> BTreeMap<SignalId, i64> {
         let (mut own, mut of_inputs, mut lines) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for id in self.ids().take(self.source_count()).filter(|&id| self.is_total(id)) {
-            if let Value::Int(initial @ (..0 | 1..)) = *self.initial(id) {
+            if let Value::Int(initial) = *self.initial(id)
+                && initial != 0
+            {
                 own.insert(id, initial);
             }
         }
