@@ -33,6 +33,7 @@ The third row's parts were not timed apart. By the profiles, the long rises are 
 ## What failed
 - We expected the log to halve the cost of a write. It gained a third for series of 24 and nothing for 96: a day still comes in two or three runs, which are merged once more.
 - The first version of the long rises gained nothing. Such a rise travels as a run of one step, and only pieces were looked at.
+- The first log had an entry for each reading and each change of a head. A source of one meter then saved 610 bytes for a reading, and not under 280. Regular readings in a row now share an entry, and heads stay in their table.
 - On paper: keeping a key's open data in its row. Each save would then write every row of a page, which for a plain source with millions of keys is 80 MB a checkpoint.
 - On paper: a search by interpolation in the sorted pages. It would have saved two misses of nine.
 

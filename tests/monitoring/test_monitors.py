@@ -74,7 +74,8 @@ def test_json_logs_hold_only_json_even_for_a_failure(tmp_path: Path) -> None:
     with cluster(tmp_path, 1, SMALL) as [node]:
         command = [*node.command, "--log-format", "json"]
         twin = subprocess.run(command, capture_output=True, text=True, check=False)
-    [failure] = map(json.loads, twin.stderr.splitlines())
+    [waiting, failure] = map(json.loads, twin.stderr.splitlines())
+    assert "is taken" in waiting["message"]
     assert (twin.returncode, failure["level"], failure["event"]) == (1, "ERROR", "failed")
     assert "in use by another node" in failure["message"]
     with running(*command, stderr=subprocess.PIPE) as again:

@@ -1,4 +1,5 @@
 //! A row for each key of one part, held ready for use.
+#![expect(clippy::disallowed_types, reason = "the lock holds only a cache of what was saved")]
 
 use crate::Chunk;
 use crate::chunk::{chunk_bytes, unscoped};

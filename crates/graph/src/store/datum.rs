@@ -94,6 +94,13 @@ impl Datum {
         if let Some(Value::Int(int)) = self.value { Some(int) } else { None }
     }
 
+    /// Whether the two are ints that differ in nothing else but their times.
+    #[inline]
+    pub fn joins(&self, other: &Self) -> bool {
+        let sort = |it: &Self| (it.key, it.span_ms, it.tag, it.count, it.number, it.known_by, it.int().is_some());
+        sort(self) == sort(other) && self.known_by == KnownBy::Span && self.int().is_some()
+    }
+
     #[inline]
     pub fn until_ms(&self) -> Option<u64> {
         (self.span_ms > 0 && self.known_by != KnownBy::Arrival).then(|| self.time_ms.saturating_add(self.span_ms))

@@ -2,7 +2,7 @@
 
 use super::buckets::{Buckets, unexpired};
 use super::datum::{Datum, Direction, Place};
-use super::open::{Heads, OpenLog};
+use super::open::{Heads, OpenLog, Origin};
 use super::run::Extent;
 use super::stretch::{self, Stretch, batch_len_max};
 use crate::{Result, Table, Value};
@@ -69,14 +69,13 @@ impl KeyHead {
         self.newest_ms
     }
 
-    /// Takes so many new data that are like the first, and gives its newest time.
-    pub(super) fn add(&mut self, first: &Datum, last_ms: u64, len: usize) -> u64 {
+    /// Takes so many new data that are like the first.
+    pub(super) fn add(&mut self, first: &Datum, last_ms: u64, len: usize) {
         let end_ms = self.end_ms().max(first.end_ms().saturating_add(last_ms - first.time_ms));
         self.oldest_ms = if self.len == 0 { first.time_ms } else { self.oldest_ms.min(first.time_ms) };
         (self.newest_ms, self.len) = (self.newest_ms.max(last_ms), self.len + len as u64);
         self.overhang_ms = (end_ms - self.newest_ms).saturating_sub(1);
         self.span_ms_max = self.span_ms_max.max(first.until_ms().map_or(0, |_| first.span_ms));
-        self.newest_ms
     }
 }
 
@@ -103,7 +102,7 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
 
     #[inline]
     pub fn head(&self, key: u64) -> KeyHead {
-        self.open.head(key, &self.heads).or_else(|| self.heads.get(key)).unwrap_or_default()
+        self.open.head(key, &self.heads).or_else(|| Some(self.heads.get(key)?.0)).unwrap_or_default()
     }
 
     pub fn len(&self, key: Option<u64>) -> u64 {
@@ -113,7 +112,8 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     /// In order of key.
     pub fn heads(&self) -> impl Iterator<Item = (u64, KeyHead)> {
         let open = self.open.heads(&self.heads).into_iter();
-        open.merge_join_by(self.heads.iter(), |open, sealed| open.0.cmp(&sealed.0)).map(EitherOrBoth::into_left)
+        open.merge_join_by(self.heads.iter().map(|(key, (head, _))| (key, head)), |open, sealed| open.0.cmp(&sealed.0))
+            .map(EitherOrBoth::into_left)
     }
 
     pub fn floor(&self, key: u64) -> Option<Datum> {
@@ -177,15 +177,20 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     pub fn insert(&mut self, datum: Datum) {
         match self.expired.is_some() && datum.time_ms < self.head(datum.key).first_ms {
             true => self.lose(datum.time_ms..datum.end_ms()),
-            false => self.insert_column(datum, 0, &[]),
+            false => self.add(datum, 0, &[], Origin::Lone),
         }
     }
 
     /// Adds an int, and a like one a step later for each of `more`. The key still takes those times, and has nothing among them.
     #[inline]
     pub fn insert_column(&mut self, first: Datum, step_ms: u64, more: &[i64]) {
+        self.add(first, step_ms, more, Origin::Column);
+    }
+
+    #[inline]
+    fn add(&mut self, first: Datum, step_ms: u64, more: &[i64], origin: Origin) {
         let key = first.key;
-        let head = self.open.push(first, step_ms, more, true, &self.heads);
+        let head = self.open.push(first, step_ms, more, origin, &self.heads);
         self.grown.pop_if(|(last, _)| *last == key);
         self.grown.push((key, head.len));
         self.len += 1 + more.len() as u64;
@@ -194,12 +199,12 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
 
     /// Takes the place of a datum that it has.
     pub fn replace(&mut self, datum: Datum) {
-        self.open.push(datum, 0, &[], false, &self.heads);
+        self.open.push(datum, 0, &[], Origin::Replacement, &self.heads);
         self.seal_if_full();
     }
 
     fn set_head(&mut self, key: u64, head: KeyHead) {
-        self.open.set_head(key, head, &self.heads);
+        self.open.set_head(key, head, &mut self.heads);
     }
 
     #[inline]
@@ -222,11 +227,11 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         let Self { heads, open, sealed, len, expired, .. } = self;
         let data = open.drain(heads);
         let has_expired = expired.is_some();
-        let first_ms = |key| if has_expired { heads.get(key).map_or(0, |head| head.first_ms) } else { 0 };
+        let first_ms = |key| if has_expired { heads.get(key).map_or(0, |(head, _)| head.first_ms) } else { 0 };
         sealed.add(unexpired(data, &first_ms), &first_ms);
         // Going through all heads is paid for by as many data that have expired.
         if let Some(expired) = expired.as_mut().filter(|it| it.unswept >= heads.len() as u64) {
-            let oldest_ms = heads.iter().filter(|(_, head)| head.len > 0).map(|(_, head)| head.oldest_ms).min();
+            let oldest_ms = heads.iter().filter_map(|(_, (head, _))| (head.len > 0).then_some(head.oldest_ms)).min();
             sealed.drop_before(oldest_ms.unwrap_or(u64::MAX));
             sealed.sweep(*len, &first_ms);
             expired.unswept = 0;
@@ -309,7 +314,7 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         new.expired = self.expired.as_ref().map(|_| Box::new(Expired { lost: self.lost(), ..Expired::default() }));
         for (key, head) in self.heads() {
             let KeyHead { first_ms, expired_overhang_ms, .. } = head;
-            new.heads.insert(key, KeyHead { first_ms, expired_overhang_ms, ..KeyHead::default() });
+            new.set_head(key, KeyHead { first_ms, expired_overhang_ms, ..KeyHead::default() });
             self.floor(key).map(converted).transpose()?.flatten().into_iter().for_each(|it| new.begin_after(it));
             for datum in self.range((key, head), 0..=u64::MAX, Direction::Rising) {
                 converted(datum)?.filter(|it| new.get(it.place()).is_none()).into_iter().for_each(|it| new.insert(it));

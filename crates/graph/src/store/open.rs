@@ -6,7 +6,7 @@
 use super::datum::{Datum, Direction, Place};
 use super::keyed::KeyHead;
 use super::run::Extent;
-use super::stretch::{self, Stretch};
+use super::stretch::{self, Stretch, batch_len_max};
 use crate::append::append;
 use crate::chunk::chunk_bytes;
 use crate::{Chunk, Table};
@@ -19,8 +19,8 @@ use std::sync::OnceLock;
 const BLOCK_PART: usize = 16;
 const WRITTEN: &str = "a chunk is known by its hash, so it has the entries that were written";
 
-/// The heads as they were when the log began.
-pub(super) type Heads = Table<u64, KeyHead>;
+/// Each head as it was last set, with how many of the log's data it has taken.
+pub(super) type Heads = Table<u64, (KeyHead, usize)>;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct OpenLog {
@@ -31,11 +31,27 @@ pub(super) struct OpenLog {
     index: OnceLock<Box<Index>>,
 }
 
-/// Stored. An entry with several data is followed by the difference of each further int from the one before.
+/// Stored. It is followed by the difference of each further int from the one before.
 #[derive(Serialize, Deserialize)]
-enum Entry {
-    Data { first: Datum, step_ms: u64, len: usize, is_new: bool },
-    Head(u64, KeyHead),
+struct Entry {
+    first: Datum,
+    step_ms: u64,
+    len: usize,
+    origin: Origin,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Origin {
+    /// New data that came one by one, or together.
+    Lone,
+    Column,
+    Replacement,
+}
+
+impl Entry {
+    fn last_ms(&self) -> u64 {
+        self.first.time_ms + (self.len as u64 - 1) * self.step_ms
+    }
 }
 
 #[derive(Clone, Default)]
@@ -52,10 +68,12 @@ pub(super) struct Index {
 #[derive(Clone, Copy)]
 struct Tip {
     head: KeyHead,
+    /// As in [`Heads`].
+    taken: u32,
     last: u32,
 }
 
-/// One entry with data.
+/// One entry.
 #[derive(Clone, Copy)]
 struct Link {
     /// No datum of its key up to this entry is later.
@@ -76,25 +94,29 @@ impl Index {
         self.links.len()
     }
 
+    /// Takes the log's last entry, of which it has had so many data already. Gives the key's head.
     #[inline]
-    fn tip(&mut self, key: u64, heads: &Heads) -> &mut Tip {
-        self.tips.entry(key).or_insert_with(|| Tip { head: heads.get(key).unwrap_or_default(), last: NONE })
-    }
-
-    /// Gives the key's head.
-    #[inline]
-    fn link(&mut self, (first, step_ms, len): (&Datum, u64, usize), is_new: bool, at: usize, heads: &Heads) -> KeyHead {
-        let (number, last_ms) = (self.links.len() as u32, first.time_ms + (len as u64 - 1) * step_ms);
-        let tip = self.tip(first.key, heads);
-        let reach_ms = if is_new { tip.head.add(first, last_ms, len) } else { tip.head.newest_ms() };
-        let (before, head) = (std::mem::replace(&mut tip.last, number), tip.head);
+    fn link(&mut self, entry: &Entry, had: usize, position: usize, heads: &Heads) -> KeyHead {
+        let (Entry { first, step_ms, len, origin }, last_ms) = (entry, entry.last_ms());
+        let tip = self.tips.entry(first.key).or_insert_with(|| {
+            let (head, taken) = heads.get(first.key).unwrap_or_default();
+            Tip { head, taken: taken as u32, last: NONE }
+        });
+        let counted = had + (tip.taken as usize).saturating_sub(self.len);
+        if *origin != Origin::Replacement && counted < *len {
+            let time_ms = first.time_ms + counted as u64 * step_ms;
+            tip.head.add(&Datum { time_ms, value: None, ..*first }, last_ms, len - counted);
+        }
+        let (before, head) = (if had > 0 { self.links.pop().map_or(NONE, |it| it.before) } else { tip.last }, tip.head);
+        tip.last = self.links.len() as u32;
         // That spares looking at the link before, which is seldom in the cache.
-        let reach_ms = match reach_ms == last_ms {
+        let reach_ms = match head.newest_ms() == last_ms {
             true => last_ms,
             false => self.links.get(before as usize).map_or(0, |link| link.reach_ms).max(last_ms),
         };
-        self.links.push(Link { reach_ms, position: at.try_into().expect("a log is sealed long before"), before });
-        (self.len, self.lone_count) = (self.len + len, self.lone_count + usize::from(step_ms == 0));
+        self.links.push(Link { reach_ms, position: position.try_into().expect("it is sealed long before"), before });
+        self.len += len - had;
+        self.lone_count += if *origin == Origin::Column { 0 } else { len - had };
         head
     }
 
@@ -110,18 +132,19 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> T {
     item
 }
 
-/// Goes past one entry. `None` unless it can be read.
-fn skip_entry(bytes: &mut &[u8]) -> Option<Entry> {
-    let (entry, mut rest) = postcard::take_from_bytes(bytes).ok()?;
-    if let Entry::Data { ref first, step_ms, len, .. } = entry {
-        (len as u64).checked_sub(1)?.checked_mul(step_ms)?.checked_add(first.time_ms)?;
-        (len == 1 || (first.int().is_some() && step_ms > 0)).then_some(())?;
-        for _ in 1..len {
-            rest = postcard::take_from_bytes::<i64>(rest).ok()?.1;
-        }
+/// Goes past one entry, and gives it with its last int. `None` unless it can be read.
+fn skip_entry(bytes: &mut &[u8]) -> Option<(Entry, i64)> {
+    let (entry, mut rest) = postcard::take_from_bytes::<Entry>(bytes).ok()?;
+    let Entry { ref first, step_ms, len, .. } = entry;
+    (len as u64).checked_sub(1)?.checked_mul(step_ms)?.checked_add(first.time_ms)?;
+    (len == 1 || (first.int().is_some() && step_ms > 0)).then_some(())?;
+    let mut int = first.int().unwrap_or(0);
+    for _ in 1..len {
+        let (difference, next) = postcard::take_from_bytes(rest).ok()?;
+        (int, rest) = (int.wrapping_add(difference), next);
     }
     *bytes = rest;
-    Some(entry)
+    Some((entry, int))
 }
 
 fn take_tail<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
@@ -131,6 +154,20 @@ fn take_tail<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::E
         skip_entry(&mut rest).ok_or_else(|| D::Error::custom("a series' open data are malformed"))?;
     }
     Ok(tail)
+}
+
+/// Adds a datum to the last entry, which begins `at` this place, if it goes on regularly from there. A source of one
+/// meter then saves a few bytes for each open reading.
+fn lengthen(tail: &mut Vec<u8>, at: usize, next: &Datum) -> Option<Entry> {
+    let (mut entry, differences) = postcard::take_from_bytes::<Entry>(&tail[at..]).expect(WRITTEN);
+    let step_ms = next.time_ms.saturating_sub(entry.last_ms());
+    let is_regular = step_ms > 0 && (entry.len == 1 || entry.step_ms == step_ms) && entry.len < batch_len_max();
+    let int = next.int().filter(|_| is_regular && entry.origin == Origin::Lone && entry.first.joins(next))?;
+    let (end, (_, last)) = (tail.len() - differences.len(), skip_entry(&mut &tail[at..]).expect(WRITTEN));
+    (entry.step_ms, entry.len) = (step_ms, entry.len + 1);
+    tail.splice(at..end, postcard::to_stdvec(&entry).expect("numbers encode"));
+    append(tail, &int.wrapping_sub(last)).expect("numbers encode");
+    Some(entry)
 }
 
 impl OpenLog {
@@ -156,12 +193,7 @@ impl OpenLog {
             index.ends.push(end);
             while !bytes.is_empty() {
                 let position = end - bytes.len();
-                match skip_entry(&mut bytes).expect(WRITTEN) {
-                    Entry::Head(key, head) => index.tip(key, heads).head = head,
-                    Entry::Data { first, step_ms, len, is_new } => {
-                        index.link((&first, step_ms, len), is_new, position, heads);
-                    }
-                }
+                index.link(&skip_entry(&mut bytes).expect(WRITTEN).0, 0, position, heads);
             }
         }
         index.ends.pop();
@@ -182,40 +214,39 @@ impl OpenLog {
         all
     }
 
-    #[inline]
-    fn append<T>(&mut self, heads: &Heads, write: impl FnOnce(&mut Index, &mut Vec<u8>, usize) -> T) -> T {
-        self.index(heads);
-        let index = self.index.get_mut().expect("it has just been read");
-        let start = index.ends.last().copied().unwrap_or(0);
-        let position = start + self.tail.len();
-        let outcome = write(index, &mut self.tail, position);
-        if self.tail.len() >= chunk_bytes() / BLOCK_PART {
-            index.ends.push(start + self.tail.len());
-            self.blocks.push(Chunk::new(bytes::Bytes::copy_from_slice(&self.tail)));
-            self.tail.clear();
-        }
-        outcome
-    }
-
-    pub fn set_head(&mut self, key: u64, head: KeyHead, heads: &Heads) {
-        self.append(heads, |index, tail, _| {
-            append(tail, &Entry::Head(key, head)).expect("numbers encode");
-            index.tip(key, heads).head = head;
-        });
+    pub fn set_head(&mut self, key: u64, head: KeyHead, heads: &mut Heads) {
+        // Only a key of the log has its head set again when that is sealed.
+        let taken = self.head(key, heads).map_or(0, |_| self.index(heads).len);
+        heads.insert(key, (head, taken));
+        self.index.get_mut().and_then(|index| index.tips.get_mut(&key)).into_iter().for_each(|tip| tip.head = head);
     }
 
     /// Adds a datum, and one a step later for each of `more`. They hide those of their places. Gives the key's head.
     #[inline]
-    pub fn push(&mut self, first: Datum, step_ms: u64, more: &[i64], is_new: bool, heads: &Heads) -> KeyHead {
-        self.append(heads, |index, tail, position| {
-            let (len, mut last) = (1 + more.len(), first.int().unwrap_or(0));
-            let head = index.link((&first, step_ms, len), is_new, position, heads);
-            append(tail, &Entry::Data { first, step_ms, len, is_new }).expect("numbers and text encode");
-            for &int in more {
-                append(tail, &int.wrapping_sub(std::mem::replace(&mut last, int))).expect("numbers encode");
+    pub fn push(&mut self, first: Datum, step_ms: u64, more: &[i64], origin: Origin, heads: &Heads) -> KeyHead {
+        self.index(heads);
+        let (index, tail) = (self.index.get_mut().expect("it has just been read"), &mut self.tail);
+        let (start, mut last) = (index.ends.last().copied().unwrap_or(0), first.int().unwrap_or(0));
+        let at = index.links.last().and_then(|link| (link.position as usize).checked_sub(start));
+        let at = at.filter(|_| origin == Origin::Lone);
+        let head = match at.and_then(|at| Some((at, lengthen(tail, at, &first)?))) {
+            Some((at, entry)) => index.link(&entry, entry.len - 1, start + at, heads),
+            None => {
+                let entry = Entry { first, step_ms, len: 1 + more.len(), origin };
+                let head = index.link(&entry, 0, start + tail.len(), heads);
+                append(tail, &entry).expect("numbers and text encode");
+                for &int in more {
+                    append(tail, &int.wrapping_sub(std::mem::replace(&mut last, int))).expect("numbers encode");
+                }
+                head
             }
-            head
-        })
+        };
+        if tail.len() >= chunk_bytes() / BLOCK_PART {
+            index.ends.push(start + tail.len());
+            self.blocks.push(Chunk::new(bytes::Bytes::copy_from_slice(tail)));
+            tail.clear();
+        }
+        head
     }
 
     /// What an entry has in the extent.
@@ -224,7 +255,7 @@ impl OpenLog {
         let block = index.ends.partition_point(|&end| end <= position);
         let bytes = self.blocks.get(block).map_or(&self.tail[..], |block| &block.pieces()[0]);
         let mut bytes = &bytes[position - block.checked_sub(1).map_or(0, |before| index.ends[before])..];
-        let Entry::Data { first, step_ms, len, .. } = take(&mut bytes) else { unreachable!("only those have links") };
+        let Entry { first, step_ms, len, .. } = take(&mut bytes);
         if first.time_ms > extent.last.time_ms || first.time_ms + (len as u64 - 1) * step_ms < extent.first.time_ms {
             return None;
         }
@@ -293,7 +324,7 @@ impl OpenLog {
             let all = Extent { last: Place::last(key, u64::MAX), ..Extent::from(Place::first(key, 0)) };
             data.append(&mut self.read(&all, heads));
         }
-        changed.into_iter().for_each(|(key, head)| _ = heads.insert(key, head));
+        changed.into_iter().for_each(|(key, head)| _ = heads.insert(key, (head, 0)));
         *self = Self::default();
         data
     }

@@ -1,6 +1,6 @@
 //! Regular data as one column, which is how they are written, merged and read again in bulk.
 
-use super::datum::{Datum, Direction, KnownBy, Place};
+use super::datum::{Datum, Direction, Place};
 use super::run::Extent;
 use crate::Value;
 use crate::chunk::chunk_bytes;
@@ -114,10 +114,9 @@ impl Stretch {
 
     /// Takes the next one if the two make a stretch, and else gives it back.
     fn join(&mut self, next: Self) -> Option<Self> {
-        let sort = |it: &Datum| (it.key, it.span_ms, it.tag, it.count, it.number, it.known_by);
         let step_ms = next.first.time_ms.saturating_sub(self.last_ms());
         let is_regular = step_ms > 0 && [&*self, &next].iter().all(|it| it.len() == 1 || it.step_ms() == step_ms);
-        let is_alike = sort(&self.first) == sort(&next.first) && self.first.known_by == KnownBy::Span;
+        let is_alike = self.first.joins(&next.first);
         let (true, Some(&[first, ..]), Some(more)) =
             (is_regular && is_alike && self.len() < batch_len_max(), self.ints(), next.ints())
         else {

@@ -1,3 +1,4 @@
+use super::open::{Heads, OpenLog, Origin};
 use super::page::SealedPage;
 use super::*;
 use crate::chunk::{scoped, set_chunk_bytes};
@@ -186,17 +187,17 @@ fn a_damaged_page_is_read_without_a_panic() {
 
 #[test]
 fn a_damaged_open_log_is_refused_or_read_without_a_panic() {
-    let (random, mut log) = (&mut Random::seed_from_u64(1), super::open::OpenLog::default());
-    let heads = &super::open::Heads::default();
+    let (random, mut log) = (&mut Random::seed_from_u64(1), OpenLog::default());
+    let heads = &Heads::default();
     for step in 0..12 {
-        log.push(any_datum(random, step % 3, START_MS + step * QUARTER_MS, 0.5), 0, &[], true, heads);
-        log.push(reading(9, START_MS + step * QUARTER_MS, 5), 1000, &[6, -7, i64::MAX], true, heads);
+        log.push(any_datum(random, step % 3, START_MS + step * QUARTER_MS, 0.5), 0, &[], Origin::Lone, heads);
+        log.push(reading(9, START_MS + step * QUARTER_MS, 5), 1000, &[6, -7, i64::MAX], Origin::Column, heads);
     }
     for _ in 0..5000 {
         let mut bytes = postcard::to_stdvec(&log).unwrap();
         let place = random.random_range(1..bytes.len());
         bytes[place] = *[0, 1, 0xff, 0x7f, random.random()].choose(random).unwrap();
-        let Ok(mut damaged) = postcard::from_bytes::<super::open::OpenLog>(&bytes) else { continue };
+        let Ok(mut damaged) = postcard::from_bytes::<OpenLog>(&bytes) else { continue };
         let len = damaged.index(heads).len;
         assert!(stretch::len_of(&damaged.drain(&mut heads.clone())) <= len);
     }
