@@ -45,9 +45,9 @@ pub struct ColdStore {
     op: Option<Op>,
     to_put: VecDeque<(FileName, Bytes)>,
     queued_bytes: usize,
-    to_read: VecDeque<(NodeId, Wanted)>,
+    to_read: VecDeque<Asked>,
     /// By token: the files, and whom they are for unless that is the scrub.
-    reads: BTreeMap<u64, (Vec<FileName>, Option<(NodeId, Wanted)>)>,
+    reads: BTreeMap<u64, (Vec<FileName>, Option<Asked>)>,
     to_delete: BTreeSet<FileName>,
     /// The last file that the scrub has read, and when it goes on.
     scrubbed: FileName,
@@ -57,6 +57,8 @@ pub struct ColdStore {
     heard: Option<(Term, Option<u64>)>,
     told: Option<(u64, Micros)>,
 }
+
+type Asked = (NodeId, Wanted);
 
 enum Op {
     List,
@@ -275,12 +277,7 @@ impl ColdStore {
         }
     }
 
-    fn read(
-        &mut self,
-        cx: &mut Context,
-        files: Vec<(FileName, Option<Vec<Range<u64>>>)>,
-        asker: Option<(NodeId, Wanted)>,
-    ) {
+    fn read(&mut self, cx: &mut Context, files: Vec<(FileName, Option<Vec<Range<u64>>>)>, asker: Option<Asked>) {
         let token = cx.token();
         self.reads.insert(token, (files.iter().map(|&(file, _)| file).collect(), asker));
         cx.output(Output::Disk(DiskOp::ReadFiles { token, files }));

@@ -24,7 +24,10 @@ pub(super) struct Stripes {
 }
 
 /// For each coding of a stripe, by its name: its `k`, and the machines that have a sound fragment, with its slot.
-type Fragments = BTreeMap<StripeId, (usize, Vec<(usize, u16)>)>;
+type Fragments = BTreeMap<StripeId, (usize, Vec<Held>)>;
+type Held = (usize, u16);
+
+type Test<'a> = &'a dyn Fn(usize, &[Held]) -> bool;
 
 impl Stripes {
     /// Call it after each step of a node. Returns whether there are any stripes.
@@ -45,7 +48,7 @@ impl Stripes {
     }
 }
 
-fn slots(fragments: &[(usize, u16)], test: impl Fn(usize) -> bool) -> usize {
+fn slots(fragments: &[Held], test: impl Fn(usize) -> bool) -> usize {
     BTreeSet::from_iter(fragments.iter().filter(|&&(node, _)| test(node)).map(|(_, slot)| slot)).len()
 }
 
@@ -89,12 +92,12 @@ impl World<'_> {
                 self.health.is_harmed(node)
             });
         // Of these nodes: the different fragments that they have, and one for each that is of the minority already.
-        let count = |fragments: &[(usize, u16)], nodes: &[usize]| {
+        let count = |fragments: &[Held], nodes: &[usize]| {
             slots(fragments, |node| nodes.contains(&node) && !is_harmed(node))
                 + nodes.iter().filter(|&&node| is_harmed(node)).count()
         };
         let fault = |(id, codings): (StripeId, Fragments)| {
-            let none = |test: &dyn Fn(usize, &[(usize, u16)]) -> bool| !codings.values().any(|(k, all)| test(*k, all));
+            let none = |test: Test| !codings.values().any(|(k, all)| test(*k, all));
             let (promise, claim) = if none(&|k, all| slots(all, |_| true) >= k) {
                 (Promise::Durable, "cannot be rebuilt".into())
             } else if none(&|k, all| count(all, members) >= holders_needed(members.len(), k)) {
