@@ -77,7 +77,7 @@ impl Driver {
             disk: Disk::new(folder, anchors, mailbox.clone())?,
             workers: Workers::new(mailbox.clone(), process::cores(), reactor_timeout_us),
             urgent_workers: Workers::new(mailbox.clone(), process::cores(), reactor_timeout_us),
-            background_workers: Workers::new(mailbox.clone(), process::cores() / 2, reactor_timeout_us).in_background(),
+            background_workers: Workers::new(mailbox.clone(), process::cores(), reactor_timeout_us).in_background(),
             requests: Requests::default(),
             readers,
             for_readers: vec![],

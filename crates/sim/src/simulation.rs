@@ -185,6 +185,14 @@ impl Simulation {
             let message = format!("values could be checked only up to wave {} of {last}", audit.waves);
             violations.push(Violation { promise: Promise::GlitchFree, at_s: seconds(stage.now), message });
         }
+        let [_, p99, longest] = speed.first_writer_ms;
+        if let Some([p99_max, longest_max]) = scenario.bounds.first_writer_ms
+            && (p99 > p99_max.into() || longest > longest_max.into())
+        {
+            let message =
+                format!("the first writer's batches took {p99} ms to the sink at p99, and {longest} at longest");
+            violations.push(Violation { promise: Promise::Timely, at_s: seconds(stage.now), message });
+        }
         // Once a reactor is not deterministic, all else may follow from that.
         violations.sort_by_key(|violation| (violation.promise != Promise::Deterministic, from_seconds(violation.at_s)));
         let [enforcement, enforcement_under_faults] = measure(&samples, POLL_INTERVAL);

@@ -16,6 +16,8 @@ pub(crate) struct Load {
 pub struct Speed {
     /// From the making of a batch until the first sink held its wave: the median, p99 and the longest.
     pub latency_ms: [f64; 3],
+    /// The same for the first writer's batches alone.
+    pub first_writer_ms: [f64; 3],
     /// Each is the most of any one machine.
     pub cores_busy: f64,
     pub bytes_sent_per_update: f64,
@@ -24,15 +26,18 @@ pub struct Speed {
 
 impl Speed {
     pub(crate) fn measure(ledger: &Ledger, loads: &[Load], span: Micros) -> Self {
-        let mut waits = ledger.waits_for_first_sink();
-        waits.sort_unstable();
-        let wait_ms = |share: f64| {
-            let place = (share * waits.len().saturating_sub(1) as f64) as usize;
-            waits.get(place).map_or(0.0, |&wait| wait as f64 / 1e3)
+        let latency_ms = |writers| {
+            let mut waits = ledger.waits_for_first_sink(writers);
+            waits.sort_unstable();
+            [0.5, 0.99, 1.0].map(|share| {
+                let place = (share * waits.len().saturating_sub(1) as f64) as usize;
+                waits.get(place).map_or(0.0, |&wait| wait as f64 / 1e3)
+            })
         };
         let most = |of: fn(&Load) -> u64, per: u64| loads.iter().map(of).max().unwrap_or(0) as f64 / per.max(1) as f64;
         Self {
-            latency_ms: [0.5, 0.99, 1.0].map(wait_ms),
+            latency_ms: latency_ms(usize::MAX),
+            first_writer_ms: latency_ms(1),
             cores_busy: most(|load| load.busy, span),
             bytes_sent_per_update: most(|load| load.bytes_sent, ledger.updates_saved),
             packets_sent_per_wave: most(|load| load.packets_sent, ledger.heard),

@@ -15,6 +15,24 @@ const OVERHEAD_NS: u64 = 5_000;
 /// A wave that clients may have seen is given up only after this many times `reactor_timeout_ms`.
 pub const PATIENCE: u64 = 10;
 
+/// How a job makes way for others if it turns out to be long.
+#[derive(Clone, Copy)]
+pub struct Manners {
+    /// After this time it keeps no other job from a thread.
+    pub turn_us: Micros,
+    /// Whether it then goes on at a low priority. An author's code does not, as it would run out of time sooner.
+    pub yields: bool,
+    /// Whether it does so even if no job waits, for the sake of the node's other threads.
+    pub yields_at_once: bool,
+}
+
+impl Manners {
+    pub fn new(has_live_writes: bool, is_standard: bool, usual_us: Micros) -> Self {
+        let turn_us = if has_live_writes { usual_us.max(2_000) } else { 50_000 };
+        Self { turn_us, yields: is_standard, yields_at_once: is_standard && has_live_writes }
+    }
+}
+
 pub(crate) trait Task: Send + 'static {
     type Outcome: Send;
 
@@ -26,6 +44,10 @@ pub(crate) trait Task: Send + 'static {
     /// For a task that is only sometimes in the background.
     fn is_background(&self) -> bool {
         Self::IS_BACKGROUND
+    }
+
+    fn manners(&self) -> Option<Manners> {
+        None
     }
 
     /// Whether its reactors get longer than `reactor_timeout_ms`.
@@ -73,6 +95,7 @@ pub struct Job {
     kinds: Kinds,
     is_urgent: bool,
     is_background: bool,
+    manners: Option<Manners>,
     is_patient: bool,
     patience_beside_runs: Option<u64>,
     progress: Arc<Progress>,
@@ -94,6 +117,7 @@ impl Job {
             id,
             is_urgent: T::IS_URGENT,
             is_background: task.is_background(),
+            manners: task.manners(),
             is_patient: task.is_patient(),
             patience_beside_runs: task.patience_beside_runs(),
             work: Box::new(move |progress, work_ns| Box::new(Finished::<T>(task.run(progress, work_ns)))),
@@ -114,6 +138,11 @@ impl Job {
     /// Whether no live wave waits for it. Then it should get only the time that other jobs leave.
     pub fn is_background(&self) -> bool {
         self.is_background
+    }
+
+    /// Without any, it keeps its thread to its end.
+    pub fn manners(&self) -> Option<Manners> {
+        self.manners
     }
 
     /// How many times `reactor_timeout_ms` its reactors may take.

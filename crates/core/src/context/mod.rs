@@ -49,6 +49,8 @@ pub struct Context {
     pub unreadable_wave: Option<Wave>,
     /// The last wave with which a state's blob was kept that no member has enough of.
     pub lost_wave: Wave,
+    /// That of the last heartbeat.
+    pub tempo: crate::protocol::message::Tempo,
     tokens: u64,
 }
 
@@ -75,6 +77,7 @@ impl Context {
             disk_waves: Wave::MAX,
             unreadable_wave: None,
             lost_wave: 0,
+            tempo: Default::default(),
         }
     }
 

@@ -59,6 +59,7 @@ use sequencing::pace::Pace;
 use sequencing::questions::Questions;
 use sequencing::replicator::{Replicator, audience};
 use sequencing::sequencer::Sequencer;
+use sequencing::turns::Turns;
 use std::sync::Arc;
 use stripes::Stripes;
 
@@ -70,6 +71,7 @@ pub struct Leader {
     program: Arc<Program>,
     sequencer: Sequencer,
     questions: Questions,
+    turns: Turns,
     fences: Fences,
     offers: Offers,
     dedup_table: DedupTable,
@@ -113,7 +115,7 @@ impl Leader {
     }
 
     pub fn bytes(&self) -> usize {
-        self.sequencer.bytes() + self.replicator.bytes() + self.questions.bytes
+        self.sequencer.bytes() + self.replicator.bytes() + self.turns.bytes
     }
 
     pub fn deadline_us(&self, cx: &Context) -> Micros {
@@ -156,7 +158,14 @@ impl Leader {
                     peer.ticket = ticket;
                     match question {
                         Question::Apply(apply) => self.on_apply(cx, from, ticket, apply),
-                        question => self.questions.push(cx, from, ticket, question, &self.replicator.window),
+                        Question::Writes { epoch, entries } => self.turns.push(
+                            cx,
+                            (&self.program, &mut self.pace.backlogs),
+                            (from, ticket),
+                            epoch,
+                            entries,
+                        ),
+                        question => self.questions.push(from, ticket, question),
                     }
                 }
             }
@@ -237,6 +246,7 @@ impl Leader {
         self.checkpoints.tick(
             cx,
             checkpoints::collection::Runners { peers: &self.peers, assignments: &self.placement.assignments },
+            &self.pace,
         );
         self.order_writes(cx);
         self.review_change(cx);
@@ -291,8 +301,7 @@ impl Leader {
         }
         self.advance_stripes(cx);
         self.advance_change(cx);
-        let (save_us, bytes) = (self.replicator.latency_us, self.sequencer.tail.bytes());
-        self.pace.review(cx, &self.peers, &self.placement.assignments, &self.program, save_us, bytes);
+        self.review_pace(cx);
         if cx.mono_us() >= self.wave_due_us(cx) {
             self.close_wave(cx);
         } else if cx.mono_us() >= self.heartbeats.due_us() {
@@ -303,6 +312,10 @@ impl Leader {
         self.sequencer.shares.flush(cx);
         self.repair_history(cx);
         Ok(())
+    }
+
+    fn review_pace(&mut self, cx: &Context) {
+        self.pace.review(cx, &self.peers, &self.placement.assignments, &self.program, self.replicator.latency_us);
     }
 
     pub fn resign(self, cx: &mut Context) {

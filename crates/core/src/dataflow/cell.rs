@@ -145,6 +145,9 @@ impl Cell {
                 return codec::put_change(sources, signal, value);
             }
             *work_ns += graph.cost_hint_ns(signal);
+            if let Value::Keys(delta) = value {
+                progress.key_bytes.fetch_add(delta.as_bytes().len() as u64, Relaxed);
+            }
             codec::put_change(reactors, signal, value);
             for &part in exports.get(&signal).into_iter().flatten() {
                 codec::put_change(&mut downstream[part], signal, value);

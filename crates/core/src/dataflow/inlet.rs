@@ -25,6 +25,8 @@ pub struct Inlet {
     parts: Option<Parts>,
     queue: VecDeque<Slice>,
     bytes: usize,
+    /// How many of those frames are not empty.
+    pub filled: usize,
     feeds: Vec<Feed>,
     is_due: bool,
     /// Whether the consumer has so many producers that it is reached through relays.
@@ -74,6 +76,7 @@ impl Inlet {
             parts: None,
             queue: VecDeque::new(),
             bytes: 0,
+            filled: 0,
             feeds: vec![],
             is_due: false,
             is_crowded: false,
@@ -139,7 +142,14 @@ impl Inlet {
     }
 
     pub fn pop(&mut self) -> Option<Slice> {
-        self.queue.pop_front().inspect(|frame| self.bytes -= frame.bytes.len())
+        let frame = self.queue.pop_front()?;
+        (self.bytes, self.filled) =
+            (self.bytes - frame.bytes.len(), self.filled - usize::from(!frame.bytes.is_empty()));
+        Some(frame)
+    }
+
+    pub fn bytes_at(&self, place: usize) -> usize {
+        self.queue.get(place).map_or(0, |frame| frame.bytes.len())
     }
 
     /// Whether no runner has the frames that are needed next.
@@ -212,6 +222,7 @@ impl Inlet {
 
     fn push(&mut self, frame: Slice) {
         self.bytes += frame.bytes.len();
+        self.filled += usize::from(!frame.bytes.is_empty());
         self.queue.push_back(frame);
     }
 

@@ -3,6 +3,7 @@
 
 pub mod cell;
 mod checkpoint_writer;
+mod costs;
 pub mod deduplicator;
 pub mod extracts;
 mod frozen;

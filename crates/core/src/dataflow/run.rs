@@ -7,7 +7,7 @@ use super::frozen::Values;
 use super::record::Record;
 use super::shares;
 use super::snapshots::{self, Signals};
-use crate::context::job::Task;
+use crate::context::job::{Manners, Task};
 use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::protocol::blob::Key;
@@ -28,6 +28,8 @@ pub struct Run {
     /// For each wave, the share from the log, and the frames or else the blobs that the share names.
     pub waves: Vec<(Slice, Vec<Bytes>)>,
     pub is_patient: bool,
+    pub is_background: bool,
+    pub manners: Option<Manners>,
     /// Whose values are wanted after the last wave.
     pub snapshots: Vec<Signals>,
     pub scans: Vec<(Asker, Sought)>,
@@ -58,6 +60,14 @@ impl Task for Run {
 
     fn is_patient(&self) -> bool {
         self.is_patient
+    }
+
+    fn is_background(&self) -> bool {
+        self.is_background
+    }
+
+    fn manners(&self) -> Option<Manners> {
+        self.manners
     }
 
     fn run(self, progress: &Progress, work_ns: &mut u64) -> Result<Ran, String> {

@@ -1,6 +1,7 @@
 //! One live copy of a cell. It starts from a checkpoint, and runs a wave once it holds a frame from every producer.
 
 use super::checkpoint_writer::CheckpointWriter;
+use super::costs::{Costs, Stretch};
 use super::deduplicator::Answers;
 use super::extracts::Orders;
 use super::inlet::Inlet;
@@ -11,12 +12,13 @@ use super::shares;
 use super::snapshots::Snapshots;
 use super::twins::{Computed, Twins};
 use crate::context::blob_cache::BlobFetch;
-use crate::context::job::JobId;
+use crate::context::job::{JobId, Manners};
 use crate::context::pages::Home;
 use crate::context::{Context, Output};
 use crate::net::LINKS_MAX;
 use crate::program::cell_state::Sizes;
 use crate::program::plan::CellId;
+use crate::program::regions::Regions;
 use crate::protocol::blob::Key;
 use crate::protocol::carry::StoredCell;
 use crate::protocol::message::{Failure, RunnerReport, Seed, Stuck};
@@ -25,15 +27,13 @@ use crate::protocol::state::Found;
 use crate::protocol::stream::{Consumer, Flow, Producer, Pull, Slice, Stream};
 use crate::protocol::view::ClusterState;
 use crate::store::StateFetch;
-use crate::types::timeout::{BEHIND, BURST_US, LASTING_US, OVERDUE, RETRY};
+use crate::types::timeout::{BEHIND, LASTING_US, OVERDUE, RETRY};
 use crate::types::{Invariant, Micros, NodeId, Wave, holds};
 use bytes::Bytes;
 use std::sync::Arc;
 use wavefront_graph::WaveTime;
 use wavefront_graph::{SignalId, Unsaved};
 
-/// A job's first frame waits for its last, so a backlog is run in stretches of about this length.
-const JOB_US_MAX: Micros = 4_000;
 const JOB_WAVES_MAX: usize = 512;
 const UNSAVED_REPORTED_MAX: usize = 16;
 
@@ -66,8 +66,9 @@ pub struct CellRunner {
     pub sizes: Arc<Sizes>,
     /// Its place among the cell's runners.
     assignment: usize,
-    work_us: Micros,
-    turnaround_us: Micros,
+    costs: Costs,
+    /// Whether its cell is known to have only standard kinds.
+    is_standard: bool,
 }
 
 enum State {
@@ -79,7 +80,8 @@ enum State {
     Busy {
         job: JobId,
         since_us: Micros,
-        is_typical: bool,
+        /// Its waves, unless it has other work too.
+        typical: Option<Stretch>,
     },
     Stopped {
         stuck: Option<Stuck>,
@@ -122,8 +124,8 @@ impl CellRunner {
             assignment: 0,
             readings_set_aside: None,
             sizes: Arc::default(),
-            work_us: 0,
-            turnaround_us: 0,
+            costs: Costs::default(),
+            is_standard: cluster_state.program.graph().own_kinds().is_empty(),
         };
         runner.follow(cx, cluster_state);
         runner
@@ -232,19 +234,14 @@ impl CellRunner {
                 return vec![];
             }
         };
-        if let State::Busy { since_us, is_typical: true, .. } = self.state {
-            let blend = |mean: Micros, total: Micros| {
-                // One pause must not slow the waves down for seconds.
-                (3 * mean + (total / records.len() as Micros).min(8 * mean + BURST_US)) / 4
-            };
-            self.work_us = blend(self.work_us, took_us);
-            self.turnaround_us = blend(self.turnaround_us, cx.since(since_us));
+        if let State::Busy { since_us, typical: Some(stretch), .. } = self.state {
+            self.costs.on_ran(stretch, took_us, cx.since(since_us));
         }
         if matches!(&body, CellBody::Reactors(cell) if cell.has_own_kinds || cx.settings.compare_standard_kinds) {
             self.twins.compare_from_now_on(cx, cluster_state);
         }
         if let CellBody::Reactors(cell) = &body {
-            self.readings_set_aside = Some(cell.readings_set_aside);
+            (self.readings_set_aside, self.is_standard) = (Some(cell.readings_set_aside), !cell.has_own_kinds);
             self.sizes = cell.sizes.clone();
         }
         self.state = State::Idle(body);
@@ -416,10 +413,12 @@ impl CellRunner {
     fn dispatch(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
         let State::Idle(body) = &self.state else { return };
         let is_live = !matches!(body, CellBody::Saved(_));
-        let count = self.runnable(cx).min(JOB_WAVES_MAX).min(1 + (JOB_US_MAX / (self.work_us + 1)) as usize);
+        let count = self.runnable(cx).min(JOB_WAVES_MAX);
         // Until its cost is known, a restored cell runs one wave at a time.
-        let count = if is_live && self.turnaround_us > 0 { count } else { count.min(usize::from(is_live)) };
+        let count = if is_live && self.costs.turnaround_us > 0 { count } else { count.min(usize::from(is_live)) };
         let count = self.orders.stop().saturating_sub(self.taken).min(count as Wave) as usize;
+        let is_fed = |place| self.inlets.iter().any(|inlet| inlet.bytes_at(place) > 0);
+        let stretch @ Stretch { waves: count, .. } = self.costs.stretch((0..count).map(is_fed));
         let (snapshots, scans) = (self.snapshots.wanted(), self.orders.due(self.taken + count as Wave));
         if count == 0
             && is_live
@@ -432,7 +431,14 @@ impl CellRunner {
         let waves: Vec<(Slice, Vec<Bytes>)> = (0..count).filter_map(|_| Some((log.pop()?, frames()))).collect();
         let State::Idle(body) = self.take_state() else { unreachable!("it was idle above") };
         let (first, is_patient) = (self.taken + 1, self.taken < self.patient_through);
+        let is_reactors = cluster_state.shard(self.id).is_none();
+        let manners =
+            is_reactors.then(|| Manners::new(cx.tempo.has_live_writes, self.is_standard, self.costs.bound_us(stretch)));
+        // Among cells that all keep the common pace, none is to wait for another.
+        let is_apart = || cx.tempo.apart.meets(Regions::one(cluster_state.program.regions().of_cell(self.id)));
         let run = Run {
+            manners,
+            is_background: manners.is_some_and(|it| it.yields_at_once && self.costs.is_long(stretch) && is_apart()),
             program: cluster_state.program.clone(),
             id: self.id,
             body,
@@ -444,7 +450,7 @@ impl CellRunner {
         };
         self.taken += count as Wave;
         match cluster_state.shard(self.id) {
-            None => self.start(cx, run),
+            None => self.start(cx, run, stretch),
             Some(_) => {
                 let blob_fetch =
                     BlobFetch::new(run.waves.iter().flat_map(|(share, _)| shares::blob_refs(&share.bytes)).collect());
@@ -470,19 +476,20 @@ impl CellRunner {
         for (share, blobs) in &mut run.waves {
             blobs.extend(contents.by_ref().take(shares::blob_refs(&share.bytes).count()));
         }
-        self.start(cx, run);
+        let stretch = Stretch { waves: run.waves.len(), fed: run.waves.len() };
+        self.start(cx, run, stretch);
     }
 
-    fn start(&mut self, cx: &mut Context, run: Run) {
+    fn start(&mut self, cx: &mut Context, run: Run, stretch: Stretch) {
         let is_typical = !matches!(run.body, CellBody::Saved(_))
             && !run.waves.is_empty()
             && run.scans.is_empty()
             && run.waves.iter().all(|(share, _)| !share.checkpoint);
-        self.state = State::Busy { job: cx.work(run), since_us: cx.mono_us(), is_typical };
+        self.state = State::Busy { job: cx.work(run), since_us: cx.mono_us(), typical: is_typical.then_some(stretch) };
     }
 
     pub fn report(&self, cx: &Context) -> RunnerReport {
-        let Self { id: cell, work_us, turnaround_us, .. } = *self;
+        let Self { id: cell, costs: Costs { work_us, turnaround_us, fed_us, empty_us, .. }, is_standard, .. } = *self;
         RunnerReport {
             cell,
             wave: self.computed(),
@@ -493,6 +500,10 @@ impl CellRunner {
             work_us,
             turnaround_us,
             backlog: self.runnable(cx) as u64,
+            fed_us,
+            fed_backlog: self.inlets.iter().map(|inlet| inlet.filled).max().unwrap_or(0).min(self.runnable(cx)) as u64,
+            empty_us,
+            is_standard,
             unsaved: self.unsaved.iter().take(UNSAVED_REPORTED_MAX).cloned().collect(),
             stuck: self.stuck().cloned(),
             is_state_lost: matches!(&self.state, State::Seeding(_, fetch) if fetch.is_lost),

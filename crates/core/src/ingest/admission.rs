@@ -10,6 +10,32 @@ use crate::types::window::Window;
 const BYTES: (usize, usize) = (4 << 20, BYTES_MAX);
 pub const BYTES_MAX: usize = 16 << 20;
 
+/// About a thousand updates.
+const SMALL_BYTES_MAX: usize = 8 << 10;
+
+/// Each size of batch has its own room wherever writes wait, so that a backlog leaves live updates their way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, enum_map::Enum)]
+pub enum Size {
+    Small,
+    Large,
+}
+
+impl Size {
+    pub fn of(batch_bytes: usize) -> Self {
+        if batch_bytes <= SMALL_BYTES_MAX { Self::Small } else { Self::Large }
+    }
+
+    /// Those that travel together go by the first.
+    pub fn of_batches(entries: &[u8]) -> Self {
+        Self::of(crate::program::batch::entries(entries).next().map_or(0, |entry| entry.whole.len()))
+    }
+}
+
+/// A node puts the name of a token's holder and a colon before the names of its writers. Admins' writers have none.
+pub fn holder_of(writer: &[u8]) -> &[u8] {
+    &writer[..writer.iter().position(|&byte| byte == b':').unwrap_or(0)]
+}
+
 /// A place where writes wait.
 pub struct Gate {
     /// What has waited longer than this is in a queue.
@@ -21,7 +47,6 @@ pub struct Gate {
 
 impl Gate {
     pub const GATEWAY: Self = Self { patience: Timeout::urgent(300_000), divisor: 1, event: "refused_at_gateway" };
-    pub const LEADER: Self = Self { event: "refused_at_leader", ..Self::GATEWAY };
     /// A gateway's way to one shard, which may have stopped answering.
     pub const LINE: Self = Self { patience: Timeout::urgent(600_000), divisor: 32, event: "refused_for_shard" };
     /// Each byte that a primary takes is sent some twenty times.

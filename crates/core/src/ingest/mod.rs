@@ -9,4 +9,5 @@
 pub mod admission;
 pub mod gateway;
 pub mod primary;
+mod refusals;
 pub mod valve;

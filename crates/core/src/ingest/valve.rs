@@ -1,8 +1,9 @@
 //! Limits on what is under way in a stage, by how long it has lately taken to get through.
 
+use super::admission::Size;
 use crate::context::Context;
 use crate::types::Micros;
-use crate::types::timeout::{BEHIND, MEMORY_US, Timeout};
+use crate::types::timeout::{BEHIND, MEMORY_US, PROMISE, Timeout};
 use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -41,6 +42,47 @@ impl Links {
     pub fn on_passed(&mut self, cx: &Context, load_bytes: usize, took_us: Micros) {
         let least_us = self.baseline.after(took_us, self.bytes.max(load_bytes / 2) <= Self::BYTES_MIN);
         self.bytes = fitting(load_bytes, took_us, least_us + cx.allow(Self::QUEUE));
+    }
+}
+
+/// How much some cells may have unfinished. It follows what they have lately done, since a byte of one batch may cost a
+/// thousand times as much as a byte of another.
+#[derive(Default)]
+pub struct Pipeline {
+    learnt_bytes: usize,
+    /// When that was last nearly reached, and when it was last found to be too much.
+    used_us: Micros,
+    late_us: Option<Micros>,
+    baseline: Baseline,
+}
+
+impl Pipeline {
+    const BYTES_MIN: usize = 16 << 10;
+    /// Small batches may come all at once after a fault, and must not wait for it to learn.
+    const SMALL_BYTES_AT_FIRST: usize = 128 << 10;
+    /// What it starts with grows by as much for each such part of the longest round trip.
+    const DISTANCE_US: Micros = 5_000;
+    const GROWTH_MAX: usize = 4;
+
+    pub fn bytes_max(&self, cx: &Context, size: Size, round_trip_us: Micros) -> usize {
+        let at_first = if size == Size::Small { Self::SMALL_BYTES_AT_FIRST } else { Self::BYTES_MIN };
+        let is_recent = |at_us| !cx.is_past(at_us, PROMISE);
+        let least = match self.late_us.is_some_and(is_recent) {
+            true => Self::BYTES_MIN,
+            false => at_first * (1 + round_trip_us / Self::DISTANCE_US) as usize,
+        };
+        if is_recent(self.used_us) { self.learnt_bytes.max(least) } else { least }
+    }
+
+    /// As [`Links::on_passed`].
+    pub fn on_passed(&mut self, cx: &Context, load_bytes: usize, took_us: Micros, round_trip_us: Micros) {
+        let aim_us = self.baseline.after(took_us, load_bytes <= Self::BYTES_MIN) + cx.allow(Links::QUEUE);
+        let (limit, bytes) = (self.bytes_max(cx, Size::Large, round_trip_us), fitting(load_bytes, took_us, aim_us));
+        if took_us > aim_us {
+            (self.learnt_bytes, self.used_us, self.late_us) = (bytes, cx.mono_us(), Some(cx.mono_us()));
+        } else if Self::GROWTH_MAX * load_bytes >= limit {
+            (self.learnt_bytes, self.used_us) = (bytes.min(Self::GROWTH_MAX * load_bytes).max(limit), cx.mono_us());
+        }
     }
 }
 

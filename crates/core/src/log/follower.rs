@@ -35,6 +35,7 @@ pub struct Follower {
     pub saved_us: Micros,
     /// The newest wave that all cells have released, how old it was when this node heard of it, and when that was.
     pub output: Option<(Wave, Micros, Micros)>,
+    pub are_cells_at_work: bool,
     /// The latest heartbeat's `sent_us`, and when it came.
     echo: (Micros, Micros),
     /// Heartbeats that come before then may have waited while this node stood still.
@@ -92,7 +93,8 @@ impl Follower {
             (self.serial, cx.bus.root, self.has_missed_heartbeat) = (heartbeat.serial, self.relay, false);
         }
         self.down_in = self.down_in.max(heartbeat.down_in.unwrap_or(0));
-        cx.bus.wave_gap_us = heartbeat.tempo.gap_us.min(IDLE_WAVE_US);
+        (cx.tempo, cx.bus.wave_gap_us) = (heartbeat.tempo, heartbeat.tempo.gap_us.min(IDLE_WAVE_US));
+        self.are_cells_at_work = heartbeat.are_cells_at_work;
         if heartbeat.marks.saved > self.marks.saved {
             self.saved_us = cx.mono_us();
         }

@@ -1,5 +1,6 @@
 //! One verdict on the cluster, so that the status, the probes, the metrics and the page agree.
 
+use crate::types::timeout::PROMISE;
 use crate::types::{Health, Memory, NodeStatus, Status};
 
 /// Of the nodes or sinks that have one problem.
@@ -30,6 +31,7 @@ fn flaws(status: &Status) -> impl Iterator<Item = String> {
         }
         _ => Some(format!("Most clocks jumped {seconds} s ahead. Wave time follows if they stay so for a minute")),
     };
+    let late_s = status.output_age_ms.filter(|&ms| status.ready && ms >= PROMISE.base_us / 1000).map(|ms| ms / 1000);
     let lost = |count| {
         format!(
             "Too little is left of {count} stripes of old readings: bring the lost folders back, or restore a backup"
@@ -37,6 +39,7 @@ fn flaws(status: &Status) -> impl Iterator<Item = String> {
     };
     [
         Some(status.lost_stripes).filter(|&count| count > 0).map(lost),
+        late_s.map(|seconds| format!("Some signals have much to work off, and their outputs are {seconds} s old")),
         nodes("Down", |node| !node.up),
         listed("Evicted, and not yet dismissed", status.evicted.iter().map(|node| &node.name)),
         nodes("Failing disks", |node| node.disk_failing),

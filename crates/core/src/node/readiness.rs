@@ -99,11 +99,12 @@ impl Node {
         self.follower.output.map(|(_, age_us, heard_us)| age_us + now.mono_us.saturating_sub(heard_us))
     }
 
-    /// Waves may be saved all the while, so only the cells' progress shows that sinks get them.
+    /// Waves may be saved all the while, so only the cells' progress shows that sinks get them. A cell that is behind and
+    /// at work holds up no other.
     fn stalled_outputs(&self, now: Now) -> Option<String> {
         match self.output_age_us(now) {
             _ if self.is_state_lost() => Some(LOST_STATE.into()),
-            Some(age_us) if age_us < self.cx.allow(PROMISE) => None,
+            Some(age_us) if age_us < self.cx.allow(PROMISE) || self.follower.are_cells_at_work => None,
             Some(age_us) => Some(format!("outputs, the newest of which is {} s old", age_us / 1_000_000)),
             None => Some("outputs, of which it has seen none yet".into()),
         }

@@ -11,6 +11,7 @@ pub mod moves;
 mod packed;
 pub mod plan;
 pub mod prepare;
+pub mod regions;
 #[cfg(test)]
 pub mod tests;
 #[cfg(test)]
@@ -27,7 +28,7 @@ use crate::types::{Invariant, holds};
 use layout::Index;
 use plan::{CellId, Cut};
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use wavefront_graph::{Graph, Settlement, SignalId};
 
 pub struct Program {
@@ -40,12 +41,13 @@ pub struct Program {
     pub(crate) cells: Vec<Part>,
     pub(crate) routes: Vec<Route>,
     index: Index,
+    regions: OnceLock<regions::RegionMap>,
 }
 
 impl Program {
     pub(crate) fn new(epoch: u64, graph: Arc<Graph>, cut: &Cut, nodes: usize, removed: Vec<String>) -> Self {
         let (cells, routes, index) = layout::lay_out(&graph, cut);
-        Self { epoch, graph, nodes, removed, cells, routes, index }
+        Self { epoch, graph, nodes, removed, cells, routes, index, regions: OnceLock::new() }
     }
 
     pub fn graph(&self) -> &Arc<Graph> {

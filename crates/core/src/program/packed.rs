@@ -91,7 +91,16 @@ impl PackedProgram {
         };
         let graph = Arc::new(graph.map_err(|error| error.to_string())?);
         settlement.into_iter().for_each(|settlement| graph.settle(settlement));
-        Ok(Arc::new(Program { epoch: self.epoch, graph, nodes, removed, cells, routes, index }))
+        Ok(Arc::new(Program {
+            epoch: self.epoch,
+            graph,
+            nodes,
+            removed,
+            cells,
+            routes,
+            index,
+            regions: Default::default(),
+        }))
     }
 }
 

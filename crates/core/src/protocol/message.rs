@@ -18,6 +18,7 @@ use super::view::{DiskGrant, Footing, Marks, View};
 use crate::health::Symptoms;
 use crate::program::moves::Transfer;
 use crate::program::plan::CellId;
+use crate::program::regions::Regions;
 use crate::program::{Apply, Code, PackedProgram};
 use crate::types::roster::{Incarnation, Roster, RosterVersion, Testimony};
 use crate::types::tie::Invitation;
@@ -294,7 +295,7 @@ pub struct Offer {
 /// The longest that a cluster goes without a wave.
 pub const IDLE_WAVE_US: Micros = 200_000;
 
-/// What primaries go by: the least time between two waves, how many writes are let in, and the code for blobs.
+/// What the nodes go by: the least time between two waves, how many writes are let in, and the code for blobs.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Tempo {
     pub gap_us: Micros,
@@ -303,6 +304,11 @@ pub struct Tempo {
     pub k: usize,
     /// How many waves the smallest of the disks holds that a quorum needs.
     pub disk_waves: Wave,
+    /// Whether long jobs are to give way, since some writes could have their results at once.
+    pub has_live_writes: bool,
+    /// The regions for which batches may have to wait. With shards, those that take no small ones, and no large ones.
+    pub apart: Regions,
+    pub full: [Regions; 2],
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -366,6 +372,8 @@ pub struct Heartbeat {
     pub disk_grant: DiskGrant,
     /// The newest saved wave that all cells have released, and how long ago it was closed, if by this leader.
     pub output: Option<(Wave, Micros)>,
+    /// Whether every cell is getting on, however far behind it is.
+    pub are_cells_at_work: bool,
     pub clock: ClockReading,
     /// Wave time less the clocks.
     pub ahead_ms: i64,
@@ -527,6 +535,12 @@ pub struct RunnerReport {
     pub turnaround_us: Micros,
     /// Waves that could run but have not.
     pub backlog: u64,
+    /// The last two, for only those waves that bring it something. And the time spent running any other.
+    pub fed_us: Micros,
+    pub fed_backlog: u64,
+    pub empty_us: Micros,
+    /// Whether it has only standard kinds, which always finish.
+    pub is_standard: bool,
     pub stuck: Option<Stuck>,
     /// The members have too little left of the state that it is to start from.
     pub is_state_lost: bool,

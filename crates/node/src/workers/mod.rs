@@ -1,5 +1,6 @@
 //! The threads that run reactors, and the watchdog over them.
 //!
+//! A job that turns out to be long is *passed*: another thread takes its place in the pool, and its own ends with it.
 //! A reactor that runs too long, overflows its stack or aborts costs one thread, which sleeps for good and is replaced.
 
 mod errands;
@@ -17,15 +18,22 @@ use crate::pages::Pages;
 use crate::process::{lower_priority, named, spawn_vital};
 use guard::{Guard, STACK_BYTES};
 use parking_lot::Mutex;
+use rustix::process::Pid;
 use std::collections::VecDeque;
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, Thread};
 use std::time::Instant;
 use watchdog::{Limits, WATCH_EVERY_US, Watchdog};
-use wavefront_core::{Input, Job, JobId, Micros, Progress};
+use wavefront_core::{Input, Job, JobId, Manners, Micros, Progress};
 use wavefront_graph::guard::{Activity, Sighting, Stop, Watch};
+
+/// Its threads then get a tenth of a core that another thread wants too.
+const BACKGROUND_NICENESS: i32 = 10;
+/// How often long jobs are looked for while the node is awake anyway, and else while jobs wait.
+const PASS_EVERY_US: (Micros, Micros) = (1_000, 5_000);
 
 /// A [`Job`], or a stand-in for one in tests.
 pub trait Work: Send + 'static {
@@ -37,6 +45,10 @@ pub trait Work: Send + 'static {
     /// How many times the time-out an author's code may take for a run, and for anything else.
     fn patience(&self) -> (u64, Option<u64>) {
         (1, None)
+    }
+
+    fn manners(&self) -> Option<Manners> {
+        None
     }
 }
 
@@ -54,6 +66,10 @@ impl Work for (Job, Pages) {
 
     fn patience(&self) -> (u64, Option<u64>) {
         (self.0.patience(), self.0.patience_beside_runs())
+    }
+
+    fn manners(&self) -> Option<Manners> {
+        self.0.manners()
     }
 
     fn run(self) -> Input {
@@ -78,6 +94,7 @@ pub struct Workers<W: Work> {
     niceness: i32,
     timeout_us: Micros,
     watch_at: Micros,
+    passed_at: Micros,
 }
 
 /// It holds only jobs that the node waits on.
@@ -97,12 +114,18 @@ struct Watched<P> {
     /// Whoever takes it out reports it as done or as stuck.
     job: Mutex<Option<Running<P>>>,
     guard: Guard,
+    /// Set while it has a job, after which it ends.
+    is_passed: AtomicBool,
 }
 
 struct Running<P> {
     probe: P,
     watch: Arc<Watch>,
     patience: (u64, Option<u64>),
+    manners: Option<Manners>,
+    thread: Pid,
+    /// When it was first seen, and its thread's time on a processor then.
+    seen: Option<(Micros, Micros)>,
 }
 
 impl<W: Work> Workers<W> {
@@ -111,12 +134,20 @@ impl<W: Work> Workers<W> {
         let queue = Arc::new(Mutex::new(Queue { waiting: VecDeque::new(), idle: Vec::new() }));
         // With a single thread, one endless reactor would hold up every cell until its time-out.
         let workers_max = workers_max.max(2);
-        Self { queue, mailbox, workers: Vec::new(), workers_max, niceness: 0, timeout_us, watch_at: NEVER }
+        Self {
+            queue,
+            mailbox,
+            workers: Vec::new(),
+            workers_max,
+            niceness: 0,
+            timeout_us,
+            watch_at: NEVER,
+            passed_at: 0,
+        }
     }
 
-    /// Its threads then get a tenth of a core that another thread wants too.
     pub fn in_background(self) -> Self {
-        Self { niceness: 10, ..self }
+        Self { niceness: BACKGROUND_NICENESS, ..self }
     }
 
     pub fn submit(&mut self, work: W, now: Micros) -> io::Result<()> {
@@ -134,15 +165,20 @@ impl<W: Work> Workers<W> {
         Ok(())
     }
 
-    /// One that waits for a page needs no processor, and may need the outcome of another job.
+    /// One that waits for a page needs no processor, and may need the outcome of another job. One that is
+    /// passed takes no other.
     fn working(&self) -> usize {
-        self.workers.iter().filter(|worker| !worker.watched.guard.is_waiting()).count()
+        self.workers.iter().filter(|worker| !worker.watched.guard.is_waiting() && !worker.is_passed()).count()
     }
 
     fn hire(&mut self) -> io::Result<()> {
-        let watched = Arc::new(Watched { job: Mutex::new(None), guard: Guard::new(Some(self.mailbox.clone())) });
+        let watched = Arc::new(Watched {
+            job: Mutex::new(None),
+            guard: Guard::new(Some(self.mailbox.clone())),
+            is_passed: AtomicBool::new(false),
+        });
         let (own_watched, queue, mailbox) = (watched.clone(), self.queue.clone(), self.mailbox.clone());
-        let (name, niceness) = (if self.niceness > 0 { "replays" } else { "reactors" }, self.niceness);
+        let (name, niceness) = (if self.niceness > 0 { "background" } else { "reactors" }, self.niceness);
         let run = move || {
             lower_priority(niceness);
             work(&own_watched, &queue, &mailbox)
@@ -160,11 +196,26 @@ impl<W: Work> Workers<W> {
 
     /// When to call [`Self::watch`] again.
     pub fn deadline(&self) -> Micros {
-        self.watch_at
+        if self.queue.lock().waiting.is_empty() {
+            self.watch_at
+        } else {
+            self.watch_at.min(self.passed_at + PASS_EVERY_US.1)
+        }
+    }
+
+    fn pass_long_jobs(&mut self, now: Micros) -> io::Result<()> {
+        self.passed_at = now;
+        self.workers.retain(|worker| !worker.watchdog.thread.is_finished());
+        let waiting = self.queue.lock().waiting.len();
+        let passed = self.workers.iter_mut().map(|worker| usize::from(worker.pass(now, waiting > 0))).sum::<usize>();
+        (0..passed.min(waiting)).try_for_each(|_| self.hire())
     }
 
     /// Reports the reactors that crashed or ran out of time, and replaces their threads.
     pub fn watch(&mut self, now: Micros, inputs: &mut Vec<Input>) -> io::Result<()> {
+        if self.watch_at != NEVER && now >= self.passed_at + PASS_EVERY_US.0 {
+            self.pass_long_jobs(now)?;
+        }
         let is_due = self.watch_at <= now;
         if !is_due && !self.workers.iter().any(|worker| worker.watched.guard.crash().is_some()) {
             return Ok(());
@@ -175,7 +226,8 @@ impl<W: Work> Workers<W> {
             self.hire()?;
         }
         // Slow calls must not keep other cells from running.
-        let held_up = self.workers.iter().filter(|worker| worker.is_held_up(self.timeout_us)).count();
+        let held_up =
+            self.workers.iter().filter(|worker| worker.is_held_up(self.timeout_us) && !worker.is_passed()).count();
         if self.working() < self.workers_max + held_up.min(self.workers_max)
             && (held_up > 0 || self.working() < self.workers.len())
             && !self.queue.lock().waiting.is_empty()
@@ -191,15 +243,41 @@ impl<W: Work> Workers<W> {
 }
 
 impl<P: Probe> Worker<P> {
+    fn is_passed(&self) -> bool {
+        self.watched.is_passed.load(Relaxed)
+    }
+
+    /// Returns whether its job has had its turn just now.
+    fn pass(&mut self, now: Micros, is_awaited: bool) -> bool {
+        let mut job = self.watched.job.lock();
+        let unpassed = job.as_mut().filter(|_| !self.is_passed());
+        let Some(Running { manners, thread, seen, .. }) = unpassed else { return false };
+        let Some(Manners { turn_us, yields, .. }) = manners.filter(|it| is_awaited || it.yields_at_once) else {
+            return false;
+        };
+        let ran_us = guard::processor_time_us(&self.watchdog.thread);
+        let (seen_at, before_us) = *seen.get_or_insert((now, ran_us));
+        // A brief job that waits for a processor would only wait longer at a low priority.
+        if now < seen_at + turn_us || (yields && ran_us < before_us + turn_us / 2) {
+            return false;
+        }
+        if yields && let Err(error) = rustix::process::setpriority_process(Some(*thread), BACKGROUND_NICENESS) {
+            tracing::debug!(%error, "cannot lower a thread's priority");
+        }
+        self.watched.is_passed.store(true, Relaxed);
+        true
+    }
+
     /// Returns a report if this worker is lost.
     fn look(&mut self, elapsed_us: Micros, timeout_us: Micros) -> Option<Input> {
         let mut job = self.watched.job.lock();
-        let Some(Running { probe, watch, patience: (for_runs, beside_runs) }) = job.as_ref() else {
+        let Some(Running { probe, watch, patience: (for_runs, beside_runs), manners, .. }) = job.as_ref() else {
             self.watchdog.seen_for_us = 0;
             return None;
         };
         let beside_us = beside_runs.map(|patience| timeout_us.saturating_mul(patience));
         let limits = Limits { run_us: timeout_us.saturating_mul(*for_runs), state_us: beside_us, setup_us: beside_us };
+        self.watchdog.has_low_priority = manners.is_some_and(|manners| manners.yields);
         let was_held_up = self.is_held_up(timeout_us);
         let Some((call, stop)) = self.watchdog.look((&self.watched.guard, watch), elapsed_us, limits) else {
             if !was_held_up && self.is_held_up(timeout_us) && watch.look()?.activity == Some(Activity::State) {
@@ -224,12 +302,17 @@ impl<P: Probe> Worker<P> {
 
 fn work<W: Work>(watched: &Watched<W::Probe>, queue: &Mutex<Queue<W>>, mailbox: &Mailbox) {
     let (mut next, watch) = (next_or_enlist(queue), Watch::supervise_this_thread());
+    let thread = rustix::thread::gettid();
     loop {
         let work = next.unwrap_or_else(|| wait_for_work(queue));
-        *watched.job.lock() = Some(Running { probe: work.probe(), watch: watch.clone(), patience: work.patience() });
+        let (probe, patience, manners) = (work.probe(), work.patience(), work.manners());
+        *watched.job.lock() = Some(Running { probe, watch: watch.clone(), patience, manners, thread, seen: None });
         let done = watched.guard.protect(&|| watch.look().is_some(), || work.run());
         if watched.job.lock().take().is_none() {
             return;
+        }
+        if watched.is_passed.load(Relaxed) {
+            return mailbox.send(Message::Input(done));
         }
         // Enlisting before reporting lets this thread take the job that its report causes.
         next = next_or_enlist(queue);

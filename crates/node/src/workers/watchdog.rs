@@ -35,11 +35,13 @@ pub struct Watchdog {
     /// The thread's time on a processor at the last look.
     ran_us: Micros,
     waits: u64,
+    /// Whether its present job may get only what other threads leave. Then only its time on a processor counts.
+    pub has_low_priority: bool,
 }
 
 impl Watchdog {
     pub fn new(thread: JoinHandle<()>) -> Self {
-        Self { thread, seen: None, seen_for_us: 0, ran_us: 0, waits: 0 }
+        Self { thread, seen: None, seen_for_us: 0, ran_us: 0, waits: 0, has_low_priority: false }
     }
 
     /// Tells where and why the thread has been lost, if it has.
@@ -56,7 +58,8 @@ impl Watchdog {
         let before_us = std::mem::replace(&mut self.ran_us, guard::processor_time_us(&self.thread));
         let has_waited = std::mem::replace(&mut self.waits, guard.waits()) != self.waits || guard.is_waiting();
         let ran_us = self.ran_us.saturating_sub(before_us);
-        let charged_us = if has_waited { ran_us.min(elapsed_us) } else { charged_us(elapsed_us, ran_us) };
+        let charged_us =
+            if has_waited || self.has_low_priority { ran_us.min(elapsed_us) } else { charged_us(elapsed_us, ran_us) };
         self.seen_for_us = if call.is_some() && self.seen == call { self.seen_for_us + charged_us } else { 0 };
         self.seen = call;
         let call = call?;

@@ -141,14 +141,14 @@ impl Ledger {
         self.newest_receipts.get(seen).copied()
     }
 
-    /// For each batch that the first sink has seen, how long that took.
-    pub fn waits_for_first_sink(&self) -> Vec<Micros> {
+    /// For each batch of the first so many writers that the first sink has seen, how long that took.
+    pub fn waits_for_first_sink(&self, writers: usize) -> Vec<Micros> {
         let frames: Vec<&Sighting> = self.sightings.iter().filter(|sighting| sighting.client == FIRST_SINK).collect();
         let wait = |batch: &Batch| {
             let wave = batch.receipt?.wave;
             frames.get(frames.partition_point(|sighting| sighting.frame.wave < wave))?.at.checked_sub(batch.made_at)
         };
-        self.writers.iter().flat_map(|writer| &writer.batches).filter_map(wait).collect()
+        self.writers.iter().take(writers).flat_map(|writer| &writer.batches).filter_map(wait).collect()
     }
 
     pub fn on_frame(

@@ -178,6 +178,8 @@ pub struct Machines {
     /// What it costs a core to send or receive a packet, and each byte of it.
     pub packet_us: u32,
     pub byte_ns: u32,
+    /// About what a reactor with `per` takes for each key that it changes.
+    pub key_us: u32,
     /// Each disk operation takes a time from this range, and more for its size.
     pub sync_ms: [f64; 2],
     pub disk_mb_s: u64,
@@ -206,6 +208,9 @@ pub struct Bounds {
     /// Beyond the setting `history_memory_bytes`: runners keep what they sent since the last checkpoint.
     pub extra_history_bytes: usize,
     pub disk_bytes: u64,
+    /// From the making of the first writer's batches until the first sink holds them: p99, and the longest.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first_writer_ms: Option<[u32; 2]>,
 }
 
 impl Default for Scenario {
@@ -293,6 +298,7 @@ impl Default for Machines {
             cores: 2,
             packet_us: 3,
             byte_ns: 0,
+            key_us: 0,
             sync_ms: [0.4, 1.0],
             disk_mb_s: 500,
             disk_kb: None,
@@ -307,6 +313,12 @@ impl Default for Machines {
 }
 
 impl Machines {
+    pub(crate) fn key_work(&self, key_bytes: u64) -> Micros {
+        /// A key and an int, as they are packed.
+        const BYTES_PER_KEY: u64 = 5;
+        key_bytes / BYTES_PER_KEY * Micros::from(self.key_us)
+    }
+
     pub(crate) fn packet_work(&self, bytes: usize) -> Micros {
         Micros::from(self.packet_us) + bytes as u64 * u64::from(self.byte_ns) / 1_000
     }
@@ -314,7 +326,13 @@ impl Machines {
 
 impl Default for Bounds {
     fn default() -> Self {
-        Self { log_bytes: 256 << 20, queued_bytes: 128 << 20, extra_history_bytes: 64 << 20, disk_bytes: 9 << 30 }
+        Self {
+            log_bytes: 256 << 20,
+            queued_bytes: 128 << 20,
+            extra_history_bytes: 64 << 20,
+            disk_bytes: 9 << 30,
+            first_writer_ms: None,
+        }
     }
 }
 

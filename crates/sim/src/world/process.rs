@@ -55,6 +55,9 @@ pub(super) struct Process {
     next_step: Micros,
     /// When each worker thread is free.
     workers: Vec<Micros>,
+    /// Likewise for the long jobs that have made way, and how much the others have run beside those.
+    passed: Vec<Micros>,
+    beside_passed: Micros,
     /// Whether an append would have finished, were the disk not stalled.
     sync_is_stalled: bool,
     /// By the token of the page that each waits for.
@@ -80,11 +83,29 @@ impl Process {
             deadline: 0,
             next_step: Micros::MAX,
             workers: vec![0; cores],
+            passed: vec![0; cores],
+            beside_passed: 0,
             sync_is_stalled: false,
             blocked_jobs: BTreeMap::new(),
             idle_steps: 0,
             steps: 0,
         }
+    }
+}
+
+impl Process {
+    /// When a job ends that keeps its place among the others for `turn`. Their time comes off the next one's rest.
+    fn schedule(&mut self, start: Micros, took: Micros, turn: Micros) -> Micros {
+        let is_crowded = self.passed.iter().all(|&free_at| free_at > start);
+        let worker = self.workers.iter_mut().min().expect("a machine has a core");
+        *worker = (*worker).max(start) + turn;
+        self.beside_passed += if is_crowded { turn } else { 0 };
+        if turn == took {
+            return *worker;
+        }
+        let lane = self.passed.iter_mut().min().expect("a machine has a core");
+        *lane = (*lane).max(*worker) + took - turn + std::mem::take(&mut self.beside_passed);
+        *lane
     }
 }
 
@@ -109,7 +130,12 @@ impl World<'_> {
         if process.deadline == process.busy_until {
             process.deadline = sooner(process.deadline);
         }
-        process.workers.iter_mut().chain([&mut process.busy_until]).for_each(|at| *at = sooner(*at));
+        process
+            .workers
+            .iter_mut()
+            .chain(&mut process.passed)
+            .chain([&mut process.busy_until])
+            .for_each(|at| *at = sooner(*at));
         self.stage.agenda.reschedule(|at, due| match due {
             Due::Input { node: of, input: Input::Done(_), .. } if *of == node => sooner(at),
             _ => at,
@@ -460,14 +486,18 @@ impl World<'_> {
     /// Runs the job at once, and reports it when a worker would have finished it.
     fn work(&mut self, node: usize, job: Job) {
         let (now, id, run) = (self.stage.now, job.id(), self.machines[node].run);
+        let turn = job.manners().map(|manners| if job.is_background() { 0 } else { manners.turn_us });
         let (patience, started) = (job.patience(), self.process(node).started);
         // Waves are timed by clocks that may be behind, so a new one can bear a time before the start.
         let started_ms =
             (now < started + STARTING).then(|| unix_ms(started) - u64::from(self.scenario.machines.skew_ms));
-        let setting = hostile::Setting { progress: job.progress(), node, started_ms, patience };
+        let progress = job.progress();
+        let setting = hostile::Setting { progress: progress.clone(), node, started_ms, patience };
         let (pages, condition) = (self.machines[node].pages.clone(), self.machines[node].condition);
         let ((mut done, reads), hang) = hostile::watch_for_hangs(setting, || pages.run(job, condition));
-        let took = self.machines[node].condition.stretch(JOB_US + done.work_ns() / 1_000);
+        let took = self.machines[node]
+            .condition
+            .stretch(JOB_US + done.work_ns() / 1_000 + self.scenario.machines.key_work(progress.key_bytes()));
         self.stage.record(Actor::Node(node), Kind::Work, [took, hang.is_some().into()], || format!("job: {took} µs"));
         if let Some((reactor, key, wave)) = hang {
             let timeout = self.scenario.settings.reactor_timeout_ms * MILLISECOND * patience;
@@ -481,10 +511,8 @@ impl World<'_> {
             let process = self.process(node);
             // On a single core, the node's own thread first finishes its step.
             let start = if process.workers.len() == 1 { process.busy_until.max(now) } else { now };
-            let worker = process.workers.iter_mut().min().expect("a machine has a core");
-            *worker = (*worker).max(start) + took;
             done.took_us = took;
-            let at = *worker;
+            let at = process.schedule(start, took, turn.map_or(took, |turn| turn.min(took)));
             self.finish_job(node, at, done, reads);
         }
     }

@@ -7,7 +7,7 @@ use crate::control::sequencing::replicator::audience;
 use crate::protocol::message::{Heartbeat, IDLE_WAVE_US, LeaderMessage, Message, Tempo};
 use crate::protocol::view::{DiskGrant, Marks};
 use crate::types::roster::bolder_k;
-use crate::types::timeout::{OVERDUE, TICK_US, Timeout};
+use crate::types::timeout::{BEHIND, OVERDUE, TICK_US, Timeout};
 use crate::types::{Micros, NodeId, Wave};
 
 const START_UP: Timeout = Timeout::with_slack_percent(0, 1600);
@@ -88,17 +88,26 @@ impl Leader {
     }
 
     fn tempo(&self, cx: &Context) -> Tempo {
+        let backlogs = &self.pace.backlogs;
+        let tempo = Tempo {
+            gap_us: self.pace.gap_us,
+            has_live_writes: backlogs.has_live_writes(),
+            yielding: backlogs.yielding,
+            ..Tempo::default()
+        };
         if self.shards() == 0 {
-            return Tempo { gap_us: self.pace.gap_us, ..Tempo::default() };
+            return Tempo { apart: backlogs.full.values().copied().chain([backlogs.apart]).collect(), ..tempo };
         }
+        let full = [backlogs.behind(cx.allow(BEHIND), true), backlogs.behind(cx.allow(OVERDUE), false)];
         let k = usize::from(audience!(self).code(cx, usize::MAX).k);
         let k = if cx.bus.net.slack.is_large_cluster() { bolder_k(k).min(self.membership.roster.k_max()) } else { k };
         let credit = if self.pace.has_room { self.credit.left().div_ceil(self.shards()) } else { 0 };
         Tempo {
-            gap_us: self.pace.gap_us,
+            full,
             credit: credit.try_into().unwrap_or(u32::MAX),
             k,
             disk_waves: self.checkpoints.disk_waves,
+            ..tempo
         }
     }
 
@@ -143,6 +152,7 @@ impl Leader {
             marks,
             disk_grant,
             output: self.pace.output(cx, self.replicator.saved),
+            are_cells_at_work: self.pace.are_cells_at_work(),
             serial: self.heartbeats.serial,
             clock,
             ahead_ms: self.clock.ahead_ms(),

@@ -279,8 +279,14 @@ impl Leader {
         }
     }
 
-    /// Whether the next wave is to be the old program's last.
+    /// Whether the next wave is to be the old program's last. Everyone would wait while some cell worked off a backlog.
     pub(in crate::control) fn is_change_due(&self, cx: &Context) -> bool {
+        self.is_change_ready(cx)
+            && (self.pace.backlogs.are_short() || cx.since(self.changes.since_us) > OPERATION_US / 2)
+    }
+
+    /// Whether it waits for nothing but that.
+    pub(in crate::control) fn is_change_ready(&self, cx: &Context) -> bool {
         let Stage::Offering(next) = &self.changes.stage else { return false };
         let waited_us = cx.since(self.changes.since_us);
         let is_passed_over = |node| waited_us > MEMORY_US + next.work_us && self.peers.is_slow(node);
@@ -473,11 +479,13 @@ impl Leader {
         self.inspector = Inspector::new(&program, &[]);
         self.seeding = Seeding::new(cx, &program, &[]);
         self.pace.restart(cells + shards, self.sequencer.last);
+        self.turns.restart(cx);
         self.peers.excuse_hold(cx, self.changes.since_us);
         self.peers.forget_runners();
         (self.changes.bridge, self.changes.cut_for, self.program) = (Some(bridge), program.nodes, program);
         self.changes.enter(cx, Stage::Announcing);
         self.publish(cx);
+        self.review_pace(cx);
         self.close_wave(cx);
     }
 

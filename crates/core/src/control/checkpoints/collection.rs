@@ -4,6 +4,7 @@ use super::renewal::Quota;
 use crate::context::Context;
 use crate::control::disks::space::Allowance;
 use crate::control::members::peers::Peers;
+use crate::control::sequencing::pace::Pace;
 use crate::program::plan::CellId;
 use crate::protocol::blob::BlobRef;
 use crate::protocol::checkpoint::Checkpoint;
@@ -67,11 +68,13 @@ impl Collection {
         self.missing.is_empty()
     }
 
-    /// Whether it lacks only cells that have a runner at work on one long job, such as a slow save.
-    pub fn awaits_slow_runners(&self, Runners { peers, assignments }: Runners) -> bool {
+    /// Whether it lacks only cells that are on their way to its wave, or have a runner at work on one long job, such as a
+    /// slow save.
+    pub fn awaits_slow_runners(&self, Runners { peers, assignments }: Runners, pace: &Pace) -> bool {
         let is_slow = |cell: &CellId| {
             let nodes = assignments[*cell as usize].iter().filter(|&&node| peers.is_up(node));
-            nodes.filter_map(|&node| peers.runner(node, *cell)).any(|runner| runner.busy_us > SLOW_JOB_US)
+            pace.is_approaching(*cell, self.draft.wave)
+                || nodes.filter_map(|&node| peers.runner(node, *cell)).any(|runner| runner.busy_us > SLOW_JOB_US)
         };
         !self.is_complete() && self.missing.keys().all(is_slow)
     }

@@ -10,6 +10,7 @@ mod states;
 use crate::context::Context;
 use crate::context::job::JobId;
 use crate::control::disks::space::{Allowance, Space};
+use crate::control::sequencing::pace::Pace;
 use crate::program::plan::CellId;
 use crate::protocol::blob::BlobRef;
 use crate::protocol::block::{Block, CheckpointChunk, TermLineage};
@@ -422,11 +423,11 @@ impl Checkpoints {
         true
     }
 
-    pub fn tick(&mut self, cx: &mut Context, runners: Runners) {
+    pub fn tick(&mut self, cx: &mut Context, runners: Runners, pace: &Pace) {
         self.ended_us = if self.is_idle() { self.ended_us } else { cx.mono_us() };
         // Another checkpoint would only give them the same work again.
         if let Stage::Collecting(collection) = &mut self.stage
-            && collection.awaits_slow_runners(runners)
+            && collection.awaits_slow_runners(runners, pace)
         {
             (collection.advanced_us, self.slow_us) = (cx.mono_us(), cx.mono_us());
         }

@@ -182,6 +182,7 @@ impl Leader {
             term,
             sequencer: Sequencer::new(checkpoint, time.time_ms, lineage),
             questions: Default::default(),
+            turns: Default::default(),
             fences: crate::control::sequencing::fences::Fences::new(last),
             offers: Default::default(),
             dedup_table,

@@ -6,8 +6,16 @@ use crate::control::overview::Overview;
 use crate::control::runners::placement::MEASURABLE_US;
 use crate::health::CRAWLING_RATIO;
 use crate::program::plan::CellId;
-use crate::types::NodeId;
+use crate::protocol::message::RunnerReport;
 use crate::types::timeout::LAG;
+use crate::types::{Micros, NodeId};
+
+/// One that is ahead may be at cheaper waves, so waves of one sort must show it too.
+fn is_far_faster(twin: &RunnerReport, own: &RunnerReport) -> bool {
+    let is_by = |ratio, cost: fn(&RunnerReport) -> Micros| cost(twin).max(1) * ratio < cost(own);
+    is_by(CRAWLING_RATIO, |it| it.work_us)
+        && (is_by(CRAWLING_RATIO / 2, |it| it.fed_us) || is_by(CRAWLING_RATIO / 2, |it| it.empty_us))
+}
 
 impl Overview<'_> {
     pub fn lags(&self, cx: &Context, peer: &Peer) -> bool {
@@ -30,7 +38,7 @@ impl Overview<'_> {
             let mut twins = nodes.filter_map(|&node| self.peers.runner(node, own.cell));
             self.pace.own_lag_us(cx, own.cell, own.wave) > cx.allow(LAG)
                 && own.work_us > MEASURABLE_US
-                && twins.any(|twin| twin.wave > own.wave && twin.work_us.max(1) * CRAWLING_RATIO < own.work_us)
+                && twins.any(|twin| twin.wave > own.wave && is_far_faster(twin, own))
         })
     }
 

@@ -1,6 +1,7 @@
 //! The way from the nodes' questions to a saved wave. Start at `waves`.
 
 pub mod assembly;
+pub mod backlogs;
 pub mod clock;
 mod commands;
 pub mod fences;
@@ -10,5 +11,6 @@ pub mod questions;
 pub mod replicator;
 pub mod sequencer;
 mod tail;
+pub mod turns;
 mod waves;
 pub mod writers_turn;

@@ -1,11 +1,14 @@
 //! How long a wave stays open, and whether writes are let in. Waves merge only here, before they have a number.
 
+use super::backlogs::{Backlogs, Standing};
+use super::replicator::Replicator;
 use crate::context::Context;
 use crate::control::members::peers::Peers;
 use crate::program::Program;
 use crate::program::plan::CellId;
+use crate::program::regions::Regions;
 use crate::protocol::message::{IDLE_WAVE_US, RunnerReport};
-use crate::types::timeout::{ANSWER, BEHIND, MEMORY_US};
+use crate::types::timeout::{ANSWER, BEHIND, MEMORY_US, OVERDUE};
 use crate::types::{Micros, NodeId, Wave};
 use std::collections::VecDeque;
 
@@ -17,29 +20,64 @@ const PACKETS_PER_MEMBER: usize = 2;
 const WAVE_US: Micros = 400;
 /// With ingest shards, so that a blob's time is not up before it is saved.
 const SHARDED_WAVE_US: Micros = 4_000;
-/// The log that may pile up behind a reactor that is given longer.
-const TRIAL_BYTES_MAX: usize = 64 << 20;
-const CLOSED_MAX: usize = 4096;
+/// A cell that needs more for a wave than this, and than its packets do, is apart: it sets no pace for the others.
+const COMMON_US_MAX: Micros = 4_000;
+/// The log that may pile up in memory behind a cell, and about what a wave takes there beside its batches.
+const BEHIND_BYTES_MAX: u64 = 64 << 20;
+const WAVE_BYTES: u64 = 512;
+const CLOSED_MAX: usize = 1 << 17;
+/// Beside live writes, large batches may queue for the disks for this long, or else come to this much.
+const BULK_QUEUE_US: Micros = 8_000;
+const BULK_BYTES_MIN: usize = 256 << 10;
 const REVIEW_US: Micros = 10_000;
 
 #[derive(Default)]
 pub struct Pace {
     /// The least time between two waves.
     pub gap_us: Micros,
-    /// And the least that the slowest cell can keep up with.
+    /// The least that the cells can keep up with: those of the common pace, and all.
+    pub common_us: Micros,
     pub cells_us: Micros,
+    pub backlogs: Backlogs,
     pub has_room: bool,
-    /// What a wave costs the slowest cell.
+    /// What a wave costs the slowest cell, without what it brings those that are apart.
     pub work_us: Micros,
-    /// The latest waves, and when each was closed.
-    closed: VecDeque<(Wave, Micros)>,
-    /// The last wave that each cell had released, when one of its runners last reported.
-    reached: Vec<Wave>,
-    /// When each cell was last seen to wait for a reactor that runs long, in itself or upstream.
-    held_us: Vec<Micros>,
+    /// The latest waves, when each was closed, and the bytes of all before it.
+    closed: VecDeque<(Wave, Micros, u64)>,
+    closed_bytes: u64,
+    /// The last wave with a large batch.
+    pub bulk_wave: Wave,
+    cells: Vec<Cell>,
     reviewed_us: Micros,
     baselines_us: [Option<Micros>; 2],
     baseline_since_us: Micros,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Cell {
+    /// The last wave that it had released, when one of its runners last reported.
+    reached: Wave,
+    /// The last that it ever had, and since when. That is unknown for the first that this leader hears of.
+    best: (Wave, Option<Micros>),
+    /// When it was last seen to wait for a reactor that runs long, in itself or upstream.
+    held_us: Micros,
+    /// Whether it gets on, or waits only for work that is sure to end.
+    is_at_work: bool,
+}
+
+/// The time between two waves with which a cell's runners work off what they have.
+fn needed_us<'a>(
+    runners: impl Iterator<Item = &'a RunnerReport>,
+    ahead: &'a RunnerReport,
+    cost: fn(&RunnerReport) -> (Micros, u64),
+) -> Micros {
+    let needs_us = |runner| {
+        let (wave_us, backlog) = cost(runner);
+        wave_us * (10 + backlog) / 8
+    };
+    // A slower twin is waited for a little, or it would fall behind for good and be no use in a failure.
+    let most_us = if ahead.is_paired { Micros::MAX } else { needs_us(ahead) * 3 / 2 };
+    runners.map(needs_us).max().unwrap_or(0).min(most_us).min(BEHIND.base_us)
 }
 
 /// Whether it waits for a reactor that runs long, or has given up on one.
@@ -49,34 +87,39 @@ pub fn is_held(runner: &RunnerReport) -> bool {
 
 impl Pace {
     pub fn closed_us(&self) -> Option<Micros> {
-        self.closed.back().map(|&(_, closed_us)| closed_us)
+        self.closed.back().map(|&(_, closed_us, _)| closed_us)
     }
 
-    pub fn on_closed(&mut self, cx: &Context, wave: Wave) {
+    pub fn on_closed(&mut self, cx: &Context, wave: Wave, bytes: usize) {
         if self.closed.len() == CLOSED_MAX {
             self.closed.pop_front();
         }
-        self.closed.push_back((wave, cx.mono_us()));
+        self.closed.push_back((wave, cx.mono_us(), self.closed_bytes));
+        self.closed_bytes += bytes as u64 + WAVE_BYTES;
     }
 
     /// For a new program, whose cells all start after this wave.
     pub fn restart(&mut self, cells: usize, wave: Wave) {
-        (self.reached, self.has_room) = (vec![wave; cells], true);
-        self.held_us.clear();
+        (self.cells, self.has_room) =
+            (vec![Cell { reached: wave, best: (wave, None), ..Cell::default() }; cells], true);
+        self.backlogs.restart();
+        self.reviewed_us = 0;
     }
 
     /// How long ago the wave after this one was closed, as far as this leader knows.
     pub fn lag_us(&self, cx: &Context, wave: Wave) -> Micros {
-        let first = self.closed.front().map_or(0, |&(first, _)| first);
-        self.closed.get((wave + 1).saturating_sub(first) as usize).map_or(0, |&(_, closed_us)| cx.since(closed_us))
+        self.closed_after(wave).map_or(0, |&(_, closed_us, _)| cx.since(closed_us))
+    }
+
+    fn closed_after(&self, wave: Wave) -> Option<&(Wave, Micros, u64)> {
+        self.closed.get((wave + 1).saturating_sub(self.closed.front()?.0) as usize)
     }
 
     /// The part of a runner's lag that is its own: a reactor that holds up every copy of a cell is no node's fault.
     pub fn own_lag_us(&self, cx: &Context, cell: CellId, wave: Wave) -> Micros {
-        self.lag_us(cx, wave).min(cx.since(self.held_us.get(cell as usize).copied().unwrap_or(0)))
+        self.lag_us(cx, wave).min(cx.since(self.cells.get(cell as usize).map_or(0, |cell| cell.held_us)))
     }
 
-    /// `unchecked_bytes` is the size of the log since the checkpoint.
     pub fn review(
         &mut self,
         cx: &Context,
@@ -84,25 +127,12 @@ impl Pace {
         assignments: &[Vec<NodeId>],
         program: &Program,
         save_us: Micros,
-        unchecked_bytes: usize,
     ) {
         if cx.since(self.reviewed_us) < REVIEW_US && self.gap_us > 0 {
             return;
         }
         self.reviewed_us = cx.mono_us();
-        let (mut cells_us, mut work_us) = (0, 0);
-        self.reached.resize(assignments.len(), 0);
-        let is_on_trial = self.find_held_cells(cx, peers, assignments, program);
-        for ((cell, assignments), reached) in (0..).zip(assignments).zip(&mut self.reached) {
-            let runners = || assignments.iter().filter_map(|&node| peers.runner(node, cell));
-            let Some(ahead) = runners().max_by_key(|runner| runner.wave) else { continue };
-            // A slower twin is waited for a little, or it would fall behind for good and be no use in a failure.
-            let needs_us = || runners().map(|runner| runner.turnaround_us * (10 + runner.backlog) / 8);
-            let least_us = ahead.turnaround_us * (10 + ahead.backlog) / 8;
-            let most_us = if ahead.is_paired { Micros::MAX } else { least_us * 3 / 2 };
-            cells_us = cells_us.max(needs_us().max().unwrap_or(0).min(most_us));
-            (work_us, *reached) = (work_us.max(ahead.work_us), runners().map(|it| it.released).fold(0, Wave::max));
-        }
+        self.follow_cells(cx, peers, assignments, program);
         let nodes = peers.up().count();
         let links = if cx.bus.tree.is_empty() { nodes } else { cx.bus.groups.largest() };
         let packets = (PACKETS_PER_LINK * links).max(PACKETS_PER_MEMBER * nodes);
@@ -111,46 +141,122 @@ impl Pace {
         let messages_us =
             WAVE_US + (peers.near_us.saturating_mul(3) / 2).clamp(packets_us, 2 * packets_us).min(IDLE_WAVE_US);
         let queues_us = (save_us.saturating_sub(self.baseline_us(cx, save_us)) / 4).min(IDLE_WAVE_US);
-        self.cells_us = cells_us.min(BEHIND.base_us);
+        let has_shards = assignments.len() > program.cells.len();
+        let standings = self.weigh_cells(cx, peers, assignments, program, messages_us.max(COMMON_US_MAX));
+        self.backlogs.review(cx, &standings, peers.round_trip_max_us());
         self.gap_us = cx
             .settings
             .fixed_tick_us
-            .unwrap_or(self.cells_us.max(messages_us).max(queues_us))
-            .max(if assignments.len() > program.cells.len() { SHARDED_WAVE_US } else { 1 });
-        // Fewer writes would not help a reactor that is given longer, and the other signals need them.
-        let lag_us = match is_on_trial && unchecked_bytes < TRIAL_BYTES_MAX {
-            true => (0..).zip(&self.reached).map(|(cell, &wave)| self.own_lag_us(cx, cell, wave)).fold(0, Micros::max),
-            false => self.lag_us(cx, self.released()),
-        };
-        (self.work_us, self.has_room) = (work_us, lag_us < BEHIND.base_us);
+            .unwrap_or(self.common_us.max(messages_us).max(queues_us))
+            .max(if has_shards { SHARDED_WAVE_US } else { 1 });
+        // Every batch passes through a deduplicator.
+        let deduplicated = self.cells[program.cells.len()..].iter().map(|cell| cell.reached).min();
+        let behind_bytes = self.closed_after(self.released()).map_or(0, |&(.., bytes)| self.closed_bytes - bytes);
+        self.has_room = deduplicated.is_none_or(|wave| self.lag_us(cx, wave) < BEHIND.base_us)
+            && (behind_bytes < BEHIND_BYTES_MAX || self.lag_us(cx, self.released()) < BEHIND.base_us);
     }
 
-    /// Returns whether a reactor has run out of time and has no verdict yet.
-    fn find_held_cells(&mut self, cx: &Context, peers: &Peers, assignments: &[Vec<NodeId>], program: &Program) -> bool {
-        self.held_us.resize(program.cells.len(), 0);
-        let mut is_on_trial = false;
-        for ((cell, part), nodes) in (0..).zip(&program.cells).zip(assignments) {
-            let runners = || nodes.iter().filter_map(|&node| peers.runner(node, cell));
+    fn follow_cells(&mut self, cx: &Context, peers: &Peers, assignments: &[Vec<NodeId>], program: &Program) {
+        self.cells.resize(assignments.len(), Cell::default());
+        for (id, nodes) in (0..).zip(assignments) {
+            let runners = || nodes.iter().filter_map(|&node| peers.runner(node, id));
+            let mut cell = self.cells[id as usize];
+            cell.reached = runners().map(|runner| runner.released).max().unwrap_or(cell.reached);
+            if cell.reached > cell.best.0 {
+                cell.best = (cell.reached, (cell.best.0 > 0).then_some(cx.mono_us()));
+            }
             let front = runners().map(|runner| runner.wave).max();
-            let waits = front.is_some() && runners().filter(|it| Some(it.wave) == front).all(is_held);
-            is_on_trial |= waits && runners().any(|runner| runner.stuck.is_some() || runner.is_patient);
-            let upstream = part.upstream.iter().map(|&cell| self.held_us[cell as usize]);
-            let own_us = if waits { cx.mono_us() } else { self.held_us[cell as usize] };
-            self.held_us[cell as usize] = upstream.fold(own_us, Micros::max);
+            if front.is_some() && runners().filter(|it| Some(it.wave) == front).all(is_held) {
+                cell.held_us = cx.mono_us();
+            }
+            let upstream = program.cells.get(id as usize).into_iter().flat_map(|part| &part.upstream);
+            let upstream = upstream.map(|&other| &self.cells[other as usize]);
+            cell.held_us = upstream.clone().map(|other| other.held_us).fold(cell.held_us, Micros::max);
+            let awaited = upstream.filter(|other| other.reached <= cell.reached).map(|other| other.is_at_work);
+            cell.is_at_work = cell.best.1.is_some_and(|moved_us| !cx.is_past(moved_us, BEHIND))
+                || runners().any(|runner| runner.is_standard && runner.busy_us > 0)
+                || awaited.min() == Some(true);
+            self.cells[id as usize] = cell;
         }
-        is_on_trial
+    }
+
+    /// Finds the common pace, and how each region stands.
+    fn weigh_cells(
+        &mut self,
+        cx: &Context,
+        peers: &Peers,
+        assignments: &[Vec<NodeId>],
+        program: &Program,
+        common_us_max: Micros,
+    ) -> Vec<Standing> {
+        let (regions, has_shards) = (program.regions(), assignments.len() > program.cells.len());
+        let mut standings = vec![Standing { reached: Wave::MAX, ..Standing::default() }; regions.len()];
+        let late = self.backlogs.behind(cx.allow(OVERDUE) * 3 / 2, true);
+        (self.common_us, self.cells_us, self.work_us) = (0, 0, 0);
+        for ((id, nodes), cell) in (0..).zip(assignments).zip(&self.cells) {
+            let region = ((id as usize) < program.cells.len()).then(|| regions.of_cell(id));
+            let mut unused = Standing::default();
+            let standing = region.map_or(&mut unused, |region| &mut standings[region]);
+            standing.reached = standing.reached.min(cell.reached);
+            standing.lag_us = self.lag_us(cx, standing.reached);
+            standing.is_held |= cell.held_us == cx.mono_us();
+            standing.is_at_work |= cell.is_at_work && cell.reached == standing.reached;
+            let runners = || nodes.iter().filter_map(|&node| peers.runner(node, id));
+            let Some(ahead) = runners().max_by_key(|runner| runner.wave) else { continue };
+            let each_us = needed_us(runners(), ahead, |runner| (runner.turnaround_us, runner.backlog));
+            let fed_us = needed_us(runners(), ahead, |runner| (runner.fed_us, runner.fed_backlog));
+            let (common_us, work_us) = match region {
+                Some(region) if each_us.max(fed_us).max(ahead.busy_us / 4) > common_us_max => {
+                    standing.gap_us = standing.gap_us.max(Some(fed_us));
+                    standing.wave_us = standing.wave_us.max(ahead.fed_us);
+                    // Only fewer waves help if even empty ones are too many, or if the shards feed it in each.
+                    let common_us = match (late.meets(Regions::one(region)), has_shards) {
+                        (false, _) => 0,
+                        (true, false) => (2 * ahead.empty_us).min(BEHIND.base_us),
+                        (true, true) => each_us,
+                    };
+                    (
+                        common_us.max(ahead.empty_us.min(each_us)),
+                        if has_shards { ahead.work_us } else { ahead.empty_us },
+                    )
+                }
+                _ => (each_us, ahead.work_us),
+            };
+            (self.common_us, self.work_us) = (self.common_us.max(common_us), self.work_us.max(work_us));
+            self.cells_us = self.cells_us.max(each_us.max(fed_us));
+        }
+        standings
     }
 
     /// The newest wave whose outputs can be had, and how long ago it was closed.
     pub fn output(&self, cx: &Context, saved: Wave) -> Option<(Wave, Micros)> {
         let wave = self.released().min(saved);
-        let &(_, closed_us) = self.closed.get(wave.checked_sub(self.closed.front()?.0)? as usize)?;
+        let &(_, closed_us, _) = self.closed.get(wave.checked_sub(self.closed.front()?.0)? as usize)?;
         Some((wave, cx.since(closed_us)))
     }
 
     /// The last wave that all cells have released.
     pub fn released(&self) -> Wave {
-        self.reached.iter().copied().min().unwrap_or(0)
+        self.cells.iter().map(|cell| cell.reached).min().unwrap_or(0)
+    }
+
+    pub fn are_cells_at_work(&self) -> bool {
+        !self.cells.is_empty() && self.cells.iter().all(|cell| cell.is_at_work)
+    }
+
+    /// Whether the cell has yet to release this wave, and is on its way there.
+    pub fn is_approaching(&self, cell: CellId, wave: Wave) -> bool {
+        self.cells.get(cell as usize).is_some_and(|cell| cell.reached < wave && cell.is_at_work)
+    }
+
+    /// How much the next wave may have in large batches. Waves are saved in order, so live writes wait behind those.
+    pub fn bulk_room(&self, cx: &Context, replicator: &Replicator, unsaved_bytes: usize) -> usize {
+        if !self.backlogs.has_live_writes(cx) {
+            return usize::MAX;
+        }
+        let least_us = self.baselines_us.into_iter().flatten().min().unwrap_or(0);
+        let bytes = replicator.window.bytes_in(cx.mono_us(), BULK_QUEUE_US + 2 * least_us).max(BULK_BYTES_MIN);
+        bytes.saturating_sub(unsaved_bytes).max(usize::from(self.bulk_wave <= replicator.saved))
     }
 
     /// A long path is not overload, so only what a save takes beyond its best counts.

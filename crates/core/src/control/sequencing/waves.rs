@@ -1,8 +1,9 @@
 //! Makes waves out of what the nodes ask, and answers once they are saved.
 
 use super::assembly::{Assemble, Assembled};
-use super::questions::Asked;
+use super::backlogs::Backlogs;
 use super::replicator::audience;
+use super::turns::{Asker, Intake};
 use crate::context::Context;
 use crate::context::job::JobId;
 use crate::control::Leader;
@@ -10,13 +11,16 @@ use crate::control::overview::overview;
 use crate::control::runners::quarantine;
 use crate::dataflow::outlet::Outlet;
 use crate::dataflow::record::Record;
+use crate::ingest::admission::Size;
 use crate::program::batch;
+use crate::program::regions::Regions;
 use crate::protocol::block::{Blobs, Block, LogCommand};
 use crate::protocol::dedup_table::Verdict;
 use crate::protocol::message::{Answer, IDLE_WAVE_US, Question};
 use crate::types::timeout::BURST_US;
 use crate::types::{Micros, Moment, Receipt, Refusal, Wave};
 use bytes::Bytes;
+use std::mem::take;
 
 const WAVE_BYTES_MIN: usize = 256 << 10;
 /// Large waves make a checkpoint slow, and with it a failover, so past the first limit they are only for reactors that
@@ -42,15 +46,56 @@ impl Draft {
     }
 }
 
+/// A draft, while the writers have their turns.
+struct Opening<'a> {
+    leader: &'a mut Leader,
+    cx: &'a Context,
+    draft: &'a mut Draft,
+    bytes_max: usize,
+    large_bytes: usize,
+    large_bytes_max: usize,
+}
+
+impl Intake for Opening<'_> {
+    fn backlogs(&mut self) -> &mut Backlogs {
+        &mut self.leader.pace.backlogs
+    }
+
+    fn room(&self, size: Size) -> usize {
+        let room = self.bytes_max.saturating_sub(self.draft.bytes);
+        // Small batches go first, so large ones have some room of their own.
+        let own = (self.bytes_max / 2).saturating_sub(self.large_bytes);
+        match size {
+            Size::Small => room,
+            Size::Large => room.max(own).min(self.large_bytes_max.saturating_sub(self.large_bytes)),
+        }
+    }
+
+    fn admit(&mut self, epoch: u64, entries: &Bytes, has_room: bool) -> (Vec<Answer>, usize) {
+        let Self { leader, draft, .. } = self;
+        let before = draft.bytes;
+        draft.has_room = has_room && leader.pace.has_room;
+        let answers = self.leader.admit_all(self.cx, self.draft, epoch, entries);
+        let bytes = self.draft.bytes - before;
+        if Size::of(bytes / answers.len().max(1)) == Size::Large {
+            (self.large_bytes, self.leader.pace.bulk_wave) = (self.large_bytes + bytes, self.draft.receipt.wave);
+        }
+        (answers, bytes)
+    }
+
+    fn answer(&mut self, (node, ticket): Asker, answers: Vec<Answer>) {
+        self.leader.questions.answer_after(self.draft.receipt.wave, node, ticket, answers);
+    }
+}
+
 impl Leader {
     /// When the next wave is to be closed.
     pub(in crate::control) fn wave_due_us(&self, cx: &Context) -> Micros {
         let Some(closed_us) = self.pace.closed_us() else { return 0 };
         let wants_checkpoint =
             self.membership.wants_checkpoint && self.checkpoints.is_idle() && self.may_begin_checkpoint(cx);
-        let is_asked = self.questions.has_any(self.has_newest_rules())
-            || !self.offers.is_empty()
-            || self.questions.awaits_wave_after(self.sequencer.last);
+        let is_asked = !self.offers.is_empty() || self.questions.awaits_wave_after(self.sequencer.last);
+        let writes_us = self.turns.due_us().filter(|_| self.has_newest_rules()).unwrap_or(Micros::MAX);
         let has_business = is_asked
             || self.checkpoints.has_chunks()
             || wants_checkpoint
@@ -64,9 +109,9 @@ impl Leader {
             _ if self.spares_reserves() => Micros::MAX,
             Some(tick_us) => closed_us + tick_us.clamp(1, IDLE_WAVE_US),
             // A full wave is worth its packets, and only the cells need their time.
-            None if self.questions.has_leftovers => closed_us + self.pace.cells_us.max(1),
+            None if self.turns.has_leftovers => closed_us + self.pace.common_us.max(1),
             None if has_business => closed_us + gap_us,
-            None => closed_us + IDLE_WAVE_US.max(gap_us),
+            None => writes_us.clamp(closed_us + gap_us, closed_us + IDLE_WAVE_US.max(gap_us)),
         }
     }
 
@@ -80,21 +125,11 @@ impl Leader {
         let signpost = self.checkpoints.bookmarks(cx.settings.bookmarks_max).signpost(receipt.wave);
         let log_commands = Vec::from_iter(LogCommand::of_time(time).chain(signpost.map(LogCommand::Signpost)));
         let mut draft = Draft { receipt, batches: vec![], bytes: 0, log_commands, has_room: true };
-        let is_for_reactors = self.pace.cells_us > IDLE_WAVE_US / 8;
-        // Sending a wave must never keep the leader from its heartbeats. Batches past this wait for the next.
-        let bytes_max = self
-            .replicator
-            .window
-            .bytes_in(cx.mono_us(), BURST_US.max(2 * self.pace.cells_us))
-            .clamp(WAVE_BYTES_MIN, if is_for_reactors { WAVE_BYTES_MAX.1 } else { WAVE_BYTES_MAX.0 });
-        while draft.bytes < bytes_max
-            && let Some(Asked { from, ticket, question, has_room, .. }) = self.questions.pop(self.has_newest_rules())
-        {
-            draft.has_room = has_room && self.pace.has_room;
+        let hurried = if self.has_newest_rules() { self.take_writes(cx, &mut draft) } else { Regions::NONE };
+        while let Some((from, ticket, question)) = self.questions.pop() {
             let answers = self.answer(cx, &mut draft, question);
             self.questions.answer_after(receipt.wave, from, ticket, answers);
         }
-        self.questions.has_leftovers = self.questions.has_any(self.has_newest_rules());
         let verdict = self.inspector.verdict(cx, overview!(self), &mut self.seeding, receipt.wave);
         self.mark_overrunning(cx);
         if let Some(verdict) = verdict {
@@ -105,7 +140,7 @@ impl Leader {
             cx.warn("quarantined", format!("{}: {}", verdict.reactor, verdict.cause));
             self.decree(&mut draft, LogCommand::Quarantine(verdict));
         }
-        for quiet in std::mem::take(&mut self.retention.quiet).into_values() {
+        for quiet in take(&mut self.retention.quiet).into_values() {
             self.decree(&mut draft, LogCommand::QuietSink(quiet));
         }
         draft.log_commands.extend(self.seeding.enrol(cx, overview!(self), receipt.wave));
@@ -116,7 +151,9 @@ impl Leader {
         }
 
         let Receipt { wave, time_ms, .. } = receipt;
-        self.checkpoints.count(bytes, self.pace.work_us + std::mem::take(&mut self.dedup_table.work_us));
+        self.checkpoints
+            .count(bytes, self.pace.work_us.max(self.pace.backlogs.wave_us()) + take(&mut self.dedup_table.work_us));
+        self.pace.backlogs.on_closed(cx, wave, hurried);
         let awaits_resync = self.checkpoints.latest.wave < quarantine::last_disagreement(&self.dedup_table.quarantines);
         if self.is_change_due(cx) {
             self.hold_waves(cx);
@@ -125,7 +162,7 @@ impl Leader {
             || self.membership.wants_checkpoint
             || awaits_resync
             || self.changes.wants_checkpoint(&self.checkpoints)
-            || self.checkpoints.is_due(cx, wave);
+            || (self.checkpoints.is_due(cx, wave) && !self.is_change_ready(cx));
         let begins_checkpoint =
             is_wanted && self.checkpoints.is_idle() && (self.changes.is_holding() || self.may_begin_checkpoint(cx));
         let copies = if self.checkpoints.has_chunks() { audience!(self).copies(cx) } else { 1 };
@@ -161,10 +198,30 @@ impl Leader {
                 self.changes.is_holding(),
             );
         }
-        self.pace.on_closed(cx, wave);
+        self.pace.on_closed(cx, wave, bytes);
         self.publish_roster(cx);
         self.heartbeat(cx, true);
         self.append(cx, block, draft.batches);
+    }
+
+    /// Gives the regions for which the wave was too small.
+    fn take_writes(&mut self, cx: &mut Context, draft: &mut Draft) -> Regions {
+        let is_for_reactors = self.pace.cells_us > IDLE_WAVE_US / 8;
+        // Sending a wave must never keep the leader from its heartbeats. Batches past this wait for the next.
+        let bytes_max = self
+            .replicator
+            .window
+            .bytes_in(cx.mono_us(), BURST_US.max(2 * self.pace.cells_us))
+            .clamp(WAVE_BYTES_MIN, if is_for_reactors { WAVE_BYTES_MAX.1 } else { WAVE_BYTES_MAX.0 });
+        let large_bytes_max =
+            self.pace.bulk_room(cx, &self.replicator, self.replicator.bytes() + self.sequencer.assembly.bytes);
+        let (mut turns, program) = (take(&mut self.turns), self.program.clone());
+        let paused = self.is_change_ready(cx).then_some(Size::Large);
+        let mut opening = Opening { leader: self, cx, draft, bytes_max, large_bytes: 0, large_bytes_max };
+        let (hurried, refused) = turns.fill(cx, &program, &mut opening, paused);
+        (0..refused).for_each(|_| cx.debug("refused_at_leader", String::new()));
+        self.turns = turns;
+        hurried
     }
 
     /// Has a block assembled, and then saved and run.
@@ -205,9 +262,7 @@ impl Leader {
 
     fn answer(&mut self, cx: &Context, draft: &mut Draft, question: Question) -> Vec<Answer> {
         let answer = match question {
-            Question::Writes { epoch, entries } => {
-                return self.admit_all(cx, draft, epoch, &entries);
-            }
+            Question::Writes { .. } => unreachable!("writes wait for their turns"),
             Question::Command(command, as_of) => match self.command(cx, command, as_of, draft.receipt.wave) {
                 Ok(log_command) => {
                     log_command.into_iter().for_each(|log_command| self.decree(draft, log_command));

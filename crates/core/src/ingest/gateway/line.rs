@@ -3,6 +3,7 @@
 use super::Asker;
 use super::queue::Queue;
 use crate::context::Context;
+use crate::ingest::admission::Size;
 use crate::protocol::message::Question;
 use std::borrow::Cow;
 use std::mem::take;
@@ -10,10 +11,14 @@ use std::mem::take;
 /// Batches that arrive together travel as one question, up to this size.
 const QUESTION_BYTES_MAX: usize = 192 << 10;
 
+/// A question is answered whole, so its batches are alike: in their epoch, their size, and whether they may have to wait
+/// for slow cells.
+pub type Sort = (u64, Size, bool);
+
 /// `A` is who waits for a batch, and `T` tells one holder of the place from the next.
 pub struct Line<A, T> {
-    /// Batches of one epoch that are not yet a question.
-    epoch: u64,
+    /// Batches of one sort that are not yet a question.
+    sort: Sort,
     entries: Vec<u8>,
     askers: Vec<A>,
     pub queue: Queue<T>,
@@ -21,7 +26,7 @@ pub struct Line<A, T> {
 
 impl<A, T> Default for Line<A, T> {
     fn default() -> Self {
-        Self { epoch: 0, entries: vec![], askers: vec![], queue: Queue::default() }
+        Self { sort: (0, Size::Small, false), entries: vec![], askers: vec![], queue: Queue::default() }
     }
 }
 
@@ -29,11 +34,11 @@ impl<A, T: Copy + PartialEq> Line<A, T>
 where
     Asker: From<Vec<A>>,
 {
-    pub fn add(&mut self, cx: &Context, asker: A, epoch: u64, entries: Cow<[u8]>) {
-        if self.epoch != epoch || self.entries.len() > QUESTION_BYTES_MAX {
+    pub fn add(&mut self, cx: &Context, asker: A, sort: Sort, entries: Cow<[u8]>) {
+        if self.sort != sort || self.entries.len() > QUESTION_BYTES_MAX {
             self.close(cx);
         }
-        self.epoch = epoch;
+        self.sort = sort;
         match self.entries.is_empty() {
             true => self.entries = entries.into_owned(),
             false => self.entries.extend_from_slice(&entries),
@@ -42,12 +47,16 @@ where
     }
 
     pub fn bytes(&self) -> usize {
-        self.queue.bytes + self.entries.len()
+        self.bytes_of(Size::Small) + self.bytes_of(Size::Large)
+    }
+
+    pub fn bytes_of(&self, size: Size) -> usize {
+        self.queue.bytes[size] + if self.sort.1 == size { self.entries.len() } else { 0 }
     }
 
     pub fn close(&mut self, cx: &Context) {
         if !self.askers.is_empty() {
-            let question = Question::Writes { epoch: self.epoch, entries: take(&mut self.entries).into() };
+            let question = Question::Writes { epoch: self.sort.0, entries: take(&mut self.entries).into() };
             self.queue.push(cx, take(&mut self.askers).into(), question);
         }
     }

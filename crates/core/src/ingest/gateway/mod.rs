@@ -5,10 +5,12 @@ mod line;
 mod queue;
 mod shards;
 
-use super::admission::Gate;
+use super::admission::{Gate, Size};
+use super::refusals::Refusals;
 use crate::context::Context;
 use crate::context::bus::Route;
 use crate::program::prepare::STALE_PLAN;
+use crate::program::{Program, batch};
 use crate::protocol::message::{Answer, FollowerMessage, Message, Question};
 use crate::protocol::view::ClusterState;
 use crate::protocol::{Command, Reply, RequestId};
@@ -19,6 +21,7 @@ use crate::types::{NodeId, Receipt, Refusal, Term};
 use line::Line;
 use queue::{Copies, Pending};
 use shards::Shards;
+use std::sync::Arc;
 use wavefront_graph::RuleSet;
 
 /// As much may be on its way to the leader as was lately answered in this time.
@@ -35,6 +38,8 @@ pub struct Gateway {
     shards: Shards,
     pub bytes: usize,
     window: Window,
+    refusals: Refusals,
+    program: Option<Arc<Program>>,
     has_earlier_rules: bool,
     /// Answers for the node's watches.
     pub for_watches: Vec<(u64, Answer)>,
@@ -105,18 +110,28 @@ fn reply(cx: &mut Context, (id, count): Client, mut answers: impl Iterator<Item 
 
 impl Gateway {
     pub fn write(&mut self, cx: &mut Context, client: Client, epoch: u64, entries: Vec<u8>) {
-        let has_room = match self.shards.is_empty() {
-            true => Gate::GATEWAY.admits_beside(cx, self.bytes, self.leader.queue.waiting_us(cx), &self.window),
-            false => Gate::GATEWAY.admits(cx, self.bytes, 0),
-        };
-        if !has_room {
+        let program = self.program.as_deref();
+        if !self.shards.is_empty() && !entries.is_empty() {
+            if !Gate::GATEWAY.admits(cx, self.bytes, 0) {
+                return cx.reply(client.0, Reply::Refused(Refusal::Overloaded));
+            }
+            return self.bytes += self.shards.write(cx, program, client, epoch, &entries);
+        }
+        let (size, queue) = (Size::of_batches(&entries), &self.leader.queue);
+        let own_bytes = self.leader.bytes_of(size);
+        let writers = || batch::entries(&entries).map(|entry| entry.writer);
+        let bytes = own_bytes.saturating_sub(self.refusals.credit(cx, writers(), own_bytes));
+        if !Gate::GATEWAY.admits_beside(cx, bytes, queue.waiting_us(cx), &self.window) {
+            writers().for_each(|writer| self.refusals.on_refused(cx, writer));
             return cx.reply(client.0, Reply::Refused(Refusal::Overloaded));
         }
-        if !self.shards.is_empty() && !entries.is_empty() {
-            return self.bytes += self.shards.write(cx, client, epoch, &entries);
-        }
+        self.refusals.on_served(writers());
+        let reaches = |program: &Program| {
+            batch::entries(&entries).any(|it| program.regions_reached(epoch, &it).meets(cx.tempo.apart))
+        };
+        let may_wait = !cx.tempo.apart.is_empty() && program.is_some_and(reaches);
         self.bytes += entries.len();
-        self.leader.add(cx, client, epoch, entries.into());
+        self.leader.add(cx, client, (epoch, size, may_wait), entries.into());
     }
 
     pub fn ask(&mut self, cx: &Context, asker: Asker, question: Question) {
@@ -125,6 +140,7 @@ impl Gateway {
 
     pub fn on_cluster_state(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
         self.has_earlier_rules = cluster_state.program.graph().rule_set() < RuleSet::NEWEST;
+        self.program = Some(cluster_state.program.clone());
         let stranded = self.shards.resize(cx, cluster_state.shards());
         self.give_up(cx, stranded, "the graph has changed");
     }
@@ -175,6 +191,7 @@ impl Gateway {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
+        self.refusals.tick(cx);
         let mut late = self.leader.queue.tick(cx);
         late.extend(self.shards.tick(cx));
         self.give_up(cx, late, if self.has_earlier_rules { RULES_UNRAISED } else { UNANSWERED });

@@ -2,9 +2,11 @@
 
 use super::Asker;
 use crate::context::Context;
+use crate::ingest::admission::Size;
 use crate::protocol::message::Question;
 use crate::types::Micros;
 use crate::types::timeout::{BEHIND, GIVE_UP_US, OVERDUE};
+use enum_map::EnumMap;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 
@@ -17,7 +19,7 @@ pub struct Queue<T> {
     working: BTreeMap<u64, Pending>,
     asked: Option<T>,
     /// Of all writes.
-    pub bytes: usize,
+    pub bytes: EnumMap<Size, usize>,
 }
 
 pub struct Pending {
@@ -41,6 +43,10 @@ pub enum Copies {
 }
 
 impl Pending {
+    fn size(&self) -> Size {
+        Size::of_batches(self.question.entries())
+    }
+
     pub fn times_sent(&self) -> usize {
         self.tickets.len()
     }
@@ -48,14 +54,20 @@ impl Pending {
 
 impl<T> Default for Queue<T> {
     fn default() -> Self {
-        Self { unsent: VecDeque::new(), sent: BTreeMap::new(), working: BTreeMap::new(), asked: None, bytes: 0 }
+        Self {
+            unsent: VecDeque::new(),
+            sent: BTreeMap::new(),
+            working: BTreeMap::new(),
+            asked: None,
+            bytes: EnumMap::default(),
+        }
     }
 }
 
 impl<T: Copy + PartialEq> Queue<T> {
     pub fn push(&mut self, cx: &Context, asker: Asker, question: Question) {
-        self.bytes += question.entries().len();
-        let (since_us, load_bytes) = (cx.mono_us(), self.bytes);
+        self.bytes[Size::of_batches(question.entries())] += question.entries().len();
+        let (since_us, load_bytes) = (cx.mono_us(), self.bytes.values().sum());
         self.unsent.push_back(Pending { question, asker, tickets: vec![], since_us, load_bytes, sent_us: 0 });
     }
 
@@ -74,7 +86,7 @@ impl<T: Copy + PartialEq> Queue<T> {
                 resent.next().map(|(_, pending)| pending)
             }
         };
-        removed.inspect(|pending| self.bytes -= pending.question.entries().len())
+        removed.inspect(|pending| self.bytes[pending.size()] -= pending.question.entries().len())
     }
 
     pub fn on_working(&mut self, ticket: u64) {
@@ -104,7 +116,7 @@ impl<T: Copy + PartialEq> Queue<T> {
         let overdue = self.working.extract_if(.., |_, pending| pending.sent_us + BEHIND.base_us < now_us);
         self.unsent.extend(overdue.map(|(_, pending)| Pending { since_us: now_us, ..pending }));
         let late = std::iter::from_fn(|| self.unsent.pop_front_if(|pending| pending.since_us + GIVE_UP_US < now_us));
-        late.inspect(|pending| self.bytes -= pending.question.entries().len()).collect()
+        late.inspect(|pending| self.bytes[pending.size()] -= pending.question.entries().len()).collect()
     }
 
     pub fn flush(&mut self, cx: &mut Context, holder: T, mut send: impl FnMut(&mut Context, u64, &Pending)) {

@@ -5,9 +5,9 @@ use super::line::Line;
 use super::queue::{Copies, Pending};
 use crate::context::Context;
 use crate::context::bus::Route;
-use crate::ingest::admission::Gate;
+use crate::ingest::admission::{Gate, Size};
 use crate::ingest::valve::Valve;
-use crate::program::batch;
+use crate::program::{Program, batch};
 use crate::protocol::RequestId;
 use crate::protocol::message::{Answer, Message, Question, ToPrimary};
 use crate::protocol::sharding::{self, Stamp};
@@ -55,7 +55,14 @@ impl Shards {
     }
 
     /// Returns the bytes that it took.
-    pub fn write(&mut self, cx: &mut Context, client: Client, epoch: u64, entries: &[u8]) -> usize {
+    pub fn write(
+        &mut self,
+        cx: &mut Context,
+        program: Option<&Program>,
+        client: Client,
+        epoch: u64,
+        entries: &[u8],
+    ) -> usize {
         let (mut answers, mut missing, mut bytes) = (vec![], 0, 0);
         for entry in batch::entries(entries) {
             let shard = sharding::shard_of(entry.writer, self.lines.len());
@@ -64,12 +71,15 @@ impl Shards {
             let is_queued = Gate::LINE.is_queued(cx, waited_us);
             *bytes_behind = if is_queued { *bytes_behind + entry.whole.len() } else { 0 };
             answers.push(Answer::Refused(Refusal::Overloaded));
-            if !Gate::LINE.admits(cx, *bytes_behind, waited_us)
+            let size = Size::of(entry.whole.len());
+            let full = cx.tempo.full[size as usize];
+            if (!full.is_empty() && program.is_some_and(|program| program.regions_reached(epoch, &entry).meets(full)))
+                || !Gate::LINE.admits(cx, *bytes_behind, waited_us)
                 || !self.valves[shard].admits(cx, line.bytes(), entry.writer)
             {
                 continue;
             }
-            line.add(cx, (client.0, answers.len() - 1), epoch, entry.whole.into());
+            line.add(cx, (client.0, answers.len() - 1), (epoch, size, false), entry.whole.into());
             (missing, bytes) = (missing + 1, bytes + entry.whole.len());
         }
         match missing {

@@ -1,0 +1,217 @@
+//! What each region of the graph has been given and not finished. A batch waits only for the regions that it reaches.
+//!
+//! A region holds back its batches in two ways. One that is *apart* is too slow for the common pace, and is fed at a
+//! pace of its own: the waves between are empty for it. And any region is *full* once it has work for a short queue.
+//! `journal/parts-advance-apart.md` has the reasons.
+
+use crate::context::Context;
+use crate::ingest::admission::Size;
+use crate::ingest::valve::Pipeline;
+use crate::program::regions::Regions;
+use crate::types::timeout::{BEHIND, LAG};
+use crate::types::window::Window;
+use crate::types::{Micros, Wave};
+use enum_map::EnumMap;
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+
+/// In each second of a long wave, a region takes this much in small batches even if it had none before.
+const TRICKLE_BYTES: usize = 16 << 10;
+
+type BySize<T> = EnumMap<Size, T>;
+
+/// What the runners have lately told of a region. Each figure is that of its worst cell.
+#[derive(Clone, Copy, Default)]
+pub struct Standing {
+    /// The last wave that it has released, and how long ago the next was closed.
+    pub reached: Wave,
+    pub lag_us: Micros,
+    /// The least time between two waves that feed it, if it is apart.
+    pub gap_us: Option<Micros>,
+    /// What such a wave takes.
+    pub wave_us: Micros,
+    /// Whether it waits for a job that runs long, and whether that is sure to end.
+    pub is_held: bool,
+    pub is_at_work: bool,
+}
+
+#[derive(Default)]
+pub struct Backlogs {
+    regions: Vec<Backlog>,
+    /// Those that are apart, with the slowest first.
+    slowest_first: Vec<usize>,
+    pub apart: Regions,
+    pub full: BySize<Regions>,
+    /// Those that the open wave feeds.
+    fed: Regions,
+    /// When a wave last had a small batch that reached only regions which keep the common pace.
+    live_us: Option<Micros>,
+    reviewed_us: Micros,
+}
+
+#[derive(Default)]
+struct Backlog {
+    standing: Standing,
+    waves: VecDeque<Fed>,
+    /// Of those and the open wave, and of the open wave alone. They count whole batches.
+    bytes: BySize<usize>,
+    open_bytes: BySize<usize>,
+    bytes_max: BySize<usize>,
+    pipeline: Pipeline,
+    /// The small batches that it has finished.
+    usual: Window,
+    fed_us: Option<Micros>,
+    moved_us: Micros,
+    /// The part of its lag that one long wave explains. Fewer writes would not have helped that.
+    excused_us: Micros,
+}
+
+struct Fed {
+    wave: Wave,
+    closed_us: Micros,
+    bytes: BySize<usize>,
+    /// All that was unfinished with it.
+    load_bytes: usize,
+}
+
+impl Backlog {
+    fn review(&mut self, cx: &Context, standing: Standing, elapsed_us: Micros, round_trip_us: Micros) {
+        let mut last = None;
+        while let Some(fed) = self.waves.pop_front_if(|fed| fed.wave <= standing.reached) {
+            fed.bytes.iter().for_each(|(size, bytes)| self.bytes[size] -= bytes);
+            self.usual.count(cx.mono_us(), fed.bytes[Size::Small], BEHIND.base_us);
+            last = Some(fed);
+        }
+        if let Some(Fed { closed_us, load_bytes, .. }) = last {
+            self.pipeline.on_passed(cx, load_bytes, cx.since(closed_us), round_trip_us);
+        }
+        if standing.reached > self.standing.reached {
+            self.moved_us = cx.mono_us();
+        }
+        let stalled_us = standing.lag_us.min(cx.since(self.moved_us));
+        let is_long_wave = standing.is_held && stalled_us > LAG.base_us + 2 * standing.wave_us;
+        self.excused_us = match is_long_wave {
+            true => self.excused_us.max(stalled_us),
+            false => self.excused_us.saturating_sub(elapsed_us / 2).min(standing.lag_us),
+        };
+        self.standing = standing;
+
+        let limit = |size| self.pipeline.bytes_max(cx, size, round_trip_us);
+        let usual_in = |time_us| self.usual.bytes_in(self.moved_us, time_us);
+        // Small batches go on at their usual rate through a stall, since they may reach other regions too.
+        let through_us = self.excused_us.max(stalled_us);
+        let spare = usual_in(LAG.base_us + 2 * through_us) + TRICKLE_BYTES * through_us as usize / 1_000_000;
+        let within = |excused_us, bytes| if standing.lag_us < BEHIND.base_us + excused_us { bytes } else { 0 };
+        self.bytes_max[Size::Small] = within(self.excused_us, limit(Size::Small) + spare);
+        self.bytes_max[Size::Large] = within(0, limit(Size::Large));
+    }
+
+    fn room(&self, size: Size) -> usize {
+        self.bytes_max[size].saturating_sub(self.bytes[size])
+    }
+
+    fn due_us(&self) -> Micros {
+        self.fed_us.zip(self.standing.gap_us).map_or(0, |(fed_us, gap_us)| fed_us + gap_us)
+    }
+}
+
+impl Backlogs {
+    /// The regions have other numbers now.
+    pub fn restart(&mut self) {
+        *self = Self { live_us: self.live_us, reviewed_us: self.reviewed_us, ..Self::default() };
+    }
+
+    pub fn review(&mut self, cx: &Context, standings: &[Standing], round_trip_us: Micros) {
+        let elapsed_us = cx.since(std::mem::replace(&mut self.reviewed_us, cx.mono_us()));
+        self.regions.resize_with(standings.len(), || Backlog { moved_us: cx.mono_us(), ..Backlog::default() });
+        for (backlog, &standing) in self.regions.iter_mut().zip(standings) {
+            backlog.review(cx, standing, elapsed_us, round_trip_us);
+        }
+        self.slowest_first = (0..standings.len()).filter(|&region| standings[region].gap_us.is_some()).collect();
+        self.slowest_first.sort_by_key(|&region| Reverse(standings[region].gap_us));
+        self.apart = self.slowest_first.iter().map(|&region| Regions::one(region)).collect();
+        self.full = BySize::from_fn(|size| self.those(|backlog| backlog.room(size) == 0));
+    }
+
+    fn those(&self, test: impl Fn(&Backlog) -> bool) -> Regions {
+        self.regions.iter().enumerate().filter(|(_, it)| test(it)).map(|(region, _)| Regions::one(region)).collect()
+    }
+
+    fn among(&self, regions: Regions) -> impl Iterator<Item = &Backlog> {
+        regions.iter().map_while(|region| self.regions.get(region))
+    }
+
+    /// A batch goes by the pace of its slowest region. If it waited for all, they might never be due together.
+    fn slowest(&self, reach: Regions) -> Option<usize> {
+        let candidates = if reach.meets(self.apart) { &self.slowest_first[..] } else { &[] };
+        candidates.iter().copied().find(|&region| reach.meets(Regions::one(region)))
+    }
+
+    /// From when a batch that reaches these regions may go into a wave, if they have room.
+    pub fn due_us(&self, reach: Regions) -> Micros {
+        let slowest = self.slowest(reach).filter(|&region| !self.fed.meets(Regions::one(region)));
+        slowest.map_or(0, |region| self.regions[region].due_us())
+    }
+
+    pub fn gap_us(&self, reach: Regions) -> Micros {
+        self.slowest(reach).and_then(|region| self.regions[region].standing.gap_us).unwrap_or(0)
+    }
+
+    pub fn has_room_for(&self, reach: Regions, bytes: BySize<usize>) -> bool {
+        self.among(reach).all(|backlog| bytes.iter().all(|(size, &bytes)| bytes <= backlog.room(size)))
+    }
+
+    /// Counts a batch of the open wave.
+    pub fn feed(&mut self, reach: Regions, size: Size, bytes: usize) {
+        self.fed |= reach;
+        for region in reach.iter() {
+            let Some(backlog) = self.regions.get_mut(region) else { break };
+            backlog.bytes[size] += bytes;
+            backlog.open_bytes[size] += bytes;
+            if backlog.room(size) == 0 {
+                self.full[size] |= Regions::one(region);
+            }
+        }
+    }
+
+    /// A small batch has come.
+    pub fn note_small(&mut self, cx: &Context, reach: Regions) {
+        if !reach.meets(self.apart) {
+            self.live_us = Some(cx.mono_us());
+        }
+    }
+
+    /// Whether someone is writing whose results can come at once.
+    pub fn has_live_writes(&self, cx: &Context) -> bool {
+        self.live_us.is_some_and(|live_us| !cx.is_past(live_us, BEHIND))
+    }
+
+    /// `hurried` have batches that only lacked room in the wave. A full wave is worth its cost, so those stay due.
+    pub fn on_closed(&mut self, cx: &Context, wave: Wave, hurried: Regions) {
+        for region in std::mem::take(&mut self.fed).iter() {
+            let Some(backlog) = self.regions.get_mut(region) else { break };
+            let (bytes, load_bytes) = (std::mem::take(&mut backlog.open_bytes), backlog.bytes.values().sum());
+            backlog.waves.push_back(Fed { wave, closed_us: cx.mono_us(), bytes, load_bytes });
+            backlog.fed_us = (!hurried.meets(Regions::one(region))).then_some(cx.mono_us());
+        }
+    }
+
+    /// Those that are further behind than this, if so asked beyond what a long wave explains.
+    pub fn behind(&self, lag_us: Micros, excuses: bool) -> Regions {
+        self.those(|backlog| backlog.standing.lag_us > lag_us + if excuses { backlog.excused_us } else { 0 })
+    }
+
+    pub fn are_all_apart(&self) -> bool {
+        self.slowest_first.len() == self.regions.len()
+    }
+
+    /// What the open wave costs the slowest region that it feeds.
+    pub fn wave_us(&self) -> Micros {
+        self.among(self.fed).map(|backlog| backlog.standing.wave_us).max().unwrap_or(0)
+    }
+
+    /// Whether all would soon have finished the last wave, as far as waiting can help that.
+    pub fn are_short(&self) -> bool {
+        self.regions.iter().all(|it| it.bytes[Size::Large] == 0 && !(it.standing.is_at_work && it.excused_us > 0))
+    }
+}

@@ -1,0 +1,298 @@
+//! The batches that wait for a wave. While all fit, they go in as they came. Otherwise holders take turns, and each
+//! holder's writers take turns, with one batch at a time.
+//!
+//! A writer's batches keep their order, also to be refused. So no copy is saved after a later one was refused.
+
+use super::backlogs::Backlogs;
+use crate::context::Context;
+use crate::ingest::admission::{Gate, Size, holder_of};
+use crate::program::regions::Regions;
+use crate::program::{Program, batch};
+use crate::protocol::message::Answer;
+use crate::types::timeout::MEMORY_US;
+use crate::types::{Micros, NodeId, Refusal};
+use bytes::Bytes;
+use enum_map::EnumMap;
+use indexmap::IndexMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Questions past this are dropped, and their nodes ask again. Large ones may take half.
+const BYTES_MAX: usize = 128 << 20;
+/// Only waves bring the runners' reports soon, so a batch that waits for room asks for one this often.
+const POLL_US: Micros = 10_000;
+const PLACES_MAX: usize = 1 << 16;
+
+/// A node, and the ticket of its question.
+pub type Asker = (NodeId, u64);
+
+/// The wave that is being made.
+pub trait Intake {
+    fn backlogs(&mut self) -> &mut Backlogs;
+
+    /// How many more bytes it takes in batches of this size.
+    fn room(&self, size: Size) -> usize;
+
+    /// Answers each batch, and says how many bytes went in. Without room, only those that were saved before get receipts.
+    fn admit(&mut self, epoch: u64, entries: &Bytes, has_room: bool) -> (Vec<Answer>, usize);
+
+    fn answer(&mut self, asker: Asker, answers: Vec<Answer>);
+}
+
+#[derive(Default)]
+pub struct Turns {
+    /// Those since the last wave. They are taken apart only if they must wait longer.
+    fresh: Vec<Question>,
+    writers: IndexMap<u64, Writer, FxBuildHasher>,
+    /// The answers so far to the questions that were taken apart, and how many each lacks.
+    unanswered: BTreeMap<Asker, (Vec<Answer>, usize)>,
+    /// The places of the writers that were refused and of the holders, each with when it was last used.
+    kept: FxHashMap<u64, (u64, Micros)>,
+    holders: FxHashMap<u64, (u64, Micros)>,
+    last_place: u64,
+    swept_us: Micros,
+    pub bytes: usize,
+    due_us: Option<Micros>,
+    /// Whether the last wave was full.
+    pub has_leftovers: bool,
+}
+
+struct Question {
+    asker: Asker,
+    epoch: u64,
+    entries: Bytes,
+    reach: Regions,
+    bytes: EnumMap<Size, usize>,
+    since_us: Micros,
+}
+
+struct Writer {
+    holder: u64,
+    /// The lowest goes first.
+    place: u64,
+    batches: VecDeque<Batch>,
+}
+
+struct Batch {
+    asker: Asker,
+    /// Within its question.
+    index: usize,
+    epoch: u64,
+    entry: Bytes,
+    reach: Regions,
+    since_us: Micros,
+}
+
+impl Batch {
+    fn size(&self) -> Size {
+        Size::of(self.entry.len())
+    }
+
+    fn is_shut_out(&self, backlogs: &Backlogs, paused: Option<Size>) -> bool {
+        self.reach.meets(backlogs.full[self.size()]) || paused == Some(self.size())
+    }
+}
+
+impl Turns {
+    /// When some batch wants a wave.
+    pub fn due_us(&self) -> Option<Micros> {
+        self.due_us
+    }
+
+    pub fn push(
+        &mut self,
+        cx: &Context,
+        (program, backlogs): (&Program, &mut Backlogs),
+        asker: Asker,
+        epoch: u64,
+        entries: Bytes,
+    ) {
+        let (mut reach, mut bytes, mut due_us) = (Regions::NONE, EnumMap::default(), Micros::MAX);
+        for entry in batch::entries(&entries) {
+            let (own, size) = (program.regions_reached(epoch, &entry), Size::of(entry.whole.len()));
+            (reach, bytes[size]) = (reach | own, bytes[size] + entry.whole.len());
+            due_us = if due_us == 0 { 0 } else { due_us.min(backlogs.due_us(own)) };
+            if size == Size::Small {
+                backlogs.note_small(cx, own);
+            }
+        }
+        if self.bytes < if bytes[Size::Large] > 0 { BYTES_MAX / 2 } else { BYTES_MAX } {
+            let due_us = if entries.is_empty() { 0 } else { due_us };
+            (self.bytes, self.due_us) =
+                (self.bytes + entries.len(), Some(self.due_us.map_or(due_us, |it| it.min(due_us))));
+            self.fresh.push(Question { asker, epoch, entries, reach, bytes, since_us: cx.mono_us() });
+        }
+    }
+
+    /// For a new program. The wait for it was no queue.
+    pub fn restart(&mut self, cx: &Context) {
+        let fresh = self.fresh.iter_mut().map(|it| (&mut it.reach, &mut it.since_us));
+        let batches = self.writers.values_mut().flat_map(|writer| &mut writer.batches);
+        for (reach, since_us) in fresh.chain(batches.map(|it| (&mut it.reach, &mut it.since_us))) {
+            (*reach, *since_us) = (Regions::ALL, cx.mono_us());
+        }
+        self.due_us = self.due_us.and(Some(0));
+    }
+
+    /// Fills a wave, but not with batches of the `paused` size. Gives the regions for which it was too small, and how
+    /// many writers were refused.
+    pub fn fill(
+        &mut self,
+        cx: &Context,
+        program: &Program,
+        wave: &mut impl Intake,
+        paused: Option<Size>,
+    ) -> (Regions, usize) {
+        (self.due_us, self.has_leftovers) = (None, false);
+        if self.writers.is_empty() && paused.is_none() && self.does_all_fit(cx, wave) {
+            for Question { asker, epoch, entries, reach, bytes, .. } in self.fresh.drain(..) {
+                let (answers, mut taken) = wave.admit(epoch, &entries, true);
+                for (size, bytes) in bytes {
+                    wave.backlogs().feed(reach, size, bytes.min(taken));
+                    taken = taken.saturating_sub(bytes);
+                }
+                wave.answer(asker, answers);
+            }
+            self.bytes = 0;
+            return (Regions::NONE, 0);
+        }
+        self.take_apart(program, wave);
+        self.serve(cx, wave, Size::Small, paused);
+        self.serve(cx, wave, Size::Large, paused);
+        let refused = self.shed(cx, wave);
+        self.writers.retain(|_, writer| !writer.batches.is_empty());
+
+        let (backlogs, mut hurried) = (&*wave.backlogs(), Regions::NONE);
+        for next in self.writers.values().map(|writer| &writer.batches[0]) {
+            let own_us = if next.is_shut_out(backlogs, paused) { cx.mono_us() + POLL_US } else { 0 };
+            let due_us = own_us.max(backlogs.due_us(next.reach));
+            self.due_us = Some(self.due_us.map_or(due_us, |it| it.min(due_us)));
+            if due_us <= cx.mono_us() {
+                hurried |= next.reach;
+            }
+        }
+        self.has_leftovers = wave.room(Size::Small) == 0 && !hurried.is_empty();
+        (hurried, refused)
+    }
+
+    fn does_all_fit(&self, cx: &Context, wave: &mut impl Intake) -> bool {
+        let bytes = EnumMap::from_fn(|size| self.fresh.iter().map(|it| it.bytes[size]).sum());
+        let fits = self.bytes <= wave.room(Size::Small) && bytes[Size::Large] <= wave.room(Size::Large);
+        let (backlogs, reach) = (&*wave.backlogs(), self.fresh.iter().map(|it| it.reach).collect());
+        fits && backlogs.has_room_for(reach, bytes)
+            && self.fresh.iter().all(|it| backlogs.due_us(it.reach) <= cx.mono_us())
+    }
+
+    fn next_place(&mut self) -> u64 {
+        self.last_place += 1;
+        self.last_place
+    }
+
+    fn take_apart(&mut self, program: &Program, wave: &mut impl Intake) {
+        for Question { asker, epoch, entries, since_us, .. } in take(&mut self.fresh) {
+            let mut count = 0;
+            for entry in batch::entries(&entries) {
+                let (name, last) = (xxh3_64(entry.writer), self.next_place());
+                let writer = self.writers.entry(name).or_insert_with(|| Writer {
+                    holder: xxh3_64(holder_of(entry.writer)),
+                    place: self.kept.remove(&name).map_or(last, |(place, _)| place),
+                    batches: VecDeque::with_capacity(1),
+                });
+                let (reach, entry) = (program.regions_reached(epoch, &entry), entries.slice_ref(entry.whole));
+                writer.batches.push_back(Batch { asker, index: count, epoch, entry, reach, since_us });
+                count += 1;
+            }
+            match count {
+                0 => wave.answer(asker, vec![]),
+                _ => _ = self.unanswered.insert(asker, (vec![Answer::Refused(Refusal::Overloaded); count], count)),
+            }
+        }
+    }
+
+    /// Gives turns for batches up to this size.
+    fn serve<I: Intake>(&mut self, cx: &Context, wave: &mut I, size_max: Size, paused: Option<Size>) {
+        let may_go = |writer: &Writer, wave: &mut I| {
+            writer.batches.front().is_some_and(|next| {
+                next.size() <= size_max
+                    && wave.room(next.size()) > 0
+                    && !next.is_shut_out(wave.backlogs(), paused)
+                    && wave.backlogs().due_us(next.reach) <= cx.mono_us()
+            })
+        };
+        // A region that is fed anyway is open to those that waited for it, so a second round may find more.
+        while wave.room(size_max) > 0 {
+            let mut ready = Vec::from_iter(self.writers.values().zip(0..).filter(|(it, _)| may_go(it, wave)).map(
+                |(writer, index)| {
+                    (self.holders.get(&writer.holder).map(|&(place, _)| place), writer.holder, writer.place, index)
+                },
+            ));
+            if ready.is_empty() {
+                return;
+            }
+            ready.sort_unstable();
+            let lines = ready.chunk_by(|one, next| one.1 == next.1);
+            let mut holders = VecDeque::from_iter(lines.map(|line| VecDeque::from_iter(line.iter().map(|it| it.3))));
+            while wave.room(size_max) > 0
+                && let Some(mut line) = holders.pop_front()
+            {
+                let index: usize = line.pop_front().expect("a holder is in line for its writers");
+                if may_go(&self.writers[index], wave) {
+                    self.settle_next(wave, index, true);
+                    let (place, writer) = (self.next_place(), &mut self.writers[index]);
+                    writer.place = place;
+                    self.holders.insert(writer.holder, (place, cx.mono_us()));
+                    line.extend((!writer.batches.is_empty()).then_some(index));
+                }
+                holders.extend((!line.is_empty()).then_some(line));
+            }
+        }
+    }
+
+    fn settle_next(&mut self, wave: &mut impl Intake, writer: usize, has_room: bool) {
+        let batch = self.writers[writer].batches.pop_front().expect("a writer waits with a batch");
+        self.bytes -= batch.entry.len();
+        let (mut own, taken) = wave.admit(batch.epoch, &batch.entry, has_room);
+        if taken > 0 {
+            wave.backlogs().feed(batch.reach, batch.size(), taken);
+        }
+        let (answers, missing) = self.unanswered.get_mut(&batch.asker).expect("it lacks this answer");
+        (answers[batch.index], *missing) = (own.swap_remove(0), *missing - 1);
+        if *missing == 0 {
+            let answers = take(answers);
+            self.unanswered.remove(&batch.asker);
+            wave.answer(batch.asker, answers);
+        }
+    }
+
+    /// Refuses the writers that have waited long, from the back of the line. They keep their places.
+    fn shed(&mut self, cx: &Context, wave: &mut impl Intake) -> usize {
+        if cx.since(self.swept_us) > MEMORY_US {
+            self.swept_us = cx.mono_us();
+            for places in [&mut self.kept, &mut self.holders] {
+                places.retain(|_, (_, used_us)| cx.since(*used_us) < MEMORY_US);
+            }
+        }
+        let backlogs = &*wave.backlogs();
+        let mut queued = Vec::from_iter(self.writers.values().zip(0..).filter_map(|(writer, index)| {
+            let next = writer.batches.front()?;
+            let waited_us = cx.since(next.since_us).saturating_sub(backlogs.gap_us(next.reach));
+            Gate::GATEWAY.is_queued(cx, waited_us).then_some((next.size(), writer.place, waited_us, index))
+        }));
+        queued.sort_unstable();
+        let mut refused = 0;
+        for (_, place, waited_us, index) in queued.into_iter().rev() {
+            // Even a short queue is answered before its gateways ask again.
+            if self.bytes > cx.settings.queue_bytes || Gate::GATEWAY.is_queued(cx, waited_us / 2) {
+                refused += 1;
+                while !self.writers[index].batches.is_empty() {
+                    self.settle_next(wave, index, false);
+                }
+                let name = self.writers.get_index(index).map(|(&name, _)| name);
+                self.kept.extend(name.filter(|_| self.kept.len() < PLACES_MAX).map(|it| (it, (place, cx.mono_us()))));
+            }
+        }
+        refused
+    }
+}

@@ -1,0 +1,74 @@
+//! What waves have lately cost a runner. One that brings its cell something is *fed*.
+
+use crate::types::Micros;
+use crate::types::timeout::BURST_US;
+
+/// A job's first frame waits for its last, so a backlog is run in stretches of about this length.
+const JOB_US_MAX: Micros = 4_000;
+/// A job that is expected to take longer is worth a thread of a lower priority.
+const BRIEF_US_MAX: Micros = 1_000;
+
+/// Each is a running mean for one wave.
+#[derive(Clone, Copy, Default)]
+pub struct Costs {
+    /// The time spent running any, and that with the wait for a thread.
+    pub work_us: Micros,
+    pub turnaround_us: Micros,
+    /// Likewise, for one that is fed.
+    fed_work_us: Micros,
+    pub fed_us: Micros,
+    /// The time spent running one that is not.
+    pub empty_us: Micros,
+}
+
+/// How many waves a job has, and how many of them are fed.
+#[derive(Clone, Copy, Default)]
+pub struct Stretch {
+    pub waves: usize,
+    pub fed: usize,
+}
+
+fn blend(mean_us: &mut Micros, total_us: Micros, waves: usize) {
+    // One pause must not slow the waves down for seconds.
+    *mean_us = (3 * *mean_us + (total_us / waves as Micros).min(8 * *mean_us + BURST_US)) / 4;
+}
+
+impl Costs {
+    pub fn on_ran(&mut self, Stretch { waves, fed }: Stretch, work_us: Micros, turnaround_us: Micros) {
+        blend(&mut self.work_us, work_us, waves);
+        blend(&mut self.turnaround_us, turnaround_us, waves);
+        let empty_us = (self.empty_us * (waves - fed) as Micros).min(work_us / 2);
+        if fed == 0 {
+            // Only a cost that comes again and again sets a pace, and not that of a month's close.
+            let usual_us = (8 * self.empty_us + BRIEF_US_MAX / 4) * waves as Micros;
+            blend(&mut self.empty_us, work_us.min(usual_us), waves);
+        } else {
+            blend(&mut self.fed_work_us, work_us - empty_us, fed);
+            blend(&mut self.fed_us, turnaround_us.saturating_sub(empty_us), fed);
+        }
+    }
+
+    fn of(&self, Stretch { waves, fed }: Stretch) -> Micros {
+        (self.fed_work_us + 1) * fed as Micros + self.empty_us.min(self.fed_work_us) * (waves - fed) as Micros
+    }
+
+    /// How many of these waves are one job. Each says whether it is fed.
+    pub fn stretch(&self, mut waves: impl Iterator<Item = bool>) -> Stretch {
+        let mut stretch = Stretch::default();
+        while self.of(stretch).max(self.empty_us * stretch.waves as Micros) <= JOB_US_MAX
+            && let Some(is_fed) = waves.next()
+        {
+            stretch = Stretch { waves: stretch.waves + 1, fed: stretch.fed + usize::from(is_fed) };
+        }
+        stretch
+    }
+
+    pub fn is_long(&self, stretch: Stretch) -> bool {
+        self.of(stretch) > BRIEF_US_MAX
+    }
+
+    /// A job that takes longer is far longer than usual.
+    pub fn bound_us(&self, stretch: Stretch) -> Micros {
+        (4 * self.of(stretch)).min(BURST_US)
+    }
+}
