@@ -1,5 +1,6 @@
 //! Tests of whole clusters in simulated time, in one binary so that they link once.
 
+mod apart;
 mod balance;
 mod clocks;
 mod cluster;
