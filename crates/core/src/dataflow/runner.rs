@@ -434,11 +434,10 @@ impl CellRunner {
         let is_reactors = cluster_state.shard(self.id).is_none();
         let manners =
             is_reactors.then(|| Manners::new(cx.tempo.has_live_writes, self.is_standard, self.costs.bound_us(stretch)));
-        // Among cells that all keep the common pace, none is to wait for another.
-        let is_apart = || cx.tempo.apart.meets(Regions::one(cluster_state.program.regions().of_cell(self.id)));
+        let yields = || cx.tempo.yielding.meets(Regions::one(cluster_state.program.regions().of_cell(self.id)));
         let run = Run {
             manners,
-            is_background: manners.is_some_and(|it| it.yields_at_once && self.costs.is_long(stretch) && is_apart()),
+            is_background: manners.is_some_and(|it| it.yields_at_once && self.costs.is_long(stretch) && yields()),
             program: cluster_state.program.clone(),
             id: self.id,
             body,

@@ -306,6 +306,8 @@ pub struct Tempo {
     pub disk_waves: Wave,
     /// Whether long jobs are to give way, since some writes could have their results at once.
     pub has_live_writes: bool,
+    /// The regions whose jobs are known to be long.
+    pub yielding: Regions,
     /// The regions for which batches may have to wait. With shards, those that take no small ones, and no large ones.
     pub apart: Regions,
     pub full: [Regions; 2],

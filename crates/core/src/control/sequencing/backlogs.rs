@@ -18,6 +18,9 @@ use std::collections::VecDeque;
 /// In each second of a long wave, a region takes this much in small batches even if it had none before.
 const TRICKLE_BYTES: usize = 16 << 10;
 
+/// A region gives way to live writes if its waves take this many times as long as theirs. On a busy machine all are slow.
+const YIELDING_RATIO: Micros = 4;
+
 type BySize<T> = EnumMap<Size, T>;
 
 /// What the runners have lately told of a region. Each figure is that of its worst cell.
@@ -28,8 +31,9 @@ pub struct Standing {
     pub lag_us: Micros,
     /// The least time between two waves that feed it, if it is apart.
     pub gap_us: Option<Micros>,
-    /// What such a wave takes.
+    /// What such a wave takes, and for how long its present job has run.
     pub wave_us: Micros,
+    pub busy_us: Micros,
     /// Whether it waits for a job that runs long, and whether that is sure to end.
     pub is_held: bool,
     pub is_at_work: bool,
@@ -44,8 +48,11 @@ pub struct Backlogs {
     pub full: BySize<Regions>,
     /// Those that the open wave feeds.
     fed: Regions,
-    /// When a wave last had a small batch that reached only regions which keep the common pace.
-    live_us: Option<Micros>,
+    /// The shortest wave of a region apart that some small batch has waited for, in this span of time and the last.
+    quickest_us: [Option<Micros>; 2],
+    span_us: Micros,
+    /// Those that are far slower than that.
+    pub yielding: Regions,
     reviewed_us: Micros,
 }
 
@@ -118,7 +125,7 @@ impl Backlog {
 impl Backlogs {
     /// The regions have other numbers now.
     pub fn restart(&mut self) {
-        *self = Self { live_us: self.live_us, reviewed_us: self.reviewed_us, ..Self::default() };
+        *self = Self { quickest_us: self.quickest_us, span_us: self.span_us, reviewed_us: self.reviewed_us, ..Self::default() };
     }
 
     pub fn review(&mut self, cx: &Context, standings: &[Standing], round_trip_us: Micros) {
@@ -131,6 +138,11 @@ impl Backlogs {
         self.slowest_first.sort_by_key(|&region| Reverse(standings[region].gap_us));
         self.apart = self.slowest_first.iter().map(|&region| Regions::one(region)).collect();
         self.full = BySize::from_fn(|size| self.those(|backlog| backlog.room(size) == 0));
+        if cx.since(self.span_us) > BEHIND.base_us / 2 {
+            (self.quickest_us, self.span_us) = ([None, self.quickest_us[0]], cx.mono_us());
+        }
+        let least_us = self.quickest_us().map_or(Micros::MAX, |quickest_us| YIELDING_RATIO * quickest_us);
+        self.yielding = self.apart & self.those(|it| it.standing.wave_us.max(it.standing.busy_us) > least_us);
     }
 
     fn those(&self, test: impl Fn(&Backlog) -> bool) -> Regions {
@@ -175,15 +187,20 @@ impl Backlogs {
     }
 
     /// A small batch has come.
-    pub fn note_small(&mut self, cx: &Context, reach: Regions) {
-        if !reach.meets(self.apart) {
-            self.live_us = Some(cx.mono_us());
+    pub fn note_small(&mut self, reach: Regions) {
+        if self.quickest_us[0] != Some(0) {
+            let own_us = self.among(reach & self.apart).map(|it| it.standing.wave_us.max(it.standing.busy_us)).max();
+            self.quickest_us[0] = self.quickest_us[0].into_iter().chain([own_us.unwrap_or(0)]).min();
         }
     }
 
-    /// Whether someone is writing whose results can come at once.
-    pub fn has_live_writes(&self, cx: &Context) -> bool {
-        self.live_us.is_some_and(|live_us| !cx.is_past(live_us, BEHIND))
+    fn quickest_us(&self) -> Option<Micros> {
+        self.quickest_us.into_iter().flatten().min()
+    }
+
+    /// Whether someone is writing whose results can come far sooner than the slowest.
+    pub fn has_live_writes(&self) -> bool {
+        self.quickest_us() == Some(0) || !self.yielding.is_empty()
     }
 
     /// `hurried` have batches that only lacked room in the wave. A full wave is worth its cost, so those stay due.
@@ -201,8 +218,9 @@ impl Backlogs {
         self.those(|backlog| backlog.standing.lag_us > lag_us + if excuses { backlog.excused_us } else { 0 })
     }
 
-    pub fn are_all_apart(&self) -> bool {
-        self.slowest_first.len() == self.regions.len()
+    /// With shards the leader sees no batch, so it takes every region to have small ones.
+    pub fn note_unseen(&mut self) {
+        (0..self.regions.len()).for_each(|region| self.note_small(Regions::one(region)));
     }
 
     /// What the open wave costs the slowest region that it feeds.

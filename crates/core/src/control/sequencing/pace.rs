@@ -143,6 +143,9 @@ impl Pace {
         let queues_us = (save_us.saturating_sub(self.baseline_us(cx, save_us)) / 4).min(IDLE_WAVE_US);
         let has_shards = assignments.len() > program.cells.len();
         let standings = self.weigh_cells(cx, peers, assignments, program, messages_us.max(COMMON_US_MAX));
+        if has_shards {
+            self.backlogs.note_unseen();
+        }
         self.backlogs.review(cx, &standings, peers.round_trip_max_us());
         self.gap_us = cx
             .settings
@@ -208,6 +211,7 @@ impl Pace {
             let (common_us, work_us) = match region {
                 Some(region) if each_us.max(fed_us).max(ahead.busy_us / 4) > common_us_max => {
                     standing.gap_us = standing.gap_us.max(Some(fed_us));
+                    standing.busy_us = standing.busy_us.max(ahead.busy_us);
                     standing.wave_us = standing.wave_us.max(ahead.fed_us);
                     // Only fewer waves help if even empty ones are too many, or if the shards feed it in each.
                     let common_us = match (late.meets(Regions::one(region)), has_shards) {
@@ -251,7 +255,7 @@ impl Pace {
 
     /// How much the next wave may have in large batches. Waves are saved in order, so live writes wait behind those.
     pub fn bulk_room(&self, cx: &Context, replicator: &Replicator, unsaved_bytes: usize) -> usize {
-        if !self.backlogs.has_live_writes(cx) {
+        if !self.backlogs.has_live_writes() {
             return usize::MAX;
         }
         let least_us = self.baselines_us.into_iter().flatten().min().unwrap_or(0);

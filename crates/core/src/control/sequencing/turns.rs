@@ -115,7 +115,7 @@ impl Turns {
             (reach, bytes[size]) = (reach | own, bytes[size] + entry.whole.len());
             due_us = if due_us == 0 { 0 } else { due_us.min(backlogs.due_us(own)) };
             if size == Size::Small {
-                backlogs.note_small(cx, own);
+                backlogs.note_small(own);
             }
         }
         if self.bytes < if bytes[Size::Large] > 0 { BYTES_MAX / 2 } else { BYTES_MAX } {
