@@ -2,6 +2,7 @@
 //! again.
 
 use super::admission::{BYTES_MAX, Gate};
+use super::refusals::Refusals;
 use super::valve::Links;
 use crate::context::Context;
 use crate::context::bus::Route;
@@ -18,6 +19,7 @@ use crate::types::timeout::{GIVE_UP_US, Timeout};
 use crate::types::window::Window;
 use crate::types::{Invariant, Micros, NodeId, Refusal, Wave, holds};
 use bytes::Bytes;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
@@ -49,6 +51,7 @@ struct Primary {
     answered: Window,
     /// More would fill them until this node seemed to have failed.
     links: Links,
+    refusals: Refusals,
     /// In the order in which they were made, which a writer's batches must keep.
     blobs: VecDeque<Blob>,
     roster: RosterVersion,
@@ -120,8 +123,8 @@ impl Primaries {
             return;
         }
         let (mut asker, credit) = (Asker { node: from, ticket, refused: 0 }, self.tempo.credit as usize);
-        if primary.charged >= credit || !primary.has_room(cx, copies(cluster_state, self.tempo.k)) {
-            return refuse(cx, asker, &entries);
+        if primary.charged >= credit || !primary.has_room(cx, copies(cluster_state, self.tempo.k), &entries) {
+            return primary.refuse(cx, asker, &entries);
         }
         let mut len = 0;
         for entry in batch::entries(&entries) {
@@ -153,6 +156,7 @@ impl Primaries {
                 .retain(|&(node, run, _), _| roster.member(node).is_some_and(|member| member.incarnation == run));
         }
         for primary in self.primaries.values_mut() {
+            primary.refusals.tick(cx);
             primary.open.retain(|asked| cx.since(asked.since_us) < GIVE_UP_US);
             primary.blobs.retain(|blob| cx.since(blob.deposit.made_us) < GIVE_UP_US);
         }
@@ -196,10 +200,15 @@ impl Primary {
         self.blobs.iter().filter(|blob| !blob.deposit.is_saved).map(|blob| blob.deposit.blob_ref.len).sum()
     }
 
-    fn has_room(&self, cx: &mut Context, copies: usize) -> bool {
+    fn has_room(&self, cx: &mut Context, copies: usize, entries: &[u8]) -> bool {
         let waited_us = self.oldest().map_or(0, |oldest| cx.since(oldest.deposit.made_us));
         let bytes_max = (self.answered.bytes(cx.mono_us()).max(TAKEN_BYTES_MIN) / copies).min(BYTES_MAX);
-        Gate::PRIMARY.admits_within(cx, self.bytes(), waited_us, bytes_max)
+        Gate::PRIMARY.admits_within(cx, self.refusals.counted(cx, writers(entries), self.bytes()), waited_us, bytes_max)
+    }
+
+    fn refuse(&mut self, cx: &mut Context, asker: Asker, entries: &[u8]) {
+        writers(entries).for_each(|writer| self.refusals.on_refused(cx, writer));
+        answer(cx, asker, batch::entries(entries).map(|_| Answer::Refused(Refusal::Overloaded)).collect());
     }
 
     /// One that was offered under an earlier roster may never get a wave, so its age shows no queue.
@@ -218,7 +227,7 @@ impl Primary {
         self.blobs.retain(|blob| blob.deposit.roster.version == roster || blob.is_offered);
     }
 
-    /// The oldest questions, as far as the links have room. Of the rest, those that have waited long are refused, so
+    /// The questions of those who were refused and then the oldest, as far as the links have room. Of the rest, those that have waited long are refused, so
     /// that they are answered before their gateways ask again.
     fn take_what_fits(&mut self, cx: &mut Context, stamp: Stamp, copies: usize) -> Vec<Asked> {
         let bytes_max = self.links.bytes_max() / copies;
@@ -228,12 +237,14 @@ impl Primary {
             bytes += if fits { asked.entries.len() } else { 0 };
             fits
         };
-        let taken = self.open.extract_if(.., fits).collect();
+        self.open.sort_by_cached_key(|asked| Reverse(self.refusals.waited_us(cx, writers(&asked.entries))));
+        let taken = Vec::from_iter(self.open.extract_if(.., fits));
+        self.refusals.on_served(taken.iter().flat_map(|asked| writers(&asked.entries)));
         let is_overdue =
             |asked: &mut Asked| asked.stamp == stamp && Gate::PRIMARY.is_queued(cx, cx.since(asked.since_us));
         for Asked { asker, entries, .. } in Vec::from_iter(self.open.extract_if(.., is_overdue)) {
             cx.debug("shed_at_head", String::new());
-            refuse(cx, asker, &entries);
+            self.refuse(cx, asker, &entries);
         }
         taken
     }
@@ -295,8 +306,8 @@ fn copies(cluster_state: &ClusterState, k: usize) -> usize {
     cluster_state.view.up.len().div_ceil(k.max(1)).max(1)
 }
 
-fn refuse(cx: &mut Context, asker: Asker, entries: &[u8]) {
-    answer(cx, asker, batch::entries(entries).map(|_| Answer::Refused(Refusal::Overloaded)).collect());
+fn writers(entries: &[u8]) -> impl Iterator<Item = &[u8]> {
+    batch::entries(entries).map(|entry| entry.writer)
 }
 
 fn answer(cx: &mut Context, Asker { node, ticket, refused }: Asker, mut answers: Vec<Answer>) {

@@ -28,10 +28,10 @@ impl Refusals {
         known.map(|&(first_us, _)| cx.since(first_us)).max().unwrap_or(0)
     }
 
-    /// How much of a load does not count against these writers.
-    pub fn credit<'a>(&self, cx: &Context, writers: impl Iterator<Item = &'a [u8]>, load_bytes: usize) -> usize {
+    /// How much of a load counts against these writers.
+    pub fn counted<'a>(&self, cx: &Context, writers: impl Iterator<Item = &'a [u8]>, load_bytes: usize) -> usize {
         let steps = ((self.waited_us(cx, writers) / RETRY.base_us) as usize).min(STEPS_MAX);
-        load_bytes - load_bytes * STEPS_MAX / (STEPS_MAX + (TIMES_MAX - 1) * steps) + steps * STEP_BYTES
+        (load_bytes * STEPS_MAX / (STEPS_MAX + (TIMES_MAX - 1) * steps)).saturating_sub(steps * STEP_BYTES)
     }
 
     pub fn on_refused(&mut self, cx: &Context, writer: &[u8]) {

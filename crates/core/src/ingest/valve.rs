@@ -4,8 +4,6 @@ use super::admission::Size;
 use crate::context::Context;
 use crate::types::Micros;
 use crate::types::timeout::{BEHIND, MEMORY_US, PROMISE, Timeout};
-use rustc_hash::FxHashSet;
-use xxhash_rust::xxh3::xxh3_64;
 
 /// What a stage takes with no queue in it. Distance and slow disks are no reason to send less.
 #[derive(Default)]
@@ -91,23 +89,15 @@ impl Pipeline {
 pub struct Valve {
     limit_bytes: Option<usize>,
     reached_us: Micros,
-    /// The writers that have had a turn since that time.
-    served: FxHashSet<u64>,
-    round_us: Micros,
     baseline: Baseline,
 }
 
 impl Valve {
     const BYTES_MIN: usize = 16 << 10;
 
-    /// A writer that has just been answered is the first to ask again. So half of the room is kept for the others.
-    pub fn admits(&mut self, cx: &Context, load_bytes: usize, writer: &[u8]) -> bool {
+    pub fn admits(&mut self, cx: &Context, load_bytes: usize) -> bool {
         self.limit_bytes.take_if(|_| cx.since(self.reached_us) > MEMORY_US);
-        let Some(limit) = self.limit_bytes.map(|limit| limit.max(Self::BYTES_MIN)) else { return true };
-        if cx.is_past(self.round_us, BEHIND) {
-            (self.served, self.round_us) = (FxHashSet::default(), cx.mono_us());
-        }
-        let admits = load_bytes <= 2 * limit && (self.served.insert(xxh3_64(writer)) || load_bytes <= limit);
+        let admits = self.limit_bytes.is_none_or(|limit| load_bytes <= limit.max(Self::BYTES_MIN));
         if !admits {
             self.reached_us = cx.mono_us();
         }

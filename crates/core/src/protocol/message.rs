@@ -308,8 +308,9 @@ pub struct Tempo {
     pub has_live_writes: bool,
     /// The regions whose jobs are known to be long.
     pub yielding: Regions,
-    /// The regions for which batches may have to wait. With shards, those that take no small ones, and no large ones.
+    /// Those for which the leader may keep batches waiting.
     pub apart: Regions,
+    /// With shards, those that take no small batches, and no large ones.
     pub full: [Regions; 2],
 }
 

@@ -125,7 +125,12 @@ impl Backlog {
 impl Backlogs {
     /// The regions have other numbers now.
     pub fn restart(&mut self) {
-        *self = Self { quickest_us: self.quickest_us, span_us: self.span_us, reviewed_us: self.reviewed_us, ..Self::default() };
+        *self = Self {
+            quickest_us: self.quickest_us,
+            span_us: self.span_us,
+            reviewed_us: self.reviewed_us,
+            ..Self::default()
+        };
     }
 
     pub fn review(&mut self, cx: &Context, standings: &[Standing], round_trip_us: Micros) {

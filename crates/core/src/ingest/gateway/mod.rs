@@ -115,12 +115,12 @@ impl Gateway {
             if !Gate::GATEWAY.admits(cx, self.bytes, 0) {
                 return cx.reply(client.0, Reply::Refused(Refusal::Overloaded));
             }
-            return self.bytes += self.shards.write(cx, program, client, epoch, &entries);
+            return self.bytes += self.shards.write(cx, (program, &mut self.refusals), client, epoch, &entries);
         }
         let (size, queue) = (Size::of_batches(&entries), &self.leader.queue);
         let own_bytes = self.leader.bytes_of(size);
         let writers = || batch::entries(&entries).map(|entry| entry.writer);
-        let bytes = own_bytes.saturating_sub(self.refusals.credit(cx, writers(), own_bytes));
+        let bytes = self.refusals.counted(cx, writers(), own_bytes);
         if !Gate::GATEWAY.admits_beside(cx, bytes, queue.waiting_us(cx), &self.window) {
             writers().for_each(|writer| self.refusals.on_refused(cx, writer));
             return cx.reply(client.0, Reply::Refused(Refusal::Overloaded));
@@ -171,12 +171,21 @@ impl Gateway {
             self.bytes -= entries.len();
             self.window.count(cx.mono_us(), entries.len(), cx.allow(WINDOW));
         }
-        let times_sent = pending.times_sent();
+        let (times_sent, entries) = (pending.times_sent(), batch::entries(pending.question.entries()));
         let mut answers = answers.into_iter().map(|answer| with_copies_in_mind(answer, &pending.question, times_sent));
         match pending.asker {
             Asker::Watch(watch) => self.for_watches.extend(answers.next().map(|answer| (watch, answer))),
             Asker::Clients(clients) => clients.into_iter().for_each(|client| reply(cx, client, &mut answers)),
-            Asker::Batches(places) => self.shards.settle(cx, places.into_iter().zip(answers), times_sent),
+            Asker::Batches(places) => {
+                let answers = Vec::from_iter(places.into_iter().zip(answers));
+                for ((_, answer), entry) in answers.iter().zip(entries) {
+                    match answer {
+                        Answer::Saved(_) => self.refusals.on_served([entry.writer].into_iter()),
+                        _ => self.refusals.on_refused(cx, entry.writer),
+                    }
+                }
+                self.shards.settle(cx, answers.into_iter(), times_sent)
+            }
         }
     }
 

@@ -6,6 +6,7 @@ use super::queue::{Copies, Pending};
 use crate::context::Context;
 use crate::context::bus::Route;
 use crate::ingest::admission::{Gate, Size};
+use crate::ingest::refusals::Refusals;
 use crate::ingest::valve::Valve;
 use crate::program::{Program, batch};
 use crate::protocol::RequestId;
@@ -58,7 +59,7 @@ impl Shards {
     pub fn write(
         &mut self,
         cx: &mut Context,
-        program: Option<&Program>,
+        (program, refusals): (Option<&Program>, &mut Refusals),
         client: Client,
         epoch: u64,
         entries: &[u8],
@@ -72,11 +73,14 @@ impl Shards {
             *bytes_behind = if is_queued { *bytes_behind + entry.whole.len() } else { 0 };
             answers.push(Answer::Refused(Refusal::Overloaded));
             let size = Size::of(entry.whole.len());
+            let [behind, load] =
+                [*bytes_behind, line.bytes()].map(|bytes| refusals.counted(cx, [entry.writer].into_iter(), bytes));
             let full = cx.tempo.full[size as usize];
             if (!full.is_empty() && program.is_some_and(|program| program.regions_reached(epoch, &entry).meets(full)))
-                || !Gate::LINE.admits(cx, *bytes_behind, waited_us)
-                || !self.valves[shard].admits(cx, line.bytes(), entry.writer)
+                || !Gate::LINE.admits(cx, behind, waited_us)
+                || !self.valves[shard].admits(cx, load)
             {
+                refusals.on_refused(cx, entry.writer);
                 continue;
             }
             line.add(cx, (client.0, answers.len() - 1), (epoch, size, false), entry.whole.into());
