@@ -27,9 +27,11 @@ pub struct Manners {
 }
 
 impl Manners {
-    pub fn new(has_live_writes: bool, is_standard: bool, usual_us: Micros) -> Self {
+    pub(crate) const USUAL: Self = Self { turn_us: 10_000, yields: false, yields_at_once: false };
+
+    pub(crate) fn new(has_live_writes: bool, yields: bool, usual_us: Micros) -> Self {
         let turn_us = if has_live_writes { usual_us.max(2_000) } else { 50_000 };
-        Self { turn_us, yields: is_standard, yields_at_once: is_standard && has_live_writes }
+        Self { turn_us, yields, yields_at_once: yields && has_live_writes }
     }
 }
 
@@ -46,8 +48,8 @@ pub(crate) trait Task: Send + 'static {
         Self::IS_BACKGROUND
     }
 
-    fn manners(&self) -> Option<Manners> {
-        None
+    fn manners(&self) -> Manners {
+        Manners::USUAL
     }
 
     /// Whether its reactors get longer than `reactor_timeout_ms`.
@@ -95,7 +97,7 @@ pub struct Job {
     kinds: Kinds,
     is_urgent: bool,
     is_background: bool,
-    manners: Option<Manners>,
+    manners: Manners,
     is_patient: bool,
     patience_beside_runs: Option<u64>,
     progress: Arc<Progress>,
@@ -140,8 +142,7 @@ impl Job {
         self.is_background
     }
 
-    /// Without any, it keeps its thread to its end.
-    pub fn manners(&self) -> Option<Manners> {
+    pub fn manners(&self) -> Manners {
         self.manners
     }
 

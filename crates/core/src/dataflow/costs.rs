@@ -1,7 +1,8 @@
 //! What waves have lately cost a runner. One that brings its cell something is *fed*.
 
+use crate::context::Context;
 use crate::types::Micros;
-use crate::types::timeout::BURST_US;
+use crate::types::timeout::{BURST_US, LAG, MEMORY_US};
 
 /// A job's first frame waits for its last, so a backlog is run in stretches of about this length.
 const JOB_US_MAX: Micros = 4_000;
@@ -19,6 +20,9 @@ pub struct Costs {
     pub fed_us: Micros,
     /// The time spent running one that is not.
     pub empty_us: Micros,
+    /// When it last finished one that was fed, and one that was long.
+    fed_at_us: Micros,
+    long_at_us: Option<Micros>,
 }
 
 /// How many waves a job has, and how many of them are fed.
@@ -34,18 +38,30 @@ fn blend(mean_us: &mut Micros, total_us: Micros, waves: usize) {
 }
 
 impl Costs {
-    pub fn on_ran(&mut self, Stretch { waves, fed }: Stretch, work_us: Micros, turnaround_us: Micros) {
+    pub fn on_ran(&mut self, cx: &Context, Stretch { waves, fed }: Stretch, work_us: Micros, turnaround_us: Micros) {
         blend(&mut self.work_us, work_us, waves);
         blend(&mut self.turnaround_us, turnaround_us, waves);
         let empty_us = (self.empty_us * (waves - fed) as Micros).min(work_us / 2);
+        if work_us > BURST_US * fed.max(1) as Micros {
+            self.long_at_us = Some(cx.mono_us());
+        }
         if fed == 0 {
+            // A batch that might feed it is not to wait for what others once cost.
+            if cx.since(self.fed_at_us) > LAG.base_us + 4 * self.fed_us {
+                (self.fed_work_us, self.fed_us) = (0, 0);
+            }
             // Only a cost that comes again and again sets a pace, and not that of a month's close.
             let usual_us = (8 * self.empty_us + BRIEF_US_MAX / 4) * waves as Micros;
             blend(&mut self.empty_us, work_us.min(usual_us), waves);
         } else {
+            self.fed_at_us = cx.mono_us();
             blend(&mut self.fed_work_us, work_us - empty_us, fed);
             blend(&mut self.fed_us, turnaround_us.saturating_sub(empty_us), fed);
         }
+    }
+
+    pub fn had_long_wave(&self, cx: &Context) -> bool {
+        self.long_at_us.is_some_and(|at_us| cx.since(at_us) < MEMORY_US)
     }
 
     fn of(&self, Stretch { waves, fed }: Stretch) -> Micros {

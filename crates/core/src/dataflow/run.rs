@@ -29,7 +29,7 @@ pub struct Run {
     pub waves: Vec<(Slice, Vec<Bytes>)>,
     pub is_patient: bool,
     pub is_background: bool,
-    pub manners: Option<Manners>,
+    pub manners: Manners,
     /// Whose values are wanted after the last wave.
     pub snapshots: Vec<Signals>,
     pub scans: Vec<(Asker, Sought)>,
@@ -66,7 +66,7 @@ impl Task for Run {
         self.is_background
     }
 
-    fn manners(&self) -> Option<Manners> {
+    fn manners(&self) -> Manners {
         self.manners
     }
 

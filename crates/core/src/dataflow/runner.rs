@@ -235,7 +235,7 @@ impl CellRunner {
             }
         };
         if let State::Busy { since_us, typical: Some(stretch), .. } = self.state {
-            self.costs.on_ran(stretch, took_us, cx.since(since_us));
+            self.costs.on_ran(cx, stretch, took_us, cx.since(since_us));
         }
         if matches!(&body, CellBody::Reactors(cell) if cell.has_own_kinds || cx.settings.compare_standard_kinds) {
             self.twins.compare_from_now_on(cx, cluster_state);
@@ -431,13 +431,10 @@ impl CellRunner {
         let waves: Vec<(Slice, Vec<Bytes>)> = (0..count).filter_map(|_| Some((log.pop()?, frames()))).collect();
         let State::Idle(body) = self.take_state() else { unreachable!("it was idle above") };
         let (first, is_patient) = (self.taken + 1, self.taken < self.patient_through);
-        let is_reactors = cluster_state.shard(self.id).is_none();
-        let manners =
-            is_reactors.then(|| Manners::new(cx.tempo.has_live_writes, self.is_standard, self.costs.bound_us(stretch)));
-        let yields = || cx.tempo.yielding.meets(Regions::one(cluster_state.program.regions().of_cell(self.id)));
+        let (manners, is_background) = self.manners(cx, cluster_state, stretch);
         let run = Run {
             manners,
-            is_background: manners.is_some_and(|it| it.yields_at_once && self.costs.is_long(stretch) && yields()),
+            is_background,
             program: cluster_state.program.clone(),
             id: self.id,
             body,
@@ -456,6 +453,19 @@ impl CellRunner {
                 (self.state, self.sought_us) = (State::Loading(run, blob_fetch), cx.mono_us());
             }
         }
+    }
+
+    /// Also says whether the job is to have a low priority from its start. Alarms are in plain cells that keep the pace, so
+    /// only others ever get one.
+    fn manners(&self, cx: &Context, cluster_state: &ClusterState, stretch: Stretch) -> (Manners, bool) {
+        if cluster_state.shard(self.id).is_some() {
+            return (Manners::USUAL, false);
+        }
+        let regions = cluster_state.program.regions();
+        let own = Regions::one(regions.of_cell(self.id));
+        let yields = self.is_standard && own.meets(regions.keyed | cx.tempo.yielding);
+        let manners = Manners::new(cx.tempo.has_live_writes, yields, self.costs.bound_us(stretch));
+        (manners, manners.yields_at_once && own.meets(cx.tempo.yielding) && self.costs.is_long(stretch))
     }
 
     fn take_state(&mut self) -> State {
@@ -502,6 +512,7 @@ impl CellRunner {
             fed_us,
             fed_backlog: self.inlets.iter().map(|inlet| inlet.filled).max().unwrap_or(0).min(self.runnable(cx)) as u64,
             empty_us,
+            had_long_wave: self.costs.had_long_wave(cx),
             is_standard,
             unsaved: self.unsaved.iter().take(UNSAVED_REPORTED_MAX).cloned().collect(),
             stuck: self.stuck().cloned(),

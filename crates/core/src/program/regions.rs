@@ -79,6 +79,7 @@ pub struct RegionMap {
     of_cell: Vec<usize>,
     /// With all that are downstream.
     of_route: Vec<Regions>,
+    pub keyed: Regions,
 }
 
 impl RegionMap {
@@ -97,7 +98,8 @@ impl RegionMap {
         for (cell, part) in program.cells.iter().enumerate().rev() {
             reached[cell] = reached[cell] | all_of(&part.downstream, &reached);
         }
-        Self { of_cell, of_route: program.routes.iter().map(|route| all_of(&route.cells, &reached)).collect() }
+        let keyed = keyed.into_iter().map(|cell| Regions::one(of_cell[cell])).collect();
+        Self { keyed, of_cell, of_route: program.routes.iter().map(|route| all_of(&route.cells, &reached)).collect() }
     }
 
     pub fn len(&self) -> usize {

@@ -542,6 +542,8 @@ pub struct RunnerReport {
     pub fed_us: Micros,
     pub fed_backlog: u64,
     pub empty_us: Micros,
+    /// Whether some wave has lately taken longer than a burst.
+    pub had_long_wave: bool,
     /// Whether it has only standard kinds, which always finish.
     pub is_standard: bool,
     pub stuck: Option<Stuck>,

@@ -47,6 +47,7 @@ pub trait Work: Send + 'static {
         (1, None)
     }
 
+    /// Without any, it keeps its thread to its end.
     fn manners(&self) -> Option<Manners> {
         None
     }
@@ -69,7 +70,7 @@ impl Work for (Job, Pages) {
     }
 
     fn manners(&self) -> Option<Manners> {
-        self.0.manners()
+        Some(self.0.manners())
     }
 
     fn run(self) -> Input {

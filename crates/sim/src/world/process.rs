@@ -486,7 +486,7 @@ impl World<'_> {
     /// Runs the job at once, and reports it when a worker would have finished it.
     fn work(&mut self, node: usize, job: Job) {
         let (now, id, run) = (self.stage.now, job.id(), self.machines[node].run);
-        let turn = job.manners().map(|manners| if job.is_background() { 0 } else { manners.turn_us });
+        let turn = if job.is_background() { 0 } else { job.manners().turn_us };
         let (patience, started) = (job.patience(), self.process(node).started);
         // Waves are timed by clocks that may be behind, so a new one can bear a time before the start.
         let started_ms =
@@ -512,7 +512,7 @@ impl World<'_> {
             // On a single core, the node's own thread first finishes its step.
             let start = if process.workers.len() == 1 { process.busy_until.max(now) } else { now };
             done.took_us = took;
-            let at = process.schedule(start, took, turn.map_or(took, |turn| turn.min(took)));
+            let at = process.schedule(start, took, turn.min(took));
             self.finish_job(node, at, done, reads);
         }
     }

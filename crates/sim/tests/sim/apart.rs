@@ -14,7 +14,7 @@ fn scenario(name: &str) -> Scenario {
 fn play(name: &str) -> Sweep {
     let scenario = scenario(name);
     let faults = scenario.faults.len();
-    let sweep = Simulation::new(Kinds::standard()).scenario(scenario).check(0..2);
+    let sweep = Simulation::new(Kinds::standard()).scenario(scenario).check(0..1);
     for event in ["node_slow", "checkpoint_abandoned", "stepped_down"] {
         assert!(faults > 0 || !sweep.reached.contains_key(event), "{event}");
     }

@@ -7,14 +7,12 @@ use crate::control::runners::placement::MEASURABLE_US;
 use crate::health::CRAWLING_RATIO;
 use crate::program::plan::CellId;
 use crate::protocol::message::RunnerReport;
+use crate::types::NodeId;
 use crate::types::timeout::LAG;
-use crate::types::{Micros, NodeId};
 
-/// One that is ahead may be at cheaper waves, so waves of one sort must show it too.
+/// One that has lately had a long wave may only be past it.
 fn is_far_faster(twin: &RunnerReport, own: &RunnerReport) -> bool {
-    let is_by = |ratio, cost: fn(&RunnerReport) -> Micros| cost(twin).max(1) * ratio < cost(own);
-    is_by(CRAWLING_RATIO, |it| it.work_us)
-        && (is_by(CRAWLING_RATIO / 2, |it| it.fed_us) || is_by(CRAWLING_RATIO / 2, |it| it.empty_us))
+    twin.work_us.max(1) * CRAWLING_RATIO < own.work_us && !twin.had_long_wave
 }
 
 impl Overview<'_> {

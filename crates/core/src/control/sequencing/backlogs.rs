@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::ingest::admission::Size;
 use crate::ingest::valve::Pipeline;
 use crate::program::regions::Regions;
-use crate::types::timeout::{BEHIND, LAG};
+use crate::types::timeout::{BEHIND, BURST_US, LAG};
 use crate::types::window::Window;
 use crate::types::{Micros, Wave};
 use enum_map::EnumMap;
@@ -221,6 +221,10 @@ impl Backlogs {
     /// Those that are further behind than this, if so asked beyond what a long wave explains.
     pub fn behind(&self, lag_us: Micros, excuses: bool) -> Regions {
         self.those(|backlog| backlog.standing.lag_us > lag_us + if excuses { backlog.excused_us } else { 0 })
+    }
+
+    pub fn is_any_yielding_behind(&self) -> bool {
+        self.among(self.yielding).any(|backlog| backlog.standing.lag_us > BURST_US)
     }
 
     /// With shards the leader sees no batch, so it takes every region to have small ones.

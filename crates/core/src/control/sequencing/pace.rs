@@ -25,6 +25,8 @@ const COMMON_US_MAX: Micros = 4_000;
 /// The log that may pile up in memory behind a cell, and about what a wave takes there beside its batches.
 const BEHIND_BYTES_MAX: u64 = 64 << 20;
 const WAVE_BYTES: u64 = 512;
+/// A cell that is late with no more than these has large waves, and fewer would be no help.
+const FEW_WAVES: u64 = 16;
 const CLOSED_MAX: usize = 1 << 17;
 /// Beside live writes, large batches may queue for the disks for this long, or else come to this much.
 const BULK_QUEUE_US: Micros = 8_000;
@@ -147,10 +149,12 @@ impl Pace {
             self.backlogs.note_unseen();
         }
         self.backlogs.review(cx, &standings, peers.round_trip_max_us());
+        // Each wave has its cost, and short ones would leave a busy machine little time for those that are behind.
+        let shared_us = if self.backlogs.is_any_yielding_behind() { COMMON_US_MAX } else { 0 };
         self.gap_us = cx
             .settings
             .fixed_tick_us
-            .unwrap_or(self.common_us.max(messages_us).max(queues_us))
+            .unwrap_or(self.common_us.max(messages_us).max(queues_us).max(shared_us))
             .max(if has_shards { SHARDED_WAVE_US } else { 1 });
         // Every batch passes through a deduplicator.
         let deduplicated = self.cells[program.cells.len()..].iter().map(|cell| cell.reached).min();
@@ -217,7 +221,8 @@ impl Pace {
                     let common_us = match (late.meets(Regions::one(region)), has_shards) {
                         (false, _) => 0,
                         (true, false) => (2 * ahead.empty_us).min(BEHIND.base_us),
-                        (true, true) => each_us,
+                        (true, true) if ahead.fed_backlog > FEW_WAVES => each_us,
+                        (true, true) => 0,
                     };
                     (
                         common_us.max(ahead.empty_us.min(each_us)),
