@@ -23,6 +23,10 @@ pub struct Costs {
     /// When it last finished one that was fed, and one that was long.
     fed_at_us: Micros,
     long_at_us: Option<Micros>,
+    /// What the last that was fed took.
+    last_us: Micros,
+    /// Whether it has an author's code, which may be slow whenever it runs.
+    has_own_kinds: bool,
 }
 
 /// How many waves a job has, and how many of them are fed.
@@ -38,6 +42,12 @@ fn blend(mean_us: &mut Micros, total_us: Micros, waves: usize) {
 }
 
 impl Costs {
+    /// For a cell with users' kinds, from what those declare. Many waves would be closed before the first was measured.
+    pub fn declared(estimate_us: Micros) -> Self {
+        let wave_us = if estimate_us > BURST_US { estimate_us } else { 0 };
+        Self { fed_work_us: wave_us, fed_us: wave_us, has_own_kinds: true, ..Self::default() }
+    }
+
     pub fn on_ran(&mut self, cx: &Context, Stretch { waves, fed }: Stretch, work_us: Micros, turnaround_us: Micros) {
         blend(&mut self.work_us, work_us, waves);
         blend(&mut self.turnaround_us, turnaround_us, waves);
@@ -47,7 +57,7 @@ impl Costs {
         }
         if fed == 0 {
             // A batch that might feed it is not to wait for what others once cost.
-            if cx.since(self.fed_at_us) > LAG.base_us + 4 * self.fed_us {
+            if !self.has_own_kinds && cx.since(self.fed_at_us) > LAG.base_us + 4 * self.fed_us {
                 (self.fed_work_us, self.fed_us) = (0, 0);
             }
             // Only a cost that comes again and again sets a pace, and not that of a month's close.
@@ -57,6 +67,11 @@ impl Costs {
             self.fed_at_us = cx.mono_us();
             blend(&mut self.fed_work_us, work_us - empty_us, fed);
             blend(&mut self.fed_us, turnaround_us.saturating_sub(empty_us), fed);
+            // Two long waves in a row are no pause, and one that is far shorter ends a spell of long ones.
+            let wave_us = (work_us - empty_us) / fed as Micros;
+            let least_us = wave_us.min(std::mem::replace(&mut self.last_us, wave_us));
+            let most_us = (self.fed_us / 2).max(8 * turnaround_us / fed as Micros);
+            self.fed_us = self.fed_us.min(most_us).max(least_us);
         }
     }
 

@@ -242,6 +242,9 @@ impl CellRunner {
         }
         if let CellBody::Reactors(cell) = &body {
             (self.readings_set_aside, self.is_standard) = (Some(cell.readings_set_aside), !cell.has_own_kinds);
+            if cell.has_own_kinds && restored.is_some() {
+                self.costs = Costs::declared(cluster_state.program.cells[self.id as usize].estimate_ns / 1000);
+            }
             self.sizes = cell.sizes.clone();
         }
         self.state = State::Idle(body);

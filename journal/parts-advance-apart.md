@@ -1,0 +1,65 @@
+# Parts of the graph advance apart
+
+## The problem
+
+During keyed bulk work the storm's alarms waited for seconds, though they share no signal with it. Cells could always lag each
+other, since each waits only for its own inputs. Everything around them followed the slowest:
+
+| What | Followed the slowest cell because |
+|---|---|
+| the pace | waves were as far apart as the slowest cell needed |
+| refusals | every write got 429 while any cell was a second behind |
+| the leader's queue | it was first come, first served, in waves of up to 16 MB that are saved in order |
+| worker threads | a long job kept its thread, and a node has more keyed cells than threads |
+| checkpoints | one was abandoned after 1.5 s, and the next gave the same cells more to do |
+| health | every node was unready while any output was 2 s old, and a twin that was past a long wave made the other look slow |
+| edits | the hold began at once, and everyone waited while the backlog was worked off |
+
+## Options
+
+1. **Cut a long wave into steps, with "unsettled" values between.** It would show states that no wave had. Not built.
+2. **Let a slow cell merge waves.** Its values would depend on its speed, or the merging would have to be logged and the
+   oracle follow it. Not built.
+3. **Only drop the slow cell from the pace.** A reactor that takes 200 ms for each wave with an update would never catch up with waves of 1 ms.
+4. **Merge before the log, for each region.** A batch waits at the leader until the slowest cell that it reaches is due. The waves
+   between are empty for that cell, and cost it microseconds. The log, the values and replays are as before. Built.
+
+Option 4 cannot help an alarm whose own batches feed the slow cell in every wave. One long wave, such as a repricing, is
+excused: small batches go on at their usual rate, and the cell catches up afterwards.
+
+Holding batches at the gateways would also work with shards. But 150 gateways at different distances would feed a slow cell in nearly every wave.
+So with shards, gateways only refuse what reaches a cell that is behind.
+
+## Regions
+
+The leader must know what a batch reaches at a million batches a second. A route maps to a set of at most 128 regions, with all cells
+downstream, so a batch's reach is a few ORs. While all that waits fits in the wave, questions are not taken apart.
+
+## How much a region may have unfinished
+
+A byte of history costs a keyed cell about a thousandth of what a byte of corrections does, so no limit in bytes is right. The limit
+is what the region has lately finished in 300 ms. Our first version began at 512 KiB. In `scenarios/apart/flood.toml` that let in a
+burst which was over 2 s late. Large batches now begin at 16 KiB and grow fourfold in each round, and the longest wait is 1.0 s.
+
+## Priorities
+
+The first job of a repricing looks like any other, since its input is one price. So a job that turns out to be long is *passed*: it gets
+a low priority, another thread takes its place, and its own ends with it. A thread cannot raise its priority again without a privilege.
+
+Wrong guesses:
+- **Any long job of standard kinds may yield.** An alarm's cell that saved its state then competed with twenty keyed cells for a tenth of a core.
+  Now only keyed cells yield, and those that are far slower than live writes.
+- **Live writes are those that reach no slow cell.** On a busy machine the alarms' own cells became slow, and all priorities ended just when
+  they were needed. Slow is now relative: four times the waves of the quickest small batches.
+- **Short waves are free.** Their fixed cost took 2.6 of 4 cores, which bulk work had had. Waves are now 4 ms apart while a yielding region is behind.
+
+Users' kinds keep their priority, since their time-out would come sooner.
+
+## Checkpoints
+
+A checkpoint is still of one wave. One for each cell would not shorten the log that a new leader reads, which goes by the oldest. It now waits for a cell
+that is at work. The log behind such a cell stays in memory, so all writes stop at 64 MiB of it.
+
+## Results
+
+RESULTS
