@@ -98,7 +98,7 @@ impl Backlog {
         let stalled_us = standing.lag_us.min(cx.since(self.moved_us));
         let is_long_wave = standing.is_held && stalled_us > LAG.base_us + 2 * standing.wave_us;
         self.excused_us = match is_long_wave {
-            true => self.excused_us.max(stalled_us),
+            true => standing.lag_us,
             false => self.excused_us.saturating_sub(elapsed_us / 2).min(standing.lag_us),
         };
         self.standing = standing;
