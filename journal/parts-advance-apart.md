@@ -52,6 +52,8 @@ Wrong guesses:
 - **Live writes are those that reach no slow cell.** On a busy machine the alarms' own cells became slow, and all priorities ended just when
   they were needed. Slow is now relative: four times the waves of the quickest small batches.
 - **Short waves are free.** Their fixed cost took 2.6 of 4 cores, which bulk work had had. Waves are now 4 ms apart while a yielding region is behind.
+- **A plain cell that seems slow may yield.** One slow save made an alarm's cell seem so. Its next jobs then queued behind keyed ones, which kept it slow.
+  A plain cell now yields only if its own work takes over 25 ms a wave.
 
 Users' kinds keep their priority, since their time-out would come sooner.
 
@@ -62,4 +64,40 @@ that is at work. The log behind such a cell stays in memory, so all writes stop 
 
 ## Results
 
-RESULTS
+In the simulator (`scenarios/apart`, one seed each), an alarm beside a load at twice its cells' speed and a repricing of seconds, in ms:
+
+| Machines of one core | p99 | longest |
+|---|---|---|
+| five | 3.5 | 5.0 |
+| one | 3.1 | 5.2 |
+| five, and a follower is destroyed | 3.5 | 5.0 |
+| five, and the leader is destroyed | 293 | 378 |
+| five with shards | 9.5 | 15 |
+| the same, while a late cell still set the pace however few its waves | 107 | 171 |
+
+Waves of 4 ms beside a backlog raised the first p99 from 1.9 ms.
+
+**The real target of 25 and 250 ms is missed.** Five nodes and the bench shared four cores of an overloaded machine, with 40,000 meters and a fifth of the storm.
+There was one run each, with outputs checked, before the last wrong guess above was mended, and with saves still on the wave's path.
+
+| Phase | Before: p50, p99 | s | After: p50, p99 | s |
+|---|---|---|---|---|
+| idle | 6, 29 | | 7, 15 | |
+| history | 194, 430 | 3.5 | 19, 149 | 5.3 |
+| day | 304, 454 | 1.5 | 19, 175 | 2.2 |
+| month's close | 87, 487 | 1.1 | 23, 341 | 1.1 |
+| corrections | 1,978, 3,129 | 2.3 | 46, 431 | 3.8 |
+| spot prices issued anew | 1,058, 1,523 | 1.4 | 95, 728 | 1.1 |
+| supplier's move | 772, 1,019 | 0.6 | 138, 599 | 1.0 |
+
+So bulk work takes about half as long again on such a machine, since the alarms' waves now get their time. The two builds also differ in other work.
+Waves of 4 ms took history from 2.6 to 2.8 million readings a second, which is within the noise. `SCHED_IDLE` in place of a niceness of 10 halved the median during history, and left its p99.
+In that run the corrections followed the history without a pause, and the alarms' p99 was 2 s.
+
+## What is left
+
+- Measure again on cores that are not all full, and with an alarm's saves off its path.
+- A limit that was learnt on cheap batches lets in too many costly ones, if those follow within 2 s.
+- Beside a reactor with a large fixed cost, the limit takes seconds to grow to a heavy load.
+- A slow user's kind that declares no cost gets many waves before the second is measured.
+- With shards no limit is learnt, so a sudden load gets in for 450 ms.

@@ -27,4 +27,11 @@ after 2 s. A primary also puts such writers first. That replaced the valve's hal
 
 ## Results
 
-RESULTS
+| Case | Before, as recorded | After |
+|---|---|---|
+| one holder floods a real node: the other's longest write, and its reads | up to 11.6 s, and 4 s | 0.8 s without a refusal, and 0.3 s at the median (one run) |
+| disks of 2 MB/s | 2 of 4 seeds fail | 0 of 3 |
+| overloaded shards | 1 of 48 seeds fails | 0 of 6, with the one that had. That is too few to show the gain |
+| a lone holder beside a reactor of 250 ms | | gets its whole load through, after a slow start |
+
+Edits beside restarting followers with shards, and one huge gRPC read, are as they were.

@@ -18,7 +18,7 @@ The gateway's valve stays wide open until a queue has made an answer a second la
 Then a writer starved, since those that had just been answered took each place that came free. So half of the room is now kept for writers that have had no turn in the last second.
 
 **Result.** The small scenario fails in 1 of 48 seeds, against 8 of 8, and the large one in 0 of 8. The one that is left is no jam: some 400 batches a second are saved, but one writer is refused for 5 s.
-That stays open, as `scenarios/open/overload-starves-a-writer.toml`.
+That is `scenarios/apart/overload-starves-a-writer.toml`, which [turns](../writers-take-turns.md) are for.
 
 **Cost.** In the simulator, on links of 40 to 50 ms with two shards, the start of a tenfold storm got 108 of about 1,300 batches refused once, where none was before. Plain load and the recovery from a lost leader were as before.
 On real processes with links of 50 ms and syncs of 250 ms, which neither build can carry, 34,600 updates a second got through against 38,000 (one run each).

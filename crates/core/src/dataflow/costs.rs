@@ -98,6 +98,11 @@ impl Costs {
         self.of(stretch) > BRIEF_US_MAX
     }
 
+    /// By its own work, and not by its waits, which a low priority would only lengthen.
+    pub fn is_heavy(&self) -> bool {
+        self.fed_work_us > BURST_US
+    }
+
     /// A job that takes longer is far longer than usual.
     pub fn bound_us(&self, stretch: Stretch) -> Micros {
         (4 * self.of(stretch)).min(BURST_US)

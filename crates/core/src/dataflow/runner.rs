@@ -458,7 +458,7 @@ impl CellRunner {
         }
     }
 
-    /// Also says whether the job is to have a low priority from its start. Alarms are in plain cells that keep the pace, so
+    /// Also says whether the job is to have a low priority from its start. Alarms are in plain cells with brief waves, so
     /// only others ever get one.
     fn manners(&self, cx: &Context, cluster_state: &ClusterState, stretch: Stretch) -> (Manners, bool) {
         if cluster_state.shard(self.id).is_some() {
@@ -466,7 +466,8 @@ impl CellRunner {
         }
         let regions = cluster_state.program.regions();
         let own = Regions::one(regions.of_cell(self.id));
-        let yields = self.is_standard && own.meets(regions.keyed | cx.tempo.yielding);
+        let yields =
+            self.is_standard && (own.meets(regions.keyed) || own.meets(cx.tempo.yielding) && self.costs.is_heavy());
         let manners = Manners::new(cx.tempo.has_live_writes, yields, self.costs.bound_us(stretch));
         (manners, manners.yields_at_once && own.meets(cx.tempo.yielding) && self.costs.is_long(stretch))
     }

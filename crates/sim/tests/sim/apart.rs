@@ -13,8 +13,8 @@ fn scenario(name: &str) -> Scenario {
 /// No cell's work may be taken for a fault.
 fn play(name: &str) -> Sweep {
     let scenario = scenario(name);
-    let faults = scenario.faults.len();
-    let sweep = Simulation::new(Kinds::standard()).scenario(scenario).check(0..1);
+    let (faults, seed) = (scenario.faults.len(), scenario.seed.unwrap_or(0));
+    let sweep = Simulation::new(Kinds::standard()).scenario(scenario).check(seed..seed + 1);
     for event in ["node_slow", "checkpoint_abandoned", "stepped_down"] {
         assert!(faults > 0 || !sweep.reached.contains_key(event), "{event}");
     }
@@ -41,6 +41,16 @@ fn nor_with_ingest_shards() {
 #[test]
 fn a_flood_is_refused_before_any_receipt_is_late_and_small_batches_get_through() {
     assert!(play("flood.toml").reached.contains_key("write_refused_as_overload"));
+}
+
+#[test]
+fn no_node_is_starved_by_very_slow_disks() {
+    play("very-slow-disks.toml");
+}
+
+#[test]
+fn no_writer_is_starved_by_overloaded_shards() {
+    play("overload-starves-a-writer.toml");
 }
 
 /// Takes 200 ms for each wave in which it runs.
