@@ -36,7 +36,7 @@ pub(super) enum Leaf {
 }
 
 fn size_of(bits: u8) -> f64 {
-    2f64.powi(bits.into())
+    (1u128 << bits.min(127)) as f64
 }
 
 impl Remains {
