@@ -23,6 +23,11 @@ fn step_len() -> usize {
 const STEP_PAGES: usize = 4;
 /// So many runs of like size are merged.
 const FAN_IN: u64 = 4;
+/// A bucket is at rest once the others have taken this many times its data since it took any.
+const REST_TIMES: u64 = 2;
+/// It then keeps so many runs above its first, with less than this part of its data. Each run takes memory.
+const OVERLAY_RUNS_MAX: usize = 2;
+const OVERLAY_PART: u64 = 4;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Buckets<const DAYS: u64> {
@@ -33,12 +38,16 @@ pub(super) struct Buckets<const DAYS: u64> {
     len: u64,
     /// The next bucket to clear of expired data.
     sweep: usize,
+    /// How many data it has ever taken.
+    taken: u64,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Bucket {
     runs: Vec<SortedRun>,
     merge: Option<Box<LongMerge>>,
+    /// The store's count when this last took any.
+    taken: u64,
 }
 
 /// Readers go by the old runs until it is done.
@@ -93,6 +102,8 @@ impl<const DAYS: u64> Buckets<DAYS> {
             let (index, last_day) = self.bucket_for(day(first), horizons);
             let (mine, later) = rest.split_at_mut(rest.partition_point(|it| day(it) <= last_day));
             mine.sort_by_key(|it| it.first.key);
+            self.taken += stretch::len_of(mine) as u64;
+            self.buckets[index].taken = self.taken;
             self.change(index, horizons, |bucket| {
                 bucket.runs.push(SortedRun::new(mine));
                 bucket.outgrown()
@@ -105,6 +116,9 @@ impl<const DAYS: u64> Buckets<DAYS> {
                 bucket.step(horizons);
                 bucket.outgrown()
             });
+        } else if let Some(index) = self.buckets.iter().position(|bucket| bucket.untidy(self.taken).is_some()) {
+            let first = self.buckets[index].untidy(self.taken);
+            self.change(index, horizons, |_| first);
         }
     }
 
@@ -181,7 +195,7 @@ impl<const DAYS: u64> Buckets<DAYS> {
         let bucket = |(count, _)| {
             let data = rest.split_off_mut(..count).expect("the counts add up");
             data.sort_by_key(|it| it.first.key);
-            Bucket { runs: vec![SortedRun::new(data)], merge: None }
+            Bucket { runs: vec![SortedRun::new(data)], ..Bucket::default() }
         };
         sizes.into_iter().map(bucket).collect()
     }
@@ -235,6 +249,17 @@ impl Bucket {
             len => (FAN_IN - 1) * len <= len_of(&self.runs[index + 1..]),
         };
         (self.first_free()..self.runs.len()).find(is_outgrown)
+    }
+
+    /// The first of the runs that late data have piled up, once those have stopped coming.
+    fn untidy(&self, taken: u64) -> Option<usize> {
+        let (first, overlay) = self.runs.split_first().filter(|(_, overlay)| !overlay.is_empty())?;
+        let (overlay_len, len) = (len_of(overlay), first.len + len_of(overlay));
+        match (OVERLAY_PART * overlay_len >= len, overlay.len() > OVERLAY_RUNS_MAX) {
+            _ if taken - self.taken < REST_TIMES * len => None,
+            (true, _) => Some(0),
+            (false, has_too_many) => has_too_many.then_some(1),
+        }
     }
 
     fn step(&mut self, horizons: Horizons) {

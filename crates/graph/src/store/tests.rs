@@ -157,6 +157,16 @@ fn expired_data_are_freed_in_spite_of_a_silent_key_and_within_one_day() {
 }
 
 #[test]
+fn days_that_come_from_writers_of_unlike_pace_end_in_one_page_each() {
+    let mut store = <KeyedStore>::default();
+    for (day, key) in (0..60).cartesian_product(0..100) {
+        let ints = (0..96).map(|quarter| (quarter * key) as i64 % 251).collect();
+        store.insert_all(Stretch::new(reading(key, START_MS + (day + key % 5) * 96 * QUARTER_MS, 0), QUARTER_MS, ints));
+    }
+    assert!(save(&store).chunks.len() < 80, "{}", save(&store).chunks.len());
+}
+
+#[test]
 fn a_restore_reads_no_page() {
     let saved = save(&dials(3, 2000, 4000));
     let blanks: Vec<_> = (0..saved.chunks.len() as u8).map(|number| Chunk::new(vec![number].into())).collect();
