@@ -21,6 +21,9 @@ use crate::{Change, Graph, Sender, SetAside, SignalId, Value};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+/// So many changes keep their room from one wave to the next in any case.
+const LOG_ROOM: usize = 8 << 10;
+
 pub(crate) struct Circuit {
     pub(super) held: Holdings,
     pub(super) board: Board,
@@ -248,7 +251,10 @@ impl Circuit {
             }
         }
         self.tallied.drain(..).for_each(|tally| self.board.tallies[tally as usize] = Tallied::default());
+        // A year of prices in one wave must not keep megabytes in every engine that reads them.
+        let room = LOG_ROOM.max(4 * self.board.log.len());
         self.board.log.clear();
+        self.board.log.shrink_to(room);
         self.keyed.end_wave();
         self.held.end_wave();
     }

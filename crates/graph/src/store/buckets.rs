@@ -58,10 +58,12 @@ struct LongMerge {
     next: Place,
 }
 
-/// Marks the pages that are likely to stay: those of all but the newest bucket, unless they are being merged.
+/// Marks the pages that are likely to stay: those of all but the newest bucket, unless they are about to be merged.
 fn save_sealing<S: Serializer>(buckets: &[Bucket], serializer: S) -> Result<S::Ok, S::Error> {
-    let settled = buckets.iter().rev().skip(1).filter(|bucket| bucket.merge.is_none());
-    settled.flat_map(|bucket| &bucket.runs).for_each(SortedRun::seal);
+    let is_soon_merged = |age: u64, bucket: &Bucket| age <= REST_TIMES + 1 && bucket.pile() == Some(0);
+    let older = (0..).zip(buckets.iter().rev()).skip(1);
+    let settled = older.filter(|&(age, bucket)| bucket.merge.is_none() && !is_soon_merged(age, bucket));
+    settled.flat_map(|(_, bucket)| &bucket.runs).for_each(SortedRun::seal);
     buckets.serialize(serializer)
 }
 
@@ -251,15 +253,18 @@ impl Bucket {
         (self.first_free()..self.runs.len()).find(is_outgrown)
     }
 
-    /// The first of the runs that late data have piled up, once those have stopped coming.
-    fn untidy(&self, taken: u64) -> Option<usize> {
-        let (first, overlay) = self.runs.split_first().filter(|(_, overlay)| !overlay.is_empty())?;
-        let (overlay_len, len) = (len_of(overlay), first.len + len_of(overlay));
-        match (OVERLAY_PART * overlay_len >= len, overlay.len() > OVERLAY_RUNS_MAX) {
-            _ if taken - self.taken < REST_TIMES * len => None,
-            (true, _) => Some(0),
-            (false, has_too_many) => has_too_many.then_some(1),
+    /// The first of the runs that late data have piled up.
+    fn pile(&self) -> Option<usize> {
+        let overlay = self.runs.get(1..).filter(|overlay| !overlay.is_empty())?;
+        match OVERLAY_PART * len_of(overlay) >= self.len() {
+            true => Some(0),
+            false => (overlay.len() > OVERLAY_RUNS_MAX).then_some(1),
         }
+    }
+
+    /// The same once those have stopped coming.
+    fn untidy(&self, taken: u64) -> Option<usize> {
+        self.pile().filter(|_| taken - self.taken >= REST_TIMES * self.len())
     }
 
     fn step(&mut self, horizons: Horizons) {
