@@ -49,7 +49,7 @@ pub enum Input {
     PageWanted {
         token: u64,
         page: WantedPage,
-        /// For the page's neighbours too.
+        /// Whether it can keep the page's neighbours too.
         has_room: bool,
     },
     /// An author's code ran out of time or crashed. Its job must never be reported done.

@@ -145,9 +145,9 @@ impl Search {
     }
 
     /// The entries are those of the page's container.
-    fn begin(&mut self, mut entries: Vec<Entry>, directory: &mut Directory) -> EntryFetch {
-        let is_own = |entry: &Entry| entry.hash() == Some(self.page.hash.to_le_bytes());
-        let own = entries.iter().find(|entry| is_own(entry)).expect("its container has it").clone();
+    fn begin(&mut self, entries: Vec<Entry>, directory: &mut Directory) -> EntryFetch {
+        let own = entries.iter().find(|entry| entry.hash() == Some(self.page.hash.to_le_bytes()));
+        let own = own.expect("its container has it").clone();
         if let Some(place) = own.cold().filter(|_| !self.was_alone) {
             if let Some(together) = directory.small_stripes_with(place.stripe).filter(|_| self.has_room) {
                 (self.was_alone, self.is_with_others) = (true, true);
@@ -160,7 +160,6 @@ impl Search {
                 return EntryFetch::alone(own);
             }
         }
-        entries.retain(|entry| self.has_room || is_own(entry));
         EntryFetch::new(entries)
     }
 }

@@ -12,6 +12,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustc_hash::{FxHashMap, FxHashSet};
+use std::cell::OnceCell;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::time::Duration;
@@ -19,6 +20,7 @@ use wavefront_core::{DISK_PATIENCE_US, Input, PageStore, WantedPage};
 use xxhash_rust::xxh3::xxh3_128;
 
 const USUAL_PAGE_BYTES: u64 = 32 << 10;
+const FETCHED_BYTES_MAX: u64 = 16 << 20;
 const DISK_THREADS: usize = 4;
 /// The first is for what a wave may wait for.
 const READ_PATIENCE: Duration = Duration::from_micros(DISK_PATIENCE_US);
@@ -29,6 +31,13 @@ type Fetched = Result<Vec<(u128, Bytes)>, String>;
 /// Clones share the pages.
 #[derive(Clone)]
 pub struct Pages(Arc<Shared>);
+
+/// One job's view of them.
+pub struct JobPages {
+    shared: Arc<Shared>,
+    /// What it has fetched while the disk had no room. Else a wave could fetch the same pages again for each key.
+    fetched: OnceCell<Cache<u128, Bytes, ByLen>>,
+}
 
 struct Shared {
     memory: Cache<u128, Bytes, ByLen>,
@@ -51,11 +60,19 @@ impl Weighter<u128, Bytes> for ByLen {
     }
 }
 
+fn cache_of(bytes: u64) -> Cache<u128, Bytes, ByLen> {
+    Cache::with_weighter((bytes / USUAL_PAGE_BYTES).max(1) as usize, bytes, ByLen)
+}
+
 impl Pages {
     pub fn new(memory_bytes: u64, files: Arc<PageFiles>, mailbox: Arc<Mailbox>) -> Self {
-        let memory = Cache::with_weighter((memory_bytes / USUAL_PAGE_BYTES).max(1) as usize, memory_bytes, ByLen);
+        let memory = cache_of(memory_bytes);
         let (disk_threads, overdue, askers, tokens) = Default::default();
         Self(Arc::new(Shared { memory, files, disk_threads, overdue, mailbox, askers, tokens }))
+    }
+
+    pub fn for_job(self) -> JobPages {
+        JobPages { shared: self.0, fetched: OnceCell::new() }
     }
 
     pub fn on_fetched(&self, token: u64, pages: Fetched) {
@@ -83,21 +100,19 @@ impl Shared {
         outcome.recv_timeout(patience).inspect_err(|_| *self.overdue.lock() = overdue).ok()
     }
 
-    fn read(&self, page: &WantedPage) -> Result<Bytes, String> {
-        let own = page.clone();
-        let read = || self.on_disk(READ_PATIENCE, move |files| files.read(own.hash, |bytes| own.is(bytes)))?;
-        self.files.has(page.hash).then(read).flatten().map_or_else(|| self.fetch(page), Ok)
+    fn read(&self, page: &WantedPage) -> Option<Bytes> {
+        let own = self.files.has(page.hash).then(|| page.clone())?;
+        self.on_disk(READ_PATIENCE, move |files| files.read(own.hash, |bytes| own.is(bytes)))?
     }
 
-    fn fetch(&self, page: &WantedPage) -> Result<Bytes, String> {
+    /// Maybe with its neighbours.
+    fn fetch(&self, page: &WantedPage, has_room: bool) -> Fetched {
         let (token, (asker, answer)) = (self.tokens.fetch_add(1, Relaxed), mpsc::sync_channel(1));
         self.askers.lock().insert(token, asker);
-        self.mailbox.send(Message::Input(Input::PageWanted { token, page: page.clone(), has_room: self.has_room() }));
+        self.mailbox.send(Message::Input(Input::PageWanted { token, page: page.clone(), has_room }));
         let mut pages = answer.recv().map_err(|_| "the node has stopped")??;
         pages.retain(|(hash, bytes)| xxh3_128(bytes) == *hash);
-        let own = pages.iter().find(|&&(hash, _)| hash == page.hash).map(|(_, bytes)| bytes.clone());
-        self.on_disk(READ_PATIENCE, move |files| pages.iter().for_each(|(hash, bytes)| _ = files.keep(*hash, bytes)));
-        own.ok_or_else(|| "a page of readings came damaged".into())
+        Ok(pages)
     }
 
     fn has_room(&self) -> bool {
@@ -105,33 +120,50 @@ impl Shared {
     }
 }
 
-impl PageStore for Pages {
+impl JobPages {
+    fn fetch(&self, page: &WantedPage) -> Result<Bytes, String> {
+        let has_room = self.shared.has_room();
+        let mut pages = self.shared.fetch(page, has_room)?;
+        let own = pages.iter().find(|&&(hash, _)| hash == page.hash).ok_or("a page of readings came damaged")?.clone();
+        if !has_room {
+            let fetched = self.fetched.get_or_init(|| cache_of(FETCHED_BYTES_MAX));
+            pages.drain(..).for_each(|(hash, bytes)| fetched.insert(hash, bytes));
+            pages.push(own.clone());
+        }
+        let keep = move |files: &PageFiles| pages.iter().for_each(|(hash, bytes)| _ = files.keep(*hash, bytes));
+        self.shared.on_disk(READ_PATIENCE, keep);
+        Ok(own.1)
+    }
+}
+
+impl PageStore for JobPages {
     fn read(&self, page: WantedPage) -> Result<Bytes, String> {
-        let memory = &self.0.memory;
-        aside(|| match memory.get(&page.hash) {
+        let memory = &self.shared.memory;
+        aside(|| match memory.get(&page.hash).or_else(|| self.fetched.get()?.get(&page.hash)) {
             Some(bytes) => Ok(bytes),
-            None => waiting(|| self.0.read(&page)).inspect(|bytes| memory.insert(page.hash, bytes.clone())),
+            None => waiting(|| self.shared.read(&page).map_or_else(|| self.fetch(&page), Ok))
+                .inspect(|bytes| memory.insert(page.hash, bytes.clone())),
         })
     }
 
     fn keep(&self, hash: u128, bytes: Bytes) {
         let own = bytes.clone();
-        if waiting(|| self.0.on_disk(WRITE_PATIENCE, move |files| files.keep(hash, &own))) != Some(true) {
-            self.0.memory.insert(hash, bytes);
+        if waiting(|| self.shared.on_disk(WRITE_PATIENCE, move |files| files.keep(hash, &own))) != Some(true) {
+            self.shared.memory.insert(hash, bytes);
         }
     }
 
     fn has(&self, hash: u128) -> bool {
-        self.0.files.has(hash)
+        self.shared.files.has(hash)
     }
 
     fn has_room(&self) -> bool {
-        self.0.has_room()
+        self.shared.has_room()
     }
 
     fn retain(&self, live: FxHashSet<u128>) {
-        if !self.0.files.is_empty() {
-            waiting(|| self.0.on_disk(WRITE_PATIENCE, move |files| files.retain(&live)));
+        if !self.shared.files.is_empty() {
+            waiting(|| self.shared.on_disk(WRITE_PATIENCE, move |files| files.retain(&live)));
         }
     }
 }
@@ -144,10 +176,10 @@ mod tests {
     #[test]
     fn a_disk_that_hangs_is_left_alone_until_it_answers() {
         let (dir, (release, released)) = (tempfile::tempdir().unwrap(), mpsc::channel::<()>());
-        let pages = Pages::new(1 << 20, PageFiles::open(dir.path()).into(), Reader::new().mailbox.clone());
-        assert_eq!(pages.0.on_disk(Duration::ZERO, move |_| released.recv()), None);
+        let pages = Pages::new(1 << 20, PageFiles::open(dir.path()).into(), Reader::new().mailbox.clone()).for_job();
+        assert_eq!(pages.shared.on_disk(Duration::ZERO, move |_| released.recv()), None);
         pages.keep(1, "page".into());
-        assert!(!pages.has_room() && !pages.has(1) && pages.0.memory.contains_key(&1));
+        assert!(!pages.has_room() && !pages.has(1) && pages.shared.memory.contains_key(&1));
         drop(release);
         while !pages.has(2) {
             pages.keep(2, "page".into());

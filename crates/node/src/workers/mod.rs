@@ -75,7 +75,7 @@ impl Work for (Job, Pages) {
 
     fn run(self) -> Input {
         let start = Instant::now();
-        let mut done = self.0.run_with(Rc::new(self.1));
+        let mut done = self.0.run_with(Rc::new(self.1.for_job()));
         done.took_us = start.elapsed().as_micros() as Micros;
         Input::Done(done)
     }

@@ -230,6 +230,7 @@ impl World<'_> {
         if let Some(wait) = blocked.excuse.map(|place| &mut self.ledger.page_waits[place]) {
             wait.end = wait.end.min(self.stage.now);
         }
+        let has_room = self.machines[node].pages.has_room();
         let mut cache = self.machines[node].pages.0.borrow_mut();
         match pages {
             Ok(pages) => {
@@ -238,7 +239,9 @@ impl World<'_> {
                 if !pages.iter().all(is_right) || !pages.iter().any(|(_, bytes)| wanted.is(bytes)) {
                     self.stage.violate(Promise::Running, format!("{} fetched a wrong page", node_name(node)));
                 }
-                pages.iter().for_each(|(hash, bytes)| cache.keep(*hash, bytes.len()));
+                let kept = pages.iter().filter(|(hash, _)| has_room || *hash == wanted.hash);
+                kept.for_each(|(hash, bytes)| cache.keep(*hash, bytes.len()));
+                blocked.misses.retain(|page| pages.iter().all(|(hash, _)| *hash != page.hash));
                 cache.memory.put(wanted.hash, wanted.len);
                 blocked.misses.retain(|page| !cache.memory.has(page.hash) && !cache.disk.has(page.hash));
                 self.stage.counters.add("page_fetched");
