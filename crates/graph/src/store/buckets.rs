@@ -118,7 +118,10 @@ impl<const DAYS: u64> Buckets<DAYS> {
                 bucket.step(horizons);
                 bucket.outgrown()
             });
-        } else if let Some(index) = self.buckets.iter().position(|bucket| bucket.untidy(self.taken).is_some()) {
+        }
+        if self.buckets.iter().all(|bucket| bucket.merge.is_none())
+            && let Some(index) = self.buckets.iter().position(|bucket| bucket.untidy(self.taken).is_some())
+        {
             let first = self.buckets[index].untidy(self.taken);
             self.change(index, horizons, |_| first);
         }

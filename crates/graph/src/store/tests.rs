@@ -160,8 +160,9 @@ fn expired_data_are_freed_in_spite_of_a_silent_key_and_within_one_day() {
 fn days_that_come_from_writers_of_unlike_pace_end_in_one_page_each() {
     let mut store = <KeyedStore>::default();
     for (day, key) in (0..60).cartesian_product(0..100) {
-        let ints = (0..96).map(|quarter| (quarter * key) as i64 % 251).collect();
-        store.insert_all(Stretch::new(reading(key, START_MS + (day + key % 5) * 96 * QUARTER_MS, 0), QUARTER_MS, ints));
+        let more = Vec::from_iter((1..96).map(|quarter| (quarter * key) as i64 % 251));
+        store.insert_column(reading(key, START_MS + (day + key % 5) * 96 * QUARTER_MS, 0), QUARTER_MS, &more);
+        store.expire(u64::MAX, u64::MAX);
     }
     assert!(save(&store).chunks.len() < 80, "{}", save(&store).chunks.len());
 }
