@@ -49,7 +49,8 @@ pub(crate) struct Ledger {
     /// When the last reactor that was given longer than the default time-out runs out of time.
     pub hang_ends_at: Micros,
     /// When jobs have waited for pages, if the settings make the caches too small for them. In order of beginning.
-    pub page_waits: Vec<std::ops::Range<Micros>>,
+    /// One in the background, as a replay is, comes with its node and holds up only that node's sinks.
+    pub page_waits: Vec<(std::ops::Range<Micros>, Option<usize>)>,
     /// The longest that a healthy sink has waited for an acknowledged wave while progress was owed, and until when.
     pub sink_lag_max: (Micros, Micros),
     pub updates_saved: u64,
@@ -181,14 +182,16 @@ impl Ledger {
         }
     }
 
-    /// How much of this time some job did.
-    pub fn waited_for_pages(&self, mut times: std::ops::Range<Micros>) -> Micros {
-        let within = |wait: &std::ops::Range<Micros>| {
+    /// How much of this time a writer, or a sink on this node, is excused for pages. A fetch in a loop is still late.
+    pub fn waited_for_pages(&self, mut times: std::ops::Range<Micros>, sinks_node: Option<usize>) -> Micros {
+        const EXCUSED_MAX: Micros = 5 * crate::time::SECOND;
+        let waits = self.page_waits.iter().filter(|(_, node)| node.is_none() || *node == sinks_node);
+        let within = |(wait, _): &(std::ops::Range<Micros>, _)| {
             let (start, end) = (wait.start.max(times.start), wait.end.min(times.end));
             times.start = times.start.max(end);
             end.saturating_sub(start)
         };
-        self.page_waits.iter().map(within).sum()
+        waits.map(within).sum::<Micros>().min(EXCUSED_MAX)
     }
 
     pub fn on_wave(&mut self, stage: &mut Stage, wave: Wave, time_ms: u64) {

@@ -416,7 +416,7 @@ impl Clients<'_> {
         if waited > LAG_MAX && lag <= LAG_MAX {
             env.stage.counters.add("sink_late_behind_a_hang");
         }
-        let for_pages = if lag > LAG_MAX { env.ledger.waited_for_pages(now - lag..now) } else { 0 };
+        let for_pages = if lag > LAG_MAX { env.ledger.waited_for_pages(now - lag..now, Some(sink.node)) } else { 0 };
         if for_pages > 0 {
             env.stage.counters.add("sink_late_behind_small_caches");
         }

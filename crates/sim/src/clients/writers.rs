@@ -129,7 +129,7 @@ impl Clients<'_> {
         writer.waiting_since = writer.waiting_since.max(owed_since.unwrap_or(now));
         let due = writer.waiting_since + SILENCE_MAX;
         if now > due
-            && now > due + env.ledger.waited_for_pages(writer.waiting_since..now)
+            && now > due + env.ledger.waited_for_pages(writer.waiting_since..now, None)
             && env.stage.violations.is_empty()
         {
             let (name, facts) = (&writer.name, env.health.duty.describe());

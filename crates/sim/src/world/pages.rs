@@ -46,6 +46,7 @@ pub(super) struct Reads {
     disk_bytes: u64,
     faults: u64,
     waited_us: Micros,
+    is_background: bool,
 }
 
 /// A job that has run, and waits for pages.
@@ -54,6 +55,7 @@ pub(super) struct Blocked {
     misses: VecDeque<WantedPage>,
     /// The place of this wait in the ledger, if it is excused.
     excuse: Option<usize>,
+    is_background: bool,
 }
 
 #[derive(Default)]
@@ -153,6 +155,7 @@ impl PageCache {
     pub fn run(self: Rc<Self>, job: Job, condition: Condition) -> (Done, Reads) {
         self.0.borrow_mut().is_disk_late &= condition.disk_stalled;
         self.0.borrow_mut().condition = condition;
+        self.0.borrow_mut().reads.is_background = job.is_background();
         let done = job.run_with(self.clone());
         let mut cache = self.0.borrow_mut();
         cache.all.borrow_mut().extend(done.new_pages.iter().filter_map(|page| page.resident()));
@@ -207,27 +210,34 @@ impl World<'_> {
         done.took_us += disk_us;
         (0..reads.disk_reads.min(1)).for_each(|_| self.stage.counters.add("page_read"));
         (0..reads.faults).for_each(|_| self.stage.counters.add("page_damaged"));
-        self.go_on(node, at + disk_us, Blocked { done, misses: reads.misses, excuse: None });
+        self.go_on(
+            node,
+            at + disk_us,
+            Blocked { done, misses: reads.misses, excuse: None, is_background: reads.is_background },
+        );
     }
 
     fn go_on(&mut self, node: usize, at: Micros, mut blocked: Blocked) {
         let (token, run) = (blocked.done.id().0, self.machines[node].run);
-        let input = match blocked.misses.front().cloned() {
-            Some(page) => {
-                let waits = &mut self.ledger.page_waits;
-                blocked.excuse = self.scenario.settings.page_disk_bytes.map(|_| waits.len());
-                waits.extend(blocked.excuse.map(|_| self.stage.now..self.stage.now + EXCUSED_MAX));
-                self.process(node).blocked_jobs.insert(token, blocked);
-                Input::PageWanted { token, page, has_room: self.machines[node].pages.has_room() }
-            }
-            None => Input::Done(blocked.done),
-        };
+        let input =
+            match blocked.misses.front().cloned() {
+                Some(page) => {
+                    let waits = &mut self.ledger.page_waits;
+                    blocked.excuse = self.scenario.settings.page_disk_bytes.map(|_| waits.len());
+                    waits.extend(blocked.excuse.map(|_| {
+                        (self.stage.now..self.stage.now + EXCUSED_MAX, blocked.is_background.then_some(node))
+                    }));
+                    self.process(node).blocked_jobs.insert(token, blocked);
+                    Input::PageWanted { token, page, has_room: self.machines[node].pages.has_room() }
+                }
+                None => Input::Done(blocked.done),
+            };
         self.stage.agenda.add(at, Due::Input { node, run, input });
     }
 
     pub(super) fn on_pages(&mut self, node: usize, token: u64, pages: Result<Vec<(u128, Bytes)>, String>) {
         let mut blocked = self.process(node).blocked_jobs.remove(&token).expect("a node answers each wish once");
-        if let Some(wait) = blocked.excuse.map(|place| &mut self.ledger.page_waits[place]) {
+        if let Some(wait) = blocked.excuse.map(|place| &mut self.ledger.page_waits[place].0) {
             wait.end = wait.end.min(self.stage.now);
         }
         let has_room = self.machines[node].pages.has_room();
