@@ -57,7 +57,7 @@ One engine with 40,000 `sum_by_key` sources and no reactor, by rule sets 3 and 4
 
 - **A reading of a small source takes about three times as long as before,** and the store alone six to eight times once each reading makes one expire, which opens a page. Expiring a few dozen at once should take most of that away, but makes `remember` inexact.
 - **A wrong guess:** time first would bring the review's load to about 32 bytes. It is 122. With 1,600 readings between two saves, the root and the table of heads are probably most of that; they were not measured apart.
-- The root has an entry for each page, so it grows with the days. Pages on disk will need an index for each bucket, outside the root.
+- The root has an entry for each page, so it grows with the days. [Pages on disk](pages-on-disk.md) took the bounds out of it.
 - Readers get one reading at a time, at 50 ns or more. Pricing a reading anew in a nanosecond needs a reader that hands over whole segments.
 
 ## Columns

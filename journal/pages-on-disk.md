@@ -51,3 +51,47 @@ It has a file for each page, named by its hash, and the worker threads use it di
 It owns no room: what it takes counts as free, and it shrinks so as never to take more than it leaves.
 
 ## Measurements
+All are single runs on four cores of a machine under a load of 50 to 150, so **trust the bytes, and the times only roughly**.
+
+**One engine** (`bills_by_key 4000 8 430`, with a correction of any age for one meter in four each day). This was before the merging of late runs below.
+
+| day | pages | a meter's bytes in pages | resident | saved besides, in `dial` and `invoice` |
+|---|---|---|---|---|
+| 25 | 631 | 3,392 | 8,374 | 163 and 98 |
+| 100 | 2,543 | 13,582 | 8,693 | 268 and 185 |
+| 430 | 10,959 | 58,479 | 10,740 | 603 and 324 |
+
+So a further page costs under 1 kB of memory. A long run saves its pages' bounds in a chunk of its own, so all roots together grow by 17 bytes a page.
+
+**Five nodes, 8,000 meters and 430 days** (`bench --national`, 330 million readings, every key right). A node has about 240 MB of pages.
+
+| | |
+|---|---|
+| a node's resident memory at the end of the load | **430 to 710 MB** |
+| the same after a restart of all, which served again in 0.6 s | 160 to 230 MB |
+| both runners of four cells are killed | a fresh read after 0.2 s. The pages followed at 13 MB a second, in 240 to 275 MB of memory |
+| a backup of 582 MB | 3.6 s, and under 90 MB in the command. One that added to it at once had 37 kB |
+| a restore on three nodes | 4.4 s, and 215 MB at most on the founder |
+
+**The target of 400 MB is missed while history is loaded, and the deep size was not run.** What is alive is far less: a heap profile of one node with 2,000 meters had 104 MB, of which 25 were the cache and 42 were
+the room that one wave of 430 days' prices had left in each engine. That room is now given back. Most of the rest is the allocator's: on two idle nodes, `mi_collect` in every thread took 226 MB to 96, and 326 to 224.
+We tried calling it once a second in the busy threads, with a purge every 10 s. The one run of that was on a saturated disk and took 500 to 830 MB, so it shows nothing, and the change is not in. That is the next thing to try.
+A runner that lags also holds its backlog of frames, which once reached 550 MB.
+
+**Late runs.** Loaders of unlike pace left each day with several small runs, whose pages are too small to leave memory. A day at rest now merges them. The hot state at that size fell from 113 MB to 17, but the stripes grew
+from 534 MB to 808, with pages that were sealed and then merged. The newest days now stay out of stripes while such a merge is due. That has no clean measurement yet.
+
+**Small caches.** `check.py --faults` with 2,000 meters and 40 days is right with 1 MB in memory and 1 MB on disk, for about 14 MB of pages.
+
+## Wrong guesses
+- **A replay can do without its newest pages at first.** Two regressions went past 2 s, with a round trip for each small blob. The newest pages now come with the hot state, up to an eighth of `page_memory_bytes`.
+- **A miss may fetch its whole blob or stripe.** With small caches a repricing goes through a key's days, and had lost the first page when the next key came. A page of a stripe is now fetched alone, and a job keeps what it has fetched.
+  But the first stall of `check.py` that we blamed on this was more likely the pricing of shuffled days, which a later profile showed and which was mended apart.
+- **A job may wait for its own disk.** A stalled disk then stalled a sink (seed 800000046). After 200 ms the node now does without that disk.
+- **The 2 s hold with any cache.** With `page_disk_bytes` of a few pages, each page costs a round trip, and seeds 800000068 and 800000070 had late replays. The simulator now excuses those fetches, only under that setting and for 5 s at most.
+
+## Left
+- Tables stay in memory, and so do the amounts that a user's kind with `per` has told, which grow with its readings.
+- A restore holds the hot state on its founder, and an offline replay the pages that it makes.
+- A page in a blob still costs the whole blob.
+- On a saturated disk, runners started again 39 times in one load, for pages that they could not get. The values were right, and the cause was not traced. Likely they lagged, and the disk had not taken pages that the latest checkpoint no longer had.

@@ -6,21 +6,17 @@
 #![allow(unsafe_code)]
 
 use crate::process::named;
-use std::cell::Cell;
 use std::ffi::{c_int, c_long};
-use std::time::{Duration, Instant};
 use wavefront_core::{Input, Micros};
 
 const PERIOD_US: Micros = 250_000;
 /// Received within one period.
 const BUSY_BYTES: usize = 256 << 10;
-const TIDY_EVERY: Duration = Duration::from_secs(1);
 const CALM_US: Micros = 3_000_000;
 /// mimalloc's `mi_option_purge_delay`, which its Rust bindings do not name, and values for it.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 const USUAL_DELAY_MS: c_long = 1_000;
-/// Without an end, what is resident would creep up for as long as the load lasts.
-const BUSY_DELAY_MS: c_long = 10_000;
+const BUSY_DELAY_MS: c_long = 3_600_000;
 
 /// The allocator puts its arenas side by side, far from all else. This much on either side of one takes them in.
 const HEAP_REACH: usize = 16 << 30;
@@ -44,7 +40,6 @@ impl Hoard {
     pub fn observe(&mut self, inputs: &[Input], now_us: Micros) {
         let size = |input: &Input| if let Input::Packet { bytes, .. } = input { bytes.len() } else { 0 };
         self.on_received(inputs.iter().map(size).sum(), now_us);
-        tidy_own_heap();
     }
 
     fn on_received(&mut self, bytes: usize, now_us: Micros) {
@@ -72,18 +67,6 @@ impl Hoard {
         let start = std::ptr::from_ref(&*inside).addr().saturating_sub(HEAP_REACH) / HEAP_REACH * HEAP_REACH;
         // SAFETY: this advice changes no contents. The kernel takes it for what is mapped, and then reports the gaps.
         unsafe { libc::madvise(std::ptr::without_provenance_mut(start), 3 * HEAP_REACH, advice) };
-    }
-}
-
-/// The allocator keeps megabytes for each thread and size, until that thread lets go of them.
-pub fn tidy_own_heap() {
-    thread_local! {
-        static TIDIED: Cell<Instant> = Cell::new(Instant::now());
-    }
-    if TIDIED.get().elapsed() >= TIDY_EVERY {
-        TIDIED.set(Instant::now());
-        // SAFETY: it takes no pointer, and any thread may call it.
-        unsafe { libmimalloc_sys::mi_collect(false) }
     }
 }
 

@@ -140,13 +140,8 @@ fn fault_of(error: &io::Error) -> DiskFault {
     }
 }
 
-fn serve<T: Send + 'static>(name: &str, mut work: impl FnMut(T) + Send + 'static) -> io::Result<Sender<T>> {
+fn serve<T: Send + 'static>(name: &str, work: impl FnMut(T) + Send + 'static) -> io::Result<Sender<T>> {
     let (sender, receiver) = channel();
-    let work = move |item| {
-        work(item);
-        #[cfg(feature = "mimalloc")]
-        crate::hoard::tidy_own_heap();
-    };
     spawn_vital(named(name), move || receiver.into_iter().for_each(work))?;
     Ok(sender)
 }

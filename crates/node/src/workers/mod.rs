@@ -318,8 +318,6 @@ fn work<W: Work>(watched: &Watched<W::Probe>, queue: &Mutex<Queue<W>>, mailbox: 
         // Enlisting before reporting lets this thread take the job that its report causes.
         next = next_or_enlist(queue);
         mailbox.send(Message::Input(done));
-        #[cfg(feature = "mimalloc")]
-        crate::hoard::tidy_own_heap();
     }
 }
 
