@@ -112,7 +112,9 @@ fn resident_bytes() -> u64 {
 }
 
 /// Pages in a file, each with its offset, and the one that was read last.
-struct Shelf(Mutex<(File, BTreeMap<u128, u64>, (u128, Bytes))>);
+type Shelved = (File, BTreeMap<u128, u64>, (u128, Bytes));
+
+struct Shelf(Mutex<Shelved>);
 
 impl ChunkSource for Shelf {
     fn read(self: Arc<Self>, hash: u128, len: usize) -> Result<Bytes, String> {

@@ -162,7 +162,7 @@ fn an_endless_reactor_that_reads_pages_is_stopped_without_their_lock() {
         let _held = LOCK.lock();
         thread::sleep(Duration::from_millis(5));
     };
-    workers.submit(call(move || std::iter::repeat(()).for_each(|()| aside(read))), 0).unwrap();
+    workers.submit(call(move || (0..u64::MAX).for_each(|_| aside(read))), 0).unwrap();
     watch_until_stuck(&mut workers, WATCH_EVERY_US);
     assert!(LOCK.try_lock_for(Duration::from_secs(60)).is_some());
 }
