@@ -1,7 +1,7 @@
 //! Which times a reading may have.
 
-use crate::Update;
 use crate::limits::{AT_MS_MAX, AT_MS_MIN};
+use crate::{IntReadings, Run, Shape, Update};
 use std::ops::RangeInclusive;
 
 /// No time in these years falls in it when it is counted in another unit.
@@ -25,6 +25,17 @@ impl Update {
             None if self.revision > 0 => Err("a revision needs the at_ms of the reading that it revises".into()),
             None => Ok(()),
         }
+    }
+}
+
+impl IntReadings<'_> {
+    /// Whether it would pass [`Update::check_dating`], which tells why not.
+    #[inline]
+    pub fn is_well_dated(&self) -> bool {
+        let Run { start_ms, step_ms, shape, ints, .. } = self.run;
+        let steps = ints.len() as u64 - u64::from(shape == Shape::Point);
+        let end_ms = start_ms.saturating_add(steps.saturating_mul(step_ms));
+        AT_MS.contains(&start_ms) && AT_MS.contains(&end_ms) && (steps == 0 || step_ms > 0)
     }
 }
 

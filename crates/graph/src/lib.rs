@@ -134,8 +134,10 @@ pub use rows::SeriesRow;
 #[doc(hidden)]
 pub use rows::{Extract, Gathering, Holders, PagePlace, RowPage, SeriesQuery};
 #[doc(hidden)]
-pub use series::Steps;
+pub use series::{IntReadings, Steps};
 pub use spec::{GraphSpec, KeySpaceSpec, Merge, Origin, ReactorSpec, SourceOptions, SourceSpec};
+#[doc(hidden)]
+pub use store::bits;
 #[doc(hidden)]
 pub use store::{fuzz_page, sample_page};
 pub use table::{Key, Row, Table, TimeSeries};

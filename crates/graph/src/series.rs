@@ -1,6 +1,6 @@
 //! Updates that hold a series of readings.
 
-use crate::{Run, Shape, Update, Value};
+use crate::{Run, Shape, SignalId, Update, Value};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -11,7 +11,48 @@ pub struct Steps {
     pub ints: Vec<i64>,
 }
 
+/// An update that is a reading of an int, or a series of them, with no memory of its own.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct IntReadings<'a> {
+    pub source: SignalId,
+    pub revision: u64,
+    /// It has one int at least. A single reading without an interval has a step of 0.
+    pub run: Run<'a>,
+}
+
+impl IntReadings<'_> {
+    pub fn to_update(&self) -> Update {
+        let Run { key, start_ms, step_ms, shape, ints, .. } = self.run;
+        Update {
+            at_ms: Some(start_ms),
+            until_ms: (shape != Shape::Point).then(|| start_ms.wrapping_add(step_ms)),
+            revision: self.revision,
+            steps: (ints.len() > 1).then(|| Arc::new(Steps { step_ms, ints: ints.into() })),
+            ..Update::new(self.source, key, Value::Int(ints[0]))
+        }
+    }
+}
+
 impl Update {
+    /// `None` unless [`IntReadings::to_update`] would give it back.
+    #[inline]
+    pub fn as_int_readings(&self) -> Option<IntReadings<'_>> {
+        let Self { source, key, value: Some(Value::Int(ref int)), at_ms: Some(start_ms), is_replaced: false, .. } =
+            *self
+        else {
+            return None;
+        };
+        let span_ms = self.until_ms.map(|until_ms| until_ms.wrapping_sub(start_ms));
+        let (step_ms, ints) = match self.steps.as_deref() {
+            None => (span_ms.unwrap_or(0), std::slice::from_ref(int)),
+            Some(Steps { step_ms, ints }) if ints.len() > 1 && ints[0] == *int => (*step_ms, &ints[..]),
+            Some(_) => return None,
+        };
+        let shape = if span_ms.is_some() { Shape::Span } else { Shape::Point };
+        let run = Run { key, start_ms, step_ms, shape, is_taken_back: false, ints };
+        span_ms.is_none_or(|span_ms| span_ms == step_ms).then_some(IntReadings { source, revision: self.revision, run })
+    }
+
     /// Readings like this one, a step apart from its `at_ms` on. If it has an `until_ms`, each lasts a step.
     ///
     /// `None` if there are no ints, or it has no `at_ms`.
@@ -58,13 +99,6 @@ impl Update {
             (Some(it), Some(Value::Float(_))) => self.at_step(it.step_ms, step, Value::Float(it.ints[step] as f64)),
             (Some(it), _) => self.at_step(it.step_ms, step, Value::Int(it.ints[step])),
         })
-    }
-
-    /// `None` unless it is a series of ints.
-    pub(crate) fn as_run(&self) -> Option<Run<'_>> {
-        let (Steps { step_ms, ints }, Some(Value::Int(_))) = (self.steps.as_deref()?, &self.value) else { return None };
-        let shape = if self.until_ms.is_some() { Shape::Span } else { Shape::Point };
-        Some(Run { key: self.key, start_ms: self.at_ms?, step_ms: *step_ms, shape, is_taken_back: false, ints })
     }
 
     pub(crate) fn check_steps(&self) -> Result<(), String> {

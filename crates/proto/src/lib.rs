@@ -4,7 +4,7 @@ mod codec;
 mod columns;
 mod rows;
 
-use wavefront_graph::{self as graph, SignalId, Update};
+use wavefront_graph::{self as graph, IntReadings, SignalId, Update};
 
 tonic::include_proto!("wavefront.v1");
 
@@ -191,8 +191,36 @@ impl Updates {
         self.rows(|at| graph::Value::Int(self.ints[at]))
     }
 
+    /// Its updates as they lie in the columns, with their values in `ints`. `None` unless all are sound readings of ints.
+    pub fn int_readings<'a>(&self, ints: &'a mut Vec<i64>) -> Option<Vec<IntReadings<'a>>> {
+        let count = self.sources.len();
+        let are_ints = self.ints.len() == count && self.withdrawn.is_empty() && self.replaced.is_empty();
+        (are_ints && self.at_ms_plus_one.len() == count && self.check_columns().is_ok()).then_some(())?;
+        let (further_count, mut further) =
+            (|at: usize| self.further_counts.get(at).map_or(0, |&count| count as usize), &self.further_ints[..]);
+        ints.clear();
+        for (at, &(mut int)) in self.ints.iter().enumerate() {
+            ints.push(int);
+            ints.extend(further.split_off(..further_count(at))?.iter().map(|&distance| {
+                int = int.wrapping_add(distance);
+                int
+            }));
+        }
+        let (mut ints, mut all) = (&ints[..], Vec::with_capacity(count));
+        for (at, &source) in self.sources.iter().enumerate() {
+            let [key, revision, step_ms, until_ms] =
+                [&self.keys, &self.revisions, &self.step_ms, &self.until_ms].map(|it| it.get(at).copied().unwrap_or(0));
+            let (start_ms, ints) = (self.at_ms_plus_one[at].checked_sub(1)?, ints.split_off(..=further_count(at))?);
+            let step_ms = if ints.len() > 1 { step_ms } else { until_ms.saturating_sub(start_ms) };
+            let shape = if until_ms > 0 { graph::Shape::Span } else { graph::Shape::Point };
+            let run = graph::Run { key, start_ms, step_ms, shape, is_taken_back: false, ints };
+            all.push(Some(IntReadings { source: SignalId(source), revision, run }).filter(IntReadings::is_well_dated)?);
+        }
+        Some(all)
+    }
+
     #[inline]
-    fn rows(&self, value: impl Fn(usize) -> graph::Value) -> Result<impl ExactSizeIterator<Item = Update>, String> {
+    fn check_columns(&self) -> Result<(), String> {
         let count = self.sources.len();
         let mut columns =
             [self.keys.len(), self.ints.len(), self.values.len()].into_iter().chain(self.dating_lengths());
@@ -211,6 +239,12 @@ impl Updates {
         {
             return Err("each series must begin with an int and a time, and have its count of `further_ints`".into());
         }
+        Ok(())
+    }
+
+    #[inline]
+    fn rows(&self, value: impl Fn(usize) -> graph::Value) -> Result<impl ExactSizeIterator<Item = Update>, String> {
+        self.check_columns()?;
         let mut further = &self.further_ints[..];
         let mut with_steps = move |at: usize, update: Update| {
             let (Some(&count @ 1..), Some(graph::Value::Int(mut int))) =
@@ -345,6 +379,29 @@ mod tests {
             let mut packed = Updates::default();
             updates.iter().for_each(|update| packed.push(update));
             assert_eq!(packed.unpack().unwrap().collect::<Vec<_>>(), updates);
+        }
+    }
+
+    #[test]
+    fn readings_of_ints_are_read_in_place_if_and_only_if_they_are_sound() {
+        let at_ms = 1_800_000_000_000;
+        for choice in 0..4 * 4 * 4 * 3 {
+            let (time, until, step, further) = (choice % 4, choice / 4 % 4, choice / 16 % 4, choice / 64);
+            let packed = Updates {
+                sources: vec![3, 4],
+                keys: vec![u64::MAX, 0],
+                ints: vec![i64::MAX, 7],
+                revisions: vec![0, 2],
+                at_ms_plus_one: vec![[at_ms, 0, 5, graph::limits::AT_MS_MAX][time], at_ms],
+                until_ms: vec![[0, 1, at_ms + 9, u64::MAX][until], 0],
+                step_ms: vec![[0, 1, 900_000, u64::MAX][step], 0],
+                further_counts: vec![further as u32, 0],
+                further_ints: vec![5; further],
+                ..Updates::default()
+            };
+            let in_place = |all: Vec<IntReadings>| Vec::from_iter(all.iter().map(IntReadings::to_update));
+            let unpacked = packed.check_dating().ok().map(|()| Vec::from_iter(packed.unpack().unwrap()));
+            assert_eq!(packed.int_readings(&mut vec![]).map(in_place), unpacked, "{packed:?}");
         }
     }
 

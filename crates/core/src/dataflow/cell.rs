@@ -197,6 +197,9 @@ pub fn write_run<'a>(engine: &mut Engine, run: &'a [u8], slot: impl Fn(usize) ->
         let held = updates.filter_map(|update| Some((slot(update.source.index())?, update.value.clone()?, update)));
         return held.for_each(|(slot, value, it)| engine.note_replaced(slot, it.key, value, it.at_ms, it.revision));
     }
+    while let Some(readings) = updates.next_int_readings() {
+        slot(readings.source.index()).into_iter().for_each(|slot| engine.write_int_readings(slot, readings));
+    }
     let ahead = |mut updates: batch::Updates<'a>| std::iter::from_fn(move || updates.next_int());
     engine.warm(ahead(updates.clone()).filter_map(|(place, ..)| slot(place)));
     let dated = ahead(updates.clone()).take_while(|(.., at_ms)| at_ms.is_some());

@@ -6,6 +6,7 @@
 //! ```
 
 mod digest;
+mod rows;
 mod run;
 
 pub use run::{Updates, updates};
@@ -13,7 +14,7 @@ pub use run::{Updates, updates};
 use super::Program;
 use super::codec::{Reader, put_bytes, put_varint};
 use super::layout::Routing;
-use wavefront_graph::{Sender, Update};
+use wavefront_graph::{IntReadings, Sender, SignalId, Update};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const WRITER_NAME_BYTES_MAX: usize = 256;
@@ -99,17 +100,24 @@ impl Program {
             updates.iter().map(|update| (self.index.routing(&self.graph, update.source, update.key), update)).collect();
         let digest =
             kept.unwrap_or_else(|| digest::of(routed.iter().map(|&(source, update)| (source.name_hash, update))));
-        // A stable sort keeps each source's updates in order, which is all that a reactor can see.
-        routed.sort_by_key(|(source, _)| source.route);
-        let (mut runs, mut run) =
-            (Vec::with_capacity(16 + 6 * updates.len()), Vec::with_capacity(32 + 6 * updates.len()));
-        for updates in routed.chunk_by(|(one, _), (next, _)| one.route == next.route) {
-            run::put(&mut run, updates.iter().map(|&(source, update)| (source.place, update)));
-            put_varint(&mut runs, updates[0].0.route.into());
-            put_bytes(&mut runs, &run);
-            run.clear();
-        }
+        let runs = by_route(&mut routed, |run, updates| {
+            run::put(run, updates.iter().map(|&(source, update)| (source.place, update)))
+        });
         Batch::new(self.epoch, writer, seq, digest, &runs)
+    }
+
+    /// The same as a [batch](Self::batch) of those updates. Their sources must take ints, and they must be well dated.
+    pub fn batch_of_int_readings(&self, writer: &str, seq: u64, readings: &[IntReadings]) -> Batch {
+        let mut routed =
+            Vec::from_iter(readings.iter().map(|it| (self.index.routing(&self.graph, it.source, it.run.key), it)));
+        let digest = digest::of_int_readings(routed.iter().map(|&(source, it)| (source.name_hash, *it)));
+        let runs = by_route(&mut routed, |run, readings| {
+            run::put_int_readings(
+                run,
+                readings.iter().map(|&(source, it)| IntReadings { source: SignalId(source.place), ..*it }),
+            );
+        });
+        Batch::new(self.epoch, writer.as_bytes(), seq, digest, &runs)
     }
 
     /// Stands for a batch that does not fit this graph. It gets its receipt if it was saved under an earlier one, and is
@@ -121,6 +129,21 @@ impl Program {
         put_bytes(&mut runs, &others.into_iter().flat_map(u64::to_le_bytes).collect::<Vec<_>>());
         Batch::new(self.epoch | MISFIT, writer.as_bytes(), seq, as_sent, &runs)
     }
+}
+
+/// The runs of a batch.
+#[inline]
+fn by_route<T>(routed: &mut [(&Routing, &T)], put: impl Fn(&mut Vec<u8>, &[(&Routing, &T)])) -> Vec<u8> {
+    // A stable sort keeps each source's updates in order, which is all that a reactor can see.
+    routed.sort_by_key(|(source, _)| source.route);
+    let (mut runs, mut run) = (Vec::with_capacity(16 + 6 * routed.len()), Vec::with_capacity(32 + 6 * routed.len()));
+    for updates in routed.chunk_by(|(one, _), (next, _)| one.route == next.route) {
+        put(&mut run, updates);
+        put_varint(&mut runs, updates[0].0.route.into());
+        put_bytes(&mut runs, &run);
+        run.clear();
+    }
+    runs
 }
 
 impl Batch {

@@ -52,8 +52,11 @@ impl Program {
     /// Finds and checks each update's source by the name that comes with it.
     pub fn batch_by_name(&self, writer: &str, seq: u64, named: &[(&str, Update)]) -> Result<Batch, GraphError> {
         let mut updates = Vec::with_capacity(named.len());
-        for (name, update) in named {
-            self.graph.push_update(&mut updates, Update { source: self.graph.source(name)?, ..update.clone() });
+        for alike in named.chunk_by(|one, next| one.0 == next.0) {
+            let source = self.graph.source(alike[0].0)?;
+            alike
+                .iter()
+                .for_each(|(_, update)| self.graph.push_update(&mut updates, Update { source, ..update.clone() }));
         }
         self.graph.admit_all(&mut updates)?;
         Ok(self.batch(writer, seq, &updates))

@@ -249,11 +249,20 @@ impl Engine {
     pub fn write_update(&mut self, slot: Slot, update: Update) {
         match update {
             Update { key, value: Some(value), at_ms: None, .. } => self.write(slot, key, value, None, 0),
-            series @ Update { steps: Some(_), .. } => match series.as_run() {
-                Some(run) => self.write_run(slot, run, series.revision),
+            series @ Update { steps: Some(_), .. } => match series.as_int_readings() {
+                Some(readings) => self.write_int_readings(slot, readings),
                 None => series.singles().flat_map(Update::into_fact).for_each(|fact| self.write_fact(slot, fact)),
             },
             dated => dated.into_fact().into_iter().for_each(|fact| self.write_fact(slot, fact)),
+        }
+    }
+
+    /// Likewise.
+    #[inline]
+    pub fn write_int_readings(&mut self, slot: Slot, crate::IntReadings { revision, run, .. }: crate::IntReadings) {
+        match run.ints {
+            [_] => run.facts(revision).for_each(|fact| self.write_fact(slot, fact)),
+            _ => self.write_run(slot, run, revision),
         }
     }
 

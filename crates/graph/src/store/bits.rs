@@ -1,13 +1,17 @@
 //! Numbers of any width up to 64 bits, one after the other, each of which can be read by itself.
 
 #[derive(Default)]
-pub(super) struct BitWriter {
+pub struct BitWriter {
     bytes: Vec<u8>,
     pending: u128,
     pending_bits: u32,
 }
 
 impl BitWriter {
+    pub fn after(bytes: Vec<u8>) -> Self {
+        Self { bytes, ..Self::default() }
+    }
+
     /// The number must fit the width.
     #[inline]
     pub fn put(&mut self, number: u64, width: u32) {
@@ -30,13 +34,14 @@ impl BitWriter {
     }
 }
 
-pub(super) fn width_of(greatest: u64) -> u32 {
+#[inline]
+pub fn width_of(greatest: u64) -> u32 {
     u64::BITS - greatest.leading_zeros()
 }
 
 /// Zeros follow the bytes.
 #[inline]
-pub(super) fn bits_at(bytes: &[u8], position: u64, width: u8) -> u64 {
+pub fn bits_at(bytes: &[u8], position: u64, width: u8) -> u64 {
     if width == 0 {
         return 0;
     }

@@ -3,7 +3,7 @@
 //! [`Series`] is what readers see. Below it, a [`KeyedStore`] has a head for each key and a log of open data, and seals
 //! the rest into buckets of time, which are made of sorted runs of bit-packed pages.
 
-mod bits;
+pub mod bits;
 mod buckets;
 mod datum;
 mod fuzz;

@@ -49,6 +49,7 @@ pub struct WriteStream {
     /// The batch in hand, as it came and as admitted. They are here to keep their memory.
     packed: proto::Updates,
     updates: Vec<Update>,
+    ints: Vec<i64>,
 }
 
 /// The batches of one message, which have not had their answers.
@@ -84,6 +85,7 @@ impl WriteStream {
             is_crowded,
             packed,
             updates,
+            ints: Vec::new(),
         }
     }
 
@@ -166,6 +168,18 @@ impl WriteStream {
         packed.check_note().map_err(Refusal::Invalid)?;
         let (graph, is_current) = (program.graph(), packed.graph == program.graph_id());
         let is_keyless = packed.is_keyless && graph.has_keys();
+        let is_keyed_int = |&source: &u32| graph.takes_int(SignalId(source)) && graph.space(SignalId(source)).is_some();
+        if is_current
+            && !is_keyless
+            && packed.sources.iter().all(is_keyed_int)
+            && let Some(readings) = packed.int_readings(&mut self.ints)
+        {
+            check_sources(&self.caller, program, &packed.sources)?;
+            return Ok(Packed {
+                batch: marked(program.batch_of_int_readings(writer, seq, &readings), packed),
+                misfit: None,
+            });
+        }
         if !is_current && !packed.sources.is_empty() || is_keyless || packed.check_dating().is_err() {
             let name = |update: Update| match is_current {
                 true => {

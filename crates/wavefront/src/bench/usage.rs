@@ -110,6 +110,10 @@ impl Usage {
         Holdings { memory_mb, memory_mb_max, disk_mb, disk_mb_max, bench_memory_mb }
     }
 
+    pub fn saved_wave(&self) -> u64 {
+        self.nodes.iter().flatten().map(|(_, report)| report.status.saved_wave).max().unwrap_or(0)
+    }
+
     /// The processor time of all nodes, and the time that has passed.
     pub fn cpu_s_since(&self, before: &Self) -> (f64, f64) {
         (self.pairs(before).map(|((_, old), (_, new))| cpu_s(old, new)).sum(), (self.at - before.at).as_secs_f64())

@@ -1,6 +1,6 @@
 //! What tells a resent batch from a reused `seq`. Digests are saved, so that of a given batch must never change.
 
-use wavefront_graph::{Graph, Steps, Update, Value};
+use wavefront_graph::{Graph, IntReadings, Steps, Update, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Of updates that their sources have admitted, each with the hash of its source's name.
@@ -63,20 +63,37 @@ fn word(value: &Value) -> u64 {
 
 /// Each update comes between the hash of its source's name and the [`word`] of its value.
 fn fold<'a>(updates: impl ExactSizeIterator<Item = (u64, &'a Update, u64)>) -> u64 {
-    let mix = |digest: u64, word: u64| {
-        let mixed = (digest ^ word).wrapping_mul(0x9E37_79B9_7F4A_7C15);
-        mixed ^ (mixed >> 32)
-    };
     let count = updates.len() as u64;
     updates.fold(count, |digest, (name_hash, update, value)| {
-        let own = mix(mix(name_hash, update.key), value);
-        let own = if update.revision > 0 { mix(own, update.revision) } else { own };
-        let rest = super::run::rest(update);
-        let own = if rest > 0 { mix(!own, rest) } else { own };
-        let of_steps = |it: &Steps| it.ints.iter().fold(mix(own, it.step_ms), |own, &int| mix(own, int as u64));
-        let own = update.steps.as_deref().map_or(own, of_steps);
-        mix(digest, update.at_ms.map_or(own, |at_ms| mix(own, !at_ms)))
+        let steps = update.steps.as_deref().map(|Steps { step_ms, ints }| (*step_ms, &ints[..]));
+        let words = [name_hash, update.key, value, update.revision, super::run::rest(update)];
+        mix(digest, of_one(words, steps, update.at_ms))
     })
+}
+
+/// The same as [`of`] those updates.
+pub fn of_int_readings<'a>(readings: impl ExactSizeIterator<Item = (u64, IntReadings<'a>)>) -> u64 {
+    let count = readings.len() as u64;
+    readings.fold(count, |digest, (name_hash, IntReadings { revision, run, .. })| {
+        let words = [name_hash, run.key, run.ints[0] as u64, revision, run.until_ms(0).unwrap_or(0) << 2];
+        mix(digest, of_one(words, (run.ints.len() > 1).then_some((run.step_ms, run.ints)), Some(run.start_ms)))
+    })
+}
+
+#[inline(always)]
+fn of_one([name_hash, key, value, revision, rest]: [u64; 5], steps: Option<(u64, &[i64])>, at_ms: Option<u64>) -> u64 {
+    let own = mix(mix(name_hash, key), value);
+    let own = if revision > 0 { mix(own, revision) } else { own };
+    let own = if rest > 0 { mix(!own, rest) } else { own };
+    let own =
+        steps.map_or(own, |(step_ms, ints)| ints.iter().fold(mix(own, step_ms), |own, &int| mix(own, int as u64)));
+    at_ms.map_or(own, |at_ms| mix(own, !at_ms))
+}
+
+#[inline(always)]
+fn mix(digest: u64, word: u64) -> u64 {
+    let mixed = (digest ^ word).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+    mixed ^ (mixed >> 32)
 }
 
 #[cfg(test)]

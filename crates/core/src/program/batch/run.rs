@@ -4,7 +4,7 @@
 //! ```text
 //! run     = [12 sender] updates
 //! updates = 0 update* | 9 (update varint(revision))* | 11 (update varint(revision) varint(rest))* | width column*4 word*
-//!         | 13 (update varint(revision) varint(rest) steps)*
+//!         | 13 (update varint(revision) varint(rest) steps)* | 14 [rows](super::rows)
 //! update  = value(label: place in the route << 1 | has at_ms) varint(key) [varint(at_ms)]
 //! rest    = (until_ms or else 0) << 2 | is replaced << 1 | is withdrawn
 //! steps   = 0 | varint(count of ints) varint(step_ms) varint(each int's distance from the one before, or from 0)*
@@ -12,9 +12,10 @@
 //! word    = `width` bytes with each column's distance from its base, the first in the lowest bits
 //! ```
 
+use super::rows::{self, Rows};
 use crate::program::codec::{Reader, put_value, put_varint, unzigzag, zigzag};
 use std::sync::Arc;
-use wavefront_graph::{Provenance, Sender, SignalId, Steps, Update, Value};
+use wavefront_graph::{IntReadings, Provenance, Sender, SignalId, Steps, Update, Value};
 
 /// Fewer updates do not pay for the columns' headers.
 const WORDS_MIN: usize = 6;
@@ -26,6 +27,7 @@ const IN_FULL: u8 = 11;
 const OF_SENDER: u8 = 12;
 /// In place of a width: as [`IN_FULL`], and each may be a series.
 const WITH_STEPS: u8 = 13;
+const IN_ROWS: u8 = 14;
 
 #[derive(Clone, Copy, Default)]
 struct Column {
@@ -39,6 +41,12 @@ pub fn put<'a>(out: &mut Vec<u8>, updates: impl ExactSizeIterator<Item = (u32, &
     let rows = updates.clone().map(row);
     if let Some(columns) = (updates.len() >= WORDS_MIN).then(|| columns(rows.clone())).flatten() {
         return put_words(out, columns, rows.flatten());
+    }
+    let placed =
+        |(place, update): (u32, &'a Update)| Some(IntReadings { source: SignalId(place), ..update.as_int_readings()? });
+    let readings = updates.clone().map(placed);
+    if readings.clone().all(|it| it.is_some()) && rows::are_worth_it(readings.clone().flatten()) {
+        return put_rows(out, readings.flatten());
     }
     let form = updates.clone().map(|(_, update)| form_for(update)).max().unwrap_or(0);
     out.push(form);
@@ -60,6 +68,19 @@ pub fn put<'a>(out: &mut Vec<u8>, updates: impl ExactSizeIterator<Item = (u32, &
             None => out.extend((form == WITH_STEPS).then_some(0)),
         }
     }
+}
+
+/// Likewise, for those that are not [`Update`]s yet. Each has its place for a source.
+pub fn put_int_readings<'a>(out: &mut Vec<u8>, readings: impl Iterator<Item = IntReadings<'a>> + Clone) {
+    if rows::are_worth_it(readings.clone()) {
+        return put_rows(out, readings);
+    }
+    put(out, Vec::from_iter(readings.map(|it| it.to_update())).iter().map(|update| (update.source.0, update)));
+}
+
+fn put_rows<'a>(out: &mut Vec<u8>, readings: impl Iterator<Item = IntReadings<'a>> + Clone) {
+    out.push(IN_ROWS);
+    rows::put(out, readings);
 }
 
 fn put_steps(out: &mut Vec<u8>, Steps { step_ms, ints }: &Steps) {
@@ -149,6 +170,7 @@ pub struct Updates<'a> {
     width: usize,
     form: u8,
     columns: [Column; 4],
+    rows: Option<Box<Rows<'a>>>,
 }
 
 /// Reads what [`put`] wrote.
@@ -163,7 +185,7 @@ pub fn updates(bytes: &[u8]) -> Updates<'_> {
         }
         let form = reader
             .varint()
-            .filter(|&form| form <= REVISED.into() || [IN_FULL, WITH_STEPS].map(u64::from).contains(&form))?
+            .filter(|&form| form <= REVISED.into() || [IN_FULL, WITH_STEPS, IN_ROWS].map(u64::from).contains(&form))?
             as u8;
         let width = if form < REVISED { form.into() } else { 0 };
         for column in columns.iter_mut().filter(|_| width > 0) {
@@ -171,13 +193,23 @@ pub fn updates(bytes: &[u8]) -> Updates<'_> {
             *column = Column { base: unzigzag(reader.varint()?), shift, bits };
             shift += bits;
         }
-        Some(Updates { provenance, sender, reader, width, form, columns })
+        let rows = match form {
+            IN_ROWS => Some(Box::new(Rows::new(std::mem::replace(&mut reader, Reader(&[])))?)),
+            _ => None,
+        };
+        Some(Updates { provenance, sender, reader, width, form, columns, rows })
     };
     let (provenance, sender, columns) = Default::default();
-    read_header().unwrap_or(Updates { provenance, sender, reader: Reader(&[]), width: 0, form: 0, columns })
+    read_header().unwrap_or(Updates { provenance, sender, reader: Reader(&[]), width: 0, form: 0, columns, rows: None })
 }
 
 impl Updates<'_> {
+    /// The next update, if this run is in rows.
+    #[inline]
+    pub fn next_int_readings(&mut self) -> Option<IntReadings<'_>> {
+        self.rows.as_mut()?.next()
+    }
+
     /// The place, key, value and `at_ms` of the next update, if this run is in words.
     #[inline(always)]
     pub fn next_int(&mut self) -> Option<(usize, u64, i64, Option<u64>)> {
@@ -203,6 +235,9 @@ impl Iterator for Updates<'_> {
         if self.width > 0 {
             let (place, key, value, at_ms) = self.next_int()?;
             return Some(Update { at_ms, ..Update::new(SignalId(place as u32), key, Value::Int(value)) });
+        }
+        if let Some(readings) = self.next_int_readings() {
+            return Some(readings.to_update());
         }
         let reader = &mut self.reader;
         let ((label, value), key) = (reader.value()?, reader.varint()?);
@@ -262,6 +297,28 @@ mod tests {
                let bytes = if origin == 0 { bytes } else { of_sender(sender, &bytes) };
                prop_assert_eq!(updates(&bytes).sender, sender);
                prop_assert_eq!(Vec::from_iter(updates(&bytes)), written);
+           }
+
+           #[test]
+           fn series_of_ints_come_back_as_written(
+               rows in prop::collection::vec((1..40usize).prop_flat_map(|len| (column(5), column(len / 2 + 1))), 0..12),
+           ) {
+               let update = |(head, ints): &(Vec<u64>, Vec<u64>)| {
+                   let at_ms = Some(head[1] >> 4);
+                   let until_ms = at_ms.filter(|_| head[4] % 3 == 0);
+                   let like = Update { at_ms, until_ms, revision: head[2], ..Update::new(SignalId(head[4] as u32 >> 1), head[0], None) };
+                   like.with_ints(head[3] >> 10 | 1, 0, ints.iter().map(|&it| it as i64).collect()).unwrap()
+               };
+               let (written, mut bytes, mut direct): (Vec<Update>, _, _) = (rows.iter().map(update).collect(), vec![], vec![]);
+               put(&mut bytes, written.iter().map(|update| (update.source.0, update)));
+               put_int_readings(&mut direct, written.iter().map(|update| update.as_int_readings().unwrap()));
+               prop_assert_eq!(&Vec::from_iter(updates(&direct)), &written);
+               prop_assert_eq!(Vec::from_iter(updates(&bytes)), written);
+               for place in 0..direct.len() {
+                   let mut damaged = direct.clone();
+                   damaged[place] = damaged[place].wrapping_add(37);
+                   prop_assert!(updates(&damaged).map(|it| it.count()).sum::<usize>() <= 8 * damaged.len());
+               }
            }
 
            #[test]

@@ -193,6 +193,7 @@ impl Run<'_> {
             name,
             seconds,
             after_receipt_s: (end - saved_at).as_secs_f64(),
+            waves: after.saved_wave().saturating_sub(before.saved_wave()),
             readings: sent.readings,
             readings_per_s: (sent.readings as f64 / seconds) as u64,
             cpu_s,

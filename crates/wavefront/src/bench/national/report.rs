@@ -27,6 +27,7 @@ pub struct Phase {
     pub seconds: f64,
     /// How much of that came after the last receipt.
     pub after_receipt_s: f64,
+    pub waves: u64,
     /// Written, priced anew or read.
     pub readings: u64,
     pub readings_per_s: u64,
@@ -51,7 +52,7 @@ impl fmt::Display for Phase {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { name, seconds, after_receipt_s, readings, readings_per_s, cpu_s, retries, holdings, .. } = self;
         write!(out, "{name:<18}{seconds:.2} s ({after_receipt_s:.2} after the last receipt), {cpu_s:.2} s of CPU; ")?;
-        write!(out, "memory {} MB, disk {} MB", holdings.memory_mb, holdings.disk_mb)?;
+        write!(out, "{} waves, memory {} MB, disk {} MB", self.waves, holdings.memory_mb, holdings.disk_mb)?;
         if *readings > 0 {
             let (ns, beyond_idle, refused) = (self.ns_per_reading, self.ns_per_reading_beyond_idle, retries.overloaded);
             write!(out, "\n{:18}{readings} at {readings_per_s}/s, {ns} ns each ({beyond_idle} beyond idle); ", "")?;
