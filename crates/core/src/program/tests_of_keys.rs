@@ -15,6 +15,23 @@ use wavefront_graph::standard::Sum;
 use wavefront_graph::{Edit, Graph, GraphSpec, Kinds, SignalId, Update, Value};
 use wavefront_workload::{Shape, Size};
 
+#[test]
+fn readings_of_ints_make_the_batch_that_their_updates_make() {
+    let program = super::Genesis::new(Graph::new(&national(100_000), &Kinds::standard()).unwrap(), 5).unwrap().program;
+    let mut rng = Random::seed_from_u64(1);
+    for count in [0, 1, 7, 100, 3000] {
+        let update = |_| {
+            let (source, at_ms) = (SignalId(rng.random_range(0..3)), Some(rng.random_range(1 << 40..1 << 41)));
+            let (until_ms, revision) = (at_ms.filter(|_| rng.random()), rng.random_range(0..3));
+            let like = Update { at_ms, until_ms, revision, ..Update::new(source, rng.random(), None) };
+            like.with_ints(900_000, 0, Vec::from_iter((0..rng.random_range(1..5)).map(|_| rng.random()))).unwrap()
+        };
+        let updates = Vec::from_iter((0..count).map(update));
+        let readings = Vec::from_iter(updates.iter().map(|update| update.as_int_readings().unwrap()));
+        assert_eq!(program.batch_of_int_readings("w", 1, &readings).entry, program.batch("w", 1, &updates).entry);
+    }
+}
+
 pub fn national(meters: u64) -> GraphSpec {
     let keyed = |name, kind, per, inputs: &[&str]| json!({"name": name, "kind": kind, "per": per, "inputs": inputs});
     let month = json!({"zone": "UTC", "period": "month"});

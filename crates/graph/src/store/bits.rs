@@ -23,6 +23,22 @@ impl BitWriter {
         }
     }
 
+    /// Each number must fit the width. It is quicker than one by one, since all stays in registers.
+    #[inline]
+    pub fn put_all(&mut self, numbers: impl Iterator<Item = u64>, width: u32) {
+        let (mut pending, mut pending_bits) = (self.pending as u64, self.pending_bits);
+        for number in numbers {
+            pending |= number << pending_bits;
+            pending_bits += width;
+            if pending_bits >= 64 {
+                self.bytes.extend_from_slice(&pending.to_le_bytes());
+                pending_bits -= 64;
+                pending = number.unbounded_shr(width - pending_bits);
+            }
+        }
+        (self.pending, self.pending_bits) = (pending.into(), pending_bits);
+    }
+
     /// In bits.
     pub fn position(&self) -> u64 {
         8 * self.bytes.len() as u64 + u64::from(self.pending_bits)
@@ -46,6 +62,9 @@ pub fn bits_at(bytes: &[u8], position: u64, width: u8) -> u64 {
         return 0;
     }
     let bytes = bytes.get((position / 8) as usize..).unwrap_or_default();
+    if let Some(word) = bytes.first_chunk().filter(|_| width <= 56) {
+        return u64::from_le_bytes(*word) >> (position % 8) & !(u64::MAX << width);
+    }
     let window = bytes.first_chunk().copied().unwrap_or_else(|| {
         let mut window = [0; 16];
         window[..bytes.len()].copy_from_slice(bytes);

@@ -50,10 +50,10 @@ fn row(IntReadings { source, revision, run }: IntReadings) -> Row {
 }
 
 /// In place of its source, each has that source's place in the route.
-pub fn put<'a>(out: &mut Vec<u8>, readings: impl Iterator<Item = IntReadings<'a>> + Clone) {
-    let rows = Vec::from_iter(readings.clone().map(row));
+pub fn put<'a>(out: &mut Vec<u8>, readings: impl Iterator<Item = IntReadings<'a>>) {
+    let rows = Vec::from_iter(readings.map(|it| (row(it), it.run.ints)));
     let (mut least, mut most) = ([i64::MAX; 10], [i64::MIN; 10]);
-    for row in &rows {
+    for (row, _) in &rows {
         least = std::array::from_fn(|at| least[at].min(row[at]));
         most = std::array::from_fn(|at| most[at].max(row[at]));
     }
@@ -66,9 +66,9 @@ pub fn put<'a>(out: &mut Vec<u8>, readings: impl Iterator<Item = IntReadings<'a>
     }
     let (mut writer, varying) =
         (BitWriter::after(std::mem::take(out)), Vec::from_iter((0..10).filter(|&at| widths[at] > 0)));
-    for (row @ &[.., least_rise, rise_bits], readings) in rows.iter().zip(readings) {
+    for (row @ [.., least_rise, rise_bits], ints) in rows {
         varying.iter().for_each(|&at| writer.put(row[at].abs_diff(least[at]), widths[at]));
-        rises(readings.run.ints).for_each(|rise| writer.put(rise.abs_diff(least_rise), rise_bits as u32));
+        writer.put_all(rises(ints).map(|rise| rise.wrapping_sub(least_rise) as u64), rise_bits as u32);
     }
     *out = writer.finish();
 }
@@ -76,7 +76,9 @@ pub fn put<'a>(out: &mut Vec<u8>, readings: impl Iterator<Item = IntReadings<'a>
 /// Reads what [`put`] wrote.
 #[derive(Clone)]
 pub struct Rows<'a> {
-    columns: [Column; 10],
+    row: Row,
+    /// The columns that have bits, each with its place in a row.
+    varying: Vec<(usize, Column)>,
     count: u64,
     bytes: &'a [u8],
     /// In bits.
@@ -92,7 +94,8 @@ impl<'a> Rows<'a> {
                 Column { bits: reader.varint().filter(|&bits| bits <= 64)? as u8, base: unzigzag(reader.varint()?) };
         }
         (columns[KEY.0].bits >= KEY.1).then_some(Self {
-            columns,
+            row: columns.map(|column| column.base),
+            varying: columns.into_iter().enumerate().filter(|(_, column)| column.bits > 0).collect(),
             count,
             bytes: reader.0,
             position: 0,
@@ -104,24 +107,23 @@ impl<'a> Rows<'a> {
     pub fn next(&mut self) -> Option<IntReadings<'_>> {
         self.count = self.count.checked_sub(1)?;
         let (bytes, mut position) = (self.bytes, self.position);
-        let mut take = |Column { base, bits }| {
+        for &(at, Column { base, bits }) in &self.varying {
+            self.row[at] = base.wrapping_add_unsigned(bits_at(bytes, position, bits));
             position += u64::from(bits);
-            base.wrapping_add_unsigned(bits_at(bytes, position - u64::from(bits), bits))
-        };
-        let [place, key, start_ms, step_ms, has_spans, revision, mut int, rises, base, bits] =
-            self.columns.map(&mut take);
+        }
+        let [place, key, start_ms, step_ms, has_spans, revision, mut int, rises, base, bits] = self.row;
         let (rises, bits) = (u32::try_from(rises).ok()?, u8::try_from(bits).ok()?);
         self.position = position + u64::from(rises) * u64::from(bits);
         if self.position > 8 * bytes.len() as u64 || bits > 64 || (rises > 0 && u32::from(bits) < RISE_BITS_MIN) {
             self.count = 0;
             return None;
         }
-        self.ints.clear();
-        self.ints.push(int);
-        self.ints.extend((0..u64::from(rises)).map(|nth| {
-            int = int.wrapping_add(base.wrapping_add_unsigned(bits_at(bytes, position + nth * u64::from(bits), bits)));
-            int
-        }));
+        self.ints.resize(rises as usize + 1, 0);
+        self.ints[0] = int;
+        for next in &mut self.ints[1..] {
+            int = int.wrapping_add(base.wrapping_add_unsigned(bits_at(bytes, position, bits)));
+            (*next, position) = (int, position + u64::from(bits));
+        }
         let [key, start_ms, step_ms, revision] = [key, start_ms, step_ms, revision].map(|number| number as u64);
         let shape = if has_spans == 0 { Shape::Point } else { Shape::Span };
         let run = Run { key, start_ms, step_ms, shape, is_taken_back: false, ints: &self.ints };
