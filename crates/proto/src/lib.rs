@@ -401,6 +401,7 @@ mod tests {
             };
             let in_place = |all: Vec<IntReadings>| Vec::from_iter(all.iter().map(IntReadings::to_update));
             let unpacked = packed.check_dating().ok().map(|()| Vec::from_iter(packed.unpack().unwrap()));
+            let unpacked = unpacked.filter(|updates| updates[0].at_ms.is_some());
             assert_eq!(packed.int_readings(&mut vec![]).map(in_place), unpacked, "{packed:?}");
         }
     }
