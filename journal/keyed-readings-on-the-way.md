@@ -59,6 +59,14 @@ The larger gain is the log, which is 42 to 46% shorter on disks and links.
 - **A path of its own for HTTP.** Its gateway takes 93 to 102 ns a reading in series of 24, and 600 to 670 for a single one, with or without rows. Nearly all is JSON, and each number is
   scanned twice. One scan would save about an eighth. Use gRPC for bulk.
 
+## Sizes that were tried
+| run | outcome |
+|---|---|
+| `check.py --faults`, 2,000 meters for 40 days on 30 nodes | right |
+| the same with 100,000 meters on 5 nodes | not finished, twice. The first found that a killed node can hold its ports for 4.5 s, longer than its successor waited. The second was stopped in the history after 5 minutes and 10 GB of disk, of the 40 that five nodes may keep |
+| `bench --national`, a million meters for 2 days | stopped in the history, for want of memory on a machine with a load of over 300. The mappings alone took 33 µs each, and 6.9 KB a meter over all nodes, against a target of 2 KB |
+| the wide size | not run. At 13 KB a meter it needs over 50 GB |
+
 ## Left open
 - A subscriber with `keys` has each cell's whole delta scanned on the node's thread. That was 1% of all for one subscriber, and grows with their number.
 - With ingest shards, the deduplicator copies each batch once more. That was not profiled.
