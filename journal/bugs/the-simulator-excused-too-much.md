@@ -63,7 +63,7 @@ So the doubling stays, unless a scenario says `fixed_disks`. **Test:** `scenario
 
 | Where | Excuse | Why it stays |
 |---|---|---|
-| simulator | A sink is owed nothing while a reactor that it rests on is given longer than the default time-out | After the loss of both runners, a slow replay must not be taken for a hang. Without the excuse, 5 of seeds 0 to 1,000 fail. Test: `excuses::no_sink_waits_for_a_reactor_that_is_given_longer` |
+| simulator | A sink is owed nothing while a reactor that it rests on is given longer than the default time-out | After the loss of both runners, a slow replay must not be taken for a hang. Without the excuse, 5 of seeds 0 to 1,000 fail. The wait is held to eleven time-outs for each such reactor, counted from the last fault. A node that was deaf for 1.5 s during a hang had made it twelve. Test: `excuses::a_sink_waits_only_so_long_for_a_reactor_that_is_given_longer` |
 | simulator | With ingest shards, a run that loses most disks is audited only up to its first batch without a receipt | The leader's log does not list the shards' batches. Test: `excuses::so_it_is_with_ingest_shards` |
 | simulator | With dated readings, no drawn change adds a source with a short memory to a bill's price | The oracle does not know when a bill is unknown, so it would fail right answers. One trial without this, on 166 such seeds, found a wrong bill in seed 2261, [since fixed](an-undated-amount-took-a-price-from-ahead.md) |
 

@@ -20,8 +20,10 @@
 - **I. A leader loses its quorum of voters while restarted nodes are up (open).** It saved nothing for 1.8 s, until an election let those count. Scenario: `quorum-needs-restarted-nodes`.
 - **J. A cell with a user's kind waits for a newcomer that replays slowly (open).** Its outputs need a twin, which must replay from the last checkpoint. Sweeps found it in five seeds, all with a reactor that takes 20 time-outs on a new node.
   A single node waits for its first twin as soon as that is a member, so this takes no fault: `first-twin-replays-slowly` fails in 398 of 400 seeds.
-  And if newcomers are half of the nodes or more, `newest` in `control/placement.rs` takes none of them for new, so they replace a lost twin though old nodes are free: `newcomers-outnumber-the-members`, 190 of 400.
-  No fix was tried. Pairing only after the join would leave outputs uncompared for longer. Shunning all learners could pile the cells of a forming cluster on the first two nodes that join.
+  Pairing only after the join would leave outputs uncompared for longer, so no fix was tried.
+- **K. Newcomers that were half of the nodes or more did not count as new,** so they replaced a lost twin though old nodes were free.
+  Their age is now compared with that of the full members, if those are three or more. Shunning all learners could pile the cells of a forming cluster on its first two nodes.
+  The regression `newcomers-outnumber-the-members` failed in 36 of 200 seeds, and now in none of 400.
 
 In the failing seeds that were read, D is also the cause in 11908935. The true roster then has no majority, or needs an operator, so only the simulator's own limit of 5 s for a join is missed.
 

@@ -95,6 +95,33 @@ fn a_silent_leader_is_left_after_250_ms_and_not_tried_again_while_another_node_a
 }
 
 #[test]
+fn a_writer_stays_for_as_long_as_its_node_says_that_it_holds() {
+    let (mut writer, mut routes) = (writer_with(1), Routes::new(3, 1));
+    let node = sent(&mut writer, 0, &mut routes)[0].node;
+    for now in [200 * MS, 400 * MS, 600 * MS] {
+        writer.handle_holding(now, node);
+        assert!(sent(&mut writer, now + 249 * MS, &mut routes).is_empty());
+    }
+    writer.handle_holding(800 * MS, (node + 1) % 3);
+    assert_ne!(sent(&mut writer, 850 * MS, &mut routes)[0].node, node);
+}
+
+#[test]
+fn a_client_tries_one_neighbour_of_a_failed_node_and_then_another_zone() {
+    for seed in 0..20 {
+        let mut routes = Routes::new(15, seed);
+        (0..15).for_each(|node| routes.set_zone(node, &(node % 5).to_string()));
+        routes.set_leader(Some(0));
+        let zones = [0, 1, 2].map(|now| {
+            let node = sent(&mut writer_with(1), now, &mut routes)[0].node;
+            routes.handle_lost(now, node);
+            node % 5
+        });
+        assert!(zones[..2] == [0, 0] && zones[2] != 0, "{zones:?}");
+    }
+}
+
+#[test]
 fn patience_follows_slow_answers_and_comes_back() {
     let (mut writer, mut routes) = (writer_with(1), Routes::new(1, 1));
     let ticket = sent(&mut writer, 0, &mut routes)[0];

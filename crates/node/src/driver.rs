@@ -45,6 +45,7 @@ pub struct Driver {
     #[cfg(feature = "mimalloc")]
     hoard: crate::hoard::Hoard,
     halt: Option<Result<(), String>>,
+    is_stopping: bool,
 }
 
 impl Driver {
@@ -83,6 +84,7 @@ impl Driver {
             for_readers: vec![],
             tap: Tap::default(),
             halt: None,
+            is_stopping: false,
             poll,
             mailbox,
         })
@@ -90,6 +92,10 @@ impl Driver {
 
     pub fn handle(&self) -> Handle {
         self.handle.clone()
+    }
+
+    pub fn mailbox(&self) -> Arc<Mailbox> {
+        self.mailbox.clone()
     }
 
     pub fn run(mut self) -> Result<(), Error> {
@@ -131,6 +137,9 @@ impl Driver {
                 node_deadline = self.node.flush(self.clock.now(), &mut outputs);
             }
             self.carry_out(&mut outputs)?;
+            if self.is_stopping && self.node.term_led().is_none() {
+                crate::stop::end();
+            }
             if let Some(outcome) = self.halt.take() {
                 return Ok(outcome);
             }
@@ -163,6 +172,10 @@ impl Driver {
                     inputs.push(Input::Cancel(id));
                 }
             }
+            Message::Stop => {
+                self.is_stopping = true;
+                inputs.push(Input::Stop);
+            }
             Message::Status(asker) => drop(asker.send(self.node.status(now))),
             Message::Written(loan) => self.peers.on_written(*loan, now.mono_us),
             Message::Resolved { peer, addresses } => self.peers.on_resolved(peer, addresses, now.mono_us),
@@ -174,6 +187,7 @@ impl Driver {
         let now = self.clock.mono_us();
         self.handle.set_cluster(self.node.cluster_id());
         self.handle.has_leader.store(self.node.has_leader(), Relaxed);
+        self.handle.set_holding(self.node.is_holding());
         self.peers.follow_roster(self.node.cluster_id(), |node| self.node.is_member(node), now);
         for output in outputs.drain(..) {
             self.tap.on_output(&output, now);

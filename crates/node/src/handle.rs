@@ -4,16 +4,20 @@ use crate::mailbox::{Mailbox, Message};
 use crate::readers::Readers;
 use crate::selecting::Selector;
 use crate::serving::in_time;
+use futures_util::stream::{self, BoxStream, StreamExt};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 use tokio::sync::{oneshot, watch};
 use wavefront_core::history::{Finding, Inquiry};
 use wavefront_core::{
     Apply, BATCH_READINGS_MAX, BATCH_UPDATES_MAX, Batch, Batches, ClusterId, Command, Program, Receipt, Refusal, Reply,
     Request, RequestId, Status, WRITER_NAME_BYTES_MAX, Wave,
 };
+
+const HOLDING_EVERY: Duration = Duration::from_millis(100);
 
 /// Sends requests to the node. Each is sent when its method is called, so one thread's requests keep their order.
 #[derive(Clone)]
@@ -26,6 +30,8 @@ pub struct Handle {
     cluster: Arc<AtomicU64>,
     /// Whether the node hears a leader.
     pub(crate) has_leader: Arc<AtomicBool>,
+    /// Whether a new leader is taking over.
+    is_holding: watch::Sender<bool>,
     /// Whether the node was drained, and is out of the roster.
     pub(crate) has_left: watch::Sender<bool>,
     /// How many subscriptions are open.
@@ -43,6 +49,7 @@ impl Handle {
             program: watch::Sender::default(),
             cluster: Arc::default(),
             has_leader: Arc::default(),
+            is_holding: watch::Sender::default(),
             has_left: watch::Sender::default(),
             sinks: Arc::default(),
             holder: None,
@@ -55,6 +62,22 @@ impl Handle {
 
     pub(crate) fn set_program(&self, program: Arc<Program>) {
         self.program.send_replace(Some(program));
+    }
+
+    pub(crate) fn set_holding(&self, is_holding: bool) {
+        if *self.is_holding.borrow() != is_holding {
+            self.is_holding.send_replace(is_holding);
+        }
+    }
+
+    /// Yields at once when a new leader begins to take over, and now and then until it has.
+    pub(crate) fn holds(&self) -> BoxStream<'static, ()> {
+        let next = async |(mut is_holding, pause): (watch::Receiver<bool>, Duration)| {
+            tokio::time::sleep(pause).await;
+            is_holding.wait_for(|&is_holding| is_holding).await.ok()?;
+            Some(((), (is_holding, HOLDING_EVERY)))
+        };
+        stream::unfold((self.is_holding.subscribe(), Duration::ZERO), next).fuse().boxed()
     }
 
     pub(crate) fn set_cluster(&self, cluster: Option<ClusterId>) {

@@ -35,6 +35,7 @@ mod series;
 mod serving;
 mod shared_frame;
 mod start;
+mod stop;
 mod subscription;
 mod workers;
 

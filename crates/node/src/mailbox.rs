@@ -16,6 +16,7 @@ pub enum Message {
     Input(Input),
     Request { id: RequestId, request: Request, recipient: Recipient },
     Cancel(RequestId),
+    Stop,
     Status(oneshot::Sender<Status>),
     Written(Box<Loan>),
     Resolved { peer: NodeId, addresses: io::Result<Vec<SocketAddr>> },

@@ -64,9 +64,9 @@ pub enum Error {
 /// Runs a node on the calling thread until it leaves its cluster. With a `genesis` and an empty folder, it founds one.
 ///
 /// The node takes over the process: it installs signal handlers, and its other threads end only with the process.
-/// There is no orderly shutdown, since a node may be killed at any moment.
+/// A node may be killed at any moment. On SIGTERM a leader hands over first.
 pub fn run(options: Options, kinds: Kinds, genesis: Option<Genesis>) -> Result<(), Error> {
-    let gate = gate(&options)?;
+    let (gate, stop) = (gate(&options)?, crate::stop::watch().map_err(Error::System)?);
     process::raise_open_file_limit();
     let Options { cluster, profile, join, settings, dir, anchor, link_delay, .. } = options;
     let folder_error = |cause: io::Error| match cause.kind() {
@@ -95,6 +95,7 @@ pub fn run(options: Options, kinds: Kinds, genesis: Option<Genesis>) -> Result<(
     http::serve(client_listener, driver.handle(), gate, threads_max).map_err(Error::System)?;
     let Profile { name, address, http, zone } = &config.profile;
     tracing::info!(name, %address, http, zone, dir = %dir.display(), "started");
+    stop.get_or_init(|| driver.mailbox());
     driver.run()
 }
 

@@ -6,7 +6,7 @@ use super::{Micros, scatter};
 pub type NodeIndex = usize;
 
 /// Long enough to sit out a hiccup, and short enough that a stopped node costs its clients under 600 ms.
-const PATIENCE_US_MIN: Micros = 250_000;
+pub(super) const PATIENCE_US_MIN: Micros = 250_000;
 /// Of the 5 s that a writer may wait, this leaves the next node the 2 s that the cluster may need.
 const PATIENCE_US_MAX: Micros = 3_000_000;
 /// How fast a slow answer is forgotten.
@@ -29,6 +29,8 @@ struct Health {
     foreign_since: Option<Micros>,
     /// The cluster no longer lists it.
     has_left: bool,
+    /// Its place among the zones.
+    zone: usize,
 }
 
 /// Chooses nodes for the writers and sinks of one client, so that a failure which one of them meets spares the others.
@@ -42,6 +44,7 @@ pub struct Routes {
     given: usize,
     /// Whether it uses no others, as they may be out of its reach.
     keeps_to_given: bool,
+    zones: Vec<String>,
     seed: u64,
     leader: Option<NodeIndex>,
     spread: bool,
@@ -59,6 +62,7 @@ impl Routes {
             nodes,
             given,
             keeps_to_given: false,
+            zones: vec![String::new()],
             seed,
             leader: None,
             spread: false,
@@ -92,6 +96,13 @@ impl Routes {
 
     pub fn handle_listed(&mut self, node: NodeIndex) {
         self.version += u64::from(std::mem::take(&mut self.nodes[node].has_left));
+    }
+
+    pub fn set_zone(&mut self, node: NodeIndex, zone: &str) {
+        self.nodes[node].zone = self.zones.iter().position(|known| known == zone).unwrap_or_else(|| {
+            self.zones.push(zone.into());
+            self.zones.len() - 1
+        });
     }
 
     /// A list of the cluster's nodes lacks this one, which an earlier list had.
@@ -171,7 +182,7 @@ impl Routes {
         let way = key % ways;
         // Neighbours in the list tend to share a machine.
         let home = ((self.seed % count + way * count / ways) % count) as NodeIndex;
-        if self.is_blamed(home) || self.nodes[home].has_left { self.choose(way, false) } else { home }
+        if self.is_blamed(home) || self.nodes[home].has_left { self.in_place_of(home, way) } else { home }
     }
 
     /// The node for the sink with this key. Only the sink of key 0 goes to the leader, so that many sinks spread out.
@@ -179,17 +190,26 @@ impl Routes {
         self.choose(key, key == 0 && !self.spread)
     }
 
+    fn draw(&self, key: u64, node: NodeIndex) -> u64 {
+        scatter(scatter(self.seed, key), node as u64)
+    }
+
     fn choose(&self, key: u64, prefer_leader: bool) -> NodeIndex {
-        let key = scatter(self.seed, key);
-        let draw = |node: NodeIndex| scatter(key, node as u64);
-        let all = self.members();
-        let home = self
-            .leader
-            .filter(|leader| prefer_leader && *leader < self.usable())
-            .or_else(|| all.clone().min_by_key(|&node| draw(node)));
+        let leader = self.leader.filter(|leader| prefer_leader && *leader < self.usable());
+        let home = leader.or_else(|| self.members().min_by_key(|&node| self.draw(key, node)));
+        let home = home.expect("there is at least one node");
+        if self.is_blamed(home) { self.in_place_of(home, key) } else { home }
+    }
+
+    /// A sink stays where it has moved to, so a neighbour comes first. Once that has failed too, their zone may have.
+    fn in_place_of(&self, home: NodeIndex, key: u64) -> NodeIndex {
+        let is_near = |node: NodeIndex| self.nodes[node].zone == self.nodes[home].zone;
+        let is_zone_doubted = self.members().any(|node| node != home && is_near(node) && self.is_blamed(node));
         // When a follower fails to serve, the cause may be a stopped leader: it is the last one to move to.
-        let fallback = || all.min_by_key(|&node| (self.nodes[node].blame, Some(node) == self.leader, draw(node)));
-        home.filter(|&node| !self.is_blamed(node)).or_else(fallback).expect("there is at least one node")
+        let order = |&node: &NodeIndex| {
+            (self.nodes[node].blame, Some(node) == self.leader, is_near(node) == is_zone_doubted, self.draw(key, node))
+        };
+        self.members().min_by_key(order).expect("there is at least one node")
     }
 
     pub(super) fn handle_latency(&mut self, now: Micros, latency_us: Micros) {

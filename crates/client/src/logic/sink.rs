@@ -115,12 +115,13 @@ impl SinkLogic {
         self.round
     }
 
-    /// The node says that it is still working on the first frame.
+    /// The node says that it is still working on the first frame, or that a new leader is taking over.
     pub fn handle_working(&mut self, now: Micros, round: u32) {
-        if let State::Open { opened_at, silent_at, has_frame: false, .. } = &mut self.state
+        if let State::Open { opened_at, silent_at, has_frame, .. } = &mut self.state
             && round == self.round
         {
-            *silent_at = (now + SILENCE_US_MIN).clamp(*silent_at, (*opened_at + FIRST_FRAME_US_MAX).max(*silent_at));
+            let latest = if *has_frame { Micros::MAX } else { *opened_at + FIRST_FRAME_US_MAX };
+            *silent_at = (now + SILENCE_US_MIN).min(latest).max(*silent_at);
         }
     }
 

@@ -1,5 +1,6 @@
 //! A writer: numbers batches, and sends each again under the same number until an answer settles it.
 
+use super::routes::PATIENCE_US_MIN;
 use super::{Micros, NodeIndex, Routes, back_off};
 use std::collections::VecDeque;
 
@@ -247,6 +248,13 @@ impl<B> WriterLogic<B> {
             let sent_at = self.slots.front().and_then(|slot| slot.first_sent_at);
             routes.handle_latency(now, now.saturating_sub(sent_at.unwrap_or(now)));
             self.silent_at = self.silent_at.max(Some(now + routes.patience_us(now)));
+        }
+    }
+
+    /// The node holds its batches while a new leader takes over.
+    pub fn handle_holding(&mut self, now: Micros, node: NodeIndex) {
+        if self.node() == Some(node) {
+            self.silent_at = self.silent_at.max(Some(now + PATIENCE_US_MIN));
         }
     }
 

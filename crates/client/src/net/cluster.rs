@@ -140,6 +140,7 @@ impl State {
             let Some(node) = self.find_or_add(&listed.address) else { continue };
             (self.nodes[node].is_advertised, is_listed[node]) = (true, true);
             self.routes.handle_listed(node);
+            self.routes.set_zone(node, &listed.zone);
             if !listed.up && !self.routes.is_blamed(node) {
                 self.routes.handle_lost(now, node);
             }

@@ -243,6 +243,10 @@ impl<T> WriterPool<T> {
             }
             Err(_) => return self.on_lost(now, state, node),
         };
+        if response.is_holding {
+            self.links.entry(node).and_modify(|link| link.stuck_since = Some((now, state.routes.patience_us(now))));
+            return self.writers.iter_mut().for_each(|member| member.logic.handle_holding(now, node));
+        }
         if response.answers.is_empty() {
             return self.on_arriving(now, state, node);
         }

@@ -71,7 +71,8 @@ async fn next_event(open: Option<&mut Open>) -> Event {
 
 impl Sink {
     pub(super) fn new(cluster: Arc<Cluster>, key: u64, patterns: Vec<String>, keys: Vec<u64>) -> Self {
-        let request = SubscribeRequest { patterns, keys, takes_parts: true, ..SubscribeRequest::default() };
+        let request =
+            SubscribeRequest { patterns, keys, takes_parts: true, takes_holds: true, ..SubscribeRequest::default() };
         let (names, stream, former, packed) = Default::default();
         Self { cluster, key, logic: SinkLogic::new(key, None), request, names, stream, former, packed }
     }

@@ -22,6 +22,8 @@ pub enum Input {
     PeerLost(NodeId),
     /// A new connection with this peer has replaced the last, which may have lost packets. Only a hint too.
     Reconnected(NodeId),
+    /// The process is to end once this node does not lead. A leader hands over first, or soon gives up on that.
+    Stop,
     /// This node answered a dial, and is of another cluster.
     OtherCluster(NodeId),
     /// The end of the one outstanding [`DiskOp::Append`].

@@ -51,6 +51,8 @@ pub struct Context {
     pub lost_wave: Wave,
     /// That of the last heartbeat.
     pub tempo: crate::protocol::message::Tempo,
+    /// Until then waits are put down to a change of the leader, and not to overload.
+    pub holds_until_us: Micros,
     tokens: u64,
 }
 
@@ -78,6 +80,7 @@ impl Context {
             unreadable_wave: None,
             lost_wave: 0,
             tempo: Default::default(),
+            holds_until_us: 0,
         }
     }
 
@@ -103,6 +106,10 @@ impl Context {
 
     pub fn is_past(&self, then_us: Micros, timeout: Timeout) -> bool {
         self.since(then_us) > self.allow(timeout)
+    }
+
+    pub fn is_holding(&self) -> bool {
+        self.mono_us() < self.holds_until_us
     }
 
     /// A number higher than the last.

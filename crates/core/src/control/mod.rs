@@ -46,6 +46,7 @@ use disks::reserves::Reserves;
 use disks::retention::Retention;
 use disks::room::Room;
 use leadership::resignation::Resignation;
+use leadership::timeline::Timeline;
 use members::membership::Membership;
 use members::peers::Peers;
 use overview::overview;
@@ -83,6 +84,8 @@ pub struct Leader {
     membership: Membership,
     peers: Peers,
     resignation: Resignation,
+    /// Until it is logged.
+    timeline: Option<Timeline>,
     placement: Placement,
     seeding: Seeding,
     inspector: Inspector,
@@ -151,11 +154,12 @@ impl Leader {
             FollowerMessage::Saving { cell, wave, base, saving, .. } => {
                 self.on_saving(cx, (from, cell), wave, base, saving)
             }
-            FollowerMessage::Ask { incarnation, ticket, question } => {
+            FollowerMessage::Ask { incarnation, ticket, question, waited_us } => {
                 if let Some(peer) =
                     self.peers.get_mut(from).filter(|peer| peer.incarnation == incarnation && peer.ticket < ticket)
                 {
                     peer.ticket = ticket;
+                    self.timeline.iter_mut().for_each(|it| it.on_asked(cx, question.entries().len(), waited_us));
                     match question {
                         Question::Apply(apply) => self.on_apply(cx, from, ticket, apply),
                         Question::Writes { epoch, entries } => self.turns.push(
@@ -302,6 +306,7 @@ impl Leader {
         self.advance_stripes(cx);
         self.advance_change(cx);
         self.review_pace(cx);
+        self.timeline.take_if(|timeline| timeline.review(cx, self.replicator.saved, self.pace.released()));
         if cx.mono_us() >= self.wave_due_us(cx) {
             self.close_wave(cx);
         } else if cx.mono_us() >= self.heartbeats.due_us() {
@@ -316,6 +321,11 @@ impl Leader {
 
     fn review_pace(&mut self, cx: &Context) {
         self.pace.review(cx, &self.peers, &self.placement.assignments, &self.program, self.replicator.latency_us);
+    }
+
+    /// Its process is about to end.
+    pub fn on_stop(&mut self, cx: &mut Context) {
+        self.resignation.on_stop(cx, overview!(self), &self.placement.keepers);
     }
 
     pub fn resign(self, cx: &mut Context) {

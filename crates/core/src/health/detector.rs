@@ -27,7 +27,7 @@ pub struct Detector {
     pub alive_us: Micros,
     /// When a heartbeat was sent that it has yet to answer, and by when it should.
     owed: Option<(Micros, Micros)>,
-    /// It has neither promised nor answered in this term, and so has had its second try already.
+    /// Nothing has come from it since the last leader was lost.
     pub is_unheard: bool,
     slow_since_us: Option<Micros>,
     /// The least of recent round trips: that of the path, without the queues on it.
@@ -101,12 +101,11 @@ impl Detector {
     pub fn tick(&mut self, now_us: Micros, excused_us: Micros, slack: Slack) -> bool {
         self.heard_us = (self.heard_us + excused_us).min(now_us);
         self.slow_since_us.take_if(|since_us| now_us > *since_us + MEMORY_US);
-        let is_absent = self.is_unheard && self.is_late;
         if let Some((_, due_us)) = self.owed.as_mut().filter(|_| !self.is_down && !self.is_late) {
             *due_us += excused_us;
             self.is_late = now_us > *due_us;
         }
-        !self.is_down && (is_absent || now_us > self.heard_us + slack.allow(SILENCE) + self.path_us())
+        !self.is_down && now_us > self.heard_us + slack.allow(SILENCE) + self.path_us()
     }
 
     pub fn invariant(&self) -> Invariant {

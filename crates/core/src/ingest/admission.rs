@@ -1,9 +1,9 @@
 //! When writes are refused for want of room. What merely is on its way may be large. But once the oldest of it has
-//! waited long, it is a queue, which more writes would only lengthen.
+//! waited long, it is a queue, which more writes would only lengthen. A wait for a new leader is no such queue.
 
 use crate::context::Context;
 use crate::types::Micros;
-use crate::types::timeout::Timeout;
+use crate::types::timeout::{BEHIND, Timeout};
 use crate::types::window::Window;
 
 /// A place takes as much as has lately got through it, but within this range.
@@ -53,7 +53,7 @@ impl Gate {
     pub const PRIMARY: Self = Self { patience: Timeout::urgent(300_000), divisor: 4, event: "refused_at_head" };
 
     pub fn is_queued(&self, cx: &Context, waited_us: Micros) -> bool {
-        waited_us > cx.allow(self.patience)
+        waited_us.min(cx.since(cx.holds_until_us)) > cx.allow(self.patience)
     }
 
     /// Whether there is room beside these bytes, of which the oldest have waited that long.
@@ -63,7 +63,8 @@ impl Gate {
 
     /// So an overload makes a steady queue, and not one that grows until all is refused and then runs dry.
     pub fn admits_beside(&self, cx: &mut Context, bytes: usize, waited_us: Micros, passed: &Window) -> bool {
-        self.admits_within(cx, bytes, waited_us, passed.bytes(cx.mono_us()).clamp(BYTES.0, BYTES.1))
+        let held_bytes = if cx.is_holding() { passed.bytes_before_gap(cx.allow(BEHIND)) } else { 0 };
+        self.admits_within(cx, bytes, waited_us, passed.bytes(cx.mono_us()).max(held_bytes).clamp(BYTES.0, BYTES.1))
     }
 
     pub fn admits_within(&self, cx: &mut Context, bytes: usize, waited_us: Micros, bytes_max: usize) -> bool {

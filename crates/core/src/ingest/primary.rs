@@ -88,9 +88,8 @@ struct Blob {
 impl Primaries {
     pub fn on_cluster_state(&mut self, cx: &Context, old: Option<&ClusterState>, new: &ClusterState) {
         if old.is_none_or(|old| old.view.course() != new.view.course()) {
-            self.primaries
-                .values_mut()
-                .for_each(|primary| *primary = Primary { open: take(&mut primary.open), ..Primary::default() });
+            // What its links carry is the same as before.
+            self.primaries.values_mut().for_each(|primary| (primary.blobs, primary.closed_us) = Default::default());
         }
         // A twin is ready too, since a gateway may hear first that it has taken over.
         let own: Vec<Shard> = new.view.cells_on(cx.me).filter_map(|cell| new.shard(cell)).collect();

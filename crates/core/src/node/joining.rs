@@ -55,7 +55,10 @@ impl Node {
         let roster = self.store.roster();
         let is_listed =
             roster.and_then(|roster| roster.member(self.cx.me)).is_some_and(|me| me.profile == self.cx.profile);
-        if (is_listed && self.election.has_leader()) || self.cx.mono_us() < self.hello_us || self.store.awaits_anchor {
+        if (is_listed && (self.election.has_leader() || self.cx.is_holding()))
+            || self.cx.mono_us() < self.hello_us
+            || self.store.awaits_anchor
+        {
             return;
         }
         self.hello_us = self.cx.mono_us() + RETRY.base_us;

@@ -94,10 +94,12 @@ impl Node {
             Message::Reject(_) | Message::Farewell { .. } => {}
             Message::Outgrown { roster, checkpoint } => self.on_outgrown(from, roster, checkpoint),
 
-            Message::Probe { token, rank, roster, resigned } => {
+            Message::Missed(term) => self.vote(|election, voter| election.on_missed(voter, from, term)),
+            Message::Vacant(term) => self.election.on_vacant(cx, term),
+            Message::Probe { token, rank, roster, resigned, succeeds } => {
                 (self.founding, self.foundation) = (None, None);
                 resigned.into_iter().for_each(|term| self.vote(|election, voter| election.on_resigned(voter, term)));
-                self.vote(|election, voter| election.on_probe(voter, from, token, rank, roster));
+                self.vote(|election, voter| election.on_probe(voter, from, (token, rank, roster), succeeds));
             }
             Message::Probed(probed) => self.vote(|election, voter| election.on_probed(voter, from, probed)),
             Message::Prepare { term, have, roster, within_us } => {
@@ -329,6 +331,7 @@ impl Node {
             LeaderMessage::Working { ticket } => self.gateway.on_working(ticket),
             LeaderMessage::Heard(serial, verdict) => self.cold.on_heard(term, serial, verdict),
             LeaderMessage::Code(order) => self.coder.on_order(cx, order),
+            LeaderMessage::Succeed => self.vote(|election, voter| election.on_succeed(voter, term)),
             LeaderMessage::Resign => {}
         }
     }

@@ -18,6 +18,11 @@ impl Node {
         self.election.has_leader()
     }
 
+    /// Whether a new leader is taking over, so that clients gain nothing by turning to another node.
+    pub fn is_holding(&self) -> bool {
+        self.cx.is_holding()
+    }
+
     fn is_flowing(&self, now: Now) -> bool {
         self.follower.marks.saved > 0 && now.mono_us.saturating_sub(self.follower.saved_us) < PROMISE.base_us
     }

@@ -48,12 +48,18 @@ pub enum Message {
     },
 
     // Elections.
+    /// From one keeper to the others: this term's heartbeat is late.
+    Missed(Term),
+    /// Most keepers say so.
+    Vacant(Term),
     Probe {
         token: u64,
         rank: usize,
         roster: RosterVersion,
         /// The last term whose leader is known to have resigned.
         resigned: Option<Term>,
+        /// The term whose leader has asked for this bid, and leads on meanwhile.
+        succeeds: Option<Term>,
     },
     Probed(Probed),
     /// A candidate has given up its bid, so nobody need stand by it.
@@ -155,6 +161,8 @@ pub enum LeaderMessage {
     Heard(Option<u64>, Option<Verdict>),
     Code(CodeOrder),
     Resign,
+    /// The receiver is to take over.
+    Succeed,
 }
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -188,6 +196,8 @@ pub enum FollowerMessage {
         incarnation: Incarnation,
         ticket: u64,
         question: Question,
+        /// How long the gateway has had it.
+        waited_us: Micros,
     },
 }
 
@@ -312,6 +322,9 @@ pub struct Tempo {
     pub apart: Regions,
     /// With shards, those that take no small batches, and no large ones.
     pub full: [Regions; 2],
+    /// What the next leader starts with: how much is saved in a second, and how long a save takes.
+    pub bytes_per_s: usize,
+    pub save_us: Micros,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

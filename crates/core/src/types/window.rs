@@ -21,6 +21,11 @@ impl Window {
         (self.bytes(now_us) as u64 * time_us / self.span_us.max(1)) as usize
     }
 
+    /// The same at the rate that it had when something last got through.
+    pub fn bytes_before_gap(&self, time_us: Micros) -> usize {
+        self.bytes_in(self.counted_us, time_us)
+    }
+
     pub fn bytes(&self, now_us: Micros) -> usize {
         let age_us = now_us.saturating_sub(self.counted_us);
         (self.bytes as u64 * self.span_us / (self.span_us + age_us).max(1)) as usize

@@ -15,13 +15,14 @@ const TELL_EVERY: Duration = Duration::from_millis(50);
 pub struct Arrivals {
     has_part: Arc<AtomicBool>,
     told_at: Option<Instant>,
+    pub is_asked_for: bool,
 }
 
 pub async fn watch(mut request: Request) -> Request {
     if !request.headers().contains_key(ARRIVALS_KEY) {
         return request;
     }
-    let arrivals = Arrivals::default();
+    let arrivals = Arrivals { is_asked_for: true, ..Arrivals::default() };
     request.extensions_mut().insert(arrivals.clone());
     let note = move |frame| {
         arrivals.has_part.store(true, Relaxed);

@@ -11,6 +11,7 @@ use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use prost::Message;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 use std::time::Duration;
 use tokio::time::timeout;
 use tonic::{Response, Status};
@@ -91,6 +92,7 @@ pub fn subscribe(
     request: SubscribeRequest,
 ) -> Response<BoxStream<'static, Result<SubscribeResponse, Status>>> {
     let (has_leader, next) = (handle.has_leader.clone(), NextIsLong::default());
+    let mut holds = if request.takes_holds { handle.holds() } else { stream::empty().boxed() };
     let responses = open(handle, patterns, start, request).try_flatten_stream().map_err(status).boxed();
     let state = (responses, has_leader, false, next.clone());
     let responses = stream::unfold(state, async |(mut responses, has_leader, has_frame, next)| {
@@ -109,7 +111,17 @@ pub fn subscribe(
         next.announce(response.as_ref().is_ok_and(|response| encoding::are_many(response.signals.as_ref()))).await;
         Some((response, (responses, has_leader, has_frame, next)))
     });
-    next.response(responses.boxed())
+    let (mut responses, mut is_in_frame) = (responses.boxed(), false);
+    let with_holds = stream::poll_fn(move |context| match responses.poll_next_unpin(context) {
+        Poll::Pending if !is_in_frame && holds.poll_next_unpin(context) == Poll::Ready(Some(())) => {
+            Poll::Ready(Some(Ok(SubscribeResponse::default())))
+        }
+        polled => polled.map_ok(|response| {
+            is_in_frame = response.more;
+            response
+        }),
+    });
+    next.response(with_holds.boxed())
 }
 
 async fn open(

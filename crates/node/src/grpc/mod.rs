@@ -138,6 +138,7 @@ impl Wavefront for Service {
             name: node.name,
             address: node.http,
             up: node.up,
+            zone: node.zone,
         };
         let cluster_id = self.handle.cluster_id().map(|id| id.to_string()).unwrap_or_default();
         Ok(Response::new(proto::Nodes {

@@ -7,7 +7,7 @@ use crate::access::Caller;
 use crate::metrics::METERS;
 use crate::naming::{self, Packed};
 use crate::{Answer, Handle};
-use futures_util::stream::FuturesUnordered;
+use futures_util::stream::{BoxStream, FuturesUnordered};
 use futures_util::{FutureExt, Stream, StreamExt};
 use prost::Message;
 use rustc_hash::FxHashMap;
@@ -39,6 +39,7 @@ pub struct WriteStream {
     /// `None` once the client has sent its last.
     requests: Option<Streaming<WriteRequest>>,
     arrivals: Arrivals,
+    holds: BoxStream<'static, ()>,
     writers: FxHashMap<u32, String>,
     aliases: Aliases,
     open: FuturesUnordered<Open>,
@@ -72,6 +73,7 @@ impl WriteStream {
         let (writers, aliases, open, open_batches, answers, is_crowded, packed, updates) = Default::default();
         let requests = Some(requests);
         Self {
+            holds: handle.holds(),
             handle,
             intake,
             caller,
@@ -263,7 +265,14 @@ impl Stream for WriteStream {
         if !self.answers.is_empty() {
             let count = self.answers.len().min(ANSWERS_PER_RESPONSE_MAX);
             let answers = self.answers.drain(..count).collect();
-            return Poll::Ready(Some(Ok(WriteResponse { answers, is_crowded: std::mem::take(&mut self.is_crowded) })));
+            let is_crowded = std::mem::take(&mut self.is_crowded);
+            return Poll::Ready(Some(Ok(WriteResponse { answers, is_crowded, is_holding: false })));
+        }
+        if !self.open.is_empty()
+            && self.arrivals.is_asked_for
+            && self.holds.poll_next_unpin(context) == Poll::Ready(Some(()))
+        {
+            return Poll::Ready(Some(Ok(WriteResponse { is_holding: true, ..WriteResponse::default() })));
         }
         // While batches wait for the cluster, a sign of life would hide that this node may be cut off.
         if self.open.is_empty() && self.arrivals.poll_tell() {

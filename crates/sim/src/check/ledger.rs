@@ -48,6 +48,8 @@ pub(crate) struct Ledger {
     pub heard_at: Micros,
     /// When the last reactor that was given longer than the default time-out runs out of time.
     pub hang_ends_at: Micros,
+    /// When the last fault began. One that takes a runner starts its time-outs again.
+    pub fault_at: Micros,
     /// When jobs have waited for pages, if the settings make the caches too small for them. In order of beginning.
     /// One in the background, as a replay is, comes with its node and holds up only that node's sinks.
     pub page_waits: Vec<(std::ops::Range<Micros>, Option<usize>)>,

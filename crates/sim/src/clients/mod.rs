@@ -20,7 +20,7 @@ use crate::time::{Micros, from_millis, from_seconds};
 use crate::trace::{Actor, Kind};
 use crate::world::{ClientEnv, Due, Stage};
 use rand::Rng;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::Peekable;
 use wavefront_client::logic::{Routes, Ticket};
 use wavefront_core::{Refusal, Reply, RequestId};
@@ -106,6 +106,7 @@ impl<'a> Clients<'a> {
         if !guided && self.random.random_bool(self.scenario.clients.at_leader) {
             routes.set_leader(env.health.leader());
         }
+        (0..routes.usable()).for_each(|node| routes.set_zone(node, &(node % self.scenario.zones).to_string()));
         let guided_to = guided.then(|| self.serving_node(env));
         self.seats.push(Seat { routes, timer: Micros::MAX, guided_to });
         self.seats.len() - 1
@@ -146,13 +147,32 @@ impl<'a> Clients<'a> {
         }
     }
 
+    /// Clients over gRPC hear that a new leader is taking over.
+    pub fn on_node_holding(&mut self, stage: &mut Stage, node: usize) {
+        let mut told = BTreeSet::new();
+        for (&id, call) in self.calls.iter().rev().filter(|(_, call)| call.node == node) {
+            let listens = match call.purpose {
+                Purpose::Write { writer, .. } => self.writers[writer].pipelined,
+                Purpose::Stream { .. } => true,
+                Purpose::Visit(_) | Purpose::Change(_) => false,
+            };
+            if listens && told.insert(call.client) {
+                stage.after(self.delay, Due::Response { id, response: Response::Working });
+            }
+        }
+    }
+
     pub fn on_response(&mut self, env: &mut ClientEnv, id: RequestId, response: Response) {
         let Some(OpenCall { client, node, purpose }) = self.calls.get(&id) else { return };
         let (client, node, purpose) = (*client, *node, purpose.clone());
         env.stage.record(Actor::Client(client), Kind::Reply, [id, response.digest()], || {
             format!("{response} (#{id} from n{node})")
         });
-        if !matches!((&purpose, &response), (Purpose::Stream { .. }, Response::Frame(_) | Response::Working)) {
+        if !matches!(
+            (&purpose, &response),
+            (Purpose::Stream { .. }, Response::Frame(_))
+                | (Purpose::Stream { .. } | Purpose::Write { .. }, Response::Working)
+        ) {
             self.calls.remove(&id);
         }
         if let Response::Reply(Reply::Refused(Refusal::SinkBehind(name))) = &response {

@@ -5,7 +5,7 @@ use super::{Call, Clients, Purpose, Response, VISITOR};
 use crate::check::LAG_MAX;
 use crate::hostile;
 use crate::report::Promise;
-use crate::time::{Micros, SECOND, seconds};
+use crate::time::{MILLISECOND, Micros, SECOND, seconds};
 use crate::world::history::Blame;
 use crate::world::{ClientEnv, Due, Health, Stage};
 use rand::Rng;
@@ -18,6 +18,8 @@ use wavefront_graph::SignalId;
 const CHORE_INTERVAL_MAX: Micros = 8 * SECOND;
 /// As over gRPC.
 const QUIET_MS: u64 = 30;
+/// What the guarantees allow.
+const TIMEOUTS_PER_HANG: Micros = 11;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Habit {
@@ -395,7 +397,7 @@ impl Clients<'_> {
     }
 
     /// A sink is owed nothing while its node is not, while it waits for history on an absent member, or while a
-    /// reactor that its own signals depend on is given longer than the default time-out.
+    /// reactor that its own signals depend on is given longer than the default time-out, up to a bound.
     pub(super) fn check_sink_lag(&mut self, env: &mut ClientEnv, index: usize) {
         let (now, sink) = (env.stage.now, &mut self.sinks[index]);
         // No time that a guided sink spends on a failed node is excused, since its guide knows better.
@@ -412,7 +414,10 @@ impl Clients<'_> {
         }
         let Some((wave, acknowledged_at)) = env.ledger.first_receipt_after(sink.logic.position()) else { return };
         let waited = now - acknowledged_at.max(sink.owed_since);
-        let lag = waited.min(now - sink.hung_until);
+        let graph = &self.scenario.graph;
+        let hangs = (graph.hanging_at.len() + graph.slow_replays.len()).max(1) as Micros;
+        let excused = hangs * TIMEOUTS_PER_HANG * self.scenario.settings.reactor_timeout_ms * MILLISECOND;
+        let lag = waited.min(now - sink.hung_until).max(waited.min(now - env.ledger.fault_at).saturating_sub(excused));
         if waited > LAG_MAX && lag <= LAG_MAX {
             env.stage.counters.add("sink_late_behind_a_hang");
         }

@@ -81,7 +81,7 @@ impl fmt::Display for Call {
 pub(crate) enum Response {
     Reply(Reply),
     Frame(Arc<Frame>),
-    /// The node has a leader, and no first frame yet.
+    /// The node has a leader and no first frame yet, or it holds while a new leader takes over.
     Working,
     /// The connection broke or was refused.
     Lost,

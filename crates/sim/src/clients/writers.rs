@@ -17,7 +17,8 @@ pub(super) struct Writer {
     pub client: usize,
     pub name: Rc<str>,
     pub logic: WriterLogic<Rc<[Update]>>,
-    pipelined: bool,
+    pub pipelined: bool,
+    first_unsent: u64,
     last_call: RequestId,
     node: usize,
     /// Since when the writer has had a batch open and no acknowledgement.
@@ -31,7 +32,16 @@ impl Clients<'_> {
             let pipelined = self.random.random_bool(self.scenario.clients.pipelined);
             let logic = WriterLogic::new(writer as u64, 1, if pipelined { BATCHES_IN_FLIGHT_MAX } else { 1 });
             let name = format!("c{client}").into();
-            self.writers.push(Writer { client, name, logic, pipelined, last_call: 0, node: 0, waiting_since: 0 });
+            self.writers.push(Writer {
+                client,
+                name,
+                logic,
+                pipelined,
+                first_unsent: 1,
+                last_call: 0,
+                node: 0,
+                waiting_since: 0,
+            });
             env.ledger.add_writer(client);
         }
         self.plan_batch(env);
@@ -63,6 +73,10 @@ impl Clients<'_> {
         while self.writers[writer].logic.poll_settled().is_some() {}
         while let Some(attempt) = self.writers[writer].logic.poll_send(env.stage.now, &mut self.seats[client].routes) {
             let (ticket, updates) = (attempt.ticket, attempt.batch.clone());
+            if ticket.seq < self.writers[writer].first_unsent {
+                env.stage.counters.add("write_resent");
+            }
+            self.writers[writer].first_unsent = self.writers[writer].first_unsent.max(ticket.seq + 1);
             if !self.writers[writer].pipelined {
                 // As over HTTP, giving up on an attempt closes its connection.
                 self.cancel(env, self.writers[writer].last_call);
@@ -112,6 +126,7 @@ impl Clients<'_> {
             Response::Reply(Reply::Refused(Refusal::OutOfDisk | Refusal::SinkBehind(_))) => Answer::Overloaded,
             Response::Reply(Reply::Refused(Refusal::Unavailable(_))) => Answer::Unavailable,
             Response::Lost => Answer::Lost,
+            Response::Working => return self.writers[writer].logic.handle_holding(env.stage.now, ticket.node),
             other => {
                 let message = format!("n{node} answered batch {seq} of c{client} with \"{other}\"");
                 return env.stage.violate(Promise::ExactlyOnce, message);

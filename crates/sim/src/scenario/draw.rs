@@ -244,6 +244,7 @@ impl Draw {
             jitter_ms: self.pick(&[0.0, 0.05, 1.0, 5.0]),
             loss: self.pick(&[0.0, 0.0, 0.0, 0.0, 0.0005, 0.003]),
             mbit_s: self.pick(&[100, 10_000]),
+            tcp_start: false,
         }
     }
 

@@ -117,6 +117,8 @@ pub enum Action {
     RemoveFiles,
     /// Another program takes all that is free on a disk of limited size.
     DiskCrowd,
+    /// As `Kill`, but a leader hands over first.
+    Stop,
 }
 
 impl Action {
@@ -164,7 +166,7 @@ impl Action {
     }
 
     pub(crate) fn stops_process(self) -> bool {
-        matches!(self, Self::Kill | Self::Wipe | Self::OldCopy) || self.cuts_power()
+        matches!(self, Self::Kill | Self::Stop | Self::Wipe | Self::OldCopy) || self.cuts_power()
     }
 
     pub(crate) fn cuts_power(self) -> bool {

@@ -168,6 +168,8 @@ pub struct Links {
     pub loss: f64,
     /// What each machine can send.
     pub mbit_s: u64,
+    /// Whether a link's first packet waits for a dial, and its window starts at ten packets and doubles in each round trip.
+    pub tcp_start: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -288,7 +290,14 @@ impl Default for Clients {
 
 impl Default for Links {
     fn default() -> Self {
-        Self { delay_ms: [0.1, 0.5], zone_round_trips_ms: vec![], jitter_ms: 0.05, loss: 0.0, mbit_s: 10_000 }
+        Self {
+            delay_ms: [0.1, 0.5],
+            zone_round_trips_ms: vec![],
+            jitter_ms: 0.05,
+            loss: 0.0,
+            mbit_s: 10_000,
+            tcp_start: false,
+        }
     }
 }
 

@@ -116,6 +116,7 @@ impl World<'_> {
 
     fn announce(&mut self, fault: &Fault, nodes: &[usize], from: Option<&[usize]>) {
         self.stage.counters.add_fault(fault.action);
+        self.ledger.fault_at = self.stage.now;
         if let Some(event) = &fault.on {
             let harm = if fault.action.loses_disk() { "disk_lost" } else { "struck" };
             self.stage.counters.add(format!("{harm}_on_{event}"));
@@ -132,6 +133,8 @@ impl World<'_> {
     fn strike(&mut self, fault: &Fault, cut: &Cut, node: usize, random: &mut Random) {
         if cut.action.cuts_power() {
             self.cut_power(node);
+        } else if cut.action == Action::Stop {
+            self.stop(node);
         } else if cut.action.stops_process() {
             self.kill(node);
         }

@@ -14,6 +14,8 @@ const RETRANSMIT_AFTER: Micros = 200 * MILLISECOND;
 /// The driver gives up on a connection whose data stay unacknowledged for this long.
 const GIVE_UP_AFTER: Micros = 2 * SECOND;
 
+const FIRST_WINDOW_BYTES: usize = 14_600;
+
 /// What a socket takes beyond what it can send. The rest waits in the driver, where a higher class passes it.
 pub(super) const SOCKET_BYTES: usize = 128 << 10;
 
@@ -70,6 +72,30 @@ struct Link {
     backs_off: (Micros, Micros),
     /// When the new connection that is being made will be ready, or the last was.
     redialled_at: Micros,
+    window: Option<Window>,
+}
+
+/// What TCP lets a link carry in a round trip. It grows only when it is used up.
+#[derive(Clone, Copy)]
+struct Window {
+    bytes: usize,
+    /// When the present round began, and how much it has had.
+    round: Micros,
+    used: usize,
+}
+
+impl Window {
+    /// When the last of these bytes may leave.
+    fn pass(&mut self, now: Micros, bytes: usize, round_trip: Micros) -> Micros {
+        if now >= self.round + round_trip {
+            (self.round, self.used) = (now, 0);
+        }
+        self.used += bytes;
+        while self.used > self.bytes {
+            *self = Self { bytes: 2 * self.bytes, round: self.round + round_trip, used: self.used - self.bytes };
+        }
+        now.max(self.round)
+    }
 }
 
 pub(crate) struct Network {
@@ -81,6 +107,7 @@ pub(crate) struct Network {
     jitter: Micros,
     loss: f64,
     mbit_s: u64,
+    tcp_start: bool,
     /// By sender, then receiver.
     links: Vec<Vec<Link>>,
     /// When each machine's interface has sent all that it was given, of each class and those before it.
@@ -99,6 +126,7 @@ impl Network {
             jitter: from_millis(links.jitter_ms),
             loss: links.loss,
             mbit_s: links.mbit_s,
+            tcp_start: links.tcp_start,
             links: Vec::new(),
             sent_by: Vec::new(),
             cuts: Vec::new(),
@@ -134,6 +162,7 @@ impl Network {
         let start = sent_by[class as usize].max(sent_by[Class::Bulk as usize].clamp(now, now + socket_span));
         sent_by[class as usize..].iter_mut().for_each(|sent_by| *sent_by = start.max(*sent_by) + span);
         let delay = self.delay(from, to);
+        let start = if self.tcp_start { self.window(start, from, to).pass(start, bytes, 2 * delay) } else { start };
         let (mut retries, mut waited) = (0, 0);
         while loss > 0.0 && waited < GIVE_UP_AFTER && self.random.random_bool(loss) {
             waited +=
@@ -156,6 +185,11 @@ impl Network {
         let is_in_socket = start < now + socket_span || waited > 0;
         classes.iter_mut().skip(if is_in_socket { 0 } else { class as usize }).for_each(|last| *last = arrival);
         Fate::Arrives(arrival)
+    }
+
+    fn window(&mut self, now: Micros, from: usize, to: usize) -> &mut Window {
+        let round = if self.is_connected(from, to) { now } else { now + 2 * self.delay(from, to) };
+        self.links[from][to].window.get_or_insert(Window { bytes: FIRST_WINDOW_BYTES, round, used: 0 })
     }
 
     /// The share of its packets that the link loses, or the fault that lets none through.

@@ -31,6 +31,8 @@ const STARTING: Micros = 15 * SECOND;
 const INBOX_PACKETS_MAX: usize = 20_000;
 /// This many steps in a row, each asking for the next at once, with no input and no output, are a busy loop.
 const IDLE_STEPS_MAX: u32 = 1_000;
+/// As over gRPC.
+const HOLDING_EVERY: Micros = 100 * MILLISECOND;
 /// A check of a node's invariants costs more than most steps.
 const STEPS_PER_CHECK: u64 = 32;
 
@@ -62,6 +64,10 @@ pub(super) struct Process {
     sync_is_stalled: bool,
     /// By the token of the page that each waits for.
     pub blocked_jobs: BTreeMap<u64, Blocked>,
+    /// It ends once it does not lead.
+    is_stopping: bool,
+    /// When its clients may next be told that it holds.
+    holding_at: Micros,
     idle_steps: u32,
     steps: u64,
 }
@@ -87,6 +93,8 @@ impl Process {
             beside_passed: 0,
             sync_is_stalled: false,
             blocked_jobs: BTreeMap::new(),
+            is_stopping: false,
+            holding_at: 0,
             idle_steps: 0,
             steps: 0,
         }
@@ -153,6 +161,14 @@ impl World<'_> {
     pub(super) fn deliver(&mut self, node: usize, input: Input) {
         self.process(node).inbox.push(input);
         self.step_when_free(node);
+    }
+
+    /// As SIGTERM does.
+    pub(super) fn stop(&mut self, node: usize) {
+        if let Some(process) = &mut self.machines[node].process {
+            process.is_stopping = true;
+            self.deliver(node, Input::Stop);
+        }
     }
 
     pub(super) fn on_step(&mut self, node: usize) {
@@ -265,8 +281,15 @@ impl World<'_> {
             }
         }
         (self.outputs, self.acting) = (outputs, None);
+        let (now, process) = (self.stage.now, self.process(node));
         if let Some(outcome) = halt {
             self.on_halt(node, outcome);
+        } else if process.is_stopping && process.core.term_led().is_none() {
+            self.kill(node);
+            self.apply_faults();
+        } else if process.core.is_holding() && now >= process.holding_at {
+            process.holding_at = now + HOLDING_EVERY;
+            self.clients.on_node_holding(&mut self.stage, node);
         }
     }
 

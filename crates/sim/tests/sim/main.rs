@@ -6,6 +6,7 @@ mod clocks;
 mod cluster;
 mod disks;
 mod excuses;
+mod failover;
 mod keys;
 mod meters;
 mod open;

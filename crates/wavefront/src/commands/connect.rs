@@ -37,7 +37,7 @@ pub fn run(Args { protocol, file, check, set_aside, from_snapshot, target, log }
     if set_aside {
         return list(&config);
     }
-    super::node::take_signals()?;
+    super::node::take_signals(&[signal_hook::consts::SIGTERM, signal_hook::consts::SIGINT])?;
     let kinds = app.kinds().clone();
     log.capture(|| target.with_client(async |client| Connector { config, client, kinds, from_snapshot }.run().await))
 }

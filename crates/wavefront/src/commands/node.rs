@@ -4,7 +4,7 @@ use crate::app::isolated;
 use crate::{App, log};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal};
-use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
+use signal_hook::consts::{SIGINT, SIGXFSZ};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -93,15 +93,16 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
     } else if let Some(dir) = &args.ends_with {
         crate::local::end_with_cluster_in(dir);
     }
-    take_signals()?;
+    // The node has its own use for SIGTERM.
+    take_signals(&[SIGINT])?;
     args.log.capture(|| serve(&args, app))
 }
 
-pub fn take_signals() -> Result<()> {
+pub fn take_signals(ending: &[i32]) -> Result<()> {
     // A log that reaches the limit on a file's size must only fail to be written.
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     // The first process of a container gets only the signals that it handles.
-    for signal in [SIGTERM, SIGINT].into_iter().filter(|_| rustix::process::getpid().is_init()) {
+    for &signal in ending.iter().filter(|_| rustix::process::getpid().is_init()) {
         signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, Arc::new(true.into()))?;
     }
     Ok(())

@@ -1,6 +1,6 @@
 //! The Rust client and the gRPC interface, against real processes.
 
-use crate::common::{Cluster, PATIENCE, run};
+use crate::common::{Cluster, PATIENCE, eventually, run};
 use futures_util::future::try_join_all;
 use rustix::process::{Pid, Signal, kill_process};
 use std::time::Duration;
@@ -183,7 +183,7 @@ fn a_malformed_batch_is_refused_alone() {
 }
 
 /// The writer and the sink are both on the leader, with batches in flight, when it gets the signal.
-fn lose_the_leader_under_a_writer_and_a_sink(signal: Signal) {
+fn lose_the_leader_under_a_writer_and_a_sink(signal: Signal) -> Cluster {
     const BATCHES: usize = 2000;
     let cluster = Cluster::start(3);
     let victim = Pid::from_raw(cluster.nodes()[cluster.leader()].pid as i32).unwrap();
@@ -217,6 +217,15 @@ fn lose_the_leader_under_a_writer_and_a_sink(signal: Signal) {
         let expected = waves.map(|wave| (wave, receipts.partition_point(|receipt| receipt.wave <= wave)));
         assert_eq!(totals, expected.collect::<Vec<_>>());
     });
+    cluster
+}
+
+#[test]
+fn a_leader_that_is_told_to_end_hands_over_first() {
+    let cluster = lose_the_leader_under_a_writer_and_a_sink(Signal::TERM);
+    let logs = || std::fs::read_dir(cluster.dir.path().join("logs")).unwrap().map(|entry| entry.unwrap().path());
+    let tells_of = |words| logs().any(|log| std::fs::read_to_string(log).unwrap().contains(words)).then_some(());
+    eventually("the timeline", || tells_of("the leader handed over"));
 }
 
 #[test]

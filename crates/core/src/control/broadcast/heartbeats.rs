@@ -93,6 +93,8 @@ impl Leader {
             gap_us: self.pace.gap_us,
             has_live_writes: backlogs.has_live_writes(),
             yielding: backlogs.yielding,
+            bytes_per_s: self.replicator.window.bytes_in(cx.mono_us(), 1_000_000),
+            save_us: self.replicator.latency_us,
             ..Tempo::default()
         };
         if self.shards() == 0 {

@@ -32,9 +32,11 @@ impl Leader {
     pub(in crate::control) fn grow_tree(&self, cx: &mut Context) {
         let is_prompt = |node| {
             let health = self.peers.get(node).map(|peer| &peer.health).filter(|_| node != cx.me);
-            health.is_some_and(|health| health.verdict() < Verdict::Suspect && !health.is_unheard)
+            health.is_some_and(|health| health.verdict() < Verdict::Suspect)
         };
-        let may_relay = |node| is_prompt(node) && !self.peers.is_slow(node) && !cx.bus.net.is_stalled(node);
+        let is_heard = |node| self.peers.get(node).is_some_and(|peer| !peer.health.is_unheard);
+        let may_relay =
+            |node| is_prompt(node) && is_heard(node) && !self.peers.is_slow(node) && !cx.bus.net.is_stalled(node);
         let branch = |node| Some((node, cx.bus.groups.relay(node, Duty::Root, may_relay)?));
         cx.bus.tree =
             self.peers.up().map(|(node, _)| node).filter(|&node| is_prompt(node)).filter_map(branch).collect();

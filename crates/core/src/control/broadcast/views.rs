@@ -7,7 +7,7 @@ use crate::control::runners::placement::CatchUp;
 use crate::control::runners::quarantine;
 use crate::protocol::message::{LeaderMessage, Message};
 use crate::protocol::stream::Consumer;
-use crate::protocol::view::{View, Warnings};
+use crate::protocol::view::{ClusterState, View, Warnings};
 use crate::types::roster::{Member, RosterVersion};
 use crate::types::timeout::{OVERTAKING, RETRY, Timeout};
 use crate::types::{Micros, NodeId};
@@ -40,8 +40,12 @@ impl Leader {
 
     /// Brings the assignments up to date with the nodes that are up, and tells the nodes what has changed.
     pub(in crate::control) fn publish(&mut self, cx: &mut Context) {
-        self.publish_roster(cx);
-        self.resignation.review(cx, overview!(self));
+        // A successor's first roster goes down its new tree, and that follows from its first view.
+        let needs_tree = self.announced.view.is_none() && cx.bus.groups.len() > 0;
+        if !needs_tree {
+            self.publish_roster(cx);
+        }
+        self.resignation.review(cx, overview!(self), &self.placement.keepers);
         let roster = &self.membership.roster;
         if std::mem::take(&mut self.peers.has_changed) {
             let replay = CatchUp {
@@ -113,7 +117,13 @@ impl Leader {
         self.sequencer.shares.retain_pullers(
             |node, stream| matches!(stream.consumer, Consumer::Cell(cell) if view.assignments[cell as usize].contains(&node)),
         );
-        self.announced.view = Some(Arc::new(view));
+        let view = self.announced.view.insert(Arc::new(view)).clone();
+        if needs_tree {
+            let first = ClusterState { view, program: self.program.clone(), marks: Default::default() };
+            cx.bus.groups = first.groups(roster);
+            self.grow_tree(cx);
+            self.publish_roster(cx);
+        }
         self.tell_all(cx, false, true);
     }
 

@@ -4,3 +4,4 @@ pub mod foundation;
 mod gauges;
 pub mod resignation;
 mod takeover;
+pub mod timeline;

@@ -4,26 +4,54 @@ use crate::context::Context;
 use crate::control::members::peers::{Peer, severity};
 use crate::control::overview::Overview;
 use crate::health::{Symptoms, Verdict};
-use crate::types::Micros;
+use crate::protocol::message::{LeaderMessage, Message};
 use crate::types::roster::{Member, Role};
-use crate::types::timeout::LAG;
+use crate::types::timeout::{LAG, Timeout};
+use crate::types::{Micros, NodeId};
+
+/// If its heir has not taken over by then, a leader resigns.
+const HANDOVER: Timeout = Timeout::round_trip(600_000);
 
 #[derive(Default)]
 pub struct Resignation {
     /// Since when the leader has been far worse off than the others.
     ailing_us: Option<Micros>,
     pub reason_to_resign: Option<&'static str>,
+    /// When it asked another node to take over, and why.
+    handover: Option<(Micros, &'static str)>,
 }
 
 impl Resignation {
     /// Looks at every member, so it is called only on a tick or when the members have changed.
-    pub fn review(&mut self, cx: &Context, overview: &Overview) {
+    pub fn review(&mut self, cx: &mut Context, overview: &Overview, keepers: &[NodeId]) {
         if !overview.has_quorum(|_, _| true) {
             self.reason_to_resign = Some("too few nodes that count are in reach");
         } else if overview.is_stuck_without_returned_nodes(cx) {
             self.reason_to_resign = Some("it cannot save without nodes that only an election can count");
+        } else if let Some((since_us, reason)) = self.handover {
+            self.reason_to_resign = self.reason_to_resign.or(cx.is_past(since_us, HANDOVER).then_some(reason));
         } else if overview.is_drained(cx) {
-            self.reason_to_resign.get_or_insert("this node is draining");
+            // Without an heir that is well, the election would go to another node that is draining, and so on for ever.
+            self.hand_over(cx, overview, keepers, "this node is draining");
+        }
+    }
+
+    pub fn on_stop(&mut self, cx: &mut Context, overview: &Overview, keepers: &[NodeId]) {
+        const STOPPING: &str = "this node is stopping";
+        if self.handover.is_none() && overview.has_quorum(|member, _| member.id != cx.me) {
+            self.hand_over(cx, overview, keepers, STOPPING);
+        }
+        self.reason_to_resign = self.reason_to_resign.or(self.handover.is_none().then_some(STOPPING));
+    }
+
+    /// It leads on while the heir probes, and until that asks for promises.
+    fn hand_over(&mut self, cx: &mut Context, overview: &Overview, keepers: &[NodeId], reason: &'static str) {
+        let roster = &overview.membership.roster;
+        let mut heirs = keepers.iter().filter_map(|&keeper| roster.member(keeper)).chain(&roster.members);
+        if let Some(heir) = heirs.find(|heir| overview.may_succeed(cx, heir)) {
+            cx.info("handing_over", format!("to {}, as {reason}", heir.profile.name));
+            cx.send(heir.id, Message::FromLeader(overview.term, LeaderMessage::Succeed));
+            self.handover = Some((cx.mono_us(), reason));
         }
     }
 
@@ -70,19 +98,16 @@ impl Overview<'_> {
         self.membership.roster.spare(|_, member| self.peers.counts(member) && passes(member)).is_some()
     }
 
-    /// An heir that is not well would lose the election to another node that is draining, and so on for ever.
     fn is_drained(&self, cx: &Context) -> bool {
-        let roster = &self.membership.roster;
-        let is_heir = |heir: &Member| {
-            heir.role == Role::Full
-                && !heir.draining
-                && self.peers.counts(heir)
-                && self
-                    .peers
-                    .get(heir.id)
-                    .is_some_and(|peer| peer.health.verdict() == Verdict::Up && severity(cx, heir.id, peer) == 0)
-        };
-        roster.member(cx.me).is_some_and(|me| me.draining && me.since <= self.membership.settled)
-            && roster.members.iter().any(is_heir)
+        self.membership.roster.member(cx.me).is_some_and(|me| me.draining && me.since <= self.membership.settled)
+    }
+
+    fn may_succeed(&self, cx: &Context, heir: &Member) -> bool {
+        let is_well = |peer: &Peer| peer.health.verdict() == Verdict::Up && severity(cx, heir.id, peer) == 0;
+        heir.id != cx.me
+            && heir.role == Role::Full
+            && !heir.draining
+            && self.peers.counts(heir)
+            && self.peers.get(heir.id).is_some_and(is_well)
     }
 }

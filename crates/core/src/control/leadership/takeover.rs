@@ -1,6 +1,7 @@
 //! How a term begins: from a genesis, or from the log that an election has found.
 
 use super::foundation::Foundation;
+use super::timeline::Timeline;
 use crate::context::Context;
 use crate::control::Leader;
 use crate::control::broadcast::heartbeats::Heartbeats;
@@ -24,6 +25,7 @@ use crate::program::Program;
 use crate::protocol::block::Block;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::dedup_table::DedupTable;
+use crate::protocol::message::Tempo;
 use crate::protocol::view::{Footing, View};
 use crate::types::roster::Roster;
 use crate::types::rules::Mandate;
@@ -46,6 +48,7 @@ struct TermStart {
     /// Those that need not be unpacked.
     programs: Vec<Arc<Program>>,
     view: Option<Arc<View>>,
+    tempo: Tempo,
 }
 
 impl Leader {
@@ -54,7 +57,8 @@ impl Leader {
         let (roster, wave, programs, mut peers) =
             (Roster::clone(&roster), blocks[0].saved, vec![program], Peers::default());
         roster.members.iter().for_each(|member| peers.insert(member.id, member.incarnation, true, cx.mono_us()));
-        let start = TermStart { roster, peers, checkpoint: wave, blocks, saved: wave, clocks, programs, view: None };
+        let (view, tempo) = Default::default();
+        let start = TermStart { roster, peers, checkpoint: wave, blocks, saved: wave, clocks, programs, view, tempo };
         Self::new(cx, start).expect("the checkpoint was made just now")
     }
 
@@ -84,8 +88,9 @@ impl Leader {
         for member in &roster.members {
             let was_up = view.as_ref().is_some_and(|view| view.is_up(member.id) && view.leader != member.id);
             let has_promised = tally.promised.contains_key(&member.id);
-            // A node that did not promise may only be slower than the quorum, but it has had its chance already.
-            let heard_us = cx.mono_us().saturating_sub(if has_promised { 0 } else { LAG.base_us });
+            // The quorum is of the nearest, so a node that has not promised may only be far away.
+            let lives = has_promised || cx.bus.net.has_heard_since(member.id, campaign.sought_us);
+            let heard_us = cx.mono_us().saturating_sub(if lives { 0 } else { LAG.base_us });
             peers.insert(
                 member.id,
                 member.incarnation,
@@ -93,22 +98,23 @@ impl Leader {
                 heard_us,
             );
             let peer = peers.get_mut(member.id).expect("it was inserted just now");
+            peer.health.round_trip_us = cx.bus.net.round_trip_us(member.id).or((member.id == cx.me).then_some(0));
             peer.symptoms = tally.symptoms.get(&member.id).copied().unwrap_or_default();
             let is_same_run = last_roster.member(member.id).is_some_and(|last| last.incarnation == member.incarnation);
             // One that has not promised is given a moment to answer, but nobody may count on it.
             let known = view.as_ref().filter(|_| is_same_run && has_promised);
             peer.footing = known.map(|view| view.footing(member.id)).unwrap_or_default().max(Footing::Voteless);
-            if !has_promised {
-                // One that has not answered the probe either has been silent since that began.
-                let left_us = cx.allow(LAG).saturating_sub(cx.since(campaign.began_us));
-                let is_alive = campaign.probed.get(member.id).is_some() || campaign.is_renewed;
-                let again_us = if is_alive { election_us } else { election_us.min(left_us) };
-                peer.health.await_promise(cx.mono_us(), again_us + cx.allow(STRAGGLING));
+            if !lives {
+                // Its answer takes a round trip, and a dial another.
+                let left_us = (2 * campaign.round_trip_us).saturating_sub(cx.since(campaign.sought_us));
+                let again_us = election_us.min(cx.allow(LAG).saturating_sub(cx.since(campaign.began_us)));
+                peer.health.await_promise(cx.mono_us(), again_us.max(left_us) + cx.allow(STRAGGLING));
             }
         }
-        let clocks = tally.clocks.clone();
-        let programs = follower.programs().cloned().collect();
-        let mut leader = Self::new(cx, TermStart { roster, peers, checkpoint, blocks, saved, clocks, programs, view })?;
+        peers.find_near();
+        let (clocks, programs, tempo) = (tally.clocks.clone(), follower.programs().cloned().collect(), cx.tempo);
+        let start = TermStart { roster, peers, checkpoint, blocks, saved, clocks, programs, view, tempo };
+        let mut leader = Self { timeline: Timeline::new(cx, campaign, next_wave), ..Self::new(cx, start)? };
         // Writers have a backlog by now. Until the other disks report, this one stands for them.
         leader.retention.on_report(cx.me, store.disk_report(cx));
         leader.review_credit(cx);
@@ -127,7 +133,8 @@ impl Leader {
     }
 
     fn new(cx: &mut Context, start: TermStart) -> Result<Self, String> {
-        let TermStart { roster, mut peers, checkpoint: known, mut blocks, saved, clocks, programs, view } = start;
+        let TermStart { roster, mut peers, checkpoint: known, mut blocks, saved, clocks, programs, view, tempo } =
+            start;
         // A change of program is in force if its block is in the log. All before that block was saved first.
         let changes = blocks.iter().filter_map(|block| block.chunk.as_ref()).filter(|chunk| chunk.is_change);
         let checkpoint = changes.map(|chunk| chunk.checkpoint).fold(known, Wave::max);
@@ -186,7 +193,7 @@ impl Leader {
             fences: crate::control::sequencing::fences::Fences::new(last),
             offers: Default::default(),
             dedup_table,
-            replicator: Replicator::new(saved),
+            replicator: Replicator::new(cx, saved, tempo),
             pace: Default::default(),
             clock: Clock::new(cx, (last, time), &clocks, &roster),
             checkpoints,
@@ -199,6 +206,7 @@ impl Leader {
             backfill: Default::default(),
             stripes,
             resignation: Default::default(),
+            timeline: None,
             program,
             announced: Default::default(),
             heartbeats: Heartbeats::new(cx),

@@ -172,7 +172,8 @@ impl Peers {
 
     /// One on flaky links syncs some recent block, but hardly the one that is waited for.
     pub fn is_prompt(&self, cx: &Context, member: &Member) -> bool {
-        self.keeps_up(cx, member) && self.get(member.id).is_some_and(|peer| !peer.symptoms.has_flaky_links())
+        let is_sound = |peer: &Peer| !peer.symptoms.has_flaky_links() && !peer.health.is_unheard;
+        self.keeps_up(cx, member) && self.get(member.id).is_some_and(is_sound)
     }
 
     pub fn runner(&self, id: NodeId, cell: CellId) -> Option<&RunnerReport> {
@@ -255,13 +256,17 @@ impl Peers {
         }
     }
 
-    /// Time in which the leader itself did not run is not held against anyone.
-    pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros, start_up_us: Micros, is_founding: bool) {
-        self.watch_loading(cx);
+    pub fn find_near(&mut self) {
         let mut round_trips: Vec<_> = self.up().map(|(_, peer)| peer.health.path_us()).collect();
         let enough = (self.by_id.len() * NEAR_PERCENT / 100).min(round_trips.len().saturating_sub(1));
         round_trips.sort_unstable();
         self.near_us = round_trips.get(enough).map_or(Micros::MAX, |&us| us + us / 4);
+    }
+
+    /// Time in which the leader itself did not run is not held against anyone.
+    pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros, start_up_us: Micros, is_founding: bool) {
+        self.watch_loading(cx);
+        self.find_near();
         let mut silent = vec![];
         for (&id, peer) in &mut self.by_id {
             let before = peer.health.verdict();

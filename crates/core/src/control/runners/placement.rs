@@ -70,9 +70,12 @@ fn newest(up: &[&Member], peers: &Peers, since_checkpoint_us: Micros) -> BTreeSe
     };
     let mut new: BTreeSet<NodeId> = up.iter().filter(is_new).map(|member| member.id).collect();
     if 2 * new.len() >= up.len() {
-        let mut uptimes_us: Vec<_> = up.iter().map(|member| uptime_us(member.id)).collect();
+        // Those that are joining do not count among the most, if the others have room for twins and a spare.
+        let settled = || up.iter().filter(|member| !matches!(member.role, Role::Learner | Role::Joining));
+        let elders = if settled().count() >= 3 { settled().collect() } else { Vec::from_iter(up) };
+        let mut uptimes_us: Vec<_> = elders.iter().map(|member| uptime_us(member.id)).collect();
         uptimes_us.sort_unstable();
-        let median_us = uptimes_us.get(up.len().saturating_sub(1) / 2).copied().flatten();
+        let median_us = uptimes_us.get(elders.len().saturating_sub(1) / 2).copied().flatten();
         new.retain(|&id| uptime_us(id).is_some_and(|us| Some(2 * us) < median_us));
     }
     new

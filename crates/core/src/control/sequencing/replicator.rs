@@ -7,7 +7,7 @@ use crate::control::members::peers::Peers;
 use crate::net::LINKS_MAX;
 use crate::protocol::erasure::Code;
 use crate::protocol::fragment::Fragment;
-use crate::protocol::message::{LeaderMessage, Message, Report, Spread};
+use crate::protocol::message::{LeaderMessage, Message, Report, Spread, Tempo};
 use crate::store::quorum::Quorum;
 use crate::types::roster::{Member, Roster};
 use crate::types::timeout::{ANSWER, BEHIND, OVERTAKING, Timeout};
@@ -143,15 +143,18 @@ impl Audience<'_> {
 }
 
 impl Replicator {
-    pub fn new(saved: Wave) -> Self {
+    /// It starts from what the last leader had measured.
+    pub fn new(cx: &Context, saved: Wave, Tempo { bytes_per_s, save_us, .. }: Tempo) -> Self {
+        let (mut window, span_us) = (Window::default(), cx.allow(WINDOW) + 2 * save_us);
+        window.count(cx.mono_us(), (bytes_per_s as u64).saturating_mul(span_us) as usize / 1_000_000, span_us);
         Self {
             saved,
             pending: VecDeque::new(),
             bytes: 0,
-            window: Window::default(),
+            window,
             waves_by_attempt: BTreeMap::new(),
             last_attempt: 0,
-            latency_us: 0,
+            latency_us: save_us,
         }
     }
 
@@ -217,7 +220,10 @@ impl Replicator {
         for (place, member) in (0..).zip(&audience.roster.members) {
             let root = cx.bus.relay_for(Route::Tree, member.id);
             let is_on_its_way = attempt != id && cx.bus.net.is_sending(root.unwrap_or(member.id), Class::Live, sent_us);
-            let is_skipped = skips_laggards && !audience.peers.keeps_up(cx, member);
+            // A whole site may have gone with the last leader, and each of its nodes would cost a packet.
+            let is_gone = root.is_none() && audience.peers.get(member.id).is_some_and(|peer| peer.health.is_unheard);
+            let is_skipped =
+                (skips_laggards && !audience.peers.keeps_up(cx, member)) || (is_gone && is_first && are_cut_by_roots);
             if !audience.peers.is_up(member.id) || quorum.holds(place.into()) || is_on_its_way || is_skipped {
                 continue;
             }
@@ -248,20 +254,26 @@ impl Replicator {
 
     /// Sends blocks again that are late, or that cannot reach their quorum with the nodes that are left.
     pub fn retry(&mut self, cx: &mut Context, audience: Audience) {
+        // A backlog takes several round trips on a new leader's links, and the heartbeats wait behind it.
+        let are_links_cold = cx.is_holding() && audience.are_cut_by_roots(cx);
+        let is_heard = |member: &Member| audience.peers.get(member.id).is_some_and(|peer| !peer.health.is_unheard);
+        let may_answer = |member: &Member| {
+            audience.peers.answers(member) || (are_links_cold && audience.peers.counts(member) && is_heard(member))
+        };
         for position in 0..self.pending.len() {
             let pending = &mut self.pending[position];
             let Some(Attempt { quorum, .. }) = pending.attempts.last().filter(|_| !pending.has_quorum) else {
                 continue;
             };
-            let patience_us = ((4 * self.latency_us).clamp(ANSWER.base_us, BEHIND.base_us / 2)
-                << pending.retries.min(4))
-            .min(BEHIND.base_us);
+            let doublings = pending.retries.min(4) + u32::from(are_links_cold);
+            let patience_us =
+                ((4 * self.latency_us).clamp(ANSWER.base_us, BEHIND.base_us / 2) << doublings).min(BEHIND.base_us);
             // A node that has synced a later block has missed this one.
             let later_us = pending.sent_us + cx.allow(OVERTAKING);
             let is_doomed = || {
                 let is_on_its_way = |id| audience.peers.get(id).is_some_and(|peer| peer.synced_attempt <= later_us);
                 !quorum.roster.saves(quorum.code.k.into(), |position, member| {
-                    quorum.holds(position) || (audience.peers.answers(member) && is_on_its_way(member.id))
+                    quorum.holds(position) || (may_answer(member) && is_on_its_way(member.id))
                 }) && audience.roster.spare(|_, member| audience.peers.answers(member)).is_some()
             };
             if cx.is_past(pending.sent_us, Timeout::one_way(patience_us))

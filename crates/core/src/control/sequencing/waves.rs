@@ -126,6 +126,7 @@ impl Leader {
         let log_commands = Vec::from_iter(LogCommand::of_time(time).chain(signpost.map(LogCommand::Signpost)));
         let mut draft = Draft { receipt, batches: vec![], bytes: 0, log_commands, has_room: true };
         let hurried = if self.has_newest_rules() { self.take_writes(cx, &mut draft) } else { Regions::NONE };
+        self.timeline.iter_mut().for_each(|it| it.on_closed(cx, receipt.wave, self.turns.has_leftovers));
         while let Some((from, ticket, question)) = self.questions.pop() {
             let answers = self.answer(cx, &mut draft, question);
             self.questions.answer_after(receipt.wave, from, ticket, answers);

@@ -216,9 +216,9 @@ impl Gateway {
         self.shards.flush(cx, cluster);
         let Some((leader, term)) = leader else { return };
         self.leader.queue.flush(cx, (term, cx.bus.root), |cx, ticket, pending| {
-            let question = pending.question.clone();
-            let ask = Message::ToLeader(term, FollowerMessage::Ask { incarnation: cx.incarnation, ticket, question });
-            cx.bus.send_by(Route::Root, leader, ask);
+            let (question, waited_us) = (pending.question.clone(), cx.since(pending.since_us));
+            let ask = FollowerMessage::Ask { incarnation: cx.incarnation, ticket, question, waited_us };
+            cx.bus.send_by(Route::Root, leader, Message::ToLeader(term, ask));
         });
     }
 }

@@ -99,6 +99,7 @@ impl Shards {
             // A batch that was packed for the last program is refused, and its writer has yet to get through.
             self.is_set_back &= matches!(answers.first(), Some(Answer::Refused(Refusal::Unavailable(_))));
             match answers.first() {
+                _ if pending.since_us < cx.holds_until_us => {}
                 Some(Answer::Refused(Refusal::Overloaded)) => {
                     valve.on_failed(cx, pending.load_bytes, cx.since(pending.since_us))
                 }

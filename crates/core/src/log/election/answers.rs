@@ -15,11 +15,12 @@ pub(super) enum Owed {
     Fence(RosterVersion),
 }
 
+/// Its token, and the candidate's rank and roster.
+type Probe = (u64, usize, RosterVersion);
+
 pub(super) struct Deferred {
     came_us: Micros,
-    token: u64,
-    rank: usize,
-    roster: RosterVersion,
+    probe: Probe,
 }
 
 impl Deferred {
@@ -29,7 +30,9 @@ impl Deferred {
 }
 
 impl Election {
-    pub fn on_probe(&mut self, voter: &mut Voter, from: NodeId, token: u64, rank: usize, roster: RosterVersion) {
+    /// `succeeds` is the term whose leader has asked for the bid.
+    pub fn on_probe(&mut self, voter: &mut Voter, from: NodeId, (token, rank, roster): Probe, succeeds: Option<Term>) {
+        let is_invited = self.has_leader() && voter.follower.leader.is_some_and(|(_, term)| Some(term) == succeeds);
         let Voter { cx, store, .. } = voter;
         // It could not keep a promise, so the candidate must look for a mandate without it.
         if store.is_stuck(cx) {
@@ -37,8 +40,8 @@ impl Election {
         }
         let was_leader_late = self.has_leader() && self.leader_timeout.was_leader_late;
         let is_trusted = |node| node != from && !was_leader_late && !cx.bus.net.is_stalled(node);
-        if self.state.stands_by(cx.me).is_some_and(is_trusted) {
-            self.deferred.insert(from, Deferred { came_us: cx.mono_us(), token, rank, roster });
+        if !is_invited && self.state.stands_by(cx.me).is_some_and(is_trusted) {
+            self.deferred.insert(from, Deferred { came_us: cx.mono_us(), probe: (token, rank, roster) });
             return;
         }
         let (testimony, promised, checkpoint) = (store.testimony(cx), store.promised(), store.checkpoint());
@@ -51,9 +54,9 @@ impl Election {
     }
 
     pub(super) fn answer_deferred(&mut self, voter: &mut Voter) {
-        for (candidate, probe) in std::mem::take(&mut self.deferred) {
-            if probe.is_fresh(voter.cx) {
-                self.on_probe(voter, candidate, probe.token, probe.rank, probe.roster);
+        for (candidate, deferred) in std::mem::take(&mut self.deferred) {
+            if deferred.is_fresh(voter.cx) {
+                self.on_probe(voter, candidate, deferred.probe, None);
             }
         }
     }
@@ -97,6 +100,8 @@ impl Election {
             return false;
         }
         voter.store.promise(term);
+        self.vacancy.hold(voter.cx);
+        self.lose_leader("another node has bid");
         if self.state.campaign().is_none_or(|own| own.term() != Some(term)) {
             self.state = State::Promised { candidate, until_us: voter.cx.mono_us() + within_us };
         }

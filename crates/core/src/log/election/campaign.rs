@@ -34,6 +34,12 @@ pub struct Campaign {
     earliest_us: Micros,
     /// Its probes pass this on, since a leader often resigns because few hear it.
     pub resigned: Option<Term>,
+    /// The term whose leader has asked for this bid.
+    pub succeeds: Option<Term>,
+    pub absence: Option<Absence>,
+    /// Since when it has called on the others, and the longest round trip to one, by the last leader.
+    pub sought_us: Micros,
+    pub round_trip_us: Micros,
     pub probed: Survey,
     pub is_renewed: bool,
     highest: Term,
@@ -53,6 +59,13 @@ pub struct Campaign {
     /// The newest roster that the probe found.
     probed_roster: RosterVersion,
     pub tally: Tally,
+}
+
+/// When the last leader was last heard, and what became of it.
+#[derive(Clone, Copy)]
+pub struct Absence {
+    pub heard_us: Micros,
+    pub cause: &'static str,
 }
 
 /// A bid goes through these in order. It ends in the last two, or when its time is up.
@@ -126,7 +139,7 @@ impl Campaign {
         rank: usize,
         awaits_stragglers: bool,
         earliest_us: Micros,
-        resigned: Option<Term>,
+        [resigned, succeeds]: [Option<Term>; 2],
     ) -> Self {
         let mut campaign = Self {
             phase: Phase::Probing { token: cx.rng.random(), enough_us: None, came_us: Some(BTreeMap::new()) },
@@ -135,6 +148,10 @@ impl Campaign {
             awaits_stragglers,
             earliest_us,
             resigned,
+            succeeds,
+            absence: None,
+            sought_us: cx.mono_us(),
+            round_trip_us: 0,
             probed: Survey::default(),
             is_renewed: false,
             highest: Term::default(),
@@ -182,7 +199,13 @@ impl Campaign {
             (roster.members.iter().map(|it| it.id), self.deadline_us.saturating_sub(cx.mono_us()));
         let (question, asked): (_, Vec<NodeId>) = match &self.phase {
             &Phase::Probing { token, .. } => (
-                Message::Probe { token, rank: self.rank, roster: roster.version, resigned: self.resigned },
+                Message::Probe {
+                    token,
+                    rank: self.rank,
+                    roster: roster.version,
+                    resigned: self.resigned,
+                    succeeds: self.succeeds,
+                },
                 members.filter(|&id| self.probed.get(id).is_none()).collect(),
             ),
             Phase::Pledging(_) => return,

@@ -6,6 +6,7 @@
 //! | any | a rival's request for a promise, or its fence | `Promised` |
 //! | `Following`, `Promised` | that node's silence, loss, resignation or withdrawal | `Waiting` |
 //! | `Waiting` | its turn | `Bidding` |
+//! | `Following` | its leader's word to take over | `Bidding` |
 //! | `Bidding` | a mandate and the whole log | `Promised` to itself, until its own first heartbeat |
 //! | `Bidding` | the end of its time or of its chances, or a better rival's probe | `Waiting` |
 
@@ -14,6 +15,7 @@ pub mod campaign;
 pub mod leader_timeout;
 pub mod survey;
 mod turns;
+mod vacancy;
 mod voter;
 
 pub use voter::Voter;
@@ -28,11 +30,12 @@ use crate::types::rules::Mandate;
 use crate::types::timeout::Timeout;
 use crate::types::{Invariant, Micros, NodeId, Stall, Term, holds};
 use answers::{Deferred, Owed};
-use campaign::{Campaign, may_lead};
+use campaign::{Absence, Campaign, may_lead};
 use leader_timeout::{LeaderTimeout, PATIENCE};
 use std::collections::BTreeMap;
 use survey::Survey;
 use turns::{Rounds, YIELD_US_MAX};
+use vacancy::Vacancy;
 
 /// A leader whose heartbeat is this late is asked whether it still leads.
 const MISSED: Timeout = Timeout::round_trip(60_000);
@@ -83,6 +86,9 @@ pub struct Election {
     state: State,
     rounds: Rounds,
     leader_timeout: LeaderTimeout,
+    vacancy: Vacancy,
+    /// Its cause is the first since that heartbeat.
+    absence: Option<Absence>,
     /// The longest in the cluster, by the last leader.
     round_trip_us: Micros,
     /// When this node last stopped leading.
@@ -105,6 +111,8 @@ impl Election {
             state: State::Waiting { bid_us: 0 },
             rounds: Rounds::default(),
             leader_timeout: LeaderTimeout::new(voter.cx),
+            vacancy: Vacancy::default(),
+            absence: None,
             round_trip_us: 0,
             led_us: None,
             resigned: None,
@@ -124,6 +132,10 @@ impl Election {
     }
 
     pub fn deadline_us(&self) -> Micros {
+        self.step_us().min(self.vacancy.late_us.unwrap_or(Micros::MAX))
+    }
+
+    fn step_us(&self) -> Micros {
         match &self.state {
             State::Following { until_us, .. } | State::Promised { until_us, .. } => *until_us,
             State::Waiting { bid_us } => *bid_us,
@@ -152,20 +164,39 @@ impl Election {
         self.state = State::Waiting { bid_us: voter.cx.mono_us() + wait_us + self.turn_us(voter) };
     }
 
-    pub fn on_heartbeat(&mut self, cx: &Context, leader: NodeId, term: Term, heartbeat: Heartbeat) {
-        if self.resigned == Some(term) {
+    pub fn on_heartbeat(&mut self, cx: &mut Context, leader: NodeId, term: Term, heartbeat: Heartbeat) {
+        self.absence.iter_mut().for_each(|absence| absence.heard_us = cx.mono_us());
+        if self.resigned == Some(term) || self.state.campaign().is_some_and(|it| it.succeeds == Some(term)) {
             return;
         }
         if let Some(until_us) = self.leader_timeout.on_heartbeat(cx, (leader, term), heartbeat, self.has_leader()) {
             (self.state, self.round_trip_us) = (State::Following { leader, until_us }, heartbeat.round_trip_us);
             (self.rounds, self.owed, self.obstacle, self.survey) = Default::default();
+            self.absence = Some(Absence { heard_us: cx.mono_us(), cause: "" });
+            self.vacancy.on_heartbeat(cx, term, self.leader_timeout.heartbeat_due_us);
+        }
+    }
+
+    fn lose_leader(&mut self, cause: &'static str) {
+        self.absence.iter_mut().filter(|absence| absence.cause.is_empty()).for_each(|absence| absence.cause = cause);
+    }
+
+    /// Its leader asks it to take over.
+    pub fn on_succeed(&mut self, voter: &mut Voter, term: Term) {
+        if self.has_leader() {
+            self.lose_leader("the leader handed over");
+            self.vacancy.hold(voter.cx);
+            self.bid(voter, Some(term));
         }
     }
 
     pub fn on_peer_lost(&mut self, voter: &mut Voter, node: NodeId) {
         match &mut self.state {
             State::Bidding(campaign) => campaign.on_peer_lost(node),
-            state if state.stands_by(voter.cx.me) == Some(node) => self.release(voter),
+            state if state.stands_by(voter.cx.me) == Some(node) => {
+                self.lose_leader("the leader's connection closed");
+                self.release(voter)
+            }
             _ => {}
         }
     }
@@ -173,6 +204,7 @@ impl Election {
     pub fn on_resigned(&mut self, voter: &mut Voter, term: Term) {
         if voter.follower.leader.is_some_and(|(_, followed)| followed == term) {
             self.resigned = Some(term);
+            self.lose_leader("the leader resigned");
             match &mut self.state {
                 State::Following { .. } => self.release(voter),
                 State::Bidding(campaign) => campaign.resigned = self.resigned,
@@ -202,6 +234,7 @@ impl Election {
             // A leader that has given up may be the cause, so it waits for those too who missed its farewell.
             State::Following { leader, .. } if leader == voter.cx.me => {
                 self.led_us = Some(voter.cx.mono_us());
+                self.lose_leader("this node stepped down");
                 self.wait(voter, 2 * PATIENCE.base_us);
             }
             _ => self.wait(voter, 0),
@@ -209,7 +242,7 @@ impl Election {
         self.answer_deferred(voter);
     }
 
-    fn bid(&mut self, voter: &mut Voter) {
+    fn bid(&mut self, voter: &mut Voter, succeeds: Option<Term>) {
         if !voter.store.roster().is_some_and(|roster| may_lead(roster, voter.cx.me)) || voter.store.is_stuck(voter.cx) {
             return self.wait(voter, YIELD_US_MAX);
         }
@@ -217,13 +250,15 @@ impl Election {
         // An operator who vouches has given up on the silent nodes.
         let awaits_stragglers = is_starting && !voter.store.testimony(voter.cx).vouched;
         let earliest_us = voter.cx.started_us + listen_us(voter);
-        let rank = self.rank(voter);
+        let rank = if succeeds.is_some() { 0 } else { self.rank(voter) };
         if !self.is_first_look() {
             voter.cx.debug("campaign", format!("rank {rank}"));
         }
-        self.state = State::Bidding(
-            Campaign::start(voter.cx, voter.store, rank, awaits_stragglers, earliest_us, self.resigned).into(),
-        );
+        let terms = [self.resigned, succeeds];
+        let mut campaign = Campaign::start(voter.cx, voter.store, rank, awaits_stragglers, earliest_us, terms);
+        campaign.sought_us = self.vacancy.called_us().unwrap_or(campaign.began_us);
+        campaign.round_trip_us = self.round_trip_us;
+        self.state = State::Bidding(campaign.into());
     }
 
     /// A node that starts probes whether or not there is a leader, so that is no campaign until another answers.
@@ -276,6 +311,7 @@ impl Election {
         // The last answer may have brought the roster of a later term.
         let has_won = |it: &&mut Campaign| mandate != Mandate::None && it.term() == Some(voter.store.promised());
         let campaign = self.state.campaign_mut().filter(has_won)?;
+        campaign.absence = self.absence;
         match lead(voter.cx, voter.store, voter.follower, campaign, mandate) {
             Ok(leader) => {
                 self.state = State::Promised { candidate: voter.cx.me, until_us: campaign.deadline_us };
@@ -344,17 +380,19 @@ impl Election {
     /// Takes the step that is due.
     pub fn flush(&mut self, voter: &mut Voter) {
         self.leader_timeout.note_running(voter.cx);
+        self.report_late_leader(voter);
         let now_us = voter.cx.mono_us();
-        if now_us < self.deadline_us() {
+        if now_us < self.step_us() {
             return;
         }
         let prepare_us = self.state.campaign().and_then(|campaign| self.prepare_us(campaign));
         match &mut self.state {
             State::Following { .. } | State::Promised { .. } => {
                 voter.cx.debug("leader_silent", String::new());
+                self.lose_leader("the leader fell silent");
                 self.release(voter);
             }
-            State::Waiting { .. } => self.bid(voter),
+            State::Waiting { .. } => self.bid(voter, None),
             State::Bidding(campaign) if prepare_us.is_some_and(|us| us <= now_us) => {
                 if !campaign.renews_probe(voter.cx, voter.store) {
                     let (own, within_us) = (voter.saved_blocks(), self.rounds.allow(voter, campaign));

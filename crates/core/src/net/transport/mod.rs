@@ -345,6 +345,10 @@ impl Transport {
         self.sessions.get(&peer)?.path.round_trip_us
     }
 
+    pub fn has_heard_since(&self, peer: NodeId, then_us: Micros) -> bool {
+        self.sessions.get(&peer).is_some_and(|session| session.heard_us > Some(then_us))
+    }
+
     pub fn is_stalled(&self, peer: NodeId) -> bool {
         self.sessions.get(&peer).is_some_and(|session| session.path.is_stalled())
     }

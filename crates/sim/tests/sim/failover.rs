@@ -1,0 +1,45 @@
+//! What a change of the leader costs clients, in five sites with round trips of up to 100 ms.
+
+use wavefront_graph::Kinds;
+use wavefront_sim::{Report, Scenario, Simulation, Watch};
+
+fn runs(fault: &str) -> impl Iterator<Item = Report> {
+    let scenario = format!(
+        "nodes = 40
+        zones = 5
+        seconds = 5
+        fault = [{{ at = 3, {fault} }}]
+        traffic = {{ updates_per_s = 20000, batch = 50 }}
+        clients = {{ sinks = 0, visits_per_s = 0.0, pipelined = 1.0, at_leader = 1.0 }}
+        links = {{ tcp_start = true, zone_round_trips_ms = [[10, 30, 60, 100], [20, 50, 90], [40, 70], [30]] }}"
+    );
+    let simulation = Simulation::new(Kinds::standard()).scenario(Scenario::from_toml(&scenario).unwrap());
+    (0..2).map(move |seed| simulation.run(seed, Watch::default()).unwrap())
+}
+
+fn assert_fails_over(fault: &str, event: &str) {
+    for Report { violations, counters, .. } in runs(fault) {
+        assert_eq!(violations, []);
+        let names = ["elected", "failover", "write_refused_as_overload", "node_down"];
+        assert_eq!(names.map(|name| counters.get(name)), [1, 1, 0, 0], "{counters:?}");
+        assert!(counters.get(event) > 0 && (event != "handing_over" || counters.get("leader_silent") == 0));
+    }
+}
+
+#[test]
+fn a_destroyed_leader_costs_no_write_and_no_other_node() {
+    assert_fails_over("do = 'destroy', nodes = 'leader'", "leader_missed");
+}
+
+#[test]
+fn a_leader_that_is_stopped_hands_over() {
+    assert_fails_over("do = 'stop', nodes = 'leader'", "handing_over");
+}
+
+#[test]
+fn a_leader_outlasts_a_pause_that_its_keepers_notice() {
+    for Report { violations, counters, .. } in runs("do = 'pause', nodes = 'leader', for = 0.25") {
+        assert_eq!(violations, []);
+        assert!(counters.get("leader_missed") > 0 && counters.get("campaign") == 0, "{counters:?}");
+    }
+}

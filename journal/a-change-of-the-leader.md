@@ -1,0 +1,51 @@
+# What a change of the leader costs
+
+## The problem
+On 150 small machines in five sites, a destroyed leader cost 1,247 ms, and the simulator said about 990. Writes were refused, healthy nodes were called down,
+and a planned stop cost as much as a crash.
+
+A new leader now logs a `failover` event with the time of each step. In the simulator, it and the packets showed this:
+
+| finding | cause |
+|---|---|
+| the simulator was too quick | its links needed no dial and had no slow start. A new leader has neither connections nor open windows. `links.tcp_start` adds both, and some 50 to 180 ms |
+| writers sent everything again after 250, 480 and 720 ms | a gateway that waited for a leader looked like one that had failed |
+| writes were refused | the gates took the wait for a queue |
+| far nodes were called down | their chance to answer did not allow for a dial |
+| with a site cut off, 9 MB were sent twice | heartbeats waited behind the backlog on a cold link, so its nodes were suspect, and the blocks seemed doomed |
+| a client's waits stayed longer | it had moved to any node, mostly a far one, and never moves back. This is from reading the code, and the simulator shows it only faintly (median 110 ms, now 108) |
+
+## What was done, and each change's gain
+All figures are simulated: `scenarios/halvard/small-machines.toml` with `tcp_start`, all clients at the leader, and the longest time from a write to its output, in ms. Without a fault the median is 108.
+"Before" is the same build with the changes switched off.
+
+| the leader | before, three seeds | after | target |
+|---|---|---|---|
+| is destroyed | 1,038, 901, 955 | 859, 877, 813 | 750 |
+| is destroyed, without `tcp_start` | 991 (the old build) | 683 | |
+| is cut off with its site | 1,515, 1,321, 1,492 | 1,223, 1,225 | 1,000 |
+| hands over | it could not | 355, 298, 301 | 250 |
+
+No target is met with `tcp_start`. Each change was then switched off alone, with the leader destroyed unless the row says otherwise. Seeds differ by 80 ms by chance.
+
+| change | without it | with it |
+|---|---|---|
+| nodes hold, and say so | 12,150 batches sent again. With 7 nodes and 4 million updates a second, 411 refusals | 1,893, those of the lost node's writers. No refusal. The time is the same |
+| keepers announce the vacancy | with clients on all nodes, 5,295 sent again | none. The time is the same |
+| a client moves within its zone | 947, 965 | 859, 877 |
+| no quick verdict on an unheard node | a node called down in each of two seeds | none |
+| patience with cold links, site cut off | 1,663 | 1,445, and 1,223 once a suspect no longer dooms a block |
+| the first roster goes down the tree | 1.6 MB from the leader | under 0.1 MB. The time is the same |
+| the last leader's rate, and round trips known at once | no difference in any run | kept, since the floor of 1 MB can bind only at rates that were not simulated |
+
+## What is left
+Of 859 ms, 377 are the silence, 76 the election, and 350 the backlog on cold links. So the next gain is to open the windows to the likely roots during the silence.
+With a site cut off, the new leader also sends heartbeats and views to each of its nodes until they are down.
+Clients over HTTP, and so Python's, are not told of a hold. Their writes are held all the same, but they send them again.
+
+## Options that lost
+- **Bid as soon as most keepers miss a heartbeat.** It would gain 220 ms, and depose a leader for a pause of 150 ms.
+- **Probe early, and bid at the usual time.** The probe is only about 15 ms of the path once the dials are done.
+- **Each gateway asks the keepers whether the leader is lost.** That is a packet from every node for each late heartbeat.
+- **Hold whenever the leader is silent.** A node that is cut off would keep its clients from leaving.
+- **Take the oldest writes of all gateways first.** It was built, and changed no run by a millisecond.
