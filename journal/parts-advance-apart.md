@@ -90,9 +90,14 @@ There was one run each, with outputs checked, before the last wrong guess above 
 | spot prices issued anew | 1,058, 1,523 | 1.4 | 95, 728 | 1.1 |
 | supplier's move | 772, 1,019 | 0.6 | 138, 599 | 1.0 |
 
-So bulk work takes about half as long again on such a machine, since the alarms' waves now get their time. The two builds also differ in other work.
+Mending that guess changed little: in one more run the p99 was 146 ms for history, 423 for corrections and 579 for the spot prices. **The cause of that tail is not known.**
+In an earlier run's samples the leader saw the storm's cells under 50 ms behind while its sink was hundreds behind, so look at the hub and the sink's process too.
+
+Bulk work takes about half as long again on such a machine, since the alarms' waves now get their time. The two builds also differ in other work.
 Waves of 4 ms took history from 2.6 to 2.8 million readings a second, which is within the noise. `SCHED_IDLE` in place of a niceness of 10 halved the median during history, and left its p99.
 In that run the corrections followed the history without a pause, and the alarms' p99 was 2 s.
+
+Seed 468 has a cell that is slow to restore from stripes. Its scenario failed in 14 of 30 seeds before, as all writes were refused meanwhile, and in none after.
 
 ## What is left
 
