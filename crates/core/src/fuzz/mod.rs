@@ -5,6 +5,7 @@ mod samples;
 pub use samples::samples;
 
 use crate::context::bundle::Bundle;
+use crate::history::{Archive, format};
 use crate::log::store::Stored;
 use crate::net::{Head, Transport};
 use crate::program::{batch, cell_state, codec};
@@ -46,6 +47,8 @@ enum Decoder {
     /// Fragments of a stripe, behind their checksums.
     Stripe,
     Catalog,
+    /// The sections of an archive, behind their checksums.
+    Archive,
 }
 
 /// The first byte picks the decoder. Tells whether that accepted the rest.
@@ -65,6 +68,7 @@ pub fn decode(input: &[u8]) -> bool {
             Decoder::Rows => rows(bytes),
             Decoder::Stripe => stripe(bytes),
             Decoder::Catalog => postcard::from_bytes::<Catalog>(bytes).ok().map(|it| drop(encode(&it.verdict(0)))),
+            Decoder::Archive => archive(bytes),
             Decoder::State => {
                 let mut reader = codec::Reader(bytes);
                 state(&Arc::new(Graph::decode(reader.bytes()?, &KINDS).ok()?), reader.0)
@@ -100,6 +104,14 @@ fn fragments(bytes: &[u8]) -> Option<()> {
 fn stripe(bytes: &[u8]) -> Option<()> {
     let bodies = postcard::from_bytes::<Vec<Bytes>>(bytes).ok()?;
     StripeFragment::join(&bodies.into_iter().map(StripeFragment::of_body).collect::<Option<Vec<_>>>()?).map(drop)
+}
+
+fn archive(bytes: &[u8]) -> Option<()> {
+    let mut archive = format::start().to_vec();
+    for body in postcard::from_bytes::<Vec<&[u8]>>(bytes).ok()? {
+        archive.extend([&(body.len() as u32).to_le_bytes(), &crc32c::crc32c(body).to_le_bytes(), body].concat());
+    }
+    Archive::open(&archive[..]).ok()?.check().ok()
 }
 
 fn batches(bytes: &[u8]) -> Option<()> {
@@ -138,7 +150,8 @@ fn checkpoint(bytes: &[u8]) -> Option<()> {
     let checkpoint = Checkpoint::decode(bytes)?;
     DedupTable::decode(&checkpoint.dedup_table).ok()?;
     let program = checkpoint.program.unpack(&KINDS).ok()?;
-    checkpoint.cells.iter().try_for_each(|cell| state(program.graph(), &cell.open(&Default::default()).ok()?.root))
+    let mut inline = checkpoint.cells.iter().filter(|cell| !cell.is_stored());
+    inline.try_for_each(|cell| state(program.graph(), &cell.open(&Default::default()).ok()?.root))
 }
 
 fn graph(bytes: &[u8]) -> Option<()> {

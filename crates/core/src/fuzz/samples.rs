@@ -3,6 +3,7 @@
 use super::{Decoder, KINDS};
 use crate::context::bundle::describe_packet;
 use crate::context::{DiskOp, Input, Output};
+use crate::history::format::{self, Contents, Section};
 use crate::log::store::Stored;
 use crate::node::Node;
 use crate::program::codec::{put_bytes, put_change};
@@ -70,6 +71,13 @@ pub fn samples() -> Vec<Vec<u8>> {
         add(Decoder::Fragments, &encode(&Fragment::whole(block, block.origin).cut(Code { k: 2, n: 4 }).split_off(1)));
     }
     let chunks = blocks.iter().filter_map(|block| block.chunk.as_ref().filter(|chunk| chunk.is_last));
+    let (_, first) = Checkpoint::find(0, &blocks).unwrap();
+    let sections = [
+        format::chunks([&b"one"[..], b"two"].into_iter()),
+        format::section(&Section::Contents(Contents { first, last: first, quarantines: vec![] })),
+        format::section(&Section::Blocks(blocks[..1].to_vec())),
+    ];
+    add(Decoder::Archive, &encode(&sections.map(|section| section.slice(8..)).to_vec()));
     for (checkpoint, _) in chunks.filter_map(|chunk| Checkpoint::find(chunk.checkpoint, &blocks)) {
         add(Decoder::Checkpoint, &checkpoint.encode());
     }
