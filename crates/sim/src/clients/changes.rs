@@ -14,6 +14,8 @@ const TOO_EARLY: [&str; 3] = ["have been set back", "lies ahead of the clocks", 
 
 const TURN: Micros = 100 * MILLISECOND;
 const PATIENCE: Micros = 4 * SECOND;
+/// Each try takes a checkpoint, and a refusal as too early can last for a minute.
+const PAUSE: Micros = SECOND;
 
 #[derive(Default)]
 pub(super) struct Operator {
@@ -22,6 +24,8 @@ pub(super) struct Operator {
     sent: usize,
     /// The open call, and when it was made.
     call: Option<(RequestId, Micros)>,
+    /// When a change was last refused as too early, and how many changes were not in force then.
+    put_off: Option<(Micros, usize)>,
     /// The spare source's writer: its place in the ledger, and how many batches it has made and had saved.
     writer: usize,
     made: u64,
@@ -53,12 +57,13 @@ impl Clients<'_> {
     pub fn on_operator(&mut self, env: &mut ClientEnv) {
         let (now, Operator { applied, call, .. }) = (env.stage.now, &self.operator);
         let is_due = self.scenario.graph.changes.get(*applied).is_some_and(|change| from_seconds(change.at) <= now);
+        let pauses = self.is_storm_over(env) && self.operator.put_off.is_some_and(|(at, _)| now < at + PAUSE);
         match *call {
             Some((id, at)) if now > at + PATIENCE => {
                 self.cancel(env, id);
                 self.apply(env);
             }
-            None if is_due => self.apply(env),
+            None if is_due && !pauses => self.apply(env),
             _ => {}
         }
         if self.setup.editions.has_spare(self.scenario.graph.changes.len()) {
@@ -126,7 +131,10 @@ impl Clients<'_> {
             }
             // It is tried again until the clocks have caught up.
             (Step::Apply { .. }, Reply::Refused(Refusal::Invalid(cause)))
-                if TOO_EARLY.iter().any(|it| cause.contains(it)) => {}
+                if TOO_EARLY.iter().any(|it| cause.contains(it)) =>
+            {
+                operator.put_off = Some((env.stage.now, self.scenario.graph.changes.len() - operator.applied));
+            }
             (Step::Apply { .. }, _) => {
                 let message = format!("n{node} answered change {} with \"{response}\"", operator.applied + 1);
                 env.stage.violate(Promise::Running, message);
@@ -147,6 +155,11 @@ impl Clients<'_> {
                 env.stage.violate(Promise::ExactlyOnce, message);
             }
         }
+    }
+
+    /// When a change was last refused as too early, and by when it and those behind it are due.
+    pub fn put_off_changes(&self) -> Option<(Micros, Micros)> {
+        self.operator.put_off.map(|(at, left)| (at, at + PAUSE + left as Micros * PATIENCE))
     }
 
     pub(super) fn unfinished_change(&self) -> Option<String> {

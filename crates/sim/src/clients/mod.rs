@@ -218,14 +218,16 @@ impl<'a> Clients<'a> {
         self.final_read.wave()
     }
 
+    pub fn unsettled_batch(&self) -> Option<String> {
+        let writer = self.writers.iter().find(|writer| writer.logic.unsettled() > 0)?;
+        let seq = writer.logic.next_seq() - writer.logic.unsettled() as u64;
+        Some(format!("batch {seq} of c{} is still not acknowledged", writer.client))
+    }
+
     /// What some client still waits for, once the traffic has ended.
     pub fn unfinished_business(&mut self, env: &mut ClientEnv) -> Option<String> {
-        if let Some(writer) = self.writers.iter().find(|writer| writer.logic.unsettled() > 0) {
-            let seq = writer.logic.next_seq() - writer.logic.unsettled() as u64;
-            return Some(format!("batch {seq} of c{} is still not acknowledged", writer.client));
-        }
-        if let Some(change) = self.unfinished_change() {
-            return Some(change);
+        if let Some(open) = self.unsettled_batch().or_else(|| self.unfinished_change()) {
+            return Some(open);
         }
         if !self.read_everything(env) {
             return Some("no node has answered a read of all signals".into());

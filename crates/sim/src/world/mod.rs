@@ -168,6 +168,8 @@ pub(crate) struct World<'a> {
     phase: phases::Phase,
     /// When the operator steps in, if the cluster goes on needing one.
     operator_due: Micros,
+    /// When the nodes and writers came to rest while a change was put off.
+    rested_at: Micros,
     /// Kept between steps for its capacity.
     outputs: Vec<wavefront_core::Output>,
 }
@@ -195,6 +197,7 @@ impl<'a> World<'a> {
             clients: Clients::new(seed, scenario, setup),
             phase: phases::Phase::Forming,
             operator_due: 0,
+            rested_at: 0,
             outputs: Vec::new(),
         }
     }

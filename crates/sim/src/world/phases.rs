@@ -103,8 +103,9 @@ impl World<'_> {
             // Faults that are for good may add up to a majority, which leaves nothing to check.
             self.end_faults(|_| true);
             self.phase = Phase::Calm { since: self.stage.now };
-        } else if let Some(open) = self.unfinished_business() {
-            if waited > RECOVERY_TIME_MAX {
+        } else if let Some(open) = self.unfinished_business(true) {
+            let is_excused = self.awaits_only_changes(since);
+            if waited > RECOVERY_TIME_MAX && !is_excused {
                 let message =
                     format!("{} s after the last fault, {open}; {}", seconds(waited), self.health.duty.describe());
                 self.stage.violate(Promise::Recovers, message);
@@ -117,8 +118,19 @@ impl World<'_> {
         }
     }
 
-    /// What is still open on the nodes that reach a majority, or for the clients.
-    fn unfinished_business(&mut self) -> Option<String> {
+    /// A reading that is a minute ahead can put a change off for all of the time to recover. The refusals must end
+    /// within that time, and the nodes and writers must have come to rest in it.
+    fn awaits_only_changes(&mut self, since: Micros) -> bool {
+        let Some((refused_at, due)) = self.clients.put_off_changes() else { return false };
+        let (now, limit) = (self.stage.now, since + RECOVERY_TIME_MAX);
+        if self.rested_at < since && now <= limit && self.unfinished_business(false).is_none() {
+            self.rested_at = now;
+        }
+        self.rested_at >= since && refused_at <= limit && now <= due
+    }
+
+    /// What is still open on the nodes that reach a majority, or for the clients. The last read follows the changes.
+    fn unfinished_business(&mut self, with_changes: bool) -> Option<String> {
         let in_touch: Vec<usize> =
             (0..self.machines.len()).filter(|&node| self.health.duty.is_in_touch(node)).collect();
         // A drain hands over to the nodes that stay. If all of those are broken, it must wait.
@@ -131,7 +143,10 @@ impl World<'_> {
                 return Some(format!("n{node} is still not a replica"));
             }
         }
-        let open = self.with_clients(|clients, env| clients.unfinished_business(env));
+        let open = match with_changes {
+            true => self.with_clients(|clients, env| clients.unfinished_business(env)),
+            false => self.clients.unsettled_batch(),
+        };
         open.or_else(|| self.unfinished_stripes(&in_touch)).or_else(|| {
             in_touch.into_iter().find_map(|node| {
                 let status = self.status(node)?;
