@@ -46,7 +46,7 @@ pub(super) struct Buckets<const DAYS: u64> {
 struct Bucket {
     runs: Vec<SortedRun>,
     merge: Option<Box<LongMerge>>,
-    /// The store's count when this last took any.
+    /// The store's count when this last took any. It is 0, and so short in a save, while there is nothing to merge.
     taken: u64,
 }
 
@@ -173,6 +173,7 @@ impl<const DAYS: u64> Buckets<DAYS> {
                 bucket.merge = Some(Box::new(LongMerge { runs, done, next: Place::MIN }));
             }
         }
+        bucket.taken = if bucket.runs.len() > 1 { bucket.taken } else { 0 };
         self.len += bucket.len() + parts.iter().map(Bucket::len).sum::<u64>();
         if bucket.runs.is_empty() {
             self.buckets.splice(index..=index, parts);

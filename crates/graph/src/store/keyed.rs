@@ -34,6 +34,7 @@ pub(crate) struct KeyedStore<const DAYS: u64 = 1> {
 
 /// What is known of a key without reading a page. It is kept short enough for a table to pack.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "SavedHead", into = "SavedHead")]
 pub(crate) struct KeyHead {
     /// These two are of the data that it has, if it has any.
     oldest_ms: u64,
@@ -45,6 +46,26 @@ pub(crate) struct KeyHead {
     /// How far any span reaches beyond `newest_ms` + 1, and any expired one beyond `first_ms`.
     overhang_ms: u64,
     expired_overhang_ms: u64,
+}
+
+/// Its first time, the steps from there to its oldest and its newest, and its other fields.
+#[derive(Serialize, Deserialize)]
+struct SavedHead(u64, [i64; 2], [u64; 4]);
+
+impl From<KeyHead> for SavedHead {
+    fn from(head: KeyHead) -> Self {
+        let steps = [head.oldest_ms.wrapping_sub(head.first_ms), head.newest_ms.wrapping_sub(head.oldest_ms)];
+        let rest = [head.len, head.span_ms_max, head.overhang_ms, head.expired_overhang_ms];
+        Self(head.first_ms, steps.map(u64::cast_signed), rest)
+    }
+}
+
+impl From<SavedHead> for KeyHead {
+    fn from(SavedHead(first_ms, steps, [len, span_ms_max, overhang_ms, expired_overhang_ms]): SavedHead) -> Self {
+        let oldest_ms = first_ms.wrapping_add_signed(steps[0]);
+        let newest_ms = oldest_ms.wrapping_add_signed(steps[1]);
+        Self { oldest_ms, newest_ms, first_ms, len, span_ms_max, overhang_ms, expired_overhang_ms }
+    }
 }
 
 impl KeyHead {

@@ -3,7 +3,7 @@
 //! A write only appends, so a save has nothing to encode and writes each entry once. The index, which chains each key's
 //! entries and has its head, follows from the log and is never saved.
 
-use super::datum::{Datum, Direction, Place};
+use super::datum::{Datum, Direction, KnownBy, Place};
 use super::keyed::KeyHead;
 use super::run::Extent;
 use super::stretch::{self, Stretch, batch_len_max};
@@ -12,7 +12,7 @@ use crate::chunk::chunk_bytes;
 use crate::{Chunk, Table};
 use rustc_hash::FxHashMap;
 use serde::de::Error as _;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::sync::OnceLock;
 
 /// The log is cut into blocks of this part of a chunk. Every save writes the rest again.
@@ -34,6 +34,7 @@ pub(super) struct OpenLog {
 /// Stored. It is followed by the difference of each further int from the one before.
 #[derive(Serialize, Deserialize)]
 struct Entry {
+    #[serde(serialize_with = "put_datum", deserialize_with = "take_datum")]
     first: Datum,
     step_ms: u64,
     len: usize,
@@ -46,6 +47,20 @@ pub(super) enum Origin {
     Lone,
     Column,
     Replacement,
+}
+
+/// The span, the tag, the count, the number and the order of a usual reading, which take no room.
+const USUAL: (u64, u64, u64, u32, KnownBy) = (0, 0, 1, 0, KnownBy::Span);
+
+fn put_datum<S: Serializer>(datum: &Datum, serializer: S) -> Result<S::Ok, S::Error> {
+    let rest = Some((datum.span_ms, datum.tag, datum.count, datum.number, datum.known_by)).filter(|it| *it != USUAL);
+    (datum.key, datum.time_ms, rest, &datum.value).serialize(serializer)
+}
+
+fn take_datum<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Datum, D::Error> {
+    let (key, time_ms, rest, value) = <(_, _, Option<_>, _)>::deserialize(deserializer)?;
+    let (span_ms, tag, count, number, known_by) = rest.unwrap_or(USUAL);
+    Ok(Datum { key, time_ms, span_ms, tag, count, number, known_by, value })
 }
 
 impl Entry {
