@@ -59,6 +59,8 @@ fn every_disk_is_lost_or_rots_in_turn_and_every_reading_is_still_there_and_in_a_
     (0..NODES).for_each(|node| cluster.kill(node));
     dirs.iter().for_each(|dir| _ = fs::remove_dir_all(dir.join("pages")));
     (0..NODES).for_each(|node| cluster.restart(node).unwrap());
+    // A command fails at once while no node listens. The cluster need not be ready.
+    cluster.node(0).get("/v1/status");
     Shell::of(&cluster).ok("backup grid.wfa");
     let restored = crate::backup::restore(&cluster.dir.path().join("grid.wfa"), 1);
     let times = format!("from_ms={first_ms}&to_ms={}", first_ms + DAYS * DAY_MS);
