@@ -62,6 +62,11 @@ Users' kinds keep their priority, since their time-out would come sooner.
 A checkpoint is still of one wave. One for each cell would not shorten the log that a new leader reads, which goes by the oldest. It now waits for a cell
 that is at work. The log behind such a cell stays in memory, so all writes stop at 64 MiB of it.
 
+## Health
+
+We first kept a node ready whenever every cell was at work. A graph whose only cell was in one long wave then counted as serving, though
+no output came. Work now excuses late outputs only while some cell of the graph is on time.
+
 ## Results
 
 In the simulator (`scenarios/apart`, one seed each), an alarm beside a load at twice its cells' speed and a repricing of seconds, in ms:

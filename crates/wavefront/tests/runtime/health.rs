@@ -34,6 +34,21 @@ fn no_node_is_ready_while_waves_are_saved_and_outputs_stall() {
 }
 
 #[test]
+fn a_node_is_ready_and_degraded_while_other_outputs_flow_beside_slow_work() {
+    let slow = json!({"name": "slow", "kind": "digest", "inputs": ["in"], "params": {"rounds": u32::MAX}});
+    let other = json!({"name": "other", "kind": "digest", "inputs": ["idle"], "params": {"rounds": u32::MAX}});
+    let graph = json!({"sources": [{"name": "in"}, {"name": "idle"}], "reactors": [slow, other]});
+    let cluster = Cluster::of(WAVEFRONT.into(), 3, Some(&graph), &["reactor_timeout_ms=600000", "runners=1"]);
+    let follower = cluster.node((cluster.leader() + 1) % 3);
+    when(&follower, "healthy");
+    follower.write(1, "in", 1);
+
+    let is_late = |status: &Value| status["output_age_ms"].as_u64() >= Some(2000) && status["health"] == "degraded";
+    let status = eventually("late outputs", || Some(follower.get("/v1/status")).filter(is_late));
+    assert_eq!((probe(&follower), &status["ready"]), (200, &json!(true)), "{status}");
+}
+
+#[test]
 fn evicted_nodes_stay_in_sight_until_they_return_or_are_dismissed() {
     let mut cluster = Cluster::of(WAVEFRONT.into(), 5, Some(&diamond()), &["evict_after_s=2"]);
     let (shell, node) = (Shell::of(&cluster), cluster.node(0));

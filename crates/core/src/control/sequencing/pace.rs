@@ -8,7 +8,7 @@ use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::program::regions::Regions;
 use crate::protocol::message::{IDLE_WAVE_US, RunnerReport};
-use crate::types::timeout::{ANSWER, BEHIND, MEMORY_US, OVERDUE};
+use crate::types::timeout::{ANSWER, BEHIND, MEMORY_US, OVERDUE, PROMISE};
 use crate::types::{Micros, NodeId, Wave};
 use std::collections::VecDeque;
 
@@ -53,6 +53,8 @@ pub struct Pace {
     reviewed_us: Micros,
     baselines_us: [Option<Micros>; 2],
     baseline_since_us: Micros,
+    /// Whether any cell of the graph has outputs that are on time.
+    is_any_on_time: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -185,6 +187,8 @@ impl Pace {
                 || awaited.min() == Some(true);
             self.cells[id as usize] = cell;
         }
+        let newest = self.cells.iter().take(program.cells.len()).map(|cell| cell.reached).max();
+        self.is_any_on_time = newest.is_some_and(|wave| self.lag_us(cx, wave.saturating_sub(1)) < cx.allow(PROMISE));
     }
 
     /// Finds the common pace, and how each region stands.
@@ -249,8 +253,9 @@ impl Pace {
         self.cells.iter().map(|cell| cell.reached).min().unwrap_or(0)
     }
 
+    /// Work excuses late outputs only while others flow.
     pub fn are_cells_at_work(&self) -> bool {
-        !self.cells.is_empty() && self.cells.iter().all(|cell| cell.is_at_work)
+        self.is_any_on_time && self.cells.iter().all(|cell| cell.is_at_work)
     }
 
     /// Whether the cell has yet to release this wave, and is on its way there.
