@@ -1,9 +1,10 @@
 //! The checks can fail: each bug planted in the node is found.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
+use std::path::Path;
 use wavefront_core::Bug;
 use wavefront_graph::Kinds;
-use wavefront_sim::{Promise, Simulation, Violation, Watch};
+use wavefront_sim::{Promise, Scenario, Simulation, Violation, Watch};
 
 const SEEDS: u64 = 1_000;
 const OF_STRIPES: [Bug; 4] =
@@ -32,22 +33,32 @@ fn betrays(bug: Bug, violation: &Violation) -> bool {
 
 #[test]
 fn each_is_found_within_a_thousand_seeds() {
-    find(Bug::ALL.iter().copied().filter(|bug| !OF_STRIPES.contains(bug)), 0);
+    let is_drawn = |bug: &Bug| !OF_STRIPES.contains(bug) && *bug != Bug::OwedHistoryDeleted;
+    find(Bug::ALL.iter().copied().filter(is_drawn), 0..SEEDS, None);
+}
+
+/// Writes stop before most disks are full, so drawn seeds seldom press one hard enough.
+#[test]
+fn so_is_the_deletion_of_owed_history_on_a_disk_that_fills() {
+    let path =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/regressions/unreadable-bytes-fill-a-disk.toml");
+    find([Bug::OwedHistoryDeleted], 0..100, Some(Scenario::load(&path).unwrap()));
 }
 
 #[test]
 fn so_is_each_that_puts_stripes_at_risk() {
-    find(OF_STRIPES, WITH_STRIPES);
+    find(OF_STRIPES, WITH_STRIPES..WITH_STRIPES + SEEDS, None);
 }
 
-fn find(bugs: impl IntoIterator<Item = Bug>, first_seed: u64) {
+fn find(bugs: impl IntoIterator<Item = Bug>, seeds: Range<u64>, scenario: Option<Scenario>) {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
-    let sound = Simulation::new(Kinds::standard());
+    let simulation = || scenario.iter().cloned().fold(Simulation::new(Kinds::standard()), Simulation::scenario);
+    let sound = simulation();
     let mut missed = Vec::new();
     for bug in bugs {
-        let buggy = Simulation::new(Kinds::standard()).settings(move |settings| settings.bug = Some(bug));
+        let buggy = simulation().settings(move |settings| settings.bug = Some(bug));
         let mut found = None;
-        let sweep = buggy.sweep(first_seed..first_seed + SEEDS, threads, |report| {
+        let sweep = buggy.sweep(seeds.clone(), threads, |report| {
             // A seed that fails anyway proves nothing about this bug.
             let passes_without_it = || sound.run(report.seed, Watch::default()).unwrap().violations.is_empty();
             let evidence = report.violations.iter().find(|violation| betrays(bug, violation));
