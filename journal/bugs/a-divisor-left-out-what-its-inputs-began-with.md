@@ -11,6 +11,11 @@ So an edit anywhere behind it that changes the sum has a date, and is restated a
 
 **What lost.** To work the sum out for each time from the dated wiring needs no param. But an `initial` has no date, and a removed input leaves no wire, so either edit would round the past anew.
 
-**Not covered.** What a `group_sum`, a `pick` or a user's kind shows before any amount is taken as 0.
+**Four more cases** were first only read, and each then failed a test by one unit.
 
-**Test.** `growth_with_a_divisor_is_that_of_the_value_whatever_its_inputs_began_with`.
+- A `pick` has the start of its key.
+- A sum of all keys gains a start with each key, and a key has no date. No function of the facts gives the difference of its values, so periods of its quotient are refused. A group has only amounts, and was right.
+- Only a run tells what a user's kind begins with. To run it while the graph is made would let it hang any thread. So the `linear` takes its inputs' values less their amounts, once none is an error.
+- At an upgrade, an input in error left only the kept amounts. The same step now waits for the error to clear, and rounds the amounts since then anew.
+
+**Test.** `growth_with_a_divisor_is_that_of_the_value_whatever_its_inputs_began_with`, and `divisors.rs`.

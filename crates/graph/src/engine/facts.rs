@@ -44,6 +44,8 @@ pub(crate) struct SignalFacts {
     pub(super) known_growth: Vec<Piece>,
     /// Of a total that has no divisor yet: the sum of all its amounts, which decides how it rounds once it has one.
     pub(super) undivided: IntSum,
+    /// Its numerator lacks what only its inputs' values can tell, as soon as none of them is an error.
+    pub(super) lacks_start: bool,
 }
 
 impl SignalFacts {
@@ -61,6 +63,7 @@ impl SignalFacts {
             && self.faults == Faults::default()
             && self.known_growth.is_empty()
             && self.undivided == IntSum::default()
+            && !self.lacks_start
     }
 }
 

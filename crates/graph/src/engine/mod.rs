@@ -9,6 +9,7 @@ mod gather;
 mod keyed;
 mod layout;
 mod marks;
+mod numerators;
 mod outputs;
 mod passing;
 pub(crate) mod pieces;

@@ -6,7 +6,7 @@ use super::{Facts, Slot, pieces};
 use crate::keys::Told;
 use crate::live::Role;
 use crate::metering::piece::{Phase, Piece};
-use crate::{Change, Data, ExactSum, IntSum, SignalId, Sort, Value};
+use crate::{Change, Data, IntSum, SignalId, Sort, Value};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -36,7 +36,7 @@ pub(crate) enum Tidings {
     Gathered(Bytes),
     /// One of those parts is quarantined.
     Stopped,
-    /// All that a reactor had passed on before the wave in which it begins to divide.
+    /// More that lies before all that a reactor divides, such as what it had passed on before it began to.
     Undivided(IntSum),
 }
 
@@ -87,7 +87,7 @@ impl Circuit {
             Tidings::Piece(piece) => self.held.pieces.entry(slot).or_default().push(piece),
             Tidings::Quarters(sums) => self.held.pieces.entry(slot).or_default().extend(sums.into_pieces()),
             Tidings::Numerator(piece) => return self.held.numerators.entry(slot).or_default().push(piece),
-            Tidings::Undivided(sum) => return self.begin_dividing(slot, sum),
+            Tidings::Undivided(sum) => return drop(self.add_to_start(slot, sum)),
             Tidings::Keyed(told) => return self.keyed.hear(id, *told),
             Tidings::Gathered(gathered) => return self.hear_gathered(id, gathered),
             Tidings::Stopped => return self.stop_gathering(id),
@@ -127,18 +127,20 @@ impl Circuit {
             true => std::mem::take(&mut self.board.intake.pieces),
             false => self.board.emitted.take(),
         };
-        if self.held.is_edit_wave && self.held.graph.is_upgrade() && self.held.graph.keeps_numerator(id) {
-            self.recover_numerator(slot, &pieces);
+        if self.held.graph.keeps_numerator(id) {
+            self.find_start(slot, &pieces);
         }
         if self.held.graph.divides(id) {
             let numerator = pieces.iter().take_while(|_| self.held.graph.is_priced(id));
             self.passed_on.extend(numerator.map(|piece| (id, Passed(Tidings::Numerator(piece.clone())))));
             let sum = self.held.facts.get_mut(&slot).map(|facts| std::mem::take(&mut facts.undivided));
+            let mut rounded_anew = Vec::new();
             if let Some(sum) = sum.filter(|sum| *sum != IntSum::default()) {
                 self.passed_on.push((id, Passed(Tidings::Undivided(sum))));
-                self.begin_dividing(slot, sum);
+                rounded_anew = self.add_to_start(slot, sum);
             }
             pieces = self.divide(slot, pieces);
+            pieces.splice(..0, rounded_anew);
         } else if self.held.graph.keeps_numerator(id) {
             self.add_undivided(slot, &pieces);
         } else if duties.passes_on && self.held.graph.is_users(id) && !self.held.graph.has_increments(id) {
@@ -179,39 +181,6 @@ impl Circuit {
             pieces = pieces::condense(pieces, graph.has_increments(id) && graph.wants_pieces(id));
         }
         pieces.into_iter().map(Tidings::Piece).chain(quarters.into_iter().map(Tidings::Quarters))
-    }
-
-    fn add_undivided(&mut self, slot: u32, pieces: &[Piece]) {
-        let sum = &mut self.held.facts.entry(slot).or_default().undivided;
-        pieces.iter().for_each(|piece| piece.add_to::<i64>(sum));
-        self.unsaved.insert(slot);
-    }
-
-    /// Finds the sum of its amounts before the wave of an upgrade, which restates those that are kept.
-    #[cold]
-    fn recover_numerator(&mut self, slot: u32, pieces: &[Piece]) {
-        let value_of = |input| &self.board.signals[self.held.slot(input).expect("an input is held") as usize].value;
-        let by_values = crate::past::upgrade::numerator(&self.held.graph, self.held.ids[slot as usize], value_of);
-        let (mut sum, mut growth) = (by_values.unwrap_or_default(), IntSum::default());
-        let counted = pieces.iter().filter(|it| !it.is_unknown() && (by_values.is_some() || it.phase == Phase::Former));
-        counted.for_each(|piece| piece.add_to::<i64>(&mut growth));
-        sum.remove_sum(&growth);
-        self.held.facts.entry(slot).or_default().undivided = sum;
-    }
-
-    fn begin_dividing(&mut self, slot: u32, undivided: IntSum) {
-        let quotient = self.held.facts.get_mut(&slot).and_then(|facts| facts.quotient.as_mut());
-        quotient.into_iter().for_each(|quotient| quotient.start_from(undivided));
-    }
-
-    /// Gives the amounts of a dividing reactor, if its quotient is kept here.
-    fn divide(&mut self, slot: u32, numerator: Vec<Piece>) -> Vec<Piece> {
-        let (held, mut amounts) = (&mut self.held, Vec::new());
-        if let Some(quotient) = held.facts.get_mut(&slot).and_then(|facts| facts.quotient.as_mut()) {
-            quotient.take(numerator, &held.graph, held.ids[slot as usize], held.is_edit_wave, &mut amounts);
-            self.unsaved.insert(slot);
-        }
-        amounts
     }
 
     /// Shows a standard reactor's pieces to those that read changes.

@@ -77,6 +77,7 @@ impl Circuit {
                 faults: Default::default(),
                 known_growth: Vec::new(),
                 undivided: Default::default(),
+                lacks_start: false,
                 ..all
             });
             if self.start_facts(slot, shared, &saved.value, saved.outputs.last_change) {
@@ -96,6 +97,9 @@ impl Circuit {
             self.evaluate(place, Moment::START);
             let value = self.board.signals[slot as usize].value.clone();
             self.reactors[place].duties.has_facts = self.start_facts(slot, facts, &value, 0);
+            if graph.relays_own_kind(id) && graph.keeps_numerator(id) {
+                self.held.facts.entry(slot).or_default().lacks_start = true;
+            }
             return Ok(value);
         }
         facts.iter_mut().for_each(|facts| facts.faults.review(&graph, id));
@@ -127,6 +131,7 @@ impl Circuit {
         facts.series = has_series.then(|| facts.series.take().unwrap_or_default());
         facts.quotient = graph.divides(id).then(|| facts.quotient.take().unwrap_or_default());
         facts.undivided = if graph.keeps_numerator(id) { facts.undivided } else { Default::default() };
+        facts.lacks_start &= graph.keeps_numerator(id);
         let is_gathered = graph.gathers(id) && graph.is_total(id);
         facts.ledger = is_gathered.then(|| Ledger::start(facts.ledger.take(), graph, id)).flatten();
         facts.record = has_record.then(|| facts.record.take().unwrap_or_default());

@@ -21,6 +21,7 @@ pub(super) struct Nature {
     pub is_total: bool,
     has_increments: bool,
     pub has_own_kind: bool,
+    relays_own_kind: bool,
     /// It is a running total, or downstream of one.
     pub rests_on_total: bool,
     rests_on_keys: bool,
@@ -76,7 +77,8 @@ impl Setup {
         let rests_on_total = is_total || inputs.clone().any(|input| input.rests_on_total);
         let rests_on_keys = inputs.clone().any(|input| input.rests_on_keys);
         let has_memory = !self.is_pure() || inputs.clone().any(|input| input.has_memory);
-        Nature { is_total, has_increments, has_own_kind, rests_on_total, rests_on_keys, has_memory }
+        let relays_own_kind = relays && summed.clone().any(|input| input.has_own_kind || input.relays_own_kind);
+        Nature { is_total, has_increments, has_own_kind, relays_own_kind, rests_on_total, rests_on_keys, has_memory }
     }
 }
 
@@ -85,6 +87,11 @@ impl Graph {
     #[doc(hidden)]
     pub fn is_total(&self, id: SignalId) -> bool {
         self.natures()[id.index()].is_total
+    }
+
+    /// Whether it relays the amounts of a user's kind, whose start only a run can tell.
+    pub(crate) fn relays_own_kind(&self, id: SignalId) -> bool {
+        self.natures()[id.index()].relays_own_kind
     }
 
     /// Whether it has `per`, or is downstream of a signal that has.

@@ -80,9 +80,15 @@ pub(crate) fn place_of(term: &Piece) -> Place {
 }
 
 impl Quotient {
-    /// Comes before the wave in which it begins to divide. What that wave does not restate stays in the numerator.
-    pub fn start_from(&mut self, undivided: IntSum) {
-        self.numerator = undivided;
+    pub fn numerator(&self) -> IntSum {
+        self.numerator
+    }
+
+    /// Adds to what lies before all its terms, and gives the amounts that round otherwise for that.
+    pub fn add_to_start(&mut self, more: IntSum, divisions: &Divisions, out: &mut Vec<Piece>) {
+        let old = self.since((0, 0), divisions);
+        self.numerator.add_sum(&more);
+        replace(old, self.since((0, 0), divisions).into_iter(), out);
     }
 
     /// Turns a wave's growth of the numerator into that of the quotient. Call it in every edit's first wave too.

@@ -9,6 +9,7 @@ mod cases;
 mod changes;
 mod contract;
 mod dated_edits;
+mod divisors;
 mod edited;
 mod edits;
 mod exact;

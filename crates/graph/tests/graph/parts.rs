@@ -102,8 +102,8 @@ fn parts_agree_with_the_whole() {
                 news = run(part, (wave, time_ms), &updates, news);
                 for (id, state) in part.save().into_iter().filter(|(id, _)| part.value(*id).is_some()) {
                     let is_import = !graph.is_source(id) && !owned.contains(&id);
-                    // An import saves the facts that its owner does, but for the six bytes that only that has.
-                    let shared = &state.state[..state.state.len().saturating_sub(6)];
+                    // An import saves the facts that its owner does, but for the seven bytes that only that has.
+                    let shared = &state.state[..state.state.len().saturating_sub(7)];
                     assert!(
                         state == checkpoint[&id]
                             || (is_import

@@ -1,8 +1,8 @@
 //! Carries a graph's annals over to the graph that an edit makes of it, and notes what the edit changes.
 
-use super::chronicle::{Amendment, Chronicle, PricePart, Reseating, Timeless, amended_params};
+use super::chronicle::{Amendment, Chronicle, PricePart, Reseating, Timeless, amended_params, with_prices};
 use super::steps::Succession;
-use super::{Annals, Dates, Errors, Latest, Upgrade};
+use super::{Annals, Dates, Errors, Latest, UNLISTED, Upgrade};
 use crate::{Data, Graph, SignalId, Tracking, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -149,8 +149,7 @@ impl<'a> Amending<'a> {
         }
         if !self.new.is_source(id) {
             (before.prices, amendment.prices) = self.reprice(id, naming);
-            amendment.prices_hold =
-                before.prices.as_ref().map_or(Timeless::No, |before| self.lengthening(id, before.latest()));
+            amendment.added_prices = before.prices.iter().flat_map(|it| self.lengthening(id, it.latest())).collect();
         }
         if let Some(was) = was.filter(|_| !self.new.is_source(id)) {
             let (measures, now) = (self.old.dated().measures(was), self.new.present_measure(id));
@@ -194,27 +193,23 @@ impl<'a> Amending<'a> {
                 before.seats.insert(input, steps);
             }
             if !is_in_force {
-                let timeless = match self.predecessors[input.index()] {
-                    _ if from_ms.is_some() || self.annals.lost.contains(&input) => Timeless::No,
-                    Some(was) => Timeless::IfUnused(was),
-                    None => Timeless::Yes,
-                };
-                amendment.seats.push(Reseating { input, seats, timeless });
+                amendment.seats.push(Reseating { input, seats, timeless: self.timelessness(input) });
             }
         }
     }
 
     /// A price that is only added to a list holds for all times, like any other input that has had no update.
-    fn lengthening(&self, id: SignalId, before: &[SignalId]) -> Timeless {
+    fn lengthening(&self, id: SignalId, before: &[SignalId]) -> Vec<(usize, Timeless)> {
         let now = Vec::from_iter(self.new.read_over_time(id));
-        let added = now.strip_prefix(before).filter(|added| !added.is_empty() && self.annals.from_ms.is_none());
-        let Some(added) = added.filter(|added| !added.iter().any(|it| self.annals.lost.contains(it))) else {
-            return Timeless::No;
-        };
-        match Vec::from_iter(added.iter().filter_map(|price| self.predecessors[price.index()]))[..] {
-            [] => Timeless::Yes,
-            [was] => Timeless::IfUnused(was),
-            _ => Timeless::No,
+        let added = now.strip_prefix(before).unwrap_or_default();
+        (before.len()..).zip(added.iter().map(|&price| self.timelessness(price))).collect()
+    }
+
+    fn timelessness(&self, input: SignalId) -> Timeless {
+        match self.predecessors[input.index()] {
+            _ if self.annals.from_ms.is_some() || self.annals.lost.contains(&input) => Timeless::No,
+            Some(was) => Timeless::IfUnused(was),
+            None => Timeless::Yes,
         }
     }
 
@@ -228,11 +223,15 @@ impl<'a> Amending<'a> {
             let unknown = (known_ms > 0).then(|| Vec::from_iter(now.iter().map(before))).filter(|it| *it != now);
             return (unknown.map(|unknown| Succession::of([(0, unknown), (known_ms, now)])), None);
         };
-        let before = self.old.dated().all_prices(was).map(|it| {
-            Vec::from_iter(it.iter().map(|&price| self.price_heir(price).unwrap_or_else(|| self.part_id(price))))
-        });
+        let old = self.old.dated().all_prices(was);
+        let mut carry = |&price: &SignalId| match price {
+            UNLISTED => price,
+            _ => self.price_heir(price).unwrap_or_else(|| self.part_id(price)),
+        };
+        let before = old.map(|prices| prices.iter().map(&mut carry).collect());
         let (kept, added) = now.split_at(now.len().min(before.latest().len()));
-        let lengthened = |own: &Vec<_>| Some([&by_place(own, before.latest(), kept, naming)?, added].concat());
+        let lengthened =
+            |own: &Vec<_>| Some(with_prices(&by_place(own, before.latest(), kept, naming)?, kept.len(), added));
         let amended = before.map(|own| lengthened(own).unwrap_or_else(|| now.clone()));
         let is_known = |own: &&Vec<SignalId>| {
             let mut retired = own.iter().filter_map(|price| price.index().checked_sub(self.new.len()));

@@ -1,7 +1,7 @@
 //! What the graph keeps of one signal's past, and what an edit does to that.
 
 use super::steps::Succession;
-use super::{Errors, Settlement};
+use super::{Errors, Settlement, UNLISTED};
 use crate::graph::limits::FORMULA_SIGNALS_MAX;
 use crate::{Graph, Merge, SignalId, Tracking, Value};
 use serde::{Deserialize, Serialize};
@@ -67,7 +67,8 @@ pub(super) struct Amendment {
     pub seats: Vec<Reseating>,
     pub measure: Option<Succession<Measure>>,
     pub prices: Option<Succession<Vec<SignalId>>>,
-    pub prices_hold: Timeless,
+    /// By their places, if the edit only adds to the list.
+    pub added_prices: BTreeMap<usize, Timeless>,
     pub definition: Option<Succession<PricePart>>,
     /// Its inputs that the edit removes, in the old graph, each with the end of its last listing.
     pub removed: Vec<(SignalId, u64)>,
@@ -100,6 +101,16 @@ pub(super) fn amended_params(params: [&str; 3], named: &BTreeSet<String>) -> Opt
     own.retain(|key, _| !is_set(key));
     own.extend(now.clone().into_iter().filter(|(key, _)| is_set(key)));
     Some(own)
+}
+
+/// The list with these prices from that place on. All others keep their places.
+pub(super) fn with_prices(list: &[SignalId], place: usize, prices: &[SignalId]) -> Vec<SignalId> {
+    let mut list = list.to_vec();
+    for (place, &price) in (place..).zip(prices) {
+        list.resize(list.len().max(place + 1), UNLISTED);
+        list[place] = price;
+    }
+    list
 }
 
 impl Measure {
@@ -149,7 +160,15 @@ impl Amendment {
             after.seats.extend(steps.filter(|it| it.varies() || seats.is_empty()).map(|it| (*input, it)));
         }
         splice(&mut after.measure, from_ms, &self.measure);
-        splice(&mut after.prices, if self.prices_hold.holds(settlement) { [0; 2] } else { from_ms }, &self.prices);
+        for (&place, _) in self.added_prices.iter().filter(|(_, timeless)| timeless.holds(settlement)) {
+            let price = self.prices.as_ref().and_then(|prices| prices.latest().get(place)).unwrap_or(&UNLISTED);
+            let fill = |own: &Vec<SignalId>| match own.get(place) {
+                None | Some(&UNLISTED) => with_prices(own, place, &[*price]),
+                Some(_) => own.clone(),
+            };
+            after.prices = after.prices.map(|prices| prices.map(fill));
+        }
+        splice(&mut after.prices, from_ms, &self.prices);
         splice(&mut after.definition, from_ms, &self.definition);
         let reached_ms = settlement.time_ms.max(settlement.judgement.removed_until_ms);
         for &(_, until_ms) in self.removed.iter().filter(|(was, _)| !settlement.is_unused(*was)) {

@@ -27,6 +27,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use steps::{Axis, Succession};
 
+/// Fills a place in a list of prices for the times in which only later places had one.
+pub(crate) const UNLISTED: SignalId = SignalId(u32::MAX - 1);
+
 /// What the leader learns as it puts an edit or an upgrade in force.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settlement {
@@ -108,8 +111,7 @@ pub(crate) struct Dates {
     /// By [`Era`], but for the first.
     outcomes: [OnceLock<Amended>; 3],
     may_restate_the_past: OnceLock<bool>,
-    /// Those that are not 0.
-    starts: OnceLock<BTreeMap<SignalId, i64>>,
+    starts: OnceLock<starts::Starts>,
 }
 
 struct Amended {
@@ -186,7 +188,7 @@ impl Annals {
             let is_reactor = exists(id) && !graph.is_source(*id);
             holds(measure, |_| is_reactor)
                 && holds(prices, |prices| {
-                    is_reactor && prices.iter().all(|it| it < id || (is_known(it) && !exists(it)))
+                    is_reactor && prices.iter().all(|it| it < id || *it == UNLISTED || (is_known(it) && !exists(it)))
                 })
                 && holds(definition, |part| match part {
                     PricePart::Source { .. } => graph.is_source(*id),
@@ -319,7 +321,7 @@ impl Graph {
     /// The prices that a reactor has had, if they have changed. Some may have been removed.
     pub(super) fn changed_prices(&self, id: SignalId) -> impl Iterator<Item = SignalId> {
         let prices = self.dates.annals.chronicles.get(&id).and_then(|chronicle| chronicle.prices.as_ref());
-        prices.into_iter().flat_map(Succession::values).flatten().copied()
+        prices.into_iter().flat_map(Succession::values).flatten().copied().filter(|&price| price != UNLISTED)
     }
 
     /// The sources that left a reactor's price before the upgrade. Only its own state tells which times they price.

@@ -2,7 +2,7 @@
 
 use super::chronicle::Amendment;
 use super::steps::{Steps, Succession};
-use super::{Dated, Era, Judgement, PriceForm, Settlement, Spell};
+use super::{Dated, Era, Judgement, PriceForm, Settlement, Spell, UNLISTED};
 use crate::error::excerpt;
 use crate::metering::QUARTER_HOUR_MS;
 use crate::{Feed, Graph, GraphError, SignalId, SignalState, Sort, WaveTime};
@@ -249,7 +249,7 @@ impl Graph {
         let mut signals = BTreeSet::new();
         for amendment in self.dates.annals.amendments.values() {
             signals.extend(amendment.removed.iter().map(|&(was, _)| was));
-            signals.extend(amendment.prices_hold.condition());
+            signals.extend(amendment.added_prices.values().filter_map(|timeless| timeless.condition()));
             signals.extend(amendment.seats.iter().filter_map(|reseating| reseating.timeless.condition()));
         }
         signals
@@ -425,7 +425,7 @@ impl Dated<'_> {
         need: &mut impl FnMut(u64, Needed),
     ) {
         for (begin_ms, end_ms, prices) in self.all_prices(reactor).by(self.axis).stretches() {
-            for &price in prices {
+            for &price in prices.iter().filter(|&&price| price != UNLISTED) {
                 let forms = known.entry(price).or_insert_with(|| self.forms(price)).clone();
                 for (from_ms, until_ms, form) in forms.stretches() {
                     let from_ms = from_ms.max(begin_ms).max(first_ms);

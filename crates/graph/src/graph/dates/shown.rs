@@ -43,7 +43,7 @@ impl Graph {
         for (&id, amendment) in &self.dates.annals.amendments {
             let from_ms = amendment.date(self.edited_from_ms()).or(settlement.map(|it| it.clock_ms));
             let mut groups = BTreeMap::<_, Vec<SignalId>>::new();
-            let prices = self.new_prices(id, amendment).map(|price| (price, amendment.prices_hold));
+            let prices = self.new_prices(id, amendment);
             for (input, timeless) in prices.chain(amendment.seats.iter().map(|it| (it.input, it.timeless))) {
                 let when = match (timeless, settlement) {
                     (timeless, Some(settlement)) if timeless.holds(settlement) => (Some(0), false),
@@ -63,10 +63,11 @@ impl Graph {
         dates
     }
 
-    fn new_prices(&self, id: SignalId, amendment: &Amendment) -> impl Iterator<Item = SignalId> {
+    fn new_prices(&self, id: SignalId, amendment: &Amendment) -> impl Iterator<Item = (SignalId, Timeless)> {
         let before = amendment.prices.as_ref().map(|_| self.dated_before().all_prices(id).latest().clone());
         let kept = before.filter(|before| before.len() < self.read_over_time(id).count()).unwrap_or_default();
         let prices = amendment.prices.is_some().then(|| self.read_over_time(id)).into_iter().flatten();
-        prices.filter(move |price| !kept.contains(price))
+        let new = prices.enumerate().filter(move |(_, price)| !kept.contains(price));
+        new.map(|(place, price)| (price, amendment.added_prices.get(&place).copied().unwrap_or_default()))
     }
 }

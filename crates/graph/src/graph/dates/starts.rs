@@ -2,7 +2,7 @@
 
 use crate::{ExactSum, Graph, IntSum, SignalId, Sort, Value};
 use serde::Deserialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A kind that relays amounts, as a function of its inputs. An input without a weight counts once.
 #[derive(Default, Deserialize)]
@@ -25,13 +25,54 @@ impl Line {
     }
 }
 
+/// Each has those that are not 0.
+pub(super) struct Starts {
+    own: BTreeMap<SignalId, i64>,
+    of_inputs: BTreeMap<SignalId, i64>,
+}
+
 impl Graph {
     /// The weighed sum of what its inputs show before any amount, if it is a total of ints that can have a divisor.
     pub(crate) fn start_of_inputs(&self, id: SignalId) -> i64 {
-        self.dates.starts.get_or_init(|| self.find_starts()).get(&id).copied().unwrap_or(0)
+        self.starts().of_inputs.get(&id).copied().unwrap_or(0)
     }
 
-    fn find_starts(&self) -> BTreeMap<SignalId, i64> {
+    /// Whether it is a sum of all keys to which each new key adds something that is no amount.
+    pub(crate) fn grows_with_each_key(&self, id: SignalId) -> bool {
+        self.gathers(id)
+            && self.space(id).is_none()
+            && !self.picks(id)
+            && self.starts().own.contains_key(&self.inputs(id)[0])
+    }
+
+    /// Whether it has had all amounts that its present inputs show.
+    pub(crate) fn has_always_relayed(&self, id: SignalId) -> bool {
+        let dated = self.dated();
+        self.relays_up_to(id).into_iter().all(|it| dated.is_timeless(it) && dated.removed_until_ms(it) == 0)
+    }
+
+    /// The reactor, and all that relay amounts to it.
+    fn relays_up_to(&self, id: SignalId) -> BTreeSet<SignalId> {
+        let relays = |&it: &SignalId| !self.is_source(it) && self.setup(it).kind.traits.sort == Sort::Relaying;
+        let (mut found, mut unvisited) = (BTreeSet::new(), vec![id]);
+        while let Some(id) = unvisited.pop() {
+            if found.insert(id) {
+                unvisited.extend(self.inputs(id).iter().copied().filter(relays));
+            }
+        }
+        found
+    }
+
+    /// Of a kind that gathers: whether it shows one key.
+    fn picks(&self, id: SignalId) -> bool {
+        self.setup(id).kind.traits.takes_any_type
+    }
+
+    fn starts(&self) -> &Starts {
+        self.dates.starts.get_or_init(|| self.find_starts())
+    }
+
+    fn find_starts(&self) -> Starts {
         let (mut own, mut of_inputs, mut lines) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         for id in self.ids().take(self.source_count()).filter(|&id| self.is_total(id)) {
             if let Value::Int(initial) = *self.initial(id)
@@ -44,7 +85,7 @@ impl Graph {
         self.each_reactor(|setup, inputs| {
             let (id, kind) = (ids.next().expect("each has an id"), &self.setups[setup].kind);
             let relays = kind.traits.sort == Sort::Relaying && kind.output == <i64 as crate::Data>::TYPE;
-            if relays && self.is_total(id) && !self.gathers(id) {
+            if relays && self.is_total(id) && (!self.gathers(id) || self.picks(id)) {
                 let line = lines.entry(setup).or_insert_with(|| Line::of(self, id));
                 let mut sum = line.weighed(inputs.iter().map(|input| own.get(input).copied().unwrap_or(0)));
                 let entry = |start: crate::Result<i64>| start.ok().filter(|&it| it != 0).map(|it| (id, it));
@@ -53,6 +94,6 @@ impl Graph {
                 own.extend(entry(sum.divided_by(line.divisor.unwrap_or(1))));
             }
         });
-        of_inputs
+        Starts { own, of_inputs }
     }
 }

@@ -1,8 +1,8 @@
 //! Which inputs a reactor has at which times.
 
-use super::Dated;
 use super::chronicle::{Measure, Seat};
 use super::steps::Succession;
+use super::{Dated, UNLISTED};
 use crate::{SignalId, Tracking, Value};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -75,7 +75,8 @@ impl Dated<'_> {
     /// Which signal is the `nth` that it reads over time, and from when. A removed one has an id beyond the graph's.
     pub fn prices(self, reactor: SignalId, nth: usize) -> Vec<(u64, SignalId)> {
         let present = || self.graph.read_over_time(reactor).nth(nth).expect("it reads so many");
-        self.all_prices(reactor).by(self.axis).map(|prices| prices.get(nth).copied().unwrap_or_else(present)).into_vec()
+        let listed = |prices: &Vec<SignalId>| prices.get(nth).copied().filter(|&price| price != UNLISTED);
+        self.all_prices(reactor).by(self.axis).map(|prices| listed(prices).unwrap_or_else(present)).into_vec()
     }
 
     /// All signals that it reads over time, and from when. A lookup's list may have been shorter or longer.

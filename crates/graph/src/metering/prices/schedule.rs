@@ -2,6 +2,7 @@
 
 use super::formula::{Formula, Operand};
 use super::remains::Remains;
+use crate::graph::dates::UNLISTED;
 use crate::metering::{first_difference, step_at};
 use crate::{Dated, Graph, PriceForm, SignalId};
 use std::collections::BTreeMap;
@@ -25,9 +26,6 @@ pub(super) struct Basis {
     /// Empty unless it is forgotten.
     pub remains: Remains,
 }
-
-/// Stands for the price in such a place.
-const UNLISTED: SignalId = SignalId(u32::MAX);
 
 impl Basis {
     pub fn sole(&self) -> Option<&Operand> {

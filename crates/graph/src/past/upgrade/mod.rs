@@ -3,11 +3,9 @@
 //! It goes *by difference*: a total or a period keeps its value, and from then on moves as the present rules' result does.
 
 pub(crate) mod meters;
-mod numerators;
 mod signals;
 pub(crate) mod sources;
 mod wiring;
 
-pub(crate) use numerators::numerator;
 pub(crate) use signals::converting;
 pub use wiring::FormerWiring;

@@ -217,3 +217,29 @@ fn a_late_fact_of_what_is_left_of_a_price_makes_its_keys_unknown() {
         assert!(bill.to_string().contains("unknown"), "{price} {is_keyed}: {bill}");
     }
 }
+
+#[test]
+fn each_added_plan_that_has_had_no_update_holds_for_all_times() {
+    let plans = [("flat", 10), ("used", 20), ("second", 30), ("third", 40)];
+    let plans = plans.map(|(name, price)| json!({"name": name, "initial": price}));
+    let mut rig = billing(&[&plans[..], &[keyed("price", "lookup", &["plan_of", "flat"], Json::Null)]].concat());
+    (1..4).for_each(|key| _ = rig.write("plan_of", key, key, Some(START)).write("volume", key, 1, Some(START)));
+    rig.write("used", 0, 21, Some(START)).wave(START + HOUR);
+    let edit = json!({"rewire": [{"name": "price", "add": ["used", "second", "third"]}]});
+    rig.edit(edit, None, START + 2 * HOUR).unwrap().wave(START + 2 * HOUR);
+    assert_eq!([&rig.json("bill")["2"], &rig.json("bill")["3"]], [30, 40]);
+    assert!(error(&rig, "bill", "1").contains("no price"));
+    rig.write("volume", 1, 0, Some(START)).write("volume", 1, 1, Some(START + 2 * HOUR));
+    assert_eq!(rig.wave(START + 3 * HOUR).json("bill")["1"], 21);
+}
+
+#[test]
+fn a_plan_that_is_added_for_all_times_has_its_own_number_in_all_of_them() {
+    let mut rig = plans();
+    let adding = |name, price| json!({"sources": [{"name": name, "initial": price}], "rewire": [{"name": "price", "add": [name]}]});
+    (2..4).for_each(|key| _ = rig.write("plan_of", key, key, Some(START)).write("volume", key, 1, Some(START)));
+    rig.wave(START).edit(adding("dated", 20), Some(START + HOUR), START + HOUR).unwrap().wave(START + HOUR);
+    rig.edit(adding("timeless", 30), None, START + 2 * HOUR).unwrap().wave(START + 2 * HOUR);
+    assert!(error(&rig, "bill", "2").contains("no price"));
+    assert_eq!(rig.json("bill")["3"], 30);
+}

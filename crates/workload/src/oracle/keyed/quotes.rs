@@ -4,6 +4,7 @@ use super::amounts::Walk;
 use crate::oracle::number::Number;
 use crate::oracle::revised::Scope;
 use crate::oracle::rules::definition::Rule;
+use crate::oracle::rules::edits::NO_PLAN;
 use crate::oracle::rules::time::{Moment, NEVER, Steps};
 use wavefront_graph::{SignalId, Value};
 
@@ -50,8 +51,13 @@ impl Walk<'_> {
     /// The signal and the key that a `lookup` with these inputs names.
     fn looked_up(&self, inputs: &[SignalId], key: u64, at: Moment) -> Option<(SignalId, u64)> {
         let (to, choices) = (self.mapped(inputs[0], key, at)?, &inputs[1..]);
-        let is_keyed = !self.is_removed(choices[0]) && self.scene.graph.space(choices[0]).is_some();
-        if is_keyed { Some((choices[0], to)) } else { Some((*choices.get(to as usize)?, 0)) }
+        let is_keyed =
+            choices[0] != NO_PLAN && !self.is_removed(choices[0]) && self.scene.graph.space(choices[0]).is_some();
+        if is_keyed {
+            Some((choices[0], to))
+        } else {
+            Some((*choices.get(to as usize).filter(|&&it| it != NO_PLAN)?, 0))
+        }
     }
 
     /// The price of this moment, or else its plan's next good one. `None` while there is none.

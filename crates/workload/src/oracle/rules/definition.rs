@@ -131,7 +131,7 @@ impl Definition {
     }
 
     pub fn renumber(&mut self, mut number: impl FnMut(SignalId) -> SignalId) {
-        let inputs = self.form.all_mut().flat_map(|form| &mut form.inputs);
+        let inputs = self.form.all_mut().flat_map(|form| &mut form.inputs).filter(|it| **it != super::edits::NO_PLAN);
         let prices =
             self.price.iter_mut().flat_map(Steps::all_mut).chain(self.price_parts.iter_mut().map(|it| &mut it.signal));
         inputs.chain(prices).chain(self.listings.iter_mut().map(|it| &mut it.input)).for_each(|id| *id = number(*id));

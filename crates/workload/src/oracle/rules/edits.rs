@@ -9,6 +9,8 @@ use crate::oracle::{is_float, params, standard_kind};
 use std::collections::BTreeMap;
 use wavefront_graph::{Graph, Merge, SignalId, Value};
 
+/// A number that a `lookup` has no plan for, though it has later ones.
+pub const NO_PLAN: SignalId = SignalId(u32::MAX);
 const ONCE: &[Number] = &[Number::ONE];
 
 /// When an edit was made, and the date that it was given.
@@ -44,8 +46,15 @@ impl Facts {
                 self.written[plan.index()].meters.is_empty() && self.shown[plan.index()].meters.is_empty()
             };
             let added_plans = form.inputs.strip_prefix(&before.inputs[..]).filter(|_| kind == "lookup");
-            if let Some(plans) = added_plans.filter(|plans| date.from_ms.is_none() && plans.iter().all(is_unused)) {
-                old.form.all_mut().for_each(|then| then.inputs.extend(plans));
+            if let Some(plans) = added_plans {
+                for (place, &plan) in (before.inputs.len()..).zip(plans) {
+                    if date.from_ms.is_none() && is_unused(&plan) {
+                        let vacant =
+                            old.form.all_mut().filter(|it| it.inputs.get(place).is_none_or(|&it| it == NO_PLAN));
+                        vacant.for_each(|then| *then = with_plan(then, place, plan));
+                    }
+                    old.form.amend(date.onset(), |then| with_plan(then, place, plan));
+                }
             } else if before != form {
                 old.form.amend(date.onset(), |then| patched(then, &before, &form, kind, new.is_float));
             }
@@ -83,6 +92,7 @@ impl Facts {
         }
         let start = match role {
             Role::Source(Merge::Sum) => Number::of(graph.initial(id)),
+            Role::Relays if kind == "pick" && !is_float => starts().flatten().next(),
             _ => stateless.and_then(|it| fitting(it.of(starts())?)),
         };
         let rule = match graph.is_source(id) {
@@ -156,6 +166,14 @@ impl Facts {
         parts.dedup();
         self.definitions[bill.index()].price_parts = parts;
     }
+}
+
+/// A `lookup` whose other plans keep their numbers.
+fn with_plan(then: &Form, place: usize, plan: SignalId) -> Form {
+    let mut form = then.clone();
+    form.inputs.resize(form.inputs.len().max(place + 1), NO_PLAN);
+    form.inputs[place] = plan;
+    form
 }
 
 /// What held `then`, with the params and inputs in which `after` differs from `before`.
