@@ -302,3 +302,21 @@ fn parse_params<P: DeserializeOwned + 'static>(json: &serde_json::Value) -> Resu
         _ => Err(Error::new(format!("bad params: {error}"))),
     })
 }
+
+/// Of the forms' complaints about these params, that of the form which has read furthest. It is the one that was meant.
+pub(crate) fn nearest_miss(errors: Vec<Error>, params: &str) -> Option<Error> {
+    /// In the order in which they are finished.
+    fn list_paths(json: &serde_json::Value, path: String, paths: &mut Vec<String>) {
+        let dot = if path.is_empty() { "" } else { "." };
+        let fields = json.as_object().into_iter().flatten().map(|(name, it)| (it, format!("{path}{dot}{name}")));
+        let items = json.as_array().into_iter().flatten().enumerate().map(|(nth, it)| (it, format!("{path}[{nth}]")));
+        fields.chain(items).for_each(|(part, path)| list_paths(part, path, paths));
+        paths.push(format!("bad params: {path}: "));
+    }
+    let mut paths = Vec::new();
+    list_paths(&serde_json::from_str(params).unwrap_or_default(), String::new(), &mut paths);
+    errors.into_iter().rev().max_by_key(|error| {
+        let cause = error.to_string();
+        (paths.iter().position(|path| cause.starts_with(path)).unwrap_or(usize::MAX), !cause.contains("unknown field"))
+    })
+}

@@ -2,6 +2,8 @@
 
 use crate::scanning::{self, Scan};
 use crate::selecting::{self, Patterns};
+use crate::serving::aside_if;
+use crate::sieve::Sieve;
 use crate::{Handle, SharedFrame};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
@@ -26,6 +28,22 @@ pub type Parts = BoxStream<'static, Result<Part, Refusal>>;
 pub enum Read {
     Whole(Arc<SharedFrame>),
     InParts(Parts),
+}
+
+impl Read {
+    pub async fn through(self, sieve: Option<Sieve>) -> Self {
+        match (self, sieve) {
+            (read, None) => read,
+            (Self::Whole(frame), Some(sieve)) => Self::Whole(sieve.sift_shared(frame).await),
+            (Self::InParts(parts), Some(sieve)) => {
+                let sift = move |part: Part| {
+                    let sieve = sieve.clone();
+                    aside_if(true, move || Ok(Part { frame: sieve.sift(&part.frame), ..part }))
+                };
+                Self::InParts(parts.and_then(sift).boxed())
+            }
+        }
+    }
 }
 
 pub fn is_large(frame: &Frame) -> bool {

@@ -6,6 +6,8 @@ use crate::budget::Budget;
 use crate::handle::{Handle, halted};
 use crate::readers::{BACKED_UP_BYTES, Buffer, Item, Recipient, Ticket};
 use crate::selecting::{Patterns, judge_sink, select_or_doubt};
+use crate::sieve::Sieve;
+use futures_util::future::BoxFuture;
 use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -107,7 +109,31 @@ impl Drop for Subscription {
     }
 }
 
+/// A subscription whose frames pass a sieve, if it has one.
+pub struct Sifted {
+    subscription: Subscription,
+    sieve: Option<Sieve>,
+    sifting: Option<BoxFuture<'static, Arc<SharedFrame>>>,
+}
+
+impl Sifted {
+    /// As [`Subscription::next`].
+    pub async fn next(&mut self) -> Result<Arc<SharedFrame>, Refusal> {
+        let Some(sieve) = self.sieve.clone() else { return self.subscription.next().await };
+        let frame = match &mut self.sifting {
+            Some(sifting) => sifting.await,
+            none => none.insert(Box::pin(sieve.sift_shared(self.subscription.next().await?))).await,
+        };
+        self.sifting = None;
+        Ok(frame)
+    }
+}
+
 impl Subscription {
+    pub(crate) fn through(self, sieve: Option<Sieve>) -> Sifted {
+        Sifted { subscription: self, sieve: sieve.map(Sieve::for_a_stream), sifting: None }
+    }
+
     /// The next frame, or the refusal that ends the stream. Dropping this future loses nothing.
     pub async fn next(&mut self) -> Result<Arc<SharedFrame>, Refusal> {
         if self.items.is_empty() && std::mem::take(&mut self.has_written) {

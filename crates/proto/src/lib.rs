@@ -25,6 +25,18 @@ pub const ARRIVALS_KEY: &str = "wavefront-arrivals";
 pub const ERROR_KEY: &str = "wavefront-error";
 pub const OLDEST_KEY: &str = "wavefront-oldest";
 
+impl std::str::FromStr for Only {
+    type Err = String;
+
+    fn from_str(word: &str) -> Result<Self, String> {
+        match word {
+            "true" => Ok(Self::True),
+            "error" => Ok(Self::Error),
+            _ => Err("only must be true, error, or both with a comma between".into()),
+        }
+    }
+}
+
 impl From<&graph::Value> for Value {
     fn from(value: &graph::Value) -> Self {
         let kind = match value {

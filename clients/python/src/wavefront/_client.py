@@ -11,7 +11,7 @@ from ._cluster import STATUS, Cluster
 from ._errors import Invalid
 from ._sink import Sink, sink_path
 from ._transport import Request, Transport, get
-from ._values import Frame, Rows
+from ._values import Frame, Only, Rows
 from ._writer import Writer
 
 
@@ -77,24 +77,30 @@ class Client:
         name: str | None = None,
         every_wave: bool = False,
         keys: Iterable[int] = (),
+        only: Only | None = None,
     ) -> Sink:
         """A sink for the signals that match. It subscribes when its first frame is asked for.
 
         It starts with a snapshot, unless it goes on `after` a wave, or has a `name` under which a position was
         committed. With `every_wave`, it also delivers the waves in which none of the signals changed. With `keys`,
-        it follows only those of keyed signals.
+        it follows only those of keyed signals. With `only`, it follows the keys and signals that have such a value.
         """
-        return Sink(self._cluster, _joined(patterns), after, name, every_wave, _listed(keys))
+        return Sink(self._cluster, _joined(patterns), after, name, every_wave, {"keys": _listed(keys), "only": only})
 
     def read(
-        self, *patterns: str, wave: int | None = None, at_ms: int | None = None, keys: Iterable[int] = ()
+        self,
+        *patterns: str,
+        wave: int | None = None,
+        at_ms: int | None = None,
+        keys: Iterable[int] = (),
+        only: Only | None = None,
     ) -> Frame:
         """A snapshot that is no older than any wave acknowledged or emitted before this call.
 
         With `wave` it is of that past wave, and with `at_ms` of the last wave that is not after that Unix time.
-        With `keys`, it has only those of keyed signals.
+        With `keys`, it has only those of keyed signals. With `only`, it has the keys and signals with such a value.
         """
-        request = get("/v1/read", signals=_joined(patterns), wave=wave, at=at_ms, keys=_listed(keys))
+        request = get("/v1/read", signals=_joined(patterns), wave=wave, at=at_ms, keys=_listed(keys), only=only)
         return Frame.from_json(self._cluster.call(request))
 
     def series(

@@ -25,11 +25,17 @@ class Sink:
     """Frames whose waves rise strictly, with none left out, whatever nodes fail meanwhile. One thread may read it."""
 
     def __init__(
-        self, cluster: Cluster, signals: str, after: int | None, name: str | None, every_wave: bool, keys: str | None
+        self,
+        cluster: Cluster,
+        signals: str,
+        after: int | None,
+        name: str | None,
+        every_wave: bool,
+        filters: dict[str, str | None],
     ) -> None:
         self._cluster = cluster
         self._signals = signals
-        self._keys = keys
+        self._filters = filters
         self._position = after
         self._name = name
         self._every_wave = every_wave
@@ -97,7 +103,7 @@ class Sink:
     def _subscribe(self, node: str, patience_s: float) -> Frame | None:
         # Empty frames are signs of life, and keep the position from ageing out of the history.
         request = get(
-            "/v1/subscribe", signals=self._signals, keys=self._keys, after=self._position, sink=self._name, empty="true"
+            "/v1/subscribe", signals=self._signals, after=self._position, sink=self._name, empty="true", **self._filters
         )
         self._streams.add(node, partial(self._cluster.transport.open, node, request, PATIENCE_S_MAX))
         self._node, frame = self._streams.read(patience_s)

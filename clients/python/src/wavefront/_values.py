@@ -3,11 +3,12 @@
 import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any, Protocol, Self, TypeAlias, TypeVar, runtime_checkable
+from typing import Any, Literal, Protocol, Self, TypeAlias, TypeVar, runtime_checkable
 
 from ._errors import NoValue
 
 Json: TypeAlias = "int | float | bool | str | Sequence[Json] | Mapping[str, Json] | None"
+Only: TypeAlias = Literal["true", "error", "true,error"]
 T = TypeVar("T")
 _TOO_MANY_KEYS = re.compile(r"it has \d+ keys, and a snapshot holds \d+: name some")
 
@@ -139,6 +140,12 @@ class Statement:
     end_ms: int
     amount: "Json | SignalError"
     revision: int
+    difference: int | float | None = None
+    """Only an `invoice` has this and the next two. It is the amount less that of the revision before."""
+    complete: bool | None = None
+    """Whether the meter has reported up to the period's end."""
+    lines: Mapping[str, Mapping[str, int | float]] | None = None
+    """The `quantity` and the `amount` of each line, by its name."""
 
 
 Row: TypeAlias = "tuple[int, Json | SignalError] | Statement"
@@ -164,7 +171,8 @@ class Rows:
 
 def _row(row: list[Any] | dict[str, Any]) -> Row:
     if isinstance(row, dict):
-        return Statement(row["start_ms"], row["end_ms"], _value(row["amount"]), row["revision"])
+        details = row.get("difference"), row.get("complete"), row.get("lines")
+        return Statement(row["start_ms"], row["end_ms"], _value(row["amount"]), row["revision"], *details)
     return row[0], _value(row[1])
 
 

@@ -37,6 +37,7 @@ pub struct Client {
     pump: Pump,
     sinks_made: Arc<AtomicU64>,
     pub(super) keys: Vec<u64>,
+    pub(super) only: Vec<i32>,
 }
 
 impl Client {
@@ -63,7 +64,7 @@ impl Client {
     }
 
     fn of(cluster: Arc<Cluster>) -> Self {
-        Self { pump: Pump::start(cluster.clone()), cluster, sinks_made: Arc::default(), keys: vec![] }
+        Self { pump: Pump::start(cluster.clone()), cluster, sinks_made: Arc::default(), keys: vec![], only: vec![] }
     }
 
     /// Drawn when the cluster was founded or restored. Keep it with a sink's position or a writer's `seq`.
@@ -116,9 +117,21 @@ impl Client {
         Self { keys: keys.into_iter().collect(), ..self.clone() }
     }
 
+    /// A clone whose reads and sinks get only the keys and the plain signals with such a value, or all with none.
+    #[must_use]
+    pub fn with_only(&self, only: impl IntoIterator<Item = super::Only>) -> Self {
+        Self { only: only.into_iter().map(i32::from).collect(), ..self.clone() }
+    }
+
     /// A sink for the signals that match. It subscribes when its first frame is asked for.
     pub fn sink(&self, patterns: impl IntoIterator<Item: Into<String>>) -> Sink {
-        Sink::new(self.cluster.clone(), self.sinks_made.fetch_add(1, Relaxed), strings(patterns), self.keys.clone())
+        Sink::new(
+            self.cluster.clone(),
+            self.sinks_made.fetch_add(1, Relaxed),
+            strings(patterns),
+            self.keys.clone(),
+            self.only.clone(),
+        )
     }
 
     /// Forgets a named sink's position, and lets go of the history that was kept for it.
@@ -161,7 +174,7 @@ impl Client {
     }
 
     async fn snapshot(&self, request: ReadRequest) -> Result<Frame, Error> {
-        let request = &ReadRequest { keys: self.keys.clone(), takes_parts: true, ..request };
+        let request = &ReadRequest { keys: self.keys.clone(), only: self.only.clone(), takes_parts: true, ..request };
         let response = self.cluster.call(|mut stub: Stub| async move { stub.read(request.clone()).await }).await?;
         let response = match response.more {
             true => self.cluster.call_large(|stub| super::parts::read_whole(stub, request.clone())).await?,

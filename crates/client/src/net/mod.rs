@@ -31,4 +31,5 @@ pub use pool::{Retries, WriterId, WriterPool};
 pub use series::{Rows, SeriesRead};
 pub use sink::Sink;
 pub use wavefront_graph::SeriesRow;
+pub use wavefront_proto::Only;
 pub use writer::{Pending, Writer};

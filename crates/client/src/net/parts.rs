@@ -51,7 +51,12 @@ pub struct Parts {
 impl Client {
     /// Like [`read`](Self::read), for more keys than should be held in memory at once.
     pub async fn read_in_parts(&self, patterns: impl IntoIterator<Item: Into<String>>) -> Result<Parts, Error> {
-        let request = &ReadRequest { patterns: strings(patterns), keys: self.keys.clone(), ..ReadRequest::default() };
+        let request = &ReadRequest {
+            patterns: strings(patterns),
+            keys: self.keys.clone(),
+            only: self.only.clone(),
+            ..ReadRequest::default()
+        };
         let call = |mut stub: Stub| Messages::begin(async move { stub.read_in_parts(request.clone()).await });
         let mut messages = self.cluster.call_large(call).await?;
         let names = Names::new(messages.first.as_mut().and_then(|first| first.signals.take()).unwrap_or_default());

@@ -70,9 +70,15 @@ async fn next_event(open: Option<&mut Open>) -> Event {
 }
 
 impl Sink {
-    pub(super) fn new(cluster: Arc<Cluster>, key: u64, patterns: Vec<String>, keys: Vec<u64>) -> Self {
-        let request =
-            SubscribeRequest { patterns, keys, takes_parts: true, takes_holds: true, ..SubscribeRequest::default() };
+    pub(super) fn new(cluster: Arc<Cluster>, key: u64, patterns: Vec<String>, keys: Vec<u64>, only: Vec<i32>) -> Self {
+        let request = SubscribeRequest {
+            patterns,
+            keys,
+            only,
+            takes_parts: true,
+            takes_holds: true,
+            ..SubscribeRequest::default()
+        };
         let (names, stream, former, packed) = Default::default();
         Self { cluster, key, logic: SinkLogic::new(key, None), request, names, stream, former, packed }
     }

@@ -205,7 +205,7 @@ impl<'a> Assembly<'a> {
 
     /// If no form fits, the complaint is about params where the types of some form fit, and else about types.
     fn choose_form(&mut self, name: &str, kind: &str, params: &str, inputs: &[SignalId]) -> Result<u32> {
-        let (mut bad_params, mut bad_types) = (None, None);
+        let (mut bad_params, mut bad_types) = (Vec::new(), None);
         for form in self.kinds.forms(kind)? {
             if let Err(error) = self.check_types(form, inputs) {
                 bad_types = Some(error);
@@ -216,10 +216,10 @@ impl<'a> Assembly<'a> {
             }
             match self.tune(form, params) {
                 Ok(setup) => return self.setups[setup as usize].recipe.check(inputs.len()).map(|()| setup),
-                Err(error) => _ = bad_params.get_or_insert(error),
+                Err(error) => bad_params.push(error),
             }
         }
-        Err(bad_params.or(bad_types).expect("a kind has at least one form"))
+        Err(crate::kinds::nearest_miss(bad_params, params).or(bad_types).expect("a kind has at least one form"))
     }
 
     fn check_types(&self, form: &Kind, inputs: &[SignalId]) -> Result<()> {

@@ -63,6 +63,20 @@ impl KeyDelta {
         Self::of_entries(sort == WHOLE, wanted.map(|entry| entry.bytes)).if_news()
     }
 
+    /// What a reader gets who follows only some values. `sift` learns of each key whether it is true and whether it is
+    /// an error. It answers whether the key stays or is removed, or `None` to leave it out.
+    pub fn sifted(&self, mut sift: impl FnMut(u64, [bool; 2]) -> Option<bool>) -> Option<Self> {
+        let mut writer = DeltaWriter::new(self.is_whole());
+        for Entry { key, value, bytes } in Entries(self.entries()) {
+            match sift(key, [matches!(value, Some(Shown::Bool(true))), matches!(value, Some(Shown::Error(_)))]) {
+                Some(true) => writer.0.extend_from_slice(bytes),
+                Some(false) => writer.push(key, None),
+                None => {}
+            }
+        }
+        writer.finish().if_news()
+    }
+
     fn if_news(self) -> Option<Self> {
         (self.is_whole() || !self.is_empty()).then_some(self)
     }

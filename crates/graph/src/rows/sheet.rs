@@ -31,6 +31,8 @@ pub struct SeriesRow {
     pub value: Value,
     /// The period's end, and the revision.
     pub statement: Option<(u64, u64)>,
+    /// The further fields of an `invoice`'s statement, as a JSON object.
+    pub details: Option<Arc<str>>,
 }
 
 impl SeriesRow {
@@ -40,10 +42,20 @@ impl SeriesRow {
         #[serde(untagged)]
         enum Json<V> {
             Pair(u64, V),
-            Statement { start_ms: u64, end_ms: u64, amount: V, revision: u64 },
+            Statement {
+                start_ms: u64,
+                end_ms: u64,
+                amount: V,
+                revision: u64,
+                #[serde(flatten)]
+                details: Option<serde_json::Map<String, serde_json::Value>>,
+            },
         }
+        let details = self.details.as_deref().and_then(|text| serde_json::from_str(text).ok());
         match (self.at_ms, self.value.as_json(), self.statement) {
-            (start_ms, amount, Some((end_ms, revision))) => Json::Statement { start_ms, end_ms, amount, revision },
+            (start_ms, amount, Some((end_ms, revision))) => {
+                Json::Statement { start_ms, end_ms, amount, revision, details }
+            }
             (at_ms, value, None) => Json::Pair(at_ms, value),
         }
     }
@@ -186,7 +198,8 @@ impl<'a> Sheet<'a> {
         let is_unknown = |error: Error| error.is_unknown() && error.dated_by() != Some(name);
         let unknown = shown.filter(|shown| shown.is_error() && i64::from_value(shown).is_err_and(is_unknown));
         for row in rows {
-            self.push(key, SeriesRow { value: unknown.cloned().unwrap_or(row.value), ..row });
+            let details = row.details.filter(|_| unknown.is_none());
+            self.push(key, SeriesRow { value: unknown.cloned().unwrap_or(row.value), details, ..row });
         }
     }
 
@@ -234,7 +247,7 @@ impl<'a> Sheet<'a> {
 }
 
 fn reading(Sample { time_ms, value, .. }: Sample) -> SeriesRow {
-    SeriesRow { at_ms: time_ms, value, statement: None }
+    SeriesRow { at_ms: time_ms, value, statement: None, details: None }
 }
 
 /// Adds up the shares that the parts of a gathering kind's input have in the rows of a [scattered](SeriesQuery::is_scattered) query.

@@ -121,7 +121,7 @@ impl<N: Number> Steps<N> {
         let mut rows: Vec<(u64, Value)> = known.map(|(start_ms, sum)| (start_ms, value(sum))).collect();
         rows.extend(errors);
         rows.sort_by_key(|&(start_ms, _)| start_ms);
-        rows.into_iter().map(|(at_ms, value)| SeriesRow { at_ms, value, statement: None }).collect()
+        rows.into_iter().map(|(at_ms, value)| SeriesRow { at_ms, value, statement: None, details: None }).collect()
     }
 }
 

@@ -159,6 +159,8 @@ pub enum Day {
     Fri,
     Sat,
     Sun,
+    /// One of the `holidays`, which is then none of the others.
+    Holiday,
 }
 
 /// A time on the wall clock, from `00:00` to `24:00`.

@@ -8,8 +8,10 @@ mod combine;
 mod digest;
 mod energy;
 pub(crate) mod fresh;
+mod holidays;
 mod keyed;
 mod known;
+mod latch;
 pub(crate) mod metered;
 pub(crate) mod peak;
 pub(crate) mod recency;
@@ -23,9 +25,11 @@ use crate::Kinds;
 pub use calendar::{Day, DayOfMonth, Period, TimeOfDay, Zone};
 pub use combine::{Extreme, Linear, LinearParams, Max, Min, Sum};
 pub use digest::{Digest, DigestParams};
+pub use holidays::{Holiday, Times};
 pub use keyed::{GroupSum, Lookup, NO_GROUP, Pick, PickParams, Ranking, SumOfKeys, TOP_MAX, Top, TopParams};
 pub use known::{CountKnown, SumKnown};
-pub use tariff::{Rate, Tariff, TariffParams};
+pub use latch::Latch;
+pub use tariff::{HolidayTariff, Rate, Rates, Tariff, TariffParams};
 pub use threshold::{Limits, LowerLimit, Threshold, ThresholdParams};
 
 pub use energy::{Energy, EnergyParams, LenientEnergy};
@@ -72,6 +76,7 @@ fn with_levels(kinds: Kinds) -> Kinds {
         "sum_known" => SumKnown
     )
     .kind::<Digest>("digest")
+    .kind::<Latch>("latch")
     .kind::<CountKnown>("count_known")
     .overload::<Threshold<i64, LowerLimit<i64>>>("threshold")
     .overload::<Threshold<f64, LowerLimit<f64>>>("threshold")
@@ -99,6 +104,8 @@ fn with_billing(kinds: Kinds) -> Kinds {
     with_both_forms!(kinds, "bill" => Bill, "tariff" => Tariff, "close" => Close, "so_far" => SoFar)
         .overload::<Bill<i64, FallbackPrice<i64>>>("bill")
         .overload::<Bill<f64, FallbackPrice<f64>>>("bill")
+        .overload::<Tariff<i64, HolidayTariff<i64>>>("tariff")
+        .overload::<Tariff<f64, HolidayTariff<f64>>>("tariff")
         .overload::<Close<i64, SettlingParams>>("close")
         .overload::<Close<f64, SettlingParams>>("close")
 }

@@ -255,7 +255,7 @@ where
         let row = |(end_ms, Stated { start_ms, amount, revision })| {
             let amount = self.follower.amount_of(start_ms..end_ms, &amount).and_then(Data::into_value);
             let value = amount.unwrap_or_else(|error| error.into_value(name));
-            SeriesRow { at_ms: start_ms, value, statement: Some((end_ms, revision)) }
+            SeriesRow { at_ms: start_ms, value, statement: Some((end_ms, revision)), details: None }
         };
         stated.map(row).collect()
     }

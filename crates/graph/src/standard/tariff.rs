@@ -1,15 +1,16 @@
 //! A price that follows the local calendar.
 
 use super::calendar::{Day, TimeOfDay, Zone};
-use crate::{Error, Number, Reactor, Result, Wave};
-use jiff::civil::DateTime;
+use super::holidays::{Holiday, TimesView};
+use crate::{Number, Reactor, Result, Wave};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
 
 /// `tariff`: the price of the first rate that holds at the wave's local time. It has no inputs.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(bound = "")]
-pub struct Tariff<N: Number = i64>(PhantomData<N>);
+pub struct Tariff<N: Number = i64, P = TariffParams<N>>(PhantomData<(N, P)>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, bound = "N: Number")]
@@ -38,39 +39,68 @@ pub struct Rate<N = i64> {
     pub to: TimeOfDay,
 }
 
-impl<N> Rate<N> {
-    fn holds_at(&self, local: DateTime) -> bool {
-        let (time, weekday) = (TimeOfDay::of(local), local.weekday().to_monday_zero_offset());
-        let (has_begun, has_ended) = (self.from <= time, self.to <= time);
-        (if self.from < self.to { has_begun && !has_ended } else { has_begun || !has_ended })
-            && (self.days.is_empty() || self.days.iter().any(|&day| day as i8 == weekday))
-            && (self.months.is_empty() || self.months.contains(&(local.month() as u8)))
+/// For a [`Tariff`] with holidays.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, bound = "N: Number")]
+pub struct HolidayTariff<N = i64> {
+    pub zone: Zone,
+    pub price: N,
+    #[serde(default)]
+    pub rates: Vec<Rate<N>>,
+    pub holidays: Vec<Holiday>,
+}
+
+/// The params of a [`Tariff`]: [`TariffParams`] or a [`HolidayTariff`].
+pub trait Rates<N>: DeserializeOwned + Send + Sync + 'static {
+    fn parts(&self) -> (&Zone, N, &[Rate<N>], &[Holiday]);
+}
+
+impl<N: Number> Rates<N> for TariffParams<N> {
+    fn parts(&self) -> (&Zone, N, &[Rate<N>], &[Holiday]) {
+        (&self.zone, self.price, &self.rates, &[])
     }
 }
 
-impl<N: Number> Reactor for Tariff<N> {
+impl<N: Number> Rates<N> for HolidayTariff<N> {
+    fn parts(&self) -> (&Zone, N, &[Rate<N>], &[Holiday]) {
+        (&self.zone, self.price, &self.rates, &self.holidays)
+    }
+}
+
+impl<N> Rate<N> {
+    fn times(&self) -> TimesView<'_> {
+        TimesView { months: &self.months, days: &self.days, from: self.from, to: self.to }
+    }
+}
+
+impl<N: Number, P> Default for Tariff<N, P> {
+    fn default() -> Self {
+        Self(PhantomData)
+    }
+}
+
+impl<N: Number, P: Rates<N>> Reactor for Tariff<N, P> {
     type Inputs = ();
     type Output = N;
-    type Params = TariffParams<N>;
+    type Params = P;
 
-    fn react(&mut self, (): (), wave: &mut Wave<Self::Params>) -> Result<N> {
-        let TariffParams { zone, price, rates } = wave.params();
+    fn react(&mut self, (): (), wave: &mut Wave<P>) -> Result<N> {
+        let (zone, price, rates, holidays) = wave.params().parts();
         if wave.is_start() {
             wave.wake_at_clock(0);
-            return Ok(*price);
+            return Ok(price);
         }
         let local = zone.local_time(wave.clock_ms())?;
         let bounds = rates.iter().flat_map(|rate| [rate.from, rate.to]).filter(|&bound| bound > TimeOfDay::of(local));
         if !rates.is_empty() {
             wave.wake_at_clock(zone.no_later_than(bounds.min().unwrap_or(TimeOfDay::END), wave.clock_ms())?);
         }
-        Ok(rates.iter().find(|rate| rate.holds_at(local)).map_or(*price, |rate| rate.price))
+        let day = Day::of(local.date(), holidays);
+        Ok(rates.iter().find(|rate| rate.times().hold_at(local, day)).map_or(price, |rate| rate.price))
     }
 
-    fn check(params: &Self::Params, _: usize) -> Result<()> {
-        match params.rates.iter().flat_map(|rate| &rate.months).find(|month| !(1..=12).contains(*month)) {
-            Some(month) => Err(Error::new(format!("months run from 1 to 12, so {month} is none"))),
-            None => Ok(()),
-        }
+    fn check(params: &P, _: usize) -> Result<()> {
+        let (.., rates, holidays) = params.parts();
+        rates.iter().try_for_each(|rate| rate.times().check(holidays))
     }
 }

@@ -6,7 +6,9 @@ use crate::parts::{self, Part, Parts, Read};
 use crate::past::{self, Time, WaveOrTime};
 use crate::selecting::Patterns;
 use crate::serving::{FEW_SIGNALS_MAX, aside_if};
-use crate::{Handle, Subscription, selecting};
+use crate::sieve::Sieve;
+use crate::subscription::Sifted;
+use crate::{Handle, selecting};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use prost::Message;
@@ -48,13 +50,15 @@ pub async fn read(
     patterns: Patterns,
     request: proto::ReadRequest,
 ) -> Result<Response<proto::ReadResponse>, Refusal> {
-    let proto::ReadRequest { wave, numbers, known_graph, at_ms, keys, takes_parts, .. } = request;
+    let proto::ReadRequest { wave, numbers, known_graph, at_ms, keys, takes_parts, only, .. } = request;
+    let sieve = Sieve::of_numbers(&only)?;
     let wave = past::wave(handle, WaveOrTime::either(wave, at_ms.map(Time))?).await?;
     if takes_parts && numbers.is_none() && parts::to_scan(handle, &patterns, &keys, wave).await?.is_some() {
         return Ok(Response::new(proto::ReadResponse { more: true, ..Default::default() }));
     }
     let numbers = numbers.map(|numbers| SignalId(numbers.first)..SignalId(numbers.first.saturating_add(numbers.count)));
     let (selection, frame) = selecting::read(handle, patterns, keys, wave, numbers).await?;
+    let frame = if let Some(sieve) = sieve { sieve.sift_shared(frame).await } else { frame };
     let is_known = known_graph == Some(selection.program.graph_id());
     let signals = if is_known { None } else { Some(describe(&selection).await) };
     let is_long = frame.is_long() || encoding::are_many(signals.as_ref());
@@ -65,7 +69,7 @@ pub async fn read(
 pub async fn read_in_parts(
     handle: &Handle,
     patterns: Patterns,
-    proto::ReadRequest { wave, numbers, known_graph, at_ms, keys, .. }: proto::ReadRequest,
+    proto::ReadRequest { wave, numbers, known_graph, at_ms, keys, only, .. }: proto::ReadRequest,
 ) -> Result<BoxStream<'static, Result<proto::ReadResponse, Status>>, Refusal> {
     if numbers.is_some() {
         return Err(Refusal::Invalid("only `Read` takes `numbers`".into()));
@@ -74,7 +78,7 @@ pub async fn read_in_parts(
     let (selection, read) = parts::read(handle, patterns, keys, wave).await?;
     let is_known = known_graph == Some(selection.program.graph_id());
     let mut signals = if is_known { None } else { Some(describe(&selection).await) };
-    let parts = match read {
+    let parts = match read.through(Sieve::of_numbers(&only)?).await {
         Read::Whole(frame) => parts::split(frame),
         Read::InParts(parts) => parts,
     };
@@ -128,11 +132,12 @@ async fn open(
     handle: Handle,
     patterns: Patterns,
     start: Start,
-    SubscribeRequest { every_wave, known_graph, keys, takes_parts, .. }: SubscribeRequest,
+    SubscribeRequest { every_wave, known_graph, keys, takes_parts, only, .. }: SubscribeRequest,
 ) -> Result<impl Stream<Item = Result<SubscribeResponse, Refusal>>, Refusal> {
     let quiet_ms = if handle.sinks.load(Relaxed) < CROWD { QUIET_MS_MAX.0 } else { QUIET_MS_MAX.1 };
     let (subscription, selection) =
         handle.subscribe(patterns, keys, start, if every_wave { 0 } else { quiet_ms }).await?;
+    let subscription = subscription.through(Sieve::of_numbers(&only)?);
     let is_known = known_graph == Some(selection.program.graph_id());
     let signals = if is_known { None } else { Some(describe(&selection).await) };
     let frames = stream::try_unfold(
@@ -145,7 +150,7 @@ async fn open(
 
 struct Feed {
     handle: Handle,
-    subscription: Subscription,
+    subscription: Sifted,
     /// In the graph whose numbers the client knows.
     selection: Selection,
     takes_parts: bool,

@@ -6,6 +6,7 @@ use crate::parts::{self, Part, Read};
 use crate::past::{self, Time, WaveOrTime};
 use crate::selecting::Patterns;
 use crate::serving::aside_if;
+use crate::sieve::Sieve;
 use crate::{Handle, SharedFrame};
 use axum::Extension;
 use axum::body::Body;
@@ -33,6 +34,7 @@ const KEEP_ALIVE: Bytes = Bytes::from_static(b":\n\n");
 pub struct ReadQuery {
     signals: String,
     keys: Option<String>,
+    only: Option<String>,
     wave: Option<Wave>,
     at: Option<Time>,
 }
@@ -42,6 +44,7 @@ pub struct ReadQuery {
 pub struct SubscribeQuery {
     signals: String,
     keys: Option<String>,
+    only: Option<String>,
     after: Option<Wave>,
     #[serde(default)]
     empty: bool,
@@ -55,11 +58,12 @@ pub async fn read(
     Extension(caller): Extension<Caller>,
     query: Result<Query<ReadQuery>, QueryRejection>,
 ) -> ApiResult {
-    let Query(ReadQuery { signals, keys, wave, at }) = query?;
-    let patterns = Patterns::split(&signals)?;
+    let Query(ReadQuery { signals, keys, only, wave, at }) = query?;
+    let (patterns, sieve) = (Patterns::split(&signals)?, parse_only(only)?);
     caller.check_read(patterns.iter())?;
     let wave = past::wave(&handle, WaveOrTime::either(wave, at)?).await?;
-    let frame = match parts::read(&handle.on_behalf_of(&caller), patterns, parse_keys(keys)?, wave).await?.1 {
+    let (_, read) = parts::read(&handle.on_behalf_of(&caller), patterns, parse_keys(keys)?, wave).await?;
+    let frame = match read.through(sieve).await {
         Read::Whole(frame) => frame,
         Read::InParts(parts) => return Ok(streamed_json_response(frame_json::joined(parts, "", ""))),
     };
@@ -75,13 +79,13 @@ pub async fn subscribe(
     headers: HeaderMap,
     query: Result<Query<SubscribeQuery>, QueryRejection>,
 ) -> ApiResult {
-    let Query(SubscribeQuery { signals, keys, after, empty, parts, sink }) = query?;
+    let Query(SubscribeQuery { signals, keys, only, after, empty, parts, sink }) = query?;
     let start = crate::subscription::start(&caller, sink, last_event_id(&headers)?.or(after))?;
-    let patterns = Patterns::split(&signals)?;
+    let (patterns, sieve) = (Patterns::split(&signals)?, parse_only(only)?);
     caller.check_read(patterns.iter())?;
     let quiet_ms = if empty { 0 } else { QUIET_MS_MAX };
-    let (mut subscription, _) =
-        handle.on_behalf_of(&caller).subscribe(patterns, parse_keys(keys)?, start, quiet_ms).await?;
+    let mut subscription =
+        handle.on_behalf_of(&caller).subscribe(patterns, parse_keys(keys)?, start, quiet_ms).await?.0.through(sieve);
     let first = tokio::time::timeout(FIRST_FRAME_PATIENCE, subscription.next()).await.ok().transpose()?;
 
     let is_event_source = event_source::is_asking(&headers);
@@ -112,6 +116,11 @@ fn last_event_id(headers: &HeaderMap) -> Result<Option<Wave>, ApiError> {
 fn parse_keys(keys: Option<String>) -> Result<Vec<u64>, ApiError> {
     let malformed = |_| ApiError::malformed("keys must be whole numbers from 0 on, separated by commas");
     keys.iter().flat_map(|keys| keys.split(',')).map(|key| key.parse().map_err(malformed)).collect()
+}
+
+fn parse_only(only: Option<String>) -> Result<Option<Sieve>, ApiError> {
+    let sorts: Result<Vec<_>, String> = only.iter().flat_map(|only| only.split(',')).map(str::parse).collect();
+    Ok(Sieve::of(&sorts.map_err(ApiError::malformed)?))
 }
 
 async fn event(frame: Arc<SharedFrame>) -> Bytes {

@@ -4,7 +4,7 @@ use super::print::{self, FrameFormat};
 use super::target::Target;
 use anyhow::{Result, bail};
 use std::process::ExitCode;
-use wavefront_client::{Client, Error};
+use wavefront_client::{Client, Error, Only};
 use wavefront_node::Time;
 
 #[derive(clap::Args)]
@@ -21,15 +21,18 @@ pub struct Args {
     /// Of keyed signals, read only these keys
     #[arg(long, value_delimiter = ',')]
     keys: Vec<u64>,
+    /// Read only the keys and the plain signals that are true, as an alarm that is on, or an error
+    #[arg(long, value_delimiter = ',', value_name = "true,error")]
+    only: Vec<Only>,
     #[command(flatten)]
     format: FrameFormat,
     #[command(flatten)]
     target: Target,
 }
 
-pub fn run(Args { patterns, wave, at, keys, format, target }: Args) -> Result<ExitCode> {
+pub fn run(Args { patterns, wave, at, keys, only, format, target }: Args) -> Result<ExitCode> {
     target.with_client(async |client: Client| {
-        let client = client.with_keys(keys);
+        let client = client.with_keys(keys).with_only(only);
         let frame = match (wave, at) {
             (Some(wave), _) => client.read_at(patterns, wave).await?,
             (_, Some(Time(time_ms))) => match client.read_at_time(patterns, time_ms).await {

@@ -74,7 +74,7 @@ fn print_csv(out: &mut impl Write, has_header: bool, key: Option<u64>, rows: &[S
         let names = if has_statements { &["start", "end", "amount", "revision"][..] } else { &["time", "value"] };
         table.write_record(key.map(|_| "key").iter().chain(names))?;
     }
-    for SeriesRow { at_ms, value, statement } in rows {
+    for SeriesRow { at_ms, value, statement, .. } in rows {
         let (end, revision) = statement.map(|(end_ms, revision)| (time(end_ms), revision.to_string())).unzip();
         let fields = [key.map(|key| key.to_string()), Some(time(*at_ms)), end, Some(Value::to_string(value)), revision];
         table.write_record(fields.iter().flatten())?;

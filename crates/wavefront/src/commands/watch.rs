@@ -4,7 +4,7 @@ use super::print::{self, FrameFormat};
 use super::target::Target;
 use anyhow::Result;
 use std::process::ExitCode;
-use wavefront_client::Client;
+use wavefront_client::{Client, Only};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -20,6 +20,9 @@ pub struct Args {
     /// Of keyed signals, follow only these keys
     #[arg(long, value_delimiter = ',')]
     keys: Vec<u64>,
+    /// Follow only the keys and the plain signals that are true, as an alarm that is on, or an error
+    #[arg(long, value_delimiter = ',', value_name = "true,error")]
+    only: Vec<Only>,
     /// End after this many frames
     #[arg(long, value_name = "N")]
     frames: Option<u64>,
@@ -32,9 +35,9 @@ pub struct Args {
 /// Often enough for the cluster to let go of old history, and seldom enough not to slow the output.
 const COMMIT_EVERY_MS: u64 = 1000;
 
-pub fn run(Args { patterns, after, sink: name, keys, frames, format, target }: Args) -> Result<ExitCode> {
+pub fn run(Args { patterns, after, sink: name, keys, only, frames, format, target }: Args) -> Result<ExitCode> {
     target.with_client(async |client: Client| {
-        let mut sink = client.with_keys(keys).sink(patterns);
+        let mut sink = client.with_keys(keys).with_only(only).sink(patterns);
         if let Some(wave) = after {
             sink = sink.after(wave);
         }

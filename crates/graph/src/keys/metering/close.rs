@@ -96,7 +96,7 @@ where
             let is_doubted = doubts.is_some_and(|doubts| doubts.periods.contains_key(&end_ms));
             let amount = if is_doubted { Err(Error::in_doubt()) } else { amount.get().and_then(Data::into_value) };
             let value = amount.unwrap_or_else(|error| error.into_value(name));
-            SeriesRow { at_ms: start_ms, value, statement: Some((end_ms, revision)) }
+            SeriesRow { at_ms: start_ms, value, statement: Some((end_ms, revision)), details: None }
         };
         let stale = doubts.into_iter().flat_map(Doubts::unshown);
         statements.current(clock_ms.saturating_sub(self.settle_after_ms), stale).into_iter().map(row).collect()
