@@ -5,7 +5,7 @@ use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use wavefront_core::cell_state::{self, Opened, StateSaver};
+use wavefront_core::cell_state::{self, Freezer, Opened, StateSaver};
 use wavefront_graph::{Chunk, Engine, Graph, Kinds, SavedState, SignalId, limits};
 use wavefront_workload::Size;
 
@@ -14,6 +14,7 @@ const QUARTER_HOUR_MS: u64 = 900_000;
 
 struct Twin {
     engine: Engine,
+    freezer: Freezer,
     saver: StateSaver,
     stored: BTreeSet<u128>,
 }
@@ -26,7 +27,7 @@ impl Twin {
         let Opened { states, saver, .. } = cell_state::open(saved).unwrap();
         let (mut states, all) = (BTreeMap::from_iter(states), Vec::from_iter(graph.ids()));
         let engine = Engine::new(graph.clone(), &all, &mut |id| states.remove(&id)).unwrap();
-        Self { engine, saver, stored: saved.chunks.iter().map(Chunk::hash).collect() }
+        Self { engine, freezer: Freezer::default(), saver, stored: saved.chunks.iter().map(Chunk::hash).collect() }
     }
 
     fn run(&mut self, time_ms: u64, writes: impl IntoIterator<Item = Write>) {
@@ -37,9 +38,15 @@ impl Twin {
         self.engine.run(&mut |_, _| {});
     }
 
+    fn encode_ahead(&mut self, slices: usize) {
+        self.freezer.review(&self.engine);
+        (0..slices).for_each(|_| self.freezer.encode_slice(&mut self.engine, &mut 0));
+    }
+
     /// Also gives the bytes that the last save lacks.
     fn save(&mut self) -> (SavedState, usize) {
-        let saved = self.saver.save(&mut self.engine).unwrap();
+        let changes = self.freezer.freeze(&mut self.engine, &mut 0).unwrap();
+        let saved = self.saver.save(self.engine.graph(), changes);
         let last = std::mem::replace(&mut self.stored, saved.chunks.iter().map(Chunk::hash).collect());
         let new: usize = saved.chunks.iter().filter(|chunk| !last.contains(&chunk.hash())).map(Chunk::len).sum();
         (saved.clone(), saved.root.len() + new)
@@ -70,6 +77,7 @@ fn a_restored_twin_saves_the_same_chunks_and_they_hold_the_whole_state() {
                 (0..random.random_range(0..5) << random.random_range(0..3)).map(|_| write(random)).collect();
             steady.run(time_ms, writes.clone());
             restored.run(time_ms, writes);
+            restored.encode_ahead((time_ms / 100 % 3) as usize);
             if random.random_bool(0.5) {
                 continue;
             }
@@ -109,6 +117,27 @@ fn meters_that_each_get_a_reading_are_saved_at_the_cost_of_those() {
     assert!(idle < 500 && saved.chunks.len() < 100, "{idle} bytes, {} chunks", saved.chunks.len());
     let sizes = cell_state::sizes(&saved.root);
     assert!(saved.bytes() < 3 * sizes.total as usize && (sizes.total as usize) < 4 * 500 * METERS, "{sizes:?}");
+}
+
+#[test]
+fn a_marked_wave_encodes_little_of_what_changed_before_the_notice() {
+    const METERS: usize = 20_000;
+    let [mut announced, mut surprised] = [(); 2].map(|()| meters(METERS, 10));
+    for wave in 0..1000 {
+        let writes = || (0..20).map(move |n| ((wave * 20 + n) * 7919 % METERS, 0, wave as i64, None));
+        announced.run(START_MS + wave as u64, writes());
+        surprised.run(START_MS + wave as u64, writes());
+        if wave >= 900 {
+            announced.encode_ahead(2);
+        }
+    }
+    let [(little_ns, one), (all_ns, other)] = [announced, surprised].map(|mut twin| {
+        let mut work_ns = 0;
+        let changes = twin.freezer.freeze(&mut twin.engine, &mut work_ns).unwrap();
+        (work_ns, twin.saver.save(twin.engine.graph(), changes))
+    });
+    assert!(100 * little_ns < all_ns, "{little_ns} of {all_ns}");
+    assert_eq!(one, other);
 }
 
 #[test]

@@ -9,9 +9,10 @@ use crate::pages::Pages;
 use crate::peers::{Identity, Peers};
 use crate::readers::Readers;
 use crate::requests::Requests;
-use crate::workers::Workers;
+use crate::workers::{Turns, Workers, run_turns};
 use crate::{Error, Handle, LinkDelay, process};
 use mio::{Events, Poll, Token, Waker};
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -23,6 +24,18 @@ use wavefront_core::{Config, Event, Input, Job, Level, Micros, Node, Now, Output
 const WAKE: Token = Token(usize::MAX);
 /// How long the clients' threads get to send the last answers of a node that halts.
 const HALT_GRACE: Duration = Duration::from_millis(200);
+/// The brief jobs of one turn are expected to take this long at most. Any further ones go to workers.
+const BRIEF_US_MAX: Micros = 500;
+/// Packets wait this long at most for those that brief jobs will add.
+const HOLD_US_MAX: Micros = 300;
+
+/// What a turn fills and empties.
+struct Buffers {
+    events: Events,
+    messages: Vec<Message>,
+    inputs: Vec<Input>,
+    outputs: Vec<Output>,
+}
 
 pub struct Driver {
     node: Node,
@@ -38,6 +51,13 @@ pub struct Driver {
     /// These need no watchdog.
     urgent_workers: Workers<(Job, Pages)>,
     background_workers: Workers<(Job, Pages)>,
+    /// For this thread, between two turns, and what came of them.
+    brief: VecDeque<Job>,
+    done: Vec<Input>,
+    /// Since when turns have had brief jobs without a write to the sockets.
+    held_us: Option<Micros>,
+    node_deadline: Micros,
+    buffers: Option<Buffers>,
     requests: Requests,
     readers: Arc<Readers>,
     for_readers: Vec<ToHub>,
@@ -79,6 +99,11 @@ impl Driver {
             workers: Workers::new(mailbox.clone(), process::cores(), reactor_timeout_us),
             urgent_workers: Workers::new(mailbox.clone(), process::cores(), reactor_timeout_us),
             background_workers: Workers::new(mailbox.clone(), process::cores(), reactor_timeout_us).in_background(),
+            brief: VecDeque::new(),
+            done: vec![],
+            held_us: None,
+            node_deadline: 0,
+            buffers: None,
             requests: Requests::default(),
             readers,
             for_readers: vec![],
@@ -98,52 +123,48 @@ impl Driver {
         self.mailbox.clone()
     }
 
-    pub fn run(mut self) -> Result<(), Error> {
-        let outcome = self.turn_until_halt().map_err(Error::System)?;
-        self.handle.has_left.send_replace(outcome.is_ok());
+    pub fn run(self) -> Result<(), Error> {
+        let mailbox = self.mailbox.clone();
+        let (driver, outcome) = run_turns(self, mailbox).map_err(Error::System)?;
+        let outcome = outcome.map_err(Error::System)?;
+        driver.handle.has_left.send_replace(outcome.is_ok());
         std::thread::sleep(HALT_GRACE);
         outcome.map_err(Error::Halted)
     }
 
-    fn turn_until_halt(&mut self) -> io::Result<Result<(), String>> {
-        let mut events = Events::with_capacity(1024);
-        let (mut messages, mut inputs, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
-        let mut node_deadline = 0;
+    fn take_turn(&mut self, Buffers { events, messages, inputs, outputs }: &mut Buffers) -> io::Result<()> {
+        let watch_at = self.workers.deadline().min(self.background_workers.deadline());
+        let is_sequel = !self.done.is_empty() || self.held_us.is_some();
+        self.wait(events, if is_sequel { 0 } else { watch_at.min(self.node_deadline).min(self.peers.deadline()) })?;
 
-        loop {
-            let watch_at = self.workers.deadline().min(self.background_workers.deadline());
-            self.wait(&mut events, watch_at.min(node_deadline).min(self.peers.deadline()))?;
-
-            self.mailbox.take(&mut messages);
-            let now = self.clock.now();
-            // First, so that a connection that comes back is read before it is lent again.
-            for message in messages.drain(..) {
-                self.on_message(message, now, &mut inputs);
-            }
-            for event in events.iter().filter(|event| event.token() != WAKE) {
-                self.peers.on_event(event, now.mono_us);
-            }
-            self.peers.receive(now.mono_us, &mut inputs);
-            #[cfg(feature = "mimalloc")]
-            self.hoard.observe(&inputs, now.mono_us);
-            self.workers.watch(now.mono_us, &mut inputs)?;
-            self.background_workers.watch(now.mono_us, &mut inputs)?;
-
-            if !inputs.is_empty() || node_deadline <= now.mono_us {
-                // The process may have been stopped since. An input must not seem to have come before it did.
-                let now = self.clock.now();
-                inputs.iter().for_each(|input| self.tap.on_input(input, now.mono_us));
-                inputs.drain(..).for_each(|input| self.node.handle(now, input));
-                node_deadline = self.node.flush(self.clock.now(), &mut outputs);
-            }
-            self.carry_out(&mut outputs)?;
-            if self.is_stopping && self.node.term_led().is_none() {
-                crate::stop::end();
-            }
-            if let Some(outcome) = self.halt.take() {
-                return Ok(outcome);
-            }
+        inputs.append(&mut self.done);
+        self.mailbox.take(messages);
+        let now = self.clock.now();
+        // First, so that a connection that comes back is read before it is lent again.
+        for message in messages.drain(..) {
+            self.on_message(message, now, inputs);
         }
+        for event in events.iter().filter(|event| event.token() != WAKE) {
+            self.peers.on_event(event, now.mono_us);
+        }
+        self.peers.receive(now.mono_us, inputs);
+        #[cfg(feature = "mimalloc")]
+        self.hoard.observe(inputs, now.mono_us);
+        self.workers.watch(now.mono_us, inputs)?;
+        self.background_workers.watch(now.mono_us, inputs)?;
+
+        if !inputs.is_empty() || self.node_deadline <= now.mono_us {
+            // The process may have been stopped since. An input must not seem to have come before it did.
+            let now = self.clock.now();
+            inputs.iter().for_each(|input| self.tap.on_input(input, now.mono_us));
+            inputs.drain(..).for_each(|input| self.node.handle(now, input));
+            self.node_deadline = self.node.flush(self.clock.now(), outputs);
+        }
+        self.carry_out(outputs, is_sequel)?;
+        if self.is_stopping && self.node.term_led().is_none() {
+            crate::stop::end();
+        }
+        Ok(())
     }
 
     fn wait(&mut self, events: &mut Events, deadline: Micros) -> io::Result<()> {
@@ -183,8 +204,8 @@ impl Driver {
     }
 
     /// Starts the disk and the workers first, so that they run while this thread writes to sockets. Clients come last.
-    fn carry_out(&mut self, outputs: &mut Vec<Output>) -> io::Result<()> {
-        let now = self.clock.mono_us();
+    fn carry_out(&mut self, outputs: &mut Vec<Output>, is_sequel: bool) -> io::Result<()> {
+        let (now, mut brief_us) = (self.clock.mono_us(), 0);
         self.handle.set_cluster(self.node.cluster_id());
         self.handle.has_leader.store(self.node.has_leader(), Relaxed);
         self.handle.set_holding(self.node.is_holding());
@@ -196,6 +217,10 @@ impl Driver {
                 Output::Redial(peer) => self.peers.redial(peer, now),
                 Output::Disk(operation) => self.disk.submit(operation)?,
                 Output::Work(job) if job.is_urgent() => self.urgent_workers.submit((job, self.pages.clone()), now)?,
+                Output::Work(job) if job.brief_us().is_some_and(|own_us| brief_us + own_us <= BRIEF_US_MAX) => {
+                    brief_us += job.brief_us().unwrap_or(0);
+                    self.brief.push_back(job);
+                }
                 Output::Work(job) if job.is_background() => {
                     self.background_workers.submit((job, self.pages.clone()), now)?
                 }
@@ -212,11 +237,37 @@ impl Driver {
                 Output::Halt(outcome) => self.halt = Some(outcome),
             }
         }
-        let (writes, took) = self.peers.send(now);
-        self.node.note_writes(writes, took.as_micros() as Micros);
+        // What came from outside is passed on at once.
+        let may_hold = is_sequel && !self.brief.is_empty() && self.halt.is_none() && !self.is_stopping;
+        if !may_hold || now + brief_us > *self.held_us.get_or_insert(now) + HOLD_US_MAX {
+            let (writes, took) = self.peers.send(now);
+            self.node.note_writes(writes, took.as_micros() as Micros);
+            self.held_us = None;
+        }
         self.readers.pass_on(&mut self.for_readers);
         self.requests.deliver();
         Ok(())
+    }
+}
+
+impl Turns for Driver {
+    type Work = (Job, Pages);
+    type End = io::Result<Result<(), String>>;
+
+    fn turn(&mut self) -> Option<Self::End> {
+        let new = || Buffers { events: Events::with_capacity(1024), messages: vec![], inputs: vec![], outputs: vec![] };
+        let mut buffers = self.buffers.take().unwrap_or_else(new);
+        let outcome = self.take_turn(&mut buffers);
+        self.buffers = Some(buffers);
+        outcome.map(|()| self.halt.take()).transpose()
+    }
+
+    fn next_brief(&mut self) -> Option<Self::Work> {
+        Some((self.brief.pop_front()?, self.pages.clone()))
+    }
+
+    fn on_done(&mut self, done: Input) {
+        self.done.push(done);
     }
 }
 

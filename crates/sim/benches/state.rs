@@ -13,7 +13,7 @@ use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use wavefront_core::cell_state::{self, StateSaver};
+use wavefront_core::cell_state::{self, Freezer, StateSaver};
 use wavefront_graph::{Chunk, Engine, Graph, GraphSpec, Kinds, Merge, SavedState, SignalId, SourceSpec};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -59,7 +59,8 @@ impl Store for Tables {
     }
 
     fn save(&mut self) -> SavedState {
-        self.1.save(&mut self.0).unwrap()
+        let changes = Freezer::default().freeze(&mut self.0, &mut 0).unwrap();
+        self.1.save(self.0.graph(), changes)
     }
 
     fn restore(&mut self, saved: &SavedState) {

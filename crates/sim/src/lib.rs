@@ -40,7 +40,7 @@ pub use report::{Counters, Enforcement, Promise, Report, Violation};
 pub use scenario::Scenario;
 pub use shrink::Shrunk;
 pub use simulation::Simulation;
-pub use speed::Speed;
+pub use speed::{Speed, WorkCounts};
 pub use sweep::{Reach, Sweep};
 pub use trace::{Detail, Watch};
 

@@ -10,6 +10,11 @@ pub(crate) struct Load {
     pub busy: Micros,
     pub packets_sent: u64,
     pub bytes_sent: u64,
+    /// By the checkpoints that it led.
+    pub bytes_saved: u64,
+    pub jobs: u64,
+    /// Those that are not brief.
+    pub workers_jobs: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -22,10 +27,24 @@ pub struct Speed {
     pub cores_busy: f64,
     pub bytes_sent_per_update: f64,
     pub packets_sent_per_wave: f64,
+    pub work: WorkCounts,
+}
+
+/// What all machines together did. No clock goes into it.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct WorkCounts {
+    pub jobs_per_wave: f64,
+    /// Those for which a thread must be woken.
+    pub workers_jobs_per_wave: f64,
+    pub packets_per_wave: f64,
+    pub bytes_sent_per_update: f64,
+    /// What checkpoints wrote, before coding.
+    pub bytes_saved_per_update: f64,
 }
 
 impl Speed {
     pub(crate) fn measure(ledger: &Ledger, loads: &[Load], span: Micros) -> Self {
+        let all = |of: fn(&Load) -> u64, per: u64| loads.iter().map(of).sum::<u64>() as f64 / per.max(1) as f64;
         let latency_ms = |writers| {
             let mut waits = ledger.waits_for_first_sink(writers);
             waits.sort_unstable();
@@ -41,6 +60,13 @@ impl Speed {
             cores_busy: most(|load| load.busy, span),
             bytes_sent_per_update: most(|load| load.bytes_sent, ledger.updates_saved),
             packets_sent_per_wave: most(|load| load.packets_sent, ledger.heard),
+            work: WorkCounts {
+                jobs_per_wave: all(|load| load.jobs, ledger.heard),
+                workers_jobs_per_wave: all(|load| load.workers_jobs, ledger.heard),
+                packets_per_wave: all(|load| load.packets_sent, ledger.heard),
+                bytes_sent_per_update: all(|load| load.bytes_sent, ledger.updates_saved),
+                bytes_saved_per_update: all(|load| load.bytes_saved, ledger.updates_saved),
+            },
         }
     }
 }

@@ -1,27 +1,52 @@
-//! Puts together the blobs that are to be written with pages which are not in memory, each when its turn is near.
+//! Puts together and codes the blobs that are to be written, each when its turn is near. It may read pages for that.
 
 use super::job::{JobId, Task};
 use crate::protocol::blob::Key;
+use crate::protocol::erasure::Code;
 use crate::types::timeout::LASTING_US;
 use crate::types::{Micros, Progress};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use wavefront_graph::Chunk;
 
+/// A blob up to this size is not worth a job, if it is in memory.
+const SMALL_BYTES: usize = 16 << 10;
+
 /// Each with when it was last wanted.
 #[derive(Default)]
-pub struct BlobLoads(BTreeMap<Key, (Result<Bytes, JobId>, Micros)>);
+pub struct BlobLoads(BTreeMap<Key, (Result<Loaded, JobId>, Micros)>);
 
-pub struct LoadBlob(pub(super) Vec<Chunk>);
+pub struct LoadBlob(pub(super) Vec<Chunk>, pub(super) Code);
+
+/// A blob, and maybe its fragments in the code that it is likely to get.
+pub struct Loaded {
+    pub content: Bytes,
+    pub cut: Option<(Code, Vec<Bytes>)>,
+}
 
 impl Task for LoadBlob {
-    type Outcome = Bytes;
+    type Outcome = Loaded;
 
-    fn run(self, _: &Progress, work_ns: &mut u64) -> Bytes {
-        let content = Vec::from_iter(self.0.iter().map(Chunk::bytes)).concat();
+    fn run(self, _: &Progress, work_ns: &mut u64) -> Loaded {
+        let content = join(&self.0);
         *work_ns += content.len() as u64;
-        content.into()
+        Loaded { cut: Some((self.1, self.1.cut(&content))), content }
     }
+}
+
+fn join(parts: &[Chunk]) -> Bytes {
+    let mut content = Vec::with_capacity(parts.iter().map(Chunk::len).sum());
+    for part in parts {
+        match part.is_pageable() {
+            true => content.extend_from_slice(&part.bytes()),
+            false => part.pieces().iter().for_each(|piece| content.extend_from_slice(piece)),
+        }
+    }
+    content.into()
+}
+
+pub(super) fn needs_job(parts: &[Chunk]) -> bool {
+    parts.iter().any(Chunk::is_pageable) || parts.iter().map(Chunk::len).sum::<usize>() > SMALL_BYTES
 }
 
 impl BlobLoads {
@@ -35,17 +60,19 @@ impl BlobLoads {
     }
 
     /// The parts end to end, once they are at hand.
-    pub fn take(&mut self, key: Key, parts: &[Chunk]) -> Option<Bytes> {
+    pub fn take(&mut self, key: Key, parts: &[Chunk]) -> Option<Loaded> {
         match self.0.get(&key) {
             Some((Err(_), _)) => None,
             Some(_) => self.0.remove(&key)?.0.ok(),
-            None => Some(parts.iter().map(Chunk::resident).collect::<Option<Vec<_>>>()?.concat().concat().into()),
+            None => (!needs_job(parts)).then(|| Loaded { content: join(parts), cut: None }),
         }
     }
 
     /// Without a content, the next call for that blob tries again.
-    pub fn on_loaded(&mut self, job: JobId, mut content: Option<Bytes>) {
-        self.0.retain(|_, (load, _)| *load != Err(job) || content.take().map(|it| *load = Ok(it)).is_some());
+    pub fn on_loaded(&mut self, job: JobId, mut content: Option<Loaded>) {
+        self.0.retain(|_, (load, _)| {
+            !matches!(load, Err(own) if *own == job) || content.take().map(|it| *load = Ok(it)).is_some()
+        });
     }
 
     pub fn tick(&mut self, now_us: Micros) {

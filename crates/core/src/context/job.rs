@@ -52,6 +52,11 @@ pub(crate) trait Task: Send + 'static {
         Manners::USUAL
     }
 
+    /// See [`Job::brief_us`].
+    fn brief_us(&self) -> Option<Micros> {
+        None
+    }
+
     /// Whether its reactors get longer than `reactor_timeout_ms`.
     fn is_patient(&self) -> bool {
         false
@@ -98,6 +103,7 @@ pub struct Job {
     is_urgent: bool,
     is_background: bool,
     manners: Manners,
+    brief_us: Option<Micros>,
     is_patient: bool,
     patience_beside_runs: Option<u64>,
     progress: Arc<Progress>,
@@ -119,6 +125,7 @@ impl Job {
             id,
             is_urgent: T::IS_URGENT,
             is_background: task.is_background(),
+            brief_us: task.brief_us(),
             manners: task.manners(),
             is_patient: task.is_patient(),
             patience_beside_runs: task.patience_beside_runs(),
@@ -144,6 +151,11 @@ impl Job {
 
     pub fn manners(&self) -> Manners {
         self.manners
+    }
+
+    /// What it is likely to take, if that is little more than waking a thread, and it runs no author's code.
+    pub fn brief_us(&self) -> Option<Micros> {
+        self.brief_us
     }
 
     /// How many times `reactor_timeout_ms` its reactors may take.

@@ -13,6 +13,7 @@ pub use io::*;
 
 use crate::net::PacketCost;
 use crate::protocol::blob::Key;
+use crate::protocol::erasure::Code;
 use crate::protocol::message::{FollowerMessage, Message};
 use crate::protocol::view::ClusterState;
 use crate::protocol::{Reply, RequestId};
@@ -142,10 +143,10 @@ impl Context {
         id
     }
 
-    /// Sets a job to read the parts of a blob, unless they are in memory or it has done so.
-    pub fn prepare_blob(&mut self, key: Key, parts: &[Chunk]) {
-        if !self.blob_loads.renew(key, self.now.mono_us) && !parts.iter().all(Chunk::is_resident) {
-            let job = self.work(LoadBlob(parts.to_vec()));
+    /// Sets a job to join and code the parts of a blob, unless they are few or it has done so.
+    pub fn prepare_blob(&mut self, key: Key, parts: &[Chunk], code: Code) {
+        if !self.blob_loads.renew(key, self.now.mono_us) && blob_loads::needs_job(parts) {
+            let job = self.work(LoadBlob(parts.to_vec(), code));
             self.blob_loads.begin(key, job, self.now.mono_us);
         }
     }

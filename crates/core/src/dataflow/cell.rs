@@ -1,7 +1,7 @@
 //! One cell's reactors: a wave's share and frames go in, and a record of what changed comes out.
 
 use super::record::Record;
-use crate::program::cell_state::{self, Opened, Sizes, StateSaver};
+use crate::program::cell_state::{Changes, Freezer, Opened, Sizes};
 use crate::program::codec::{self, News};
 use crate::program::plan::CellId;
 use crate::program::{Contents, Program, batch};
@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use wavefront_graph::{Engine, Extract, FrozenKeys, KeyMap, SavedState, SeriesQuery, SignalId, Slot, Unsaved, Value};
+use wavefront_graph::{Engine, Extract, FrozenKeys, KeyMap, SeriesQuery, SignalId, Slot, Unsaved, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
 const WORK_NS_PER_BYTE: u64 = 6;
@@ -21,8 +21,8 @@ const WORK_NS_PER_BYTE: u64 = 6;
 pub struct Cell {
     program: Arc<Program>,
     engine: Engine,
-    saver: StateSaver,
-    /// As of the last save.
+    freezer: Freezer,
+    /// As of its start.
     pub sizes: Arc<Sizes>,
     upstream: usize,
     /// For each route that ends here, the slots of its sources.
@@ -35,16 +35,14 @@ pub struct Cell {
     fresh: Vec<SignalId>,
     /// Whether it runs any code that did not come with Wavefront.
     pub has_own_kinds: bool,
+    /// Whether nothing in its graph needs a watchdog.
+    pub is_harmless: bool,
     /// As of its start, or the last wave that asked for a checkpoint.
     pub readings_set_aside: u64,
 }
 
 impl Cell {
-    pub fn restore(
-        program: &Arc<Program>,
-        id: CellId,
-        Opened { states, fresh, saver, .. }: Opened,
-    ) -> Result<Self, String> {
+    pub fn restore(program: &Arc<Program>, id: CellId, Opened { states, fresh, .. }: Opened) -> Result<Self, String> {
         let sizes = Sizes::of_states(program.graph(), &states).into();
         let (part, mut states) = (&program.cells[id as usize], FxHashMap::from_iter(states));
         let Contents { owned, routes, readers } = part.contents.read();
@@ -71,13 +69,14 @@ impl Cell {
             upstream: part.upstream.len(),
             readings_set_aside: engine.set_aside_count(),
             engine,
-            saver,
+            freezer: Freezer::default(),
             sizes,
             routes,
             exports,
             parts: vec![vec![]; part.downstream.len() + 3],
             fresh,
             has_own_kinds,
+            is_harmless: !program.graph().has_authors_code(),
         })
     }
 
@@ -110,8 +109,23 @@ impl Cell {
         self.program.graph().is_keyed(signal) && self.engine.slot(signal).is_some()
     }
 
-    pub fn save(&mut self) -> Result<SavedState, Unsaved> {
-        self.saver.save(&mut self.engine).inspect(|saved| self.sizes = cell_state::sizes(&saved.root).into())
+    pub fn freeze(&mut self, work_ns: &mut u64) -> Result<Changes, Unsaved> {
+        self.freezer.freeze(&mut self.engine, work_ns)
+    }
+
+    /// Follows waves while a checkpoint is announced. An author's code is called only where its twin's is.
+    pub fn plan_slices(&mut self) {
+        if !self.has_own_kinds {
+            self.freezer.review(&self.engine);
+        }
+    }
+
+    pub fn has_slice(&self) -> bool {
+        self.freezer.has_slice()
+    }
+
+    pub fn encode_slice(&mut self, work_ns: &mut u64) {
+        self.freezer.encode_slice(&mut self.engine, work_ns);
     }
 
     /// Runs one wave. `frames` has one from each cell upstream, and then a share from each ingest shard.

@@ -8,6 +8,9 @@ use crate::types::timeout::{BURST_US, LAG, MEMORY_US};
 const JOB_US_MAX: Micros = 4_000;
 /// A job that is expected to take longer is worth a thread of a lower priority.
 const BRIEF_US_MAX: Micros = 1_000;
+const IN_PLACE_US_MAX: Micros = 250;
+/// About what it takes to encode a slice of a state.
+const SLICE_US: Micros = 150;
 
 /// Each is a running mean for one wave.
 #[derive(Clone, Copy, Default)]
@@ -101,6 +104,12 @@ impl Costs {
     /// By its own work, and not by its waits, which a low priority would only lengthen.
     pub fn is_heavy(&self) -> bool {
         self.fed_work_us > BURST_US
+    }
+
+    /// What it should take, if that is too little to be worth waking a thread.
+    pub fn brief_us(&self, stretch: Stretch) -> Option<Micros> {
+        let usual_us = if stretch.waves == 0 { SLICE_US } else { self.of(stretch) };
+        (self.turnaround_us > 0 && usual_us <= IN_PLACE_US_MAX).then_some(usual_us)
     }
 
     /// A job that takes longer is far longer than usual.

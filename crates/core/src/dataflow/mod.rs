@@ -13,6 +13,7 @@ pub mod paging;
 pub mod record;
 pub mod run;
 mod runner;
+pub mod saves;
 pub mod shares;
 pub mod snapshots;
 pub mod spread;
@@ -274,6 +275,13 @@ impl Cells {
             return vec![];
         };
         runner.on_ran(cx, cluster_state, ran, took_us)
+    }
+
+    pub fn on_sealed(&mut self, cx: &mut Context, cluster_state: &ClusterState, job: JobId, sealed: saves::Sealed) {
+        match self.runners.values_mut().find(|runner| runner.saves.has_job(job)) {
+            Some(runner) => runner.on_sealed(cx, cluster_state, sealed),
+            None => discard(cx, sealed),
+        }
     }
 
     /// Comes before [`Self::on_ran`].

@@ -5,20 +5,22 @@ use super::deduplicator::{Answers, Deduplicator};
 use super::extracts::{Asker, Share};
 use super::frozen::Values;
 use super::record::Record;
+use super::saves::Save;
 use super::shares;
 use super::snapshots::{self, Signals};
 use crate::context::job::{Manners, Task};
 use crate::program::Program;
+use crate::program::cell_state::StateSaver;
 use crate::program::plan::CellId;
 use crate::protocol::blob::Key;
 use crate::protocol::carry::{Basis, StoredCell};
 use crate::protocol::scan::Sought;
 use crate::protocol::state::Found;
 use crate::protocol::stream::Slice;
-use crate::types::{Progress, Wave};
+use crate::types::{Micros, Progress, Wave};
 use bytes::Bytes;
 use std::sync::Arc;
-use wavefront_graph::{SavedState, Unsaved};
+use wavefront_graph::Unsaved;
 
 pub struct Run {
     pub program: Arc<Program>,
@@ -30,6 +32,9 @@ pub struct Run {
     pub is_patient: bool,
     pub is_background: bool,
     pub manners: Manners,
+    pub brief_us: Option<Micros>,
+    /// Whether a checkpoint is announced. A job without waves then encodes a slice of the state.
+    pub saves_soon: bool,
     /// Whose values are wanted after the last wave.
     pub snapshots: Vec<Signals>,
     pub scans: Vec<(Asker, Sought)>,
@@ -43,11 +48,11 @@ pub enum CellBody {
 
 pub struct Ran {
     pub body: CellBody,
-    /// The state that it began by reading.
-    pub restored: Option<Basis>,
+    /// The state that it began by reading, and what goes on from that.
+    pub restored: Option<(Basis, StateSaver)>,
     pub records: Vec<Record>,
     /// The cell's state after each wave that asked for a checkpoint.
-    pub states: Vec<(Wave, SavedState)>,
+    pub states: Vec<(Wave, Save)>,
     /// Why a state is missing from those. It must not be saved without them, as it would then replay otherwise.
     pub unsaved: Unsaved,
     pub answers: Vec<(Wave, Key, Answers)>,
@@ -70,6 +75,10 @@ impl Task for Run {
         self.manners
     }
 
+    fn brief_us(&self) -> Option<Micros> {
+        self.brief_us
+    }
+
     fn run(self, progress: &Progress, work_ns: &mut u64) -> Result<Ran, String> {
         let Self { program, id, mut body, first, waves, .. } = self;
         let mut restored = None;
@@ -77,15 +86,17 @@ impl Task for Run {
             let (stored, found) = *stored;
             let basis = stored.basis(&found)?;
             *work_ns += found.blobs.values().map(|blob| blob.len() as u64).sum::<u64>();
+            let mut saver = StateSaver::default();
             body = match id.checked_sub(program.cells.len() as CellId) {
                 None => {
-                    let opened = stored.open(&basis.saved, &found)?;
+                    let mut opened = stored.open(&basis.saved, &found)?;
+                    saver = std::mem::take(&mut opened.saver);
                     drop(found);
                     CellBody::Reactors(Box::new(Cell::restore(&program, id, opened)?))
                 }
                 Some(shard) => CellBody::Deduplicator(Box::new(Deduplicator::restore(shard, &basis.saved)?)),
             };
-            restored = Some(basis);
+            restored = Some((basis, saver));
         }
         let records = Vec::with_capacity(waves.len());
         let mut ran = Ran {
@@ -102,8 +113,9 @@ impl Task for Run {
             match &mut ran.body {
                 CellBody::Reactors(cell) => {
                     ran.records.push(cell.step(wave, share, frames, progress, work_ns));
-                    match share.checkpoint.then(|| cell.save()).transpose() {
-                        Ok(saved) => ran.states.extend(saved.map(|saved| (wave, saved))),
+                    let frozen = |changes| (wave, Save::Frozen { changes, is_announced: self.saves_soon });
+                    match share.checkpoint.then(|| cell.freeze(work_ns)).transpose() {
+                        Ok(changes) => ran.states.extend(changes.map(frozen)),
                         Err(unsaved) => ran.unsaved = unsaved,
                     }
                 }
@@ -115,12 +127,17 @@ impl Task for Run {
                     ran.records.push(shares::deal_batches(&program, share.time, admitted));
                     let blob_refs = shares::blob_refs(&share.bytes);
                     ran.answers.extend(blob_refs.zip(answers).map(|(blob_ref, answers)| (wave, blob_ref.key, answers)));
-                    ran.states.extend(share.checkpoint.then(|| (wave, deduplicator.save())));
+                    ran.states.extend(share.checkpoint.then(|| (wave, Save::Whole(deduplicator.save()))));
                 }
                 CellBody::Saved(_) => unreachable!("it was restored above"),
             }
         }
-        if let CellBody::Reactors(cell) = &ran.body {
+        if let CellBody::Reactors(cell) = &mut ran.body {
+            match self.saves_soon {
+                true if waves.is_empty() && cell.has_slice() => cell.encode_slice(work_ns),
+                true if !waves.is_empty() => cell.plan_slices(),
+                _ => {}
+            }
             ran.snapshots = snapshots::pack(cell, self.snapshots);
             ran.scanned = self.scans.iter().map(|(asker, sought)| (*asker, Share::of(cell, sought))).collect();
         }

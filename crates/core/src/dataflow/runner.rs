@@ -8,6 +8,7 @@ use super::inlet::Inlet;
 use super::outlet::{Outlet, Want};
 use super::paging::RunnerPages;
 use super::run::{CellBody, Ran, Run};
+use super::saves::{Save, Saves, Sealed};
 use super::shares;
 use super::snapshots::Snapshots;
 use super::twins::{Computed, Twins};
@@ -35,6 +36,8 @@ use wavefront_graph::WaveTime;
 use wavefront_graph::{SignalId, Unsaved};
 
 const JOB_WAVES_MAX: usize = 512;
+/// A job with more input is not brief, whatever the last ones took.
+const BRIEF_BYTES_MAX: usize = 32 << 10;
 const UNSAVED_REPORTED_MAX: usize = 16;
 
 pub struct CellRunner {
@@ -51,6 +54,7 @@ pub struct CellRunner {
     state: State,
     /// When it last began to fetch batches.
     sought_us: Micros,
+    pub saves: Saves,
     pub checkpoint_writer: CheckpointWriter,
     pub pages: RunnerPages,
     has_lost_page: bool,
@@ -110,6 +114,7 @@ impl CellRunner {
             computed_before,
             patient_through,
             time: WaveTime { time_ms, clocks: None, outage_ms: 0 },
+            saves: Saves::default(),
             checkpoint_writer: CheckpointWriter::new(id, base),
             pages: RunnerPages::new(home),
             has_lost_page: false,
@@ -245,11 +250,16 @@ impl CellRunner {
             if cell.has_own_kinds && restored.is_some() {
                 self.costs = Costs::declared(cluster_state.program.cells[self.id as usize].estimate_ns / 1000);
             }
-            self.sizes = cell.sizes.clone();
+            if restored.is_some() {
+                self.sizes = cell.sizes.clone();
+            }
         }
         self.state = State::Idle(body);
-        self.pages.has_any |= restored.as_ref().is_some_and(|basis| basis.saved.pages().next().is_some());
-        restored.into_iter().for_each(|basis| self.checkpoint_writer.on_restored(basis));
+        if let Some((basis, saver)) = restored {
+            self.pages.has_any |= basis.saved.pages().next().is_some();
+            self.saves.saver = saver;
+            self.checkpoint_writer.on_restored(basis);
+        }
         if !unsaved.is_empty() {
             self.unsaved = unsaved;
         }
@@ -268,6 +278,12 @@ impl CellRunner {
         answers
     }
 
+    pub fn on_sealed(&mut self, cx: &mut Context, cluster_state: &ClusterState, sealed: Sealed) {
+        let (wave, saved, sizes) = self.saves.on_sealed(sealed);
+        self.sizes = sizes.into();
+        self.checkpoint_writer.push(cx, cluster_state, wave, saved);
+    }
+
     fn release(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
         while self.stuck().is_none_or(|stuck| stuck.failure != Failure::Disagreed)
             && let Some(released) = self.twins.release()
@@ -276,7 +292,11 @@ impl CellRunner {
             match released {
                 Ok(Computed { record, state }) => {
                     self.outlet.push(record);
-                    state.into_iter().for_each(|state| self.checkpoint_writer.push(cx, cluster_state, wave, state));
+                    match state {
+                        Some(Save::Whole(saved)) => self.checkpoint_writer.push(cx, cluster_state, wave, saved),
+                        Some(Save::Frozen { changes, is_announced }) => self.saves.push(wave, changes, is_announced),
+                        None => {}
+                    }
                 }
                 Err(reactor) => {
                     cx.warn(
@@ -363,7 +383,10 @@ impl CellRunner {
     pub fn tick(&mut self, cx: &mut Context, cluster_state: &ClusterState, history_bytes: usize) {
         self.checkpoint_writer.send(cx, cluster_state, false);
         self.orders.tick(cx);
-        self.pages.tick(cx, cluster_state.marks.checkpoint);
+        // A survey goes by the last sealed state, and would drop the newer pages from the disk.
+        if !self.saves.is_busy() {
+            self.pages.tick(cx, cluster_state.marks.checkpoint);
+        }
         // Deduplicators wait for nothing but the log, so one that is waves behind most others has failed.
         let is_deduplicator = |inlet: &Inlet| inlet.stream.producer >= Producer::Cell(cluster_state.deduplicator(0));
         let mut reached: Vec<_> =
@@ -399,6 +422,7 @@ impl CellRunner {
         self.fetch(cx);
         self.dispatch(cx, cluster_state);
         self.fetch(cx);
+        self.saves.flush(cx, cluster_state.program.graph());
         self.twins.flush(cx);
         // The leader takes a pull for a sign that a runner has started again.
         if self.stuck().is_none() {
@@ -416,26 +440,32 @@ impl CellRunner {
     fn dispatch(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
         let State::Idle(body) = &self.state else { return };
         let is_live = !matches!(body, CellBody::Saved(_));
-        let count = self.runnable(cx).min(JOB_WAVES_MAX);
+        let count = if self.saves.is_full() { 0 } else { self.runnable(cx).min(JOB_WAVES_MAX) };
         // Until its cost is known, a restored cell runs one wave at a time.
         let count = if is_live && self.costs.turnaround_us > 0 { count } else { count.min(usize::from(is_live)) };
         let count = self.orders.stop().saturating_sub(self.taken).min(count as Wave) as usize;
         let is_fed = |place| self.inlets.iter().any(|inlet| inlet.bytes_at(place) > 0);
         let stretch @ Stretch { waves: count, .. } = self.costs.stretch((0..count).map(is_fed));
         let (snapshots, scans) = (self.snapshots.wanted(), self.orders.due(self.taken + count as Wave));
-        if count == 0
-            && is_live
-            && ((snapshots.is_empty() && scans.is_empty()) || !matches!(body, CellBody::Reactors(_)))
-        {
+        let (is_read, saves_soon) = (!snapshots.is_empty() || !scans.is_empty(), cx.tempo.saves_soon);
+        let has_errand = matches!(body, CellBody::Reactors(cell) if is_read || (saves_soon && cell.has_slice()));
+        if count == 0 && is_live && !has_errand {
             return;
         }
+        // A page may have to come from a disk or another node.
+        let may_be_brief =
+            !is_read && !self.pages.has_any && matches!(body, CellBody::Reactors(cell) if cell.is_harmless);
         let Some((log, upstream)) = self.inlets.split_first_mut() else { return };
         let mut frames = || upstream.iter_mut().filter_map(|inlet| Some(inlet.pop()?.bytes)).collect();
         let waves: Vec<(Slice, Vec<Bytes>)> = (0..count).filter_map(|_| Some((log.pop()?, frames()))).collect();
         let State::Idle(body) = self.take_state() else { unreachable!("it was idle above") };
         let (first, is_patient) = (self.taken + 1, self.taken < self.patient_through);
         let (manners, is_background) = self.manners(cx, cluster_state, stretch);
+        let bytes = waves.iter().flat_map(|(share, frames)| frames.iter().chain([&share.bytes])).map(Bytes::len);
+        let is_light = bytes.sum::<usize>() <= BRIEF_BYTES_MAX && waves.iter().all(|(share, _)| !share.checkpoint);
         let run = Run {
+            brief_us: self.costs.brief_us(stretch).filter(|_| may_be_brief && is_light),
+            saves_soon,
             manners,
             is_background,
             program: cluster_state.program.clone(),
@@ -518,6 +548,7 @@ impl CellRunner {
             empty_us,
             had_long_wave: self.costs.had_long_wave(cx),
             is_standard,
+            is_sealing: self.saves.is_busy(),
             unsaved: self.unsaved.iter().take(UNSAVED_REPORTED_MAX).cloned().collect(),
             stuck: self.stuck().cloned(),
             is_state_lost: matches!(&self.state, State::Seeding(_, fetch) if fetch.is_lost),

@@ -24,6 +24,7 @@ type Changes = BTreeMap<(SignalId, u64), Option<Value>>;
 struct Cluster {
     program: Arc<Program>,
     cells: Vec<Cell>,
+    savers: BTreeMap<usize, cell_state::StateSaver>,
     whole: Engine,
     wave: Wave,
 }
@@ -47,7 +48,7 @@ impl Cluster {
         let restore = |(id, saved)| Cell::restore(&program, id, cell_state::open(saved).unwrap()).unwrap();
         let whole =
             Engine::new(program.graph().clone(), &Vec::from_iter(program.graph().units()), &mut |_| None).unwrap();
-        Self { cells: (0..).zip(&cells).map(restore).collect(), program, whole, wave: 0 }
+        Self { cells: (0..).zip(&cells).map(restore).collect(), savers: BTreeMap::new(), program, whole, wave: 0 }
     }
 
     /// Checks that the cells report all that the one engine does, and end with its values.
@@ -85,7 +86,9 @@ impl Cluster {
     fn change(&mut self, goal: Goal, nodes: usize, may_cut_anew: bool, reads_all: bool) -> Result<(), String> {
         let (bridge, found) = (change(&self.program, goal, nodes, may_cut_anew), Found::default());
         let (old, new, time) = (bridge.old.graph(), bridge.new.graph(), time_of(self.wave + 1));
-        let saved: Vec<SavedState> = self.cells.iter_mut().map(|cell| cell.save().unwrap()).collect();
+        let save =
+            |(id, cell): (usize, &mut Cell)| self.savers.entry(id).or_default().save(old, cell.freeze(&mut 0).unwrap());
+        let saved: Vec<SavedState> = self.cells.iter_mut().enumerate().map(save).collect();
         let made =
             Vec::from_iter(bridge.moves.transfers.iter().map(|it| it.fill(old, &saved[it.cell as usize]).unwrap()));
         let is_read =
@@ -106,6 +109,7 @@ impl Cluster {
             Cell::restore(&bridge.new, cell as u32, stored.open(&stored.basis(&found)?.saved, &found)?)
         };
         self.cells = patches.into_iter().enumerate().map(restore).collect::<Result<_, _>>().unwrap();
+        self.savers.clear();
         let states = BTreeMap::from_iter(self.whole.save());
         let mut carried = |id| states.get(&new.predecessor(id, old)?).cloned();
         self.whole = Engine::new(new.clone(), &Vec::from_iter(new.units()), &mut carried).unwrap();

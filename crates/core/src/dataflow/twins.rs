@@ -5,6 +5,7 @@
 use super::inlet::Inlet;
 use super::outlet::{Outlet, Want};
 use super::record::Record;
+use super::saves::Save;
 use crate::context::Context;
 use crate::program::codec;
 use crate::program::plan::CellId;
@@ -13,7 +14,7 @@ use crate::protocol::view::ClusterState;
 use crate::types::{NodeId, Wave};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
-use wavefront_graph::{SavedState, SignalId};
+use wavefront_graph::SignalId;
 
 pub struct Twins {
     cell: CellId,
@@ -33,7 +34,7 @@ pub struct Twins {
 /// What came of one wave.
 pub struct Computed {
     pub record: Record,
-    pub state: Option<SavedState>,
+    pub state: Option<Save>,
 }
 
 impl Twins {

@@ -10,6 +10,7 @@ use crate::control::{Assemble, CarryOver, Pack, Recode};
 use crate::dataflow::extracts::MakePage;
 use crate::dataflow::paging::{PageOut, Survey, Warm};
 use crate::dataflow::run::Run;
+use crate::dataflow::saves::Seal;
 use crate::dataflow::snapshots::EncodePart;
 use crate::dataflow::transfers::FillTransfer;
 use crate::history::replay::ReplayStep;
@@ -49,6 +50,9 @@ impl Node {
             for (wave, key, answers) in self.cells.on_ran(cx, cluster_state, job, ran, took_us) {
                 self.primaries.on_answered(wave, key, answers);
             }
+        } else if let Some(sealed) = done.take::<Seal>() {
+            let Some(cluster_state) = &self.follower.cluster_state else { return };
+            self.cells.on_sealed(cx, cluster_state, job, sealed);
         } else if let Some(joined) = done.take::<Join>() {
             cx.blob_cache.on_joined(joined, cx.now.mono_us);
         } else if let Some(joined) = done.take::<JoinStripe>() {

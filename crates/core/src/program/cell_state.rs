@@ -3,11 +3,13 @@
 //! The root begins with a list of signals' states and the fresh signals, which was all of it in format 1. A small
 //! state is still only that. Any other has a [`Tail`].
 
+mod freezer;
 mod packs;
 mod saver;
 
 use crate::types::encode;
 use bytes::Bytes;
+pub use freezer::{Changes, Freezer};
 pub use saver::StateSaver;
 use serde::{Deserialize, Serialize};
 use wavefront_graph::{Graph, SavedState, SignalId, SignalState};

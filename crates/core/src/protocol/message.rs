@@ -316,6 +316,8 @@ pub struct Tempo {
     pub disk_waves: Wave,
     /// Whether long jobs are to give way, since some writes could have their results at once.
     pub has_live_writes: bool,
+    /// Whether a checkpoint is about to begin.
+    pub saves_soon: bool,
     /// The regions whose jobs are known to be long.
     pub yielding: Regions,
     /// Those for which the leader may keep batches waiting.
@@ -559,6 +561,8 @@ pub struct RunnerReport {
     pub had_long_wave: bool,
     /// Whether it has only standard kinds, which always finish.
     pub is_standard: bool,
+    /// Whether a job is packing its state for a checkpoint.
+    pub is_sealing: bool,
     pub stuck: Option<Stuck>,
     /// The members have too little left of the state that it is to start from.
     pub is_state_lost: bool,

@@ -25,6 +25,8 @@ pub struct Deposit {
     pub made_us: Micros,
     /// The largest `k` that was in reach at the last try.
     pub k_max: usize,
+    /// Fragments that a job has made for the first try.
+    pub ready_cut: Option<(Code, Vec<Bytes>)>,
     bytes: Bytes,
     is_awaited: bool,
     /// One for each code that was tried.
@@ -44,6 +46,7 @@ impl Deposit {
             is_saved: false,
             made_us,
             k_max: usize::MAX,
+            ready_cut: None,
             bytes,
             is_awaited,
             quorums: vec![],
@@ -87,7 +90,9 @@ impl Deposit {
         }
         (self.sent_us, self.tries, self.has_news) = (cx.mono_us(), self.tries + 1, false);
         let (is_first, stale_us) = (self.tries == 1, cx.mono_us().saturating_sub(cx.allow(BEHIND)));
-        for ((index, member), shard) in (0..).zip(&self.roster.members).zip(code.cut(&self.bytes)) {
+        let ready = self.ready_cut.take().filter(|(ready, _)| *ready == code);
+        let shards = ready.map_or_else(|| code.cut(&self.bytes), |(_, shards)| shards);
+        for ((index, member), shard) in (0..).zip(&self.roster.members).zip(shards) {
             let is_bulk = !self.is_awaited && shard.len() > SMALL_FRAGMENT_BYTES;
             // Without this, all of a large state would pile up for a member that the quorum does without.
             let is_swamped = is_bulk && cx.bus.net.is_sending(member.id, Class::Bulk, stale_us);

@@ -2,16 +2,17 @@
 
 use super::Deposit;
 use crate::context::Context;
+use crate::context::blob_loads::Loaded;
 use crate::protocol::blob::{BlobRef, Kept};
+use crate::protocol::erasure::Code;
 use crate::protocol::view::View;
 use crate::types::NodeId;
 use crate::types::roster::Roster;
-use bytes::Bytes;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use wavefront_graph::Chunk;
 
-/// So many blobs have their pages read before their turn.
+/// So many blobs are joined and coded before their turn.
 const READ_AHEAD: usize = 3;
 
 pub struct Deposits {
@@ -49,8 +50,10 @@ impl Deposits {
         saved.map(|deposit| self.k_max = self.k_max.min(deposit.k_max)).count() > 0
     }
 
-    fn next_blob(&mut self, cx: &mut Context) -> Option<(BlobRef, Bytes)> {
-        self.waiting.iter().take(READ_AHEAD).for_each(|(blob_ref, parts)| cx.prepare_blob(blob_ref.key, parts));
+    fn next_blob(&mut self, cx: &mut Context, k: usize, members: usize) -> Option<(BlobRef, Loaded)> {
+        for (blob_ref, parts) in self.waiting.iter().take(READ_AHEAD) {
+            cx.prepare_blob(blob_ref.key, parts, Code::fitting(blob_ref.len, k, members));
+        }
         let (blob_ref, parts) = self.waiting.front()?;
         let content = cx.blob_loads.take(blob_ref.key, parts)?;
         Some((self.waiting.pop_front()?.0, content))
@@ -69,9 +72,10 @@ impl Deposits {
             flush(cx, deposit);
         }
         while *room > 0
-            && let Some((blob_ref, content)) = self.next_blob(cx)
+            && let Some((blob_ref, Loaded { content, cut })) = self.next_blob(cx, k, roster.members.len())
         {
             let deposit = self.under_way.push_mut(Deposit::new(cx, roster, blob_ref, content, false));
+            deposit.ready_cut = cut;
             flush(cx, deposit);
             *room = room.saturating_sub(deposit.coded_bytes());
         }

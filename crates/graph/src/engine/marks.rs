@@ -27,6 +27,20 @@ impl Marks {
         self.words[number as usize / 64] >> (number % 64) & 1 == 1
     }
 
+    pub fn count(&self) -> usize {
+        self.words.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
+    /// Removes the least member from this number on.
+    pub fn take_from(&mut self, from: u32) -> Option<u32> {
+        let start = from as usize / 64;
+        let rest = |index: usize| self.words[index] & (u64::MAX << if index == start { from % 64 } else { 0 });
+        let index = (start..self.words.len()).find(|&index| rest(index) != 0)?;
+        let bit = rest(index).trailing_zeros();
+        self.words[index] ^= 1 << bit;
+        Some(index as u32 * 64 + bit)
+    }
+
     /// The least member, given that there is none below `floor`.
     #[inline]
     pub fn first(&mut self, floor: u32) -> Option<u32> {

@@ -200,6 +200,17 @@ impl Engine {
         either!(&mut self.0, save_changed(each))
     }
 
+    /// How many signals [`save_ahead`](Self::save_ahead) would show, and the most that it could.
+    pub fn unsaved_count(&self) -> (usize, usize) {
+        if let ByRules::Present(circuit) = &self.0 { circuit.unsaved_count() } else { (0, 0) }
+    }
+
+    /// Shows up to `count` of the changed signals without keys, from this place on, and gives the place to go on from.
+    /// [`save_changed`](Self::save_changed) then skips those that were saved, unless they change again.
+    pub fn save_ahead(&mut self, from: u32, count: usize, each: impl FnMut(SignalId, Borrowed)) -> Option<u32> {
+        self.present()?.save_ahead(from, count, each)
+    }
+
     /// What owned reactors told beside their values in the last wave, for the engines that read those reactors.
     pub fn passed_on(&self) -> &[(SignalId, Passed)] {
         either!(&self.0, passed_on())

@@ -81,6 +81,21 @@ impl Circuit {
         unsaved
     }
 
+    pub fn unsaved_count(&self) -> (usize, usize) {
+        (self.unsaved.count(), self.held.ids.len())
+    }
+
+    pub fn save_ahead(&mut self, from: u32, count: usize, each: impl FnMut(SignalId, Borrowed)) -> Option<u32> {
+        let mut next = from;
+        let take = || self.unsaved.take_from(next).inspect(|slot| next = slot + 1);
+        let slots = Vec::from_iter(std::iter::from_fn(take).take(count));
+        self.held.sources.enter_dates();
+        if !self.save_slots(slots.iter().copied(), each).is_empty() {
+            self.unsaved.insert_all(&slots);
+        }
+        (slots.len() == count).then_some(next)
+    }
+
     fn save_slots(&self, slots: impl Iterator<Item = u32>, mut each: impl FnMut(SignalId, Borrowed)) -> Unsaved {
         let (graph, sources) = (&self.held.graph, &self.held.sources);
         let (saver, mut state, mut unsaved) = (sources.saver(), Vec::new(), Vec::new());

@@ -337,6 +337,11 @@ impl Graph {
         self.kinds.code_ids_of(&kinds, &types.map(ValueType::name).collect())
     }
 
+    /// Whether it has a kind or a type that did not come with Wavefront. A standard kind may call their code too, for a price.
+    pub fn has_authors_code(&self) -> bool {
+        !self.own_kinds().is_empty() || self.source_setups.iter().any(|setup| setup.value_type.is_custom())
+    }
+
     /// Whether it is a reactor whose kind did not come with Wavefront, whatever its name.
     pub fn has_own_kind(&self, id: SignalId) -> bool {
         !self.is_source(id) && !self.kinds.is_standard(self.kind(id))

@@ -5,12 +5,14 @@
 
 mod errands;
 mod guard;
+mod standby;
 #[cfg(test)]
 mod tests;
 mod watchdog;
 
 pub use errands::guard_authors_code;
 pub use guard::{aside, waiting};
+pub use standby::{Turns, run_turns};
 
 use crate::clock::NEVER;
 use crate::mailbox::{Mailbox, Message};

@@ -166,3 +166,40 @@ fn an_endless_reactor_that_reads_pages_is_stopped_without_their_lock() {
     watch_until_stuck(&mut workers, WATCH_EVERY_US);
     assert!(LOCK.try_lock_for(Duration::from_secs(60)).is_some());
 }
+
+/// Runs its jobs in place, and ends once `is_over` says so. Gives how many outcomes came back without the mailbox.
+struct Script {
+    jobs: Vec<Call>,
+    done: usize,
+    is_over: Box<dyn Fn() -> bool + Send>,
+}
+
+impl Turns for Script {
+    type Work = Call;
+    type End = usize;
+
+    fn turn(&mut self) -> Option<usize> {
+        (self.is_over)().then_some(self.done)
+    }
+
+    fn next_brief(&mut self) -> Option<Call> {
+        self.jobs.pop()
+    }
+
+    fn on_done(&mut self, _: Input) {
+        self.done += 1;
+    }
+}
+
+#[test]
+fn a_job_in_place_that_waits_for_the_node_does_not_stop_it() {
+    let (mut reader, both) = (Reader::new(), Arc::new(Barrier::new(2)));
+    let (own, ran) = (both.clone(), Arc::new(AtomicU64::new(0)));
+    let brief = |ran: Arc<AtomicU64>| Call(Box::new(move || _ = ran.fetch_add(1, SeqCst)));
+    let jobs = vec![brief(ran.clone()), Call(Box::new(move || _ = own.wait())), brief(ran.clone())];
+    let is_over = Box::new(move || (both.wait(), true).1);
+    let (_, done) = run_turns(Script { jobs, done: 0, is_over }, reader.mailbox.clone()).unwrap();
+    assert!(done <= 2);
+    (done..3).for_each(|_| drop(reader.next_input()));
+    assert_eq!(ran.load(SeqCst), 2);
+}

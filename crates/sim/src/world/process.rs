@@ -509,6 +509,8 @@ impl World<'_> {
     /// Runs the job at once, and reports it when a worker would have finished it.
     fn work(&mut self, node: usize, job: Job) {
         let (now, id, run) = (self.stage.now, job.id(), self.machines[node].run);
+        let load = &mut self.machines[node].load;
+        (load.jobs, load.workers_jobs) = (load.jobs + 1, load.workers_jobs + u64::from(job.brief_us().is_none()));
         let turn = if job.is_background() { 0 } else { job.manners().turn_us };
         let (patience, started) = (job.patience(), self.process(node).started);
         // Waves are timed by clocks that may be behind, so a new one can bear a time before the start.
@@ -611,6 +613,8 @@ impl World<'_> {
         if name == "checkpoint_saved" {
             let size = detail.split(" bytes").next().and_then(|text| text.rsplit(' ').next()?.parse().ok());
             self.health.history.state_bytes = size.expect("the event tells the checkpoint's size");
+            let written = detail.split(" of ").next().and_then(|text| text.rsplit(' ').next()?.parse::<u64>().ok());
+            self.machines[node].load.bytes_saved += written.expect("and what it wrote");
             self.machines.iter_mut().for_each(|machine| machine.disk.on_checkpoint_saved());
         }
         if name == "checkpoint_started" {

@@ -17,3 +17,4 @@ mod readings;
 mod room;
 mod status;
 mod stripes;
+mod work;

@@ -92,6 +92,7 @@ impl Leader {
         let tempo = Tempo {
             gap_us: self.pace.gap_us,
             has_live_writes: backlogs.has_live_writes(),
+            saves_soon: self.checkpoints.is_announced(cx, self.sequencer.last),
             yielding: backlogs.yielding,
             bytes_per_s: self.replicator.window.bytes_in(cx.mono_us(), 1_000_000),
             save_us: self.replicator.latency_us,

@@ -74,7 +74,9 @@ impl Collection {
         let is_slow = |cell: &CellId| {
             let nodes = assignments[*cell as usize].iter().filter(|&&node| peers.is_up(node));
             pace.is_approaching(*cell, self.draft.wave)
-                || nodes.filter_map(|&node| peers.runner(node, *cell)).any(|runner| runner.busy_us > SLOW_JOB_US)
+                || nodes
+                    .filter_map(|&node| peers.runner(node, *cell))
+                    .any(|it| it.is_sealing || it.busy_us > SLOW_JOB_US)
         };
         !self.is_complete() && self.missing.keys().all(is_slow)
     }

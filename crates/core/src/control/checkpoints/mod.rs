@@ -45,6 +45,10 @@ const SPACING_US_MIN: Micros = 400_000;
 const BYTES_PER_US_MAX: usize = 16;
 /// Beside a log this many times its size, a checkpoint costs little, and it frees the memory that the log takes.
 const LOG_TO_SIZE_MAX: usize = 4;
+/// A replay may take about as long as loading what the checkpoint wrote.
+const LOADED_BYTES_PER_US: usize = 50;
+/// A checkpoint is announced this long before it is due, or as long as the last took to collect.
+const NOTICE_US: Micros = 250_000;
 const CHUNK_BYTES_MIN: usize = 16 << 10;
 const CHUNKS_MAX: usize = 128;
 /// A large checkpoint takes more chunks than that, rather than slow each wave by more than one of these.
@@ -222,20 +226,31 @@ impl Checkpoints {
     }
 
     pub fn is_due(&self, cx: &Context, wave: Wave) -> bool {
-        let (since_us, (blob_bytes, took_us)) = (cx.since(self.started.1), self.written);
+        self.is_due_in(cx, wave, 0)
+    }
+
+    /// Whether the cells should begin to encode their states.
+    pub fn is_announced(&self, cx: &Context, wave: Wave) -> bool {
+        self.is_idle() && self.is_due_in(cx, wave, NOTICE_US.max(self.written.1))
+    }
+
+    /// If all goes on as it has since the last began.
+    fn is_due_in(&self, cx: &Context, wave: Wave, ahead_us: Micros) -> bool {
+        let (past_us, (blob_bytes, took_us)) = (cx.since(self.started.1), self.written);
+        let grown = |count: u64| count + count.saturating_mul(ahead_us) / past_us.max(1);
+        let (since_us, bytes_since) = (past_us + ahead_us, grown(self.bytes_since as u64) as usize);
         let (log_bytes, span_us) = (self.latest.log_bytes(), |bytes| (bytes / BYTES_PER_US_MAX) as Micros);
         // Blobs are written as fast as the disks take them, so those rest for as long again at most.
         let (size, rest_us) = (log_bytes + blob_bytes, span_us(log_bytes) + span_us(blob_bytes).min(2 * took_us));
         let is_affordable =
-            since_us > SPACING_US_MIN.max(rest_us) || self.bytes_since > LOG_TO_SIZE_MAX * size.max(8 * BYTES_MIN);
-        let waves = wave - self.started.0;
-        let is_long = self.work_since_us > WORK_US_MAX
-            || waves > WAVES_MAX
-            || self.bytes_since > (LOG_TO_SIZE_MAX * size).clamp(BYTES_MIN, size.max(8 * BYTES_MIN))
+            since_us > SPACING_US_MIN.max(rest_us) || bytes_since > LOG_TO_SIZE_MAX * size.max(8 * BYTES_MIN);
+        let waves = grown(wave.saturating_sub(self.started.0));
+        let outweighs = bytes_since + waves as usize * RECORD_BYTES > size;
+        let is_long = grown(self.work_since_us) > WORK_US_MAX.max((size / LOADED_BYTES_PER_US) as Micros)
+            || bytes_since > (LOG_TO_SIZE_MAX * size).clamp(BYTES_MIN, size.max(8 * BYTES_MIN))
             // History goes a checkpoint at a time, so a small disk needs several.
-            || (waves > self.disk_waves / 8 && self.bytes_since + waves as usize * RECORD_BYTES > size)
-            || since_us
-                > (if self.bytes_since > 0 { BUSY_US_MAX } else { IDLE_US_MAX }).min(cx.settings.history_s * 250_000);
+            || (waves > WAVES_MAX.min(self.disk_waves / 8) && outweighs)
+            || since_us > (if bytes_since > 0 { BUSY_US_MAX } else { IDLE_US_MAX }).min(cx.settings.history_s * 250_000);
         self.renewer.wants_whole || is_affordable && (is_long || self.wanted > 0)
     }
 
@@ -440,7 +455,7 @@ impl Checkpoints {
     }
 
     pub fn abandon(&mut self) {
-        (self.stage, self.abandoned, self.work_since_us) = (Stage::Idle, self.abandoned + 1, WORK_US_MAX + 1);
+        (self.stage, self.abandoned, self.work_since_us) = (Stage::Idle, self.abandoned + 1, IDLE_US_MAX);
     }
 
     pub fn bookmarks(&self, max: usize) -> Bookmarks<'_> {

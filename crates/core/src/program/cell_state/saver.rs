@@ -4,15 +4,15 @@
 //! are. The layout depends only on the states at the saves so far, and [`StateSaver::open`] recovers all that it depends on. So twins
 //! that save at the same waves make the same chunks, whichever checkpoints they started from.
 
+use super::freezer::{Changes, Encoded};
 use super::packs::Packs;
 use super::{Sizes, States, Tail, bare_root};
-use crate::types::encode;
+use crate::types::{encode, encode_onto};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use wavefront_graph::{Chunk, Engine, SavedState, SignalId, SignalState, Unsaved, Value, append};
+use wavefront_graph::{Chunk, Graph, SavedState, SignalId, SignalState, append};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// These three are in units of the size at which tables cut their chunks.
@@ -24,6 +24,8 @@ const PACKED_BELOW_ONE_IN: usize = 4;
 pub struct StateSaver {
     /// Once it is, it stays so.
     is_packed: bool,
+    /// Until then, all states.
+    listed: Changes,
     /// By signal: the serial numbers of its chunks, which are shorter than their hashes, and then its state.
     roots: Packs,
     /// These three by serial number.
@@ -110,25 +112,24 @@ impl StateSaver {
         self
     }
 
-    /// `engine` is always the same one, and nothing else asks it what has changed.
-    pub fn save(&mut self, engine: &mut Engine) -> Result<SavedState, Unsaved> {
-        let chunk_bytes = engine.graph().kinds().chunk_bytes();
+    /// The changes are always those of the same engine, whose first are all its states.
+    pub fn save(&mut self, graph: &Graph, changes: Changes) -> SavedState {
+        let (chunk_bytes, changes) = (graph.kinds().chunk_bytes(), std::mem::take(&mut self.listed).then(changes));
+        let states = changes.latest();
         if !self.is_packed
-            && let Some(root) = save_flat(engine, FLAT_MAX * chunk_bytes)?
+            && let Some(root) = flat_root(&states, FLAT_MAX * chunk_bytes)
         {
-            return Ok(root.into());
+            self.listed = Changes::copy_of(&states);
+            return root.into();
         }
         self.is_packed = true;
-        let (graph, first_serial) = (Arc::clone(engine.graph()), self.next_serial);
         let (own_kinds, mut digests, item) = (graph.own_kinds(), Vec::new(), &mut Vec::new());
         let is_users = |signal| !own_kinds.is_empty() && own_kinds.contains(graph.kind(graph.visible(signal)));
-        let unsaved = engine.save_changed(|signal, state| {
-            if self.put(signal, &state, chunk_bytes / PACKED_BELOW_ONE_IN, item) && is_users(signal) {
-                digests.push((signal, digest(&state)));
+        let first_serial = self.next_serial;
+        for state in states {
+            if self.put(state, chunk_bytes / PACKED_BELOW_ONE_IN, item) && is_users(state.signal) {
+                digests.push((state.signal, digest_of(state.bytes.to_vec(), state.chunks)));
             }
-        });
-        if !unsaved.is_empty() {
-            return Err(unsaved);
         }
         std::mem::take(&mut self.ending).into_iter().for_each(|serial| self.end_use(serial));
 
@@ -139,29 +140,29 @@ impl StateSaver {
         chunks.extend(self.small.seal(PACK * chunk_bytes, new_large).cloned());
         let small_packs = chunks.len() - root_packs;
         chunks.extend(self.large.values().cloned());
-        let sizes = Sizes::by_signal(&graph, self.signals.iter().map(|(&signal, &(bytes, _))| (signal, bytes)));
+        let sizes = Sizes::by_signal(graph, self.signals.iter().map(|(&signal, &(bytes, _))| (signal, bytes)));
         let (large, next_serial) = (self.large.keys().copied().collect(), self.next_serial);
         let hash = hash_of(&chunks);
         let layout = Layout { root_packs, small_packs, large, next_serial, hash, sizes, digests };
-        Ok(SavedState { root: bare_root(&Tail::Packed(layout)), chunks })
+        SavedState { root: bare_root(&Tail::Packed(layout)), chunks }
     }
 
     /// Tells whether the state differs from the last.
     fn put(
         &mut self,
-        signal: SignalId,
-        state: &SignalState<&Value, &[u8]>,
+        Encoded { signal, bytes, size, chunks }: Encoded,
         packed_below: usize,
         item: &mut Vec<u8>,
     ) -> bool {
-        let (number, hash) = (signal.0.into(), hash_of(&state.chunks));
+        let (number, hash) = (signal.0.into(), hash_of(chunks));
         let mut serials = self.roots.get(number).map(serials_in).unwrap_or_default();
-        if self.signals.insert(signal, (state.bytes() as u64, hash)).is_none_or(|(_, old)| old != hash) {
+        if self.signals.insert(signal, (size as u64, hash)).is_none_or(|(_, old)| old != hash) {
             self.ending.append(&mut serials);
-            serials.extend(state.chunks.iter().map(|chunk| self.begin_use(chunk, packed_below)));
+            serials.extend(chunks.iter().map(|chunk| self.begin_use(chunk, packed_below)));
         }
         item.clear();
-        append(item, &(serials, state)).expect("values and bytes encode");
+        append(item, &serials).expect("numbers encode");
+        item.extend_from_slice(bytes);
         let differs = self.roots.get(number).is_none_or(|old| old != item);
         if differs {
             self.roots.put(number, Bytes::copy_from_slice(item));
@@ -195,17 +196,16 @@ impl StateSaver {
 }
 
 /// The root of [`flat`](super::flat), if the state is small and has no chunks.
-fn save_flat(engine: &Engine, bytes_max: usize) -> Result<Option<Bytes>, Unsaved> {
-    let (mut listed, mut count, mut is_small) = (Vec::new(), 0_usize, true);
-    let unsaved = engine.save_each(|signal, state| {
-        is_small &= state.chunks.is_empty() && listed.len() + state.bytes() <= bytes_max;
-        if is_small {
-            append(&mut listed, &(signal, state)).expect("values and bytes encode");
-            count += 1;
+fn flat_root(states: &[Encoded], bytes_max: usize) -> Option<Bytes> {
+    let mut listed = Vec::new();
+    for state in states {
+        if !state.chunks.is_empty() || listed.len() + state.size > bytes_max {
+            return None;
         }
-    });
-    let root = || [encode(&count), listed, encode(&Vec::<SignalId>::new())].concat().into();
-    if unsaved.is_empty() { Ok(is_small.then(root)) } else { Err(unsaved) }
+        listed = encode_onto(&state.signal, listed);
+        listed.extend_from_slice(state.bytes);
+    }
+    Some([encode(&states.len()), listed, encode(&Vec::<SignalId>::new())].concat().into())
 }
 
 fn serials_in(item: &Bytes) -> Vec<u64> {
@@ -217,6 +217,10 @@ fn hash_of(chunks: &[Chunk]) -> u128 {
     chunks.iter().fold(0, |hash, chunk| hash.wrapping_mul(ODD) ^ chunk.hash())
 }
 
-pub(super) fn digest(state: &SignalState<impl Serialize, impl AsRef<[u8]>>) -> u32 {
-    xxh3_64(&encode(&(state, hash_of(&state.chunks)))) as u32
+pub(super) fn digest(state: &SignalState) -> u32 {
+    digest_of(encode(state), &state.chunks)
+}
+
+fn digest_of(encoded: Vec<u8>, chunks: &[Chunk]) -> u32 {
+    xxh3_64(&encode_onto(&hash_of(chunks), encoded)) as u32
 }

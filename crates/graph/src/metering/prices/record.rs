@@ -2,13 +2,17 @@
 
 use super::{Quote, Stamp};
 use crate::append::append;
-use crate::{Result, Spell, Table, Value};
+use crate::{Chunk, Result, Spell, Value};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
 
 /// Begins an entry in postcard. Any other is three bytes: the steps of the time, of the wave and of an int.
 const LONG: u8 = u8::MAX;
 /// A lookup decodes one block.
 const BLOCK_ENTRIES: u8 = 128;
+/// So many full blocks become a chunk, which a checkpoint writes only once.
+const BUNDLE_BLOCKS: usize = 4;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Record {
@@ -16,8 +20,17 @@ pub(crate) struct Record {
     /// Of the open block: how many entries it has, and its last if that is an int.
     count: u8,
     last: Option<(Stamp, i64)>,
-    /// By their first stamp.
-    sealed: Option<Box<Table<(u64, u64), Block>>>,
+    sealed: Option<Box<Sealed>>,
+}
+
+/// The full blocks, oldest first.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Sealed {
+    /// Each with its first stamp.
+    bundles: VecDeque<(Stamp, Chunk)>,
+    loose: Vec<Bytes>,
+    /// So many of the first no longer count.
+    expired: usize,
 }
 
 /// Entries, of which the first is long.
@@ -33,8 +46,8 @@ impl Record {
 
     /// It knows the value from this time on.
     pub fn kept_from_ms(&self) -> u64 {
-        let sealed = self.sealed.as_ref().and_then(|sealed| sealed.first_key()).map(|(time_ms, _)| time_ms);
-        sealed.or_else(|| Some(self.open.first()?.time_ms)).unwrap_or(u64::MAX)
+        let sealed = self.sealed_from(Stamp::default()).next().and_then(|block| first(&block));
+        sealed.or_else(|| first(&self.open.0)).map_or(u64::MAX, |stamp| stamp.time_ms)
     }
 
     /// Stamps must rise. It keeps the newest `room` entries, and up to two blocks more.
@@ -57,12 +70,8 @@ impl Record {
     #[inline(never)]
     fn push_long(&mut self, stamp: Stamp, value: &Value, room: usize) {
         if self.count >= BLOCK_ENTRIES {
-            let (block, sealed) = (std::mem::take(&mut self.open), self.sealed.get_or_insert_default());
-            let first = block.first().unwrap_or_default();
-            sealed.insert((first.time_ms, first.wave), block);
-            while sealed.len() > room.div_ceil(BLOCK_ENTRIES.into()) {
-                sealed.pop_first();
-            }
+            self.sealed.get_or_insert_default().push(&self.open.0, room.div_ceil(BLOCK_ENTRIES.into()));
+            self.open.0.clear();
             (self.count, self.last) = (0, None);
         }
         let base = self.last.map_or(Stamp::default(), |(stamp, _)| stamp);
@@ -74,16 +83,14 @@ impl Record {
 
     /// The last value up to this stamp. Before the first that it keeps, none is known.
     pub(super) fn as_of(&self, stamp: Stamp) -> Quote {
-        let place = (stamp.time_ms, stamp.wave);
-        let (older, mut quote) = match &self.sealed {
-            Some(sealed) if self.open.first() > Some(stamp) => {
-                let later = sealed.range(place..).map(|(later, _)| later).find(|&later| later > place);
-                let next = later.map(|(time_ms, wave)| Stamp { time_ms, wave }).or(self.open.first());
-                (Some(sealed.at_or_before(place).unwrap_or_default().1), Quote { next, ..Quote::FORGOTTEN })
-            }
-            _ => (None, Quote::FORGOTTEN),
-        };
-        for (since, value) in older.as_ref().unwrap_or(&self.open).entries() {
+        let (mut older, mut quote) = (None, Quote::FORGOTTEN);
+        if let Some(open_from) = self.sealed.as_ref().and_then(|_| first(&self.open.0)).filter(|&it| it > stamp) {
+            let mut blocks = self.sealed_from(stamp).peekable();
+            let begun = std::iter::from_fn(|| blocks.next_if(|block| first(block) <= Some(stamp)));
+            older = Some(begun.last().unwrap_or_default());
+            quote.next = blocks.next().map_or(Some(open_from), |block| first(&block));
+        }
+        for (since, value) in entries(older.as_deref().unwrap_or(&self.open.0)) {
             if since > stamp {
                 quote.next = Some(since);
                 break;
@@ -96,9 +103,8 @@ impl Record {
     /// When the value was an error.
     pub fn errors(&self) -> Vec<Spell> {
         let (mut spells, mut since) = (Vec::new(), None);
-        let sealed = self.sealed.iter().flat_map(|sealed| sealed.iter()).map(|(_, block)| block);
-        for block in sealed.chain([self.open.clone()]) {
-            for (Stamp { time_ms, wave }, value) in block.entries() {
+        for block in self.blocks() {
+            for (Stamp { time_ms, wave }, value) in entries(&block) {
                 match value.is_error() {
                     true => _ = since.get_or_insert((time_ms, wave)),
                     false => spells.extend(since.take().map(|since| since..(time_ms, wave))),
@@ -109,38 +115,69 @@ impl Record {
     }
 
     pub fn convert(&mut self, convert: impl Fn(&Value) -> Result<Value>) -> Result<()> {
-        let Self { open, sealed, .. } = std::mem::take(self);
-        for block in sealed.unwrap_or_default().iter().map(|(_, block)| block).chain([open]) {
-            for (stamp, value) in block.entries() {
+        for block in std::mem::take(self).blocks() {
+            for (stamp, value) in entries(&block) {
                 self.push(stamp, &if value.is_error() { value } else { convert(&value)? }, usize::MAX);
             }
         }
         Ok(())
     }
-}
 
-impl Block {
-    fn first(&self) -> Option<Stamp> {
-        self.entries().next().map(|(stamp, _)| stamp)
+    fn blocks(&self) -> impl Iterator<Item = Bytes> {
+        self.sealed_from(Stamp::default()).chain([Bytes::copy_from_slice(&self.open.0)])
     }
 
-    fn entries(&self) -> impl Iterator<Item = (Stamp, Value)> {
-        let (mut bytes, mut last) = (&self.0[..], None::<(Stamp, i64)>);
-        std::iter::from_fn(move || {
-            let (base, int) = last.unwrap_or_default();
-            let (gap_ms, waves, value): (u64, u64, _);
-            ((gap_ms, waves, value), bytes) = match *bytes {
-                [LONG, ref rest @ ..] => postcard::take_from_bytes(rest).ok()?,
-                [gap_ms, waves, step, ref rest @ ..] => {
-                    ((gap_ms.into(), waves.into(), Value::Int(int.wrapping_add((step as i8).into()))), rest)
-                }
-                _ => return None,
-            };
-            let stamp = Stamp { time_ms: base.time_ms.wrapping_add(gap_ms), wave: base.wave.wrapping_add(waves) };
-            last = if let Value::Int(int) = value { Some((stamp, int)) } else { None };
-            Some((stamp, value))
+    /// They begin with the block that has this stamp, or a few before it.
+    fn sealed_from(&self, stamp: Stamp) -> impl Iterator<Item = Bytes> {
+        self.sealed.iter().flat_map(move |sealed| {
+            let start = sealed.bundles.partition_point(|&(first, _)| first <= stamp).saturating_sub(1);
+            let bundled = sealed.bundles.range(start..).flat_map(|(_, bundle)| blocks_in(&bundle.bytes()));
+            bundled.chain(sealed.loose.iter().cloned()).skip(if start == 0 { sealed.expired } else { 0 })
         })
     }
+}
+
+impl Sealed {
+    fn push(&mut self, block: &[u8], blocks_max: usize) {
+        self.loose.push(Bytes::copy_from_slice(block));
+        if self.loose.len() >= BUNDLE_BLOCKS {
+            let bundle = postcard::to_stdvec(&self.loose).expect("bytes encode").into_boxed_slice();
+            self.bundles.push_back((first(&self.loose[0]).unwrap_or_default(), Chunk::new(bundle.into())));
+            self.loose.clear();
+        }
+        let blocks = self.bundles.len() * BUNDLE_BLOCKS + self.loose.len();
+        self.expired = self.expired.max(blocks.saturating_sub(blocks_max));
+        while self.expired >= BUNDLE_BLOCKS && self.bundles.pop_front().is_some() {
+            self.expired -= BUNDLE_BLOCKS;
+        }
+    }
+}
+
+fn blocks_in(bundle: &Bytes) -> Vec<Bytes> {
+    let blocks: Vec<&[u8]> = postcard::from_bytes(bundle).unwrap_or_default();
+    blocks.into_iter().map(|block| bundle.slice_ref(block)).collect()
+}
+
+fn first(block: &[u8]) -> Option<Stamp> {
+    entries(block).next().map(|(stamp, _)| stamp)
+}
+
+fn entries(mut bytes: &[u8]) -> impl Iterator<Item = (Stamp, Value)> {
+    let mut last = None::<(Stamp, i64)>;
+    std::iter::from_fn(move || {
+        let (base, int) = last.unwrap_or_default();
+        let (gap_ms, waves, value): (u64, u64, _);
+        ((gap_ms, waves, value), bytes) = match *bytes {
+            [LONG, ref rest @ ..] => postcard::take_from_bytes(rest).ok()?,
+            [gap_ms, waves, step, ref rest @ ..] => {
+                ((gap_ms.into(), waves.into(), Value::Int(int.wrapping_add((step as i8).into()))), rest)
+            }
+            _ => return None,
+        };
+        let stamp = Stamp { time_ms: base.time_ms.wrapping_add(gap_ms), wave: base.wave.wrapping_add(waves) };
+        last = if let Value::Int(int) = value { Some((stamp, int)) } else { None };
+        Some((stamp, value))
+    })
 }
 
 #[cfg(test)]
@@ -176,13 +213,24 @@ mod tests {
     }
 
     #[test]
+    fn a_save_has_only_the_newest_entries_in_its_root() {
+        let mut record = Record::default();
+        (1..20_000).for_each(|wave| record.push(Stamp { time_ms: wave, wave }, &Value::Int(wave as i64 % 9), 8000));
+        let (root, chunks) = crate::chunk::scoped(&[], || postcard::to_stdvec(&record).unwrap());
+        assert!(root.len() < 2000 && chunks.len() <= 17, "{} bytes, {} chunks", root.len(), chunks.len());
+        let restored: Record = crate::chunk::scoped(&chunks, || postcard::from_bytes(&root).unwrap()).0;
+        assert_eq!(restored.as_of(Stamp { time_ms: 12_000, wave: 12_000 }).value, Some(Value::Int(3)));
+        assert_eq!(restored.kept_from_ms(), 1 + (19_998 / 128 - 63) * 128);
+    }
+
+    #[test]
     fn damaged_bytes_cause_no_panic() {
         let mut record = Record::default();
         entries(100).iter().for_each(|(stamp, value)| record.push(*stamp, value, 1024));
         for draw in (0..20_000u64).map(|seed| xxh3_64(&seed.to_le_bytes())) {
             let mut damaged = record.clone();
             damaged.open.0[(draw >> 8) as usize % record.open.0.len()] = draw as u8;
-            assert!(damaged.open.entries().count() <= record.open.0.len() / 3);
+            assert!(super::entries(&damaged.open.0).count() <= record.open.0.len() / 3);
         }
     }
 }
