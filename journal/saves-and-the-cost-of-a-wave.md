@@ -1,8 +1,5 @@
 # Saves, and the fixed cost of a wave
 
-**This is built, but not yet in the product.** The code is in the commits 491659f2 and a216bc01, which the history has as a merge that took none of their changes. To go on, cherry-pick them.
-They pass 460 drawn seeds on an earlier base. Their last merge with the failover's code has not been compiled, and no test of real processes has run on them.
-
 ## The problem
 
 A cell encoded, packed and hashed its state inside the marked wave, on both twins at once. That was the tail of every load that was profiled.
