@@ -58,12 +58,14 @@ impl Resignation {
     /// It hands over once waves have been late for a while, though it had little to do, and a majority is far better off.
     pub fn review_own_health(&mut self, cx: &Context, overview: &Overview, own: Symptoms) {
         let is_outrun = overview.peers.get(cx.me).is_some_and(|me| overview.is_outrun(cx, me));
+        let mut members = overview.membership.roster.members.iter();
+        let reaches_nobody = members.all(|member| member.id == cx.me || cx.bus.net.is_stalled(member.id));
         let is_heir = |_, member: &Member| {
             let Some(peer) = overview.peers.get(member.id).filter(|peer| member.votes(peer.incarnation)) else {
                 return false;
             };
-            // A node that this one can still reach may be down only by this one's fault.
-            let is_there = peer.is_up() || !cx.bus.net.is_stalled(member.id);
+            // A node that this one can still reach may be down only by this one's fault. So may all, if it reaches none.
+            let is_there = peer.is_up() || !cx.bus.net.is_stalled(member.id) || reaches_nobody;
             member.id != cx.me
                 && is_there
                 && (own.are_far_worse_than(&peer.symptoms) || (is_outrun && !peer.symptoms.is_any()))
