@@ -1,5 +1,6 @@
 //! The node keeps its promises: for a fixed set of seeds, in the scripted cases, and wherever it once did not.
 
+use rayon::prelude::*;
 use std::path::{Path, PathBuf};
 use wavefront_graph::Kinds;
 use wavefront_sim::{Scenario, Simulation, Sweep, Watch};
@@ -44,11 +45,18 @@ fn drawn_scenarios() {
 /// A later change to the node shifts the timing, so the neighbours of the seed that found the bug are played too.
 #[test]
 fn regressions() {
-    for (path, scenario) in scenarios_in("regressions") {
-        println!("{}", path.display());
-        let seed = scenario.seed.expect("a regression names its seed");
-        simulation().scenario(scenario).check(seed..seed + 4);
-    }
+    let runs = scenarios_in("regressions").flat_map(|(path, scenario)| {
+        let first = scenario.seed.expect("a regression names its seed");
+        (first..first + 4).map(move |seed| (path.clone(), scenario.clone(), seed))
+    });
+    let failures = Vec::from_par_iter(runs.par_bridge().filter_map(|(path, scenario, seed)| {
+        let failure = match simulation().scenario(scenario).run(seed, Watch::default()) {
+            Ok(report) => report.violations.first()?.to_string(),
+            Err(error) => error.to_string(),
+        };
+        Some(format!("{}, seed {seed}: {failure}", path.display()))
+    }));
+    assert!(failures.is_empty(), "{failures:#?}");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The checks can fail: each bug planted in the node is found.
 
+use rayon::prelude::*;
 use std::ops::{ControlFlow, Range};
 use std::path::Path;
 use wavefront_core::Bug;
@@ -50,12 +51,12 @@ fn so_is_each_that_puts_stripes_at_risk() {
     find(OF_STRIPES, WITH_STRIPES..WITH_STRIPES + SEEDS, None);
 }
 
+/// Most bugs show within a few seeds, so a search on all cores would play many for nothing.
 fn find(bugs: impl IntoIterator<Item = Bug>, seeds: Range<u64>, scenario: Option<Scenario>) {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = rayon::current_num_threads().div_ceil(5);
     let simulation = || scenario.iter().cloned().fold(Simulation::new(Kinds::standard()), Simulation::scenario);
     let sound = simulation();
-    let mut missed = Vec::new();
-    for bug in bugs {
+    let missed = Vec::from_par_iter(Vec::from_iter(bugs).into_par_iter().filter(|&bug| {
         let buggy = simulation().settings(move |settings| settings.bug = Some(bug));
         let mut found = None;
         let sweep = buggy.sweep(seeds.clone(), threads, |report| {
@@ -68,10 +69,7 @@ fn find(bugs: impl IntoIterator<Item = Bug>, seeds: Range<u64>, scenario: Option
             if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         });
         sweep.unwrap();
-        match found {
-            Some((seed, violation)) => println!("{bug:?}: seed {seed}, {violation}"),
-            None => missed.push(bug),
-        }
-    }
+        found.inspect(|(seed, violation)| println!("{bug:?}: seed {seed}, {violation}")).is_none()
+    }));
     assert!(missed.is_empty(), "not found: {missed:?}");
 }
