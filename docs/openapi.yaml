@@ -399,6 +399,27 @@ paths:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Refused"}
 
+  /v1/upgrade:
+    post:
+      operationId: upgrade
+      summary: Raise the cluster's version
+      description: No node can go back afterwards. It is refused while a member is down, or its program lacks the version.
+      x-role: Admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [version]
+              additionalProperties: false
+              properties:
+                version: {type: integer, minimum: 0, maximum: 255, description: The present one or an earlier one changes nothing.}
+            example: {version: 4}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Refused"}
+
   /v1/recover:
     post:
       operationId: recover
@@ -842,6 +863,8 @@ components:
         name: {type: string}
         id: {type: string, description: That of its own row in `nodes`.}
         ready: {type: boolean, description: Whether this node can take writes and serve frames now.}
+        cluster_version: {type: [integer, "null"], description: "The one in which the nodes speak, write and compute."}
+        settled: {type: boolean, description: Whether the next node may be restarted.}
         health: {enum: [healthy, degraded, stalled, cut_off]}
         problems: {type: array, items: {type: string}, description: Why it is not healthy.}
         waiting_for: {type: [string, "null"], description: Why it is not ready.}
@@ -944,6 +967,10 @@ components:
         id: {type: string, description: Tells it from another node of its name.}
         http: {type: string, description: "host:port"}
         zone: {type: string}
+        release:
+          description: What it runs, or last ran, with the cluster versions that this has.
+          type: [object, "null"]
+          properties: {name: {type: string}, oldest: {type: integer}, newest: {type: integer}}
         up: {type: boolean}
         replica: {type: boolean, description: "Whether its vote counts, and it has its history."}
         keeper: {type: boolean, description: Whether it stores whole blocks of the log.}

@@ -49,6 +49,6 @@ pub use types::Bug;
 pub use types::chain::{Chain, Era};
 pub use types::{
     Class, ClusterId, Config, EvictedStatus, Health, Memory, Micros, NodeId, NodeStatus, Now, Profile, Progress,
-    QuarantineStatus, Receipt, Refusal, Remedy, Settings, SinkStatus, Stall, StartError, StateStatus, Status,
-    StorageStatus, Term, Usage, Wave, is_within_share, rules,
+    QuarantineStatus, Receipt, Refusal, Release, Remedy, Settings, SinkStatus, Stall, StartError, StateStatus, Status,
+    StorageStatus, Term, Usage, Version, Wave, is_within_share, rules,
 };

@@ -2,6 +2,8 @@
 
 mod identity;
 mod migration;
+#[cfg(feature = "rehearsal")]
+mod rehearsal;
 
 pub use identity::{Code, check_code};
 pub(crate) use migration::Migration;
@@ -39,6 +41,7 @@ struct Registry {
     /// The names of the code that came with Wavefront and was not replaced, as in [`Kinds::code_ids`].
     built_in: BTreeSet<String>,
     chunk_bytes: Option<usize>,
+    rule_sets: [RuleSet; 2],
     /// Every hello between nodes carries these.
     code_ids: OnceLock<Vec<(String, u64)>>,
 }
@@ -102,6 +105,12 @@ impl Kinds {
     pub fn with_chunk_bytes(mut self, bytes: usize) -> Self {
         self.edit().chunk_bytes = Some(bytes);
         self
+    }
+
+    /// The oldest and the newest by which this program takes new writes. There is none between them.
+    #[doc(hidden)]
+    pub fn rule_sets(&self) -> [RuleSet; 2] {
+        self.0.rule_sets
     }
 
     /// The size at which tables cut their chunks.

@@ -172,6 +172,10 @@ impl Handle {
         self.ask(Request::Apply(apply), outcome)
     }
 
+    pub fn raise(&self, version: wavefront_core::Version) -> Answer<()> {
+        self.ask(Request::Raise(version), |reply| matches!(reply, Reply::Done).then_some(()))
+    }
+
     pub fn inquire(&self, inquiry: Inquiry) -> Answer<Finding> {
         self.ask(
             Request::Inquire(inquiry),

@@ -2,8 +2,8 @@
 
 use crate::net::{Head, Kind};
 use crate::protocol::message::Message;
-use crate::types::NodeId;
 use crate::types::chain::Era;
+use crate::types::{NodeId, Version};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +12,8 @@ const ATTACHED_BYTES_MIN: usize = 2048;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Bundle {
+    /// It goes before the rest, which is in its version.
+    #[serde(skip)]
     pub origin: Origin,
     pub messages: Vec<Message>,
     /// Messages for the receiver to pass on to these nodes, and messages that the sender passes on from these.
@@ -20,13 +22,34 @@ pub struct Bundle {
 }
 
 /// The sender's cluster, as it knew it when it wrote the messages.
+///
+/// Releases that share no version tell each other so by this, so its form never changes.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Origin {
+    pub version: Version,
     /// A hash of the cluster's name.
     pub name: u32,
     /// The roster's cluster number, or 0 from a node that has no roster.
     pub cluster: u64,
     pub era: Era,
+}
+
+impl Origin {
+    pub fn split(bundle: &[u8]) -> Option<(Self, &[u8])> {
+        postcard::take_from_bytes(bundle).ok()
+    }
+}
+
+impl Message {
+    /// A relay passes these bytes on as they are, maybe in a bundle of a later version.
+    pub fn encode_alone(&self, version: Version) -> Bytes {
+        version.encode_onto(self, crate::types::encode(&version)).into()
+    }
+
+    pub fn decode_alone(bytes: &[u8]) -> Option<Self> {
+        let (&version, body) = bytes.split_first()?;
+        Some(Version(version).take(body)?.0)
+    }
 }
 
 /// Which of the bundle's payloads this is, and its length.
@@ -42,13 +65,14 @@ impl Bundle {
             }
             count += 1;
         });
-        parts[0] = crate::types::encode(&(self, attachments)).into();
+        parts[0] = self.origin.version.encode_onto(&(&self, attachments), crate::types::encode(&self.origin)).into();
         parts
     }
 
     pub fn decode(bytes: &Bytes) -> Option<Self> {
-        let ((mut bundle, attachments), mut rest): ((Self, Vec<Attachment>), _) =
-            postcard::take_from_bytes(bytes).ok()?;
+        let (origin, body) = Origin::split(bytes)?;
+        let ((mut bundle, attachments), mut rest): ((Self, Vec<Attachment>), _) = origin.version.take(body)?;
+        bundle.origin = origin;
         let (mut attachments, mut count) = (attachments.into_iter().peekable(), 0);
         bundle.payloads(&mut |payload| {
             if let Some((_, len)) = attachments.next_if(|&(place, len)| place == count && len <= rest.len()) {
@@ -66,9 +90,8 @@ impl Bundle {
     }
 
     fn describe(&self) -> String {
-        let inner = |verb, bytes: &Bytes| {
-            format!("{verb}({})", postcard::from_bytes(bytes).map_or("", |it: Message| it.name()))
-        };
+        let inner =
+            |verb, bytes: &Bytes| format!("{verb}({})", Message::decode_alone(bytes).map_or("", |it| it.name()));
         let own = self.messages.iter().map(|message| message.name().to_string());
         let entrusted = self.entrusted.iter().map(|(_, bytes)| inner("Relay", bytes));
         let relayed = self.relayed.iter().map(|(_, bytes)| inner("Relayed", bytes));

@@ -6,7 +6,7 @@ use crate::net::{Duty, Groups, Packet, Relay, Transport};
 use crate::protocol::message::Message;
 use crate::types::roster::Roster;
 use crate::types::timeout::Slack;
-use crate::types::{Class, Config, Invariant, Micros, NodeId, holds};
+use crate::types::{Class, Config, Invariant, Micros, NodeId, Version, holds};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, VecDeque};
@@ -53,11 +53,11 @@ pub struct MessageBus {
 }
 
 impl MessageBus {
-    pub fn new(config: &Config, entropy: u32) -> Self {
+    pub fn new(config: &Config, version: Version, entropy: u32) -> Self {
         Self {
             me: NodeId::of(&config.profile.address),
             net: Transport::new(config.profile.address.clone(), entropy),
-            origin: Origin { name: crc32c::crc32c(config.cluster.as_bytes()), ..Origin::default() },
+            origin: Origin { version, name: crc32c::crc32c(config.cluster.as_bytes()), ..Origin::default() },
             patient_from_nodes: config.settings.patient_from_nodes,
             outbox: BTreeMap::new(),
             bulk: vec![],
@@ -74,6 +74,20 @@ impl MessageBus {
         self.net.slack = Slack::new(roster.members.len(), self.patient_from_nodes);
         (self.origin.cluster, self.origin.era) = (roster.cluster, roster.chain.era());
         self.net.members = roster.members.iter().map(|member| self.net.learn(&member.profile.address)).collect();
+    }
+
+    /// The one in which this node speaks and writes.
+    pub fn version(&self) -> Version {
+        self.origin.version
+    }
+
+    pub fn set_version(&mut self, version: Version) {
+        self.origin.version = version;
+    }
+
+    /// Any release can read this, and none answers it.
+    pub fn tell_origin(&mut self, to: NodeId) {
+        self.net.send_lone(to, vec![crate::types::encode(&self.origin).into()]);
     }
 
     pub fn is_foreign(&self, other: Origin) -> bool {
@@ -144,7 +158,8 @@ impl MessageBus {
     }
 
     fn entrust(&mut self, relay: NodeId, to: Vec<NodeId>, message: &Message) {
-        self.bundle(relay, message.class()).entrusted.push((to, crate::types::encode(message).into()));
+        let bytes = message.encode_alone(self.version());
+        self.bundle(relay, message.class()).entrusted.push((to, bytes));
     }
 
     /// Passes on what a node has entrusted to this one.

@@ -19,7 +19,7 @@ use crate::protocol::view::ClusterState;
 use crate::protocol::{Reply, RequestId};
 use crate::types::roster::Incarnation;
 use crate::types::timeout::Timeout;
-use crate::types::{Config, Micros, NodeId, Now, Profile, Settings, Wave};
+use crate::types::{Config, Micros, NodeId, Now, Profile, Release, Settings, Wave};
 use blob_cache::BlobCache;
 use blob_loads::{BlobLoads, LoadBlob};
 use bus::{MessageBus, Route};
@@ -35,6 +35,7 @@ pub struct Context {
     pub incarnation: Incarnation,
     pub started_us: Micros,
     pub profile: Profile,
+    pub release: Release,
     pub settings: Settings,
     pub kinds: Kinds,
     pub rng: Xoshiro256PlusPlus,
@@ -60,6 +61,7 @@ pub struct Context {
 impl Context {
     pub fn new(config: &Config, kinds: Kinds, now: Now) -> Self {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(config.seed);
+        let release = Release::of(&kinds);
         Self {
             now,
             me: NodeId::of(&config.profile.address),
@@ -70,7 +72,8 @@ impl Context {
             kinds,
             // An answer to an earlier run of this node must not pass for one to this run.
             tokens: rng.random::<u64>() >> 16,
-            bus: MessageBus::new(config, rng.random()),
+            bus: MessageBus::new(config, release.oldest, rng.random()),
+            release,
             packet_cost: PacketCost::default(),
             rng,
             blob_cache: BlobCache::default(),

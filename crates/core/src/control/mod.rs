@@ -162,6 +162,7 @@ impl Leader {
                     self.timeline.iter_mut().for_each(|it| it.on_asked(cx, question.entries().len(), waited_us));
                     match question {
                         Question::Apply(apply) => self.on_apply(cx, from, ticket, apply),
+                        Question::Raise(version) => self.on_raise(cx, from, ticket, version),
                         Question::Writes { epoch, entries } => self.turns.push(
                             cx,
                             (&self.program, &mut self.pace.backlogs),
@@ -267,6 +268,7 @@ impl Leader {
         self.sequencer.lineage.forget_before(self.checkpoints.kept());
         self.review_membership(cx);
         self.backfill.review(&self.membership.roster, &self.peers);
+        self.heartbeats.are_twins_level = overview!(self).are_twins_level(cx);
         self.peers.has_changed |= self.placement.is_due(cx);
         self.publish(cx);
         self.replicator.retry(cx, audience!(self));

@@ -58,7 +58,7 @@ pub fn decode(input: &[u8]) -> bool {
         match Decoder::from_repr(first)? {
             Decoder::Packet => packet(bytes),
             Decoder::Segment => load(bytes.to_vec()),
-            Decoder::Record => load(postcard::from_bytes::<Record>(bytes).ok()?.encode([0; 8])),
+            Decoder::Record => load(postcard::from_bytes::<Record>(bytes).ok()?.encode(Default::default(), [0; 8])),
             Decoder::Fragments => fragments(bytes),
             Decoder::Batches => batches(bytes),
             Decoder::Checkpoint => checkpoint(bytes),
@@ -107,7 +107,7 @@ fn stripe(bytes: &[u8]) -> Option<()> {
 }
 
 fn archive(bytes: &[u8]) -> Option<()> {
-    let mut archive = format::start().to_vec();
+    let mut archive = format::start(crate::types::Version::FIRST).to_vec();
     for body in postcard::from_bytes::<Vec<&[u8]>>(bytes).ok()? {
         archive.extend([&(body.len() as u32).to_le_bytes(), &crc32c::crc32c(body).to_le_bytes(), body].concat());
     }

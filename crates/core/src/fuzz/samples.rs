@@ -73,9 +73,9 @@ pub fn samples() -> Vec<Vec<u8>> {
     let chunks = blocks.iter().filter_map(|block| block.chunk.as_ref().filter(|chunk| chunk.is_last));
     let (_, first) = Checkpoint::find(0, &blocks).unwrap();
     let sections = [
-        format::chunks([&b"one"[..], b"two"].into_iter()),
-        format::section(&Section::Contents(Contents { first, last: first, quarantines: vec![] })),
-        format::section(&Section::Blocks(blocks[..1].to_vec())),
+        format::chunks(Default::default(), [&b"one"[..], b"two"].into_iter()),
+        format::section(Default::default(), &Section::Contents(Contents { first, last: first, quarantines: vec![] })),
+        format::section(Default::default(), &Section::Blocks(blocks[..1].to_vec())),
     ];
     add(Decoder::Archive, &encode(&sections.map(|section| section.slice(8..)).to_vec()));
     for (checkpoint, _) in chunks.filter_map(|chunk| Checkpoint::find(chunk.checkpoint, &blocks)) {

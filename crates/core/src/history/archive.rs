@@ -2,13 +2,14 @@
 
 use super::evaluator::Bench;
 use super::explain::Explainer;
-use super::format::{ArchiveError, Contents, Section, Sections, VERSION};
+use super::format::{ArchiveError, Contents, Section, Sections};
 use super::playback::{Playback, Scope};
 use crate::protocol::block::Block;
 use crate::protocol::bookmark::Bookmark;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::findings::Explanation;
 use crate::protocol::state::{Found, Hash, hash_of};
+use crate::types::Version;
 use crate::types::{Moment, Progress, Wave};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -54,10 +55,12 @@ impl<R: Read> Reader<R> {
         loop {
             let body = self.sections.next_body()?;
             let decoded = match self.sections.version {
-                VERSION => postcard::take_from_bytes(&body),
-                earlier => crate::past::archive_section(earlier, is_first, &body).map(|section| (section, &[][..])),
+                past if past < Version::FIRST => {
+                    crate::past::archive_section(past.0, is_first, &body).ok().map(|section| (section, &[][..]))
+                }
+                version => version.take(&body),
             };
-            match decoded.map_err(|_| ArchiveError::Damaged)? {
+            match decoded.ok_or(ArchiveError::Damaged)? {
                 (Section::Chunks(lens), rest) => self.take_chunks(&lens, body.slice_ref(rest))?,
                 (Section::Root(key, root), _) => _ = self.found.blobs.insert(key, root),
                 (section, _) => return Ok(section),
@@ -97,7 +100,7 @@ impl<R: Read> Archive<R> {
     pub fn open_with(reader: R, shelf: Option<Arc<dyn Shelf>>) -> Result<Self, ArchiveError> {
         let mut reader = Reader { sections: Sections::open(reader)?, shelf, found: Found::default() };
         let Section::Contents(contents) = reader.next(true)? else { return Err(ArchiveError::Damaged) };
-        let read = if reader.sections.version == VERSION { contents.first.wave } else { contents.first.floor };
+        let read = if reader.sections.version >= Version::FIRST { contents.first.wave } else { contents.first.floor };
         Ok(Self { reader, contents, read })
     }
 
@@ -212,8 +215,9 @@ mod tests {
         let block = |wave| crate::protocol::block::samples::block(wave, 1, 1);
         let contents = Section::Contents(Contents { first: bookmark, last: bookmark, quarantines: vec![] });
         let sections = [contents, Section::Blocks(vec![block(5), block(6)]), Section::Blocks(vec![block(7)])];
-        let start = [format::start(), format::chunks([&b"one"[..], b"", b"two"].into_iter())];
-        [start.concat(), sections.map(|it| format::section(&it)).concat()].concat()
+        let start =
+            [format::start(Version::FIRST), format::chunks(Version::FIRST, [&b"one"[..], b"", b"two"].into_iter())];
+        [start.concat(), sections.map(|it| format::section(Version::FIRST, &it)).concat()].concat()
     }
 
     fn waves(bytes: &[u8]) -> Result<Vec<Wave>, ArchiveError> {
@@ -228,7 +232,7 @@ mod tests {
     fn only_the_whole_of_it_is_read_to_an_end() {
         let bytes = archive();
         assert_eq!(waves(&bytes).unwrap(), [5, 6, 7]);
-        for kept in format::start().len()..bytes.len() {
+        for kept in format::start(Version::FIRST).len()..bytes.len() {
             assert!(matches!(waves(&bytes[..kept]), Err(ArchiveError::CutShort)), "{kept} bytes");
         }
     }
@@ -236,7 +240,7 @@ mod tests {
     #[test]
     fn a_later_format_is_refused_by_its_number() {
         let mut bytes = archive();
-        bytes[format::start().len() - 1] = 9;
+        bytes[format::start(Version::FIRST).len() - 1] = 9;
         assert!(waves(&bytes).unwrap_err().to_string().contains("format version 9"));
     }
 

@@ -91,7 +91,7 @@ impl Pager {
                     return Err("a cell's saved state is damaged".into());
                 }
                 self.cursor.next += chunks.len();
-                out.push(format::chunks(chunks.iter().map(|(_, bytes)| &bytes[..])));
+                out.push(format::chunks(self.cursor.version, chunks.iter().map(|(_, bytes)| &bytes[..])));
             }
             _ => self.take_blocks(blocks, quarantines, &mut out)?,
         }
@@ -108,7 +108,7 @@ impl Pager {
         if out.is_empty() {
             return Ok(None);
         }
-        out.splice(..0, (!std::mem::replace(&mut cursor.has_begun, true)).then(format::start));
+        out.splice(..0, (!std::mem::replace(&mut cursor.has_begun, true)).then(|| format::start(cursor.version)));
         Ok(Some(Page { bytes: out.concat().into(), next: (!is_over).then(|| cursor.clone().into()) }))
     }
 
@@ -121,7 +121,8 @@ impl Pager {
         let cursor = &mut self.cursor;
         if cursor.after == cursor.first.wave {
             let contents = Contents { first: cursor.first, last: cursor.last, quarantines: quarantines.to_vec() };
-            if cursor.is_backup { &mut cursor.held } else { out }.push(format::section(&Section::Contents(contents)));
+            if cursor.is_backup { &mut cursor.held } else { out }
+                .push(format::section(cursor.version, &Section::Contents(contents)));
         }
         for block in &blocks {
             let Some(chunk) = block.chunk.as_ref().filter(|it| it.checkpoint >= cursor.first.wave) else { continue };
@@ -133,14 +134,14 @@ impl Pager {
             }
         }
         cursor.after = blocks.last().map_or(cursor.last.end, |block| block.wave);
-        cursor.held.push(format::section(&Section::Blocks(blocks)));
+        cursor.held.push(format::section(cursor.version, &Section::Blocks(blocks)));
         Ok(())
     }
 
     /// Pages come first. They stay the same from one checkpoint to the next, so a slow reader loses nothing by them.
     fn plan(&mut self, state: &CellState, found: &Found, out: &mut Vec<Bytes>) -> Result<(), String> {
         if let Top::Root(blob_ref) = &state.top {
-            out.push(format::section(&Section::Root(blob_ref.key, state.head(found)?.root)));
+            out.push(format::section(self.cursor.version, &Section::Root(blob_ref.key, state.head(found)?.root)));
         }
         let cursor = &mut self.cursor;
         let known = Arc::make_mut(&mut cursor.known);

@@ -13,13 +13,12 @@ use crate::protocol::blob::Key;
 use crate::protocol::block::Block;
 use crate::protocol::bookmark::Bookmark;
 use crate::protocol::quarantine::Quarantine;
-use crate::types::encode;
+use crate::types::Version;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::io::{self, Read};
 
 const MAGIC: &[u8] = b"wavefront archive\n";
-pub const VERSION: u8 = 4;
 /// The length and the checksum.
 const PREFIX_BYTES: usize = 8;
 
@@ -44,7 +43,7 @@ pub struct Contents {
 pub enum ArchiveError {
     #[error("it is not a Wavefront archive: make one with `backup` or `export`")]
     NotAnArchive,
-    #[error("it has format version {0}, and this program knows version {VERSION}: use a newer program")]
+    #[error("it has format version {0}, and this program knows version {last}: use a newer program", last = Version::LAST)]
     UnknownFormat(u8),
     #[error("it is cut short: copy it again, or make a new one")]
     CutShort,
@@ -65,16 +64,17 @@ impl From<String> for ArchiveError {
     }
 }
 
-pub fn start() -> Bytes {
-    [MAGIC, &[VERSION]].concat().into()
+pub fn start(version: Version) -> Bytes {
+    [MAGIC, &[version.0]].concat().into()
 }
 
-pub fn section(section: &Section) -> Bytes {
-    framed(&[&encode(section)])
+pub fn section(version: Version, section: &Section) -> Bytes {
+    framed(&[&version.encode_onto(section, vec![])])
 }
 
-pub fn chunks<'a>(chunks: impl Iterator<Item = &'a [u8]> + Clone) -> Bytes {
-    let lens = encode(&Section::Chunks(chunks.clone().map(|chunk| chunk.len() as u32).collect()));
+pub fn chunks<'a>(version: Version, chunks: impl Iterator<Item = &'a [u8]> + Clone) -> Bytes {
+    let lens = Section::Chunks(chunks.clone().map(|chunk| chunk.len() as u32).collect());
+    let lens = version.encode_onto(&lens, vec![]);
     framed(&Vec::from_iter([&lens[..]].into_iter().chain(chunks.map(|chunk| chunk as &[u8]))))
 }
 
@@ -87,7 +87,7 @@ fn framed(body: &[&[u8]]) -> Bytes {
 /// Takes an archive apart, from its start.
 pub struct Sections<R> {
     reader: R,
-    pub version: u8,
+    pub version: Version,
     /// How many bytes it has read.
     pub offset: u64,
 }
@@ -95,7 +95,9 @@ pub struct Sections<R> {
 impl<R: Read> Sections<R> {
     pub fn open(mut reader: R) -> Result<Self, ArchiveError> {
         match take(&mut reader, MAGIC.len() + 1)?.strip_prefix(MAGIC) {
-            Some(&[version @ 1..=VERSION]) => Ok(Self { reader, version, offset: MAGIC.len() as u64 + 1 }),
+            Some(&[version]) if (1..=Version::LAST.0).contains(&version) => {
+                Ok(Self { reader, version: Version(version), offset: MAGIC.len() as u64 + 1 })
+            }
             Some(&[other]) => Err(ArchiveError::UnknownFormat(other)),
             _ => Err(ArchiveError::NotAnArchive),
         }

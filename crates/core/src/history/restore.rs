@@ -5,6 +5,7 @@ use super::evaluator::States;
 use super::format::ArchiveError;
 use crate::program::{Genesis, Past};
 use crate::protocol::quarantine::Quarantine;
+use crate::types::{Release, Version};
 use std::io::Read;
 use wavefront_graph::{Graph, Kinds};
 
@@ -18,6 +19,7 @@ impl<R: Read> Archive<R> {
         let quarantines = self.contents.quarantines.clone();
         let (end, (checkpoint, found)) = (self.last(), self.last_checkpoint()?);
         let program = checkpoint.program.unpack_for_any_code(kinds)?;
+        Release::of(kinds).check("this program", Version::of(program.graph()))?;
         let states = States::of(&checkpoint, &program, &Vec::from_iter(0..program.cells.len() as u32), &found)?;
         let mut dedup_table = checkpoint.whole_dedup_table(&found)?;
         // One that was logged while the checkpoint was collected may reach back into its states.

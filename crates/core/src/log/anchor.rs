@@ -357,7 +357,9 @@ impl Anchors {
         let is_skipped = crate::types::planted!(cx, AnchorLags) && !is_durable;
         let kept = if only_waits(&anchor, Some(life)) { self.kept.clone() } else { BTreeSet::new() };
         let (keeps_earlier, waiting) = (!kept.is_empty(), Waiting { kept, invitation: self.invitation });
-        let bytes = Bytes::from(record::frame(&(&anchor, life, waiting), 0));
+        // Any program must be able to read an anchor, so it only ever gains fields at its end.
+        let body = |bytes| crate::types::encode_onto(&(&anchor, life, waiting), bytes);
+        let bytes = Bytes::from(record::frame(crate::types::Version::FIRST, 0, body));
         self.appending = Some(Appending { anchor, essence, bytes: bytes.clone(), durable_us });
         AnchorWrite { bytes: if is_skipped { Bytes::new() } else { bytes }, is_durable, keeps_earlier }
     }

@@ -36,6 +36,7 @@ pub struct Follower {
     /// The newest wave that all cells have released, how old it was when this node heard of it, and when that was.
     pub output: Option<(Wave, Micros, Micros)>,
     pub are_cells_at_work: bool,
+    pub are_twins_level: bool,
     /// The latest heartbeat's `sent_us`, and when it came.
     echo: (Micros, Micros),
     /// Heartbeats that come before then may have waited while this node stood still.
@@ -95,6 +96,7 @@ impl Follower {
         self.down_in = self.down_in.max(heartbeat.down_in.unwrap_or(0));
         (cx.tempo, cx.bus.wave_gap_us) = (heartbeat.tempo, heartbeat.tempo.gap_us.min(IDLE_WAVE_US));
         self.are_cells_at_work = heartbeat.are_cells_at_work;
+        self.are_twins_level = heartbeat.are_twins_level;
         if heartbeat.marks.saved > self.marks.saved {
             self.saved_us = cx.mono_us();
         }

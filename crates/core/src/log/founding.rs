@@ -79,5 +79,9 @@ impl Founding {
 }
 
 fn founder(hello: Hello) -> Member {
-    Member { standing: Standing::Voter, role: Role::Full, ..Member::newcomer(hello.profile, hello.incarnation, 0, 0) }
+    Member {
+        standing: Standing::Voter,
+        role: Role::Full,
+        ..Member::newcomer(hello.profile, hello.release, hello.incarnation, 0, 0)
+    }
 }

@@ -283,7 +283,7 @@ impl Store {
             floor,
             summary,
         };
-        let bytes = Bytes::from(record.encode(self.state.secret.unwrap_or_default()));
+        let bytes = Bytes::from(record.encode(cx.bus.version(), self.state.secret.unwrap_or_default()));
         let at = DiskRange { segment, offset: self.offset, len: bytes.len() as u64 };
         let known = self.state.identity.as_ref().map(|(_, roster)| &**roster);
         let anchor = self.state.anchors.write(cx, (&self.cluster, known), (at, &record, &bytes));

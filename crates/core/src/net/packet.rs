@@ -1,4 +1,6 @@
 //! A packet's bytes: a head in postcard, and then whatever it carries, as it is.
+//!
+//! Heads are the same in every cluster version. A release may append kinds, and send those once the version is raised.
 
 use crate::types::{Class, Micros, NodeId};
 use bytes::Bytes;

@@ -9,7 +9,7 @@ use crate::types::roster::Roster;
 use crate::types::rules::{Incarnation, continues};
 use crate::types::tie::Invitation;
 use crate::types::timeout::{LASTING_US, RETRY};
-use crate::types::{Config, NodeId, StartError, Wave};
+use crate::types::{Config, NodeId, StartError, Version, Wave};
 use rand::seq::IndexedRandom;
 use std::sync::Arc;
 
@@ -53,8 +53,9 @@ impl Node {
     /// Asks to be taken in, until a leader's roster describes this node as it is.
     pub(super) fn greet(&mut self) {
         let roster = self.store.roster();
-        let is_listed =
-            roster.and_then(|roster| roster.member(self.cx.me)).is_some_and(|me| me.profile == self.cx.profile);
+        let is_listed = roster
+            .and_then(|roster| roster.member(self.cx.me))
+            .is_some_and(|me| me.is_as(&self.cx.profile, &self.cx.release));
         if (is_listed && (self.election.has_leader() || self.cx.is_holding()))
             || self.cx.mono_us() < self.hello_us
             || self.store.awaits_anchor
@@ -70,6 +71,9 @@ impl Node {
         contacts.extend(founder.filter(|founder| !self.join.contains(founder)));
         for node in contacts.into_iter().filter(|&node| node != self.cx.me).collect::<Vec<_>>() {
             self.cx.bus.send_to_address(node, Message::Hello(self.hello()));
+        }
+        if self.leader.is_some() && !is_listed {
+            self.cx.send(self.cx.me, Message::Hello(self.hello()));
         }
     }
 
@@ -96,13 +100,13 @@ impl Node {
     pub(super) fn hello(&self) -> Hello {
         let me = self.store.roster().and_then(|roster| roster.member(self.cx.me));
         let is_leaving = me.is_some_and(|me| me.draining);
-        let (profile, incarnation, code) = (self.cx.profile.clone(), self.cx.incarnation, self.cx.kinds.code_ids());
         let (roster, had_roster) = (self.store.roster().map(|it| it.version), self.store.lost_tie().is_some());
         let (wall_ms, lost_cluster) = (self.cx.now.wall_ms, self.lost_cluster());
         Hello {
-            profile,
-            incarnation,
-            code,
+            profile: self.cx.profile.clone(),
+            release: self.cx.release.clone(),
+            incarnation: self.cx.incarnation,
+            code: self.cx.kinds.for_peers(self.cx.kinds.code_ids()),
             roster,
             had_roster,
             lost_cluster,
@@ -140,9 +144,15 @@ impl Node {
         self.share_founder(node, &hello);
         self.foundation.iter_mut().for_each(|foundation| foundation.on_hello(node, &hello));
         let founded = self.founding.as_ref().map(|founding| &founding.genesis.program);
+        let version = founded.map(|it| Version::of(it.graph())).or(self.store.roster().map(|_| self.cx.bus.version()));
+        if let Some(Err(cause)) = version.map(|version| hello.release.check(&hello.profile.name, version)) {
+            self.note_refusal(cause.clone());
+            return self.cx.send(node, Message::Reject(cause));
+        }
         let program = founded.or(self.leader.as_ref().map(|leader| leader.program()));
         let program = program.or(self.follower.current().map(|cluster_state| &cluster_state.program));
-        let fits = program.map_or(Ok(()), |program| check_code(&program.graph().code_ids(), &hello.code));
+        let needed = program.map(|program| self.cx.kinds.for_peers(program.graph().code_ids()));
+        let fits = needed.map_or(Ok(()), |needed| check_code(&needed, &hello.code));
         let verdict = match (&mut self.founding, &mut self.leader, leader) {
             (None, None, None) => Ok(()),
             _ if fits.is_err() => fits,

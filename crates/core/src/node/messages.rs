@@ -2,7 +2,7 @@
 
 use super::Node;
 use crate::context::Output;
-use crate::context::bundle::Bundle;
+use crate::context::bundle::{Bundle, Origin};
 use crate::control::Leader;
 use crate::dataflow::spread::unfold;
 use crate::log::election::Election;
@@ -18,7 +18,11 @@ use bytes::Bytes;
 impl Node {
     pub(super) fn on_packet(&mut self, packet: Bytes) -> Result<(), Unreadable> {
         let Some((from, class, bytes)) = self.cx.bus.net.receive(packet, self.cx.now.mono_us)? else { return Ok(()) };
-        let Bundle { origin, messages, entrusted, relayed } = Bundle::decode(&bytes).ok_or(Unreadable)?;
+        let (origin, body) = Origin::split(&bytes).ok_or(Unreadable)?;
+        if !self.on_origin(from, origin, !body.is_empty()) {
+            return Ok(());
+        }
+        let Bundle { messages, entrusted, relayed, .. } = Bundle::decode(&bytes).ok_or(Unreadable)?;
         let (is_foreign, is_ahead) = (self.cx.bus.is_foreign(origin), self.cx.bus.is_outgrown_by(origin));
         let is_behind = self.cx.bus.has_outgrown(origin)
             || self.store.lost_tie().is_some_and(|it| it.has_outgrown(origin.cluster, origin.era));
@@ -74,7 +78,7 @@ impl Node {
     }
 
     fn on_relayed(&mut self, from: NodeId, relay: NodeId, message: &[u8]) -> Result<(), Unreadable> {
-        let message = postcard::from_bytes(message).map_err(|_| Unreadable)?;
+        let message = Message::decode_alone(message).ok_or(Unreadable)?;
         self.follower.relay = Some(relay);
         self.on_message(from, message);
         self.follower.relay = None;
@@ -303,7 +307,7 @@ impl Node {
                     match to == self.cx.me {
                         true => self.on_message(from, message),
                         false => {
-                            let (class, bytes) = (message.class(), crate::types::encode(&message).into());
+                            let (class, bytes) = (message.class(), message.encode_alone(self.cx.bus.version()));
                             self.cx.bus.relay(from, to, class, bytes, self.cx.now.mono_us);
                         }
                     }

@@ -9,6 +9,7 @@ mod problems;
 mod readiness;
 mod state_sizes;
 mod status;
+mod version;
 
 use crate::context::job::JobId;
 use crate::context::{Context, Input, Output};
@@ -73,6 +74,7 @@ pub struct Node {
     tick_us: Micros,
     hello_us: Micros,
     fork_warning_us: Micros,
+    refusal_warning_us: Micros,
 }
 
 impl Node {
@@ -115,6 +117,7 @@ impl Node {
             tick_us,
             hello_us,
             fork_warning_us: 0,
+            refusal_warning_us: 0,
         };
         node.founding = genesis.map(|genesis| Founding::new(&node.cx, genesis, node.hello()));
         Ok(node)
@@ -197,6 +200,7 @@ impl Node {
                 break;
             }
         }
+        self.follow_logged_version();
         self.store.flush(&mut self.cx);
         outputs.append(&mut self.cx.outputs);
         self.cx.bus.flush(now.mono_us, outputs);
@@ -335,6 +339,7 @@ impl Node {
             }
             Request::CommandAsOf(command, wave) => self.ask(id, Question::Command(command, AsOf::Client(wave))),
             Request::Apply(apply) => self.ask(id, Question::Apply(apply)),
+            Request::Raise(version) => self.ask(id, Question::Raise(version)),
             Request::Inquire(inquiry) => self.serve(|_, inquiries, around| inquiries.open(around, id, inquiry)),
         }
     }

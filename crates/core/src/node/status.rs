@@ -52,6 +52,7 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, cluster_state: Option
             id: member.id.to_hex(),
             http: member.profile.http.clone(),
             zone: member.profile.zone.clone(),
+            release: member.release.clone(),
             up: is_up(member.id),
             votes: votes(member),
             has_joined: member.has_joined(),
@@ -94,6 +95,7 @@ pub fn describe(cx: &Context, roster: &Roster, disk: Disk, cluster_state: Option
     Status {
         reactors: cluster_state.map_or(0, |it| it.program.graph().len() - it.program.graph().source_count()),
         cells: parts.len(),
+        cluster_version: Some(cx.bus.version()),
         cells_without_twin: assignments
             .filter(|assignments| assignments.iter().filter(|&&node| is_up(node)).count() < 2)
             .count(),

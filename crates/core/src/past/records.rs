@@ -35,7 +35,7 @@ struct Slotless(NodeId, Profile, Incarnation, Standing, Role, Wave, Wave, bool);
 fn with_slot(
     (Slotless(id, profile, incarnation, standing, role, since, joined, draining), slot): (Slotless, Slot),
 ) -> Member {
-    Member { id, profile, incarnation, standing, role, since, joined, draining, slot }
+    Member { id, profile, release: None, incarnation, standing, role, since, joined, draining, slot }
 }
 
 /// A roster of format 1, which has only an era and the addresses of evicted nodes.

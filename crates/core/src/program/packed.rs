@@ -1,6 +1,7 @@
 //! A program as it is stored and sent.
 
 use super::Program;
+use crate::types::{Release, Version};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::io::Read;
@@ -10,6 +11,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Begins the bytes, before their checksum. Without it they are of the first form.
 const FOLDED: &[u8] = b"fold";
+/// Comes before that with the cluster version, so that a program which is too old for the rest can say so.
+const VERSIONED: &[u8] = b"vers";
 /// Comes before all that, with the dates of an edit that had none when it was packed.
 const SETTLED: &[u8] = b"date";
 /// Far more than the largest graph takes, so that damaged bytes cannot take all memory.
@@ -29,7 +32,8 @@ impl Program {
             crate::types::encode(&(&graph, self.nodes, &self.removed, &self.cells, &self.routes, &self.index));
         graph.extras.append_to(&mut plain);
         let frame = zstd::bulk::compress(&plain, 0).expect("there is memory for it");
-        let compressed = [FOLDED, &xxh3_64(&frame).to_le_bytes(), &frame].concat().into();
+        let Version(version) = Version::of(&self.graph);
+        let compressed = [VERSIONED, &[version], FOLDED, &xxh3_64(&frame).to_le_bytes(), &frame].concat().into();
         PackedProgram { epoch: self.epoch, code: self.graph.code_ids(), compressed }
     }
 }
@@ -77,6 +81,16 @@ impl PackedProgram {
     pub fn unpack_for_any_code(&self, kinds: &Kinds) -> Result<Arc<Program>, String> {
         kinds.check_stored_values(&self.code)?;
         let (settlement, bytes) = self.parts()?;
+        let release = Release::of(kinds);
+        let bytes = match bytes.strip_prefix(VERSIONED) {
+            Some(&[version, ..]) if Version(version) > release.newest => {
+                return Err(format!(
+                    "the graph is of cluster version {version}, and {release} is too old for it: use a newer program"
+                ));
+            }
+            Some([_, rest @ ..]) => rest,
+            _ => bytes,
+        };
         let Some(checked) = bytes.strip_prefix(FOLDED) else {
             return crate::past::program(self.epoch, &decompress(&self.compressed)?, kinds)?.ok_or_else(damaged);
         };

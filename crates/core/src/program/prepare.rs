@@ -36,6 +36,8 @@ pub enum Goal {
         /// If those are needed and missing, the program stays as it is, and its hold only gathers them.
         recollections: Recollections,
     },
+    /// The same graph and cells, at this program's newest cluster version.
+    NewestVersion,
     /// Cells that suit the cluster's size.
     Resize,
     /// These cells in parts of about so many bytes.
@@ -54,6 +56,11 @@ impl Prepare {
                     graph =
                         Arc::new(copy.last_edited_by(edited_ms).recollecting(recollections.clone()).raised(stopped_ms));
                 }
+                (Some(self.present_cut()), old.nodes)
+            }
+            Goal::NewestVersion => {
+                let copy = graph.fold().open(graph.kinds()).map_err(|error| error.to_string())?;
+                graph = Arc::new(copy.under(graph.kinds().rule_sets()[1]));
                 (Some(self.present_cut()), old.nodes)
             }
             Goal::Resize if self.may_cut_anew => (None, self.nodes),

@@ -3,7 +3,7 @@
 use super::block::Block;
 use super::bookmark::Bookmark;
 use super::state::{CellState, Entry, Hash};
-use crate::types::Wave;
+use crate::types::{Version, Wave};
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use std::collections::VecDeque;
@@ -15,6 +15,8 @@ const RACES_MAX: usize = 8;
 
 #[derive(Clone)]
 pub struct Cursor {
+    /// The cluster's, when the archive was begun.
+    pub(crate) version: Version,
     /// A backup may change its ends until it has told them, which it does last.
     pub(crate) is_backup: bool,
     pub(crate) first: Bookmark,
@@ -38,10 +40,11 @@ pub struct Cursor {
 }
 
 impl Cursor {
-    pub(crate) fn of_export(first: Bookmark, last: Bookmark) -> Self {
+    pub(crate) fn of_export(version: Version, first: Bookmark, last: Bookmark) -> Self {
         let (parts, held, states, due, later, known) = Default::default();
         let (is_backup, has_begun, after, checkpoint, next, races) = (false, false, first.wave, first.wave, 0, 0);
         Self {
+            version,
             is_backup,
             first,
             last,
@@ -60,8 +63,8 @@ impl Cursor {
     }
 
     /// It leaves out the chunks that are known.
-    pub(crate) fn of_backup(checkpoint: Bookmark, known: Arc<FxHashSet<Hash>>) -> Self {
-        Self { is_backup: true, known, ..Self::of_export(checkpoint, checkpoint) }
+    pub(crate) fn of_backup(version: Version, checkpoint: Bookmark, known: Arc<FxHashSet<Hash>>) -> Self {
+        Self { is_backup: true, known, ..Self::of_export(version, checkpoint, checkpoint) }
     }
 
     pub(crate) fn due(&self) -> &[Entry] {
@@ -85,7 +88,7 @@ impl Cursor {
         unsent.for_each(|hash| _ = known.remove(&hash));
         let has_gained = self.next > 0 && self.due[0].is_page();
         let races = self.races + usize::from(!has_gained);
-        Self { has_begun: self.has_begun, races, ..Self::of_backup(checkpoint, self.known) }
+        Self { has_begun: self.has_begun, races, ..Self::of_backup(self.version, checkpoint, self.known) }
     }
 }
 

@@ -22,7 +22,7 @@ use crate::program::regions::Regions;
 use crate::program::{Apply, Code, PackedProgram};
 use crate::types::roster::{Incarnation, Roster, RosterVersion, Testimony};
 use crate::types::tie::Invitation;
-use crate::types::{Micros, NodeId, Now, Profile, Receipt, Refusal, Term, Wave};
+use crate::types::{Micros, NodeId, Now, Profile, Receipt, Refusal, Release, Term, Version, Wave};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -332,6 +332,7 @@ pub struct Tempo {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Hello {
     pub profile: Profile,
+    pub release: Release,
     pub incarnation: Incarnation,
     pub code: Code,
     /// The version of the one that it has.
@@ -392,6 +393,8 @@ pub struct Heartbeat {
     pub output: Option<(Wave, Micros)>,
     /// Whether every cell is getting on, however far behind it is.
     pub are_cells_at_work: bool,
+    /// Whether every cell has all its runners, and none of those is behind the others.
+    pub are_twins_level: bool,
     pub clock: ClockReading,
     /// Wave time less the clocks.
     pub ahead_ms: i64,
@@ -611,6 +614,7 @@ pub enum Question {
     },
     Command(Command, AsOf),
     Apply(Apply),
+    Raise(Version),
     /// Asks for a wave that is later than all that were saved before, and for a named sink's position.
     Fresh {
         sink: Option<NamedReader>,

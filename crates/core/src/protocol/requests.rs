@@ -4,7 +4,7 @@ use super::Selection;
 use super::findings::{Finding, Inquiry};
 use crate::program::Apply;
 use crate::program::batch::{Batch, Batches};
-use crate::types::{NodeId, Receipt, Refusal, Wave};
+use crate::types::{NodeId, Receipt, Refusal, Version, Wave};
 use serde::{Deserialize, Serialize};
 
 /// Chosen by the driver, rising, and never used twice in one run of a node.
@@ -23,6 +23,8 @@ pub enum Request {
     Inquire(Inquiry),
     /// Gets [`Reply::Applied`] once the graph is in force, be it by this request or an earlier one.
     Apply(Apply),
+    /// Gets [`Reply::Done`] once the cluster is at this version or a later one, for good.
+    Raise(Version),
 }
 
 impl Request {

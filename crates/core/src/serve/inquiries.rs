@@ -331,14 +331,15 @@ impl Case {
         Ok(None)
     }
 
-    fn export(&mut self, first: Bookmark, last: Bookmark) -> Step {
+    fn export(&mut self, around: &Surroundings, first: Bookmark, last: Bookmark) -> Step {
         if first.wave > last.wave {
             return Err(Refusal::Invalid("an export cannot begin after its end".into()));
         }
+        let version = around.cx.bus.version();
         self.page(match &self.backup {
-            Some(Backup::Known(known)) => Cursor::of_backup(last, known.clone()),
+            Some(Backup::Known(known)) => Cursor::of_backup(version, last, known.clone()),
             Some(Backup::Begun(cursor)) => Cursor::clone(cursor).moved_on(last),
-            None => Cursor::of_export(first, last),
+            None => Cursor::of_export(version, first, last),
         })
     }
 
@@ -435,9 +436,9 @@ impl Case {
                 (*to, self.seal_us) = (Some(wave), Some(around.cx.mono_us() + 2 * TICK_US));
                 Ok(None)
             }
-            (Answer::Located(last), Goal::Seal { from: Since::TheEnd, .. }) => self.export(last, last),
+            (Answer::Located(last), Goal::Seal { from: Since::TheEnd, .. }) => self.export(around, last, last),
             (Answer::Located(last), &mut Goal::Seal { from, .. }) => self.pursue(around, Goal::Export { from, last }),
-            (Answer::Located(first), &mut Goal::Export { last, .. }) => self.export(first, last),
+            (Answer::Located(first), &mut Goal::Export { last, .. }) => self.export(around, first, last),
             _ => Ok(None),
         }
     }

@@ -4,14 +4,13 @@
 use crate::protocol::blob::BlobFragment;
 use crate::protocol::fragment::Fragment;
 use crate::types::roster::Roster;
-use crate::types::{StartError, Term, Wave};
+use crate::types::{StartError, Term, Version, Wave};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
 
 const MAGIC: [u8; 3] = *b"\xF7WF";
-const VERSION: u8 = 4;
 pub const HEADER_BYTES: usize = 12;
 
 /// It is drawn for each folder, and never leaves it. So clients' values cannot spell a record.
@@ -61,13 +60,16 @@ impl Record {
         })
     }
 
-    pub fn encode(&self, secret: Secret) -> Vec<u8> {
+    pub fn encode(&self, version: Version, secret: Secret) -> Vec<u8> {
         let payloads = self
             .fragments
             .iter()
             .map(|fragment| &fragment.bytes)
             .chain(self.blob_fragments.iter().map(|blob_fragment| &blob_fragment.bytes));
-        frame(&(secret, self), payloads.map(|bytes| bytes.len() + 48).sum())
+        frame(version, payloads.map(|bytes| bytes.len() + 48).sum(), |mut bytes| {
+            bytes.extend(secret);
+            version.encode_onto(self, bytes)
+        })
     }
 }
 
@@ -75,10 +77,10 @@ fn encoded_len(value: &impl Serialize) -> u64 {
     postcard::experimental::serialized_size(value).expect("a record encodes") as u64
 }
 
-pub fn frame(body: &impl Serialize, payload_bytes: usize) -> Vec<u8> {
+pub fn frame(version: Version, payload_bytes: usize, add_body: impl FnOnce(Vec<u8>) -> Vec<u8>) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(256 + payload_bytes);
-    bytes.extend(MAGIC.into_iter().chain([VERSION]).chain([0; 8]));
-    let mut bytes = crate::types::encode_onto(body, bytes);
+    bytes.extend(MAGIC.into_iter().chain([version.0]).chain([0; 8]));
+    let mut bytes = add_body(bytes);
     let len = u32::try_from(bytes.len() - HEADER_BYTES).expect("the store's queue is bounded");
     bytes[4..8].copy_from_slice(&len.to_le_bytes());
     let checksum = checksum(&bytes[..8], &bytes[HEADER_BYTES..]);
@@ -120,7 +122,7 @@ pub fn scan(bytes: &[u8], mut secret: Option<Secret>) -> impl Iterator<Item = Re
     std::iter::from_fn(move || {
         let may_start = |&at: &usize| {
             let rest = &bytes[at..];
-            let is_known = || rest[3] <= VERSION && (secret.is_none() || secret_of(rest) == secret);
+            let is_known = || rest[3] <= Version::LAST.0 && (secret.is_none() || secret_of(rest) == secret);
             at == offset || (framed_len(rest).is_some() && is_known())
         };
         let mut starts = (offset..bytes.len()).filter(may_start);
@@ -130,12 +132,12 @@ pub fn scan(bytes: &[u8], mut secret: Option<Secret>) -> impl Iterator<Item = Re
         }
         offset += HEADER_BYTES + body.len();
         secret = secret_of(&bytes[start..offset]);
-        let record = match version {
-            1..VERSION => crate::past::record(version, body),
-            VERSION => postcard::from_bytes::<(Secret, Record)>(body).map(|(_, record)| record),
-            _ => return Some(Err(StartError::UnknownFormat(version))),
+        let record = match Version(version) {
+            _ if !(1..=Version::LAST.0).contains(&version) => return Some(Err(StartError::UnknownFormat(version))),
+            past if past < Version::FIRST => crate::past::record(version, body).ok(),
+            version => body.get(size_of::<Secret>()..).and_then(|rest| Some(version.take(rest)?.0)),
         };
-        let record = record.ok().filter(Record::is_possible);
+        let record = record.filter(Record::is_possible);
         Some(Ok(record.map_or(Found::Damage, |record| Found::Record(start..offset, record))))
     })
 }
@@ -169,7 +171,7 @@ mod tests {
             floor: 0,
             summary: summary.into(),
         };
-        record.encode(secret)
+        record.encode(Version::FIRST, secret)
     }
 
     fn record(checkpoint: Wave) -> Vec<u8> {

@@ -159,8 +159,10 @@ pub enum StartError {
          the other, remove the node's anchor"
     )]
     AnchorOfOtherCluster { folder: super::ClusterId, anchor: super::ClusterId },
-    #[error("the data folder has format version {0}, which this program does not know: use a newer program")]
+    #[error("the data folder has format version {0}, and this program is too old for it: use a newer program")]
     UnknownFormat(u8),
+    #[error("{0}")]
+    OtherVersion(String),
     #[error("the data folder is empty and no address to join was given: join a cluster, or found a new one")]
     NothingToJoin,
     #[error("the data folder holds a cluster already: restore into an empty one, or start the node without a backup")]

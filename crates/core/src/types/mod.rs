@@ -17,6 +17,7 @@ mod status;
 mod term;
 pub mod tie;
 pub mod timeout;
+mod version;
 pub mod window;
 
 #[cfg(feature = "planted-bugs")]
@@ -30,6 +31,7 @@ pub use receipt::*;
 pub use share::is_within_share;
 pub use status::*;
 pub use term::Term;
+pub use version::{Release, Version};
 
 pub(crate) fn encode(value: &impl serde::Serialize) -> Vec<u8> {
     encode_onto(value, Vec::with_capacity(256))

@@ -5,7 +5,7 @@ use super::evicted::Evicted;
 use super::rules::{Census, Mandate, continues, holders_needed, is_covered, mandate};
 pub use super::rules::{Incarnation, minority};
 use super::tie::{Invitation, Tie};
-use super::{Invariant, NodeId, Profile, Term, Wave, holds};
+use super::{Invariant, NodeId, Profile, Release, Term, Wave, holds};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -40,6 +40,8 @@ pub struct Roster {
 pub struct Member {
     pub id: NodeId,
     pub profile: Profile,
+    /// `None` until a member from before there were cluster versions has said hello.
+    pub release: Option<Release>,
     pub incarnation: Incarnation,
     pub standing: Standing,
     pub role: Role,
@@ -108,11 +110,12 @@ fn k_for(n: usize, prompt: usize) -> usize {
 }
 
 impl Member {
-    pub fn newcomer(profile: Profile, incarnation: Incarnation, since: Wave, slot: Slot) -> Self {
+    pub fn newcomer(profile: Profile, release: Release, incarnation: Incarnation, since: Wave, slot: Slot) -> Self {
         let id = NodeId::of(&profile.address);
         Self {
             id,
             profile,
+            release: Some(release),
             incarnation,
             standing: Standing::Returning,
             role: Role::Learner,
@@ -121,6 +124,11 @@ impl Member {
             draining: false,
             slot,
         }
+    }
+
+    /// Whether this entry describes the node as it is now.
+    pub fn is_as(&self, profile: &Profile, release: &Release) -> bool {
+        self.profile == *profile && self.release.as_ref() == Some(release)
     }
 
     pub fn name_is_taken(&self) -> String {
@@ -307,6 +315,7 @@ mod tests {
         let member = |(id, &role)| Member {
             id: NodeId(id),
             profile: Profile { name: String::new(), address: "".into(), http: String::new(), zone: String::new() },
+            release: None,
             incarnation: 1,
             standing: Standing::Voter,
             role,

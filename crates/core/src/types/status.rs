@@ -23,6 +23,12 @@ pub struct Status {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stall: Option<Stall>,
     pub leader: Option<String>,
+    /// The version in which the nodes speak, write and compute. `None` until this node has joined a cluster.
+    #[serde(default)]
+    pub cluster_version: Option<super::Version>,
+    /// Whether the next node may be restarted: every member is a replica, and every cell's runners have caught up.
+    #[serde(default)]
+    pub settled: bool,
     pub saved_wave: Wave,
     /// The newest wave that is saved and that every cell has run, and how long ago that wave was made.
     #[serde(default)]
@@ -173,6 +179,9 @@ pub struct NodeStatus {
     pub id: String,
     pub http: String,
     pub zone: String,
+    /// What it runs, or last ran.
+    #[serde(default)]
+    pub release: Option<super::Release>,
     pub up: bool,
     /// Whether the node's vote counts, and it has its share of the history.
     pub replica: bool,

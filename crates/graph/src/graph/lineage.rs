@@ -15,10 +15,17 @@ pub enum RuleSet {
     Three,
     #[default]
     Four,
+    #[cfg(feature = "rehearsal")]
+    Rehearsed,
 }
 
 impl RuleSet {
     pub const NEWEST: Self = Self::Four;
+
+    /// That of the cluster version whose rules these are.
+    pub fn number(self) -> u8 {
+        self as u8 + 2
+    }
 
     /// Whether the code in [`past`](crate::past) runs it.
     pub fn is_past(self) -> bool {

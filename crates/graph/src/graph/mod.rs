@@ -119,7 +119,7 @@ impl Graph {
         Self {
             kinds: kinds.clone(),
             zones,
-            lineage: Lineage::default(),
+            lineage: Lineage { rule_set: kinds.rule_sets()[1], ..Lineage::default() },
             dates: Default::default(),
             past: Traces::default(),
             remembering: Vec::new(),

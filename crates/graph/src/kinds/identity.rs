@@ -75,6 +75,13 @@ impl Kinds {
         self.all_code_ids().iter().filter(|(entry, _)| is_used(entry)).cloned().collect()
     }
 
+    /// As nodes compare it. Wavefront's own kinds differ between releases, and the cluster's version stands for them.
+    #[doc(hidden)]
+    pub fn for_peers(&self, mut code: Code) -> Code {
+        code.iter_mut().filter(|(entry, _)| self.is_built_in(entry)).for_each(|(_, hash)| *hash = 0);
+        code
+    }
+
     /// As [`check_code`], for the code of a stored graph. Wavefront's own kinds read what their earlier versions stored.
     pub fn check_stored(&self, needed: &Code) -> Result<(), String> {
         check_code(needed.iter().filter(|(entry, _)| !self.is_built_in(entry)), self.all_code_ids())

@@ -10,7 +10,7 @@ use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use serde::{Deserialize, Serialize};
-use wavefront_core::{Command, Refusal, Status, Wave};
+use wavefront_core::{Command, Refusal, Status, Version, Wave};
 
 /// The answer to `GET /v1/status`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -40,6 +40,12 @@ struct CommitJson {
 #[serde(deny_unknown_fields)]
 struct NodeJson {
     node: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct UpgradeJson {
+    version: Version,
 }
 
 #[derive(Default, Deserialize)]
@@ -84,6 +90,12 @@ pub async fn dismiss(
 ) -> ApiResult {
     let (as_of, NodeJson { node }) = (query?.as_of, parse_body(&read_body(body).await?)?);
     done(in_time(handle.command_as_of(Command::Dismiss { node }, as_of)).await)
+}
+
+/// It has no time limit, since the leader has its own.
+pub async fn upgrade(State(handle): State<Handle>, body: Body) -> ApiResult {
+    let UpgradeJson { version } = parse_body(&read_body(body).await?)?;
+    done(handle.raise(version).await)
 }
 
 pub async fn recover(State(handle): State<Handle>, body: Body) -> ApiResult {

@@ -64,6 +64,7 @@ fn router(handle: Handle) -> Router {
         .route("/v1/backup", Role::Admin, get(history::backup).post(history::backup))
         .route_with_query("/v1/drain", Role::Admin, post(drain::drain))
         .route_with_query("/v1/dismiss", Role::Admin, post(admin::dismiss))
+        .route("/v1/upgrade", Role::Admin, post(admin::upgrade))
         .route("/v1/recover", Role::Admin, post(admin::recover))
         .route("/", Role::Public, get(dashboard::assets::page))
         .route("/assets/{file}", Role::Public, get(dashboard::assets::file))

@@ -35,6 +35,8 @@ fn gauges(status: &Status) -> prometheus::Result<Registry> {
         ("disk_bytes", "The size of this node's log on disk.", usage.disk_bytes),
         ("cold_disk_bytes", "The size of this node's fragments of stripes on disk.", usage.cold_bytes),
     ];
+    let version = status.cluster_version.unwrap_or_default();
+    let upgraded = nodes.iter().flat_map(|node| &node.release).filter(|release| release.newest > version);
     let cluster = [
         ("saved_wave", "The newest saved wave.", status.saved_wave),
         ("output_wave", "The newest saved wave that every cell has run.", status.output_wave),
@@ -42,6 +44,8 @@ fn gauges(status: &Status) -> prometheus::Result<Registry> {
         ("history_wave", "The oldest wave that a sink can resume after.", status.history_wave),
         ("nodes", "Members of the cluster.", nodes.len() as u64),
         ("nodes_up", "Members that the leader hears from.", count(|node| node.up)),
+        ("cluster_version", "The version in which the nodes speak, write and compute.", version.0.into()),
+        ("nodes_upgraded", "Members whose programs have a later version than that.", upgraded.count() as u64),
         ("nodes_evicted", "Nodes that were evicted and not yet dismissed.", status.evicted.len() as u64),
         ("nodes_spare", "How many more nodes can be lost, disks and all.", status.can_lose as u64),
         ("failing_disks", "Members whose disks refuse writes or are frozen.", count(|node| node.disk_failing)),

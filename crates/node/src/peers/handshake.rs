@@ -9,6 +9,7 @@ use std::io;
 use wavefront_core::{ClusterId, NodeId};
 
 const MAGIC: &[u8] = b"wavefront";
+/// Of this hello and of the packets' heads, which stay the same from one cluster version to the next.
 const VERSION: u8 = 4;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -43,6 +43,8 @@ pub(super) enum Visit {
     },
     Drop,
     Drain(usize),
+    #[cfg(feature = "rehearsal")]
+    Raise,
     Inquire(Box<Errand>),
     Series(Box<Tabled>),
     Vouch {
@@ -152,6 +154,10 @@ impl Clients<'_> {
             (Visit::SkipSeq { saved, .. }, Reply::Refused(Refusal::SequenceGap { expected })) if expected > saved => {}
             (Visit::Commit { sink, wave }, Reply::Done) => self.on_committed(env, sink, wave),
             (Visit::Drop, Reply::Done) => env.stage.counters.add("sink_dropped_by_operator"),
+            #[cfg(feature = "rehearsal")]
+            (Visit::Raise, Reply::Done) => env.stage.counters.add("upgrade_finished"),
+            #[cfg(feature = "rehearsal")]
+            (Visit::Raise, Reply::Refused(Refusal::Invalid(_))) => env.stage.counters.add("raise_refused"),
             (Visit::Drain(_), Reply::Done) => {}
             (Visit::Drain(drained), Reply::Refused(Refusal::Invalid(_))) if !env.health.is_listed(drained) => {}
             (Visit::Drain(drained), Reply::Refused(Refusal::Invalid(_))) => {
@@ -193,6 +199,11 @@ impl Clients<'_> {
         let call = Call::Command(Command::Vouch { accepts_loss: false });
         let visit = Visit::Vouch { may_be_refused: env.health.may_refuse_vouch(node) };
         self.call(env, VISITOR, node, call, Purpose::Visit(visit));
+    }
+
+    #[cfg(feature = "rehearsal")]
+    pub fn raise(&mut self, env: &mut ClientEnv, via: usize, version: wavefront_core::Version) {
+        self.call(env, VISITOR, via, Call::Raise(version), Purpose::Visit(Visit::Raise));
     }
 
     pub fn drain(&mut self, env: &mut ClientEnv, node: usize) {

@@ -14,13 +14,26 @@ use wavefront_graph::{SignalId, Update, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) enum Call {
-    Write { writer: Rc<str>, seq: u64, updates: Rc<[Update]> },
-    Read { signals: Arc<[SignalId]>, at: Option<Wave> },
-    Subscribe { signals: Arc<[SignalId]>, start: Start, quiet_ms: u64 },
+    Write {
+        writer: Rc<str>,
+        seq: u64,
+        updates: Rc<[Update]>,
+    },
+    Read {
+        signals: Arc<[SignalId]>,
+        at: Option<Wave>,
+    },
+    Subscribe {
+        signals: Arc<[SignalId]>,
+        start: Start,
+        quiet_ms: u64,
+    },
     Command(Command),
     Inquire(Inquiry),
     Series(Asked),
     Apply(Apply),
+    #[cfg(feature = "rehearsal")]
+    Raise(wavefront_core::Version),
     Cancel,
 }
 
@@ -48,6 +61,8 @@ impl Call {
             Self::Inquire(inquiry) => Request::Inquire(inquiry),
             Self::Series(asked) => Request::Inquire(Inquiry::Series(program?.clone(), asked.query(program?.graph())?)),
             Self::Apply(apply) => Request::Apply(apply),
+            #[cfg(feature = "rehearsal")]
+            Self::Raise(version) => Request::Raise(version),
             Self::Cancel => return Some((Some(Input::Cancel(id)), Some(HubInput::Cancel(id)))),
         };
         Some((Some(Input::Request { id, request }), None))
@@ -73,6 +88,8 @@ impl fmt::Display for Call {
             Self::Inquire(inquiry) => write!(f, "inquire: {inquiry:?}"),
             Self::Series(asked) => write!(f, "series: {asked:?}"),
             Self::Apply(apply) => write!(f, "apply: graph {}", apply.graph_id()),
+            #[cfg(feature = "rehearsal")]
+            Self::Raise(version) => write!(f, "raise: version {version}"),
             Self::Cancel => write!(f, "cancel"),
         }
     }

@@ -119,6 +119,14 @@ pub enum Action {
     DiskCrowd,
     /// As `Kill`, but a leader hands over first.
     Stop,
+    /// The target's next start is with the next release.
+    #[cfg(feature = "rehearsal")]
+    InstallNext,
+    #[cfg(feature = "rehearsal")]
+    InstallPresent,
+    /// The operator asks the target to raise the cluster's version.
+    #[cfg(feature = "rehearsal")]
+    FinishUpgrade,
 }
 
 impl Action {
@@ -179,6 +187,10 @@ impl Action {
 
     /// Whether the fault is over as soon as it has struck.
     pub(crate) fn is_instant(self) -> bool {
+        #[cfg(feature = "rehearsal")]
+        if matches!(self, Self::InstallNext | Self::InstallPresent | Self::FinishUpgrade) {
+            return true;
+        }
         matches!(self, Self::Reset | Self::Join | Self::Drain | Self::Vouch | Self::Destroy)
     }
 }

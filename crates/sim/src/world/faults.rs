@@ -153,6 +153,8 @@ impl World<'_> {
             Action::Join => self.add_machine(),
             Action::Drain => self.with_clients(|clients, env| clients.drain(env, node)),
             Action::Vouch => self.vouch(node),
+            #[cfg(feature = "rehearsal")]
+            Action::InstallNext | Action::InstallPresent | Action::FinishUpgrade => self.upgrade(cut.action, node),
             _ => {}
         }
     }

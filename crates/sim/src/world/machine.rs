@@ -39,6 +39,8 @@ pub(super) struct Machine {
     pub dark: bool,
     /// Whether it may be part of a fork: it was cut off, or yet to come, when a disk went back beyond the promises.
     pub is_outgrown: bool,
+    #[cfg(feature = "rehearsal")]
+    pub is_upgraded: bool,
 }
 
 /// The sum of the faults that are on a machine now.
@@ -121,6 +123,8 @@ impl World<'_> {
             condition: Condition::default(),
             retired: false,
             dark: false,
+            #[cfg(feature = "rehearsal")]
+            is_upgraded: false,
             is_outgrown: self.machines.iter().any(|machine| machine.is_outgrown),
         });
         self.network.add_machine(node % self.scenario.zones);
@@ -147,6 +151,8 @@ impl World<'_> {
                 self.wake_at(node, self.stage.now + boot);
             }
             Err(StartError::NothingToJoin) if self.health.doomed => self.machines[node].retired = true,
+            #[cfg(feature = "rehearsal")]
+            Err(error) if self.upgrades_refused(node, &error.to_string()) => {}
             Err(error) => self.stage.violate(Promise::Running, format!("{} did not start: {error}", node_name(node))),
         }
         self.acting = None;
@@ -172,7 +178,10 @@ impl World<'_> {
             let graph = self.setup.fresh_graph();
             Genesis::new(graph, self.scenario.nodes).expect("the oracle has evaluated this graph's initial values")
         });
-        Node::new(config, self.setup.kinds.clone(), stored, genesis, machine.clock.read(self.stage.now))
+        let kinds = self.setup.kinds.clone();
+        #[cfg(feature = "rehearsal")]
+        let kinds = if machine.is_upgraded { super::upgrades::of_next_release(kinds) } else { kinds };
+        Node::new(config, kinds, stored, genesis, machine.clock.read(self.stage.now))
     }
 
     /// Like an operator's list: other machines, those that are known to work first.

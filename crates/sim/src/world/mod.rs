@@ -19,6 +19,8 @@ mod rosters;
 mod stripes;
 mod targets;
 mod truth;
+#[cfg(feature = "rehearsal")]
+pub(crate) mod upgrades;
 
 pub(crate) use health::Health;
 pub(crate) use phases::POLL_INTERVAL;

@@ -640,6 +640,8 @@ impl World<'_> {
         match outcome {
             Ok(()) if self.health.was_told_to_leave(node) => self.retire(node),
             Ok(()) => self.stage.violate(Promise::Running, format!("n{node} left the cluster unasked")),
+            #[cfg(feature = "rehearsal")]
+            Err(cause) if self.upgrades_refused(node, &cause) => self.reassess(),
             Err(cause) if self.machines[node].is_outgrown => {
                 self.stage.note("operator_emptied_folder", || format!("n{node}: {cause}"));
                 // The whole fork goes, or an emptied node might join it again.

@@ -17,4 +17,5 @@ mod readings;
 mod room;
 mod status;
 mod stripes;
+mod upgrades;
 mod work;

@@ -25,6 +25,7 @@ mod sim;
 mod status;
 mod target;
 mod up;
+mod upgrade;
 mod watch;
 mod write;
 
@@ -92,6 +93,8 @@ enum Command {
     Drain(drain::Args),
     /// Take note of an evicted node, so that the status no longer lists it
     Dismiss(dismiss::Args),
+    /// End an upgrade that was made node by node
+    Upgrade(upgrade::Args),
     /// Say why a cluster cannot restart and what is at risk, and let it go on without its missing nodes
     Recover(recover::Args),
 }
@@ -128,6 +131,7 @@ impl Cli {
             Command::Status(args) => status::run(args),
             Command::Dismiss(args) => dismiss::run(args),
             Command::Drain(args) => drain::run(args),
+            Command::Upgrade(args) => upgrade::run(args),
             Command::Recover(args) => recover::run(args),
         }
     }

@@ -1,13 +1,18 @@
 //! `wavefront status`.
 
 use super::target::Target;
+use anstream::eprintln;
 use anyhow::Result;
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 use wavefront_core::{Health, NodeStatus, Status};
+use wavefront_node::NodeReport;
 
 /// Up to here, all nodes fit a screen.
 const LISTED_MAX: usize = 16;
+const ASK_EVERY: Duration = Duration::from_millis(100);
+const TELL_EVERY: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -19,10 +24,13 @@ pub struct Args {
     /// List every node of a large cluster, not only the leader and those that need attention
     #[arg(long)]
     all: bool,
+    /// First wait until the cluster has settled, so that the next node may be restarted
+    #[arg(long)]
+    wait: bool,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let (_, report) = args.target.find()?;
+    let report = if args.wait { once_settled(&args.target)? } else { args.target.find()?.1 };
     let mut out = io::stdout().lock();
     let printed = if args.json {
         writeln!(out, "{}", serde_json::to_string(&report)?)
@@ -31,6 +39,25 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
     super::print::finish(printed)?;
     Ok(if report.status.ready { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// It has no limit: a node takes as long to catch up as its state and history are large.
+fn once_settled(target: &Target) -> Result<NodeReport> {
+    let (nodes, mut told) = (target.nodes()?, Instant::now());
+    loop {
+        let cause = match crate::operator::find(&nodes) {
+            Ok((_, report)) if report.status.settled => return Ok(report),
+            Ok((_, report)) => {
+                report.status.problems.into_iter().next().unwrap_or("Some cells lack a twin that has caught up".into())
+            }
+            Err(error) => error.to_string(),
+        };
+        if told.elapsed() > TELL_EVERY {
+            eprintln!("still waiting. {cause}");
+            told = Instant::now();
+        }
+        std::thread::sleep(ASK_EVERY);
+    }
 }
 
 fn print(out: &mut impl Write, status: &Status, cluster_id: Option<&str>, has_all: bool) -> io::Result<()> {
@@ -51,6 +78,7 @@ fn print(out: &mut impl Write, status: &Status, cluster_id: Option<&str>, has_al
     status.problems.iter().skip(usize::from(!status.ready)).try_for_each(|problem| writeln!(out, "! {problem}"))?;
     writeln!(out)?;
     cluster_id.map_or(Ok(()), |id| writeln!(out, "cluster   {id}"))?;
+    print_version(out, status)?;
     writeln!(out, "leader    {leader}")?;
     writeln!(out, "waves     {saved_wave} is saved, and sinks can resume after {history_wave}")?;
     if let Some(age_ms) = status.output_age_ms {
@@ -98,20 +126,36 @@ fn print(out: &mut impl Write, status: &Status, cluster_id: Option<&str>, has_al
     Ok(())
 }
 
+fn print_version(out: &mut impl Write, status: &Status) -> io::Result<()> {
+    let Some(version) = status.cluster_version else { return Ok(()) };
+    let newest = status.nodes.iter().flat_map(|node| &node.release).map(|release| release.newest);
+    let (later, all) = (Vec::from_iter(newest.filter(|&newest| newest > version)), status.nodes.len());
+    match later[..] {
+        [] => writeln!(out, "version   {version}"),
+        [next, ..] if later.len() < all => {
+            writeln!(out, "version   {version}, and {} of {all} nodes can go to {next}", later.len())
+        }
+        [next, ..] => writeln!(out, "version   {version}, and `wavefront upgrade finish` raises it to {next}"),
+    }
+}
+
 fn print_nodes(out: &mut impl Write, status: &Status, nodes: Vec<&NodeStatus>) -> io::Result<()> {
     if nodes.is_empty() {
         return Ok(());
     }
-    let mut rows = vec![["NODE", "STATE", "ZONE", "HTTP", "CELLS", "REACTORS"].map(String::from)];
+    let mut rows = vec![["NODE", "STATE", "ZONE", "HTTP", "CELLS", "REACTORS", "RELEASE"].map(String::from)];
     for node in nodes {
         let known = |count: usize| if status.leader.is_some() { count.to_string() } else { "-".into() };
         let (cells, reactors) = (known(node.cells.len()), known(node.reactors));
-        rows.push([&node.name, state(node, status), &node.zone, &node.http, &cells, &reactors].map(String::from));
+        let release = node.release.as_ref().map_or("-".into(), ToString::to_string);
+        rows.push(
+            [&node.name, state(node, status), &node.zone, &node.http, &cells, &reactors, &release].map(String::from),
+        );
     }
     for node in &status.evicted {
-        rows.push([&node.name, "evicted", &node.zone, "-", "-", "-"].map(String::from));
+        rows.push([&node.name, "evicted", &node.zone, "-", "-", "-", "-"].map(String::from));
     }
-    let widths: [usize; 6] =
+    let widths: [usize; 7] =
         std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
     writeln!(out)?;
     for row in &rows {

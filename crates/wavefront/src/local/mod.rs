@@ -126,6 +126,11 @@ impl LocalCluster {
         self.processes[index] = None;
     }
 
+    /// The node runs this program from its next start on.
+    pub fn set_program(&mut self, index: usize, program: &Path) {
+        self.file.nodes[index].command[0] = program.display().to_string();
+    }
+
     /// Starts a node again, and does not wait for it.
     pub fn restart(&mut self, index: usize) -> Result<()> {
         self.kill(index);

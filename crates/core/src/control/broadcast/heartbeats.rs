@@ -14,6 +14,8 @@ const START_UP: Timeout = Timeout::with_slack_percent(0, 1600);
 
 /// When heartbeats go out.
 pub struct Heartbeats {
+    /// As of the last tick.
+    pub are_twins_level: bool,
     /// Counts those to all.
     serial: u64,
     /// When the next is owed to the nodes that are up, and when the others were last called.
@@ -25,7 +27,14 @@ pub struct Heartbeats {
 
 impl Heartbeats {
     pub fn new(cx: &Context) -> Self {
-        Self { serial: 0, due_us: 0, called_us: 0, written_us: cx.mono_us(), must_announce: false }
+        Self {
+            are_twins_level: false,
+            serial: 0,
+            due_us: 0,
+            called_us: 0,
+            written_us: cx.mono_us(),
+            must_announce: false,
+        }
     }
 
     pub fn due_us(&self) -> Micros {
@@ -155,6 +164,7 @@ impl Leader {
             marks,
             disk_grant,
             output: self.pace.output(cx, self.replicator.saved),
+            are_twins_level: self.heartbeats.are_twins_level,
             are_cells_at_work: self.pace.are_cells_at_work(),
             serial: self.heartbeats.serial,
             clock,

@@ -7,6 +7,7 @@
 mod editors;
 mod hold;
 pub mod jobs;
+mod raise;
 
 use crate::context::Context;
 use crate::context::job::JobId;
@@ -31,7 +32,7 @@ use crate::protocol::sharding;
 use crate::protocol::state::{CellState, Found, Reach};
 use crate::store::StateFetch;
 use crate::types::timeout::{BEHIND, MEMORY_US, OPERATION_US, PROMISE};
-use crate::types::{Micros, NodeId, Refusal, Wave};
+use crate::types::{Micros, NodeId, Refusal, Version, Wave};
 use editors::Editors;
 use hold::Hold;
 use jobs::Carried;
@@ -39,7 +40,7 @@ use rand::Rng;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
-use wavefront_graph::{Recollections, RuleSet, Settlement, SignalId, WaveTime};
+use wavefront_graph::{Recollections, Settlement, SignalId, WaveTime};
 
 /// Waves go on under the old program if a hold gets no further in this time, besides what its work is known to take.
 /// Later holds get twice as long, in which a writer can find out which members it reaches.
@@ -57,6 +58,8 @@ pub struct Changes {
     stage_wave: Wave,
     /// What was asked for, and by whom. `None` for a new cut of the same graph.
     apply: Option<Apply>,
+    /// Or else the cluster version that was.
+    raise: Option<Version>,
     askers: Vec<(NodeId, u64)>,
     editors: Editors,
     /// The editions that this leader's latest edits led from and to, the newest first.
@@ -110,6 +113,7 @@ impl Changes {
             since_us,
             stage_wave,
             apply,
+            raise: None,
             askers,
             editors,
             begun,
@@ -151,7 +155,7 @@ impl Changes {
 impl Leader {
     /// Until it has, batches and edits wait, so that none meets the bugs of an earlier release.
     pub(in crate::control) fn has_newest_rules(&self) -> bool {
-        self.program.graph().rule_set() == RuleSet::NEWEST
+        !self.program.graph().rule_set().is_past()
     }
 
     /// A node asks again and again until it has the outcome. Those whose changes must wait take turns.
@@ -220,6 +224,7 @@ impl Leader {
             Ok(bridge)
                 if self.changes.apply.is_none()
                     && self.has_newest_rules()
+                    && !bridge.raises_rules()
                     && bridge.new.has_the_cut_of(&bridge.old)
                     && self.shards_for(cx, &bridge.new) == self.shards() =>
             {
@@ -289,7 +294,8 @@ impl Leader {
     pub(in crate::control) fn is_change_ready(&self, cx: &Context) -> bool {
         let Stage::Offering(next) = &self.changes.stage else { return false };
         let waited_us = cx.since(self.changes.since_us);
-        let is_passed_over = |node| waited_us > MEMORY_US + next.work_us && self.peers.is_slow(node);
+        let is_passed_over =
+            |node| waited_us > MEMORY_US + next.work_us && self.peers.is_slow(node) && self.changes.raise.is_none();
         // Between two holds, a runner that is missing can be replaced.
         (next.holds == 0 || waited_us > PROMISE.base_us)
             && next.late_job.is_none()
@@ -398,6 +404,7 @@ impl Leader {
 
     /// Takes the steps that must not wait for a tick.
     pub(in crate::control) fn advance_change(&mut self, cx: &mut Context) {
+        self.review_raise(cx);
         match &mut self.changes.stage {
             Stage::Weighing(cells, fetch) => match fetch.poll(cx) {
                 Ok(Some(found)) => {
@@ -424,7 +431,8 @@ impl Leader {
                 let is_known = self.peers.up().all(|(_, peer)| peer.generation == Some(self.program.generation()));
                 if is_known || cx.since(self.changes.since_us) > PROMISE.base_us {
                     let settlement = self.program.graph().settlement().cloned();
-                    self.end_change(Answer::Applied(self.checkpoints.latest.since + 1, settlement));
+                    let applied = Answer::Applied(self.checkpoints.latest.since + 1, settlement);
+                    self.end_change(if self.changes.raise.is_some() { Answer::Done } else { applied });
                 }
             }
             _ => {}
@@ -512,9 +520,15 @@ impl Leader {
         let needs_wave = self.changes.is_holding() && (cells().any(hangs) || is_unnamed());
         let lacks_a_shard = self.shards() == 0 && self.needs_a_shard(cx);
         let has_earlier_rules = !self.has_newest_rules();
+        // Only a loss that an operator has accepted takes a saved raise out of the log.
+        let has_lost_raise = Version::of(self.program.graph()) < cx.bus.version();
         match &mut self.changes.stage {
             Stage::Idle if has_earlier_rules && cx.mono_us() >= self.changes.rules_due_us => {
                 self.raise_rules(cx, [].into())
+            }
+            Stage::Idle if has_lost_raise && cx.mono_us() >= self.changes.rules_due_us => {
+                cx.warn("raise_lost", "the log has lost a raise of the version, which is now made again".into());
+                self.prepare(cx, Goal::NewestVersion)
             }
             Stage::Idle if lacks_a_shard && cx.mono_us() >= self.changes.size.1 => {
                 self.prepare(cx, Goal::Split([].into(), 1))
@@ -605,7 +619,7 @@ impl Leader {
     }
 
     fn end_change(&mut self, answer: Answer) {
-        (self.changes.stage, self.changes.apply) = (Stage::Idle, None);
+        (self.changes.stage, self.changes.apply, self.changes.raise) = (Stage::Idle, None, None);
         for (node, ticket) in take(&mut self.changes.askers) {
             self.questions.answer_after(self.sequencer.last + 1, node, ticket, vec![answer.clone()]);
         }

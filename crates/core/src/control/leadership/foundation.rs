@@ -25,7 +25,7 @@ use crate::types::roster::Roster;
 use crate::types::rules::continues;
 use crate::types::tie::Invitation;
 use crate::types::timeout::{MEMORY_US, RETRY};
-use crate::types::{Micros, NodeId, Term};
+use crate::types::{Micros, NodeId, Term, Version};
 use bytes::Bytes;
 use rand::Rng;
 use std::collections::{BTreeSet, VecDeque};
@@ -55,6 +55,7 @@ pub struct Foundation {
 impl Foundation {
     pub fn new(cx: &mut Context, (genesis, roster, clocks): (Genesis, Roster, Clocks)) -> Self {
         let Genesis { nodes, program, cells, past } = genesis;
+        cx.bus.set_version(Version::of(program.graph()));
         let (term, mut lineage, mut dedup_table, mut wave) =
             (roster.version.0, TermLineage::default(), DedupTable::new(cx.settings.busy_writers), 0);
         if let Some(past) = &past {

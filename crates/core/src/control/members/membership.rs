@@ -65,7 +65,7 @@ impl Membership {
             }
             return Ok(false);
         }
-        if self.roster.member(id).is_none_or(|member| member.profile != hello.profile) {
+        if self.roster.member(id).is_none_or(|member| !member.is_as(&hello.profile, &hello.release)) {
             if self.applicants.len() == MEMBERS_MAX {
                 self.applicants.clear();
             }
@@ -261,13 +261,13 @@ struct Draft<'a> {
 
 impl Draft<'_> {
     fn greet(&mut self, cx: &mut Context, hellos: BTreeMap<NodeId, Hello>) {
-        for (id, Hello { profile, incarnation, .. }) in hellos {
+        for (id, Hello { profile, release, incarnation, .. }) in hellos {
             match self.members.to_mut().iter_mut().find(|member| member.id == id) {
-                Some(member) => member.profile = profile,
+                Some(member) => (member.profile, member.release) = (profile, Some(release)),
                 None => {
                     cx.info("node_joined", profile.name.clone());
                     let slot = free_slot(&self.members);
-                    self.members.to_mut().push(Member::newcomer(profile, incarnation, self.next_wave, slot));
+                    self.members.to_mut().push(Member::newcomer(profile, release, incarnation, self.next_wave, slot));
                 }
             }
         }

@@ -2,6 +2,7 @@
 
 mod enrolment;
 pub mod homes;
+mod level;
 pub mod memory;
 pub mod placement;
 pub mod quarantine;

@@ -271,7 +271,7 @@ impl Leader {
                 }
                 Err(refusal) => Answer::Refused(refusal),
             },
-            Question::Apply(_) => unreachable!("a change waits among the changes"),
+            Question::Apply(_) | Question::Raise(_) => unreachable!("a change waits among the changes"),
             Question::Fresh { sink } => Answer::Fresh {
                 wave: draft.receipt.wave,
                 position: sink.and_then(|sink| self.dedup_table.position(&sink)),

@@ -5,7 +5,7 @@ use crate::context::Context;
 use crate::log::anchor::{Folder, Verdict};
 use crate::types::rules::successor;
 use crate::types::tie::{Invitation, Tie};
-use crate::types::{Config, StartError, Term};
+use crate::types::{Config, StartError, Term, Version};
 use rand::Rng;
 
 const IN_DOUBT: &str = "this machine's node ran on an empty folder before it got this one, and has no earlier anchor to tell it from \
@@ -21,6 +21,10 @@ impl Stored {
     pub(super) fn open(&mut self, cx: &mut Context, config: &Config) -> Result<(), StartError> {
         if let Some((found, _)) = self.identity.as_ref().filter(|(found, _)| *found != config.cluster) {
             return Err(StartError::OtherCluster { found: found.clone(), expected: config.cluster.clone() });
+        }
+        let version = Version(self.format).max(Version::FIRST);
+        if self.identity.is_some() {
+            cx.release.check(&config.profile.name, version).map_err(StartError::OtherVersion)?;
         }
         if let Some((_, roster)) = self.identity.as_ref().filter(|_| self.format == 1) {
             self.anchors.forget_replaced(roster.cluster, self.checkpoint);
@@ -49,6 +53,9 @@ impl Stored {
         let outgrown =
             self.identity.take_if(|(_, old)| tie.is_some_and(|tie| tie.has_outgrown(old.cluster, old.chain.era())));
         self.acquaintances = outgrown.map(|(_, old)| old);
+        if self.identity.is_some() {
+            cx.bus.set_version(version);
+        }
         self.anchors.invitation.take_if(|_| is_unreadable);
         self.damaged |= is_unreadable || self.identity.is_none();
         if self.anchors.is_wary && !self.damaged {

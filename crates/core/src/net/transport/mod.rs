@@ -89,6 +89,10 @@ impl Transport {
         self.directory.learn(address, false)
     }
 
+    pub fn address(&self, node: NodeId) -> Option<&str> {
+        self.directory.address(node).map(|address| &**address)
+    }
+
     pub fn learn_for_good(&mut self, address: &str) -> NodeId {
         self.directory.learn(address, true)
     }

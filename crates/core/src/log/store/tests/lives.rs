@@ -115,7 +115,10 @@ impl Story {
             version: (Term::default().next(1), count),
             chain: Default::default(),
             positions_since: 0,
-            members: vec![Member { standing, ..Member::newcomer(cx.profile.clone(), cx.incarnation, 0, 0) }],
+            members: vec![Member {
+                standing,
+                ..Member::newcomer(cx.profile.clone(), cx.release.clone(), cx.incarnation, 0, 0)
+            }],
             evicted: vec![],
             drained: vec![],
             is_before_drain_lists: false,

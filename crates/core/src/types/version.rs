@@ -1,0 +1,91 @@
+//! One number decides how a cluster's nodes speak, write and compute. A release has two at most, so that its nodes can
+//! join those of the release before, one by one.
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use wavefront_graph::{Graph, Kinds};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Version(pub u8);
+
+impl Version {
+    /// Earlier releases had no cluster version. Their clusters are at this one as soon as they start.
+    pub(crate) const FIRST: Self = Self(4);
+    /// The last whose bytes this build can read.
+    pub(crate) const LAST: Self = Self(if cfg!(feature = "rehearsal") { 5 } else { 4 });
+
+    /// That of a cluster whose log has this graph in force.
+    pub(crate) fn of(graph: &Graph) -> Self {
+        Self(graph.rule_set().number()).max(Self::FIRST)
+    }
+
+    /// Appends a message, a record or an archive's section in this version's form.
+    pub(crate) fn encode_onto(self, value: &impl Serialize, bytes: Vec<u8>) -> Vec<u8> {
+        #[cfg(feature = "rehearsal")]
+        if self == Self::LAST {
+            return super::encode_onto(&("a new field", value), bytes);
+        }
+        super::encode_onto(value, bytes)
+    }
+
+    /// Gives the value in its present form, and the bytes after it.
+    pub(crate) fn take<'a, T: Deserialize<'a>>(self, bytes: &'a [u8]) -> Option<(T, &'a [u8])> {
+        match self {
+            Self::FIRST => postcard::take_from_bytes(bytes).ok(),
+            #[cfg(feature = "rehearsal")]
+            Self::LAST => postcard::take_from_bytes(bytes.strip_prefix(b"\x0ba new field")?).ok(),
+            _ => None,
+        }
+    }
+}
+
+impl Default for Version {
+    fn default() -> Self {
+        Self::FIRST
+    }
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(out)
+    }
+}
+
+/// The Wavefront that a node runs, with the cluster versions that it can be a member at.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    pub name: String,
+    pub oldest: Version,
+    pub newest: Version,
+}
+
+impl Release {
+    pub(crate) fn of(kinds: &Kinds) -> Self {
+        let [oldest, newest] = kinds.rule_sets().map(|rule_set| Version(rule_set.number()));
+        Self { name: env!("CARGO_PKG_VERSION").into(), oldest, newest }
+    }
+
+    pub fn has(&self, version: Version) -> bool {
+        (self.oldest..=self.newest).contains(&version)
+    }
+
+    /// An error tells why the node cannot be in a cluster of this version.
+    pub(crate) fn check(&self, node: &str, cluster: Version) -> Result<(), String> {
+        let (fault, remedy) = match cluster {
+            _ if cluster > self.newest => ("old", "start it with a newer program"),
+            _ if cluster < self.oldest => ("new", "first upgrade the cluster with the release before"),
+            _ => return Ok(()),
+        };
+        Err(format!("{node} is too {fault} for a cluster at version {cluster}. It runs {self}: {remedy}"))
+    }
+}
+
+impl fmt::Display for Release {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Self { name, oldest, newest } = self;
+        match oldest == newest {
+            true => write!(out, "{name} (version {newest})"),
+            false => write!(out, "{name} (versions {oldest} and {newest})"),
+        }
+    }
+}
