@@ -1,7 +1,7 @@
 //! `wavefront import`.
 
 use super::target::Target;
-use crate::import::{self, Answers, Edition, Import, LastLine, Options, Sheet};
+use crate::import::{Answers, Content, Edition, Import, Input, LastLine, Options, Reader, Sheet};
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use std::io::{self, Write};
@@ -9,9 +9,12 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use wavefront_client::Client;
 
+/// A smaller file is checked too quickly to show how far that has come.
+const LARGE_FILE_BYTES: u64 = 16 << 20;
+
 #[derive(clap::Args)]
 pub struct Args {
-    /// A CSV file with columns such as source, key, value and time, or a NEM12 file. It may be zipped
+    /// A CSV or Parquet file with columns such as source, key, value and time, or a NEM12 file. It may be zipped or gzipped
     file: PathBuf,
     /// Runs with the same name continue one another [default: the file's name without its extension]
     #[arg(long)]
@@ -31,31 +34,42 @@ pub struct Args {
 }
 
 pub fn run(Args { file, name, play, dry_run, target, options, answers }: Args) -> Result<ExitCode> {
-    let (bytes, is_being_written) = import::load(&file).with_context(|| format!("cannot read {}", file.display()))?;
+    let (content, is_being_written) =
+        Content::open(&file).with_context(|| format!("cannot read {}", file.display()))?;
     target.with_client(async |client: Client| {
         let (signals, graph) = client.signals(&["*"]).await?;
         let stem = file.file_stem().unwrap_or_default().to_string_lossy();
         let (is_name_given, name) = (name.is_some(), name.as_deref().unwrap_or(&stem));
         let nothing = || format!("nothing of {} was imported", file.display());
-        let text = import::decode(&bytes, options.encoding).with_context(nothing)?;
-        let last_line = LastLine::of(name, &text);
-        // A dry run needs no right to write, which looking for a mark does.
-        let is_unfinished = is_being_written || !dry_run && last_line.is_unfinished(&client).await?;
-        let sheet = import::read(&text, is_unfinished, &options, &signals).with_context(nothing)?;
-        drop(text);
-        let edition = Edition::of(&file, &bytes);
-        drop(bytes);
+        let (edition, is_large) = (Edition::of(&file, &content).with_context(nothing)?, content.len() > LARGE_FILE_BYTES);
+        let mut input = Input::new(content, options.encoding).with_context(nothing)?;
+        let (mut last_line, mut is_cut) = (None, false);
+        if let Some(text) = input.text() {
+            // A dry run needs no right to write, which looking for a mark does.
+            let has_lost_break = !dry_run && last_line.insert(LastLine::of(name, text)?).is_unfinished(&client).await?;
+            is_cut = (is_being_written || has_lost_break) && text.cut_unended()?;
+        }
+        let mut checked = progress(100, "{wide_bar} {pos}% checked", |percent| format!("{percent}% checked"))?;
+        let show = &mut |share: f64| is_large.then(|| checked((100.0 * share) as u64)).unwrap_or_default();
+        let reader = Reader { input: &input, options: &options, signals: &signals, is_played: play, progress: show };
+        let mut sheet = reader.read().with_context(nothing)?;
+        sheet.left_out.is_cut = is_cut;
+        drop((input, checked));
+        let all = sheet.update_count();
         if dry_run {
-            let _ = writeln!(io::stderr(), "{} rows would be sent{}", sheet.update_count(), left_out(&sheet));
+            let _ = writeln!(io::stderr(), "{all} rows would be sent{}", left_out(&sheet));
             return super::print::finish(print_updates(&sheet));
         }
-        last_line.note(&client).await?;
+        if let Some(last_line) = last_line {
+            last_line.note(&client).await?;
+        }
         let import = Import { client: &client, graph, sheet: &sheet, edition, name, is_name_given, answers, is_played: play };
         let notify = |notice: &str| _ = writeln!(io::stderr(), "{}: {notice}", file.display());
-        let tally =
-            import.run(progress(sheet.update_count())?, notify).await.with_context(|| file.display().to_string())?;
+        let template = "{wide_bar} {human_pos} of {human_len} rows, {eta} left";
+        let sent = progress(all, template, |rows| format!("{rows} of {all} rows"))?;
+        let tally = import.run(sent, notify).await.with_context(|| file.display().to_string())?;
 
-        let (new, all) = (tally.rows(), sheet.update_count());
+        let new = tally.rows;
         let mut summary = format!("imported {new} of {all} rows");
         summary.extend(tally.wave.map(|wave| format!(", the last in wave {wave}")));
         summary.extend((new < all).then(|| format!("; {} were imported before, as {name:?}", all - new)));
@@ -85,20 +99,20 @@ fn left_out(sheet: &Sheet) -> String {
 }
 
 /// A bar on a terminal, and elsewhere a line for each tenth.
-fn progress(rows: usize) -> Result<impl FnMut(usize)> {
-    let style = ProgressStyle::with_template("{wide_bar} {human_pos} of {human_len} rows, {eta} left")?;
-    let (bar, mut tenths) = (ProgressBar::new(rows as u64).with_style(style), 0);
-    Ok(move |done: usize| {
-        bar.set_position(done as u64);
-        if bar.is_hidden() && done < rows && std::mem::replace(&mut tenths, done * 10 / rows) < tenths {
-            let _ = writeln!(io::stderr(), "{done} of {rows} rows");
+fn progress(all: u64, template: &str, line: impl Fn(u64) -> String) -> Result<impl FnMut(u64)> {
+    let (bar, mut tenths) = (ProgressBar::new(all).with_style(ProgressStyle::with_template(template)?), 0);
+    Ok(move |done: u64| {
+        bar.set_position(done);
+        if bar.is_hidden() && done < all && std::mem::replace(&mut tenths, done * 10 / all) < tenths {
+            let _ = writeln!(io::stderr(), "{}", line(done));
         }
     })
 }
 
 fn print_updates(sheet: &Sheet) -> io::Result<()> {
     let mut out = io::BufWriter::new(io::stdout().lock());
-    for update in sheet.updates() {
+    for update in sheet.updates().map_err(io::Error::other)? {
+        let update = update.map_err(io::Error::other)?;
         let (source, key, value) =
             (serde_json::to_string(sheet.source_of(&update))?, update.key, update.written_value());
         let at_ms = update.at_ms.map_or(String::new(), |at_ms| format!(r#","at_ms":{at_ms}"#));

@@ -1,13 +1,15 @@
 //! Finds the rows of an import that the cluster saved, and then set aside.
 
 use super::Sheet;
-use super::draft::RowKind;
-use super::record::{Hull, Owed};
+use super::entry::RowKind;
+use super::record::{Hull, OWED_ROWS_MAX, Owed};
+use super::row::Row;
 use anyhow::{Context, Result};
 use jiff::Timestamp;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
 use wavefront_client::Client;
-use wavefront_graph::{Aside, Cause, SetAside};
+use wavefront_graph::{Aside, Cause, SetAside, SignalId};
 
 pub const ROWS_SHOWN_MAX: usize = 5;
 
@@ -16,11 +18,6 @@ pub const ROWS_SHOWN_MAX: usize = 5;
 pub struct Listing {
     pub wave: u64,
     signals: BTreeMap<String, SetAside>,
-}
-
-pub struct Listed {
-    signal: String,
-    pub cause: Cause,
 }
 
 impl Listing {
@@ -34,93 +31,145 @@ impl Listing {
         Self { wave, ..Self::default() }
     }
 
-    /// What became of these rows, which were saved since `before`, in waves that `is_theirs`.
-    pub fn findings(&self, before: &Self, sheet: &Sheet, rows: &[usize], is_theirs: impl Fn(u64) -> bool) -> Findings {
-        let mut concerned = reactors(sheet);
-        concerned.extend(rows.iter().filter(|_| !self.signals.is_empty()).map(|&row| sheet.meter(row).0));
-        let unlisted = |(name, aside): (&String, &SetAside)| {
+    /// For rows that were saved since `before`, in waves that `is_theirs`.
+    pub fn search<'a>(&'a self, before: &Self, sheet: &'a Sheet, is_theirs: impl Fn(u64) -> bool) -> Search<'a> {
+        let mut search = Search { sheet, listed: FxHashMap::default(), unlisted: FxHashMap::default() };
+        for signal in sheet.signals {
+            let Some((name, aside)) = self.signals.get_key_value(&signal.name) else { continue };
+            let source = signal.is_source.then_some(signal.id);
             let counted = || aside.readings.iter().filter(|reading| reading.cause != Cause::Corrected);
-            let known = before.signals.get(name).map_or(0, |before| before.count) + counted().count() as u64;
-            let is_cut = concerned.contains(name.as_str()) && counted().all(|reading| reading.wave > before.wave);
-            if is_cut { aside.count.saturating_sub(known) } else { 0 }
-        };
-        let unlisted = self.signals.iter().map(unlisted).sum();
-        Findings { rows: self.rows(sheet, rows, is_theirs), unlisted, times: Hull::of(sheet, rows.iter().copied()) }
-    }
-
-    pub fn rows(&self, sheet: &Sheet, rows: &[usize], is_theirs: impl Fn(u64) -> bool) -> BTreeMap<usize, Listed> {
-        let (reactors, mut listed) = (reactors(sheet), HashMap::<_, Vec<_>>::new());
-        for (name, aside) in &self.signals {
-            for reading in aside.readings.iter().filter(|it| it.cause != Cause::Corrected && is_theirs(it.wave)) {
-                // A reactor does not say whose reading it was.
-                let meter = (!reactors.contains(name.as_str())).then_some((name.as_str(), reading.key));
-                listed.entry((reading.at_ms, meter)).or_default().push((name, reading));
+            for reading in counted().filter(|reading| is_theirs(reading.wave)) {
+                let key = (signal.is_source || signal.per.is_some()).then_some(reading.key);
+                search.listed.entry((reading.at_ms, source, key)).or_default().push((name, reading));
+            }
+            let since = counted().filter(|reading| reading.wave > before.wave).count() as u64;
+            let known = before.signals.get(name).map_or(0, |before| before.count) + since;
+            if aside.count > known && counted().all(|reading| reading.wave > before.wave) {
+                *search.unlisted.entry(source).or_default() += aside.count - known;
             }
         }
-        let find = |&row: &usize| {
-            let entry = &sheet.entries[row];
-            // Several events, and several intervals, may begin at one time.
-            let is_it = |(_, reading): &&(_, &Aside)| {
-                let is_alone = sheet.kind(row) == RowKind::Reading && reading.cause != Cause::Overlap;
-                is_alone || entry.value.as_ref() == Some(&reading.value)
-            };
-            let of_source = listed.get(&(entry.at_ms()?, Some(sheet.meter(row)))).and_then(|it| it.iter().find(is_it));
-            let (name, reading) = of_source.or_else(|| listed.get(&(entry.at_ms()?, None))?.first())?;
-            Some((row, Listed { signal: name.to_string(), cause: reading.cause }))
-        };
-        rows.iter().filter_map(find).collect()
+        search
     }
 }
 
-fn reactors<'a>(sheet: &Sheet<'a>) -> HashSet<&'a str> {
-    sheet.signals.iter().filter(|signal| !signal.is_source).map(|signal| signal.name.as_str()).collect()
+/// A time, a source and a key. A reactor does not say whose reading it was, and only a keyed one tells its key.
+type Address = (u64, Option<SignalId>, Option<u64>);
+
+pub struct Search<'a> {
+    sheet: &'a Sheet<'a>,
+    listed: FxHashMap<Address, Vec<(&'a str, &'a Aside)>>,
+    /// How many readings have left the list of each source, and those of the reactors.
+    unlisted: FxHashMap<Option<SignalId>, u64>,
+}
+
+impl<'a> Search<'a> {
+    pub fn is_idle(&self) -> bool {
+        self.listed.is_empty() && self.unlisted.is_empty()
+    }
+
+    /// The signal that has set it aside.
+    pub fn find(&self, row: &Row) -> Result<Option<(&'a str, Cause)>> {
+        let at = |source, key| self.listed.get(&(row.time_ms, source, key)).into_iter().flatten();
+        for (name, reading) in at(Some(SignalId(row.source)), Some(row.key)) {
+            // Several events, and several intervals, may begin at one time.
+            let is_alone = row.kind == RowKind::Reading && reading.cause != Cause::Overlap;
+            if is_alone || self.sheet.shelf.value(row)?.as_ref() == Some(&reading.value) {
+                return Ok(Some((name, reading.cause)));
+            }
+        }
+        Ok(at(None, Some(row.key)).chain(at(None, None)).next().map(|(name, reading)| (*name, reading.cause)))
+    }
+
+    /// What became of the rows that `were_sent`, which is also given their group and its number.
+    pub fn findings(mut self, were_sent: impl Fn(&Row, &[Row], u64) -> bool) -> Result<Findings> {
+        let (mut groups, is_idle) = (self.sheet.groups()?, self.is_idle());
+        let mut findings = Findings { unlisted: self.unlisted.remove(&None).unwrap_or(0), ..Findings::default() };
+        for number in (1..).take_while(|_| !is_idle) {
+            let Some(group) = groups.next()? else { break };
+            for row in group.iter().filter(|row| were_sent(row, group, number)) {
+                findings.times.add(row.at_ms());
+                findings.unlisted += self.unlisted.remove(&Some(SignalId(row.source))).unwrap_or(0);
+                self.find(row)?.inspect(|&(signal, cause)| findings.add(row, signal, cause));
+            }
+        }
+        Ok(findings)
+    }
 }
 
 /// The rows that do not count.
 #[derive(Default)]
 pub struct Findings {
-    rows: BTreeMap<usize, Listed>,
+    refused: Tally,
+    /// Their sources keep those that overlap, and count them if the others are withdrawn.
+    overlapped: Tally,
+    /// The refused rows: some, and the times of the others.
+    owed: (Vec<Row>, Hull),
+    /// The first of each [`RowKind`].
+    conflicts: [Option<Row>; 3],
     /// How many readings have left the lists, and may be any of the rows.
     unlisted: u64,
     /// Of all the rows.
     times: Hull,
 }
 
+#[derive(Default)]
+struct Tally {
+    rows: u64,
+    /// What a message says of the first few, by their places in the file.
+    shown: BTreeMap<u64, String>,
+}
+
+impl Tally {
+    fn first_lines(&self) -> String {
+        self.shown.values().cloned().collect()
+    }
+}
+
 impl Findings {
-    /// Their sources keep those that overlap, and count them if the others are withdrawn.
-    fn refused(&self) -> impl Iterator<Item = (usize, &Listed)> {
-        self.rows.iter().filter(|(_, listed)| listed.cause != Cause::Overlap).map(|(&row, listed)| (row, listed))
+    fn add(&mut self, row: &Row, signal: &str, cause: Cause) {
+        let place = row.place.rows_before;
+        let Tally { rows, shown } = if cause == Cause::Overlap { &mut self.overlapped } else { &mut self.refused };
+        *rows += 1;
+        if shown.range(..place).count() < ROWS_SHOWN_MAX {
+            shown.insert(place, describe(row, signal, cause));
+            (shown.len() > ROWS_SHOWN_MAX).then(|| shown.pop_last());
+        }
+        match cause {
+            Cause::Overlap => {}
+            _ if self.owed.0.len() < OWED_ROWS_MAX => self.owed.0.push(*row),
+            _ => self.owed.1.add(row.at_ms()),
+        }
+        let first = &mut self.conflicts[row.kind as usize];
+        if cause == Cause::Conflict && first.is_none_or(|first| place < first.place.rows_before) {
+            *first = Some(*row);
+        }
     }
 
     /// Whether the lists were too short to tell, and nothing else is wrong.
     pub fn are_only_cut(&self) -> bool {
-        self.unlisted > 0 && self.refused().next().is_none()
+        self.unlisted > 0 && self.refused.rows == 0
     }
 
-    pub fn add_to(&self, owed: &mut Owed, sheet: &Sheet) {
-        self.refused().for_each(|(row, _)| owed.add(sheet, row));
-        if self.unlisted > 0 {
-            owed.times = owed.times.with(self.times);
-        }
+    pub fn add_to(&self, owed: &mut Owed) {
+        self.owed.0.iter().for_each(|row| owed.add(row));
+        owed.times = owed.times.with(if self.unlisted > 0 { self.times } else { self.owed.1 });
     }
 
-    pub fn notice(&self, sheet: &Sheet) -> Option<String> {
-        let overlapped = self.rows.iter().filter(|(_, listed)| listed.cause == Cause::Overlap);
-        let rows = Vec::from_iter(overlapped.map(|(&row, listed)| (row, listed)));
-        (!rows.is_empty()).then(|| {
+    pub fn notice(&self) -> Option<String> {
+        (self.overlapped.rows > 0).then(|| {
             format!(
                 "{}{} set aside, as other intervals cover the same time{}\n\
                  The highest revision counts, and then the shorter interval. To replace those, give these rows a higher revision.",
                 if self.unlisted > 0 { "at least " } else { "" },
-                rows_were(rows.len()),
-                first_lines(sheet, &rows)
+                rows_were(self.overlapped.rows),
+                self.overlapped.first_lines()
             )
         })
     }
 
     pub fn complaint(&self, sheet: &Sheet) -> Option<String> {
-        let (rows, unlisted) = (Vec::from_iter(self.refused()), self.unlisted);
-        let mut complaint = match (rows.len(), unlisted) {
+        let unlisted = self.unlisted;
+        let mut complaint = match (self.refused.rows, unlisted) {
             (0, 0) => return None,
             (0, _) => {
                 format!("up to {unlisted} readings were set aside meanwhile, and the lists are too short to tell whose")
@@ -128,19 +177,18 @@ impl Findings {
             (rows, 0) => format!("{} set aside", rows_were(rows)),
             (rows, _) => format!("{} set aside, and up to {unlisted} more that are not listed", rows_were(rows)),
         };
-        complaint += &first_lines(sheet, &rows);
+        complaint += &self.refused.first_lines();
         complaint +=
             "\nAll other rows count. `wavefront set-aside` lists what does not, and the next run sends it again.";
-        let conflict = |kind| rows.iter().find(|&&(row, it)| it.cause == Cause::Conflict && sheet.kind(row) == kind);
-        if let Some(&(row, _)) = conflict(RowKind::Reading) {
+        if let Some(row) = &self.conflicts[RowKind::Reading as usize] {
             complaint += &format!(
                 "\nTo keep the values that stand, add --same-events. To put this file's back, add --all-new.\n\
                  To settle a reading for good, write its right value with a higher revision. For line {}:\n  {}",
-                sheet.entries[row].line,
+                row.line,
                 settling_command(sheet, row)
             );
         }
-        if conflict(RowKind::Event).is_some() {
+        if self.conflicts[RowKind::Event as usize].is_some() {
             complaint +=
                 "\nIf equal rows are the same events, add --same-events. If they are to count too, add --all-new.";
         }
@@ -148,26 +196,23 @@ impl Findings {
     }
 }
 
-fn rows_were(count: usize) -> String {
+fn rows_were(count: u64) -> String {
     if count == 1 { "1 row was".into() } else { format!("{count} rows were") }
 }
 
-fn first_lines(sheet: &Sheet, rows: &[(usize, &Listed)]) -> String {
-    let line = |&(row, Listed { signal, cause }): &(usize, &Listed)| {
-        let cause = match (cause, sheet.kind(row)) {
-            (Cause::TooFarAhead, _) => format!("further ahead than {signal:?} takes; see its `ahead_ms`"),
-            (Cause::Forgotten, _) => format!("older than what {signal:?} remembers"),
-            (Cause::Overlap, _) => format!("overlap in {signal:?}"),
-            (Cause::Conflict, RowKind::Event) => "conflict: another import has an equal event".into(),
-            (Cause::Conflict | Cause::Corrected, _) => "conflict: its value may be one that was corrected since".into(),
-        };
-        format!("\n  line {}: {cause}", sheet.entries[row].line)
+fn describe(row: &Row, signal: &str, cause: Cause) -> String {
+    let cause = match (cause, row.kind) {
+        (Cause::TooFarAhead, _) => format!("further ahead than {signal:?} takes; see its `ahead_ms`"),
+        (Cause::Forgotten, _) => format!("older than what {signal:?} remembers"),
+        (Cause::Overlap, _) => format!("overlap in {signal:?}"),
+        (Cause::Conflict, RowKind::Event) => "conflict: another import has an equal event".into(),
+        (Cause::Conflict | Cause::Corrected, _) => "conflict: its value may be one that was corrected since".into(),
     };
-    rows.iter().take(ROWS_SHOWN_MAX).map(line).collect()
+    format!("\n  line {}: {cause}", row.line)
 }
 
-fn settling_command(sheet: &Sheet, row: usize) -> String {
-    let ((source, key), entry) = (sheet.meter(row), &sheet.entries[row]);
+fn settling_command(sheet: &Sheet, entry: &Row) -> String {
+    let (source, key) = sheet.meter(entry);
     let flag = |flag, ms: Option<u64>| Some(format!(" {flag} {}", Timestamp::from_millisecond(ms? as i64).ok()?));
     let times =
         String::from_iter([flag("--at", entry.at_ms()), flag("--until", entry.until_ms())].into_iter().flatten());

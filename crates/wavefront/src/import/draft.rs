@@ -1,36 +1,26 @@
-//! Checks a file's readings against each other.
+//! Takes a file's rows in its order, and checks them against each other.
 
-use super::sheet::{LeftOut, Selection, Sheet};
+use super::Options;
+use super::doubts::Doubts;
+use super::entry::{Entry, Place, RowKind, Shelf};
+use super::meters::Meter;
+use super::problems::Problems;
+use super::sheet::{LeftOut, Selection, Sheet, signal};
+use super::sift::sift;
+use super::sort::Sorter;
 use super::times::{COUNTED_HOURS, Clock, Stamp};
 use super::values::Quality;
-use super::{Options, folds};
-use anyhow::{Error, Result, anyhow, ensure};
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use anyhow::{Result, ensure};
+use std::collections::BTreeSet;
 use wavefront_client::SignalInfo;
 use wavefront_graph::{Merge, SignalId, Value};
 
-const PROBLEMS_SHOWN_MAX: usize = 5;
+/// A file whose record is not found is sent whole, and its events are refused as another import's.
+const FIRST_METERS_MAX: usize = 65;
 
-/// What a row is known by when it comes again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RowKind {
-    /// Its meter and its time.
-    Reading,
-    /// Those, its value, and its number among the file's equal rows. It is a dated row for a `sum` source.
-    Event,
-    /// Its import and its place, of which its source knows nothing.
-    Undated,
-}
-
-impl RowKind {
-    pub const ALL: [Self; 3] = [Self::Reading, Self::Event, Self::Undated];
-}
-
-/// A row as the file has it.
-pub struct Entry {
-    pub line: u32,
-    pub source: SignalId,
-    pub key: Option<u64>,
+/// What a row says of its meter.
+pub struct Said {
+    pub line: u64,
     pub stamp: Option<Stamp>,
     pub revision: u64,
     /// `None` for a gap or a withdrawal.
@@ -38,183 +28,198 @@ pub struct Entry {
     pub quality: Quality,
 }
 
-impl Entry {
-    pub fn meter(&self) -> (SignalId, u64) {
-        (self.source, self.key.unwrap_or(0))
+pub struct Draft<'a> {
+    pub problems: Problems,
+    /// How many values `--only` has left out.
+    pub unwanted: u64,
+    pub ignored_meters: BTreeSet<String>,
+    is_played: bool,
+    place: Place,
+    /// By source.
+    shapes: Vec<Shapes>,
+    first_meters: FirstMeters,
+    shelf: Shelf,
+    doubts: Doubts,
+    settled: Settled<'a>,
+}
+
+/// The rows whose times are certain.
+pub struct Settled<'a> {
+    options: &'a Options,
+    entries: Sorter<Entry>,
+    gaps: u64,
+    /// They are told only if each row can be read by itself.
+    pub problems: Problems,
+}
+
+/// How many rows lack what, and the first of their lines. The index has these bits.
+type Shapes = [(u64, u64); 8];
+const NO_KEY: usize = 1;
+const NO_TIME: usize = 2;
+const NO_REVISION: usize = 4;
+
+impl<'a> Draft<'a> {
+    pub fn new(options: &'a Options, is_played: bool) -> Self {
+        let settled = Settled { options, entries: Sorter::default(), gaps: 0, problems: Problems::default() };
+        let (problems, ignored_meters, place, shapes, first_meters, shelf, doubts) = Default::default();
+        Self { problems, unwanted: 0, ignored_meters, is_played, place, shapes, first_meters, shelf, doubts, settled }
     }
 
-    pub fn at_ms(&self) -> Option<u64> {
-        self.stamp.map(|stamp| stamp.earlier)
-    }
-
-    pub fn until_ms(&self) -> Option<u64> {
-        self.stamp.and_then(|stamp| stamp.end?.after(stamp.earlier))
-    }
-
-    pub fn kind(&self, signals: &[SignalInfo]) -> RowKind {
-        match (self.stamp, signal(signals, self.source).merge) {
+    #[inline]
+    pub fn push(&mut self, meter: Meter, Said { line, stamp, revision, value, quality }: Said) -> Result<()> {
+        let source = meter.source;
+        let kind = match (stamp, source.merge) {
             (None, _) => RowKind::Undated,
             (_, Some(Merge::Sum)) => RowKind::Event,
             _ => RowKind::Reading,
+        };
+        let flags = match source.per {
+            Some(_) if kind == RowKind::Reading && !self.is_played => Entry::KEYED | Entry::IN_SERIES,
+            Some(_) => Entry::KEYED,
+            None => 0,
+        };
+        let (form, bits, shelf_offset) = self.shelf.put(value)?;
+        let entry = Entry {
+            place: self.place,
+            line,
+            key: meter.key.unwrap_or(0),
+            time_ms: stamp.map_or(0, |stamp| stamp.earlier),
+            end_ms: 0,
+            revision,
+            bits,
+            shelf_offset,
+            source: source.id.0,
+            form,
+            quality,
+            kind,
+            flags,
+        };
+        self.note_shape(&entry, meter.key.is_some());
+        self.place.rows_before += 1;
+        if entry.has_value() || quality == Quality::Withdrawn || self.settled.withdraws_gaps(kind) {
+            self.place.undated_before += u64::from(kind == RowKind::Undated);
+            self.first_meters.note(&entry);
         }
-    }
-
-    fn can_withdraw(&self, signals: &[SignalInfo]) -> bool {
-        let is_known = |stamp: Stamp| stamp.clock == Clock::Showed && !stamp.is_in_doubt();
-        self.kind(signals) == RowKind::Reading && self.stamp.is_some_and(is_known)
-    }
-
-    /// Of two rows of one reading, the later stands unless this is lower.
-    pub fn rank(&self) -> (u64, Quality) {
-        (self.revision, self.quality.min(Quality::Actual))
-    }
-
-    pub fn says_the_same(&self, other: &Self) -> bool {
-        (&self.value, self.revision) == (&other.value, other.revision)
-    }
-}
-
-/// What has been read of a file, in its order.
-#[derive(Default)]
-pub struct Draft {
-    entries: Vec<Entry>,
-    /// How many values `--only` has left out.
-    pub unwanted: usize,
-    pub ignored_meters: BTreeSet<String>,
-    /// The first few that differ, each with its first line.
-    problems: Vec<(u32, String)>,
-    rows_refused: usize,
-}
-
-impl Draft {
-    pub fn push(&mut self, entry: Entry) {
-        self.entries.push(entry);
-    }
-
-    pub fn refuse(&mut self, line: u32, problem: Error) {
-        self.rows_refused += 1;
-        if self.problems.len() < PROBLEMS_SHOWN_MAX {
-            let problem = problem.to_string();
-            let is_new = self.problems.iter().all(|(_, other)| *other != problem);
-            self.problems.extend(is_new.then_some((line, problem)));
+        match stamp {
+            Some(stamp) => self.doubts.push(meter.number, entry, stamp, &mut self.settled),
+            None => self.settled.push(entry, false),
         }
+        Ok(())
     }
 
-    pub fn finish<'a>(mut self, options: &Options, signals: &'a [SignalInfo]) -> Result<Sheet<'a>> {
-        if self.rows_refused == 0 {
-            self.refuse_blanks(signals);
-            self.refuse_skipped_times();
-            self.settle_folds();
-            self.settle_ends();
-            self.refuse_unclear_withdrawals(signals);
-        }
-        let shown: String = self.problems.iter().map(|(line, problem)| format!("\n  line {line}: {problem}")).collect();
-        let rows = if self.rows_refused == 1 { "row" } else { "rows" };
-        ensure!(self.rows_refused == 0, "{} {rows} cannot be read{shown}", self.rows_refused);
-        ensure!(!self.entries.is_empty() || self.unwanted == 0, "--only matches no meter of the file");
+    fn note_shape(&mut self, entry: &Entry, has_key: bool) {
+        let source = entry.source as usize;
+        self.shapes.resize(self.shapes.len().max(source + 1), Shapes::default());
+        let bits = [(has_key, NO_KEY), (entry.time_ms > 0, NO_TIME), (entry.revision > 0, NO_REVISION)];
+        let (count, first_line) =
+            &mut self.shapes[source][bits.iter().filter(|it| !it.0).map(|it| it.1).sum::<usize>()];
+        *first_line = if *count == 0 { entry.line } else { *first_line };
+        *count += 1;
+    }
 
-        let Self { mut entries, unwanted, ignored_meters, .. } = self;
-        let all = entries.len();
-        entries.retain_mut(|entry| {
-            if options.withdraw_gaps && entry.value.is_none() && entry.can_withdraw(signals) {
-                entry.quality = Quality::Withdrawn;
-            }
-            entry.stamp = entry.stamp.map(|stamp| Stamp { end: stamp.end.filter(|_| !options.no_spans), ..stamp });
-            entry.value.is_some() || entry.quality == Quality::Withdrawn
-        });
+    pub fn finish<'s>(mut self, signals: &'s [SignalInfo]) -> Result<Sheet<'s>> {
+        self.problems.check()?;
+        self.refuse_blanks(signals);
+        let Self { unwanted, ignored_meters, first_meters, shelf, doubts, mut settled, .. } = self;
+        doubts.settle(&mut settled)?;
+        let Settled { options, entries, gaps, mut problems } = settled;
+        let (rows, summary) = sift(entries.finish()?, signals, &mut problems)?;
+        problems.check()?;
+        ensure!(self.place.rows_before > 0 || unwanted == 0, "--only matches no meter of the file");
         let selection = Selection { only: options.only.iter().cloned().collect(), ignored_meters };
-        let left_out = LeftOut { gaps: all - entries.len(), unwanted, ..LeftOut::default() };
-        Ok(Sheet::new(entries, signals, selection, left_out))
+        let left_out = LeftOut { gaps, unwanted, superseded: summary.superseded, is_cut: false };
+        Ok(Sheet { rows, summary, first_meters: first_meters.latest_first(), shelf, signals, selection, left_out })
     }
 
     /// A cell that is empty where others are filled was most likely meant to repeat the one above it.
     fn refuse_blanks(&mut self, signals: &[SignalInfo]) {
-        let having = |has: fn(&Entry) -> bool| -> HashSet<_> {
-            self.entries.iter().filter(|entry| has(entry)).map(|entry| entry.source).collect()
-        };
-        let (keyed, dated) = (having(|entry| entry.key.is_some()), having(|entry| entry.stamp.is_some()));
-        let blank = |entry: &Entry| {
-            let sums_by_key = || !keyed.is_empty() && signal(signals, entry.source).merge == Some(Merge::SumByKey);
-            let problem = if entry.key.is_none() && (keyed.contains(&entry.source) || sums_by_key()) {
-                "the key is empty, though other rows have one: fill it in"
-            } else if entry.stamp.is_none() && dated.contains(&entry.source) {
-                "the time is empty, though other rows of this source have one: fill it in"
-            } else if entry.stamp.is_none() && entry.revision > 0 {
-                "a revision needs the time of the reading that it revises"
-            } else {
-                return None;
-            };
-            Some((entry.line, problem))
-        };
-        for (line, problem) in self.entries.iter().filter_map(blank).collect::<Vec<_>>() {
-            self.refuse(line, anyhow!(problem));
-        }
-    }
-
-    /// A row or a column may stand for a time that the clocks skipped, but it cannot have a value.
-    fn refuse_skipped_times(&mut self) {
-        let having = |clock| {
-            let has = move |entry: &&Entry| entry.value.is_some() && entry.stamp.is_some_and(|it| it.clock == clock);
-            self.entries.iter().filter(has)
-        };
-        // The interval that ends as the clocks go forward has two names, and a meter may use either.
-        let left: HashSet<_> = having(Clock::Left).map(|entry| (entry.meter(), entry.at_ms())).collect();
-        let doubled = having(Clock::Showed).filter(|entry| left.contains(&(entry.meter(), entry.at_ms())));
-        let doubled = doubled.map(|entry| (entry.line, "an hour ends both at this time and at the one before"));
-        let skipped = having(Clock::Skipped).map(|entry| (entry.line, "a value has a time that never was"));
-        for (line, problem) in doubled.chain(skipped).collect::<Vec<_>>() {
-            self.refuse(line, anyhow!("{problem}, by that day's clocks: check the time zone, or {COUNTED_HOURS}"));
-        }
-    }
-
-    fn refuse_unclear_withdrawals(&mut self, signals: &[SignalInfo]) {
-        let unclear = self.entries.iter().filter(|it| it.quality == Quality::Withdrawn && !it.can_withdraw(signals));
-        for line in unclear.map(|entry| entry.line).collect::<Vec<_>>() {
-            let problem = "only a reading with one clear time can be withdrawn, and no row of a `sum` source: \
-                           to leave such rows out, add --quality WORD=gap";
-            self.refuse(line, anyhow!(problem));
-        }
-    }
-
-    /// Whether the clocks changed before an end that has no zone of its own shows in the start of the meter's next interval.
-    fn settle_ends(&mut self) {
-        let changed =
-            |entry: &Entry| entry.stamp.and_then(|stamp| Some((stamp, stamp.end?.if_clocks_changed(stamp.earlier)?)));
-        let in_doubt = self.entries.iter().filter(|entry| changed(entry).is_some());
-        let starts: HashSet<_> = in_doubt.map(|entry| (entry.meter(), entry.at_ms())).collect();
-        for entry in &mut self.entries {
-            if let Some((stamp, end)) = changed(entry)
-                && starts.contains(&(entry.meter(), end.after(stamp.earlier)))
-            {
-                entry.stamp = Some(Stamp { end: Some(end), ..stamp });
-            }
-        }
-    }
-
-    fn settle_folds(&mut self) {
-        let in_doubt = self.entries.iter().filter(|entry| entry.stamp.is_some_and(Stamp::is_in_doubt));
-        let mut meters: BTreeMap<_, (Vec<usize>, Vec<Stamp>)> =
-            in_doubt.map(|entry| (entry.meter(), Default::default())).collect();
-        for (place, entry) in self.entries.iter().enumerate() {
-            if let Some((meter, stamp)) = meters.get_mut(&entry.meter()).zip(entry.stamp) {
-                meter.extend([(place, stamp)]);
-            }
-        }
-        for (places, mut stamps) in meters.into_values() {
-            for night in folds::settle(&mut stamps) {
-                let entries = places[night].iter().map(|&place| &self.entries[place]);
-                let Some(line) = entries.filter(|entry| entry.value.is_some()).map(|entry| entry.line).next() else {
+        let found = |shapes: &Shapes| (0..).zip(*shapes).filter(|(_, (count, _))| *count > 0);
+        let some_have = |shapes, lack| found(shapes).any(|(lacks, _)| lacks & lack == 0);
+        let has_keys = self.shapes.iter().any(|shapes| some_have(shapes, NO_KEY));
+        for (source, shapes) in (0..).zip(&self.shapes) {
+            for (lacks, (count, line)) in found(shapes) {
+                let sums_by_key = || has_keys && signal(signals, SignalId(source)).merge == Some(Merge::SumByKey);
+                let problem = if lacks & NO_KEY != 0 && (some_have(shapes, NO_KEY) || sums_by_key()) {
+                    "the key is empty, though other rows have one: fill it in"
+                } else if lacks & NO_TIME != 0 && some_have(shapes, NO_TIME) {
+                    "the time is empty, though other rows of this source have one: fill it in"
+                } else if lacks & (NO_TIME | NO_REVISION) == NO_TIME {
+                    "a revision needs the time of the reading that it revises"
+                } else {
                     continue;
                 };
-                let problem = "this time came twice, as the clocks went back, and the order of the meter's rows does \
-                               not tell which is meant: add its offset, such as +01:00";
-                self.refuse(line, anyhow!("{problem}, or {COUNTED_HOURS}"));
+                self.settled.problems.add_rows(count, line, problem);
             }
-            places.into_iter().zip(stamps).for_each(|(place, stamp)| self.entries[place].stamp = Some(stamp));
         }
     }
 }
 
-pub(super) fn signal(signals: &[SignalInfo], id: SignalId) -> &SignalInfo {
-    &signals[signals.partition_point(|signal| signal.id < id)]
+impl Settled<'_> {
+    fn withdraws_gaps(&self, kind: RowKind) -> bool {
+        self.options.withdraw_gaps && kind == RowKind::Reading
+    }
+
+    /// Gives the entry its times.
+    #[inline]
+    pub fn stamp(&mut self, entry: &mut Entry, stamp: Stamp) {
+        entry.time_ms = stamp.earlier;
+        entry.end_ms = stamp.end.filter(|_| !self.options.no_spans).and_then(|it| it.after(stamp.earlier)).unwrap_or(0);
+        match stamp.clock {
+            Clock::Left => entry.flags |= Entry::CLOCK_LEFT,
+            // A row or a column may stand for a time that the clocks skipped, but it cannot have a value.
+            Clock::Skipped if entry.has_value() => {
+                self.problems.add(entry.line, by_the_clocks("a value has a time that never was"));
+            }
+            Clock::Skipped | Clock::Showed => {}
+        }
+    }
+
+    #[inline]
+    pub fn push(&mut self, mut entry: Entry, has_clear_time: bool) {
+        if !entry.has_value() {
+            if has_clear_time && self.withdraws_gaps(entry.kind) {
+                entry.quality = Quality::Withdrawn;
+            }
+            if entry.quality != Quality::Withdrawn {
+                self.gaps += 1;
+                return;
+            }
+            if !has_clear_time || entry.kind != RowKind::Reading {
+                let problem = "only a reading with one clear time can be withdrawn, and no row of a `sum` source: \
+                               to leave such rows out, add --quality WORD=gap";
+                self.problems.add(entry.line, problem);
+            }
+        }
+        self.entries.push(entry);
+    }
+}
+
+pub fn by_the_clocks(problem: &str) -> String {
+    format!("{problem}, by that day's clocks: check the time zone, or {COUNTED_HOURS}")
+}
+
+/// The meters after which the file's [writer](super::notes) would have been named, had it ended at any of its rows.
+#[derive(Default)]
+struct FirstMeters {
+    earliest_ms: Option<u64>,
+    dated: Vec<(SignalId, u64)>,
+    undated: Option<(SignalId, u64)>,
+}
+
+impl FirstMeters {
+    fn note(&mut self, entry: &Entry) {
+        if entry.kind == RowKind::Undated {
+            self.undated.get_or_insert(entry.meter());
+        } else if self.earliest_ms.is_none_or(|earliest_ms| entry.time_ms < earliest_ms) {
+            self.earliest_ms = Some(entry.time_ms);
+            self.dated.retain(|&meter| meter != entry.meter());
+            self.dated.insert(0, entry.meter());
+            self.dated.truncate(FIRST_METERS_MAX);
+        }
+    }
+
+    fn latest_first(self) -> Vec<(SignalId, u64)> {
+        let dated = self.dated.into_iter().filter(|&meter| Some(meter) != self.undated);
+        self.undated.into_iter().chain(dated).take(FIRST_METERS_MAX).collect()
+    }
 }

@@ -1,15 +1,14 @@
 //! A file that was edited and then put back must not pass for unchanged, or the edit would stand without a word.
 //! So its record owes the readings that the edit may have changed. They are sent again, and the sources judge them.
 
-use super::Import;
-use super::draft::RowKind;
+use super::entry::RowKind;
 use super::marks::{wide_hash, writer_of};
 use super::notes::{Notes, amend};
-use super::record::{Hull, Record};
+use super::record::Record;
+use super::{Content, Import};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use std::path::Path;
-use xxhash_rust::xxh3::xxh3_64;
 
 const WRITERS_OF_A_PATH_MAX: usize = 64;
 
@@ -21,16 +20,16 @@ pub struct Edition {
 }
 
 impl Edition {
-    pub fn of(path: &Path, bytes: &[u8]) -> Self {
+    pub fn of(path: &Path, content: &Content) -> Result<Self> {
         let path = path.canonicalize().unwrap_or_else(|_| path.into());
-        Self { path: wide_hash(&path.to_string_lossy()) as u64, content: xxh3_64(bytes) }
+        Ok(Self { path: wide_hash(&path.to_string_lossy()) as u64, content: content.hash()? })
     }
 }
 
 /// Comes before any row is saved.
 pub async fn note_edition(import: &Import<'_>, notes: &mut Notes<'_>, own: &mut Record) -> Result<()> {
     let Import { client, sheet, name, edition, .. } = *import;
-    let (times, is_sent_whole) = (Hull::of(sheet, sheet.rows(RowKind::Reading)), own.rows(RowKind::Reading) == 0);
+    let (times, is_sent_whole) = (sheet.times(RowKind::Reading), own.rows(RowKind::Reading) == 0);
     if times.is_empty() {
         return Ok(());
     }

@@ -1,9 +1,10 @@
 //! Finds the header row, and with it the separator and what each column holds.
 
+use super::input::{Head, Row, TITLE_ROWS_MAX};
 use super::options::{Options, matching};
-use super::text::{Row, SEPARATORS, TITLE_ROWS_MAX, rows};
 use super::{excerpt, simplified, times, units};
 use anyhow::{Context, Result, bail, ensure};
+use clap::ValueEnum;
 use std::cmp::Reverse;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -84,6 +85,8 @@ pub struct Readings {
     pub meter: Option<String>,
     /// The time of day, where a row has a whole day.
     pub clock: Option<String>,
+    /// An earlier column has the same.
+    pub has_clock_again: bool,
     pub unit: Option<String>,
 }
 
@@ -92,20 +95,21 @@ pub struct Header {
     pub row: Row,
     pub readings: Vec<Readings>,
     columns: Vec<Column>,
+    /// By role.
+    places: Vec<Option<usize>>,
     /// The places of the columns that nothing reads, and that the user has not left out.
     unread: Vec<usize>,
 }
 
 impl Header {
-    pub fn find(text: &str, options: &Options) -> Result<Self> {
-        let candidates = SEPARATORS.into_iter().flat_map(|separator| {
-            let followers = rows(text, separator).skip(1).map(Some).chain([None]);
-            let pairs = rows(text, separator).zip(followers).take(TITLE_ROWS_MAX);
-            pairs.map(move |(row, next)| (Self::new(separator, row, options), next))
+    pub fn find(heads: &[Head], options: &Options) -> Result<Self> {
+        let candidates = heads.iter().flat_map(|Head { separator, rows }| {
+            let pair = |(place, row): (usize, &Row)| (Self::new(*separator, row.clone(), options), rows.get(place + 1));
+            rows.iter().enumerate().take(TITLE_ROWS_MAX).map(pair)
         });
         // A title may hold a word like "date" too. Among equals the first is taken, so that in files that were joined
         // a later header with other columns is refused, and does not turn the rows above it into titles.
-        let likeness = |(header, next): &(Self, Option<Row>)| {
+        let likeness = |(header, next): &(Self, Option<&Row>)| {
             let is_certain = header.has(Role::Value) && (header.has(Role::Source) || header.is_dated());
             let is_above_time = next.as_ref().is_some_and(|next| header.has_time_in(next));
             (is_certain, is_certain || is_above_time, Reverse(header.row.line), header.columns.len())
@@ -143,9 +147,18 @@ impl Header {
                 }
                 Column::Of(_) | Column::Ignored => continue,
             };
-            readings.push(Readings { place, meter, clock, unit: units::split(name).1.map(String::from) });
+            let has_clock_again = clock.is_some() && readings.iter().any(|other: &Readings| other.clock == clock);
+            readings.push(Readings {
+                place,
+                meter,
+                clock,
+                has_clock_again,
+                unit: units::split(name).1.map(String::from),
+            });
         }
-        Self { separator, row, readings, columns, unread }
+        let place = |&role| columns.iter().position(|&column| column == Column::Of(role));
+        let places = Role::value_variants().iter().map(place).collect();
+        Self { separator, row, readings, columns, places, unread }
     }
 
     fn check_columns(&self, options: &Options) -> Result<()> {
@@ -188,7 +201,7 @@ impl Header {
     }
 
     pub fn has(&self, role: Role) -> bool {
-        self.columns.contains(&Column::Of(role))
+        self.place(role).is_some()
     }
 
     /// The columns that were left out, if they may be other meters'.
@@ -216,7 +229,7 @@ impl Header {
         // A column "to" may hold something else than an end.
         let is_no_time = |&place: &usize| !row.cell(place).contains(':') && row.cell(place).len() < "20270105".len();
         let odd_end = self.place(Role::End).filter(|_| self.clock() != Some(Role::End)).filter(is_no_time);
-        let mut unread = self.unread.iter().copied().chain(odd_end).chain(self.columns.len()..row.cells().count());
+        let mut unread = self.unread.iter().copied().chain(odd_end).chain(self.columns.len()..row.cells().len());
         let Some(place) = unread.find(|&place| !row.cell(place).is_empty()) else { return Ok(()) };
         match self.row.cell(place) {
             "" => bail!(
@@ -233,10 +246,11 @@ impl Header {
     }
 
     pub fn place(&self, role: Role) -> Option<usize> {
-        self.columns.iter().position(|&column| column == Column::Of(role))
+        self.places[role as usize]
     }
 
     /// The row's cell in this column, which is empty if there is none.
+    #[inline]
     pub fn cell<'a>(&self, row: &'a Row, role: Role) -> &'a str {
         self.place(role).map_or("", |place| row.cell(place))
     }

@@ -5,6 +5,7 @@
 use super::marks::{claim, shared};
 use super::notes::{noted, read};
 use super::past;
+use super::sheet::standing;
 use super::{Import, Sheet};
 use anyhow::{Result, ensure};
 use wavefront_client::Batch;
@@ -15,35 +16,30 @@ pub enum Likeness {
     FirstRow,
 }
 
-impl Likeness {
-    pub fn hash(self, sheet: &Sheet) -> u64 {
-        match self {
-            Self::AllRows => sheet.standing().map(|row| sheet.content_hash(row)).fold(0, u64::wrapping_add),
-            Self::FirstRow => sheet.content_hash(0),
-        }
+/// By [`Likeness`]: its hash, and the source whose writers share its mark. The sheet must have a row.
+fn likenesses<'a>(sheet: &Sheet<'a>) -> Result<[(u64, &'a str); 2]> {
+    let first = sheet.summary.first.as_ref().expect("it has a row");
+    let (mut groups, mut hash, mut source) = (sheet.groups()?, 0_u64, sheet.meter(first).0);
+    while let Some(row) = groups.next()?.map(standing) {
+        (hash, source) = (hash.wrapping_add(sheet.content_hash(row)?), source.min(sheet.meter(row).0));
     }
-
-    /// The one whose writers share the mark.
-    pub fn source<'a>(self, sheet: &Sheet<'a>) -> &'a str {
-        match self {
-            Self::AllRows => sheet.standing().map(|row| sheet.meter(row).0).min().unwrap_or_default(),
-            Self::FirstRow => sheet.meter(0).0,
-        }
-    }
+    Ok([(hash, source), (sheet.content_hash(first)?, sheet.meter(first).0)])
 }
 
 /// Comes before any row is saved. Refuses the file if it has one of the `telling` likenesses to another.
 pub async fn leave_marks(import: &Import<'_>, origin: u64, telling: &[Likeness]) -> Result<()> {
     let Import { client, sheet, .. } = *import;
+    let likenesses = likenesses(sheet)?;
     let mark = |likeness: Likeness| {
-        shared(&format!("like-{}-{:016x}", likeness as u8, likeness.hash(sheet)), likeness.source(sheet))
+        let (hash, source) = likenesses[likeness as usize];
+        shared(&format!("like-{}-{hash:016x}", likeness as u8), source)
     };
     let marks = [Likeness::AllRows, Likeness::FirstRow].map(mark);
     // A file that is refused should leave no mark, so all are looked at first.
     for &likeness in telling {
         let is_alike = match read::<u64>(client, &marks[likeness as usize]).await? {
             (_, Some(owner)) => owner != origin,
-            (_, None) => past::is_alike(import, likeness).await?,
+            (_, None) => past::is_alike(import, likeness, likenesses[likeness as usize]).await?,
         };
         refuse_if(is_alike, likeness)?;
     }

@@ -4,36 +4,53 @@ use super::numbers::Numbers;
 use super::options::{Options, matching};
 use super::{excerpt, parsed};
 use anyhow::{Context, Result, bail, ensure};
-use std::collections::HashMap;
+use rustc_hash::FxHashMap;
+use std::borrow::Cow;
 use wavefront_client::{SignalInfo, is_key_name, key_of};
-use wavefront_graph::{Merge, SignalId};
+use wavefront_graph::Merge;
 
 #[derive(Clone, Copy)]
 pub struct Meter<'a> {
     pub source: &'a SignalInfo,
     /// `None` if the file gives none.
     pub key: Option<u64>,
+    /// Meters are numbered from 0, as they are met.
+    pub number: usize,
 }
 
 pub struct Meters<'a> {
     options: &'a Options,
-    signals: HashMap<&'a str, &'a SignalInfo>,
-    /// The name, and the key's cell unless that is just the key, of the meter that has each source and key.
-    owners: HashMap<(SignalId, u64), (String, String)>,
+    signals: FxHashMap<&'a str, &'a SignalInfo>,
+    /// By source.
+    owners: Vec<Owners>,
+    count: u32,
+    /// Each is a meter's name and its key's cell, unless that is just the key. A zero follows either.
+    labels: String,
     /// The first meter that has key 0 only for want of another, with its source.
     without_key: Option<(String, &'a str)>,
+    /// The last that was found, with its name and its key's cell.
+    last: (Option<Meter<'a>>, String, String),
+}
+
+#[derive(Clone, Default)]
+struct Owners {
+    /// The number of the meter that has each key, and where its label begins.
+    by_key: FxHashMap<u64, (u32, u32)>,
+    /// Meters with plain numbers all have the same.
+    last_label: Option<u32>,
 }
 
 impl<'a> Meters<'a> {
     pub fn new(options: &'a Options, signals: &'a [SignalInfo]) -> Self {
         let signals = signals.iter().map(|signal| (signal.name.as_str(), signal)).collect();
-        Self { options, signals, owners: HashMap::new(), without_key: None }
+        let (owners, labels, last) = Default::default();
+        Self { options, signals, owners, count: 0, labels, without_key: None, last }
     }
 
     /// `name` is a row's source, a column's name or a NEM12 channel. It is empty if the file names no meters.
     pub fn source(&self, name: &str) -> Result<&'a SignalInfo> {
         let told = matching(&self.options.map, name.trim()).or(self.options.source.as_ref());
-        let told = told.map(|template| template.replace("{}", name.trim()));
+        let told = told.map(|it| if it.contains("{}") { it.replace("{}", name.trim()).into() } else { Cow::from(it) });
         let wanted = told.as_deref().unwrap_or(name);
         let Some(&signal) = self.signals.get(wanted).or_else(|| self.signals.get(wanted.trim())) else {
             let lower = wanted.trim().to_lowercase();
@@ -49,10 +66,24 @@ impl<'a> Meters<'a> {
     }
 
     /// Refuses a meter whose readings would be taken for another's.
+    #[inline]
     pub fn find(&mut self, name: &str, key_cell: &str, numbers: Numbers) -> Result<Meter<'a>> {
-        let source = self.source(name)?;
+        let source = match &self.last {
+            (Some(meter), last_name, last_cell) if last_name == name && last_cell == key_cell => return Ok(*meter),
+            (Some(meter), last_name, _) if last_name == name => meter.source,
+            _ => self.source(name)?,
+        };
+        let meter = self.find_in(source, name, key_cell, numbers)?;
+        self.last.0 = Some(meter);
+        name.clone_into(&mut self.last.1);
+        key_cell.clone_into(&mut self.last.2);
+        Ok(meter)
+    }
+
+    fn find_in(&mut self, source: &'a SignalInfo, name: &str, key_cell: &str, numbers: Numbers) -> Result<Meter<'a>> {
         let name = name.trim();
-        let is_named = is_key_name(key_cell);
+        let is_digits = key_cell.bytes().all(|byte| byte.is_ascii_digit());
+        let is_named = !is_digits && is_key_name(key_cell);
         let label = if key_cell.is_empty() { name } else { key_cell };
         let told_key = matching(&self.options.key, label);
         let key = match told_key {
@@ -73,24 +104,52 @@ impl<'a> Meters<'a> {
             self.without_key = Some((name.into(), &source.name));
         }
         // 007 may be another meter than 7.
-        let is_padded =
-            key_cell.len() > 1 && key_cell.starts_with('0') && key_cell.bytes().all(|it| it.is_ascii_digit());
+        let is_padded = key_cell.len() > 1 && key_cell.starts_with('0') && is_digits;
         let own = (name, if is_named || is_padded || told_key.is_some() { key_cell } else { "" });
-        let owner = self.owners.entry((source.id, key.unwrap_or(0))).or_insert_with(|| (own.0.into(), own.1.into()));
+        let owner = match self.claim(source, key.unwrap_or(0), own)? {
+            Ok(number) => return Ok(Meter { source, key, number }),
+            Err(owner) => owner,
+        };
         let number = || key.filter(|_| !key_cell.is_empty()).map(|key| key.to_string()).unwrap_or_default();
         let quoted = |(name, cell): (&str, &str)| {
             excerpt(format!("{name} {}", if cell.is_empty() { number() } else { cell.into() }).trim())
         };
-        ensure!(
-            (owner.0.as_str(), owner.1.as_str()) == own,
+        bail!(
             "{} and {} would both be key {} of {:?}: part them with --map METER=SOURCE, --key METER=KEY or \
              --hash-keys, or choose one with --only",
-            quoted((&owner.0, &owner.1)),
+            quoted(owner),
             quoted(own),
             key.unwrap_or(0),
             source.name
-        );
-        Ok(Meter { source, key })
+        )
+    }
+
+    /// Gives the meter's number, or the label of another that has its key.
+    fn claim(&mut self, source: &SignalInfo, key: u64, own: (&str, &str)) -> Result<Result<usize, (&str, &str)>> {
+        let Self { owners, count, labels, .. } = self;
+        ensure!(*count < u32::MAX && labels.len() < u32::MAX as usize, "the file has too many meters: split it");
+        owners.resize(owners.len().max(source.id.index() + 1), Owners::default());
+        let Owners { by_key, last_label } = &mut owners[source.id.index()];
+        let is_own = |labels: &str, start: u32| {
+            let mut parts = [own.0, own.1].into_iter();
+            parts
+                .try_fold(&labels[start as usize..], |rest, part| rest.strip_prefix(part)?.strip_prefix('\0'))
+                .is_some()
+        };
+        let &mut (number, label) = by_key.entry(key).or_insert_with(|| {
+            let label = last_label.filter(|&last| is_own(labels, last)).unwrap_or_else(|| {
+                let start = labels.len() as u32;
+                labels.extend([own.0, "\0", own.1, "\0"]);
+                start
+            });
+            *count += 1;
+            (*count - 1, *last_label.insert(label))
+        });
+        if is_own(labels, label) {
+            return Ok(Ok(number as usize));
+        }
+        let mut parts = labels[label as usize..].split('\0');
+        Ok(Err(parts.next().zip(parts.next()).unwrap_or_default()))
     }
 
     /// Refuses a meter whose readings would replace those of another file's meter.

@@ -1,13 +1,18 @@
-//! Files of readings: [`read`] turns one into a [`Sheet`], and [`Import`] saves each of its rows once.
+//! Files of readings: a [`Reader`] turns one into a [`Sheet`], and [`Import`] saves each of its rows once.
 //!
-//! A `table` or a `nem12` file is read into a `draft`, which checks the rows against each other. A `run` finds the `record` of
-//! the file's earlier runs in the `notes` of its writer, makes a `plan` of what is left, and sends that with the new record.
+//! The `input` of a `table` or a `nem12` file is read into a `draft`, which checks the rows against each other, and `sort`s them
+//! on disk. A `run` finds the `record` of the file's earlier runs in the `notes` of its writer, makes a `plan` of what is left, and
+//! `pack`s that into batches, each with the new record.
 
+mod agenda;
 mod aside;
+mod doubts;
 mod draft;
 mod edits;
+mod entry;
 mod folds;
 mod header;
+mod input;
 mod likeness;
 mod marks;
 mod meters;
@@ -15,17 +20,22 @@ mod nem12;
 mod notes;
 mod numbers;
 mod options;
+mod pack;
 mod past;
 mod plan;
+mod problems;
 mod progress;
 mod record;
+mod row;
 mod run;
 mod sheet;
+mod sift;
+mod sort;
 mod spans;
+mod stamps;
 mod table;
 #[cfg(test)]
 mod tests;
-mod text;
 mod times;
 mod trial;
 mod unfinished;
@@ -33,10 +43,10 @@ mod units;
 mod values;
 
 pub use edits::Edition;
+pub use input::{Content, Input};
 pub use options::Options;
 pub use run::{Answers, Import};
 pub use sheet::Sheet;
-pub use text::{decode, load};
 pub use unfinished::LastLine;
 
 use anyhow::{Result, anyhow};
@@ -44,18 +54,33 @@ use wavefront_client::SignalInfo;
 
 const EXCERPT_CHARS_MAX: usize = 60;
 
-/// The rows that a file means, or what is wrong with it. `signals` are in rising order.
-pub fn read<'a>(text: &str, is_unfinished: bool, options: &Options, signals: &'a [SignalInfo]) -> Result<Sheet<'a>> {
-    let whole = if is_unfinished { unfinished::ended(text) } else { text.len() };
-    let (is_cut, text) = (whole < text.len(), &text[..whole]);
-    let (mut meters, mut draft) = (meters::Meters::new(options, signals), draft::Draft::default());
-    match nem12::separator(text) {
-        Some(separator) => nem12::read(text, separator, options, &mut meters, &mut draft)?,
-        None => table::read(text, options, &mut meters, &mut draft)?,
+pub struct Reader<'a, 's> {
+    pub input: &'a Input,
+    pub options: &'a Options,
+    /// In rising order.
+    pub signals: &'s [SignalInfo],
+    /// Each time gets a wave of its own.
+    pub is_played: bool,
+    /// It is told which share of the file is read.
+    pub progress: &'a mut dyn FnMut(f64),
+}
+
+impl<'a, 's: 'a> Reader<'a, 's> {
+    /// The rows that a file means, or what is wrong with it.
+    pub fn read(mut self) -> Result<Sheet<'s>> {
+        let heads = self.input.heads();
+        let (meters, draft) = match nem12::separator(&heads) {
+            Some(separator) => nem12::read(&mut self, separator)?,
+            None => table::read(&mut self, &heads)?,
+        };
+        let has_keys = meters.check_keys();
+        drop(meters);
+        draft.finish(self.signals).and_then(|sheet| has_keys.map(|()| sheet))
     }
-    let mut sheet = draft.finish(options, signals)?;
-    sheet.left_out.is_cut = is_cut;
-    meters.check_keys().map(|()| sheet)
+
+    fn begin(&self) -> (meters::Meters<'a>, draft::Draft<'a>) {
+        (meters::Meters::new(self.options, self.signals), draft::Draft::new(self.options, self.is_played))
+    }
 }
 
 /// A cell as a message quotes it.
@@ -65,9 +90,11 @@ fn excerpt(cell: &str) -> String {
 }
 
 /// `None` for an empty cell. The parser's error goes on from "the value "x"".
+#[inline]
 fn parsed<T>(cell: &str, what: &str, parse: impl FnOnce(&str) -> Result<T>) -> Result<Option<T>> {
-    let text = Some(cell.trim()).filter(|text| !text.is_empty());
-    text.map(parse).transpose().map_err(|problem| anyhow!("the {what} {} {problem}", excerpt(cell.trim())))
+    let cell = input::trimmed(cell);
+    let text = Some(cell).filter(|text| !text.is_empty());
+    text.map(parse).transpose().map_err(|problem| anyhow!("the {what} {} {problem}", excerpt(cell)))
 }
 
 /// A column's name or a word, without letter case, spaces and punctuation.

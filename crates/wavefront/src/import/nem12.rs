@@ -3,19 +3,19 @@
 //! A 200 record begins a channel. Each 300 record under it has a day of values, their quality and when they were last
 //! updated. Where the quality varies, 400 records give it for runs of intervals. A 900 record ends the file.
 
-use super::draft::{Draft, Entry};
+use super::draft::{Draft, Said};
+use super::input::{Head, Row};
 use super::meters::{Meter, Meters};
 use super::numbers::{Decimal, Numbers};
+use super::sort::Sorter;
 use super::spans::End;
-use super::text::{Row, SEPARATORS, TITLE_ROWS_MAX, rows};
 use super::times::{Stamp, reading_ms};
 use super::values::{self, Quality};
-use super::{Options, excerpt, parsed, units};
+use super::{Options, Reader, excerpt, parsed, units};
 use anyhow::{Context, Result, bail, ensure};
 use jiff::civil::DateTime;
 use jiff::tz::{self, Offset};
 use jiff::{SignedDuration, Timestamp};
-use std::collections::HashMap;
 use std::iter::Peekable;
 
 /// The market's clock has no summer time.
@@ -23,43 +23,43 @@ const MARKET_TIME: Offset = tz::offset(10);
 const DAY_MINUTES: usize = 24 * 60;
 
 /// The separator, if this is such a file. Some distributors leave out the 100 record.
-pub fn separator(text: &str) -> Option<u8> {
-    SEPARATORS.into_iter().find(|&separator| {
-        let start: Vec<_> = rows(text, separator).take(TITLE_ROWS_MAX).collect();
-        let is_head = |row: &Row| row.cell(0) == "100" && row.cell(1).to_uppercase().starts_with("NEM1");
-        start.iter().any(is_head)
-            || matches!(&start[..], [channel, day, ..] if channel.cell(0) == "200" && day.cell(0) == "300")
-    })
+pub fn separator(heads: &[Head]) -> Option<u8> {
+    let is_first = |row: &Row| row.cell(0) == "100" && row.cell(1).to_uppercase().starts_with("NEM1");
+    let fits = |Head { rows, .. }: &&Head| {
+        rows.iter().any(is_first)
+            || matches!(&rows[..], [channel, day, ..] if channel.cell(0) == "200" && day.cell(0) == "300")
+    };
+    heads.iter().find(fits).map(|head| head.separator)
 }
 
-pub fn read(text: &str, separator: u8, options: &Options, meters: &mut Meters, draft: &mut Draft) -> Result<()> {
+pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, separator: u8) -> Result<(Meters<'a>, Draft<'a>)> {
+    let (input, options, (mut meters, mut draft)) = (reader.input, reader.options, reader.begin());
     ensure!(options.interval_end.is_none(), "NEM12 gives its own intervals: leave out --interval-end");
     // The format has points. Only a spreadsheet brings in commas.
-    let has_commas = separator != b',' && text.contains(',');
-    let shown = || rows(text, separator).find_map(|row| row.cells().find_map(Decimal::shown_by));
-    let decimal = options.decimal.or((!has_commas).then_some(Decimal::Point)).or_else(shown);
-    let numbers = Numbers::new(decimal, separator);
-    let mut file = Nem12 { options, meters, numbers, created: 0, channel: None, days: HashMap::new() };
-    let mut records = rows(text, separator).skip_while(|row| !matches!(row.cell(0), "100" | "200")).peekable();
-    let mut is_ended = false;
-    while let Some(record) = records.next() {
-        is_ended = record.cell(0) == "900";
-        let outcome = match record.cell(0) {
-            "100" => file.begin(&record),
-            "200" => file.begin_channel(&record),
-            "300" => file.read_day(&record, &mut records, draft),
-            // Details of a visit to the meter.
-            "500" | "900" => Ok(()),
-            other => bail!("line {}: no NEM12 record that can stand here begins with {}", record.line, excerpt(other)),
-        };
-        match outcome {
-            Err(problem) if record.cell(0) == "100" => return Err(problem),
-            Err(problem) => draft.refuse(record.line, problem),
-            Ok(()) => {}
+    let has_comma = |row: Row| row.cells().any(|cell| cell.contains(','));
+    let decimal = match options.decimal {
+        Some(told) => Some(told),
+        None if separator == b',' || !input.read(separator, &mut |_| {}, |rows| rows.any(has_comma))? => {
+            Some(Decimal::Point)
         }
-    }
-    ensure!(is_ended, "this NEM12 file does not end with a 900 record, so it may have been cut off");
-    Ok(())
+        None => {
+            input.read(separator, &mut |_| {}, |rows| rows.find_map(|it| it.cells().find_map(Decimal::shown_by)))?
+        }
+    };
+    let (numbers, days) = (Numbers::new(decimal, separator), Sorter::default());
+    let mut file = Nem12 { options, meters: &mut meters, numbers, created: 0, channel: None, days };
+    input.read(separator, reader.progress, |rows| file.read_records(rows, &mut draft))??;
+    let mut first = [0; 5];
+    file.days.finish()?.scan(|&day| {
+ let [.., line, minutes] = day;
+        first = if first[..3] == day[..3] { first } else { day };
+        if first[4] != minutes {
+            let problem =
+                "this day stands twice with intervals of different lengths, which cannot replace each other: remove one";
+            draft.problems.add(line, problem);
+        }
+    })?;
+    Ok((meters, draft))
 }
 
 #[derive(Clone, Copy)]
@@ -76,11 +76,36 @@ struct Nem12<'a, 'b> {
     /// The revision of days that do not say when they were updated.
     created: u64,
     channel: Option<Channel<'b>>,
-    /// The length of the intervals of each source, key and day.
-    days: HashMap<(&'b str, Option<u64>, Timestamp), usize>,
+    /// The source, key, midnight and line of each day, and the length of its intervals.
+    days: Sorter<[u64; 5]>,
 }
 
 impl Nem12<'_, '_> {
+    fn read_records(&mut self, rows: impl Iterator<Item = Row>, draft: &mut Draft) -> Result<()> {
+        let mut records = rows.skip_while(|row| !matches!(row.cell(0), "100" | "200")).peekable();
+        let mut is_ended = false;
+        while let Some(record) = records.next() {
+            is_ended = record.cell(0) == "900";
+            let outcome = match record.cell(0) {
+                "100" => self.begin(&record),
+                "200" => self.begin_channel(&record),
+                "300" => self.read_day(&record, &mut records, draft),
+                // Details of a visit to the meter.
+                "500" | "900" => Ok(()),
+                other => {
+                    bail!("line {}: no NEM12 record that can stand here begins with {}", record.line, excerpt(other))
+                }
+            };
+            match outcome {
+                Err(problem) if record.cell(0) == "100" => return Err(problem),
+                Err(problem) => draft.problems.add(record.line, problem),
+                Ok(()) => {}
+            }
+        }
+        ensure!(is_ended, "this NEM12 file does not end with a 900 record, so it may have been cut off");
+        Ok(())
+    }
+
     fn begin(&mut self, record: &Row) -> Result<()> {
         let version = record.cell(1).to_uppercase();
         ensure!(version == "NEM12", "this is a {version} file, and only NEM12 can be read");
@@ -112,12 +137,19 @@ impl Nem12<'_, '_> {
         draft: &mut Draft,
     ) -> Result<()> {
         let is_flag = |cell: &str| cell.starts_with(char::is_alphabetic);
-        let mut cells: Vec<String> = record.cells().skip(2).map(String::from).collect();
+        let is_broken = |row: &Row| row.cells().last().is_some_and(str::is_empty) && !row.cells().any(is_flag);
         // Some providers break a long record after a comma.
-        while cells.last().is_some_and(String::is_empty) && !cells.iter().any(|cell| is_flag(cell)) {
-            let Some(more) = rest.next() else { break };
+        let mut more = Vec::new();
+        while more.len() <= DAY_MINUTES
+            && is_broken(more.last().unwrap_or(record))
+            && let Some(row) = rest.next()
+        {
+            more.push(row);
+        }
+        let mut cells = Vec::from_iter(record.cells().skip(2));
+        for row in &more {
             cells.truncate(cells.iter().rposition(|cell| !cell.is_empty()).map_or(0, |last| last + 1));
-            cells.extend(more.cells().map(String::from));
+            cells.extend(row.cells());
         }
         let events: Vec<_> = std::iter::from_fn(|| rest.next_if(|row| row.cell(0) == "400")).collect();
         let count =
@@ -125,7 +157,7 @@ impl Nem12<'_, '_> {
         let (meter, minutes, shift) = match self.channel.context("no 200 record stands before this one")? {
             Channel::Read { meter, minutes, shift } => (meter, minutes, shift),
             Channel::Unwanted => {
-                draft.unwanted += count;
+                draft.unwanted += count as u64;
                 return Ok(());
             }
             Channel::Refused => return Ok(()),
@@ -133,21 +165,18 @@ impl Nem12<'_, '_> {
         let expected = DAY_MINUTES / minutes;
         ensure!(count == expected, "the day has {count} values, and intervals of {minutes} minutes need {expected}");
         let midnight = parsed(record.cell(1), "date", |text| self.midnight(text))?.context("the date is empty")?;
-        ensure!(
-            *self.days.entry((&meter.source.name, meter.key, midnight)).or_insert(minutes) == minutes,
-            "this day stands twice with intervals of different lengths, which cannot replace each other: remove one"
-        );
-        let updated = cells.get(count + 3).map_or("", String::as_str);
+        let (source, key) = (meter.source.id.0.into(), meter.key.unwrap_or(0));
+        self.days.push([source, key, reading_ms(midnight)?, record.line, minutes as u64]);
+        let updated = cells.get(count + 3).unwrap_or(&"");
         let revision = parsed(updated, "update time", revision)?.unwrap_or(self.created);
         let numbers = Numbers { shift, ..self.numbers };
-        for (place, quality) in qualities(&cells[count], &events, count)?.into_iter().enumerate() {
+        for (place, quality) in qualities(cells[count], &events, count)?.into_iter().enumerate() {
             let start = midnight.checked_add(SignedDuration::from_mins((place * minutes) as i64))?;
             let end = Some(End::at([start + SignedDuration::from_mins(minutes as i64); 2])?);
             let stamp = Some(Stamp { end, ..Stamp::at(reading_ms(start)?) });
-            let cell = if quality == Quality::Gap { "" } else { &cells[place] };
+            let cell = if quality == Quality::Gap { "" } else { cells[place] };
             let value = parsed(cell, "value", |text| values::value(text, &meter.source.value_type, numbers))?;
-            let (line, source, key) = (record.line, meter.source.id, meter.key);
-            draft.push(Entry { line, source, key, stamp, revision, value, quality });
+            draft.push(meter, Said { line: record.line, stamp, revision, value, quality })?;
         }
         Ok(())
     }

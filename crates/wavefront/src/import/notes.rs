@@ -5,7 +5,6 @@
 //! Without any it is that of the earliest row. That may change, and the record then moves: dated rows may be sent twice.
 
 use super::Sheet;
-use super::draft::RowKind;
 use super::marks::{claim, hash, shared, writer_of};
 use super::record::Record;
 use anyhow::{Context, Result, ensure};
@@ -18,8 +17,6 @@ use wavefront_client::{Batch, Client, Error, Receipt};
 const FORMAT: u8 = 1;
 /// Of the records that have only readings. A file whose record has gone is sent whole.
 const SPARE_RECORDS_MAX: usize = 16;
-/// A file whose record is not found is sent whole too, and its events are refused as another import's.
-const FORMER_WRITERS_MAX: usize = 64;
 
 /// What one holder of a token keeps for each name, in a writer of its own.
 #[derive(Serialize, Deserialize)]
@@ -110,15 +107,8 @@ impl Holder {
 
 /// The file's writer, and then those that it may have had before it gained earlier rows at its end.
 fn writers(name: &str, sheet: &Sheet) -> Vec<String> {
-    let mut firsts = Vec::<usize>::new();
-    for (row, entry) in sheet.entries.iter().enumerate().filter(|(_, entry)| entry.stamp.is_some()) {
-        firsts.extend(firsts.last().is_none_or(|&first| entry.at_ms() < sheet.entries[first].at_ms()).then_some(row));
-    }
-    firsts.extend(sheet.rows(RowKind::Undated).next());
-    let mut seen = HashSet::new();
-    let meters = firsts.into_iter().rev().map(|row| sheet.meter(row)).filter(|&meter| seen.insert(meter));
     let writer = |(source, key)| shared(&format!("file-{}", hash(&(name.to_lowercase(), source, key))), source);
-    meters.take(1 + FORMER_WRITERS_MAX).map(writer).collect()
+    sheet.first_meters.iter().map(|&(source, key)| (sheet.name(source), key)).map(writer).collect()
 }
 
 pub fn noted(mut batch: Batch, note: &impl Serialize) -> Batch {

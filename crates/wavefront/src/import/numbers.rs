@@ -56,7 +56,11 @@ impl Numbers {
     }
 
     pub fn float(self, text: &str) -> Result<f64> {
-        let plain = plain(text, self.decimal_of_fraction(text))?;
+        let decimal = self.decimal_of_fraction(text);
+        if let Some(float) = simple(text, decimal).and_then(|(digits, power)| exact_float(digits, power + self.shift)) {
+            return Ok(float);
+        }
+        let plain = plain(text, decimal)?;
         let (digits, exponent) = scientific(&plain)?;
         let float: f64 = format!("{digits}e{}", exponent + self.shift).parse()?;
         ensure!(float.is_finite(), "is not a finite number");
@@ -64,8 +68,19 @@ impl Numbers {
         Ok(float + 0.0)
     }
 
+    #[inline]
     pub fn whole<T: TryFrom<i128>>(self, text: &str) -> Result<T> {
-        let plain = plain(text, if self.shift > 0 { self.decimal_of_fraction(text) } else { self.decimal })?;
+        let decimal = if self.shift > 0 { self.decimal_of_fraction(text) } else { self.decimal };
+        let scaled = |(digits, power): (i128, i32)| match power + self.shift {
+            0 => Some(digits),
+            power => digits.checked_mul(10_i128.checked_pow(power.try_into().ok()?)?),
+        };
+        let whole = simple(text, decimal).and_then(scaled).map_or_else(|| self.any_whole(text, decimal), Ok)?;
+        whole.try_into().ok().context("is out of range")
+    }
+
+    fn any_whole(self, text: &str, decimal: Option<Decimal>) -> Result<i128> {
+        let plain = plain(text, decimal)?;
         let (digits, exponent) = scientific(&plain)?;
         let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
         ensure!(
@@ -81,13 +96,44 @@ impl Numbers {
             if self.shift == 0 { "" } else { " in the sources' unit" }
         );
         let whole = if power < 0 { Some(digits / factor) } else { digits.checked_mul(factor) };
-        whole.and_then(|whole| whole.try_into().ok()).context("is out of range")
+        whole.context("is out of range")
     }
 
     /// The decimal mark of a number that may well have a fraction.
     fn decimal_of_fraction(self, text: &str) -> Option<Decimal> {
         self.decimal.or((self.is_comma_separated && !text.contains(',')).then_some(Decimal::Point))
     }
+}
+
+/// The usual spelling, which needs no copy: its digits, and the power of ten of the last.
+#[inline]
+fn simple(text: &str, decimal: Option<Decimal>) -> Option<(i128, i32)> {
+    let unsigned = text.strip_prefix('-').unwrap_or(text).as_bytes();
+    if !(1..=20).contains(&unsigned.len()) {
+        return None;
+    }
+    let (mut digits, mut power) = (0_u64, 0);
+    for (place, &byte) in unsigned.iter().enumerate() {
+        let is_mark = || decimal.is_some_and(|decimal| decimal.mark() == char::from(byte));
+        match byte {
+            b'0'..=b'9' => digits = digits.checked_mul(10)?.checked_add((byte - b'0').into())?,
+            _ if is_mark() && power == 0 && (1..unsigned.len() - 1).contains(&place) => {
+                power = place as i32 + 1 - unsigned.len() as i32;
+            }
+            _ => return None,
+        }
+    }
+    while power < 0 && digits.is_multiple_of(10) {
+        (digits, power) = (digits / 10, power + 1);
+    }
+    Some((if unsigned.len() < text.len() { -i128::from(digits) } else { digits.into() }, power))
+}
+
+/// If both numbers are floats, one operation rounds them just as parsing does.
+fn exact_float(digits: i128, power: i32) -> Option<f64> {
+    let factor = 10_u64.checked_pow(power.unsigned_abs())? as f64;
+    let digits = (digits.unsigned_abs() < 1 << f64::MANTISSA_DIGITS).then_some(digits as i64 as f64)?;
+    Some(if power < 0 { digits / factor } else { digits * factor })
 }
 
 /// The digits and the exponent of a plain number.

@@ -1,49 +1,115 @@
 //! Which rows of a file are imported, in a few bytes by which they are found again once it has grown.
 
 use super::Sheet;
-use super::draft::RowKind;
+use super::entry::RowKind;
+use super::row::{Order, Row, Turn};
+use super::sort::Sorter;
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 /// Some rows, all of which go into the hash.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Extent {
-    rows: u32,
-    newest_ms: u64,
+    pub rows: u64,
+    pub newest_ms: u64,
     hash: u64,
 }
 
-impl Extent {
-    fn of(sheet: &Sheet, rows: &[usize]) -> Self {
-        rows.iter().fold(Self::default(), |extent, &row| extent.with(sheet, row))
-    }
+/// Tells the rows of an extent from the others among which it was found.
+#[derive(Clone, Copy)]
+enum Cut {
+    Nothing,
+    All,
+    Through { newest_ms: u64, order: Order, last: Turn },
+}
 
-    fn with(self, sheet: &Sheet, row: usize) -> Self {
-        self.and(Self { rows: 1, newest_ms: sheet.entries[row].at_ms().unwrap_or(0), hash: sheet.hash(row) })
+impl Cut {
+    #[inline]
+    fn has(&self, row: &Row) -> bool {
+        match self {
+            Self::Nothing => false,
+            Self::All => true,
+            Self::Through { newest_ms, order, last } => row.time_ms <= *newest_ms && order.turn(row) <= *last,
+        }
+    }
+}
+
+/// The rows of one kind that are in one cut and not in another.
+#[derive(Clone, Copy)]
+struct Among<'a> {
+    sheet: &'a Sheet<'a>,
+    kind: RowKind,
+    within: Cut,
+    without: Cut,
+    /// Of the first cut.
+    extent: Extent,
+}
+
+impl Extent {
+    #[inline]
+    pub fn add(&mut self, row: &Row) {
+        *self = self.and(Self { rows: 1, newest_ms: row.time_ms, hash: row.hash });
     }
 
     fn and(self, Self { rows, newest_ms, hash }: Self) -> Self {
-        Self { rows: self.rows + rows, newest_ms: self.newest_ms.max(newest_ms), hash: self.hash.wrapping_add(hash) }
+        let (rows, hash) = (self.rows.wrapping_add(rows), self.hash.wrapping_add(hash));
+        Self { rows, newest_ms: self.newest_ms.max(newest_ms), hash }
     }
 
-    /// Parts its own rows from the others. Of those up to its time, they must be the first in the file, by time, or as sent.
-    fn split(self, sheet: &Sheet, rows: Vec<usize>) -> Option<(Vec<usize>, Vec<usize>)> {
-        let at_ms = |row: usize| sheet.entries[row].at_ms().unwrap_or(0);
-        let (mut rows, mut others): (Vec<_>, Vec<_>) = rows.into_iter().partition(|&row| at_ms(row) <= self.newest_ms);
-        let orders: [&dyn Fn(usize) -> _; 3] =
-            [&|row| (0, 0, row), &|row| (0, at_ms(row), row), &|row| sheet.turn(row)];
-        for order in orders {
-            rows.sort_by_key(|&row| order(row));
-            if Self::of(sheet, rows.get(..self.rows as usize)?) == self {
-                others.extend(rows.drain(self.rows as usize..));
-                return Some((rows, others));
+    /// Of the rows up to its time, its own must be the first as they are sent, or in one of the other orders.
+    fn find(self, among: Among, other_orders: &[Order]) -> Result<Option<Cut>> {
+        let Among { sheet, kind, within, without, extent } = among;
+        match without {
+            _ if self == Self::default() => return Ok(Some(Cut::Nothing)),
+            Cut::Nothing if self == extent => return Ok(Some(Cut::All)),
+            _ if self.rows >= extent.rows || sheet.times(kind).first() > Some(self.newest_ms) => return Ok(None),
+            _ => {}
+        }
+        let newest_ms = self.newest_ms;
+        let may_be_own =
+            |row: &Row| row.kind == kind && row.time_ms <= newest_ms && within.has(row) && !without.has(row);
+        let (mut rows, mut first) = (sheet.rows.cursor()?, Self::default());
+        while first.rows <= self.rows {
+            let Some(row) = rows.next()? else { return Ok(None) };
+            if may_be_own(row) {
+                first.add(row);
+                if first == self {
+                    return Ok(Some(Cut::Through { newest_ms, order: Order::Sending, last: Order::Sending.turn(row) }));
+                }
             }
         }
-        None
+        for &order in other_orders {
+            if let Some(last) = self.last_turn(sheet, order, may_be_own)? {
+                return Ok(Some(Cut::Through { newest_ms, order, last }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// That of its last row, if its rows are the first in this order.
+    fn last_turn(self, sheet: &Sheet, order: Order, may_be_own: impl Fn(&Row) -> bool) -> Result<Option<Turn>> {
+        let (mut first, mut others) = (Self::default(), Sorter::default());
+        sheet.rows.scan(|row| match (order, order.turn(row)) {
+            _ if !may_be_own(row) => {}
+            (Order::Time, _) if row.time_ms < self.newest_ms => first.add(row),
+            (_, [a, b, c, d, e, f, g]) => others.push([a, b, c, d, e, f, g, row.time_ms, row.hash]),
+        })?;
+        let others = others.finish()?;
+        let mut others = others.cursor()?;
+        while first.rows < self.rows
+            && let Some(&[turn @ .., newest_ms, hash]) = others.next()?
+        {
+            first = first.and(Self { rows: 1, newest_ms, hash });
+            if first == self {
+                return Ok(Some(turn));
+            }
+        }
+        Ok(None)
     }
 }
 
 /// How far the rows of one kind are imported.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Progress {
     /// The file, as the last run that ended had it.
     done: Extent,
@@ -53,39 +119,82 @@ pub struct Progress {
     sent: Extent,
 }
 
-/// The rows that are not imported yet.
-#[derive(Default)]
+/// A run sends its rows in these rounds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Round {
+    /// Those that were sent before, and may not count.
+    Owed,
+    /// Those that an interrupted run has left.
+    Begun,
+    Gained,
+}
+
+/// The rows of one kind that are not imported yet.
+#[derive(Clone, Copy)]
 pub struct Unsent {
-    /// Of a run that was interrupted.
-    pub begun: Vec<usize>,
-    pub gained: Vec<usize>,
+    done: Cut,
+    aim: Cut,
+    sent: Cut,
+    /// What is imported after each [`Round`].
+    after: [Extent; 3],
+}
+
+impl Unsent {
+    pub fn all(sheet: &Sheet, kind: RowKind) -> Self {
+        let after = [Extent::default(), Extent::default(), sheet.extent(kind)];
+        Self { done: Cut::Nothing, aim: Cut::Nothing, sent: Cut::Nothing, after }
+    }
+
+    /// `None` if it is imported.
+    #[inline]
+    pub fn round(&self, row: &Row) -> Option<Round> {
+        match self.aim.has(row) {
+            true => (!self.done.has(row) && !self.sent.has(row)).then_some(Round::Begun),
+            false => Some(Round::Gained),
+        }
+    }
+
+    pub fn after(&self, round: Round) -> Extent {
+        self.after[round as usize]
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.after(Round::Owed) == self.after(Round::Gained)
+    }
 }
 
 impl Progress {
     /// `aim` includes the others.
-    pub fn new(sheet: &Sheet, done: &[usize], sent: &[usize], aim: &[usize]) -> Self {
-        Self { done: Extent::of(sheet, done), aim: Extent::of(sheet, aim), sent: Extent::of(sheet, sent) }.settled()
+    pub fn new(done: Extent, sent: Extent, aim: Extent) -> Self {
+        Self { done, aim, sent }.settled()
     }
 
-    pub fn rows(self) -> usize {
-        self.done.rows as usize + self.sent.rows as usize
+    pub fn rows(self) -> u64 {
+        self.imported().rows
     }
 
     /// `None` if the file does not have the imported rows. Those that were not sent may have been edited.
-    pub fn unsent(self, sheet: &Sheet, kind: RowKind) -> Option<Unsent> {
-        let all = || Vec::from_iter(sheet.rows(kind));
-        let (aim, gained) = self.aim.split(sheet, all()).unwrap_or_else(|| (all(), Vec::new()));
-        let (_, begun) = self.sent.split(sheet, self.done.split(sheet, aim)?.1)?;
-        Some(Unsent { begun, gained })
+    pub fn unsent(self, sheet: &Sheet, kind: RowKind) -> Result<Option<Unsent>> {
+        let mut orders = vec![Order::Time, Order::File];
+        orders.extend(sheet.has(RowKind::Undated).then_some(Order::Undated));
+        let mut among = Among { sheet, kind, within: Cut::All, without: Cut::Nothing, extent: sheet.extent(kind) };
+        match self.aim.find(among, &orders)? {
+            Some(aim) => (among.within, among.extent) = (aim, self.aim),
+            None if self.done == self.aim => return Ok(None),
+            None => {}
+        }
+        let Some(done) = self.done.find(among, &orders)? else { return Ok(None) };
+        orders.extend(sheet.summary.has_keyed.then_some(Order::OtherSending));
+        let Some(sent) = self.sent.find(Among { without: done, ..among }, &orders)? else { return Ok(None) };
+        Ok(Some(Unsent { done, aim: among.within, sent, after: [self.imported(), among.extent, sheet.extent(kind)] }))
     }
 
-    pub fn aim_at(&mut self, sheet: &Sheet, rows: impl Iterator<Item = usize>) {
-        self.aim = rows.fold(self.imported(), |aim, row| aim.with(sheet, row));
-        *self = self.settled();
+    pub fn aim_at(&mut self, aim: Extent) {
+        *self = Self { aim, ..*self }.settled();
     }
 
-    pub fn advance(&mut self, sheet: &Sheet, row: usize) {
-        *self = Self { sent: self.sent.with(sheet, row), ..*self }.settled();
+    pub fn advance(&mut self, rows: Extent) {
+        *self = Self { sent: self.sent.and(rows), ..*self }.settled();
     }
 
     fn imported(self) -> Extent {

@@ -1,14 +1,14 @@
 //! What the cluster remembers of one file, from one run to the next. It is stored in notes.
 
-use super::Sheet;
-use super::draft::RowKind;
 use super::edits::Edition;
-use super::progress::Progress;
+use super::entry::RowKind;
+use super::progress::{Extent, Progress};
+use super::row::Row;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 /// More are remembered by their times, since a note is small.
-const OWED_ROWS_MAX: usize = 200;
+pub const OWED_ROWS_MAX: usize = 200;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Record {
@@ -32,23 +32,21 @@ pub struct Record {
 }
 
 impl Record {
-    pub fn rows(&self, kind: RowKind) -> usize {
+    pub fn rows(&self, kind: RowKind) -> u64 {
         self.progress[kind as usize].rows()
     }
 
-    /// These rows are about to be sent.
-    pub fn aim_at(&mut self, sheet: &Sheet, rows: &[usize]) {
-        for (progress, kind) in self.progress.iter_mut().zip(RowKind::ALL) {
-            progress.aim_at(sheet, rows.iter().copied().filter(|&row| sheet.kind(row) == kind));
-        }
+    /// All that it lacks of these rows are about to be sent.
+    pub fn aim_at(&mut self, rows: [Extent; 3]) {
+        self.progress.iter_mut().zip(rows).for_each(|(progress, rows)| progress.aim_at(rows));
     }
 
-    pub fn advance(&mut self, sheet: &Sheet, row: usize) {
-        self.progress[sheet.kind(row) as usize].advance(sheet, row);
+    pub fn advance(&mut self, rows: [Extent; 3]) {
+        self.progress.iter_mut().zip(rows).for_each(|(progress, rows)| progress.advance(rows));
     }
 
-    pub fn final_rows(&self) -> usize {
-        self.rows(RowKind::Event) + self.rows(RowKind::Undated)
+    pub fn final_rows(&self) -> u64 {
+        self.rows(RowKind::Event).saturating_add(self.rows(RowKind::Undated))
     }
 
     /// Without it, some rows could count twice.
@@ -57,10 +55,9 @@ impl Record {
     }
 
     /// Whether the next run sends this row again.
-    pub fn owes(&self, sheet: &Sheet, row: usize) -> bool {
-        let at_ms = sheet.entries[row].at_ms();
-        let is_repeatable = sheet.kind(row) == RowKind::Reading || at_ms > self.unknown_through_ms;
-        self.owed.rows.contains(&sheet.hash(row)) || is_repeatable && self.owed.times.contains(at_ms)
+    pub fn owes(&self, row: &Row) -> bool {
+        let is_repeatable = row.kind == RowKind::Reading || row.at_ms() > self.unknown_through_ms;
+        self.owed.rows.contains(&row.hash) || is_repeatable && self.owed.times.contains(row.at_ms())
     }
 }
 
@@ -74,10 +71,10 @@ pub struct Owed {
 }
 
 impl Owed {
-    pub fn add(&mut self, sheet: &Sheet, row: usize) {
+    pub fn add(&mut self, row: &Row) {
         match self.rows.len() < OWED_ROWS_MAX {
-            true => _ = self.rows.insert(sheet.hash(row)),
-            false => self.times = self.times.with(Hull::of(sheet, [row])),
+            true => _ = self.rows.insert(row.hash),
+            false => self.times.add(row.at_ms()),
         }
     }
 }
@@ -89,16 +86,26 @@ pub struct Unchecked {
     pub times: Hull,
 }
 
-/// The first and the last of some times, if there are any.
+/// The first and the last of some times or lines, if there are any.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Hull(Option<(u64, u64)>);
 
 impl Hull {
-    pub fn of(sheet: &Sheet, rows: impl IntoIterator<Item = usize>) -> Self {
-        let of_row = |row: usize| Self(sheet.entries[row].at_ms().map(|at_ms| (at_ms, at_ms)));
-        rows.into_iter().map(of_row).fold(Self::default(), Self::with)
+    #[inline]
+    pub fn add(&mut self, point: Option<u64>) {
+        *self = self.with(Self(point.zip(point)));
     }
 
+    pub fn first(self) -> Option<u64> {
+        self.0.map(|(first, _)| first)
+    }
+
+    pub fn as_lines(self) -> String {
+        let (first, last) = self.0.unwrap_or_default();
+        format!("lines {first} to {last}")
+    }
+
+    #[inline]
     pub fn with(self, other: Self) -> Self {
         Self(self.0.into_iter().chain(other.0).reduce(|one, next| (one.0.min(next.0), one.1.max(next.1))))
     }

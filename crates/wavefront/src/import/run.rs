@@ -4,22 +4,22 @@
 //! and is all that an undated row is known by.
 
 use super::Sheet;
+use super::agenda::{Agenda, Sent};
 use super::aside::{Findings, Listing};
-use super::draft::RowKind;
 use super::edits::{Edition, note_edition};
+use super::entry::RowKind;
 use super::likeness::{Likeness, leave_marks};
 use super::notes::Notes;
+use super::pack::{Load, Packer, Packing};
 use super::past;
-use super::plan::{Plan, Planner};
-use super::progress::{Progress, Unsent};
-use super::record::{Hull, Owed, Record, Unchecked};
+use super::plan::Planner;
+use super::progress::{Progress, Round};
+use super::record::{Owed, Record, Unchecked};
+use super::row::Standing;
 use super::trial::try_events;
 use anyhow::{Result, anyhow, bail};
 use wavefront_client::{Batch, Client, Error};
 use wavefront_graph::{OnConflict, Sender};
-
-/// Unless they are of one time that is played.
-pub const BATCH_ROWS_MAX: usize = 8192;
 
 /// The flags that settle whether rows are repeats.
 #[derive(Clone, Copy, Default, clap::Args)]
@@ -33,9 +33,10 @@ pub struct Answers {
     pub(super) same_events: bool,
     /// The rows up to this line were imported before, and the later ones were not
     #[arg(long, value_name = "LINE")]
-    pub(super) imported_through: Option<u32>,
+    pub(super) imported_through: Option<u64>,
 }
 
+#[derive(Clone, Copy)]
 pub struct Import<'a> {
     pub client: &'a Client,
     pub graph: u64,
@@ -51,17 +52,13 @@ pub struct Import<'a> {
 }
 
 /// What one run has sent.
+#[derive(Default)]
 pub struct Tally {
-    /// By row.
-    is_sent: Vec<bool>,
+    pub rows: u64,
     /// Of its last rows.
     pub wave: Option<u64>,
-}
-
-impl Tally {
-    pub fn rows(&self) -> usize {
-        self.is_sent.iter().filter(|&&is_sent| is_sent).count()
-    }
+    /// Those that have ended. A row counts once, however many have sent it.
+    passes: Vec<Sent>,
 }
 
 /// Another run of the import has saved a batch, and so ended this one's pass.
@@ -71,19 +68,30 @@ struct Overtaken;
 
 impl Import<'_> {
     /// Calls `progress` with the number of rows that are saved, and `notify` if some give way to other intervals.
-    pub async fn run(&self, mut progress: impl FnMut(usize), notify: impl Fn(&str)) -> Result<Tally> {
-        let mut tally = Tally { is_sent: vec![false; self.sheet.entries.len()], wave: None };
-        if self.sheet.entries.is_empty() {
+    pub async fn run(&self, mut progress: impl FnMut(u64), notify: impl Fn(&str)) -> Result<Tally> {
+        let mut tally = Tally::default();
+        if self.sheet.update_count() == 0 {
             return Ok(tally);
         }
         let (process, mut has_looked_again) = (getrandom::u64().map_err(|cause| anyhow!(cause))?, false);
         loop {
             let mut notes = Notes::load(self.client, self.name, self.sheet, process).await?;
-            let (place, Plan { record, unsent }) = self.plan(&notes, tally.wave.is_none()).await?;
-            let (saved, progress, tally_so_far) = (notes.make_room(place), &mut progress, &mut tally);
-            let pass =
-                Pass { import: self, notes, record, saved, sent: Sent::default(), tally: tally_so_far, progress };
-            let findings = match pass.run(&unsent, &notify).await {
+            let (place, agenda) = self.plan(&notes, tally.wave.is_none()).await?;
+            let mut pass = Pass {
+                import: self,
+                saved: notes.make_room(place),
+                notes,
+                record: agenda.record.clone(),
+                sent: Sent { agenda, through: None },
+                waves: Vec::new(),
+                before: Listing::default(),
+                due_count: 0,
+                tally: &mut tally,
+                progress: &mut progress,
+            };
+            let outcome = pass.run(&notify).await;
+            pass.tally.passes.extend(Some(pass.sent).filter(|sent| sent.through.is_some()));
+            let findings = match outcome {
                 Err(error) if error.is::<Overtaken>() => continue,
                 outcome => outcome?,
             };
@@ -95,11 +103,10 @@ impl Import<'_> {
     }
 
     /// Also gives the place of the record among the notes.
-    async fn plan(&self, notes: &Notes<'_>, is_first: bool) -> Result<(Option<usize>, Plan)> {
+    async fn plan(&self, notes: &Notes<'_>, is_first: bool) -> Result<(Option<usize>, Agenda)> {
         let Self { sheet, name, answers, .. } = *self;
-        let (planner, records) =
-            (Planner { sheet, name, answers, holder: notes.holder(), writer: &notes.writer }, &notes.records);
-        let (mut place, mut inherited) = (planner.own(records), None);
+        let (planner, records) = (Planner::new(sheet, name, answers, notes.holder(), &notes.writer), &notes.records);
+        let (mut place, mut inherited) = (planner.own(records)?, None);
         if place.is_none() {
             let shared = planner.grown_from(records);
             // What this holder has counted comes before what others have.
@@ -124,65 +131,55 @@ struct Pass<'a> {
     /// As the writer's note has it.
     saved: Option<Record>,
     sent: Sent,
-    tally: &'a mut Tally,
-    progress: &'a mut dyn FnMut(usize),
-}
-
-/// What a pass has sent.
-#[derive(Default)]
-struct Sent {
-    rows: Vec<usize>,
+    /// Of its batches.
     waves: Vec<u64>,
-    /// By row, whether it stands for one that is left to send.
-    is_due: Vec<bool>,
-    due_count: usize,
     /// From before its first batch.
     before: Listing,
+    /// How many rows are left to send.
+    due_count: u64,
+    tally: &'a mut Tally,
+    progress: &'a mut dyn FnMut(u64),
 }
 
 impl Pass<'_> {
-    async fn run(mut self, unsent: &Unsent, notify: &impl Fn(&str)) -> Result<Findings> {
-        let Import { client, sheet, answers, .. } = *self.import;
-        let new = [&unsent.begun[..], &unsent.gained].concat();
-        let mut is_old = vec![true; sheet.entries.len()];
-        new.iter().for_each(|&row| is_old[row] = false);
-        let old = || (0..is_old.len()).filter(|&row| is_old[row]);
-        if let Err(refusal) = self.admit(&new).await {
+    async fn run(&mut self, notify: &impl Fn(&str)) -> Result<Findings> {
+        let Import { client, sheet, .. } = *self.import;
+        if let Err(refusal) = self.admit().await {
             // The other file may be this very one, in a run that began at the same time.
             return Err(if self.notes.are_outdated().await? { Overtaken.into() } else { refusal });
         }
 
-        let has_dates = !Hull::of(sheet, new.iter().copied()).is_empty() || self.record.owed != Owed::default();
-        if has_dates || self.record.unchecked.is_some() {
-            self.sent.before = Listing::now(client).await?;
+        let agenda = &mut self.sent.agenda;
+        let has_dates = agenda.has_new(RowKind::Reading) || agenda.has_new(RowKind::Event);
+        if has_dates || self.record.owed != Owed::default() || self.record.unchecked.is_some() {
+            self.before = Listing::now(client).await?;
         }
         if let Some(Unchecked { after_wave, times }) = self.record.unchecked.take() {
-            let rows = Vec::from_iter(old().filter(|&row| times.contains(sheet.entries[row].at_ms())));
-            let findings = self.sent.before.findings(&Listing::at(after_wave), sheet, &rows, |wave| wave > after_wave);
-            findings.add_to(&mut self.record.owed, sheet);
-            findings.notice(sheet).inspect(|notice| notify(notice));
+            let search = self.before.search(&Listing::at(after_wave), sheet, |wave| wave > after_wave);
+            let findings = search.findings(|row, _, _| {
+                times.contains(row.at_ms()) && agenda.unsent[row.kind as usize].round(row).is_none()
+            })?;
+            findings.add_to(&mut self.record.owed);
+            findings.notice().inspect(|notice| notify(notice));
         }
-        let is_waived = |row: usize| Some(sheet.entries[row].line) <= answers.imported_through;
-        let mut owed = Vec::from_iter(old().filter(|&row| self.record.owes(sheet, row) && !is_waived(row)));
-        owed.sort_by_key(|&row| sheet.turn(row));
-        self.sent.is_due = vec![false; is_old.len()];
-        for row in owed.iter().chain(&new).filter_map(|&row| sheet.sent_as(row)) {
-            self.sent.due_count += usize::from(!std::mem::replace(&mut self.sent.is_due[row], true));
-        }
+        agenda.record = self.record.clone();
+        self.due_count = agenda.due_count(sheet)?;
 
-        self.send(&owed, false).await?;
+        self.send(Round::Owed).await?;
         self.record.owed = Owed::default();
-        for rows in [&unsent.begun, &unsent.gained] {
-            self.record.aim_at(sheet, rows);
-            self.send(rows, true).await?;
+        for round in [Round::Begun, Round::Gained] {
+            self.record.aim_at(self.sent.agenda.after(round));
+            self.send(round).await?;
         }
 
         let mut findings = Findings::default();
         if self.record.unchecked.take().is_some() {
-            let Sent { rows, waves, before, .. } = &self.sent;
-            findings = Listing::now(client).await?.findings(before, sheet, rows, |it| waves.binary_search(&it).is_ok());
-            findings.add_to(&mut self.record.owed, sheet);
-            findings.notice(sheet).inspect(|notice| notify(notice));
+            let listing = Listing::now(client).await?;
+            let search = listing.search(&self.before, sheet, |wave| self.waves.binary_search(&wave).is_ok());
+            findings = search
+                .findings(|row, group, number| row.standing == Standing::Stands && self.sent.has(group, number))?;
+            findings.add_to(&mut self.record.owed);
+            findings.notice().inspect(|notice| notify(notice));
         }
         if self.saved.as_ref() != Some(&self.record) {
             self.notes.save(&self.record, Batch::new()).await?.ok_or(Overtaken)?;
@@ -191,15 +188,16 @@ impl Pass<'_> {
     }
 
     /// Refuses new rows that may be another file's, or else lets other files know of this one.
-    async fn admit(&mut self, new: &[usize]) -> Result<()> {
-        let Import { sheet, answers, is_name_given, .. } = *self.import;
-        let of_kind = |kind| new.iter().copied().filter(move |&row| sheet.kind(row) == kind);
-        try_events(self.import, self.sender(), &Vec::from_iter(of_kind(RowKind::Event))).await?;
-        if sheet.rows(RowKind::Undated).next().is_some() && (self.saved.is_none() || !new.is_empty()) {
+    async fn admit(&mut self) -> Result<()> {
+        let (Import { sheet, answers, is_name_given, .. }, agenda) = (*self.import, &self.sent.agenda);
+        try_events(self.import, self.sender(), &agenda.unsent[RowKind::Event as usize]).await?;
+        let has_new = RowKind::ALL.into_iter().any(|kind| agenda.has_new(kind));
+        if sheet.has(RowKind::Undated) && (self.saved.is_none() || has_new) {
             let is_answered = answers.all_new || answers.imported_through.is_some();
             // Files without times often begin alike, so that alone does not outweigh a name that was given.
-            let is_own = self.record.final_rows() > 0 || is_name_given && sheet.kind(0) == RowKind::Undated;
-            let telling: &[_] = match is_answered || of_kind(RowKind::Undated).next().is_none() {
+            let begins_undated = sheet.summary.first.is_some_and(|first| first.kind == RowKind::Undated);
+            let is_own = self.record.final_rows() > 0 || is_name_given && begins_undated;
+            let telling: &[_] = match is_answered || !agenda.has_new(RowKind::Undated) {
                 true => &[],
                 false if is_own => &[Likeness::AllRows],
                 false => &[Likeness::AllRows, Likeness::FirstRow],
@@ -209,60 +207,55 @@ impl Pass<'_> {
         note_edition(self.import, &mut self.notes, &mut self.record).await
     }
 
-    /// Rows that are not `new` are sent again.
-    async fn send(&mut self, mut rows: &[usize], are_new: bool) -> Result<()> {
-        let sheet = self.import.sheet;
-        while !rows.is_empty() {
-            (self.progress)(sheet.update_count() - self.sent.due_count);
-            let mut count = self.batch_rows(rows);
-            while let Err(error) = self.save(&rows[..count], are_new).await {
-                match error.downcast_ref() {
-                    // Too much for one batch.
-                    Some(Error::Invalid(_)) if count > 1 => count /= 2,
-                    Some(cause) => bail!(
-                        "the cluster refused {}: {cause}\n\
-                         Only earlier rows are imported. Mend the cause, and run the same command again.",
-                        sheet.lines(&rows[..count])
-                    ),
-                    None => return Err(error),
+    async fn send(&mut self, round: Round) -> Result<()> {
+        let Import { sheet, is_played, .. } = *self.import;
+        let (agenda, earlier) = (&self.sent.agenda.clone(), &self.tally.passes.clone());
+        if !agenda.may_have_rows(round) {
+            return Ok(());
+        }
+        let packing = Packing { sheet, agenda, round, earlier, is_played, groups_max: u64::MAX };
+        let (mut packer, mut saved_through) = (Packer::new(packing, 0)?, 0);
+        let mut next = packer.next().await?;
+        while let Some(load @ Load { groups, through, lines, .. }) = next {
+            (self.progress)(sheet.update_count() - self.due_count);
+            let (saved, following) = tokio::join!(biased; self.save(round, load), packer.next());
+            let Err(error) = saved else {
+                (next, saved_through) = (following?, through);
+                continue;
+            };
+            match error.downcast_ref() {
+                // Too much for one batch.
+                Some(Error::Invalid(_)) if groups > 1 => {
+                    packer = Packer::new(Packing { groups_max: groups / 2, ..packing }, saved_through)?;
+                    next = packer.next().await?;
                 }
+                Some(cause) => bail!(
+                    "the cluster refused {}: {cause}\n\
+                     Only earlier rows are imported. Mend the cause, and run the same command again.",
+                    lines.as_lines()
+                ),
+                None => return Err(error),
             }
-            rows = &rows[count..];
         }
         Ok(())
     }
 
-    fn batch_rows(&self, rows: &[usize]) -> usize {
-        let at_ms = |row: &usize| self.import.sheet.entries[*row].at_ms();
-        let of_one_time = || rows.iter().take_while(|row| at_ms(row) == at_ms(&rows[0]));
-        match self.import.is_played {
-            true if at_ms(&rows[0]).is_some() => of_one_time().count(),
-            true => of_one_time().take(BATCH_ROWS_MAX).count(),
-            false => rows.len().min(BATCH_ROWS_MAX),
-        }
-    }
-
     /// Saves one batch, together with the record that has it.
-    async fn save(&mut self, rows: &[usize], are_new: bool) -> Result<()> {
-        let Import { sheet, graph, .. } = *self.import;
-        let (mut record, sender, sent) = (self.record.clone(), self.sender(), &mut self.sent);
-        for &row in rows.iter().filter(|_| are_new) {
-            record.advance(sheet, row);
+    async fn save(&mut self, round: Round, load: Load) -> Result<()> {
+        let mut record = self.record.clone();
+        if round != Round::Owed {
+            record.advance(load.rows);
         }
-        let standing = rows.iter().filter_map(|&row| sheet.sent_as(row));
-        let due = Vec::from_iter(standing.filter(|&row| std::mem::take(&mut sent.is_due[row])));
-        let times = Hull::of(sheet, due.iter().copied()).with(record.unchecked.map(|it| it.times).unwrap_or_default());
-        record.unchecked = (!times.is_empty()).then_some(Unchecked { after_wave: sent.before.wave, times });
-        if !due.is_empty() {
-            let batch = Batch::of_updates(graph, due.iter().flat_map(|&row| sheet.sent_updates(row)));
-            let outcome = self.notes.save(&record, batch.with_sender(sender)).await;
-            let receipt =
-                outcome.inspect_err(|_| due.iter().for_each(|&row| sent.is_due[row] = true))?.ok_or(Overtaken)?;
-            due.iter().for_each(|&row| self.tally.is_sent[row] = true);
+        let times = load.times.with(record.unchecked.map(|it| it.times).unwrap_or_default());
+        record.unchecked = (!times.is_empty()).then_some(Unchecked { after_wave: self.before.wave, times });
+        if load.due > 0 {
+            let batch = Batch::of_updates(self.import.graph, load.updates.into_iter()).with_sender(self.sender());
+            let receipt = self.notes.save(&record, batch).await?.ok_or(Overtaken)?;
             (self.saved, self.tally.wave) = (Some(record.clone()), Some(receipt.wave));
-            sent.due_count -= due.len();
-            sent.rows.extend(due);
-            sent.waves.push(receipt.wave);
+            self.tally.rows += load.fresh;
+            self.due_count -= load.due;
+            self.sent.through = Some((round, load.through));
+            self.waves.push(receipt.wave);
         }
         self.record = record;
         Ok(())

@@ -1,17 +1,22 @@
-//! A file's rows, and the updates that each stands for. A *row* is a place among them, in the file's order.
+//! A file's rows in the order of sending, and the updates that they stand for.
 
-use super::draft::{Entry, RowKind, signal};
-use std::collections::{BTreeSet, HashMap, HashSet};
-use std::io::Write;
+use super::entry::{Entry, RowKind, Shelf};
+use super::progress::Extent;
+use super::record::Hull;
+use super::row::{Row, Standing};
+use super::sort::{Cursor, Sorted, Sorter};
+use anyhow::Result;
+use std::collections::BTreeSet;
 use wavefront_client::SignalInfo;
-use wavefront_graph::Update;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use wavefront_graph::{SignalId, Update};
+use xxhash_rust::xxh3::xxh3_64;
 
 pub struct Sheet<'a> {
-    pub(super) entries: Vec<Entry>,
-    meanings: Vec<Meaning>,
-    /// By the row that stands for a reading, those of its revision that stood before it with other values.
-    replaced: HashMap<usize, Vec<usize>>,
+    pub(super) rows: Sorted<Row>,
+    pub(super) summary: Summary,
+    /// The file's first meter, and then those that it may have had before it gained earlier rows at its end.
+    pub(super) first_meters: Vec<(SignalId, u64)>,
+    pub(super) shelf: Shelf,
     /// Rising.
     pub(super) signals: &'a [SignalInfo],
     pub(super) selection: Selection,
@@ -25,163 +30,148 @@ pub struct Selection {
 }
 
 /// What the file holds besides the rows that are sent.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub struct LeftOut {
-    pub gaps: usize,
-    pub unwanted: usize,
+    pub gaps: u64,
+    pub unwanted: u64,
     /// Rows of a reading for which another row stands.
-    pub superseded: usize,
+    pub superseded: u64,
     /// The last line, as it is still being written.
     pub is_cut: bool,
 }
 
-struct Meaning {
-    kind: RowKind,
-    /// Among the file's equal events, or the rows of its reading, or the undated rows. The first is 1.
-    number: u64,
-    undated_before: usize,
-    /// Of all that the row means, however it is spelled, with its number. Rows that the file gains leave it as it is.
-    hash: u64,
-    /// The row that is sent for it: the one that stands for its reading, or else itself. None if it never changed its reading.
-    sent_as: Option<usize>,
+/// What is known of the rows without reading them.
+#[derive(Default)]
+pub struct Summary {
+    /// These two are by [`RowKind`].
+    extents: [Extent; 3],
+    times: [Hull; 3],
+    /// In the file's order.
+    pub first: Option<Entry>,
+    pub superseded: u64,
+    pub has_keyed: bool,
+}
+
+impl Summary {
+    #[inline]
+    pub fn add(&mut self, row: &Row) {
+        self.extents[row.kind as usize].add(row);
+        self.times[row.kind as usize].add(row.at_ms());
+        if self.first.as_ref().is_none_or(|first| row.place.rows_before < first.place.rows_before) {
+            self.first = Some(row.entry);
+        }
+        self.superseded += u64::from(row.standing != Standing::Stands);
+        self.has_keyed |= row.has(Entry::KEYED);
+    }
 }
 
 impl<'a> Sheet<'a> {
-    pub(super) fn new(entries: Vec<Entry>, signals: &'a [SignalInfo], selection: Selection, left_out: LeftOut) -> Self {
-        let meanings = meanings(&entries, signals);
-        let mut sheet = Self { entries, meanings, replaced: HashMap::new(), signals, selection, left_out };
-        sheet.sift_readings();
-        sheet
-    }
-
-    /// Of a reading's rows, that of the highest revision stands, then the best quality, then the last.
-    fn sift_readings(&mut self) {
-        let Self { entries, meanings, replaced, left_out, .. } = self;
-        let reading = |entry: &Entry| (entry.meter(), entry.at_ms(), entry.until_ms());
-        let repeats = entries.iter().zip(&*meanings).filter(|(_, it)| it.kind == RowKind::Reading && it.number > 1);
-        let mut readings: HashMap<_, _> = repeats.map(|(entry, _)| (reading(entry), Vec::new())).collect();
-        for (row, entry) in entries.iter().enumerate() {
-            readings.get_mut(&reading(entry)).into_iter().for_each(|rows| rows.push(row));
-        }
-        for rows in readings.into_values() {
-            let (mut rank, mut standing, mut earlier) = (entries[rows[0]].rank(), rows[0], Vec::new());
-            for &row in &rows {
-                meanings[row].sent_as = None;
-                if entries[row].rank() >= rank && !entries[row].says_the_same(&entries[standing]) {
-                    earlier.push(std::mem::replace(&mut standing, row));
-                }
-                rank = rank.max(entries[row].rank());
-            }
-            earlier.iter().chain([&standing]).for_each(|&row| meanings[row].sent_as = Some(standing));
-            let spelling = |row: usize| entries[row].value.as_ref().map(ToString::to_string);
-            let mut values = HashSet::from([spelling(standing)]);
-            earlier.retain(|&row| entries[row].revision == entries[standing].revision && values.insert(spelling(row)));
-            replaced.insert(standing, earlier);
-            left_out.superseded += rows.len() - 1;
-        }
-    }
-
     /// How many rows a first import sends.
-    pub fn update_count(&self) -> usize {
-        self.entries.len() - self.left_out.superseded
+    pub fn update_count(&self) -> u64 {
+        self.summary.extents.iter().map(|extent| extent.rows).sum::<u64>() - self.summary.superseded
     }
 
     /// Those rows' updates, in the order in which they are sent.
-    pub fn updates(&self) -> impl Iterator<Item = Update> {
-        let mut rows = Vec::from_iter(self.standing());
-        rows.sort_by_key(|&row| self.turn(row));
-        rows.into_iter().map(|row| self.update(row))
+    pub fn updates(&self) -> Result<impl Iterator<Item = Result<Update>>> {
+        let mut groups = self.groups()?;
+        let mut next = move || groups.next()?.map(|group| self.update(standing(group))).transpose();
+        Ok(std::iter::from_fn(move || next().transpose()))
     }
 
     pub fn source_of(&self, update: &Update) -> &'a str {
-        &signal(self.signals, update.source).name
+        self.name(update.source)
     }
 
-    /// The rows for which no other stands.
-    pub(super) fn standing(&self) -> impl Iterator<Item = usize> {
-        (0..self.entries.len()).filter(|&row| self.sent_as(row) == Some(row))
+    pub(super) fn groups(&self) -> Result<Groups<'_>> {
+        Ok(Groups { cursor: self.rows.cursor()?, group: Vec::new(), count: 0 })
     }
 
-    pub(super) fn rows(&self, kind: RowKind) -> impl Iterator<Item = usize> {
-        (0..self.entries.len()).filter(move |&row| self.kind(row) == kind)
+    pub(super) fn extent(&self, kind: RowKind) -> Extent {
+        self.summary.extents[kind as usize]
+    }
+
+    pub(super) fn times(&self, kind: RowKind) -> Hull {
+        self.summary.times[kind as usize]
+    }
+
+    pub(super) fn has(&self, kind: RowKind) -> bool {
+        self.extent(kind).rows > 0
     }
 
     /// Whether it has events or undated rows, which nothing can revise once they have counted.
     pub(super) fn has_final_rows(&self) -> bool {
-        self.meanings.iter().any(|meaning| meaning.kind != RowKind::Reading)
-    }
-
-    pub(super) fn kind(&self, row: usize) -> RowKind {
-        self.meanings[row].kind
-    }
-
-    pub(super) fn hash(&self, row: usize) -> u64 {
-        self.meanings[row].hash
+        self.has(RowKind::Event) || self.has(RowKind::Undated)
     }
 
     /// Of its meter, time and value, wherever it stands.
-    pub(super) fn content_hash(&self, row: usize) -> u64 {
-        let update @ Update { key, at_ms, .. } = &self.update(row);
-        xxh3_64(format!("{}\0{key}\0{}\0{at_ms:?}", self.source_of(update), update.written_value()).as_bytes())
+    pub(super) fn content_hash(&self, entry: &Entry) -> Result<u64> {
+        let update @ Update { key, at_ms, .. } = &self.update(entry)?;
+        Ok(xxh3_64(format!("{}\0{key}\0{}\0{at_ms:?}", self.source_of(update), update.written_value()).as_bytes()))
     }
 
-    pub(super) fn sent_as(&self, row: usize) -> Option<usize> {
-        self.meanings[row].sent_as
+    pub(super) fn name(&self, source: SignalId) -> &'a str {
+        &signal(self.signals, source).name
     }
 
     /// Its source's name and its key.
-    pub(super) fn meter(&self, row: usize) -> (&'a str, u64) {
-        let (source, key) = self.entries[row].meter();
-        (&signal(self.signals, source).name, key)
+    pub(super) fn meter(&self, entry: &Entry) -> (&'a str, u64) {
+        (self.name(SignalId(entry.source)), entry.key)
     }
 
-    /// Rows are sent in this order: by time, but a row without one keeps its place, since its order is all that it has.
-    pub(super) fn turn(&self, row: usize) -> (usize, u64, usize) {
-        (self.meanings[row].undated_before, self.entries[row].at_ms().unwrap_or(u64::MAX), row)
-    }
-
-    pub(super) fn update(&self, row: usize) -> Update {
-        let entry = &self.entries[row];
+    pub(super) fn update(&self, entry: &Entry) -> Result<Update> {
         let ((source, key), at_ms, until_ms) = (entry.meter(), entry.at_ms(), entry.until_ms());
-        Update { at_ms, until_ms, revision: entry.revision, ..Update::new(source, key, entry.value.clone()) }
+        Ok(Update { at_ms, until_ms, revision: entry.revision, ..Update::new(source, key, self.shelf.value(entry)?) })
     }
 
-    /// What a batch holds for a row that stands: an event with its number, or a reading with the values that it has replaced.
-    pub(super) fn sent_updates(&self, row: usize) -> impl Iterator<Item = Update> {
-        let mut update = self.update(row);
-        if self.kind(row) == RowKind::Event {
-            update.revision = self.meanings[row].number;
-        }
-        let replaced = self.replaced.get(&row).into_iter().flatten();
-        [update].into_iter().chain(replaced.map(|&row| Update { is_replaced: true, ..self.update(row) }))
+    /// As a batch holds it: an event with its number.
+    pub(super) fn sent_update(&self, row: &Row) -> Result<Update> {
+        let revision = if row.kind == RowKind::Event { row.number } else { row.revision };
+        Ok(Update { revision, is_replaced: row.standing == Standing::Replaced, ..self.update(row)? })
     }
 
-    /// The lines of these rows, for a message.
-    pub(super) fn lines(&self, rows: &[usize]) -> String {
-        let lines = || rows.iter().map(|&row| self.entries[row].line);
-        format!("lines {} to {}", lines().min().unwrap_or(0), lines().max().unwrap_or(0))
+    /// The lines of the file's first rows of this kind, for a message.
+    pub(super) fn lines_of_first(&self, kind: RowKind, count: u64) -> Result<String> {
+        let (mut all, mut first, mut left) = (Sorter::default(), Hull::default(), 0..count);
+        self.rows.scan(|row| {
+            if row.kind == kind {
+                all.push([row.line]);
+            }
+        })?;
+        all.finish()?.scan(|&[line]| first.add(left.next().map(|_| line)))?;
+        Ok(first.as_lines())
     }
 }
 
-/// The hashes are stored in notes, so they must never change.
-fn meanings(entries: &[Entry], signals: &[SignalInfo]) -> Vec<Meaning> {
-    let of_numbers = |numbers: [u64; 3], seed| xxh3_64_with_seed(numbers.map(u64::to_le_bytes).as_flattened(), seed);
-    let (mut counts, mut undated, mut text) = (HashMap::new(), 0, Vec::new());
-    let meaning = |(row, entry): (usize, &Entry)| {
-        text.clear();
-        text.extend(signal(signals, entry.source).name.bytes());
-        entry.value.iter().for_each(|value| _ = write!(text, "\0{value}"));
-        let (kind, value, until_ms) = (entry.kind(signals), xxh3_64(&text), entry.until_ms().unwrap_or(0));
-        let (meter, at_ms, undated_before) = (entry.meter(), entry.at_ms().unwrap_or(0), undated as usize);
-        let count = match kind {
-            RowKind::Reading => counts.entry((meter, at_ms, until_ms)).or_insert(0),
-            RowKind::Event => counts.entry((meter, at_ms, value)).or_insert(0),
-            RowKind::Undated => &mut undated,
-        };
-        *count += 1;
-        let hash =
-            of_numbers([entry.revision, entry.quality as u64, *count], of_numbers([meter.1, at_ms, until_ms], value));
-        Meaning { kind, number: *count, undated_before, hash, sent_as: Some(row) }
-    };
-    entries.iter().enumerate().map(meaning).collect()
+pub(super) struct Groups<'a> {
+    cursor: Cursor<'a, Row>,
+    group: Vec<Row>,
+    /// How many have been given.
+    pub count: u64,
+}
+
+impl Groups<'_> {
+    #[inline]
+    pub fn next(&mut self) -> Result<Option<&[Row]>> {
+        self.group.clear();
+        while let Some(row) = self.cursor.next()? {
+            self.group.push(*row);
+            if row.followers == 0 {
+                self.count += 1;
+                break;
+            }
+        }
+        Ok(self.last())
+    }
+
+    pub fn last(&self) -> Option<&[Row]> {
+        Some(&self.group[..]).filter(|group| !group.is_empty())
+    }
+}
+
+pub(super) fn standing(group: &[Row]) -> &Row {
+    group.iter().find(|row| row.standing == Standing::Stands).expect("one row of each group stands")
+}
+
+pub(super) fn signal(signals: &[SignalInfo], id: SignalId) -> &SignalInfo {
+    &signals[signals.partition_point(|signal| signal.id < id)]
 }

@@ -23,6 +23,14 @@ impl End {
         Ok(Self { earlier: reading_ms(earlier)?, later: reading_ms(later)?, is_offset_borrowed: false })
     }
 
+    pub fn pack(end: Option<Self>) -> [u64; 3] {
+        end.map_or([0; 3], |end| [end.earlier, end.later, end.is_offset_borrowed.into()])
+    }
+
+    pub fn unpack([earlier, later, is_offset_borrowed]: [u64; 3]) -> Option<Self> {
+        (earlier > 0).then_some(Self { earlier, later, is_offset_borrowed: is_offset_borrowed != 0 })
+    }
+
     /// `start` is the text of `stamp`.
     pub fn read(times: &mut Times, stamp: Stamp, start: &str, text: &str) -> Result<Self> {
         let end = match times::absolute(text)? {

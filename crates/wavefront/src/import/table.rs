@@ -1,43 +1,49 @@
 //! Files with a header: a reading in each row, a column for each meter, or a column for each time of day.
 
-use super::draft::{Draft, Entry};
+use super::draft::{Draft, Said};
 use super::header::{Header, Readings, Role};
+use super::input::{Head, Row};
 use super::meters::Meters;
 use super::numbers::{Decimal, Numbers};
 use super::options::matching;
-use super::spans::End;
-use super::text::{Row, rows};
-use super::times::{self, Clock, DateOrder, Stamp, Times};
+use super::stamps::Stamps;
+use super::times::{DateOrder, Stamp};
 use super::values::{self, Quality};
-use super::{Options, excerpt, parsed, units};
-use anyhow::{Result, anyhow, bail, ensure};
-use std::collections::HashSet;
+use super::{Options, Reader, excerpt, parsed, units};
+use anyhow::{Result, bail, ensure};
 
-pub fn read(text: &str, options: &Options, meters: &mut Meters, draft: &mut Draft) -> Result<()> {
-    let header = &Header::find(text, options)?;
-    let body = || rows(text, header.separator).filter(|row| row.line > header.row.line);
-    let mut table = Table { header, options, meters, numbers: Numbers::new(options.decimal, header.separator) };
-    table.numbers.decimal = options.decimal.or_else(|| body().find_map(|row| table.decimal_shown_by(&row)));
-    let order_shown_by = |row: Row| {
-        [Role::Date, Role::Time, Role::End].iter().find_map(|&it| DateOrder::shown_by(header.cell(&row, it)))
-    };
-    let mut times = Times::new(options.date_order.or_else(|| body().find_map(order_shown_by)), options)?;
-    table.check_hours(body())?;
-    draft.ignored_meters = header.ignored_meters(options).collect();
+const WORDS_KNOWN_MAX: usize = 32;
 
-    // Files that were joined have their titles and their header more than once.
-    let mut headings = vec![header.row.cells().map(String::from).collect::<Vec<_>>()];
-    for row in rows(text, header.separator) {
-        if headings.iter().any(|heading| row.cells().eq(heading)) {
-            continue;
-        }
-        if row.line < header.row.line && !table.looks_like_readings(&row, &mut times) {
-            headings.push(row.cells().map(String::from).collect());
-        } else if let Err(problem) = table.read_row(&row, &mut times, draft) {
-            draft.refuse(row.line, problem);
+/// What any row of a file may settle for all.
+type Spelling = (Option<Decimal>, Option<DateOrder>);
+
+pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head]) -> Result<(Meters<'a>, Draft<'a>)> {
+    let (input, options) = (reader.input, reader.options);
+    let header = &Header::find(heads, options)?;
+    let mut spelling = (options.decimal, options.date_order);
+    for (place, is_float) in input.fractions() {
+        let name = excerpt(header.row.cell(place));
+        let is_key = header.place(Role::Key) == Some(place);
+        ensure!(!is_key || !is_float, "the column {name} has floats, which round long keys: save it as ints or text");
+        ensure!(
+            options.decimal != Some(Decimal::Comma),
+            "the column {name} has numbers, not text: leave out --decimal"
+        );
+        spelling.0 = Some(Decimal::Point);
+    }
+    // Most files settle their spelling in the first rows, or have none to settle. So they are read about once.
+    loop {
+        let ((mut meters, mut draft), numbers) = (reader.begin(), Numbers::new(spelling.0, header.separator));
+        let stamps = Stamps::new(header, options, numbers, spelling.1)?;
+        let (qualities, shifts, filled) = Default::default();
+        let mut table = Table { header, options, meters: &mut meters, numbers, stamps, qualities, shifts, filled };
+        let shown = input.read(header.separator, reader.progress, |rows| table.read_rows(rows, &mut draft))?;
+        if std::mem::replace(&mut spelling, shown) == shown {
+            table.stamps.check_hours()?;
+            draft.ignored_meters = header.ignored_meters(options).collect();
+            return Ok((meters, draft));
         }
     }
-    Ok(())
 }
 
 struct Table<'a, 'b> {
@@ -45,17 +51,58 @@ struct Table<'a, 'b> {
     options: &'a Options,
     meters: &'a mut Meters<'b>,
     numbers: Numbers,
+    stamps: Stamps<'a>,
+    qualities: Vec<(String, Quality)>,
+    shifts: Vec<(String, i32)>,
+    /// The times of day for which this row has a value.
+    filled: Vec<&'a str>,
+}
+
+/// A column of qualities or units has few words.
+fn recalled<T: Copy>(known: &mut Vec<(String, T)>, word: &str, read: impl FnOnce() -> Result<T>) -> Result<T> {
+    if let Some(&(_, meaning)) = known.iter().find(|(other, _)| other == word) {
+        return Ok(meaning);
+    }
+    known.truncate(WORDS_KNOWN_MAX);
+    read().inspect(|&meaning| known.push((word.into(), meaning)))
 }
 
 impl Table<'_, '_> {
+    /// Stops at a row that settles more than was known.
+    fn read_rows(&mut self, rows: impl Iterator<Item = Row>, draft: &mut Draft) -> Spelling {
+        let (header, known) = (self.header, (self.numbers.decimal, self.stamps.order_shown));
+        // Files that were joined have their titles and their header more than once.
+        let mut headings = vec![header.row.clone()];
+        for row in rows {
+            if headings.iter().any(|heading| row.cells().eq(heading.cells())) {
+                continue;
+            }
+            if row.line < header.row.line && !self.looks_like_readings(&row) {
+                headings.push(row);
+                continue;
+            }
+            self.stamps.begin_row(&row);
+            let shown = (known.0.or_else(|| self.decimal_shown_by(&row)), self.stamps.order_shown);
+            if shown != known {
+                return shown;
+            }
+            if !draft.problems.are_enough()
+                && let Err(problem) = self.read_row(&row, draft)
+            {
+                draft.problems.add(row.line, problem);
+            }
+        }
+        known
+    }
+
     /// The meter's name and its key's cell. Where nothing else names the source, the meter's number does.
     fn meter<'a>(&self, row: &'a Row, column: &'a Readings) -> (&'a str, &'a str) {
         let key = self.header.cell(row, Role::Key);
         let source = self.header.place(Role::Source).map(|place| row.raw(place).unwrap_or_default());
-        let is_source_fixed = self.options.source.as_ref().is_some_and(|source| !source.contains("{}"));
+        let is_source_fixed = || self.options.source.as_ref().is_some_and(|source| !source.contains("{}"));
         match column.meter.as_deref().or(source) {
             Some(name) => (name, key),
-            None if is_source_fixed && matching(&self.options.map, key).is_none() => ("", key),
+            None if is_source_fixed() && matching(&self.options.map, key).is_none() => ("", key),
             None => (key, ""),
         }
     }
@@ -71,36 +118,18 @@ impl Table<'_, '_> {
         self.header.readings.iter().find_map(of_value).or_else(of_others)
     }
 
-    /// Days that run from 1 to 24 are stamped at the ends of their hours, and would be read an hour late.
-    fn check_hours(&self, body: impl Iterator<Item = Row>) -> Result<()> {
-        let of_columns = self.header.readings.iter().filter_map(|column| times::time_of_day(column.clock.as_ref()?));
-        let mut clocks: HashSet<_> = of_columns.collect();
-        if let Some(role @ (Role::Hour | Role::Time)) = self.header.clock() {
-            let of_rows: Vec<_> = body.filter_map(|row| times::time_of_day(self.header.cell(&row, role))).collect();
-            // A single time is no series of intervals.
-            clocks.extend(of_rows.iter().filter(|_| role == Role::Hour || of_rows.len() > 1));
-        }
-        ensure!(
-            self.options.interval_end.is_some() || !clocks.contains(&(24, 0)) || clocks.contains(&(0, 0)),
-            "its days end with 24:00 and have no 00:00, so the times seem to be the ends of intervals: \
-             give their length, such as --interval-end 1h, or 0s if they are not"
-        );
-        Ok(())
-    }
-
     /// Sorting a sheet can move readings above its header.
-    fn looks_like_readings(&self, row: &Row, times: &mut Times) -> bool {
+    fn looks_like_readings(&mut self, row: &Row) -> bool {
         self.header.readings.iter().any(|column| match self.header.has(Role::Source) {
             true => !row.cell(column.place).is_empty() && self.meters.source(self.meter(row, column).0).is_ok(),
             false => {
                 let is_number = self.numbers.float(row.cell(column.place)).is_ok();
-                is_number
-                    && self.stamp(row, column, times).is_ok_and(|stamp| stamp.is_some() || !self.header.is_dated())
+                is_number && self.stamps.read(row, column).is_ok_and(|stamp| stamp.is_some() || !self.header.is_dated())
             }
         })
     }
 
-    fn read_row(&mut self, row: &Row, times: &mut Times, draft: &mut Draft) -> Result<()> {
+    fn read_row(&mut self, row: &Row, draft: &mut Draft) -> Result<()> {
         let (header, numbers) = (self.header, self.numbers);
         ensure!(
             !self.has_only_units(row),
@@ -108,10 +137,10 @@ impl Table<'_, '_> {
         );
         header.check(row)?;
         let revision = parsed(header.cell(row, Role::Revision), "revision", |text| numbers.whole(text))?.unwrap_or(0);
-        let quality = parsed(header.cell(row, Role::Quality), "quality", |it| Quality::of(it, &self.options.quality))?;
-        let quality = quality.unwrap_or(Quality::Actual);
-        let (mut row_stamp, mut filled) = (None, HashSet::new());
-        for column in &header.readings {
+        let of_word = |word: &str| recalled(&mut self.qualities, word, || Quality::of(word, &self.options.quality));
+        let quality = parsed(header.cell(row, Role::Quality), "quality", of_word)?.unwrap_or(Quality::Actual);
+        self.filled.clear();
+        for (reading, column) in header.readings.iter().enumerate() {
             let (name, key) = self.meter(row, column);
             if ![name.trim(), key].iter().any(|meter| self.options.wants(meter)) {
                 draft.unwanted += 1;
@@ -119,10 +148,7 @@ impl Table<'_, '_> {
             }
             self.check_named(name)?;
             let meter = self.meters.find(name, key, numbers)?;
-            let stamp = match row_stamp.filter(|_| column.clock.is_none()) {
-                Some(stamp) => stamp,
-                None => *row_stamp.insert(self.stamp(row, column, times)?),
-            };
+            let stamp = self.stamps.of(row, reading)?;
             let cell = row.cell(column.place);
             // A row that stops short may have been cut off.
             let may_be_empty = stamp.is_some() && (row.raw(column.place).is_some() || header.readings.len() > 1);
@@ -140,18 +166,14 @@ impl Table<'_, '_> {
                 }
             };
             if let Some(clock) = column.clock.as_ref().filter(|_| value.is_some()) {
-                let is_first = filled.insert(clock) || stamp.is_some_and(Stamp::is_in_doubt);
-                ensure!(is_first, "two columns for {clock} have values, though that time came once on this day");
+                let is_first = !column.has_clock_again || !self.filled.contains(&clock.as_str());
+                self.filled.push(clock);
+                ensure!(
+                    is_first || stamp.is_some_and(Stamp::is_in_doubt),
+                    "two columns for {clock} have values, though that time came once on this day"
+                );
             }
-            draft.push(Entry {
-                line: row.line,
-                source: meter.source.id,
-                key: meter.key,
-                stamp,
-                revision,
-                value,
-                quality,
-            });
+            draft.push(meter, Said { line: row.line, stamp, revision, value, quality })?;
         }
         Ok(())
     }
@@ -179,12 +201,12 @@ impl Table<'_, '_> {
         }
     }
 
-    fn shift(&self, row: &Row, column: &Readings, value_type: &str) -> Result<i32> {
+    fn shift(&mut self, row: &Row, column: &Readings, value_type: &str) -> Result<i32> {
         let wanted = &self.options.unit;
         match Some(self.header.cell(row, Role::Unit)).filter(|unit| !unit.is_empty()).or(column.unit.as_deref()) {
             // A column that is named as its source is in that source's unit.
             Some(_) if !self.header.has(Role::Unit) && self.is_named_as_source(column) => Ok(0),
-            Some(stated) => units::shift(stated, wanted),
+            Some(stated) => recalled(&mut self.shifts, stated, || units::shift(stated, wanted)),
             None if self.header.has(Role::Unit) && values::is_number(value_type) && !wanted.is_empty() => {
                 bail!("the unit is empty: fill it in")
             }
@@ -195,45 +217,5 @@ impl Table<'_, '_> {
     fn is_named_as_source(&self, column: &Readings) -> bool {
         let is_named = |name: &String| self.meters.source(name).is_ok_and(|source| source.name.contains(name));
         column.meter.as_ref().is_some_and(is_named)
-    }
-
-    fn stamp(&self, row: &Row, column: &Readings, times: &mut Times) -> Result<Option<Stamp>> {
-        let (header, role) = (self.header, self.header.clock());
-        let clock = column.clock.as_deref().or(role.map(|role| header.cell(row, role)));
-        let time = match (header.has(Role::Date).then(|| header.cell(row, Role::Date)), clock) {
-            (Some(date), Some(clock)) => {
-                ensure!(date.is_empty() == clock.is_empty(), "one of the date and the time of day is empty");
-                // Spreadsheets give a date a time of its own.
-                let date = [" 00:00:00", " 00:00", " 0:00"].iter().find_map(|it| date.strip_suffix(it)).unwrap_or(date);
-                format!("{date} {}", times::clock(clock))
-            }
-            (date, clock) => date.or(clock).unwrap_or_default().into(),
-        };
-        let zone = if time.trim().is_empty() || role == Some(Role::AtMs) { "" } else { header.cell(row, Role::Zone) };
-        let start = format!("{time} {zone}");
-        let stamp = parsed(&start, "time", |text| match role {
-            Some(Role::AtMs) => times.of_unix_ms(self.numbers.whole(text)?),
-            _ if self.options.hours_from_midnight => times.after_midnight(text),
-            _ => times.stamp(text),
-        })?;
-        ensure!(stamp.is_some() || header.cell(row, Role::End).is_empty(), "the interval has an end and no start");
-        let lacks_end = |it: &Stamp| it.end.is_none() && it.clock != Clock::Skipped && !self.options.no_spans;
-        let Some(stamp) = stamp.filter(lacks_end) else { return Ok(stamp) };
-        let end = parsed(self.end(row, column), "end", |text| match self.options.hours_from_midnight {
-            true => End::after_midnight(stamp, start.trim(), text),
-            false => End::read(times, stamp, start.trim(), text),
-        });
-        Ok(Some(Stamp { end: end.map_err(|problem| anyhow!("{problem}. --no-spans leaves all ends out"))?, ..stamp }))
-    }
-
-    /// What stands beside a start, in a column of its own or in a range.
-    fn end<'r>(&'r self, row: &'r Row, column: &Readings) -> &'r str {
-        let header = self.header;
-        let time = match header.clock() {
-            Some(role) if role != Role::End && header.has(Role::End) => return header.cell(row, Role::End),
-            _ if column.clock.is_some() => header.row.cell(column.place),
-            role => header.cell(row, role.unwrap_or(Role::Date)),
-        };
-        times::range_of_clocks(time).or_else(|| times::range_of_times(time)).map_or("", |(_, end)| end)
     }
 }

@@ -15,9 +15,18 @@ struct Flags {
 }
 
 pub(super) fn signals() -> Vec<SignalInfo> {
-    let sources = [("live", "int"), ("tx", "int"), ("kwh", "float"), ("m/A", "int"), ("m/B", "int"), ("events", "int")];
+    let sources = [
+        ("live", "int"),
+        ("tx", "int"),
+        ("kwh", "float"),
+        ("m/A", "int"),
+        ("m/B", "int"),
+        ("events", "int"),
+        ("dial", "int"),
+        ("own", "tariff"),
+    ];
     let describe = |(id, (name, value_type)): (u32, (&str, &str))| SignalInfo {
-        per: None,
+        per: (name == "dial").then(|| "meter".into()),
         id: SignalId(id),
         name: name.into(),
         value_type: value_type.into(),
@@ -31,14 +40,25 @@ pub(super) fn signals() -> Vec<SignalInfo> {
     (0..).zip(sources).map(describe).collect()
 }
 
-pub(super) fn options(flags: &str) -> Result<Options> {
+fn options(flags: &str) -> Result<Options> {
     Ok(Flags::try_parse_from(["import"].into_iter().chain(flags.split_whitespace()))?.options)
 }
 
+pub(super) fn sheet<'a>(
+    file: &(impl AsRef<[u8]> + ?Sized),
+    flags: &str,
+    is_played: bool,
+    signals: &'a [SignalInfo],
+) -> Result<Sheet<'a>> {
+    let options = &options(flags)?;
+    let input = &Input::new(Content::copy_of(file.as_ref())?, options.encoding)?;
+    Reader { input, options, signals, is_played, progress: &mut |_| {} }.read()
+}
+
 /// A line for each update, and one for each count of values that are not sent.
-fn understood(file: &str, flags: &str) -> Result<Vec<String>> {
-    let (signals, options) = (signals(), options(flags)?);
-    let sheet = read(file, false, &options, &signals)?;
+fn understood(file: &(impl AsRef<[u8]> + ?Sized), flags: &str) -> Result<Vec<String>> {
+    let signals = signals();
+    let sheet = sheet(file, flags, false, &signals)?;
     let line = |update @ Update { key, at_ms, .. }: &Update| {
         let value = update.written_value();
         let time = at_ms.map(|at_ms| Timestamp::from_millisecond(at_ms as i64).unwrap().strftime(" %F %R").to_string());
@@ -50,7 +70,7 @@ fn understood(file: &str, flags: &str) -> Result<Vec<String>> {
         (sheet.left_out.unwanted, "unwanted"),
     ];
     let counts = counts.iter().filter(|(count, _)| *count > 0).map(|(count, what)| format!("{count} {what}"));
-    Ok(sheet.updates().map(|update| line(&update)).chain(counts).collect())
+    Ok(sheet.updates()?.map(|update| line(&update.unwrap())).chain(counts).collect())
 }
 
 #[track_caller]
@@ -434,9 +454,14 @@ fn a_date_alone_is_the_start_of_its_day_where_the_clocks_change_at_midnight() {
 
 /// The length of each update's interval in minutes, or 0.
 fn lengths(file: &str, flags: &str) -> Vec<u64> {
-    let (signals, options) = (signals(), options(flags).unwrap());
-    let sheet = read(file, false, &options, &signals).unwrap_or_else(|error| panic!("{file}: {error:#}"));
-    sheet.updates().map(|it| it.until_ms.map_or(0, |until_ms| (until_ms - it.at_ms.unwrap()) / 60_000)).collect()
+    let signals = signals();
+    let sheet = sheet(file, flags, false, &signals).unwrap_or_else(|error| panic!("{file}: {error:#}"));
+    sheet
+        .updates()
+        .unwrap()
+        .map(Result::unwrap)
+        .map(|it| it.until_ms.map_or(0, |until_ms| (until_ms - it.at_ms.unwrap()) / 60_000))
+        .collect()
 }
 
 #[test]

@@ -2,31 +2,58 @@
 //! another is refused whole. Two that are tried at the same time both pass, and their shared events then conflict.
 
 use super::aside::{Listing, ROWS_SHOWN_MAX};
-use super::run::BATCH_ROWS_MAX;
+use super::entry::RowKind;
+use super::pack::BATCH_ROWS_MAX;
+use super::progress::Unsent;
+use super::row::{Row, Turn};
+use super::sort::{Item, Sorter};
 use super::{Import, past};
 use anyhow::{Result, bail};
 use futures_util::future::try_join_all;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 use wavefront_client::Batch;
 use wavefront_graph::{Cause, OnConflict, Sender, Update};
+use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 /// It goes by this machine's clock, which may be far from the cluster's.
 const WRITER_LIFETIME: Duration = Duration::from_secs(365 * 86_400);
 
-pub async fn try_events(import: &Import<'_>, sender: Sender, events: &[usize]) -> Result<()> {
-    if events.is_empty() || sender.on_conflict == OnConflict::AllNew {
+/// Equal events are listed alike, so any number of rows may be in conflict.
+const CONFLICTS_MAX: usize = 100_000;
+
+/// Their lines, by their places in the file.
+pub type Events = BTreeMap<u64, u64>;
+
+/// Last first, since a full list keeps the latest.
+#[derive(Clone, Copy, Immutable, IntoBytes, TryFromBytes)]
+#[repr(transparent)]
+struct Backwards(Row);
+
+impl Item for Backwards {
+    type Key = Reverse<Turn>;
+
+    fn key(&self) -> Self::Key {
+        Reverse(self.0.key())
+    }
+}
+
+pub async fn try_events(import: &Import<'_>, sender: Sender, unsent: &Unsent) -> Result<()> {
+    if unsent.is_empty() || sender.on_conflict == OnConflict::AllNew {
         return Ok(());
     }
-    let found = conflicts(import, sender, events).await?;
+    let is_new = |row: &Row| row.kind == RowKind::Event && unsent.round(row).is_some();
+    let found = conflicts(import, sender, &is_new).await?;
+    let is_found = |row: &Row| found.contains_key(&row.place.rows_before);
     let unknown = match sender.on_conflict {
         OnConflict::SameEvents => found.clone(),
-        OnConflict::Continues => past::events_of_others(import, events).await?,
-        _ if found.is_empty() => Vec::new(),
-        _ => conflicts(import, Sender { on_conflict: OnConflict::SameEvents, ..sender }, &found).await?,
+        OnConflict::Continues => past::events_of_others(import, &is_new).await?,
+        _ if found.is_empty() => Events::new(),
+        _ => conflicts(import, Sender { on_conflict: OnConflict::SameEvents, ..sender }, &is_found).await?,
     };
-    let lines = |rows: &[usize], what: &str| {
-        let line = |&row: &usize| format!("\n  line {} {what}", import.sheet.entries[row].line);
-        String::from_iter(rows.iter().take(ROWS_SHOWN_MAX).map(line))
+    let lines = |rows: &Events, what: &str| {
+        String::from_iter(rows.values().take(ROWS_SHOWN_MAX).map(|line| format!("\n  line {line} {what}")))
     };
     match (unknown.is_empty(), found.is_empty()) {
         (true, true) => Ok(()),
@@ -43,17 +70,39 @@ pub async fn try_events(import: &Import<'_>, sender: Sender, events: &[usize]) -
     }
 }
 
-/// Those that the lists have room for, in the file's order.
-async fn conflicts(import: &Import<'_>, sender: Sender, events: &[usize]) -> Result<Vec<usize>> {
-    let Import { client, sheet, graph, .. } = *import;
-    let (mut writer, mut pending) = (client.writer_for(WRITER_LIFETIME), Vec::new());
-    // Last first, since a full list keeps the latest.
-    for rows in events.rchunks(BATCH_ROWS_MAX) {
-        let updates = rows.iter().rev().flat_map(|&row| sheet.sent_updates(row));
-        let batch = Batch::of_updates(graph, updates.map(|update| Update { is_replaced: true, ..update }));
-        pending.push(writer.send(batch.with_sender(sender)).await?);
+/// Those that the lists have room for.
+async fn conflicts(import: &Import<'_>, sender: Sender, is_tried: &dyn Fn(&Row) -> bool) -> Result<Events> {
+    let (Import { client, sheet, graph, .. }, mut events) = (*import, Sorter::default());
+    sheet.rows.scan(|row| {
+        if is_tried(row) {
+            events.push(Backwards(*row));
+        }
+    })?;
+    let events = events.finish()?;
+    let (mut events, mut writer, mut pending) = (events.cursor()?, client.writer_for(WRITER_LIFETIME), Vec::new());
+    loop {
+        let mut updates = Vec::new();
+        while updates.len() < BATCH_ROWS_MAX as usize
+            && let Some(Backwards(row)) = events.next()?
+        {
+            updates.push(Update { is_replaced: true, ..sheet.sent_update(row)? });
+        }
+        if updates.is_empty() {
+            break;
+        }
+        pending.push(writer.send(Batch::of_updates(graph, updates.into_iter()).with_sender(sender)).await?);
     }
     let waves = Vec::from_iter(try_join_all(pending).await?.iter().map(|receipt| receipt.wave));
-    let listed = Listing::now(client).await?.rows(sheet, events, |wave| waves.binary_search(&wave).is_ok());
-    Ok(listed.into_iter().filter(|(_, listed)| listed.cause == Cause::Conflict).map(|(row, _)| row).collect())
+    let (listing, mut found) = (Listing::now(client).await?, Events::new());
+    let search = listing.search(&listing, sheet, |wave| waves.binary_search(&wave).is_ok());
+    let mut rows = sheet.rows.cursor()?;
+    while !search.is_idle()
+        && let Some(row) = rows.next()?
+    {
+        if is_tried(row) && search.find(row)?.is_some_and(|(_, cause)| cause == Cause::Conflict) {
+            found.insert(row.place.rows_before, row.line);
+            (found.len() > CONFLICTS_MAX).then(|| found.pop_last());
+        }
+    }
+    Ok(found)
 }

@@ -1,7 +1,8 @@
 //! Tells whether a file's last line may be half written. Its bytes cannot, since many whole files end without a line break.
 
+use super::input::Text;
 use super::marks::{hash, is_left, leave, left, writer_of};
-use super::text::trimmed;
+use anyhow::Result;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
@@ -24,15 +25,12 @@ pub struct LastLine {
 }
 
 impl LastLine {
-    pub fn of(name: &str, text: &str) -> Self {
-        let lines = || text.split(['\n', '\r']).map(trimmed).filter(|line| !line.is_empty());
-        let beginning = |count| writer_of(name, &format!("ends-lines-{}", hash(&Vec::from_iter(lines().take(count)))));
-        let last = lines().next_back().map(|last| (last, lines().filter(|line| *line == last).count()));
-        Self {
-            is_ended: trimmed(&text[ended(text)..]).is_empty(),
-            beginnings: (1..=lines().take(2).count()).map(beginning).collect(),
-            whole: writer_of(name, &format!("whole-line-{}", hash(&last))),
-        }
+    pub fn of(name: &str, text: &Text) -> Result<Self> {
+        let (first, (last, is_ended)) = (text.first_lines(2)?, text.last_line()?);
+        let beginning = |count| writer_of(name, &format!("ends-lines-{}", hash(&&first[..count])));
+        let count = last.as_ref().map(|last| text.count_lines(last)).transpose()?;
+        let whole = writer_of(name, &format!("whole-line-{}", hash(&last.zip(count))));
+        Ok(Self { is_ended, beginnings: (1..=first.len()).map(beginning).collect(), whole })
     }
 
     pub async fn is_unfinished(&self, client: &Client) -> Result<bool, Error> {
@@ -47,11 +45,6 @@ impl LastLine {
         }
         Ok(())
     }
-}
-
-/// The length of the lines that are ended.
-pub fn ended(text: &str) -> usize {
-    text.rfind(['\n', '\r']).map_or(0, |end| end + 1)
 }
 
 /// Whether a process that this one can see has the file open for writing, or has written to it since `length` was read.

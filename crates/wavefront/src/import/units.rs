@@ -24,6 +24,9 @@ fn scale(unit: &str) -> Option<(&'static str, i32)> {
 
 /// Whether a cell holds a unit alone, such as "kWh" or "[W]".
 pub fn is_unit(cell: &str) -> bool {
+    if cell.starts_with(|c: char| c.is_ascii_digit()) {
+        return false;
+    }
     let inner = cell.trim_matches(['(', '[', ']', ')']);
     inner.starts_with(char::is_alphabetic) && scale(inner).is_some()
 }

@@ -4,13 +4,15 @@ use super::numbers::Numbers;
 use super::simplified;
 use anyhow::{Context, Result, anyhow, bail};
 use wavefront_graph::Value;
+use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 /// What exports write where a meter gave no value, in lower case.
 const NO_VALUE: [&str; 12] =
     ["null", "none", "nil", "nan", "na", "n/a", "#n/a", "unavailable", "unknown", "missing", "-", "--"];
 
 /// Of two readings of one time and revision in a file, an estimate never replaces an actual or a withdrawal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, Immutable, IntoBytes, TryFromBytes)]
+#[repr(u8)]
 pub enum Quality {
     Gap,
     Estimate,
@@ -41,6 +43,9 @@ pub fn is_number(value_type: &str) -> bool {
 }
 
 pub fn is_gap(text: &str, value_type: &str) -> bool {
+    if text.as_bytes().last().is_some_and(u8::is_ascii_digit) {
+        return false;
+    }
     // `null` may be a value of a program's own type.
     let is_own_value = text == "null" && !is_number(value_type) && value_type != "bool";
     text.is_empty() || NO_VALUE.iter().any(|word| word.eq_ignore_ascii_case(text)) && !is_own_value

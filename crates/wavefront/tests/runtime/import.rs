@@ -136,7 +136,9 @@ fn what_is_wrong_or_in_doubt_is_named_and_nothing_is_imported() {
     }
     site.save("a.csv", b"source,value\ntx/Troms\xf8,1\n").fails("import a.csv", "--encoding");
     std::fs::File::create(site.shell.0.join("a.csv")).unwrap().set_len(1 << 30).unwrap();
-    site.shell.fails("import a.csv", "a file may have 512 MiB");
+    site.shell.fails("import a.csv", "this is not UTF-8 text");
+    let unclosed = format!("source,value\ntx/17,1\ntx/17,\"2{}", format!("\n{:1000}", 3).repeat(17_000));
+    site.save("a.csv", unclosed).fails("import a.csv", "line 3: a row may have 16 MiB");
     site.assert_counted(0);
 }
 

@@ -3,26 +3,38 @@
 
 use crate::import::Import;
 use crate::import::marks::{hash, left, writer_of};
-use std::collections::BTreeMap;
-use wavefront_client::Error;
+use crate::import::row::Row;
+use crate::import::trial::Events;
+use anyhow::Result;
+use std::collections::{BTreeMap, BTreeSet};
+use wavefront_graph::SignalId;
 
-/// Spans of about 12 days, 5 hours and 4 minutes, and then the row itself.
-const SPAN_BITS: [Option<u32>; 4] = [Some(30), Some(24), Some(18), None];
+/// Spans of about 12 days, 5 hours and 4 minutes.
+const SPAN_BITS: [u32; 3] = [30, 24, 18];
 
-/// Those of these events with which a file of another name began or ended, in the file's order.
-pub async fn events_of_others(import: &Import<'_>, events: &[usize]) -> Result<Vec<usize>, Error> {
-    let (Import { client, sheet, name, .. }, mut rows) = (import, events.to_vec());
-    let mark = |row: usize, bits: Option<u32>| match bits.zip(sheet.entries[row].at_ms()) {
-        Some((bits, at_ms)) => format!("span-{}", hash(&(sheet.meter(row).0, bits, at_ms >> bits))),
-        None => format!("edge-{:016x}", sheet.content_hash(row)),
+/// Those of the new events with which a file of another name began or ended.
+pub async fn events_of_others(import: &Import<'_>, is_new: &dyn Fn(&Row) -> bool) -> Result<Events> {
+    let Import { client, sheet, name, .. } = *import;
+    let span = |row: &Row, bits| (SignalId(row.source), row.time_ms >> bits);
+    let is_near = |row: &Row, marked: &[(u32, BTreeSet<_>)]| {
+        is_new(row) && marked.last().is_none_or(|(bits, spans)| spans.contains(&span(row, *bits)))
     };
+    let mut marked = Vec::new();
     for bits in SPAN_BITS {
-        let mut spans = BTreeMap::<_, Vec<_>>::new();
-        rows.into_iter().for_each(|row| spans.entry(mark(row, bits)).or_default().push(row));
-        rows = left(client, spans.into_iter().map(|(mark, rows)| (rows, format!("import/{mark}")))).await?.concat();
+        let mut spans = BTreeSet::new();
+        sheet.rows.scan(|row| spans.extend(is_near(row, &marked).then(|| span(row, bits))))?;
+        let mark = |(source, start): (_, u64)| format!("import/span-{}", hash(&(sheet.name(source), bits, start)));
+        let found = left(client, spans.into_iter().map(|span| (span, mark(span)))).await?;
+        marked.push((bits, found.into_iter().collect()));
     }
-    rows.sort_unstable();
-    let own = left(client, rows.iter().map(|&row| (row, writer_of(name, &mark(row, None))))).await?;
-    rows.retain(|row| own.binary_search(row).is_err());
-    Ok(rows)
+    let (mut rows, mut edges) = (sheet.rows.cursor()?, BTreeMap::<_, Vec<_>>::new());
+    while let Some(row) = rows.next()? {
+        if is_near(row, &marked) {
+            let mark = format!("edge-{:016x}", sheet.content_hash(row)?);
+            edges.entry(mark).or_default().push((row.place.rows_before, row.line));
+        }
+    }
+    let found = left(client, edges.keys().map(|mark| (mark, format!("import/{mark}")))).await?;
+    let own = left(client, found.iter().map(|&mark| (mark, writer_of(name, mark)))).await?;
+    Ok(found.into_iter().filter(|mark| own.binary_search(mark).is_err()).flat_map(|mark| edges[mark].clone()).collect())
 }

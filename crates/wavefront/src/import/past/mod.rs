@@ -3,17 +3,20 @@
 mod edges;
 mod order;
 mod receipts;
+mod table;
 
 pub use edges::events_of_others;
 
 use super::Import;
-use super::draft::RowKind;
+use super::entry::RowKind;
 use super::likeness::Likeness;
 use super::marks::{hash, is_left, shared, writer_of};
-use super::progress::Progress;
+use super::progress::{Extent, Progress};
 use super::record::{Hull, Record, Unchecked};
+use super::row::Row;
 use anyhow::{Result, ensure};
 use order::Order;
+use table::Table;
 use wavefront_client::{Batch, Error};
 
 /// What such a release has imported of this file with this holder's token, if anything.
@@ -24,9 +27,14 @@ pub async fn record(import: &Import<'_>) -> Result<Option<Record>> {
     if counts.iter().all(|&count| count == 0) {
         return Ok(None);
     }
-    let order = Order::of(import).await?;
-    let (part, series) = if is_final { Default::default() } else { edition(import, order.rows[0]).await? };
-    let (saved, is_whole) = receipts::saved_rows(import, &series, &order.rows).await?;
+    let table = &Table::of(sheet)?;
+    if table.entries.is_empty() {
+        return Ok(None);
+    }
+    let order = Order::of(import, table).await?;
+    let rows = Vec::from_iter(order.rows.iter().map(|&row| &table.entries[row]));
+    let (part, series) = if is_final { Default::default() } else { edition(import, rows[0]).await? };
+    let (saved, is_whole) = receipts::saved_rows(import, &series, &rows).await?;
     ensure!(
         is_whole || !is_final || import.answers.imported_through.is_some(),
         "an earlier release has imported more as {:?} than {saved} rows of this file, so nothing was imported now.\n\
@@ -36,34 +44,41 @@ pub async fn record(import: &Import<'_>) -> Result<Option<Record>> {
         import.name
     );
     let progress = RowKind::ALL.map(|kind| {
-        let [done, sent, aim] = order.progress(sheet, kind, saved);
-        Progress::new(sheet, &done, &sent, &aim)
+        let [done, sent, aim] = order.progress(table, kind, saved).map(|rows| {
+            let mut extent = Extent::default();
+            rows.into_iter().for_each(|row| extent.add(&table.entries[row]));
+            extent
+        });
+        Progress::new(done, sent, aim)
     });
-    let saved = || order.rows[..saved].iter().copied();
-    let times = saved().filter(|&row| sheet.kind(row) == RowKind::Event).filter_map(|row| sheet.entries[row].at_ms());
-    let unknown_through_ms = is_final.then(|| times.max().unwrap_or(0));
+    let events = rows[..saved].iter().filter(|row| row.kind == RowKind::Event);
+    let unknown_through_ms = is_final.then(|| events.map(|row| row.time_ms).max().unwrap_or(0));
+    let mut times = Hull::default();
+    rows[..saved].iter().for_each(|row| times.add(row.at_ms()));
     let after_wave = open_check(import, &format!("{part}checks")).await?;
-    let unchecked = after_wave.map(|after_wave| Unchecked { after_wave, times: Hull::of(sheet, saved()) });
+    let unchecked = after_wave.map(|after_wave| Unchecked { after_wave, times });
     Ok(Some(Record { progress, unknown_through_ms, unchecked, ..Record::default() }))
 }
 
 /// Whether such a release has imported a file like this one, under another name or with another token.
-pub async fn is_alike(import: &Import<'_>, likeness: Likeness) -> Result<bool, Error> {
+pub async fn is_alike(import: &Import<'_>, likeness: Likeness, (hash, source): (u64, &str)) -> Result<bool> {
     let Import { client, sheet, name, .. } = *import;
     let mark = match likeness {
-        Likeness::AllRows => format!("all-{:016x}", likeness.hash(sheet)),
-        Likeness::FirstRow => format!("first-{:016x}", sheet.content_hash(order::sift(sheet, |_| 0)[0])),
+        Likeness::AllRows => format!("all-{hash:016x}"),
+        Likeness::FirstRow if !sheet.has(RowKind::Reading) => format!("first-{hash:016x}"),
+        Likeness::FirstRow => {
+            format!("first-{:016x}", table::first_kept(sheet)?.map_or(Ok(hash), |row| sheet.content_hash(&row))?)
+        }
     };
-    let is_known = is_left(client, &format!("import/{mark}")).await?
-        || is_left(client, &shared(&mark, likeness.source(sheet))).await?;
+    let is_known = is_left(client, &format!("import/{mark}")).await? || is_left(client, &shared(&mark, source)).await?;
     Ok(is_known && !is_left(client, &writer_of(name, &mark)).await?)
 }
 
 /// What the names of a file's own writers begin with, and those of the batches of its latest edition. A file of readings
 /// was known by its first row, and was sent again as its next edition whenever it had changed.
-async fn edition(import: &Import<'_>, first: usize) -> Result<(String, String), Error> {
+async fn edition(import: &Import<'_>, first: &Row) -> Result<(String, String), Error> {
     let (selection, (source, key)) = (&import.sheet.selection, import.sheet.meter(first));
-    let part = hash(&((&selection.only, &selection.ignored_meters, source, key), import.sheet.entries[first].at_ms()));
+    let part = hash(&((&selection.only, &selection.ignored_meters, source, key), first.at_ms()));
     let series = match count(import, &format!("{part}/editions")).await? {
         0 => format!("edition-{}/", count(import, "editions").await? + 1),
         edition => format!("{part}/edition-{edition}/"),

@@ -1,9 +1,11 @@
 //! The order in which those releases sent a file's rows: by time within each *stretch*, which is what a file of readings had
 //! gained between two imports. Each import left marks of its rows, as written and by time, and of the round numbers below them.
 
-use crate::import::draft::{Entry, RowKind};
+use super::table::Table;
+use crate::import::entry::{Entry, RowKind};
 use crate::import::marks::{hash, left, writer_of};
 use crate::import::{Import, Sheet};
+use anyhow::Result;
 use std::collections::{HashMap, HashSet};
 use std::io::Write;
 use std::iter::successors;
@@ -20,25 +22,25 @@ pub struct Order {
 }
 
 impl Order {
-    pub async fn of(import: &Import<'_>) -> Result<Self, Error> {
-        let sheet = import.sheet;
-        let stretches = if sheet.has_final_rows() { vec![0; sheet.entries.len()] } else { stretches(import).await? };
-        let mut rows = sift(sheet, |row| stretches[row]);
-        rows.sort_by_key(|&row| (stretches[row], sheet.turn(row)));
+    pub async fn of(import: &Import<'_>, table: &Table<'_>) -> Result<Self> {
+        let stretches =
+            if table.has_final_rows() { vec![0; table.entries.len()] } else { stretches(import, table).await? };
+        let mut rows = sift(table, |row| stretches[row]);
+        rows.sort_by_key(|&row| (stretches[row], table.turn(row)));
         Ok(Self { rows, stretches })
     }
 
     /// If the first `saved` were: the rows of the stretches that are whole, those that were sent of the next, and all of both.
-    pub fn progress(&self, sheet: &Sheet, kind: RowKind, saved: usize) -> [Vec<usize>; 3] {
+    pub fn progress(&self, table: &Table, kind: RowKind, saved: usize) -> [Vec<usize>; 3] {
         let stretch = |row: usize| self.stretches[row];
         // One row was sent for all that a reading has in a stretch.
-        let sent_as = |row: usize| match sheet.kind(row) {
-            RowKind::Reading => (Some((sheet.entries[row].meter(), sheet.entries[row].at_ms())), stretch(row)),
+        let sent_as = |row: usize| match table.entries[row].kind {
+            RowKind::Reading => (Some((table.entries[row].meter(), table.entries[row].at_ms())), stretch(row)),
             _ => (None, row),
         };
         let unsent = HashSet::<_>::from_iter(self.rows[saved..].iter().map(|&row| sent_as(row)));
-        let mut rows = Vec::from_iter(sheet.rows(kind));
-        rows.sort_by_key(|&row| (stretch(row), sheet.turn(row)));
+        let mut rows = Vec::from_iter(table.rows(kind));
+        rows.sort_by_key(|&row| (stretch(row), table.turn(row)));
         let sent = rows.iter().take_while(|&&row| !unsent.contains(&sent_as(row))).count();
         let open = rows.get(sent).map_or(usize::MAX, |&row| stretch(row));
         let (done, aim) =
@@ -48,10 +50,10 @@ impl Order {
 }
 
 /// Of each reading, a stretch kept the row that stands at its end, if the stretch says something new.
-pub fn sift(sheet: &Sheet, stretch: impl Fn(usize) -> usize) -> Vec<usize> {
-    let entries = &sheet.entries;
+pub fn sift(table: &Table, stretch: impl Fn(usize) -> usize) -> Vec<usize> {
+    let entries = &table.entries;
     let (mut readings, mut is_kept) = (HashMap::new(), vec![true; entries.len()]);
-    for (row, entry) in sheet.rows(RowKind::Reading).map(|row| (row, &entries[row])) {
+    for (row, entry) in table.rows(RowKind::Reading).map(|row| (row, &entries[row])) {
         let (best, earlier, has_changed) = readings.entry((entry.meter(), entry.at_ms())).or_insert((row, None, false));
         if entry.rank() < entries[*best].rank() {
             is_kept[row] = false;
@@ -68,12 +70,12 @@ pub fn sift(sheet: &Sheet, stretch: impl Fn(usize) -> usize) -> Vec<usize> {
     (0..entries.len()).filter(|&row| is_kept[row]).collect()
 }
 
-async fn stretches(import: &Import<'_>) -> Result<Vec<usize>, Error> {
-    let (sheet, all) = (import.sheet, import.sheet.entries.len());
-    let selection = hash(&(&sheet.selection.only, &sheet.selection.ignored_meters));
-    let meanings = Vec::from_iter((0..all).map(|row| meaning(sheet, row)));
+async fn stretches(import: &Import<'_>, table: &Table<'_>) -> Result<Vec<usize>> {
+    let (selection, all) = (&table.sheet.selection, table.entries.len());
+    let selection = hash(&(&selection.only, &selection.ignored_meters));
+    let meanings = table.entries.iter().map(|row| meaning(table.sheet, row)).collect::<Result<Vec<_>>>()?;
     let (mut as_written, mut by_time): (Vec<_>, Vec<_>) = ((0..all).collect(), (0..all).collect());
-    by_time.sort_by_key(|&row| sheet.entries[row].at_ms());
+    by_time.sort_by_key(|&row| table.entries[row].at_ms());
     let mut stretches = vec![all; all];
     // Each round goes back through the files that grew in one way.
     while !as_written.is_empty() {
@@ -96,11 +98,11 @@ async fn stretches(import: &Import<'_>) -> Result<Vec<usize>, Error> {
     Ok(stretches)
 }
 
-fn meaning(sheet: &Sheet, row: usize) -> u64 {
-    let (entry @ Entry { value, revision, quality, .. }, (name, key)) = (&sheet.entries[row], sheet.meter(row));
-    let mut text = [key, entry.at_ms().unwrap_or(0), *revision, *quality as u64].map(u64::to_le_bytes).concat();
-    value.iter().for_each(|value| _ = write!(text, "{name}\0{value}"));
-    xxh3_64(&text)
+fn meaning(sheet: &Sheet, entry: &Entry) -> Result<u64> {
+    let (name, key) = sheet.meter(entry);
+    let mut text = [key, entry.time_ms, entry.revision, entry.quality as u64].map(u64::to_le_bytes).concat();
+    sheet.shelf.value(entry)?.iter().for_each(|value| _ = write!(text, "{name}\0{value}"));
+    Ok(xxh3_64(&text))
 }
 
 /// Where imports ended among some rows in one order.

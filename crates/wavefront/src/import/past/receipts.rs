@@ -6,6 +6,8 @@
 use super::count;
 use crate::import::Import;
 use crate::import::marks::{hash, is_left, is_reused, left, writer_of};
+use crate::import::row::Row;
+use anyhow::Result;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use std::pin::pin;
@@ -21,7 +23,7 @@ const SIZE_STEP: usize = 256;
 const SIZES_TRIED_MAX: usize = 2048;
 
 /// How many of these rows the series of writers has saved, and whether it has saved nothing else.
-pub async fn saved_rows(import: &Import<'_>, series: &str, rows: &[usize]) -> Result<(usize, bool), Error> {
+pub async fn saved_rows(import: &Import<'_>, series: &str, rows: &[&Row]) -> Result<(usize, bool)> {
     let mut saved = 0;
     for number in 0.. {
         let part = format!("{series}{number}");
@@ -37,7 +39,7 @@ pub async fn saved_rows(import: &Import<'_>, series: &str, rows: &[usize]) -> Re
                 let batch = batch(seq, *start);
                 let size = if was_played { batch.of_one_time() } else { batch.powers().next()? };
                 *start += size;
-                (size > 0).then_some(async move { Ok::<_, Error>(batch.has(size).await?.then_some(size)) })
+                (size > 0).then_some(async move { anyhow::Ok(batch.has(size).await?.then_some(size)) })
             });
             for size in try_join_all(likely).await?.into_iter().map_while(|size| size) {
                 (seq, saved) = (seq + 1, saved + size);
@@ -56,12 +58,12 @@ struct OldBatch<'a> {
     writer: &'a str,
     seq: u64,
     /// The rows with which it must begin.
-    rest: &'a [usize],
+    rest: &'a [&'a Row],
 }
 
 impl OldBatch<'_> {
     /// `None` if it holds other rows.
-    async fn size(&self) -> Result<Option<usize>, Error> {
+    async fn size(&self) -> Result<Option<usize>> {
         let of_one_time = self.of_one_time();
         let usual = self.powers().chain((of_one_time > 0).then_some(of_one_time));
         if let Some(size) = self.first_of(usual).await? {
@@ -77,24 +79,24 @@ impl OldBatch<'_> {
         self.first_of(marked(near.collect()).await?.into_iter().chain(1..of_one_time.min(tried))).await
     }
 
-    async fn first_of(&self, sizes: impl Iterator<Item = usize>) -> Result<Option<usize>, Error> {
-        let tries = stream::iter(sizes).map(async |size| Ok::<_, Error>(self.has(size).await?.then_some(size)));
+    async fn first_of(&self, sizes: impl Iterator<Item = usize>) -> Result<Option<usize>> {
+        let tries = stream::iter(sizes).map(async |size| anyhow::Ok(self.has(size).await?.then_some(size)));
         pin!(tries.buffered(BATCHES_IN_FLIGHT_MAX).try_filter_map(async |size| Ok(size))).try_next().await
     }
 
-    async fn has(&self, size: usize) -> Result<bool, Error> {
+    async fn has(&self, size: usize) -> Result<bool> {
         let (Import { client, sheet, graph, .. }, rows) = (self.import, &self.rest[..size]);
-        let batch = Batch::of_updates(*graph, rows.iter().map(|&row| Update { until_ms: None, ..sheet.update(row) }));
+        let updates = rows.iter().map(|row| sheet.update(row)).collect::<Result<Vec<_>>>()?;
+        let batch = Batch::of_updates(*graph, updates.into_iter().map(|update| Update { until_ms: None, ..update }));
         match client.named_writer(self.writer, self.seq).write(batch).await {
             Ok(_) => Ok(true),
             Err(Error::Invalid(_)) => Ok(false),
             // A row that a later one revises was sent with that one's value, and marked with its own.
             Err(error) if error == Error::AlreadySaved || is_reused(&error) => {
-                let meanings =
-                    Vec::from_iter(rows.iter().map(|&row| (sheet.content_hash(row), sheet.entries[row].revision)));
-                is_left(client, &self.mark(&hash(&meanings))).await
+                let meanings = rows.iter().map(|row| Ok((sheet.content_hash(row)?, row.revision)));
+                Ok(is_left(client, &self.mark(&hash(&meanings.collect::<Result<Vec<_>>>()?))).await?)
             }
-            Err(error) => Err(error),
+            Err(error) => Err(error.into()),
         }
     }
 
@@ -103,8 +105,7 @@ impl OldBatch<'_> {
     }
 
     fn of_one_time(&self) -> usize {
-        let at_ms = |row: &usize| self.import.sheet.entries[*row].at_ms();
-        self.rest.iter().take_while(|row| at_ms(row).is_some() && at_ms(row) == at_ms(&self.rest[0])).count()
+        self.rest.iter().take_while(|row| row.at_ms().is_some() && row.at_ms() == self.rest[0].at_ms()).count()
     }
 
     fn mark(&self, what: &str) -> String {

@@ -1,0 +1,146 @@
+//! From a file to rows of cells. A file is read several times, and never held in memory.
+
+mod csv;
+mod parquet;
+mod rows;
+mod text;
+
+pub use rows::{Row, Rows, trimmed};
+pub use text::Text;
+
+use super::sort::no_room;
+use super::unfinished::is_being_written;
+use anyhow::{Context, Result, ensure};
+use encoding_rs::Encoding;
+use flate2::read::MultiGzDecoder;
+use std::fs::File;
+use std::io::{self, Read, Seek};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use xxhash_rust::xxh3::Xxh3;
+use zip::ZipArchive;
+
+const SEPARATORS: [u8; 4] = *b",;\t|";
+pub const TITLE_ROWS_MAX: usize = 100;
+const PIECE_BYTES: u64 = 256 << 10;
+const NOT_ONE_TABLE: &str = "this is a workbook, or an archive that does not hold just one file: \
+                             save the sheet as CSV, or unpack the archive";
+
+/// The bytes that a file had when it was opened. What it gains later is for the next run.
+pub struct Content {
+    file: File,
+    length: u64,
+}
+
+impl Content {
+    /// Of a file, or of the one file in an archive. Also tells whether its last line may still be being written.
+    pub fn open(path: &Path) -> Result<(Self, bool)> {
+        let file = File::open(path)?;
+        let content = if file.metadata()?.is_file() { Self::of(file)? } else { Self::copy_of(file)? };
+        let start = content.bytes(0, 4)?;
+        ensure!(start != b"\xd0\xcf\x11\xe0", NOT_ONE_TABLE);
+        if start == b"PK\x03\x04" {
+            let mut archive = ZipArchive::new(io::BufReader::new(content.file)).context(NOT_ONE_TABLE)?;
+            ensure!(archive.len() == 1, NOT_ONE_TABLE);
+            return Ok((Self::copy_of(archive.by_index(0)?)?, false));
+        }
+        if start.starts_with(b"\x1f\x8b") {
+            return Ok((Self::copy_of(MultiGzDecoder::new(content.file)).context("it cannot be unpacked")?, false));
+        }
+        let is_ended = start == parquet::MAGIC || content.bytes(content.length.saturating_sub(1), 1)? == b"\n";
+        let is_unfinished = !is_ended && is_being_written(path, content.length);
+        Ok((content, is_unfinished))
+    }
+
+    fn of(mut file: File) -> io::Result<Self> {
+        file.rewind()?;
+        Ok(Self { length: file.metadata()?.len(), file })
+    }
+
+    pub fn copy_of(mut reader: impl Read) -> Result<Self> {
+        let mut file = tempfile::tempfile().with_context(no_room)?;
+        match io::copy(&mut reader, &mut file) {
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => Err(error).with_context(no_room),
+            copied => Ok(copied.and_then(|_| Self::of(file))?),
+        }
+    }
+
+    /// Fewer at its end.
+    fn bytes(&self, from: u64, count: u64) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; count.min(self.length - from) as usize];
+        match self.file.read_exact_at(&mut bytes, from) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(error).context("it shrank meanwhile"),
+            read => Ok(read.map(|()| bytes)?),
+        }
+    }
+
+    fn pieces(&self, from: u64) -> impl Iterator<Item = Result<Vec<u8>>> {
+        (from..self.length).step_by(PIECE_BYTES as usize).map(|from| self.bytes(from, PIECE_BYTES))
+    }
+
+    pub fn hash(&self) -> Result<u64> {
+        let mut hasher = Xxh3::new();
+        self.pieces(0).try_for_each(|piece| piece.map(|piece| hasher.update(&piece)))?;
+        Ok(hasher.digest())
+    }
+
+    pub fn len(&self) -> u64 {
+        self.length
+    }
+}
+
+pub enum Input {
+    Text(Text),
+    Parquet(parquet::Table),
+}
+
+/// The first rows of a file, if this is its separator.
+pub struct Head {
+    pub separator: u8,
+    pub rows: Vec<Row>,
+}
+
+impl Input {
+    pub fn new(content: Content, encoding: &'static Encoding) -> Result<Self> {
+        Ok(match content.bytes(0, 4)? == parquet::MAGIC {
+            true => Self::Parquet(parquet::Table::open(content.file)?),
+            false => Self::Text(Text::decode(content, encoding)?),
+        })
+    }
+
+    pub fn text(&mut self) -> Option<&mut Text> {
+        if let Self::Text(text) = self { Some(text) } else { None }
+    }
+
+    /// The places of the columns that are stored as numbers with fractions, and whether each is rounded in binary.
+    pub fn fractions(&self) -> Vec<(usize, bool)> {
+        if let Self::Parquet(table) = self { table.fractions() } else { Vec::new() }
+    }
+
+    /// Those that may be the header, and one more. With the wrong separator they may end early.
+    pub fn heads(&self) -> Vec<Head> {
+        let (separators, count) = match self {
+            Self::Text(_) => (&SEPARATORS[..], TITLE_ROWS_MAX + 1),
+            Self::Parquet(_) => (&SEPARATORS[..1], 1),
+        };
+        let head = |&separator| {
+            let mut head = Head { separator, rows: Vec::new() };
+            let _ = self.read(separator, &mut |_| {}, |rows| head.rows.extend(rows.take(count)));
+            head
+        };
+        separators.iter().map(head).collect()
+    }
+
+    /// Gives the rows that are not blank to `consume`, and tells `progress` which share of the file is read.
+    pub fn read<T>(
+        &self,
+        separator: u8,
+        progress: &mut dyn FnMut(f64),
+        consume: impl FnOnce(&mut Rows) -> T,
+    ) -> Result<T> {
+        rows::pipe(progress, consume, |out| match self {
+            Self::Text(text) => csv::split(text, separator, out),
+            Self::Parquet(table) => table.print(out),
+        })
+    }
+}

@@ -1,0 +1,160 @@
+//! The times of a table's rows. Meters share their times, so each spelling is read once.
+
+use super::header::{Header, Readings, Role};
+use super::input::Row;
+use super::numbers::Numbers;
+use super::spans::End;
+use super::times::{self, Clock, DateOrder, Stamp, Times};
+use super::{Options, parsed};
+use anyhow::{Result, anyhow, ensure};
+use rustc_hash::FxHashMap;
+use std::borrow::Cow;
+
+const STAMPS_KNOWN_MAX: usize = 1 << 17;
+const SPELLING_BYTES_KNOWN_MAX: usize = 256;
+const ROLES: [Role; 6] = [Role::Date, Role::Time, Role::Hour, Role::End, Role::Zone, Role::AtMs];
+
+pub struct Stamps<'a> {
+    header: &'a Header,
+    options: &'a Options,
+    numbers: Numbers,
+    times: Times,
+    /// Of the columns that tell a row's times.
+    places: Vec<usize>,
+    spelling: Vec<u8>,
+    /// By those cells: where their stamps begin in `known`, and whether they have a time of day.
+    spellings: FxHashMap<Box<[u8]>, (usize, bool)>,
+    /// A row has one, or one for each time of day. It is `None` until it is read.
+    known: Vec<Option<Option<Stamp>>>,
+    /// Where those of the present row begin.
+    first: usize,
+    /// The first that a date has left no doubt about.
+    pub order_shown: Option<DateOrder>,
+    rows_with_clock: u64,
+    of_rows: Midnights,
+}
+
+/// Whether 00:00 and 24:00 have been met.
+#[derive(Clone, Copy, Default)]
+struct Midnights(bool, bool);
+
+impl Midnights {
+    fn with(self, clock: Option<(u8, u8)>) -> Self {
+        Self(self.0 || clock == Some((0, 0)), self.1 || clock == Some((24, 0)))
+    }
+}
+
+impl<'a> Stamps<'a> {
+    pub fn new(header: &'a Header, options: &'a Options, numbers: Numbers, order: Option<DateOrder>) -> Result<Self> {
+        Ok(Self {
+            header,
+            options,
+            numbers,
+            times: Times::new(order, options)?,
+            places: ROLES.into_iter().filter_map(|role| header.place(role)).collect(),
+            spelling: Vec::new(),
+            spellings: FxHashMap::default(),
+            known: Vec::new(),
+            first: 0,
+            order_shown: order,
+            rows_with_clock: 0,
+            of_rows: Midnights::default(),
+        })
+    }
+
+    #[inline]
+    pub fn begin_row(&mut self, row: &Row) {
+        self.spelling.clear();
+        for &place in &self.places {
+            self.spelling.extend_from_slice(row.cell(place).as_bytes());
+            self.spelling.push(u8::MAX);
+        }
+        let (first, has_clock) = self.spellings.get(&self.spelling[..]).copied().unwrap_or_else(|| self.learn(row));
+        self.first = first;
+        self.rows_with_clock += u64::from(has_clock);
+    }
+
+    fn learn(&mut self, row: &Row) -> (usize, bool) {
+        let header = self.header;
+        let shown = |role| DateOrder::shown_by(header.cell(row, role));
+        self.order_shown = self.order_shown.or_else(|| [Role::Date, Role::Time, Role::End].into_iter().find_map(shown));
+        let role = header.clock().filter(|role| matches!(role, Role::Hour | Role::Time));
+        let clock = role.and_then(|role| times::time_of_day(header.cell(row, role)));
+        self.of_rows = self.of_rows.with(clock);
+        if self.known.len() >= STAMPS_KNOWN_MAX {
+            self.known.clear();
+            self.spellings.clear();
+        }
+        let found = (self.known.len(), clock.is_some());
+        self.known.resize(found.0 + if header.readings[0].clock.is_some() { header.readings.len() } else { 1 }, None);
+        if self.spelling.len() <= SPELLING_BYTES_KNOWN_MAX {
+            self.spellings.insert(self.spelling[..].into(), found);
+        }
+        found
+    }
+
+    /// Of the present row's reading with this number.
+    #[inline]
+    pub fn of(&mut self, row: &Row, reading: usize) -> Result<Option<Stamp>> {
+        let column = &self.header.readings[reading];
+        let place = self.first + if column.clock.is_some() { reading } else { 0 };
+        match self.known[place] {
+            Some(stamp) => Ok(stamp),
+            None => self.read(row, column).inspect(|&stamp| self.known[place] = Some(stamp)),
+        }
+    }
+
+    /// Days that run from 1 to 24 are stamped at the ends of their hours, and would be read an hour late.
+    pub fn check_hours(&self) -> Result<()> {
+        // A single time is no series of intervals.
+        let is_series = self.header.clock() == Some(Role::Hour) || self.rows_with_clock > 1;
+        let of_columns = self.header.readings.iter().map(|column| times::time_of_day(column.clock.as_ref()?));
+        let Midnights(has_start, has_end) =
+            of_columns.fold(if is_series { self.of_rows } else { Midnights::default() }, Midnights::with);
+        ensure!(
+            self.options.interval_end.is_some() || !has_end || has_start,
+            "its days end with 24:00 and have no 00:00, so the times seem to be the ends of intervals: \
+             give their length, such as --interval-end 1h, or 0s if they are not"
+        );
+        Ok(())
+    }
+
+    pub fn read(&mut self, row: &Row, column: &Readings) -> Result<Option<Stamp>> {
+        let (header, role, times) = (self.header, self.header.clock(), &mut self.times);
+        let clock = column.clock.as_deref().or(role.map(|role| header.cell(row, role)));
+        let time = match (header.has(Role::Date).then(|| header.cell(row, Role::Date)), clock) {
+            (Some(date), Some(clock)) => {
+                ensure!(date.is_empty() == clock.is_empty(), "one of the date and the time of day is empty");
+                // Spreadsheets give a date a time of its own.
+                let date = [" 00:00:00", " 00:00", " 0:00"].iter().find_map(|it| date.strip_suffix(it)).unwrap_or(date);
+                Cow::from([date, " ", &times::clock(clock)].concat())
+            }
+            (date, clock) => date.or(clock).unwrap_or_default().into(),
+        };
+        let zone = if time.trim().is_empty() || role == Some(Role::AtMs) { "" } else { header.cell(row, Role::Zone) };
+        let start = if zone.is_empty() { time } else { format!("{time} {zone}").into() };
+        let stamp = parsed(&start, "time", |text| match role {
+            Some(Role::AtMs) => times.of_unix_ms(self.numbers.whole(text)?),
+            _ if self.options.hours_from_midnight => times.after_midnight(text),
+            _ => times.stamp(text),
+        })?;
+        ensure!(stamp.is_some() || header.cell(row, Role::End).is_empty(), "the interval has an end and no start");
+        let lacks_end = |it: &Stamp| it.end.is_none() && it.clock != Clock::Skipped && !self.options.no_spans;
+        let Some(stamp) = stamp.filter(lacks_end) else { return Ok(stamp) };
+        let end = parsed(end(header, row, column), "end", |text| match self.options.hours_from_midnight {
+            true => End::after_midnight(stamp, start.trim(), text),
+            false => End::read(times, stamp, start.trim(), text),
+        });
+        Ok(Some(Stamp { end: end.map_err(|problem| anyhow!("{problem}. --no-spans leaves all ends out"))?, ..stamp }))
+    }
+}
+
+/// What stands beside a start, in a column of its own or in a range.
+fn end<'r>(header: &'r Header, row: &'r Row, column: &Readings) -> &'r str {
+    let time = match header.clock() {
+        Some(role) if role != Role::End && header.has(Role::End) => return header.cell(row, Role::End),
+        _ if column.clock.is_some() => header.row.cell(column.place),
+        role => header.cell(row, role.unwrap_or(Role::Date)),
+    };
+    times::range_of_clocks(time).or_else(|| times::range_of_times(time)).map_or("", |(_, end)| end)
+}
