@@ -9,6 +9,7 @@ from pathlib import Path
 
 from confluent_kafka import OFFSET_BEGINNING, Consumer, Producer, TopicPartition
 
+import keyed
 from processes import PATIENCE_S, Cluster, Lab, meters, until
 from servers import HOST, Mosquitto, Tansu
 
@@ -17,16 +18,21 @@ SET_UP = """name = "grid"
 server = "{}"
 [[in]]
 topic = "meters"
-source = "m/{{tx}}"
+source = "{{to}}"
 key = "id"
 value = "wh"
 time = "at"
 """
 
 
-def payloads(readings: int, size: int) -> list[str]:
+def payloads(readings: int, size: int, keys: int) -> list[str]:
     start_ms = int(time.time() - 86_400) * 1000
-    each = [{"tx": n % 8, "id": n % METERS, "at": start_ms + n // METERS * 1000, "wh": 7} for n in range(readings)]
+    if keys:
+        # Each meter sends a list of its own.
+        places = (("wh", keyed.key(n // size % keys), n // size // keys * size + n % size) for n in range(readings))
+    else:
+        places = ((f"m/{n % 8}", n % METERS, n // METERS) for n in range(readings))
+    each = [{"to": source, "id": key, "at": start_ms + step * 1000, "wh": 7} for source, key, step in places]
     return [json.dumps(each[n : n + size] if size > 1 else each[n]) for n in range(0, readings, size)]
 
 
@@ -64,12 +70,14 @@ def fill_kafka(lab: Lab, _: Cluster, messages: list[str]) -> tuple[str, float]:
     return broker.address, time.monotonic() - start
 
 
-def measure(lab: Lab, protocol: str, readings: int, size: int) -> None:
-    cluster = Cluster(lab, meters("sum_by_key", {"name": "kafka/grid/meters/0"}))
-    server, plain_s = {"mqtt": fill_mqtt, "kafka": fill_kafka}[protocol](lab, cluster, payloads(readings, size))
+def measure(lab: Lab, protocol: str, readings: int, size: int, keys: int) -> None:
+    offset = {"name": "kafka/grid/meters/0"}
+    cluster = Cluster(lab, keyed.graph(keys, offset) if keys else meters("sum_by_key", offset))
+    expected = {"all": 7 * readings} if keys else {"all/count": readings, "all/total": 7 * readings}
+    server, plain_s = {"mqtt": fill_mqtt, "kafka": fill_kafka}[protocol](lab, cluster, payloads(readings, size, keys))
     start = time.monotonic()
     connector = cluster.connect(protocol, SET_UP.format(server))
-    until(lambda: cluster.read("all/*") == {"all/count": readings, "all/total": 7 * readings})
+    until(lambda: cluster.read("all*") == expected)
     seconds = time.monotonic() - start
     cpu_s = int(Path(f"/proc/{connector.child.pid}/schedstat").read_text().split()[0]) / 1e9
     print(
@@ -83,6 +91,7 @@ if __name__ == "__main__":
     parser.add_argument("protocol", choices=["mqtt", "kafka"])
     parser.add_argument("--readings", type=int, default=1_000_000)
     parser.add_argument("--size", type=int, default=1, help="readings in a message")
+    parser.add_argument("--keys", type=int, default=0, help="write to a keyed source of so many meters")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, Lab(Path(folder)) as lab:
-        measure(lab, options.protocol, options.readings, options.size)
+        measure(lab, options.protocol, options.readings, options.size, options.keys)

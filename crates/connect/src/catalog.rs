@@ -3,27 +3,31 @@
 use crate::retry::patiently;
 use anyhow::{Result, anyhow};
 use std::collections::{BTreeSet, HashMap};
-use wavefront_client::{Client, Error, SignalInfo};
-use wavefront_graph::{Kinds, Value};
+use wavefront_client::{Client, Error, Joiner, SignalInfo};
+use wavefront_graph::{Kinds, Merge, SignalId, Update, Value};
 
 pub struct Catalog {
     pub graph: u64,
     sources: HashMap<String, SignalInfo>,
+    /// The keyed sources that take readings.
+    metered: BTreeSet<SignalId>,
     kinds: Kinds,
 }
 
 impl Catalog {
     pub fn of(signals: Vec<SignalInfo>, graph: u64, kinds: Kinds) -> Self {
+        let metered = signals.iter().filter(|it| it.per.is_some() && it.merge == Some(Merge::Last));
+        let metered = metered.map(|source| source.id).collect();
         let sources = signals.into_iter().filter(|signal| signal.is_source);
-        Self { graph, sources: sources.map(|source| (source.name.clone(), source)).collect(), kinds }
+        Self { graph, sources: sources.map(|source| (source.name.clone(), source)).collect(), metered, kinds }
     }
 
     /// Of sources with these names, types and merges, numbered in turn.
     #[cfg(test)]
-    pub fn with(sources: &[(&str, &str, wavefront_graph::Merge)], graph: u64) -> Self {
+    pub fn with(sources: &[(&str, &str, Merge)], graph: u64) -> Self {
         let signals = (0..).zip(sources).map(|(id, &(name, value_type, merge))| SignalInfo {
             per: None,
-            id: wavefront_graph::SignalId(id),
+            id: SignalId(id),
             name: name.into(),
             value_type: value_type.into(),
             is_source: true,
@@ -66,6 +70,17 @@ impl Catalog {
 
     pub fn find(&self, name: &str) -> Result<&SignalInfo> {
         self.sources.get(name).ok_or_else(|| unknown(name))
+    }
+
+    /// Makes series of each key's readings. In a keyed source, the order of different keys has no meaning.
+    pub fn joined(&self, updates: Vec<Update>) -> impl Iterator<Item = Update> + use<> {
+        let (mut joiner, mut metered) = (Joiner::default(), vec![]);
+        for update in updates {
+            if self.metered.contains(&update.source) { metered.push(update) } else { joiner.push_single(update) }
+        }
+        metered.sort_by_key(|update| (update.source, update.key));
+        metered.into_iter().for_each(|update| joiner.push(update));
+        joiner.finish()
     }
 
     /// Takes a source out of the messages' reach.

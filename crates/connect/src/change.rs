@@ -2,14 +2,18 @@
 
 use crate::Connector;
 use crate::aside::Entry;
+use crate::keyed::{Keyed, Members};
 use crate::message::Message;
 use crate::retry::patiently;
 use anyhow::Result;
-use serde_json::{Map, Value as Json};
+use serde_json::Value as Json;
+use std::borrow::Cow;
 use std::collections::{BTreeSet, HashMap};
 use wavefront_client::{Error, Frame};
 use wavefront_graph::Value;
 
+/// A wave may change millions of keys. A broker's client is given so many at a time.
+pub const CHANGES_AT_ONCE_MAX: usize = 100_000;
 const SIGNALS_PER_READ: usize = 64;
 const READ_ATTEMPTS_MAX: u32 = 3;
 
@@ -18,8 +22,8 @@ pub struct Change<'a> {
     pub frame: &'a Frame,
     pub signal: &'a str,
     pub key: Option<u64>,
-    /// None if it was removed.
-    pub value: Option<Value>,
+    /// As JSON. None if it was removed.
+    pub value: Option<Cow<'a, str>>,
     /// The keys that the signal had before this wave are gone.
     pub clears_keys: bool,
     /// The signal is known to have been keyed in the wave before.
@@ -41,7 +45,7 @@ pub enum OldKeys {
 pub fn changes<'a>(previous: Option<&Frame>, frames: &'a [Frame]) -> Result<Vec<Change<'a>>> {
     let mut changes = vec![];
     for (frame, previous) in frames.iter().zip(std::iter::once(previous).chain(frames.iter().map(Some))) {
-        let of = |signal, value: Option<Value>| {
+        let of = |signal, value: Option<Cow<'a, str>>| {
             let was_keyed = previous.is_some_and(|previous| is_keyed(previous, signal));
             let is_new = || previous.map_or(!frame.snapshot, |previous| previous.value_type(signal).is_none());
             let moves_key = as_key(signal).is_some_and(|(other, _)| match value {
@@ -55,23 +59,25 @@ pub fn changes<'a>(previous: Option<&Frame>, frames: &'a [Frame]) -> Result<Vec<
             let text = match value {
                 Value::Json(text) if is_keyed(frame, signal) => text,
                 _ => {
-                    let change = of(signal, Some(value.clone()));
+                    let change = of(signal, Some(value.to_string().into()));
                     let may_have_keys = change.was_keyed || previous.is_none() && !frame.snapshot;
                     changes.push(Change { clears_keys: may_have_keys && !is_keyed(frame, signal), ..change });
                     continue;
                 }
             };
             // What is left without the keys is news if it says that they start afresh, or tells of an error.
-            let mut rest: Map<String, Json> = serde_json::from_str(text)?;
-            let keys: Map<_, _> = rest.values_mut().filter_map(Json::as_object_mut).flat_map(std::mem::take).collect();
-            let clears_keys = rest.contains_key("keys");
-            if clears_keys || rest.contains_key("error") {
-                changes.push(Change { clears_keys, ..of(signal, Some(Value::from_json(&rest.into()))) });
+            let Keyed { keys, changed, error } = serde_json::from_str(text)?;
+            let clears_keys = keys.is_some();
+            let rest = [error.map(|error| format!(r#""error":{error}"#)), clears_keys.then(|| r#""keys":{}"#.into())];
+            let rest = Vec::from_iter(rest.into_iter().flatten()).join(",");
+            if !rest.is_empty() {
+                changes.push(Change { clears_keys, ..of(signal, Some(format!("{{{rest}}}").into())) });
             }
-            for (key, json) in keys {
-                let value = (!json.is_null()).then(|| Value::from_json(&json));
-                changes.push(Change { key: Some(key.parse()?), moves_key: false, ..of(signal, value) });
-            }
+            let like = of(signal, None);
+            changes.extend(keys.or(changed).into_iter().flat_map(|Members(members)| members).map(|(key, json)| {
+                let value = (json.get() != "null").then(|| json.get().into());
+                Change { key: Some(key), value, moves_key: false, ..like }
+            }));
         }
     }
     Ok(changes)
@@ -102,7 +108,9 @@ pub async fn with_moved_keys<'a>(connector: &Connector, changes: Vec<Change<'a>>
         all.extend(is_removed.then_some(Change { value: None, is_erased: true, moves_key: true, ..moved }));
         if is_keyed(frame, signal) && !read.contains_key(&(frame.wave, signal)) {
             let present = read_before(connector, vec![signal], frame.wave + 1).await?;
-            let values = self::changes(None, present.as_slice())?.into_iter().map(|it| (it.key, it.value));
+            let values = self::changes(None, present.as_slice())?
+                .into_iter()
+                .map(|it| (it.key, it.value.map(|text| Cow::from(text.into_owned()))));
             read.insert((frame.wave, signal), values.collect::<HashMap<_, _>>());
         }
         let value = read.get_mut(&(frame.wave, signal)).and_then(|values| values.remove(&Some(key)));

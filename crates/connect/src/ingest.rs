@@ -40,6 +40,9 @@ impl<'a> Ingest<'a> {
         connector.config.aside_file().append(&[])?;
         let catalog = Catalog::load(&connector.client, &source_patterns(connector), &connector.kinds).await?;
         ensure!(!catalog.is_empty(), "the graph has no source for any [[in]]: {:?}", source_patterns(connector));
+        for route in &connector.config.routes {
+            catalog.find(&route.source.with("*")).map_or(Ok(()), |source| route.check_key_for(source))?;
+        }
         let writer = SoleWriter::take_over(&connector.client, connector.config.identity()).await?;
         let mut ingest = Self { connector, writer, catalog, offsets: BTreeMap::new(), counter: None };
         ingest.load_catalog().await?;
@@ -63,7 +66,7 @@ impl<'a> Ingest<'a> {
         }
         updates.extend(offsets.iter().map(|(name, value)| plain(self.offsets[name], *value)));
         updates.extend(self.counter.filter(|_| unusable > 0).map(|counter| plain(counter, unusable)));
-        let mut batch = Batch::of_updates(self.catalog.graph, updates.into_iter()).with_sender(sender);
+        let mut batch = Batch::of_updates(self.catalog.graph, self.catalog.joined(updates)).with_sender(sender);
         note.into_iter().for_each(|note| batch.set_note(note));
         let Err(error) = self.writer.write(batch).await else { return Ok(true) };
         self.writer.check().await?;

@@ -15,6 +15,7 @@ mod folds;
 mod ingest;
 #[cfg(feature = "kafka")]
 mod kafka;
+mod keyed;
 mod message;
 mod moment;
 #[cfg(feature = "mqtt")]

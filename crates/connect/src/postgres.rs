@@ -10,7 +10,7 @@ use crate::feed::{Feed, Start};
 use crate::past;
 use crate::retry::{Lost, reconnecting};
 use anyhow::{Context, Result, anyhow, ensure};
-use futures_util::TryFutureExt;
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use tokio::task::JoinSet;
@@ -19,13 +19,14 @@ use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Client, NoTls};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use wavefront_client::Frame;
-use wavefront_graph::Value;
 
 /// For connecting, and for a server whose machine has gone silent.
 const TIMEOUT: Duration = Duration::from_secs(10);
 const PATIENCE_MIN: Duration = Duration::from_secs(20);
 /// A statement takes no further row past this size, since only an answer shows either side that the other is there.
 const STATEMENT_BYTES: usize = 256 << 10;
+/// So that the server never waits for the next.
+const STATEMENTS_AHEAD: usize = 3;
 /// What a row takes on the wire beside its texts.
 const ROW_BYTES: usize = 40;
 
@@ -42,13 +43,16 @@ const TABLES: &str = "
         one boolean PRIMARY KEY DEFAULT true CHECK (one), wave bigint, time timestamptz, cluster text, signals text[]
     );
     INSERT INTO progress DEFAULT VALUES ON CONFLICT DO NOTHING";
-const WITH_ROWS: &str = "WITH r (signal, key, value, json, wave, time) AS (
-    SELECT s, k::numeric, v::numeric, j::json, w, to_timestamp(0) + ms * interval '1 ms'
-    FROM unnest($1::text[], $2::text[], $3::text[], $4::text[], $5::bigint[], $6::bigint[]) AS u (s, k, v, j, w, ms))";
+const WITH_ROWS: &str = "WITH r (signal, key, value, json, wave, time, is_latest) AS (
+    SELECT s, k::numeric, v::numeric, j::json, w, to_timestamp(0) + ms * interval '1 ms', l
+    FROM unnest($1::text[], $2::text[], $3::text[], $4::text[], $5::bigint[], $6::bigint[], $7::boolean[])
+    AS u (s, k, v, j, w, ms, l))";
+const AND_HISTORY: &str = ", h AS (INSERT INTO history SELECT signal, key, value, json, wave, time FROM r)";
 const CLEAR: &str = "DELETE FROM latest USING r WHERE latest.signal = r.signal";
 const REMOVE: &str = "DELETE FROM latest USING r WHERE latest.signal = r.signal AND coalesce(latest.key, -1) = r.key";
 const UPSERT: &str = "
-    INSERT INTO latest SELECT * FROM r ON CONFLICT (signal, coalesce(key, -1)) DO UPDATE
+    INSERT INTO latest SELECT signal, key, value, json, wave, time FROM r WHERE is_latest
+    ON CONFLICT (signal, coalesce(key, -1)) DO UPDATE
     SET (value, json, wave, time) = (excluded.value, excluded.json, excluded.wave, excluded.time)";
 const ADVANCE: &str = "
     UPDATE progress SET (wave, time, cluster, signals) = ($2, to_timestamp(0) + $3::bigint * interval '1 ms', $4, $5)
@@ -218,20 +222,27 @@ async fn write(
     if is_snapshot {
         patience.ask(database.batch_execute("DELETE FROM latest")).await?;
     }
-    if out.history {
-        execute(database, patience, "INSERT INTO history SELECT * FROM r", changes.iter()).await?;
+    let rows = changes.iter().zip(are_last(changes));
+    execute(database, patience, CLEAR, rows.clone().filter(|(change, _)| change.clears_keys)).await?;
+    execute(database, patience, REMOVE, rows.clone().filter(|&(it, is_last)| is_last && it.value.is_none())).await?;
+    let rows = rows.map(|(change, is_last)| (change, is_last && change.value.is_some()));
+    match out.history {
+        true => execute(database, patience, &format!("{AND_HISTORY} {UPSERT}"), rows).await,
+        false => execute(database, patience, UPSERT, rows.filter(|&(_, is_latest)| is_latest)).await,
     }
-    let mut newest = BTreeMap::new();
-    for change in changes {
-        if change.clears_keys {
-            newest.extract_if((change.signal, None)..=(change.signal, Some(u64::MAX)), |_, _| true).for_each(drop);
+}
+
+/// Of each change, whether no later one replaces it. Only the last frame can be large, and none of its own is replaced.
+fn are_last(changes: &[Change]) -> Vec<bool> {
+    let (mut are_last, mut newest) = (vec![true; changes.len()], BTreeMap::<_, usize>::new());
+    for (place, &Change { frame, signal, key, clears_keys, .. }) in changes.iter().enumerate() {
+        let replaced = (signal, key)..=(signal, if clears_keys { Some(u64::MAX) } else { key });
+        newest.extract_if(replaced, |_, _| true).for_each(|(_, earlier)| are_last[earlier] = false);
+        if frame.wave < changes[changes.len() - 1].frame.wave {
+            newest.insert((signal, key), place);
         }
-        newest.insert((change.signal, change.key), change);
     }
-    let (present, removed): (Vec<_>, Vec<_>) = newest.into_values().partition(|change| change.value.is_some());
-    execute(database, patience, CLEAR, changes.iter().filter(|change| change.clears_keys)).await?;
-    execute(database, patience, REMOVE, removed.into_iter()).await?;
-    execute(database, patience, UPSERT, present.into_iter()).await
+    are_last
 }
 
 /// Runs a statement for each part of these changes, with that part as the table `r`.
@@ -239,22 +250,23 @@ async fn execute<'a>(
     database: &Client,
     patience: &mut Patience,
     statement: &str,
-    changes: impl Iterator<Item = &'a Change<'a>>,
+    changes: impl Iterator<Item = (&'a Change<'a>, bool)>,
 ) -> Result<()> {
-    let mut changes = changes.peekable();
-    let statement = format!("{WITH_ROWS} {statement}");
-    while changes.peek().is_some() {
+    let (mut changes, statement) = (changes.peekable(), &format!("{WITH_ROWS} {statement}"));
+    let parts = std::iter::from_fn(|| {
+        changes.peek()?;
         let mut bytes = 0;
         let rows = std::iter::from_fn(|| {
-            let Change { frame, signal, key, value, .. } = changes.next_if(|_| bytes < STATEMENT_BYTES)?;
-            let (key, number) = (key.map(|key| key.to_string()), value.as_ref().and_then(number));
-            let text = value.as_ref().map(Value::to_string);
-            bytes +=
-                ROW_BYTES + signal.len() + [&key, &number, &text].into_iter().flatten().map(String::len).sum::<usize>();
-            Some((*signal, key, number, text, frame.wave as i64, frame.time_ms as i64))
+            let (Change { frame, signal, key, value, .. }, is_latest) = changes.next_if(|_| bytes < STATEMENT_BYTES)?;
+            let (key, text) = (key.map(|key| key.to_string()), value.as_deref());
+            let number = text.and_then(number);
+            let texts = [Some(*signal), key.as_deref(), number, text];
+            bytes += ROW_BYTES + texts.into_iter().flatten().map(str::len).sum::<usize>();
+            Some((*signal, key, number, text, frame.wave as i64, frame.time_ms as i64, is_latest))
         });
-        let (signals, keys, numbers, texts, waves, times): (Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
-            rows.collect();
+        Some(rows.collect::<(Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>)>())
+    });
+    let answers = stream::iter(parts).map(|(signals, keys, numbers, texts, waves, times, are_latest)| async move {
         let (text, int) = (|| Type::TEXT_ARRAY, || Type::INT8_ARRAY);
         let columns: Parameters = &[
             (&signals, text()),
@@ -263,17 +275,20 @@ async fn execute<'a>(
             (&texts, text()),
             (&waves, int()),
             (&times, int()),
+            (&are_latest, Type::BOOL_ARRAY),
         ];
-        patience.ask(database.execute_typed(&statement, columns)).await?;
-    }
+        database.execute_typed(statement, columns).await
+    });
+    let mut answers = answers.buffered(STATEMENTS_AHEAD);
+    while patience.ask(answers.try_next()).await?.is_some() {}
     Ok(())
 }
 
-fn number(value: &Value) -> Option<String> {
-    match value {
-        Value::Int(_) | Value::Float(_) => Some(value.to_string()),
-        Value::Bool(flag) => Some(u8::from(*flag).to_string()),
-        _ => None,
+fn number(json: &str) -> Option<&str> {
+    match json {
+        "true" => Some("1"),
+        "false" => Some("0"),
+        _ => json.starts_with(|first: char| first == '-' || first.is_ascii_digit()).then_some(json),
     }
 }
 

@@ -14,6 +14,7 @@ use serde_json::Value as Json;
 use std::borrow::Cow;
 use std::fmt;
 use std::num::NonZeroU64;
+use wavefront_client::SignalInfo;
 use wavefront_graph::check_at_ms;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -78,6 +79,14 @@ impl Route {
              name its `time` field, or set `at_least_once = true` if a repeat does no harm"
         );
         Ok(())
+    }
+
+    /// Without a key, all meters would be one.
+    pub fn check_key_for(&self, SignalInfo { name, per, .. }: &SignalInfo) -> Result<()> {
+        match (per, &self.key) {
+            (Some(per), None) => bail!("{name:?} is per {per:?}, so its [[in]] needs a `key`"),
+            _ => Ok(()),
+        }
     }
 
     /// The topic to subscribe to.

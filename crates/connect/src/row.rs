@@ -103,6 +103,7 @@ impl Row {
     /// The cluster would refuse a whole batch for one bad update.
     fn admit(&self, route: &Route, catalog: &Catalog) -> Result<(Update, Merge)> {
         let source = catalog.find(&self.source)?;
+        route.check_key_for(source)?;
         let merge = source.merge.unwrap_or(Merge::Last);
         let (at_ms, until_ms) = self.date.map_or((None, None), |date| (date.at_ms, date.until_ms));
         ensure!(

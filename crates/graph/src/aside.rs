@@ -42,6 +42,18 @@ impl SetAside {
     #[doc(hidden)]
     pub const LISTED_MAX: usize = 1000;
 
+    /// The one list of a signal whose parts have these.
+    #[doc(hidden)]
+    pub fn merged<'a>(lists: impl IntoIterator<Item = &'a Self>) -> Self {
+        let (mut count, mut readings) = (0, Vec::new());
+        for list in lists {
+            count += list.count;
+            readings.extend(&list.readings);
+        }
+        readings.sort_by_key(|reading| reading.wave);
+        Self { count, readings: readings.drain(readings.len().saturating_sub(Self::LISTED_MAX)..).cloned().collect() }
+    }
+
     /// Counts it, and lists it in place of the oldest once there are `room`.
     pub(crate) fn push(&mut self, aside: Aside, room: usize) {
         self.count += 1;

@@ -347,8 +347,9 @@ fn joined(parts: &[(SignalId, graph::Value)]) -> graph::Value {
     match parts.iter().map(|(_, value)| split(value)).collect::<Option<Vec<_>>>() {
         _ if parts.len() == 1 => parts[0].1.clone(),
         Some(split) => {
-            let members = Vec::from_iter(split.iter().map(|&(_, members)| members).filter(|it| !it.is_empty()));
-            graph::Value::Json([split[0].0, ":{", &members.join(","), "}}"].concat().into())
+            let members = split.iter().map(|&(_, members)| members).filter(|it| !it.is_empty());
+            let pieces = [split[0].0, ":{"].into_iter().chain(members.flat_map(|it| [",", it]).skip(1)).chain(["}}"]);
+            graph::Value::Json(Vec::from_iter(pieces).concat().into())
         }
         None => graph::Value::Error("the parts of its value do not fit together".into()),
     }

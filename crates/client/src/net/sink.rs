@@ -203,7 +203,7 @@ impl Sink {
             return None;
         }
         self.packed.clear();
-        if self.packed.merge(&response.frame[..]).is_err() {
+        if self.packed.merge(response.frame).is_err() {
             self.stream = None;
             self.logic.handle_lost(now, &mut self.cluster.lock().routes, round);
             return None;
@@ -214,6 +214,7 @@ impl Sink {
         self.former = None;
         self.stream.as_mut()?.last_frame_at = Some(now);
         let frame = Frame::new(&self.packed, self.names.clone().unwrap_or_default());
+        self.packed.clear();
         (self.request.every_wave || !frame.is_empty()).then_some(frame)
     }
 

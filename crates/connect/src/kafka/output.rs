@@ -7,7 +7,7 @@
 
 use super::{CALL_TIMEOUT, partitions, settings};
 use crate::Connector;
-use crate::change::{Change, OldKeys, with_old_keys};
+use crate::change::{CHANGES_AT_ONCE_MAX, Change, OldKeys, with_old_keys};
 use crate::config::Out;
 use crate::feed::{Feed, Start};
 use crate::note;
@@ -49,7 +49,7 @@ struct Outlet<'a> {
 
 pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
     let mut settings = settings(&connector.config, &[])?;
-    // No record may fail or time out while a later one is written. A run of frames bounds the queue.
+    // No record may fail or time out while a later one is written. The changes of one call bound the queue.
     settings.set("enable.idempotence", "true").set("enable.gapless.guarantee", "true").set("message.timeout.ms", "0");
     settings.set("queue.buffering.max.messages", "0").set("queue.buffering.max.kbytes", i32::MAX.to_string());
     let producer: FutureProducer = settings.create()?;
@@ -66,7 +66,11 @@ pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
     let (primed, batch_bytes, refused_bytes) = (HashSet::new(), usize::MAX, usize::MAX);
     let mut outlet = Outlet { connector, topic, settings, producer, width, primed, batch_bytes, refused_bytes };
     let feeding = Feed::new(connector, out).run(Start::Committed, async |_, changes| {
-        outlet.produce(&with_old_keys(connector, changes, OldKeys::Passing, async || vec![]).await?).await
+        let changes = with_old_keys(connector, changes, OldKeys::Passing, async || vec![]).await?;
+        for changes in changes.chunks(CHANGES_AT_ONCE_MAX) {
+            outlet.produce(changes).await?;
+        }
+        Ok(())
     });
     tokio::try_join!(feeding, stay_alone(writer)).map(drop)
 }

@@ -8,7 +8,7 @@ mod restating;
 use super::retained::{list, signature};
 use super::{Connection, OVERHEAD_BYTES, options};
 use crate::Connector;
-use crate::change::{Change, OldKeys, with_moved_keys, with_old_keys};
+use crate::change::{CHANGES_AT_ONCE_MAX, Change, OldKeys, with_moved_keys, with_old_keys};
 use crate::config::Out;
 use crate::feed::{Feed, Start};
 use crate::retry::{Lost, reconnecting};
@@ -150,6 +150,13 @@ fn is_too_large(error: &ConnectionError) -> bool {
 
 impl Publisher<'_> {
     async fn publish(&mut self, changes: &[Change<'_>], is_restated: bool) -> Result<()> {
+        for changes in changes.chunks(CHANGES_AT_ONCE_MAX) {
+            self.publish_together(changes, is_restated).await?;
+        }
+        Ok(())
+    }
+
+    async fn publish_together(&mut self, changes: &[Change<'_>], is_restated: bool) -> Result<()> {
         let mut in_flight = InFlight::default();
         for change in changes {
             let topic = self.topic(change);

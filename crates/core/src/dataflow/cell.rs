@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use wavefront_graph::{Engine, Extract, FrozenKeys, KeyMap, SeriesQuery, SignalId, Slot, Unsaved, Value};
+use wavefront_graph::{Engine, Extract, FrozenKeys, KeyMap, SeriesQuery, SetAside, SignalId, Slot, Unsaved, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
 const WORK_NS_PER_BYTE: u64 = 6;
@@ -99,6 +99,11 @@ impl Cell {
 
     pub fn extract(&self, query: &SeriesQuery) -> Extract {
         self.engine.extract(query)
+    }
+
+    pub fn set_aside(&self, signals: &[SignalId]) -> Vec<(SignalId, SetAside)> {
+        let lists = |signal| self.engine.set_aside(signal).into_iter().chain(self.engine.set_aside_by_parts(signal));
+        signals.iter().map(|&it| (it, SetAside::merged(lists(it)))).filter(|(_, aside)| aside.count > 0).collect()
     }
 
     pub fn has_per(&self, signal: SignalId) -> bool {

@@ -39,6 +39,7 @@ impl Share {
                 extract if extract.is_ready() => Self::Made(Self::Series(extract).page(Place::default())),
                 extract => Self::Series(extract),
             },
+            Sought::SetAside(signals) => Self::Made(Ok((encode(&cell.set_aside(signals)).into(), None))),
             Sought::Values(signals) => {
                 let (parted, others): (Vec<_>, Vec<_>) = signals.iter().partition(|&&signal| cell.has_per(signal));
                 let others = frozen::freeze(cell, others.into_iter(), None);

@@ -3,9 +3,9 @@
 use super::playback::{Bench, Playback, PlaybackState};
 use crate::protocol::Selection;
 use crate::protocol::block::Block;
-use crate::protocol::findings::{SetAsideBy, SetAsideReading, SetAsideReport};
+use crate::protocol::findings::{SetAsideBy, SetAsideReport};
 use crate::types::Wave;
-use wavefront_graph::{Aside, SignalId};
+use wavefront_graph::SignalId;
 
 /// Its playback starts before the wave, and covers the selection.
 pub struct Lister {
@@ -37,7 +37,6 @@ fn set_aside_by(signal: SignalId, state: &PlaybackState) -> Option<SetAsideBy> {
     let count = aside.iter().map(|aside| aside.count).sum();
     let mut readings: Vec<_> = aside.into_iter().chain(kept_out).flat_map(|list| list.readings.clone()).collect();
     readings.sort_by_key(|reading| reading.wave);
-    let reading = |Aside { wave, key, at_ms, value, cause }| SetAsideReading { wave, key, at_ms, value, cause };
     let name = state.program.graph().name(signal).to_owned();
-    Some(SetAsideBy { name, count, readings: readings.into_iter().map(reading).collect() })
+    Some(SetAsideBy { name, count, readings: readings.into_iter().map(Into::into).collect() })
 }

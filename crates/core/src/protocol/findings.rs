@@ -10,7 +10,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::sync::Arc;
-use wavefront_graph::{Cause, RowPage, SeriesQuery, SignalId, Value};
+use wavefront_graph::{Aside, Cause, RowPage, SeriesQuery, SetAside, SignalId, Value};
 
 #[derive(Clone, Debug)]
 pub enum Inquiry {
@@ -36,7 +36,8 @@ pub enum Inquiry {
     /// The first page of an archive of the present alone. It leaves out the chunks with these hashes.
     Backup(Arc<FxHashSet<Hash>>),
     NextPage(Box<Cursor>),
-    /// The readings that these signals have set aside up to the present.
+    /// The readings that these signals have set aside up to the present. In a graph with keys, which no node may have
+    /// room to replay, the answer is a scan.
     SetAside(Selection),
     /// The first pages of a series, as fresh as a read.
     Series(Arc<Program>, SeriesQuery),
@@ -194,6 +195,12 @@ pub struct SetAsideReading {
     pub cause: Cause,
 }
 
+impl From<Aside> for SetAsideReading {
+    fn from(Aside { wave, key, at_ms, value, cause }: Aside) -> Self {
+        Self { wave, key, at_ms, value, cause }
+    }
+}
+
 /// The next pages of a series or of values. They are opened on the client's thread.
 #[derive(Clone, Debug)]
 pub struct Scanned {
@@ -209,6 +216,11 @@ impl Scanned {
     }
 
     pub fn rows(&self) -> impl Iterator<Item = Option<RowPage>> {
+        self.pages.iter().map(|page| postcard::from_bytes(page).ok())
+    }
+
+    /// Cell by cell. Several may have parts of one signal.
+    pub fn set_aside(&self) -> impl Iterator<Item = Option<Vec<(SignalId, SetAside)>>> {
         self.pages.iter().map(|page| postcard::from_bytes(page).ok())
     }
 

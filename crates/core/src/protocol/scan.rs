@@ -16,6 +16,8 @@ pub enum Sought {
     Series(SeriesQuery),
     /// All keys of these signals, which are rising.
     Values(Arc<[SignalId]>),
+    /// What these signals have set aside.
+    SetAside(Arc<[SignalId]>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

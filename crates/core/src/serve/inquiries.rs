@@ -145,6 +145,10 @@ impl Inquiries {
                 let cells = selection.by_cell().into_iter().map(|(cell, own)| (cell, Sought::Values(own))).collect();
                 return self.scans.open(around, request, selection.program.clone(), cells);
             }
+            Inquiry::SetAside(selection) if selection.program.graph().has_keys() => {
+                let cells = selection.by_cell().into_iter().map(|(cell, own)| (cell, Sought::SetAside(own))).collect();
+                return self.scans.open(around, request, selection.program.clone(), cells);
+            }
             &Inquiry::GoOn(token) => return self.scans.go_on(around.cx, request, token),
             &Inquiry::GiveUp(token) => {
                 self.scans.end(around.cx, token, None);

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use jiff::Timestamp;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
-use wavefront_client::Client;
+use wavefront_client::{Client, Error};
 use wavefront_graph::{Aside, Cause, SetAside, SignalId};
 
 pub const ROWS_SHOWN_MAX: usize = 5;
@@ -21,8 +21,15 @@ pub struct Listing {
 }
 
 impl Listing {
-    pub async fn now(client: &Client) -> Result<Self> {
-        let (signals, wave) = client.set_aside(&["*"]).await.context("cannot learn which readings are set aside")?;
+    pub async fn now(client: &Client, sheet: &Sheet<'_>) -> Result<Self> {
+        let has_keys = sheet.signals.iter().any(|signal| signal.per.is_some());
+        let (signals, wave) = loop {
+            match client.set_aside(&["*"]).await {
+                // Bulk work may make keyed signals late for longer than a call waits.
+                Err(Error::Unreachable(_)) if has_keys && client.next_seq("import/probe").await.is_ok() => {}
+                outcome => break outcome.context("cannot learn which readings are set aside")?,
+            }
+        };
         Ok(Self { wave, signals: signals.into_iter().collect() })
     }
 

@@ -77,22 +77,27 @@ impl Entry {
     /// It is stamped with the time from which the clocks went forward.
     pub const CLOCK_LEFT: u8 = 4;
 
+    #[inline]
     pub fn has(&self, flag: u8) -> bool {
         self.flags & flag != 0
     }
 
+    #[inline]
     pub fn meter(&self) -> (SignalId, u64) {
         (SignalId(self.source), self.key)
     }
 
+    #[inline]
     pub fn at_ms(&self) -> Option<u64> {
         Some(self.time_ms).filter(|&ms| ms > 0)
     }
 
+    #[inline]
     pub fn until_ms(&self) -> Option<u64> {
         Some(self.end_ms).filter(|&ms| ms > 0)
     }
 
+    #[inline]
     pub fn has_value(&self) -> bool {
         self.form != Form::Absent
     }
@@ -106,6 +111,7 @@ impl Entry {
         (self.form, self.bits, self.revision) == (other.form, other.bits, other.revision)
     }
 
+    #[inline]
     pub fn stretch_end_ms(&self) -> u64 {
         (self.time_ms + 1).next_multiple_of(STRETCH_MS)
     }

@@ -200,6 +200,7 @@ impl Header {
         Ok(())
     }
 
+    #[inline]
     pub fn has(&self, role: Role) -> bool {
         self.place(role).is_some()
     }
@@ -245,6 +246,7 @@ impl Header {
         }
     }
 
+    #[inline]
     pub fn place(&self, role: Role) -> Option<usize> {
         self.places[role as usize]
     }

@@ -69,8 +69,10 @@ impl<'a> Meters<'a> {
     #[inline]
     pub fn find(&mut self, name: &str, key_cell: &str, numbers: Numbers) -> Result<Meter<'a>> {
         let source = match &self.last {
-            (Some(meter), last_name, last_cell) if last_name == name && last_cell == key_cell => return Ok(*meter),
-            (Some(meter), last_name, _) if last_name == name => meter.source,
+            (Some(meter), last_name, last_cell) if is_same(last_name, name) && is_same(last_cell, key_cell) => {
+                return Ok(*meter);
+            }
+            (Some(meter), last_name, _) if is_same(last_name, name) => meter.source,
             _ => self.source(name)?,
         };
         let meter = self.find_in(source, name, key_cell, numbers)?;
@@ -131,10 +133,11 @@ impl<'a> Meters<'a> {
         owners.resize(owners.len().max(source.id.index() + 1), Owners::default());
         let Owners { by_key, last_label } = &mut owners[source.id.index()];
         let is_own = |labels: &str, start: u32| {
-            let mut parts = [own.0, own.1].into_iter();
-            parts
-                .try_fold(&labels[start as usize..], |rest, part| rest.strip_prefix(part)?.strip_prefix('\0'))
-                .is_some()
+            let behind = |start: usize, part: &str| {
+                let end = start + part.len();
+                (labels.as_bytes().get(end) == Some(&0) && is_same(&labels[start..end], part)).then_some(end + 1)
+            };
+            [own.0, own.1].into_iter().try_fold(start as usize, behind).is_some()
         };
         let &mut (number, label) = by_key.entry(key).or_insert_with(|| {
             let label = last_label.filter(|&last| is_own(labels, last)).unwrap_or_else(|| {
@@ -180,4 +183,10 @@ impl<'a> Meters<'a> {
     fn hashed(&self, name: &str) -> Option<u64> {
         self.options.hash_keys.then(|| key_of(name))
     }
+}
+
+/// An empty text points nowhere, and `memcmp` with AVX-512 then takes as long as all else that a row needs.
+#[inline]
+fn is_same(one: &str, other: &str) -> bool {
+    one.len() == other.len() && (one.is_empty() || one == other)
 }

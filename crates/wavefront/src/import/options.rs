@@ -68,6 +68,7 @@ pub struct Options {
 }
 
 impl Options {
+    #[inline]
     pub(super) fn wants(&self, meter: &str) -> bool {
         self.only.is_empty() || self.only.iter().any(|pattern| pattern_matches(pattern, meter))
     }

@@ -2,13 +2,13 @@
 
 use super::Sheet;
 use super::agenda::{Agenda, Sent};
-use super::entry::{Entry, Form};
+use super::entry::Entry;
 use super::progress::{Extent, Round};
 use super::record::Hull;
-use super::row::{Row, Standing};
+use super::row::Standing;
 use super::sheet::{Groups, standing};
 use anyhow::Result;
-use wavefront_graph::Update;
+use wavefront_client::Joiner;
 
 /// Of sources without `per`, unless they are of one time that is played.
 pub const BATCH_ROWS_MAX: u64 = 8192;
@@ -20,7 +20,7 @@ const GROUPS_PER_TURN: u64 = 4096;
 /// One batch, and what it means for the record.
 #[derive(Default)]
 pub struct Load {
-    pub updates: Vec<Update>,
+    pub updates: Joiner,
     /// The round's rows among its groups, by kind.
     pub rows: [Extent; 3],
     pub lines: Hull,
@@ -48,9 +48,6 @@ pub struct Packer<'a> {
     packing: Packing<'a>,
     /// Its last is yet to be packed.
     groups: Groups<'a>,
-    /// The first reading of a series that may go on, with its step.
-    series: Option<(Entry, u64)>,
-    ints: Vec<i64>,
 }
 
 impl<'a> Packer<'a> {
@@ -58,7 +55,7 @@ impl<'a> Packer<'a> {
     pub fn new(packing: Packing<'a>, after: u64) -> Result<Self> {
         let mut groups = packing.sheet.groups()?;
         while groups.next()?.is_some() && groups.count <= after {}
-        Ok(Self { packing, groups, series: None, ints: Vec::new() })
+        Ok(Self { packing, groups })
     }
 
     /// It lets the batch before it travel meanwhile.
@@ -81,21 +78,20 @@ impl<'a> Packer<'a> {
                 tokio::task::yield_now().await;
             }
         }
-        end_series(self.packing.sheet, &mut self.series, &mut self.ints, &mut load)?;
         Ok(Some(load).filter(|load| load.groups > 0))
     }
 
     fn is_full(&self, load: &Load, first_ms: u64, next_ms: u64) -> bool {
         let is_large = load.plain_groups >= BATCH_ROWS_MAX
             || load.groups >= KEYED_ROWS_MAX
-            || load.updates.len() >= KEYED_UPDATES_MAX;
+            || load.updates.update_count() >= KEYED_UPDATES_MAX;
         let Packing { is_played, groups_max, .. } = self.packing;
         load.groups >= groups_max || if is_played { next_ms != first_ms || first_ms == 0 && is_large } else { is_large }
     }
 
     #[inline]
     fn add_group(&mut self, load: &mut Load) -> Result<()> {
-        let Self { packing: Packing { sheet, agenda, round, earlier, .. }, groups, series, ints } = self;
+        let Self { packing: Packing { sheet, agenda, round, earlier, .. }, groups } = self;
         let group = groups.last().expect("it has a row of the round");
         let row = standing(group);
         (load.groups, load.through) = (load.groups + 1, groups.count);
@@ -106,41 +102,13 @@ impl<'a> Packer<'a> {
         load.due += 1;
         load.fresh += u64::from(!earlier.iter().any(|sent| sent.has(group, groups.count)));
         load.times.add(row.at_ms());
-        let fits = group.len() == 1 && row.has(Entry::IN_SERIES) && row.form == Form::Int;
-        if !fits || !series.as_mut().is_some_and(|(first, step_ms)| goes_on(first, step_ms, ints.len() as u64, row)) {
-            end_series(sheet, series, ints, load)?;
+        match row.has(Entry::IN_SERIES) {
+            true => load.updates.push(sheet.sent_update(row)?),
+            false => load.updates.push_single(sheet.sent_update(row)?),
         }
-        if fits {
-            series.get_or_insert_with(|| (row.entry, length_ms(row)));
-            ints.push(row.bits as i64);
-            return Ok(());
-        }
-        for row in [row].into_iter().chain(group.iter().filter(|row| row.standing == Standing::Replaced)) {
-            load.updates.push(sheet.sent_update(row)?);
+        for row in group.iter().filter(|row| row.standing == Standing::Replaced) {
+            load.updates.push_single(sheet.sent_update(row)?);
         }
         Ok(())
     }
-}
-
-fn length_ms(entry: &Entry) -> u64 {
-    entry.end_ms.saturating_sub(entry.time_ms)
-}
-
-/// Readings without intervals get their step from the second.
-#[inline]
-fn goes_on(first: &Entry, step_ms: &mut u64, count: u64, next: &Row) -> bool {
-    let is_alike = (first.meter(), first.revision, length_ms(first)) == (next.meter(), next.revision, length_ms(next));
-    if is_alike && *step_ms == 0 {
-        *step_ms = next.time_ms.saturating_sub(first.time_ms);
-    }
-    is_alike && *step_ms > 0 && next.time_ms == first.time_ms + count * *step_ms
-}
-
-fn end_series(sheet: &Sheet, series: &mut Option<(Entry, u64)>, ints: &mut Vec<i64>, load: &mut Load) -> Result<()> {
-    if let Some((first, step_ms)) = series.take() {
-        let first = sheet.update(&first)?;
-        load.updates.extend(if ints.len() == 1 { Some(first) } else { first.with_ints(step_ms, 0, ints.clone()) });
-        ints.clear();
-    }
-    Ok(())
 }

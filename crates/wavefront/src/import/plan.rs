@@ -175,21 +175,23 @@ mod tests {
             let groups_max @ 1.. = (rows - sent.len()) as u64 else { break };
             record.aim_at(agenda.after(round));
             let mut packer = Packer::new(Packing { sheet, agenda, round, earlier: &[], is_played, groups_max }, 0)?;
-            let Some(load) = packer.next().now_or_never().unwrap()? else { continue };
-            record.advance(load.rows);
-            *note = encode(&record);
-            let (mut groups, mut updates) = (sheet.groups()?, load.updates.into_iter().flat_map(Update::singles));
-            while groups.count < load.through {
-                let group = groups.next()?.unwrap();
-                let own = group.iter().filter(|row| agenda.round(row) == Some(round));
-                sent.extend(own.map(|row| lines[row.line as usize - 2].clone()));
-                if agenda.due(group) == Some(round) {
-                    assert_eq!(updates.find(|it| !it.is_replaced), Some(sheet.sent_update(standing(group))?));
+            let mut groups = sheet.groups()?;
+            while let Some(load) = packer.next().now_or_never().unwrap()? {
+                record.advance(load.rows);
+                *note = encode(&record);
+                let mut updates = load.updates.finish().flat_map(Update::singles);
+                while groups.count < load.through {
+                    let group = groups.next()?.unwrap();
+                    let own = group.iter().filter(|row| agenda.round(row) == Some(round));
+                    sent.extend(own.map(|row| lines[row.line as usize - 2].clone()));
+                    if agenda.due(group) == Some(round) {
+                        assert_eq!(updates.find(|it| !it.is_replaced), Some(sheet.sent_update(standing(group))?));
+                    }
                 }
-            }
-            assert!(updates.all(|update| update.is_replaced));
-            if sent.len() >= rows {
-                break;
+                assert!(updates.all(|update| update.is_replaced));
+                if sent.len() >= rows {
+                    return Ok(sent);
+                }
             }
         }
         Ok(sent)

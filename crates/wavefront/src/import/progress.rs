@@ -51,6 +51,7 @@ impl Extent {
         *self = self.and(Self { rows: 1, newest_ms: row.time_ms, hash: row.hash });
     }
 
+    #[inline]
     fn and(self, Self { rows, newest_ms, hash }: Self) -> Self {
         let (rows, hash) = (self.rows.wrapping_add(rows), self.hash.wrapping_add(hash));
         Self { rows, newest_ms: self.newest_ms.max(newest_ms), hash }

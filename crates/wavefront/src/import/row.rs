@@ -35,6 +35,7 @@ pub enum Standing {
 impl Deref for Row {
     type Target = Entry;
 
+    #[inline]
     fn deref(&self) -> &Entry {
         &self.entry
     }

@@ -152,7 +152,7 @@ impl Pass<'_> {
         let agenda = &mut self.sent.agenda;
         let has_dates = agenda.has_new(RowKind::Reading) || agenda.has_new(RowKind::Event);
         if has_dates || self.record.owed != Owed::default() || self.record.unchecked.is_some() {
-            self.before = Listing::now(client).await?;
+            self.before = Listing::now(client, sheet).await?;
         }
         if let Some(Unchecked { after_wave, times }) = self.record.unchecked.take() {
             let search = self.before.search(&Listing::at(after_wave), sheet, |wave| wave > after_wave);
@@ -174,7 +174,7 @@ impl Pass<'_> {
 
         let mut findings = Findings::default();
         if self.record.unchecked.take().is_some() {
-            let listing = Listing::now(client).await?;
+            let listing = Listing::now(client, sheet).await?;
             let search = listing.search(&self.before, sheet, |wave| self.waves.binary_search(&wave).is_ok());
             findings = search
                 .findings(|row, group, number| row.standing == Standing::Stands && self.sent.has(group, number))?;
@@ -249,7 +249,7 @@ impl Pass<'_> {
         let times = load.times.with(record.unchecked.map(|it| it.times).unwrap_or_default());
         record.unchecked = (!times.is_empty()).then_some(Unchecked { after_wave: self.before.wave, times });
         if load.due > 0 {
-            let batch = Batch::of_updates(self.import.graph, load.updates.into_iter()).with_sender(self.sender());
+            let batch = Batch::of_updates(self.import.graph, load.updates.finish()).with_sender(self.sender());
             let receipt = self.notes.save(&record, batch).await?.ok_or(Overtaken)?;
             (self.saved, self.tally.wave) = (Some(record.clone()), Some(receipt.wave));
             self.tally.rows += load.fresh;

@@ -118,12 +118,14 @@ impl<'a> Sheet<'a> {
         (self.name(SignalId(entry.source)), entry.key)
     }
 
+    #[inline]
     pub(super) fn update(&self, entry: &Entry) -> Result<Update> {
         let ((source, key), at_ms, until_ms) = (entry.meter(), entry.at_ms(), entry.until_ms());
         Ok(Update { at_ms, until_ms, revision: entry.revision, ..Update::new(source, key, self.shelf.value(entry)?) })
     }
 
     /// As a batch holds it: an event with its number.
+    #[inline]
     pub(super) fn sent_update(&self, row: &Row) -> Result<Update> {
         let revision = if row.kind == RowKind::Event { row.number } else { row.revision };
         Ok(Update { revision, is_replaced: row.standing == Standing::Replaced, ..self.update(row)? })
@@ -163,11 +165,13 @@ impl Groups<'_> {
         Ok(self.last())
     }
 
+    #[inline]
     pub fn last(&self) -> Option<&[Row]> {
         Some(&self.group[..]).filter(|group| !group.is_empty())
     }
 }
 
+#[inline]
 pub(super) fn standing(group: &[Row]) -> &Row {
     group.iter().find(|row| row.standing == Standing::Stands).expect("one row of each group stands")
 }

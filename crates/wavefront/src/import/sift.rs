@@ -11,6 +11,7 @@ use std::collections::HashSet;
 use wavefront_client::SignalInfo;
 use wavefront_graph::SignalId;
 use xxhash_rust::xxh3::xxh3_64;
+use zerocopy::IntoBytes;
 
 pub fn sift(entries: Sorted<Entry>, signals: &[SignalInfo], problems: &mut Problems) -> Result<(Sorted<Row>, Summary)> {
     let mut names = vec![0; signals.last().map_or(0, |last| last.id.index() + 1)];
@@ -36,14 +37,17 @@ pub fn sift(entries: Sorted<Entry>, signals: &[SignalInfo], problems: &mut Probl
     Ok((sifted.rows.finish()?, sifted.summary))
 }
 
+#[inline]
 fn identity(entry: &Entry) -> ((SignalId, u64), u64, u64) {
     (entry.meter(), entry.time_ms, if entry.kind == RowKind::Reading { entry.end_ms } else { entry.bits })
 }
 
 /// These are stored in notes, so they must never change.
+#[inline]
 fn hash(&Entry { key, time_ms, end_ms, revision, bits, form, quality, .. }: &Entry, name: u64, number: u64) -> u64 {
-    let words = [name, key, time_ms, end_ms, revision, bits, number, form as u64 | (quality as u64) << 8];
-    xxh3_64(words.map(u64::to_le_bytes).as_flattened())
+    let mut words = [name, key, time_ms, end_ms, revision, bits, number, form as u64 | (quality as u64) << 8];
+    words.iter_mut().for_each(|word| *word = word.to_le());
+    xxh3_64(words.as_bytes())
 }
 
 #[derive(Default)]

@@ -56,7 +56,7 @@ pub(super) fn sheet<'a>(
 }
 
 /// A line for each update, and one for each count of values that are not sent.
-fn understood(file: &(impl AsRef<[u8]> + ?Sized), flags: &str) -> Result<Vec<String>> {
+pub(super) fn understood(file: &(impl AsRef<[u8]> + ?Sized), flags: &str) -> Result<Vec<String>> {
     let signals = signals();
     let sheet = sheet(file, flags, false, &signals)?;
     let line = |update @ Update { key, at_ms, .. }: &Update| {

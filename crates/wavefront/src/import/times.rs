@@ -115,6 +115,7 @@ impl Stamp {
         }
     }
 
+    #[inline]
     pub fn is_in_doubt(self) -> bool {
         self.earlier != self.later
     }

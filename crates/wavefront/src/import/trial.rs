@@ -93,7 +93,7 @@ async fn conflicts(import: &Import<'_>, sender: Sender, is_tried: &dyn Fn(&Row) 
         pending.push(writer.send(Batch::of_updates(graph, updates.into_iter()).with_sender(sender)).await?);
     }
     let waves = Vec::from_iter(try_join_all(pending).await?.iter().map(|receipt| receipt.wave));
-    let (listing, mut found) = (Listing::now(client).await?, Events::new());
+    let (listing, mut found) = (Listing::now(client, sheet).await?, Events::new());
     let search = listing.search(&listing, sheet, |wave| waves.binary_search(&wave).is_ok());
     let mut rows = sheet.rows.cursor()?;
     while !search.is_idle()

@@ -57,7 +57,8 @@ fn a_large_file_for_keyed_sources_is_killed_grows_and_is_mended() {
 
     let (old, ahead) = (t - 40 * 96 * STEP_MS, t + 40 * 96 * STEP_MS);
     save("b.csv", &format!("source,key,time,value\n{}{}wh,1,{old},1\nspot,0,{ahead},1\n", row(0, 0, 2), row(0, 1, 3)));
-    for cause in ["line 2: conflict", "line 4: older than what \"wh\" remembers", "line 5: further ahead than \"spot\""] {
+    for cause in ["line 2: conflict", "line 4: older than what \"wh\" remembers", "line 5: further ahead than \"spot\""]
+    {
         shell.fails("import b.csv", cause);
     }
     assert_eq!(read(&shell, "all"), 588_006);
@@ -73,7 +74,8 @@ fn what_series_writes_is_imported_as_it_was() {
     writeln!(packed, "key,time,value\n7,{t},-1\n7,{},{}\n{},{t},3", t + 1, i64::MAX - 9, u64::MAX).unwrap();
     std::fs::write(shell.0.join("a.csv.gz"), packed.finish().unwrap()).unwrap();
     shell.ok("import a.csv.gz --source wh");
-    let lines = |words: &str| BTreeSet::from_iter(shell.ok(&format!("series --from {t} {words}")).lines().map(String::from));
+    let lines =
+        |words: &str| BTreeSet::from_iter(shell.ok(&format!("series --from {t} {words}")).lines().map(String::from));
     let time = jiff::Timestamp::from_millisecond(t as i64).unwrap();
     assert!(lines("wh").is_superset(&[format!("7,{time},-1"), format!("\"\t{}\",{time},3", u64::MAX)].into()));
     assert!(lines("wh --bare-keys").contains(&format!("{},{time},3", u64::MAX)));

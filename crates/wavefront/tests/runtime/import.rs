@@ -736,7 +736,7 @@ fn readings_go_on_where_they_stopped_with_or_without_play() {
 }
 
 /// It has no room for its first line of progress.
-fn stopping_after_a_batch(shell: &Shell, import: &str) -> (Running, UnixStream) {
+pub fn stopping_after_a_batch(shell: &Shell, import: &str) -> (Running, UnixStream) {
     let (mut full, unread) = UnixStream::pair().unwrap();
     full.set_nonblocking(true).unwrap();
     while full.write(&[0]).is_ok() {}

@@ -3,6 +3,8 @@
 mod csv;
 mod parquet;
 mod rows;
+#[cfg(test)]
+mod tests;
 mod text;
 
 pub use rows::{Row, Rows, trimmed};

@@ -44,6 +44,7 @@ impl Row {
         self.raw(place).map_or("", trimmed)
     }
 
+    #[inline]
     pub fn cells(&self) -> impl ExactSizeIterator<Item = &str> {
         (0..self.own.len()).map(|place| self.cell(place))
     }

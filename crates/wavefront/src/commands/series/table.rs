@@ -1,0 +1,76 @@
+//! The columns of a series, which are the same in every format.
+
+use anyhow::Result;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use wavefront_client::{SeriesRow, SignalInfo};
+use wavefront_graph::Value;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Type {
+    Natural,
+    Time,
+    Int,
+    Float,
+    Bool,
+    Text,
+}
+
+pub enum Cell<'a> {
+    Key(u64),
+    Time(u64),
+    Value(&'a Value),
+    Text(&'a str),
+    Empty,
+}
+
+pub struct Table {
+    pub columns: Vec<(&'static str, Type)>,
+    has_keys: bool,
+    has_details: bool,
+}
+
+/// What an `invoice` states besides its amount.
+#[derive(Default, Deserialize)]
+struct Details<'a> {
+    difference: Option<serde_json::Value>,
+    complete: Option<bool>,
+    #[serde(borrow)]
+    lines: Option<&'a RawValue>,
+}
+
+impl Table {
+    pub fn of(signal: &SignalInfo, has_keys: bool) -> Self {
+        let name = signal.value_type.as_str();
+        let (number, of_ints) = name.strip_prefix("float_").map_or((Type::Int, name), |rest| (Type::Float, rest));
+        let has_details = !signal.is_source && of_ints == "itemized_statement";
+        let mut columns = Vec::from_iter(has_keys.then_some(("key", Type::Natural)));
+        if has_details || !signal.is_source && of_ints == "statement" {
+            columns.extend([("start", Type::Time), ("end", Type::Time), ("amount", number), ("revision", Type::Int)]);
+        } else {
+            let standard = [("int", Type::Int), ("float", Type::Float), ("bool", Type::Bool)];
+            let value = standard.into_iter().find(|&(own, _)| own == name).map_or(Type::Text, |(_, found)| found);
+            columns.extend([("time", Type::Time), ("value", value)]);
+        }
+        if has_details {
+            columns.extend([("difference", number), ("complete", Type::Bool), ("lines", Type::Text)]);
+        }
+        Self { columns, has_keys, has_details }
+    }
+
+    /// One for each column.
+    pub fn cells(&self, key: u64, row: &SeriesRow, mut each: impl FnMut(Cell) -> Result<()>) -> Result<()> {
+        let SeriesRow { at_ms, value, statement, details } = row;
+        let (end, revision) = statement.map(|(end_ms, revision)| (end_ms, Value::Int(revision as i64))).unzip();
+        let (key, revision) = (self.has_keys.then_some(Cell::Key(key)), revision.as_ref().map(Cell::Value));
+        let cells = [key, Some(Cell::Time(*at_ms)), end.map(Cell::Time), Some(Cell::Value(value)), revision];
+        cells.into_iter().flatten().try_for_each(&mut each)?;
+        if !self.has_details {
+            return Ok(());
+        }
+        let details: Details = details.as_deref().map(serde_json::from_str).transpose()?.unwrap_or_default();
+        let values = [details.difference.as_ref().map(Value::from_json), details.complete.map(Value::Bool)];
+        values.iter().try_for_each(|value| each(value.as_ref().map_or(Cell::Empty, Cell::Value)))?;
+        each(details.lines.map_or(Cell::Empty, |lines| Cell::Text(lines.get())))
+    }
+}
