@@ -60,7 +60,7 @@ def measure(lab: Lab, protocol: str, meters: int, has_history: bool) -> None:
     # A broker gets repeats after a kill, so its count would tell nothing.
     for revision, title in enumerate(["snapshot", "wave", "wave, killed after a quarter"][: 2 if broker else 3]):
         start = time.monotonic()
-        cluster.run("write", "price", revision + 1, "--at", START_MS)
+        cluster.run("write", "price", revision + 1, "--at", time.strftime("%FT%TZ", time.gmtime(START_MS / 1000)))
         if revision == 2:
             time.sleep(seconds / 4)
             connector.stop()

@@ -76,7 +76,10 @@ impl<'a> Planner<'a> {
         let mut unsent = RowKind::ALL.map(|kind| Unsent::all(self.sheet, kind));
         for kind in FINAL_KINDS.into_iter().chain([RowKind::Reading]) {
             match self.unsent(&record, kind)? {
-                Some(rows) => unsent[kind as usize] = rows,
+                Some(rows) => {
+                    record.progress[kind as usize].resume(&rows);
+                    unsent[kind as usize] = rows;
+                }
                 None => self.start_over(&mut record, kind)?,
             }
         }
@@ -140,10 +143,10 @@ impl<'a> Planner<'a> {
     }
 
     fn unsent(&self, record: &Record, kind: RowKind) -> Result<Option<Unsent>> {
-        let progress = record.progress[kind as usize];
-        Ok(match self.searched.borrow_mut().entry((kind, progress)) {
-            Entry::Occupied(known) => *known.get(),
-            Entry::Vacant(new) => *new.insert(progress.unsent(self.sheet, kind)?),
+        let progress = &record.progress[kind as usize];
+        Ok(match self.searched.borrow_mut().entry((kind, progress.clone())) {
+            Entry::Occupied(known) => known.get().clone(),
+            Entry::Vacant(new) => new.insert(progress.unsent(self.sheet, kind)?).clone(),
         })
     }
 

@@ -34,13 +34,13 @@ impl Cut {
     }
 }
 
-/// The rows of one kind that are in one cut and not in another.
+/// The rows of one kind that are in one cut and in none of some others.
 #[derive(Clone, Copy)]
 struct Among<'a> {
     sheet: &'a Sheet<'a>,
     kind: RowKind,
     within: Cut,
-    without: Cut,
+    without: &'a [Cut],
     /// Of the first cut.
     extent: Extent,
 }
@@ -62,13 +62,14 @@ impl Extent {
         let Among { sheet, kind, within, without, extent } = among;
         match without {
             _ if self == Self::default() => return Ok(Some(Cut::Nothing)),
-            Cut::Nothing if self == extent => return Ok(Some(Cut::All)),
+            [] | [Cut::Nothing] if self == extent => return Ok(Some(Cut::All)),
             _ if self.rows >= extent.rows || sheet.times(kind).first() > Some(self.newest_ms) => return Ok(None),
             _ => {}
         }
         let newest_ms = self.newest_ms;
-        let may_be_own =
-            |row: &Row| row.kind == kind && row.time_ms <= newest_ms && within.has(row) && !without.has(row);
+        let may_be_own = |row: &Row| {
+            row.kind == kind && row.time_ms <= newest_ms && within.has(row) && !without.iter().any(|cut| cut.has(row))
+        };
         let (mut rows, mut first) = (sheet.rows.cursor()?, Self::default());
         while first.rows <= self.rows {
             let Some(row) = rows.next()? else { return Ok(None) };
@@ -110,14 +111,14 @@ impl Extent {
 }
 
 /// How far the rows of one kind are imported.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Progress {
     /// The file, as the last run that ended had it.
     done: Extent,
     /// The file, as the last run that began had it. It is finished first, so that late rows move none that were sent.
     aim: Extent,
-    /// What that run has sent.
-    sent: Extent,
+    /// What has been sent of that. A run that sends in another order, as with `--play`, begins another part.
+    sent: Vec<Extent>,
 }
 
 /// A run sends its rows in these rounds.
@@ -131,11 +132,10 @@ pub enum Round {
 }
 
 /// The rows of one kind that are not imported yet.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Unsent {
-    done: Cut,
     aim: Cut,
-    sent: Cut,
+    imported: Vec<Cut>,
     /// What is imported after each [`Round`].
     after: [Extent; 3],
 }
@@ -143,14 +143,14 @@ pub struct Unsent {
 impl Unsent {
     pub fn all(sheet: &Sheet, kind: RowKind) -> Self {
         let after = [Extent::default(), Extent::default(), sheet.extent(kind)];
-        Self { done: Cut::Nothing, aim: Cut::Nothing, sent: Cut::Nothing, after }
+        Self { aim: Cut::Nothing, imported: Vec::new(), after }
     }
 
     /// `None` if it is imported.
     #[inline]
     pub fn round(&self, row: &Row) -> Option<Round> {
         match self.aim.has(row) {
-            true => (!self.done.has(row) && !self.sent.has(row)).then_some(Round::Begun),
+            true => (!self.imported.iter().any(|cut| cut.has(row))).then_some(Round::Begun),
             false => Some(Round::Gained),
         }
     }
@@ -167,42 +167,60 @@ impl Unsent {
 impl Progress {
     /// `aim` includes the others.
     pub fn new(done: Extent, sent: Extent, aim: Extent) -> Self {
-        Self { done, aim, sent }.settled()
+        let mut progress = Self { done, aim, sent: Vec::new() };
+        progress.advance(sent);
+        progress
     }
 
-    pub fn rows(self) -> u64 {
+    pub fn rows(&self) -> u64 {
         self.imported().rows
     }
 
     /// `None` if the file does not have the imported rows. Those that were not sent may have been edited.
-    pub fn unsent(self, sheet: &Sheet, kind: RowKind) -> Result<Option<Unsent>> {
+    pub fn unsent(&self, sheet: &Sheet, kind: RowKind) -> Result<Option<Unsent>> {
         let mut orders = vec![Order::Time, Order::File];
         orders.extend(sheet.has(RowKind::Undated).then_some(Order::Undated));
-        let mut among = Among { sheet, kind, within: Cut::All, without: Cut::Nothing, extent: sheet.extent(kind) };
+        let mut among = Among { sheet, kind, within: Cut::All, without: &[], extent: sheet.extent(kind) };
         match self.aim.find(among, &orders)? {
             Some(aim) => (among.within, among.extent) = (aim, self.aim),
             None if self.done == self.aim => return Ok(None),
             None => {}
         }
         let Some(done) = self.done.find(among, &orders)? else { return Ok(None) };
+        let mut imported = vec![done];
         orders.extend(sheet.summary.has_keyed.then_some(Order::OtherSending));
-        let Some(sent) = self.sent.find(Among { without: done, ..among }, &orders)? else { return Ok(None) };
-        Ok(Some(Unsent { done, aim: among.within, sent, after: [self.imported(), among.extent, sheet.extent(kind)] }))
+        for part in &self.sent {
+            let Some(cut) = part.find(Among { without: &imported, ..among }, &orders)? else { return Ok(None) };
+            imported.push(cut);
+        }
+        Ok(Some(Unsent { aim: among.within, imported, after: [self.imported(), among.extent, sheet.extent(kind)] }))
+    }
+
+    /// Comes before a run advances it.
+    pub fn resume(&mut self, unsent: &Unsent) {
+        let is_in_order =
+            matches!(unsent.imported[..], [.., Cut::Nothing | Cut::Through { order: Order::Sending, .. }]);
+        if !is_in_order && !self.sent.is_empty() {
+            self.sent.push(Extent::default());
+        }
     }
 
     pub fn aim_at(&mut self, aim: Extent) {
-        *self = Self { aim, ..*self }.settled();
+        self.aim = aim;
+        self.advance(Extent::default());
     }
 
     pub fn advance(&mut self, rows: Extent) {
-        *self = Self { sent: self.sent.and(rows), ..*self }.settled();
+        match self.sent.last_mut() {
+            Some(last) => *last = last.and(rows),
+            None => self.sent.push(rows),
+        }
+        if self.imported() == self.aim {
+            (self.done, self.sent) = (self.aim, Vec::new());
+        }
     }
 
-    fn imported(self) -> Extent {
-        self.done.and(self.sent)
-    }
-
-    fn settled(self) -> Self {
-        if self.imported() == self.aim { Self { done: self.aim, sent: Extent::default(), ..self } } else { self }
+    fn imported(&self) -> Extent {
+        self.sent.iter().copied().fold(self.done, Extent::and)
     }
 }

@@ -140,7 +140,8 @@ impl Input {
         progress: &mut dyn FnMut(f64),
         consume: impl FnOnce(&mut Rows) -> T,
     ) -> Result<T> {
-        rows::pipe(progress, consume, |out| match self {
+        let is_small = matches!(self, Self::Text(text) if text.len() <= rows::SMALL_TEXT_BYTES_MAX);
+        rows::pipe(is_small, progress, consume, |out| match self {
             Self::Text(text) => csv::split(text, separator, out),
             Self::Parquet(table) => table.print(out),
         })

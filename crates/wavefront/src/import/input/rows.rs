@@ -7,6 +7,8 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 const BLOCK_BYTES: usize = 128 << 10;
 const BLOCKS_AHEAD_MAX: usize = 8;
+/// Its rows fit in those blocks even if each byte is a cell, so they need no thread.
+pub const SMALL_TEXT_BYTES_MAX: u64 = BLOCK_BYTES as u64 / 2;
 
 #[derive(Default)]
 struct Cells {
@@ -124,20 +126,25 @@ impl RowWriter {
 
 /// A failure to produce counts only if the consumer has asked for the rows behind it.
 pub fn pipe<T>(
+    is_small: bool,
     progress: &mut dyn FnMut(f64),
     consume: impl FnOnce(&mut Rows) -> T,
     produce: impl FnOnce(&mut RowWriter) -> Result<()> + Send,
 ) -> Result<T> {
     let (sender, blocks) = sync_channel(BLOCKS_AHEAD_MAX);
     std::thread::scope(|scope| {
-        let producer = scope.spawn(move || {
+        let work = move || {
             let mut out = RowWriter { blocks: sender, text: Vec::new(), bounds: vec![0], rows: Vec::new(), share: 0.0 };
             produce(&mut out).and(out.flush())
-        });
+        };
+        let (produced, producer) = if is_small { (work(), None) } else { (Ok(()), Some(scope.spawn(work))) };
         let mut rows = Rows { blocks, cells: Rc::default(), rows: Default::default(), progress, is_over: false };
         let (outcome, is_over) = (consume(&mut rows), rows.is_over);
         drop(rows);
-        match producer.join().unwrap_or_else(|_| Err(anyhow!("the file is damaged"))) {
+        match producer
+            .map_or(Ok(produced), |thread| thread.join())
+            .unwrap_or_else(|_| Err(anyhow!("the file is damaged")))
+        {
             Err(error) if is_over => Err(error),
             _ => Ok(outcome),
         }

@@ -15,7 +15,7 @@ use std::thread::JoinHandle;
 use zerocopy::{Immutable, IntoBytes, TryFromBytes};
 
 /// Unit tests spill with a few rows.
-const CHUNK_BYTES: usize = if cfg!(test) { 1 << 10 } else { 32 << 20 };
+const CHUNK_BYTES: usize = if cfg!(test) { 2 << 10 } else { 32 << 20 };
 /// A reader has a buffer for each.
 const RUNS_MAX: usize = if cfg!(test) { 4 } else { 1024 };
 const THREADS_MAX: usize = 2;
@@ -195,7 +195,7 @@ mod tests {
     #[test]
     fn any_number_of_items_comes_back_in_order_each_time() {
         let mut random = rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1);
-        for count in (0..130).chain([1000, 20_000]) {
+        for count in (0..180).chain([1000, 20_000]) {
             let bound = u64::MAX >> random.random_range(0..64);
             let mut items = Vec::from_iter((0..count).map(|step| [random.random_range(0..=bound), 7 * step, 5]));
             let mut sorter = Sorter::default();
