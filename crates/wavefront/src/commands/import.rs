@@ -50,7 +50,7 @@ pub fn run(Args { file, name, play, dry_run, target, options, answers }: Args) -
             is_cut = (is_being_written || has_lost_break) && text.cut_unended()?;
         }
         let mut checked = progress(100, "{wide_bar} {pos}% checked", |percent| format!("{percent}% checked"))?;
-        let show = &mut |share: f64| is_large.then(|| checked((100.0 * share) as u64)).unwrap_or_default();
+        let show = &mut |share: f64| { if is_large { checked((100.0 * share) as u64) } };
         let reader = Reader { input: &input, options: &options, signals: &signals, is_played: play, progress: show };
         let mut sheet = reader.read().with_context(nothing)?;
         sheet.left_out.is_cut = is_cut;
