@@ -50,6 +50,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/signals"
         - $ref: "#/components/parameters/keys"
+        - $ref: "#/components/parameters/only"
         - name: wave
           in: query
           description: A past wave. By default, one no older than any that was acknowledged or emitted before.
@@ -97,6 +98,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/signals"
         - $ref: "#/components/parameters/keys"
+        - $ref: "#/components/parameters/only"
         - name: after
           in: query
           description: Go on after this wave, in place of a first snapshot.
@@ -627,6 +629,11 @@ components:
       description: Patterns, separated by commas. `*` stands for any run of characters, and each must match a signal.
       schema: {type: string}
       example: grid/*,tx/17
+    only:
+      name: only
+      in: query
+      description: Only the keys and the plain signals whose value is true, or an error.
+      schema: {type: string, enum: ["true", error, "true,error"]}
     keys:
       name: keys
       in: query
@@ -780,7 +787,7 @@ components:
           - description: A reading's time and value, or a step's start and growth.
             type: array
             prefixItems: [{$ref: "#/components/schemas/Count"}, {$ref: "#/components/schemas/Value"}]
-          - description: A statement.
+          - description: A statement. That of an `invoice` also has `difference`, `complete` and `lines`.
             type: object
             required: [start_ms, end_ms, amount, revision]
 

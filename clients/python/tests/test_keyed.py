@@ -64,3 +64,22 @@ def test_meters_are_read_followed_and_asked_for_their_past(start: Callable[..., 
         assert client.series("daily", *times, key=7).rows == [Statement(*times, 16, 0)]
         with pytest.raises(Invalid, match="no running total"):
             client.series("dial", *times, step_ms=day)
+
+
+def test_only_the_alarms_are_followed_and_an_invoice_has_lines(start: Callable[..., LocalCluster]) -> None:
+    params = {"zone": "UTC", "period": "day", "meter": "used", "lines": [{"name": "use", "of": "used", "price": 3}]}
+    graph = {
+        "keys": {"meter": {"expected": 10, "retain_days": 9}},
+        "sources": [{"name": "on", "type": "bool", "per": "meter"}, {"name": "used", "per": "meter", "merge": "sum"}],
+        "reactors": [{"name": "daily", "kind": "invoice", "per": "meter", "inputs": ["used"], "params": params}],
+    }
+    with start(1, graph=graph).connect() as client:
+        writer, day_ms = client.writer(), (int(time.time()) // 86_400 - 2) * 86_400_000
+        writer.write([Update("on", True, key=7), Update("on", False, key=8), Update("used", 5, key=7, at_ms=day_ms)])
+        assert client.read("on", only="true").values == {"on": {"keys": {"7": True}}}
+        with client.sink("on", only="true") as sink:
+            alarms = Keyed().apply(next(sink).values["on"])
+            writer.write([Update("on", False, key=7), Update("on", True, key=8), Update("on", False, key=9)])
+            assert alarms.apply(next(sink).values["on"]).values == {8: True}
+        statement = Statement(day_ms, day_ms + 86_400_000, 15, 0, 15, False, {"use": {"quantity": 5, "amount": 15}})
+        assert client.series("daily", day_ms, day_ms + 1, key=7).rows == [statement]

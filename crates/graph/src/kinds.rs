@@ -60,6 +60,7 @@ pub(crate) struct Kind {
     pub traits: Traits,
     pub codec: Codec,
     pub tune: Tune,
+    pub named: fn(&crate::Graph, &str) -> Vec<crate::traits::Named>,
 }
 
 type Tune = Arc<dyn Fn(&serde_json::Value, Codec) -> Result<Arc<dyn Recipe>> + Send + Sync>;
@@ -263,6 +264,7 @@ impl Kind {
             traits: R::TRAITS,
             codec: Codec::of::<R>(),
             tune: Arc::new(tune),
+            named: R::named_inputs,
         }
     }
 
@@ -314,11 +316,12 @@ fn parse_params<P: DeserializeOwned + 'static>(json: &serde_json::Value) -> Resu
 
 /// Of the forms' complaints about these params, that of the form which has read furthest. It is the one that was meant.
 pub(crate) fn nearest_miss(errors: Vec<Error>, params: &str) -> Option<Error> {
-    /// In the order in which they are finished.
+    /// How each complaint would begin, in the order in which they can arise.
     fn list_paths(json: &serde_json::Value, path: String, paths: &mut Vec<String>) {
         let dot = if path.is_empty() { "" } else { "." };
         let fields = json.as_object().into_iter().flatten().map(|(name, it)| (it, format!("{path}{dot}{name}")));
         let items = json.as_array().into_iter().flatten().enumerate().map(|(nth, it)| (it, format!("{path}[{nth}]")));
+        paths.push(format!("bad params: {path}: unknown field"));
         fields.chain(items).for_each(|(part, path)| list_paths(part, path, paths));
         paths.push(format!("bad params: {path}: "));
     }
@@ -326,6 +329,6 @@ pub(crate) fn nearest_miss(errors: Vec<Error>, params: &str) -> Option<Error> {
     list_paths(&serde_json::from_str(params).unwrap_or_default(), String::new(), &mut paths);
     errors.into_iter().rev().max_by_key(|error| {
         let cause = error.to_string();
-        (paths.iter().position(|path| cause.starts_with(path)).unwrap_or(usize::MAX), !cause.contains("unknown field"))
+        paths.iter().position(|path| cause.starts_with(path)).unwrap_or(usize::MAX)
     })
 }

@@ -14,7 +14,7 @@ pub struct Traits {
     pub dated_params: &'static [&'static str],
     /// Whether each place in its list has a meaning of its own.
     pub has_places: bool,
-    /// Whether it asks how many updates an input has, of which it reads only the value.
+    /// Whether it goes by the updates that its inputs have in a wave, though it takes no amounts.
     pub counts_updates: bool,
     /// Whether it has a value though an input has none for lack of readings.
     pub skips_missing: bool,
@@ -23,9 +23,36 @@ pub struct Traits {
     pub is_alarm: bool,
     /// Whether it closes periods, and keeps their [statements](crate::Reactor::statements).
     pub has_statements: bool,
+    /// Whether its params [name](crate::Reactor::named_inputs) each input, and so say what that is for.
+    pub names_inputs: bool,
     pub keying: Keying,
     /// Whether it has a form for every type, which is that of its last port and of its output.
     pub takes_any_type: bool,
+}
+
+/// An input that a param names.
+pub struct Named {
+    pub param: String,
+    pub input: String,
+    pub purpose: Purpose,
+}
+
+/// What a kind takes of such an input.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// A running total's growth in each period.
+    Sums,
+    EachAmount,
+    /// The dates of a source's readings.
+    Dates,
+    /// A source's values over time.
+    Mapping,
+}
+
+impl Purpose {
+    pub(crate) fn takes_amounts(self) -> bool {
+        matches!(self, Self::Sums | Self::EachAmount)
+    }
 }
 
 /// How a kind goes with keyed signals.
@@ -110,6 +137,7 @@ impl Traits {
             of_combined: OfCombined::Allowed,
             is_alarm: false,
             has_statements: false,
+            names_inputs: false,
             keying: Keying::EachKey,
             takes_any_type: false,
         }

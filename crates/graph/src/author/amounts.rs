@@ -21,6 +21,12 @@ impl<'a, T: Data, R: Reads> InputsView<'a, T, R> {
         &self.wires.board.intake.pieces
     }
 
+    /// The same, input by input. One may come several times.
+    pub(crate) fn pieces_by_input(&self) -> impl Iterator<Item = (SignalId, &'a [Piece])> + use<'a, T, R> {
+        let (intake, mut start) = (&self.wires.board.intake, 0);
+        intake.origins.iter().map(move |&(id, end)| (id, &intake.pieces[std::mem::replace(&mut start, end)..end]))
+    }
+
     /// Visits the pieces, and gives the sum of what is tallied.
     #[inline]
     pub(crate) fn take<N: Number>(&self, each: impl FnMut(&'a Piece)) -> N::Sum {

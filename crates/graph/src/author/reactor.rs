@@ -53,7 +53,13 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
 
     /// The current statement of each period that a standard kind has closed, or that is due.
     #[doc(hidden)]
-    fn statements(&self, _params: &Self::Params, _clock_ms: u64, _name: &str) -> Vec<crate::SeriesRow> {
+    fn statements(&self, _params: &Self::Params, _clock_ms: u64, _: crate::keys::Site) -> Vec<crate::SeriesRow> {
+        Vec::new()
+    }
+
+    /// The inputs that these params of a standard kind name.
+    #[doc(hidden)]
+    fn named_inputs(_: &crate::Graph, _params: &str) -> Vec<crate::traits::Named> {
         Vec::new()
     }
 

@@ -32,7 +32,7 @@ impl Faults {
         if self.prices_itself {
             return Some(Error::without_dates(
                 "its price, which reads a running total of its own meters",
-                "bill by a price that does not depend on them, or apply the tiers to each statement of a `close`",
+                "bill by a price that does not depend on them, or make the tiers lines of an `invoice`",
             ));
         }
         let Some(level) = self.levels.first() else { return self.of_former.clone().map(Error::passed_on) };

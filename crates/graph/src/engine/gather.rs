@@ -13,6 +13,8 @@ use crate::{Change, Error, SignalId, Value};
 pub(crate) struct Intake {
     pub tallied: Tallied,
     pub pieces: Vec<Piece>,
+    /// Each input that has some of those, with the place at which they end.
+    pub origins: Vec<(SignalId, usize)>,
     /// The samples that came after their tracks had forgotten their time.
     pub left_out: Vec<Change<Value>>,
     /// The slots of its hidden edges that have news.
@@ -25,6 +27,7 @@ impl Intake {
     pub fn clear(&mut self) {
         (self.tallied, self.fault) = (Tallied::default(), None);
         self.pieces.clear();
+        self.origins.clear();
         self.left_out.clear();
         self.hidden.clear();
     }
@@ -42,6 +45,12 @@ impl<'s, S: Supplies<'s>> Gatherer<'_, S> {
     fn take(&mut self, tap: &Tap, piece: &Piece, phase: Phase) {
         let taken = if self.counts { tap.whole(piece) } else { tap.part(piece) };
         self.intake.pieces.extend(taken.map(|piece| piece.in_phase(phase)));
+    }
+
+    fn note_origin(&mut self, slot: u32) {
+        if self.intake.origins.last().map_or(0, |&(_, end)| end) < self.intake.pieces.len() {
+            self.intake.origins.push((self.supplies.id(slot), self.intake.pieces.len()));
+        }
     }
 
     fn is_of_this_wave(&self, piece: &Piece) -> bool {
@@ -73,6 +82,7 @@ impl<'s, S: Supplies<'s>> Gatherer<'_, S> {
                 self.intake.left_out.extend(tracks.left_out(of).iter().filter(is_first).cloned());
             }
         }
+        self.note_origin(slot);
     }
 
     /// Brings what the former wiring has let through up to date, takes that back from the edit's date on, and lets it
@@ -91,6 +101,7 @@ impl<'s, S: Supplies<'s>> Gatherer<'_, S> {
             supplies
                 .each_restated(slot, tap.supply, from_ms, &mut |piece| self.take_earlier(tap, &piece, Phase::Restated));
         }
+        self.note_origin(slot);
     }
 
     fn take_earlier(&mut self, tap: &Tap, piece: &Piece, phase: Phase) {
@@ -229,6 +240,7 @@ impl Circuit {
             }
             let looks_behind = graph.read_over_time(id).next().is_some()
                 || graph.setup(id).recipe.tracking() == Some(crate::Tracking::Newest)
+                || graph.setup(id).kind.traits.names_inputs
                 || graph.divides(id);
             if looks_behind && !graph.is_users(id) {
                 self.marked.insert(wake_edge);

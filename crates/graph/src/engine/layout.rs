@@ -151,6 +151,12 @@ impl<'a> Wirer<'a> {
             let is_input = |id: &SignalId| self.graph.read_over_time(self.id).any(|price| price == *id);
             watched.extend(self.graph.held(self.id).into_iter().filter(|id| is_behind(id) && !is_input(id)));
         }
+        if self.graph.setup(self.id).kind.traits.names_inputs {
+            let sources = self.graph.named_sources(self.id).map(|(source, _)| source);
+            watched.extend(std::collections::BTreeSet::from_iter(
+                sources.filter(|it| !self.graph.inputs(self.id).contains(it)),
+            ));
+        }
         watched
     }
 
@@ -170,6 +176,7 @@ impl<'a> Wirer<'a> {
             }
             Sort::Level if taps.is_empty() => return NONE,
             Sort::Level => Form::Amends { listed },
+            Sort::Following if is_level && graph.setup(id).kind.traits.names_inputs => return NONE,
             Sort::Following if is_level => Form::Nothing,
             _ if port.is_tally() && taps.iter().all(|tap| !matches!(tap.supply, Supply::Track(_))) => Form::Tallied,
             _ => Form::Pieces,

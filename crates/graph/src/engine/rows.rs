@@ -55,7 +55,7 @@ impl Circuit {
             }
             None => {
                 let runner = self.runner(holder).expect("its owner is asked");
-                let rows = runner.statements(self.held.time.clock_ms(), graph.name(holder))?;
+                let rows = runner.statements(self.held.time.clock_ms(), crate::keys::Site { graph, id: holder })?;
                 sheet.push_statements(0, rows, Some(facts.value(holder)), graph.name(holder));
             }
         }

@@ -4,6 +4,7 @@
 
 use super::Setup;
 use crate::author::ports::Port;
+use crate::traits::Purpose;
 use crate::{Data, Feed, Graph, Keying, SignalId, Sort, Tracking};
 use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
@@ -299,6 +300,12 @@ impl Demands {
         if setup.has_own_kind() || rounds_each || is_keyed || (sort == Sort::Relaying && own.wants_each_amount) {
             let all = inputs.iter().copied().chain(graph.reseated(id));
             all.for_each(|input| self.by_signal[input.index()].wants_each_amount = true);
+        }
+        for (input, purpose) in setup.kind.traits.names_inputs.then(|| graph.named_sources(id)).into_iter().flatten() {
+            let (demand, is_plan) = (&mut self.by_signal[input.index()], purpose == Purpose::Mapping);
+            demand.is_recorded |= purpose == Purpose::Dates;
+            demand.is_price_source |= is_plan;
+            demand.is_mapping |= is_plan && is_keyed;
         }
         for source in graph.inherited_price_sources(id) {
             (self.by_signal[source.index()].is_price_source, pulls) = (true, pulls || sort == Sort::Adding);

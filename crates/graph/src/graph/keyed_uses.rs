@@ -117,6 +117,7 @@ impl Walk<'_> {
                 }
             }
         }
+        graph.named_sources(reactor).for_each(|(source, _)| self.add_facts(source, Reach::Own));
         self.price(reactor, Reach::Own);
         let sort = graph.setup(reactor).kind.traits.sort;
         // A kind that takes whole updates needs only those that lay ahead when an edit changed their wiring.

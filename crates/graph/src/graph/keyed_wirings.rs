@@ -16,6 +16,7 @@ impl Graph {
             let remedy = match self.setup(reactor).kind.traits.sort {
                 Sort::Adding if self.is_tracking(reactor) => "list the keyed source itself",
                 Sort::Adding => "list a source, a register, an energy, or a sum of those",
+                _ if self.setup(reactor).kind.traits.names_inputs => continue,
                 Sort::Following => "give it a running total, such as a total, a register or a bill",
                 _ => continue,
             };

@@ -15,6 +15,7 @@ mod keyed_wirings;
 mod keying;
 pub mod limits;
 pub mod lineage;
+mod naming;
 mod order;
 mod packed;
 pub(crate) mod partition;

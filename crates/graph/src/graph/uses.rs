@@ -122,6 +122,9 @@ impl Graph {
                 pulled.map(|held| if needs_only_readings(held) { (held, Use::HELD) } else { with_facts(held) }),
             );
         }
+        if setup.kind.traits.names_inputs {
+            uses.extend(self.named_sources(id).map(|(source, _)| with_facts(source)));
+        }
         if setup.recipe.tracking() == Some(Tracking::Newest) {
             uses.extend(self.leaves(id).into_iter().map(|(_, leaf)| with_facts(leaf)));
         }

@@ -84,6 +84,7 @@ impl Graph {
                 }
             }
         }
+        self.check_namings()?;
         self.check_keyed_wirings()
     }
 

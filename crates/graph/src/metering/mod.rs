@@ -1,6 +1,7 @@
 //! Dated amounts: where they come from, what they cost, and which period they belong to.
 
 pub(crate) mod amounts;
+pub(crate) mod invoices;
 pub(crate) mod periods;
 pub(crate) mod piece;
 pub(crate) mod pile;

@@ -174,6 +174,10 @@ pub struct TimeOfDay {
 impl TimeOfDay {
     pub(super) const END: Self = Self { hour: 24, minute: 0 };
 
+    pub(super) fn begins_a_quarter(self) -> bool {
+        self.minute.is_multiple_of(15)
+    }
+
     fn into_day_ms(self) -> u64 {
         (u64::from(self.hour) * 60 + u64::from(self.minute)) * MINUTE_MS
     }

@@ -109,6 +109,12 @@ pub(crate) struct TimesView<'a> {
     pub to: TimeOfDay,
 }
 
+impl Times {
+    pub(crate) fn view(&self) -> TimesView<'_> {
+        TimesView { months: &self.months, days: &self.days, from: self.from, to: self.to }
+    }
+}
+
 impl TimesView<'_> {
     pub fn hold_at(&self, local: DateTime, day: Day) -> bool {
         let (has_begun, has_ended) = (self.from <= TimeOfDay::of(local), self.to <= TimeOfDay::of(local));

@@ -1,6 +1,6 @@
 //! An alarm that holds until somebody has seen it.
 
-use crate::{Error, Level, Reactor, Result, Updates, View, Wave};
+use crate::{Error, Level, Reactor, Result, Traits, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
 
 /// `latch`: true while its first input is, and from each time that comes on until another input has an update.
@@ -16,6 +16,7 @@ impl Reactor for Latch {
     type Inputs = (Level<bool>, Updates<f64>);
     type Output = bool;
     type Params = ();
+    const TRAITS: Traits = Traits { counts_updates: true, ..Traits::NONE };
 
     fn react(&mut self, (alarm, acknowledgements): View<Self::Inputs>, wave: &mut Wave) -> Result<bool> {
         // Nobody can have seen an alarm that comes on in this wave, or after an acknowledgement's date.

@@ -9,6 +9,7 @@ mod digest;
 mod energy;
 pub(crate) mod fresh;
 mod holidays;
+mod invoice;
 mod keyed;
 mod known;
 mod latch;
@@ -26,6 +27,7 @@ pub use calendar::{Day, DayOfMonth, Period, TimeOfDay, Zone};
 pub use combine::{Extreme, Linear, LinearParams, Max, Min, Sum};
 pub use digest::{Digest, DigestParams};
 pub use holidays::{Holiday, Times};
+pub use invoice::{Invoice, InvoiceParams, Invoices, Item, Line};
 pub use keyed::{GroupSum, Lookup, NO_GROUP, Pick, PickParams, Ranking, SumOfKeys, TOP_MAX, Top, TopParams};
 pub use known::{CountKnown, SumKnown};
 pub use latch::Latch;
@@ -101,7 +103,7 @@ fn with_meters(kinds: Kinds) -> Kinds {
 }
 
 fn with_billing(kinds: Kinds) -> Kinds {
-    with_both_forms!(kinds, "bill" => Bill, "tariff" => Tariff, "close" => Close, "so_far" => SoFar)
+    with_both_forms!(kinds, "bill" => Bill, "tariff" => Tariff, "close" => Close, "so_far" => SoFar, "invoice" => Invoices)
         .overload::<Bill<i64, FallbackPrice<i64>>>("bill")
         .overload::<Bill<f64, FallbackPrice<f64>>>("bill")
         .overload::<Tariff<i64, HolidayTariff<i64>>>("tariff")

@@ -249,12 +249,12 @@ where
         })
     }
 
-    fn statements(&self, params: &P, clock_ms: u64, name: &str) -> Vec<SeriesRow> {
+    fn statements(&self, params: &P, clock_ms: u64, Site { graph, id }: Site) -> Vec<SeriesRow> {
         let stated =
             self.statements.current(clock_ms.saturating_sub(params.settle_after_ms()), std::iter::empty()).into_iter();
         let row = |(end_ms, Stated { start_ms, amount, revision })| {
             let amount = self.follower.amount_of(start_ms..end_ms, &amount).and_then(Data::into_value);
-            let value = amount.unwrap_or_else(|error| error.into_value(name));
+            let value = amount.unwrap_or_else(|error| error.into_value(graph.name(id)));
             SeriesRow { at_ms: start_ms, value, statement: Some((end_ms, revision)), details: None }
         };
         stated.map(row).collect()

@@ -18,6 +18,7 @@ mod files;
 mod former_inputs;
 mod growth;
 mod invoices;
+mod itemized;
 mod keyed;
 mod keys;
 mod meters;

@@ -71,6 +71,9 @@ impl Oracle {
 
         *witness = edited;
         self.keys.carry(&old, &new);
+        let stays = |name: &str| new.find(name).is_some_and(|id| new.predecessor(id, &old).is_some());
+        self.invoices.retain(stays);
+        self.latches.retain(stays);
         let shown = |id| new.predecessor(id, &old).and_then(|was| self.state.shown.get(was.index()).cloned());
         self.state.shown = new.ids().map(|id| shown(id).unwrap_or_default()).collect();
         (self.state.graph, self.state.doubts, self.state.error_count) = (new.clone(), doubts, 0);

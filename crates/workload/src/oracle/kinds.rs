@@ -169,7 +169,7 @@ impl Model {
             })
         };
         let model = match (kind, Rule::new(kind, &params, is_float(graph, id)), memory) {
-            _ if graph.rests_on_keys(id) => None,
+            _ if graph.rests_on_keys(id) || kind == "invoice" => None,
             (_, Rule::Stateless(kind), _) => Some(Self::Stateless(kind)),
             (_, Rule::Tariff(tariff), _) => Some(Self::Tariff(tariff)),
             ("threshold", ..) => threshold(),

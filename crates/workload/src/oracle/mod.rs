@@ -8,8 +8,10 @@ mod by_key;
 mod change;
 mod doubts;
 mod fresh;
+mod invoices;
 mod keyed;
 mod kinds;
+mod latches;
 mod number;
 mod periods;
 mod recent;
@@ -47,6 +49,8 @@ pub struct Oracle {
     models: Vec<Model>,
     witness: Option<Engine>,
     keys: KeyJudge,
+    invoices: invoices::Invoices,
+    latches: latches::Latches,
     merged: Vec<Merged>,
     /// One bit for each signal: whether it is a reactor that is worked out in every wave, and whether an input has news.
     timed: Vec<u64>,
@@ -132,16 +136,12 @@ impl State {
 
     /// `None` if the graph has no keys.
     fn scene(&self) -> Option<Scene<'_>> {
+        self.any_scene().filter(|_| self.graph.has_keys())
+    }
+
+    fn any_scene(&self) -> Option<Scene<'_>> {
         let Self { graph, now, memory: Memory::Facts(books), values, shown, doubts, .. } = self else { return None };
-        graph.has_keys().then(|| Scene {
-            graph,
-            facts: &books.facts,
-            now: *now,
-            values,
-            shown,
-            doubts,
-            onsets: &books.onsets,
-        })
+        Some(Scene { graph, facts: &books.facts, now: *now, values, shown, doubts, onsets: &books.onsets })
     }
 
     fn hear(&mut self, witness: &Engine) {
@@ -224,6 +224,8 @@ impl Oracle {
             models,
             witness,
             keys: KeyJudge::new(&graph),
+            invoices: Default::default(),
+            latches: Default::default(),
             merged,
             timed,
             news,
@@ -270,7 +272,7 @@ impl Oracle {
         self.state.shown.get(id.index())?.values.get(&key)
     }
 
-    /// What rests on keys has the witness's values. This tells of the first that the facts did not allow.
+    /// Invoices, latches and what rests on keys have the witness's values. This tells of the first that the facts did not allow.
     pub fn fault(&self) -> Option<&str> {
         self.keys.fault.as_deref()
     }
@@ -278,6 +280,11 @@ impl Oracle {
     /// Judges the rows, by key, that a signal which rests on keys has told of its past in the last wave.
     pub fn check_series(&self, query: &SeriesQuery, told: &[(u64, Vec<SeriesRow>)]) -> Result<(), String> {
         self.state.scene().map_or(Ok(()), |scene| self.keys.check_series(scene, query, told))
+    }
+
+    /// How many statements of invoices with an amount other than 0 it has found right, once for each wave.
+    pub fn invoices_judged(&self) -> u64 {
+        self.invoices.judged
     }
 
     pub fn witness(&self) -> Option<&Engine> {
@@ -363,6 +370,9 @@ impl Oracle {
         }
         if let Some(scene) = self.state.scene() {
             self.keys.judge(scene);
+        }
+        if let (Some(scene), Some(witness), None) = (self.state.any_scene(), &self.witness, &self.keys.fault) {
+            self.keys.fault = self.invoices.judge(scene, &self.keys, witness).and(self.latches.judge(scene)).err();
         }
         match &mut self.state.memory {
             Memory::Tallies(tallies) => {

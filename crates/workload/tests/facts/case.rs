@@ -1,7 +1,7 @@
 //! One order of a seed's facts, as waves.
 
 use std::fmt;
-use wavefront_graph::{Edit, GraphSpec, Update};
+use wavefront_graph::{Edit, Graph, GraphSpec, Update};
 
 /// 08:00 UTC on 15 January 2027. Times are printed in minutes from here.
 pub const START_MS: u64 = 1_800_000_000_000;
@@ -30,6 +30,15 @@ pub struct Step {
     pub edit: Option<(Edit, Option<u64>)>,
     /// Each with its source's name.
     pub updates: Vec<(String, Update)>,
+}
+
+impl Step {
+    /// Its updates of the sources that this graph has.
+    pub fn numbered(&self, graph: &Graph) -> Vec<Update> {
+        let numbered =
+            |(source, update): &(String, Update)| Some(Update { source: graph.find(source)?, ..update.clone() });
+        self.updates.iter().filter_map(numbered).collect()
+    }
 }
 
 fn minutes(ms: u64) -> String {

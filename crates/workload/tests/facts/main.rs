@@ -9,6 +9,7 @@
 mod case;
 mod draw;
 mod forgetting;
+mod invoices;
 mod play;
 mod seeds;
 mod shrink;

@@ -26,11 +26,12 @@ pub struct Figures {
     pub set_aside: u64,
     pub edits: u64,
     pub refused: u64,
+    pub invoices: u64,
 }
 
 impl Figures {
     pub fn plus(self, other: Self) -> Self {
-        let Self { cases, judged, open, errors, floats, changes, set_aside, edits, refused } = other;
+        let Self { cases, judged, open, errors, floats, changes, set_aside, edits, refused, invoices } = other;
         Self {
             cases: self.cases + cases,
             judged: self.judged + judged,
@@ -41,6 +42,7 @@ impl Figures {
             set_aside: self.set_aside + set_aside,
             edits: self.edits + edits,
             refused: self.refused + refused,
+            invoices: self.invoices + invoices,
         }
     }
 }
@@ -58,8 +60,13 @@ pub fn note_panic(panic: &std::panic::PanicHookInfo) {
     PANIC.with_borrow_mut(|noted| noted.as_mut().map_or_else(|| eprintln!("{panic}"), |noted| *noted = failure));
 }
 
-fn require(holds: bool, sort: impl FnOnce() -> (String, String)) -> Result<(), Failure> {
+pub fn require(holds: bool, sort: impl FnOnce() -> (String, String)) -> Result<(), Failure> {
     (!holds).then(sort).map_or(Ok(()), |(sort, detail)| Err(Failure { sort, detail }))
+}
+
+pub fn require_no_fault(oracle: &Oracle, wave: u64) -> Result<(), Failure> {
+    let (sort, detail) = oracle.fault().and_then(|fault| fault.split_once("; ")).unwrap_or_default();
+    require(oracle.fault().is_none(), || (sort.into(), format!("in wave {wave}, {detail}")))
 }
 
 /// The graph in engines that each own a run of its signals.
@@ -107,7 +114,7 @@ impl Cut {
     }
 }
 
-fn write(engine: &mut Engine, wave: u64, time: WaveTime, updates: &[Update]) {
+pub fn write(engine: &mut Engine, wave: u64, time: WaveTime, updates: &[Update]) {
     engine.begin(wave, time);
     for update in updates {
         engine.slot(update.source).into_iter().for_each(|slot| engine.write_update(slot, update.clone()));
@@ -126,6 +133,9 @@ struct Players {
 /// Gives the last value of each running total too.
 pub fn play(case: &Case) -> Result<(Figures, Vec<(String, Value)>), Failure> {
     let play = || {
+        if !case.graph.keys.is_empty() {
+            return crate::invoices::play_with_keys(case).map(|figures| (figures, Vec::new()));
+        }
         let graph = KINDS.with(|kinds| Graph::new(&case.graph, kinds));
         let graph = Arc::new(graph.map_err(|error| Failure { sort: "graph".into(), detail: error.to_string() })?);
         let mut players = Players {
@@ -151,7 +161,7 @@ pub fn play(case: &Case) -> Result<(Figures, Vec<(String, Value)>), Failure> {
         let ([judged, open], has_all_edits) = (oracle.verdicts(), players.figures.refused == 0);
         let set_aside = graph.ids().take(graph.source_count()).filter_map(|id| oracle.set_aside(id)).sum();
         Ok((
-            Figures { cases: 1, judged, open, set_aside, ..players.figures },
+            Figures { cases: 1, judged, open, set_aside, invoices: oracle.invoices_judged(), ..players.figures },
             totals.filter(|_| has_all_edits).collect(),
         ))
     };
@@ -198,9 +208,7 @@ impl Players {
 
     fn run(&mut self, wave: u64, time: WaveTime, step: &Step) -> Result<(), Failure> {
         let graph = self.oracle.graph().clone();
-        let numbered =
-            |(source, update): &(String, Update)| Some(Update { source: graph.find(source)?, ..update.clone() });
-        let updates = Vec::from_iter(step.updates.iter().filter_map(numbered));
+        let updates = step.numbered(&graph);
         if let Some(reactor) = step.quarantine.as_ref().and_then(|name| graph.find(name)) {
             let engines = self.cut.0.iter_mut().map(|(_, engine)| engine).chain([&mut self.twin]);
             engines.for_each(|engine| engine.quarantine(reactor, "stuck"));
@@ -208,6 +216,7 @@ impl Players {
         }
         let (mut changed, rightly_changed) = (Vec::new(), self.oracle.step(wave, time, &updates).to_vec());
         self.plain_oracle.iter_mut().for_each(|oracle| _ = oracle.step(wave, time, &updates));
+        require_no_fault(&self.oracle, wave)?;
         write(&mut self.twin, wave, time, &updates);
         self.twin.run(&mut |id, _| changed.push(id));
         self.cut.run(wave, time, &updates);

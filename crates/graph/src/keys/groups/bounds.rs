@@ -16,7 +16,7 @@ impl KeptBounds {
         let mut calendars = Vec::new();
         for &reader in graph.readers(id).iter().filter(has_periods) {
             for wire in graph.dated().wires(reader).into_iter().filter(|wire| wire.input == id) {
-                let calendar = Calendar::of(graph.dated(), reader, |json| graph.read_params(json));
+                let calendar = Calendar::in_graph(graph, graph.dated(), reader);
                 calendars.extend(calendar.map(|calendar| (wire.from_ms..wire.until_ms, calendar)));
             }
         }

@@ -6,6 +6,7 @@ use crate::metering::periods::Calendar;
 use crate::metering::piece::Piece;
 use crate::metering::pile::quarter_hour_of;
 use crate::metering::prices::Version;
+use crate::traits::Purpose;
 use crate::{Data, ExactSum, Feed, Graph, IntSum, Number, SignalId, Sort};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -49,6 +50,7 @@ impl Grain {
                 // A quotient's growth between two bounds follows from the sums before them, which a group keeps.
                 let rounds = (graph.divides(reader) && !is_gathered)
                     || (traits.weights.is_some() && graph.value_type(reader) == f64::TYPE);
+                grain.is_each |= graph.purposes(reader).any(|named| named == (id, Purpose::EachAmount));
                 match traits.sort {
                     _ if !seen.insert((reader, is_gathered)) => {}
                     Sort::Following => grain.add_calendars(graph, reader),
@@ -67,7 +69,7 @@ impl Grain {
 
     fn add_calendars(&mut self, graph: &Graph, reader: SignalId) {
         for dated in [graph.dated_before(), graph.dated()] {
-            self.calendars.extend(Calendar::of(dated, reader, |json| graph.read_params(json)));
+            self.calendars.extend(Calendar::in_graph(graph, dated, reader));
         }
         self.is_by_quarter_hours |= graph.setup(reader).zone_updates > 0;
     }

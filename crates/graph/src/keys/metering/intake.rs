@@ -69,6 +69,27 @@ impl Intake {
         }
     }
 
+    /// For a kind that tells its inputs apart.
+    #[must_use]
+    pub fn of_only(mut self, input: SignalId) -> Self {
+        self.keyed.retain(|&other| other == input);
+        Self { wiring: self.wiring.of_only(input).into(), ..self }
+    }
+
+    /// Whether no keyed signal gives it amounts.
+    pub fn is_plain(&self) -> bool {
+        self.wiring.leads(Version::Present).iter().all(|lead| !lead.is_keyed)
+    }
+
+    /// Adds what the present wiring lets through in the times.
+    pub fn pull(&self, sought: &Sought, out: &mut Amounts) -> Lost {
+        let mut lost = Lost::default();
+        for lead in self.wiring.leads(Version::Present) {
+            join(&mut lost, self.puller.pull_lead(lead, sought, out));
+        }
+        lost
+    }
+
     fn leads(&self, wave: KeyedWave) -> &[Lead] {
         self.wiring.leads(if wave.facts.is_edit_wave() { Version::Former } else { Version::Present })
     }

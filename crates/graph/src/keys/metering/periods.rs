@@ -188,7 +188,7 @@ impl<N: Number, K: PeriodKind<N>> Operator for ByPeriods<N, K> {
     fn begin(&mut self, wave: KeyedWave) -> Reach {
         self.setup.get_or_insert_with(|| {
             let (graph, id) = (wave.graph(), wave.facts.reactor());
-            let calendar = |dated| Calendar::of(dated, id, |json| graph.read_params(json));
+            let calendar = |dated| Calendar::in_graph(graph, dated, id);
             (Intake::of(wave), calendar(graph.dated_before()).and_then(|it| Ok([it, calendar(graph.dated())?])))
         });
         Reach::None

@@ -72,6 +72,12 @@ impl Wiring {
         Self { former, present, changed }
     }
 
+    pub fn of_only(&self, input: SignalId) -> Self {
+        let own = |leads: &[Lead]| leads.iter().filter(|lead| lead.input == input).cloned().collect();
+        let changed = self.changed.iter().copied().filter(|&(other, _)| other == input).collect();
+        Self { former: own(&self.former), present: own(&self.present), changed }
+    }
+
     /// The former ones are those before the latest edit, in any wave.
     pub fn leads(&self, version: Version) -> &[Lead] {
         if version == Version::Former { &self.former } else { &self.present }

@@ -2,8 +2,8 @@
 
 use super::Booked;
 use crate::metering::{first_difference, step_at};
-use crate::standard::PeriodParams;
-use crate::{Dated, ExactSum, Number, Result, SignalId};
+use crate::standard::{Period, PeriodParams, Zone};
+use crate::{Dated, ExactSum, Graph, Number, Result, SignalId};
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -35,6 +35,16 @@ impl Calendar {
         let wires = dated.wires(id).into_iter().filter(|wire| wire.from_ms < wire.until_ms);
         let first_ms = wires.map(|wire| wire.from_ms).min().filter(|_| dated.removed_until_ms(id) == 0);
         Self::new(params.collect::<Result<Vec<_>>>()?, first_ms.unwrap_or(0))
+    }
+
+    /// The same, whatever other dated params its kind has.
+    pub fn in_graph(graph: &Graph, dated: Dated, id: SignalId) -> Result<Self> {
+        #[derive(serde::Deserialize)]
+        struct Among {
+            zone: Zone,
+            period: Period,
+        }
+        Self::of(dated, id, |json| graph.read_params(json).map(|Among { zone, period }| PeriodParams { zone, period }))
     }
 
     #[inline]

@@ -19,6 +19,7 @@ mod sums;
 mod twins;
 mod values;
 
+pub use amounts::{Share, Walk};
 pub use retention::limits_of;
 
 use super::doubts::Doubt;
@@ -62,7 +63,7 @@ pub struct KeyJudge {
     /// By space, the keys that have been written to or grouped into.
     keys: BTreeMap<String, BTreeSet<u64>>,
     /// Those of all spaces together.
-    members: BTreeSet<u64>,
+    pub members: BTreeSet<u64>,
     pub fault: Option<String>,
 }
 
@@ -90,6 +91,11 @@ impl Shown {
 impl KeyJudge {
     pub fn new(graph: &Graph) -> Self {
         Self { twins: Twins::of(graph), ..Self::default() }
+    }
+
+    /// A cluster may have let go of any signal's amounts from before this time.
+    pub fn horizon_ms(&self, graph: &Graph) -> u64 {
+        graph.ids().map(|id| self.retention.horizon_ms(graph, id)).max().unwrap_or(0)
     }
 
     /// The updates that count as facts, one for each reading. The witness has run the wave.
@@ -151,14 +157,14 @@ impl KeyJudge {
 }
 
 impl<'a> Scene<'a> {
-    fn shown_of(self, id: SignalId, key: u64) -> Option<&'a Value> {
+    pub fn shown_of(self, id: SignalId, key: u64) -> Option<&'a Value> {
         match self.graph.space(id) {
             Some(_) => self.shown[id.index()].values.get(&key),
             None => Some(&self.values[id.index()]),
         }
     }
 
-    fn kind(self, id: SignalId) -> &'a str {
+    pub fn kind(self, id: SignalId) -> &'a str {
         super::standard_kind(self.graph, id)
     }
 

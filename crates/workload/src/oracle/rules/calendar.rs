@@ -70,11 +70,22 @@ impl Calendar {
     }
 }
 
+fn falls_on(holiday: &str, date: Date) -> bool {
+    let Some(days) = holiday.strip_prefix("easter") else { return date.to_string().ends_with(holiday) };
+    // By Gauss, for the years from 1900 to 2099.
+    let year = date.year();
+    let moon = (19 * (year % 19) + 24) % 30;
+    let sunday = (2 * (year % 4) + 4 * (year % 7) + 6 * moon + 5) % 7;
+    let after = moon + sunday - if sunday == 6 && moon >= 28 { 7 } else { 0 };
+    jiff::civil::date(year, 3, 22) + (after + days.parse().unwrap_or(0)).days() == date
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Tariff {
     zone: TimeZone,
     pub price: Number,
     rates: Vec<Rate>,
+    holidays: Vec<Json>,
     /// By minute of a quarter hour, whether the price can change then. Zones are whole quarter hours apart.
     may_change: [bool; 15],
 }
@@ -103,16 +114,24 @@ impl Tariff {
         let rates: Vec<Rate> = list(&params["rates"]).iter().map(rate).collect::<Option<_>>()?;
         let may_change =
             std::array::from_fn(|at| at == 0 || rates.iter().any(|rate| rate.from % 15 == at || rate.to % 15 == at));
-        Some(Self { zone: zone(params)?, price: Number::of_json(&params["price"])?, rates, may_change })
+        Some(Self {
+            zone: zone(params)?,
+            price: Number::of_json(&params["price"])?,
+            rates,
+            holidays: list(&params["holidays"]),
+            may_change,
+        })
     }
 
     pub fn at(&self, ms: u64) -> Number {
         let time = local(&self.zone, ms);
         let (minute, day) =
             (time.hour() as usize * 60 + time.minute() as usize, time.weekday().to_monday_zero_offset());
+        let is_holiday = self.holidays.iter().filter_map(Json::as_str).any(|holiday| falls_on(holiday, time.date()));
+        let day = if is_holiday { "holiday" } else { DAYS[day as usize] };
         let holds = |Rate { from, to, days, months, .. }: &&Rate| {
             (if from < to { (*from..*to).contains(&minute) } else { !(*to..*from).contains(&minute) })
-                && (days.is_empty() || days.iter().any(|it| it == DAYS[day as usize]))
+                && (days.is_empty() || days.iter().any(|it| it == day))
                 && (months.is_empty() || months.iter().any(|it| it == time.month()))
         };
         self.rates.iter().find(holds).map_or(self.price, |rate| rate.price)

@@ -94,7 +94,7 @@ impl Rule {
             "tariff" => Tariff::new(params).map(Box::new).map(Self::Tariff),
             "register" | "energy" => Some(Self::Meters(Metering::new(kind, params, is_float))),
             "lookup" => Some(Self::Lookup),
-            "so_far" | "close" => Calendar::new(params).map(Self::Periods),
+            "so_far" | "close" | "invoice" => Calendar::new(params).map(Self::Periods),
             _ => Stateless::new(kind, params, is_float).map(Self::Stateless),
         };
         rule.unwrap_or(Self::Other)

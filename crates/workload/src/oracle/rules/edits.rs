@@ -78,7 +78,7 @@ impl Facts {
             "total" | "total_by_key" | "register" | "energy" | "bill" => Role::Adds,
             "window" | "peak" | "count" => Role::Counts,
             "sum" | "linear" | "group_sum" | "pick" if all(|input| input.is_total) => Role::Relays,
-            "so_far" | "close" => Role::Follows,
+            "so_far" | "close" | "invoice" => Role::Follows,
             _ => Role::Other,
         };
         let (mut params, fitting) = (params(graph, id), |it: Number| it.to_value().and_then(|it| Number::of(&it)));
@@ -127,6 +127,7 @@ impl Facts {
             };
             wanted.entry(input).or_default().push(weight);
         }
+        wanted.retain(|input, _| standard_kind(graph, id) != "invoice" || self.definitions[input.index()].is_total);
         let onset = |input: SignalId| match self.updates(input).meters.is_empty()
             && !self.definitions[input.index()].was_lost
             && !self.definitions[input.index()].counts_as_used

@@ -1,0 +1,288 @@
+//! The periods of one key, and which of them to close next.
+
+use super::page::{Issued, OpenPage};
+use super::readings::Reported;
+use super::{Page, Past, Terms};
+use crate::engine::{Facts, widen};
+use crate::metering::QUARTER_HOUR_MS;
+use crate::metering::amounts::Amounts;
+use crate::metering::periods::{Stated, StatedPeriods};
+use crate::standard::Invoice;
+use crate::{Error, Number, Result, SeriesRow, SignalId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+use std::ops::Range;
+use xxhash_rust::xxh3::xxh3_64;
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(crate) struct Book<N: Number, L: StatedPeriods<Page<N>>> {
+    pages: L,
+    /// By their end, the periods that may owe a statement, each with whether it has had one.
+    unstated: BTreeMap<u64, bool>,
+    /// Each period since its first wave has a page, up to this bound.
+    opened_ms: u64,
+    /// The end of the period that was closed last.
+    last_ms: u64,
+    /// By the hash of the source's name.
+    reported: BTreeMap<u64, Reported>,
+    /// The times whose amounts it has needed after they had expired.
+    lost: Option<Range<u64>>,
+    /// The periods before this bound keep those that the zone's earlier rules gave them.
+    fixed_ms: u64,
+    zone_updates: u32,
+    number: PhantomData<fn(N)>,
+}
+
+/// The starts of the periods that a wave concerns, by their end.
+type Touched = BTreeMap<u64, u64>;
+
+impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
+    pub fn lose(&mut self, times: Option<Range<u64>>) {
+        widen(&mut self.lost, times, &(0..u64::MAX));
+    }
+
+    /// Takes a wave's amounts, by input. `has_news` tells whether a source has had a reading or a correction in it.
+    pub fn follow(
+        &mut self,
+        terms: &Terms<N>,
+        past: &impl Past,
+        facts: Facts,
+        news: &[Amounts],
+        has_news: impl Fn(SignalId) -> bool,
+    ) -> Result<()> {
+        let (clock_ms, is_new, mut touched) = (facts.arrival().clock_ms(), self.opened_ms == 0, Touched::new());
+        if std::mem::replace(&mut self.zone_updates, terms.calendar.zone_updates()) < self.zone_updates {
+            self.fixed_ms = self.pages.last_key().unwrap_or(0);
+        }
+        let edited_ms = terms.edited_ms.filter(|_| facts.is_edit_wave());
+        let restated = edited_ms.map(|from_ms| self.restate(from_ms, terms, past, &mut touched)).transpose()?;
+        let mut replans = terms.is_replanned && facts.is_edit_wave();
+        for (place, source) in terms.sources.iter().enumerate() {
+            if let Some(id) = source.id.filter(|&id| is_new || facts.is_edit_wave() || has_news(id)) {
+                let reported = past.readings(id).reported(self.reported(terms, place), terms.no_meter);
+                self.hear(place, reported, restated.is_some(), terms, clock_ms, &mut touched)?;
+                replans |= has_news(id) && terms.editions().any(|(edition, _)| edition.plan == Some(place));
+            }
+        }
+        if replans {
+            touched.extend(self.periods().map(|period| (period.end, period.start)));
+        }
+        if self.opened_ms <= clock_ms {
+            self.touch(if is_new { clock_ms } else { self.opened_ms }..clock_ms + 1, terms, &mut touched)?;
+            let first_ms = terms.calendar.first_ms;
+            self.opened_ms = if clock_ms < first_ms { first_ms } else { self.around(clock_ms, terms)?.end };
+        }
+        for amounts in news.iter().chain(restated.iter().flat_map(|(_, all)| all)) {
+            let pieces = amounts.pieces.iter().chain(&amounts.doubts).map(|piece| piece.window());
+            amounts
+                .runs()
+                .map(|run| run.times())
+                .chain(pieces)
+                .try_for_each(|it| self.touch(it, terms, &mut touched))?;
+        }
+        for (end_ms, start_ms) in touched {
+            let Stated { amount: page, revision, .. } = self.pages.get(end_ms).unwrap_or_default();
+            let mut open = OpenPage::new(page, start_ms..end_ms, terms)?;
+            let all = restated.as_ref().filter(|(from_ms, _)| *from_ms < end_ms);
+            open.follow(all.map_or(news, |(_, all)| all), replans, past);
+            self.put(end_ms, Stated { start_ms, amount: open.page, revision });
+        }
+        Ok(())
+    }
+
+    fn put(&mut self, end_ms: u64, stated: Stated<Page<N>>) {
+        self.unstated.insert(end_ms, stated.amount.issued.is_some());
+        self.pages.insert(end_ms, stated);
+    }
+
+    /// In any order.
+    fn periods(&self) -> impl Iterator<Item = Range<u64>> {
+        self.pages.all().filter(|(_, it)| !it.amount.is_void()).map(|(end_ms, it)| it.start_ms..end_ms)
+    }
+
+    fn around(&self, time_ms: u64, terms: &Terms<N>) -> Result<Range<u64>> {
+        let mut period = terms.calendar.around(time_ms)?;
+        if time_ms >= self.fixed_ms {
+            return Ok(period.start.max(self.fixed_ms)..period.end);
+        }
+        // One that has no page fills no more than the gap between its neighbours.
+        for other in self.periods() {
+            period = match (other.start <= time_ms, time_ms < other.end) {
+                (true, true) => return Ok(other),
+                (true, false) => period.start.max(other.end)..period.end,
+                (false, _) => period.start..period.end.min(other.start),
+            };
+        }
+        Ok(period.start..period.end.min(self.fixed_ms))
+    }
+
+    fn touch(&self, times: Range<u64>, terms: &Terms<N>, touched: &mut Touched) -> Result<()> {
+        let mut from_ms = times.start.max(terms.calendar.first_ms);
+        while from_ms < times.end {
+            let known = touched.range(from_ms + 1..).next().filter(|&(_, &start_ms)| start_ms <= from_ms);
+            let period =
+                known.map_or_else(|| self.around(from_ms, terms), |(&end_ms, &start_ms)| Ok(start_ms..end_ms))?;
+            touched.insert(period.end, period.start);
+            from_ms = period.end;
+        }
+        Ok(())
+    }
+
+    /// An edit gives it other periods or lines from a bound on. Gives that bound, and each input's amounts from there.
+    fn restate(
+        &mut self,
+        from_ms: u64,
+        terms: &Terms<N>,
+        past: &impl Past,
+        touched: &mut Touched,
+    ) -> Result<(u64, Vec<Amounts>)> {
+        let outdated =
+            Vec::from_iter(self.pages.all().filter(|(end_ms, it)| *end_ms > from_ms && !it.amount.is_void()));
+        let from_ms = outdated.iter().map(|(_, stated)| stated.start_ms).fold(from_ms, u64::min);
+        let first_ms = outdated.iter().map(|(_, stated)| stated.start_ms).min().unwrap_or(self.opened_ms);
+        (self.fixed_ms, self.opened_ms) = (self.fixed_ms.min(from_ms), self.opened_ms.min(first_ms.max(1)));
+        for (end_ms, stated) in outdated {
+            // One that ends when a former one did takes over its revision, even if nothing else calls for a page.
+            if stated.amount.issued.is_some() && terms.calendar.around(end_ms - 1)?.end == end_ms {
+                self.touch(end_ms - 1..end_ms, terms, touched)?;
+            }
+            self.put(end_ms, Stated { amount: stated.amount.voided(), ..stated });
+        }
+        let mut all = vec![Amounts::default(); terms.inputs.len()];
+        for (input, amounts) in terms.inputs.iter().zip(&mut all) {
+            self.lose(past.amounts(input, from_ms..u64::MAX, amounts));
+        }
+        Ok((from_ms, all))
+    }
+
+    fn reported(&self, terms: &Terms<N>, source: usize) -> Reported {
+        self.reported.get(&terms.sources[source].hash).copied().unwrap_or(Reported::NEVER)
+    }
+
+    /// Notes the periods that this makes complete or incomplete, and those whose standing charges it changes.
+    fn hear(
+        &mut self,
+        source: usize,
+        new: Reported,
+        is_edited: bool,
+        terms: &Terms<N>,
+        clock_ms: u64,
+        touched: &mut Touched,
+    ) -> Result<()> {
+        let old = self.reported.insert(terms.sources[source].hash, new).unwrap_or(Reported::NEVER);
+        let mut end_ms = old.until_ms.min(new.until_ms);
+        while old.until_ms != new.until_ms
+            && let Some((next_ms, stated)) = self.pages.at_or_after(end_ms + 1)
+            && next_ms <= old.until_ms.max(new.until_ms)
+        {
+            self.unstated.insert(next_ms, stated.amount.issued.is_some());
+            end_ms = next_ms;
+        }
+        let quarter = match is_edited || old.first_quarter != new.first_quarter {
+            true => old.first_quarter.min(new.first_quarter),
+            false if old.end_quarter == new.end_quarter => return Ok(()),
+            false => old.end_quarter.into_iter().chain(new.end_quarter).min().expect("they differ"),
+        };
+        for (edition, times) in terms.editions() {
+            if edition.meter.or(edition.plan) == Some(source) && edition.inputs.contains(&None) {
+                let from_ms = (quarter * QUARTER_HOUR_MS).max(times.start);
+                // Its last period may reach beyond its times.
+                let end_ms = if times.end <= clock_ms { self.around(times.end - 1, terms)?.end } else { u64::MAX };
+                self.touch(from_ms..end_ms.min(self.opened_ms.max(clock_ms + 1)), terms, touched)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A period as its next statement would have it, and its page after that.
+    fn current(&self, end_ms: u64, mut stated: Stated<Page<N>>, terms: &Terms<N>) -> Current<N> {
+        let (start_ms, before) = (stated.start_ms, stated.amount.issued);
+        let statement = match &self.lost {
+            _ if stated.amount.is_void() => Ok(Invoice { start_ms, end_ms, ..Invoice::default() }),
+            Some(lost) if lost.start < end_ms && start_ms < lost.end => Err(Error::in_doubt()),
+            _ => OpenPage::new(stated.amount.clone(), start_ms..end_ms, terms)
+                .and_then(|open| open.statement(|source| self.reported(terms, source))),
+        };
+        let hash = xxh3_64(&postcard::to_stdvec(&statement.as_ref().ok()).expect("numbers and names encode"));
+        let same = before.filter(|before| before.hash == hash);
+        let last = before.map_or(N::default(), |before| before.amount);
+        stated.revision += u64::from(before.is_some() && same.is_none());
+        let statement = statement.and_then(|it| {
+            let difference = same.filter(|same| same.amount == it.amount).map(|same| same.difference);
+            let difference = difference.or(it.amount.minus(last)).ok_or_else(Error::overflow)?;
+            Ok(Invoice { revision: Some(stated.revision), difference, ..it })
+        });
+        let (amount, difference) = statement.as_ref().map_or((last, N::default()), |it| (it.amount, it.difference));
+        let is_owed = same.is_none() && (before.is_some() || !stated.amount.is_void());
+        stated.amount.issued = Some(Issued { hash, amount, difference });
+        Current { statement, stated, is_owed }
+    }
+
+    /// Closes at most one period, since a signal has one value a wave. Tells by the clocks when to ask again.
+    pub fn close_one(
+        &mut self,
+        terms: &Terms<N>,
+        clock_ms: u64,
+        settle_after_ms: u64,
+    ) -> (Option<Result<Invoice<N>>>, u64) {
+        let due_ms =
+            |(&end_ms, &has_closed): (&u64, &bool)| if has_closed { 0 } else { end_ms.saturating_add(settle_after_ms) };
+        let mut closed = None;
+        // Periods take turns, so that none waits for ever behind older ones that keep changing.
+        while closed.is_none()
+            && let Some((&end_ms, _)) = self
+                .unstated
+                .range(self.last_ms + 1..)
+                .chain(self.unstated.range(..=self.last_ms))
+                .find(|&it| due_ms(it) <= clock_ms)
+        {
+            self.unstated.remove(&end_ms);
+            let current = self.current(end_ms, self.pages.get(end_ms).expect("it has a page"), terms);
+            if current.is_owed {
+                self.pages.insert(end_ms, current.stated);
+                (self.last_ms, closed) = (end_ms, Some(current.statement));
+            }
+        }
+        (closed, self.unstated.iter().map(due_ms).fold(self.opened_ms, u64::min))
+    }
+
+    /// The statement that was issued last, once none is owed.
+    pub fn last(&self, terms: &Terms<N>) -> Result<Invoice<N>> {
+        let last = self.pages.get(self.last_ms).map(|stated| self.current(self.last_ms, stated, terms).statement);
+        last.unwrap_or_else(|| Ok(Invoice::default()))
+    }
+
+    /// Each period that has closed or is due, as its next statement would have it.
+    pub fn rows(&self, terms: &Terms<N>, clock_ms: u64, settle_after_ms: u64, name: &str) -> Vec<SeriesRow> {
+        let is_due = |(end_ms, Stated { amount: page, .. }): &(u64, Stated<Page<N>>)| {
+            page.issued.is_some() || (!page.is_void() && end_ms.saturating_add(settle_after_ms) <= clock_ms)
+        };
+        let row = |(end_ms, stated)| {
+            let Current { statement, stated, .. } = self.current(end_ms, stated, terms);
+            let details = statement.as_ref().ok().map(details);
+            let value = statement.and_then(|it| it.amount.into_value()).unwrap_or_else(|error| error.into_value(name));
+            SeriesRow { at_ms: stated.start_ms, value, statement: Some((end_ms, stated.revision)), details }
+        };
+        self.pages.all().filter(is_due).map(row).collect()
+    }
+}
+
+struct Current<N: Number> {
+    statement: Result<Invoice<N>>,
+    stated: Stated<Page<N>>,
+    /// It differs from the last.
+    is_owed: bool,
+}
+
+fn details<N: Number>(Invoice { difference, complete, lines, .. }: &Invoice<N>) -> std::sync::Arc<str> {
+    #[derive(Serialize)]
+    struct Details<N, L> {
+        difference: N,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        complete: Option<bool>,
+        lines: L,
+    }
+    serde_json::to_string(&Details { difference, complete: *complete, lines }).expect("numbers and names encode").into()
+}

@@ -1,0 +1,28 @@
+//! The statements of an `invoice`. One [`Terms`] serves any number of keys, each of which has a [`Book`] with a [`Page`] for
+//! each period.
+//!
+//! A page keeps a few numbers for each line, and no amounts. What those cannot tell is asked of the [`Past`].
+
+mod book;
+mod grid;
+mod page;
+mod readings;
+mod terms;
+
+pub(crate) use book::Book;
+pub(crate) use grid::by_quarters;
+pub(crate) use page::Page;
+pub(crate) use readings::Readings;
+pub(crate) use terms::{Input, Terms};
+
+use super::amounts::Amounts;
+use crate::SignalId;
+use std::ops::Range;
+
+/// The facts behind one book, as they are after the open wave.
+pub(crate) trait Past {
+    /// Adds the input's amounts in these times, and maybe others. Tells the times for which some are lost.
+    fn amounts(&self, input: &Input, times: Range<u64>, out: &mut Amounts) -> Option<Range<u64>>;
+
+    fn readings(&self, source: SignalId) -> Readings<'_>;
+}

@@ -1,0 +1,282 @@
+//! What is kept of one period of one key.
+
+use super::grid::{Grid, by_quarters};
+use super::readings::Reported;
+use super::terms::Edition;
+use super::{Past, Terms};
+use crate::metering::amounts::Amounts;
+use crate::metering::piece::{Original, Piece};
+use crate::metering::{QUARTER_HOUR_MS, first_difference, step_at};
+use crate::standard::Invoice;
+use crate::{Error, ExactSum, IntSum, Number, Result};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::sync::Arc;
+
+/// Each from its [place](Grid) on, and the first from 0.
+type Plans = Vec<(u64, Option<u32>)>;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(crate) struct Page<N: Number> {
+    /// By line. A period that a later calendar has done away with has none.
+    tallies: Vec<Tally<N>>,
+    plans: Plans,
+    /// The sum of its [doubts](Amounts::doubts).
+    doubts: IntSum,
+    /// It has needed what was no longer kept.
+    is_lost: bool,
+    pub(super) issued: Option<Issued<N>>,
+}
+
+/// What the next statement must know of the last.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Issued<N> {
+    pub hash: u64,
+    /// The last that was no error.
+    pub amount: N,
+    pub difference: N,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(bound = "")]
+enum Tally<N: Number> {
+    Sum(N::Sum),
+    /// By their first place, the intervals that rank among those up to themselves. So it has the highest of any
+    /// beginning of the period, and a correction needs no amount from before its own interval.
+    Records(Vec<(u32, N)>),
+}
+
+/// The highest intervals so far, each with its heat.
+struct Ranking<N> {
+    best: Vec<(usize, N)>,
+    len: usize,
+}
+
+impl<N: Number> Ranking<N> {
+    /// Tells whether it ranks. One of 0 or less never does.
+    fn offer(&mut self, heat: impl FnOnce() -> usize, growth: N) -> bool {
+        if growth <= self.best.get(self.len - 1).map_or(N::default(), |least| least.1) {
+            return false;
+        }
+        let heat = heat();
+        if self.best.iter().any(|&(own, best)| own == heat && best >= growth) {
+            return false;
+        }
+        self.best.retain(|&(own, _)| own != heat);
+        self.best.insert(self.best.partition_point(|&(_, best)| best >= growth), (heat, growth));
+        self.best.truncate(self.len);
+        true
+    }
+}
+
+impl<N: Number> Page<N> {
+    pub(super) fn is_void(&self) -> bool {
+        self.tallies.is_empty()
+    }
+
+    pub(super) fn voided(&self) -> Self {
+        Self { issued: self.issued, ..Self::default() }
+    }
+}
+
+/// A page that is not void, with the terms of its period.
+pub(super) struct OpenPage<'a, N: Number> {
+    pub page: Page<N>,
+    pub period: Range<u64>,
+    terms: &'a Terms<N>,
+    edition: &'a Edition<N>,
+    grid: Arc<Grid>,
+}
+
+impl<'a, N: Number> OpenPage<'a, N> {
+    pub fn new(mut page: Page<N>, period: Range<u64>, terms: &'a Terms<N>) -> Result<Self> {
+        let edition = terms.edition(period.start);
+        if page.is_void() {
+            let blank = |ranks| if ranks { Tally::Records(Vec::new()) } else { Tally::Sum(N::Sum::default()) };
+            page.tallies = edition.params.lines.iter().map(|line| blank(line.highest.is_some())).collect();
+        }
+        Ok(Self { page, grid: terms.grid(&period)?, period, terms, edition })
+    }
+
+    fn counts(&self, line: usize, place: u32, plans: &Plans) -> bool {
+        let has_plan = |wanted: &Vec<u32>| step_at(plans, place.into()).0.is_some_and(|plan| wanted.contains(&plan));
+        self.grid.lines[line].holds_at(place) && self.edition.params.lines[line].plans.as_ref().is_none_or(has_plan)
+    }
+
+    fn lines_of(&self, input: usize) -> impl Iterator<Item = usize> + Clone + use<'a, N> {
+        self.edition.inputs.iter().enumerate().filter(move |(_, it)| **it == Some(input)).map(|(line, _)| line)
+    }
+
+    /// Books a wave's `news`, by input. If `replans`, the plans may have changed.
+    pub fn follow(&mut self, news: &[Amounts], replans: bool, past: &impl Past) {
+        let is_new = self.page.plans.is_empty();
+        let mut plans = (is_new || replans).then(|| self.read_plans(past));
+        plans.take_if(|_| is_new).into_iter().for_each(|plans| self.page.plans = plans);
+        let replanned = plans.as_ref().and_then(|plans| first_difference(plans, &self.page.plans)).map(|it| it as u32);
+        let former = plans.map(|plans| std::mem::replace(&mut self.page.plans, plans));
+        let (present, lines) = (std::mem::take(&mut self.page.plans), &self.edition.params.lines);
+        let former = former.as_ref().unwrap_or(&present);
+        for (input, amounts) in news.iter().enumerate().filter(|(input, _)| self.edition.inputs.contains(&Some(*input)))
+        {
+            let doubts = amounts.doubts.iter().filter_map(|doubt| doubt.clip(self.period.clone()));
+            doubts.for_each(|doubt| doubt.add_to::<i64>(&mut self.page.doubts));
+            let changed = self.add(input, amounts, self.period.clone(), former);
+            let replanned = replanned.filter(|_| self.lines_of(input).any(|line| lines[line].plans.is_some()));
+            if let Some(place) = replanned {
+                let (mut moved, times) = self.pull(input, place, past);
+                self.add(input, &moved, times.clone(), &present);
+                moved.undo();
+                self.add(input, &moved, times, former);
+            }
+            if let Some(place) = changed.into_iter().chain(replanned).min() {
+                let ranking = self.lines_of(input).filter(|&line| lines[line].highest.is_some());
+                ranking.for_each(|line| self.rank(line, (input, place), &present, past));
+            }
+        }
+        self.page.plans = present;
+    }
+
+    fn read_plans(&mut self, past: &impl Past) -> Plans {
+        let (steps, known) = match self.edition.plan.map(|place| self.terms.sources[place].id) {
+            Some(Some(source)) => past.readings(source).plans(&self.period),
+            Some(None) => (Vec::new(), u64::MAX),
+            None => (Vec::new(), 0),
+        };
+        let (known, mut plans) = (u64::from(self.grid.place(known)), self.page.plans.clone());
+        if plans.is_empty() {
+            self.page.is_lost |= known > 0;
+            plans.push((0, None));
+        }
+        for (quarter, plan) in self.edition.first_plans.iter().copied().chain(steps) {
+            let place = known.max(self.grid.place(quarter).into());
+            plans.truncate(plans.partition_point(|&(earlier, _)| earlier < place));
+            plans.extend((place < self.grid.len() as u64).then_some((place, plan)));
+        }
+        plans.dedup_by_key(|&mut (_, plan)| plan);
+        plans
+    }
+
+    /// The input's amounts from a place on, and those times.
+    fn pull(&mut self, input: usize, place: u32, past: &impl Past) -> (Amounts, Range<u64>) {
+        let (mut amounts, times) =
+            (Amounts::default(), self.grid.time_ms(place).max(self.period.start)..self.period.end);
+        let lost = past.amounts(&self.terms.inputs[input], times.clone(), &mut amounts);
+        self.page.is_lost |= lost.is_some_and(|lost| lost.start < times.end && times.start < lost.end);
+        (amounts, times)
+    }
+
+    /// Adds what lies in these times to the sums. Gives the first place that has changed, if any line asks.
+    fn add(&mut self, input: usize, amounts: &Amounts, times: Range<u64>, plans: &Plans) -> Option<u32> {
+        let (mut tallies, lines, mut first) = (std::mem::take(&mut self.page.tallies), self.lines_of(input), None);
+        let mut add = |line: usize, growth: &N::Sum| {
+            if let Tally::Sum(sum) = &mut tallies[line] {
+                sum.add_sum(growth);
+            }
+        };
+        let pieces = amounts.pieces.iter().filter_map(|piece| piece.clip(times.clone()));
+        if lines.clone().any(|line| self.edition.params.lines[line].is_fine()) {
+            let is_blurred = |it: Piece| {
+                matches!(it.original, Original::Lump(_))
+                    && it.at_ms / QUARTER_HOUR_MS < (it.until_ms - 1) / QUARTER_HOUR_MS
+            };
+            self.page.is_lost |= pieces.clone().any(is_blurred);
+            by_quarters::<N>(amounts, times.clone(), |quarter, growth| {
+                let place = self.grid.place(quarter);
+                first = Some(first.map_or(place, |first: u32| first.min(place)));
+                lines.clone().filter(|&line| self.counts(line, place, plans)).for_each(|line| add(line, growth));
+            });
+        } else {
+            let mut growth = N::Sum::default();
+            pieces.for_each(|piece| piece.add_to::<N>(&mut growth));
+            for run in amounts.runs() {
+                run.clip(times.clone(), |part| match part {
+                    Ok(run) => run.add_to::<N>(&mut growth),
+                    Err(piece) => piece.add_to::<N>(&mut growth),
+                });
+            }
+            lines.for_each(|line| add(line, &growth));
+        }
+        self.page.tallies = tallies;
+        first
+    }
+
+    fn heat(&self, line: usize, place: u32) -> usize {
+        self.grid.lines[line].heats.partition_point(|&start| start <= place)
+    }
+
+    fn ranking(&self, line: usize, records: &[(u32, N)]) -> Ranking<N> {
+        let mut ranking =
+            Ranking { best: Vec::new(), len: self.edition.params.lines[line].highest.unwrap_or(1).into() };
+        records.iter().for_each(|&(place, growth)| _ = ranking.offer(|| self.heat(line, place), growth));
+        ranking
+    }
+
+    /// Finds a line's records anew, from the interval of this place on.
+    fn rank(&mut self, line: usize, (input, place): (usize, u32), plans: &Plans, past: &impl Past) {
+        let grid = self.grid.clone();
+        let (earlier, later) =
+            grid.lines[line].starts.split_at(grid.lines[line].starts.partition_point(|&it| it <= place));
+        let (first, mut sums) = (*earlier.last().unwrap_or(&0), Vec::<N::Sum>::new());
+        let (amounts, times) = self.pull(input, first, past);
+        by_quarters::<N>(&amounts, times, |quarter, growth| {
+            let nth = (grid.place(quarter) - first) as usize;
+            sums.resize_with(sums.len().max(nth + 1), Default::default);
+            sums[nth].add_sum(growth);
+        });
+        let Tally::Records(records) = &self.page.tallies[line] else { return };
+        let mut records = Vec::from_iter(records.iter().copied().take_while(|&(start, _)| start < first));
+        let (mut ranking, mut start, last) = (self.ranking(line, &records), first, first + sums.len() as u32);
+        for end in later.iter().copied().take_while(|&end| end < last).chain([last]) {
+            let mut sum = N::Sum::default();
+            let counted = (start..end).filter(|&place| self.counts(line, place, plans));
+            counted.for_each(|place| sum.add_sum(&sums[(place - first) as usize]));
+            // The greatest number stands for any that does not fit, and makes the statement an error.
+            let is_positive = || sum.divided_by(N::GREATEST).ok().is_none_or(|parts| parts > N::default());
+            let growth = sum.get().unwrap_or_else(|_| if is_positive() { N::GREATEST } else { N::LEAST });
+            records.extend(ranking.offer(|| self.heat(line, start), growth).then_some((start, growth)));
+            start = end;
+        }
+        self.page.tallies[line] = Tally::Records(records);
+    }
+
+    /// How many of a line's stretches begin in the period. The first quarter hour that was reported begins one too.
+    fn count(&self, line: usize, Reported { first_quarter, end_quarter, .. }: Reported) -> N {
+        let (first, is_within) =
+            (self.grid.place(first_quarter), self.period.contains(&(first_quarter * QUARTER_HOUR_MS)));
+        let later = self.grid.lines[line].starts.iter().copied().filter(|&start| start >= first + u32::from(is_within));
+        let end = self.grid.place(end_quarter.unwrap_or(u64::MAX));
+        let starts = later.chain(is_within.then_some(first)).filter(|&start| start < end);
+        N::from_int(starts.filter(|&place| self.counts(line, place, &self.page.plans)).count() as i64)
+    }
+
+    fn measure(&self, line: usize, reported: impl FnOnce() -> Reported) -> Result<N> {
+        match &self.page.tallies[line] {
+            _ if self.edition.inputs[line].is_none() => Ok(self.count(line, reported())),
+            Tally::Sum(sum) => sum.get(),
+            Tally::Records(records) if records.iter().any(|record| record.1 == N::GREATEST) => Err(Error::overflow()),
+            Tally::Records(records) => {
+                let (Ranking { best, len }, mut sum) = (self.ranking(line, records), N::Sum::default());
+                best.into_iter().for_each(|(_, growth)| sum.add(growth));
+                sum.divided_by(N::from_int(len as i64))
+            }
+        }
+    }
+
+    /// Without its revision and its difference. `reported` takes a place among the sources.
+    pub fn statement(&self, reported: impl Fn(usize) -> Reported) -> Result<Invoice<N>> {
+        if self.page.is_lost || self.page.doubts != IntSum::default() {
+            return Err(Error::in_doubt());
+        }
+        let (&Edition { ref params, meter, plan, .. }, mut sum) = (self.edition, N::Sum::default());
+        let complete = meter.map(|meter| reported(meter).until_ms >= self.period.end);
+        let mut invoice =
+            Invoice { start_ms: self.period.start, end_ms: self.period.end, complete, ..Invoice::default() };
+        for (nth, line) in params.lines.iter().enumerate() {
+            let item = line.priced(self.measure(nth, || meter.or(plan).map_or(Reported::NEVER, &reported))?)?;
+            sum.add(item.amount);
+            invoice.lines.insert(line.name.clone(), item);
+        }
+        Ok(Invoice { amount: sum.get()?, ..invoice })
+    }
+}

@@ -1,0 +1,144 @@
+//! Statements with lines: use by rate, tiers, standing charges and charges on the highest intervals.
+
+mod params;
+
+pub use params::{InvoiceParams, Item, Line};
+
+use crate::engine::Facts;
+use crate::keys::metering::KeyedInvoices;
+use crate::keys::{Amounts, Operators, Site};
+use crate::metering::QUARTER_HOUR_MS;
+use crate::metering::invoices::{Book, Input, Page, Past, Readings, Terms, by_quarters};
+use crate::metering::periods::Stated;
+use crate::metering::piece::Piece;
+use crate::traits::{Named, Sort, Traits};
+use crate::{Custom, Error, ExactSum, Inputs, Number, Reactor, Result, SeriesRow, SignalId, Table, View, Wave};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// One period's statement.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Invoice<N = i64> {
+    pub start_ms: u64,
+    pub end_ms: u64,
+    /// The sum of the lines' amounts.
+    pub amount: N,
+    /// 0 when the period first closes, and `None` before any has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u64>,
+    /// The amount, less the last one that was stated for this period.
+    pub difference: N,
+    /// Whether the `meter` has reported up to the period's end. `None` without that param.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub complete: Option<bool>,
+    pub lines: BTreeMap<String, Item<N>>,
+}
+
+impl Custom for Invoice<i64> {
+    const NAME: &str = "itemized_statement";
+}
+
+impl Custom for Invoice<f64> {
+    const NAME: &str = "float_itemized_statement";
+}
+
+/// `invoice`: the statement of the period that it closed last. Each closes when it is due, and again whenever it changes.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct Invoices<N: Number = i64> {
+    book: Book<N, Table<u64, Stated<Page<N>>>>,
+    /// Each input's growth, by the [hash](Input::hash) of its name and the quarter hour. Its sources may forget sooner.
+    quarters: Table<(u64, u64), N::Sum>,
+    #[serde(skip)]
+    terms: Option<Box<Terms<N>>>,
+}
+
+struct Kept<'a, N: Number> {
+    facts: Facts<'a>,
+    quarters: &'a Table<(u64, u64), N::Sum>,
+}
+
+impl<N: Number> Past for Kept<'_, N> {
+    fn amounts(&self, input: &Input, times: Range<u64>, out: &mut Amounts) -> Option<Range<u64>> {
+        let [first, end] = [times.start / QUARTER_HOUR_MS, times.end.div_ceil(QUARTER_HOUR_MS)];
+        for ((_, quarter), sum) in self.quarters.range((input.hash, first)..(input.hash, end)) {
+            // The first period may begin within a quarter hour.
+            let place = Piece::point((quarter + 1) * QUARTER_HOUR_MS - 1, 0);
+            Piece::of_sum::<N>(&place, &sum, |piece| out.pieces.push(piece));
+        }
+        None
+    }
+
+    fn readings(&self, source: SignalId) -> Readings<'_> {
+        let series = self.facts.series(source).expect("what a reactor uses is held");
+        Readings { series, keys: series.keys().collect() }
+    }
+}
+
+impl<N: Number> Invoices<N> {
+    fn keep(&mut self, hash: u64, amounts: &Amounts) {
+        by_quarters::<N>(amounts, 0..u64::MAX, |quarter, growth| {
+            let mut sum = self.quarters.get((hash, quarter)).unwrap_or_default();
+            sum.add_sum(growth);
+            match sum == N::Sum::default() {
+                true => self.quarters.remove((hash, quarter)),
+                false => self.quarters.insert((hash, quarter), sum),
+            };
+        });
+    }
+}
+
+impl<N: Number> Reactor for Invoices<N>
+where
+    Invoice<N>: Custom,
+{
+    type Inputs = Inputs<N>;
+    type Output = Invoice<N>;
+    type Params = InvoiceParams<N>;
+    const TRAITS: Traits = Traits {
+        dated_params: &["zone", "period", "holidays", "meter", "plan", "lines"],
+        has_statements: true,
+        names_inputs: true,
+        ..Traits::of(Sort::Following)
+    };
+
+    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<Self::Params>) -> Result<Invoice<N>> {
+        if wave.is_start() {
+            wave.wake_at_clock(0);
+            return Ok(Invoice::default());
+        }
+        let (facts, settle_after_ms) = (inputs.facts(), wave.params().settle_after_ms);
+        let terms = self.terms.take().map_or_else(|| Terms::of(facts.graph(), facts.reactor()).map(Box::new), Ok)?;
+        let mut news = vec![Amounts::default(); terms.inputs.len()];
+        for (id, pieces) in inputs.pieces_by_input() {
+            let place = terms.inputs.iter().position(|input| input.id == Some(id));
+            news[place.expect("it is wired")].pieces.extend(pieces.iter().filter(|it| !it.is_unknown()).cloned());
+        }
+        terms.inputs.iter().zip(&news).for_each(|(input, amounts)| self.keep(input.hash, amounts));
+        let (terms, book) = (&**self.terms.insert(terms), &mut self.book);
+        book.follow(terms, &Kept::<N> { facts, quarters: &self.quarters }, facts, &news, |id| facts.has_news(id))?;
+        // A statement would lack an amount that nobody knows, so periods wait until the input is known again.
+        inputs.listed().find_map(|input| input.check().err().filter(Error::is_unknown)).map_or(Ok(()), Err)?;
+        let (closed, due_ms) = book.close_one(terms, wave.clock_ms(), settle_after_ms);
+        wave.wake_at_clock(due_ms);
+        closed.unwrap_or_else(|| book.last(terms))
+    }
+
+    fn check(params: &Self::Params, _: usize) -> Result<()> {
+        params.check()
+    }
+
+    fn named_inputs(graph: &crate::Graph, params: &str) -> Vec<Named> {
+        graph.read_params::<InvoiceParams<N>>(params).map(|params| params.named()).unwrap_or_default()
+    }
+
+    fn statements(&self, params: &Self::Params, clock_ms: u64, Site { graph, id }: Site) -> Vec<SeriesRow> {
+        let rows = |terms| self.book.rows(&terms, clock_ms, params.settle_after_ms, graph.name(id));
+        Terms::of(graph, id).map(rows).unwrap_or_default()
+    }
+
+    fn operators(params: &Self::Params, site: Site) -> Result<Operators> {
+        Ok(Operators::of(KeyedInvoices::<N>::new(site, params.settle_after_ms)))
+    }
+}

@@ -1,0 +1,151 @@
+//! What an `invoice` charges for.
+
+use crate::error::excerpt;
+use crate::standard::{Holiday, Period, Times, Zone};
+use crate::traits::{Named, Purpose};
+use crate::{Error, ExactSum, Number, Result};
+use serde::{Deserialize, Serialize};
+
+const LINES_MAX: usize = 100;
+const HIGHEST_MAX: u16 = 100;
+const NAME_BYTES_MAX: usize = 100;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, bound = "N: Number")]
+pub struct InvoiceParams<N = i64> {
+    pub zone: Zone,
+    pub period: Period,
+    #[serde(default)]
+    pub settle_after_ms: u64,
+    #[serde(default)]
+    pub holidays: Vec<Holiday>,
+    /// The source whose readings tell from when and until when the meter has reported.
+    pub meter: Option<String>,
+    /// As its last reading, this value retires the meter.
+    pub no_meter: Option<f64>,
+    /// The source of ints that tells which plan holds when.
+    pub plan: Option<String>,
+    pub lines: Vec<Line<N>>,
+}
+
+/// One line of each statement: what it measures, in which times, which band of that counts, and at what price.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, bound = "N: Number")]
+pub struct Line<N = i64> {
+    pub name: String,
+    /// The running total whose growth it measures.
+    pub of: Option<String>,
+    /// In place of that, the stretches of the calendar that it counts.
+    pub each: Option<Period>,
+    /// It measures the mean growth in so many of the highest intervals.
+    pub highest: Option<u16>,
+    /// A quarter hour, if left out.
+    pub interval: Option<Period>,
+    #[serde(default)]
+    pub one_a_day: bool,
+    /// Always, if left out.
+    pub when: Option<Vec<Times>>,
+    /// Any plan or none, if left out.
+    pub plans: Option<Vec<u32>>,
+    pub above: Option<N>,
+    pub up_to: Option<N>,
+    /// Its quantity is 1 if the measure ends in the band, and else 0.
+    #[serde(default)]
+    pub flat: bool,
+    pub price: N,
+    pub divisor: Option<N>,
+}
+
+/// What one line comes to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Item<N = i64> {
+    pub quantity: N,
+    pub amount: N,
+}
+
+impl<N: Number> Line<N> {
+    /// Whether it tells the quarter hours of a period apart.
+    pub(crate) fn is_fine(&self) -> bool {
+        self.highest.is_some() || self.when.is_some() || self.plans.is_some()
+    }
+
+    pub(crate) fn priced(&self, measure: N) -> Result<Item<N>> {
+        let top = self.up_to.filter(|&up_to| up_to < measure).unwrap_or(measure);
+        let quantity = match self.above {
+            _ if self.flat => i8::from(top == measure && measure > self.above.unwrap_or_default()).into(),
+            Some(above) if top > above => top.minus(above).ok_or_else(Error::overflow)?,
+            Some(_) => N::default(),
+            None => top,
+        };
+        let mut cost = N::Sum::default();
+        cost.add_product(quantity, self.price);
+        Ok(Item { quantity, amount: cost.divided_by(self.divisor.unwrap_or(1.into()))? })
+    }
+
+    fn check(&self, params: &InvoiceParams<N>) -> Result<()> {
+        let (ranks, when) = (self.highest.is_some(), self.when.as_deref().unwrap_or_default());
+        let is_short = |it| matches!(it, Period::QuarterHour | Period::HalfHour | Period::Hour | Period::Day);
+        let faults = [
+            (
+                self.name.is_empty() || self.name.len() > NAME_BYTES_MAX,
+                &*format!("name must have 1 to {NAME_BYTES_MAX} bytes"),
+            ),
+            (params.lines.iter().filter(|other| other.name == self.name).count() > 1, "another line has that name"),
+            (self.of.is_some() == self.each.is_some(), r#"it takes either `of`, an input, or `each`, such as "day""#),
+            (
+                self.each.is_some() && params.meter.is_none() && params.plan.is_none(),
+                "`each` counts from the first reading of the param `meter`, or else of `plan`, so give one of those",
+            ),
+            (ranks && self.of.is_none(), "`highest` goes with `of`"),
+            (
+                self.highest.is_some_and(|it| !(1..=HIGHEST_MAX).contains(&it)),
+                &format!("`highest` runs from 1 to {HIGHEST_MAX}"),
+            ),
+            (!ranks && (self.interval.is_some() || self.one_a_day), "`interval` and `one_a_day` go with `highest`"),
+            (!self.interval.is_none_or(is_short), "`interval` is quarter_hour, half_hour, hour or day"),
+            (self.when.is_some() && when.is_empty(), "`when` lists no times: leave it out for all"),
+            (
+                !when.iter().all(|times| times.from.begins_a_quarter() && times.to.begins_a_quarter()),
+                "the times in `when` must lie on quarter hours",
+            ),
+            (self.plans.as_ref().is_some_and(Vec::is_empty), "`plans` lists none: leave it out for all"),
+            (self.plans.is_some() && params.plan.is_none(), "`plans` needs the param `plan`"),
+            (
+                self.above.zip(self.up_to).is_some_and(|(above, up_to)| up_to <= above),
+                "`up_to` must be more than `above`",
+            ),
+            (self.divisor.is_some_and(|divisor| divisor <= N::default()), "`divisor` must be more than 0"),
+        ];
+        faults.into_iter().find(|fault| fault.0).map_or(Ok(()), |(_, fault)| Err(Error::new(fault)))?;
+        when.iter().try_for_each(|times| times.view().check(&params.holidays))
+    }
+}
+
+impl<N: Number> InvoiceParams<N> {
+    pub(super) fn check(&self) -> Result<()> {
+        if !(1..=LINES_MAX).contains(&self.lines.len()) {
+            return Err(Error::new(format!("`lines` must have 1 to {LINES_MAX} entries, not {}", self.lines.len())));
+        }
+        if self.no_meter.is_some() && self.meter.is_none() {
+            return Err(Error::new("`no_meter` goes with `meter`"));
+        }
+        self.lines.iter().enumerate().try_for_each(|(nth, line)| {
+            line.check(self).map_err(|fault| Error::new(format!("lines[{nth}], {:?}: {fault}", excerpt(&line.name))))
+        })
+    }
+
+    pub(crate) fn named(&self) -> Vec<Named> {
+        let named =
+            |param: String, input: &Option<String>, purpose| Some(Named { param, input: input.clone()?, purpose });
+        let of_line = |(nth, line): (_, &Line<N>)| {
+            named(
+                format!("lines[{nth}].of"),
+                &line.of,
+                if line.is_fine() { Purpose::EachAmount } else { Purpose::Sums },
+            )
+        };
+        let sources =
+            [named("meter".into(), &self.meter, Purpose::Dates), named("plan".into(), &self.plan, Purpose::Mapping)];
+        self.lines.iter().enumerate().map(of_line).chain(sources).flatten().collect()
+    }
+}

@@ -1,0 +1,187 @@
+//! What the statement of one period of an `invoice` is, given the facts.
+
+use crate::oracle::keyed::{Scene, Share, Walk};
+use crate::oracle::number::Number;
+use crate::oracle::rules::calendar::{Calendar, QUARTER_MS, Tariff};
+use crate::oracle::rules::definition::{Definition, Rule};
+use crate::oracle::rules::readings::Entry;
+use crate::oracle::rules::time::{Moment, NEVER};
+use serde_json::{Value as Json, json};
+use std::collections::{BTreeMap, BTreeSet};
+use wavefront_graph::{SignalId, Value};
+
+/// The facts of one key of one reactor.
+pub struct Account<'a> {
+    scene: Scene<'a>,
+    definition: &'a Definition,
+    key: u64,
+    /// By the input's name and the start of the quarter hour: the growth, and whether some of it has no price.
+    growth: BTreeMap<(&'a str, u64), (Number, bool)>,
+    /// It has no input before this time.
+    first_ms: u64,
+    is_float: bool,
+}
+
+pub struct Right {
+    pub start_ms: u64,
+    /// The quantity and the amount of each. `None` if an amount has no price.
+    pub lines: Option<BTreeMap<String, [Number; 2]>>,
+    pub complete: Option<bool>,
+}
+
+/// A float may differ by the roundings of both.
+fn larger(one: Number, other: Number) -> Number {
+    if other.exceeds(one) { other + one * Number::ZERO } else { one + other * Number::ZERO }
+}
+
+impl<'a> Account<'a> {
+    pub fn of(walk: &Walk<'a>, id: SignalId, key: u64) -> Self {
+        let (scene, definition) = (walk.scene, &walk.scene.facts.definitions[id.index()]);
+        let (mut growth, mut first_ms) = (BTreeMap::<_, (Number, bool)>::new(), NEVER);
+        let is_float = scene.graph.value_type(id).name().starts_with("float");
+        for listing in &definition.listings {
+            let steps =
+                std::iter::successors(Some(0), |&ms| Some(listing.weights.next_step(ms)).filter(|&it| it < NEVER));
+            first_ms = steps.filter(|&ms| !listing.weights.at(Moment::dated(ms)).is_empty()).fold(first_ms, u64::min);
+            let cuts = |ms: u64| (ms + 1).next_multiple_of(QUARTER_MS).min(listing.weights.next_step(ms));
+            walk.growth(listing.input, key, Share::Whole, &cuts, &mut |part, lacks_price| {
+                if !listing.weights.at(part.at).is_empty() {
+                    let quarter_ms = part.at.date_ms - part.at.date_ms % QUARTER_MS;
+                    let sum = growth.entry((scene.graph.name(listing.input), quarter_ms)).or_default();
+                    *sum = (sum.0 + part.value.to_float_if(is_float).rounded_like(part.whole), sum.1 || lacks_price);
+                }
+            });
+        }
+        // Undated updates are kept only from the edit on that needs them.
+        let meters = definition.form.all().filter_map(|form| scene.graph.find(form.params["meter"].as_str()?));
+        let is_partial = meters.map(|it| scene.facts.updates(it)).any(|it| it.undated_count > 0 && it.kept_from_ms > 0);
+        walk.is_open.update(|is_open| is_open || is_partial || definition.listings.is_empty());
+        Self { scene, definition, key, growth, first_ms, is_float }
+    }
+
+    /// The end of every period up to this time that may have a line other than 0.
+    pub fn ends(&self, until_ms: u64) -> BTreeSet<u64> {
+        let names = self.definition.form.all().flat_map(|form| [&form.params["meter"], &form.params["plan"]]);
+        let readings = names.flat_map(|name| self.meters(name)).flatten().map(|entry| entry.at.time_ms);
+        let from_ms = readings.chain(self.growth.keys().map(|&(_, ms)| ms)).min().map(|ms| ms.max(self.first_ms));
+        let bounds =
+            std::iter::successors(from_ms.filter(|&ms| ms < until_ms), |&ms| Some(self.definition.period_around(ms).1));
+        bounds.skip(1).take_while(|&end_ms| end_ms <= until_ms).collect()
+    }
+
+    fn source(&self, name: &Json) -> Option<SignalId> {
+        self.scene.graph.find(name.as_str()?)
+    }
+
+    /// The readings of each meter of the source that has any, in order of time.
+    fn meters(&self, name: &Json) -> Vec<Vec<&'a Entry>> {
+        let Some(source) = self.source(name) else { return Vec::new() };
+        let meters = self.scene.facts.written[source.index()].meters.iter();
+        let own = meters.filter(|&(&key, _)| key == self.key || self.scene.graph.per(source).is_none());
+        own.map(|(_, meter)| Vec::from_iter(meter.entries.items().iter().filter(|it| it.counts && it.value.is_some())))
+            .filter(|readings| !readings.is_empty())
+            .collect()
+    }
+
+    fn plan_at(&self, source: SignalId, readings: &[&Entry], ms: u64) -> Option<i64> {
+        let last = readings.iter().filter(|it| it.at.time_ms <= ms).max_by_key(|it| it.at);
+        match (last, &self.scene.facts.definitions[source.index()].form.at(Moment::dated(ms)).rule) {
+            (Some(Entry { value: Some(Value::Int(plan)), .. }), _) => Some(*plan),
+            (None, Rule::Source { initial: Value::Int(plan), starts_empty: false }) => Some(*plan),
+            _ => None,
+        }
+    }
+
+    /// `None` if no period ends then.
+    pub fn statement(&self, end_ms: u64) -> Option<Right> {
+        let (start_ms, _) =
+            Some(self.definition.period_around(end_ms - 1)).filter(|it| it.1 == end_ms && self.first_ms < end_ms)?;
+        let start_ms = start_ms.max(self.first_ms);
+        let params = &self.definition.form.at(Moment::dated(start_ms)).params;
+        let (mapping, readings) = (self.source(&params["plan"]), self.meters(&params["plan"]).concat());
+        let quarters = (start_ms - start_ms % QUARTER_MS..end_ms).step_by(QUARTER_MS as usize);
+        let plans =
+            BTreeMap::from_iter(quarters.map(|ms| (ms, mapping.and_then(|it| self.plan_at(it, &readings, ms)))));
+
+        let meters = self.meters(params.get("meter").unwrap_or(&params["plan"]));
+        let no_meter = self.definition.form.newest().params["no_meter"].as_f64();
+        let retires = |entry: &Entry| entry.value.as_ref().and_then(Number::of).map(Number::as_f64) == no_meter;
+        let lasts = || meters.iter().map(|readings| readings[readings.len() - 1]);
+        let has_reported =
+            !meters.is_empty() && lasts().all(|it| retires(it) || it.at.time_ms + it.length_ms >= end_ms);
+        let since_ms = meters.iter().map(|readings| readings[0].at.time_ms.next_multiple_of(QUARTER_MS)).min();
+        let until_ms =
+            lasts().map(|it| if retires(it) { it.at.time_ms - it.at.time_ms % QUARTER_MS } else { NEVER }).max();
+        let served = since_ms.unwrap_or(0)..until_ms.unwrap_or(0);
+
+        let item = |line: &Json| {
+            let calendar =
+                |period: &Json| Calendar::new(&json!({"zone": params["zone"], "period": period})).expect("it is known");
+            let rates = line["when"].as_array().cloned().unwrap_or(vec![json!({})]).into_iter().map(|mut times| {
+                times["price"] = 1.into();
+                times
+            });
+            let times = json!({"zone": params["zone"], "holidays": params["holidays"], "price": 0, "rates": Json::from_iter(rates)});
+            let times = Tariff::new(&times).expect("the times are those of rates");
+            let has_plan = |plan: Option<i64>| line["plans"].as_array().is_none_or(|all| all.contains(&json!(plan)));
+            let counted =
+                plans.iter().filter(|&(&ms, &plan)| has_plan(plan) && !times.at(ms).is_zero()).map(|(&ms, _)| ms);
+            let measure = match line["of"].as_str() {
+                None => {
+                    let each = calendar(&line["each"]);
+                    let begins = |&ms: &u64| {
+                        ms >= start_ms && served.contains(&ms) && (ms == served.start || each.around(ms).0 == ms)
+                    };
+                    Number::from(counted.filter(begins).count() as i128)
+                }
+                Some(input) if plans.keys().any(|&ms| self.growth.get(&(input, ms)).is_some_and(|it| it.1)) => {
+                    return None;
+                }
+                Some(input) => {
+                    let growth = counted.filter_map(|ms| Some((ms, self.growth.get(&(input, ms))?.0)));
+                    match line["highest"].as_u64() {
+                        Some(count) => {
+                            let interval = line.get("interval").cloned().unwrap_or("quarter_hour".into());
+                            let apart = if line["one_a_day"] == true { "day".into() } else { interval.clone() };
+                            mean_of_highest(growth, count, [&interval, &apart].map(calendar))
+                        }
+                        None => growth.map(|(_, growth)| growth).sum(),
+                    }
+                }
+            };
+            Some((line["name"].as_str()?.to_owned(), priced(line, measure.to_float_if(self.is_float))))
+        };
+        let lines = params["lines"].as_array().into_iter().flatten().map(item).collect();
+        Some(Right { start_ms, lines, complete: params.get("meter").map(|_| has_reported) })
+    }
+}
+
+/// Of the intervals in one period of `apart`, only the highest counts.
+fn mean_of_highest(
+    growth: impl Iterator<Item = (u64, Number)>,
+    count: u64,
+    [interval, apart]: [Calendar; 2],
+) -> Number {
+    let (mut intervals, mut highest) = (BTreeMap::<_, Number>::new(), BTreeMap::<_, Number>::new());
+    growth.for_each(|(ms, growth)| *intervals.entry(interval.around(ms).0).or_default() += growth);
+    for (ms, growth) in intervals {
+        let best = highest.entry(apart.around(ms).0).or_default();
+        *best = larger(*best, growth);
+    }
+    let mut highest = Vec::from_iter(highest.into_values());
+    highest.sort_by(|one, other| other.as_f64().total_cmp(&one.as_f64()));
+    highest.into_iter().take(count as usize).sum::<Number>() / i128::from(count).into()
+}
+
+fn priced(line: &Json, measure: Number) -> [Number; 2] {
+    let [above, up_to, price, divisor] =
+        ["above", "up_to", "price", "divisor"].map(|name| Number::of_json(&line[name]));
+    let beyond = |bound: Number| larger(measure - bound, Number::ZERO);
+    let quantity = match line["flat"] == true {
+        true => i128::from(measure.exceeds(above.unwrap_or_default()) && !up_to.is_some_and(|it| measure.exceeds(it)))
+            .into(),
+        false => above.map_or(measure, beyond) - up_to.map_or(Number::ZERO, beyond),
+    };
+    let is_float = matches!(measure, Number::Float { .. });
+    [quantity, quantity.to_float_if(is_float) * price.unwrap_or_default() / divisor.unwrap_or(Number::ONE)]
+}

@@ -1,0 +1,69 @@
+//! A `latch` is on while its alarm is, and for as long as the alarm's last rise has had no acknowledgement after it.
+
+use super::keyed::Scene;
+use super::rules::time::Moment;
+use std::collections::{BTreeMap, BTreeSet};
+use wavefront_graph::{SignalId, Value};
+
+/// By the reactor's name and the key.
+#[derive(Default)]
+pub struct Latches(BTreeMap<(String, u64), Course>);
+
+#[derive(Default)]
+struct Course {
+    /// Each change of the alarm, leaving its errors out.
+    turns: Vec<(Moment, bool)>,
+    /// By its source's name, its key and its moment, the wave in which each acknowledgement began to count.
+    acknowledgements: BTreeMap<(String, u64, Moment), u64>,
+}
+
+impl Latches {
+    pub fn retain(&mut self, stays: impl Fn(&str) -> bool) {
+        self.0.retain(|(name, _), _| stays(name));
+    }
+
+    pub fn judge(&mut self, scene: Scene) -> Result<(), String> {
+        let graph = scene.graph;
+        let has_sources = |id: SignalId| graph.inputs(id)[1..].iter().all(|&input| graph.is_source(input));
+        for id in graph.ids().filter(|&id| scene.kind(id) == "latch" && has_sources(id)) {
+            let of_inputs = graph.inputs(id).iter().flat_map(|input| scene.shown[input.index()].values.keys().copied());
+            let keys = if graph.per(id).is_some() { BTreeSet::from_iter(of_inputs) } else { [0].into() };
+            for key in keys.into_iter().filter(|_| !scene.doubts[id.index()].is_quarantined) {
+                let right = self.0.entry((graph.name(id).into(), key)).or_default().follow(scene, id, key);
+                let shown = scene.shown_of(id, key);
+                if !shown.is_some_and(|shown| right.map_or(shown.is_error(), |right| *shown == Value::Bool(right))) {
+                    return Err(format!(
+                        "a latch is wrong; key {key} of {:?} is {shown:?}, not {right:?}",
+                        graph.name(id)
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Course {
+    /// `None` stands for an error.
+    fn follow(&mut self, scene: Scene, id: SignalId, key: u64) -> Option<bool> {
+        let (&alarm, sources) = scene.graph.inputs(id).split_first().expect("it has an alarm");
+        let is_on = if let Some(&Value::Bool(is_on)) = scene.shown_of(alarm, key) { Some(is_on) } else { None };
+        self.turns.extend(is_on.map(|is_on| (scene.now, is_on)));
+        self.turns.dedup_by_key(|turn| turn.1);
+        for &source in sources {
+            let meters = scene.facts.written[source.index()].meters.iter();
+            for (&own, meter) in meters.filter(|&(&own, _)| own == key || scene.graph.per(source).is_none()) {
+                for entry in meter.entries.items().iter().filter(|entry| entry.counts && entry.value.is_some()) {
+                    self.acknowledgements
+                        .entry((scene.graph.name(source).into(), own, entry.at))
+                        .or_insert(scene.now.wave);
+                }
+            }
+        }
+        let is_unseen = self.turns.iter().rfind(|turn| turn.1).is_some_and(|(rise, _)| {
+            let mut later = self.acknowledgements.iter().filter(|&(_, &wave)| wave > rise.wave);
+            !later.any(|((.., at), _)| !at.is_dated() || at.date_ms >= rise.date_ms)
+        });
+        if is_unseen { Some(true) } else { is_on }
+    }
+}
