@@ -19,6 +19,8 @@ pub struct Traits {
     /// Whether it has a value though an input has none for lack of readings.
     pub skips_missing: bool,
     pub of_combined: OfCombined,
+    /// Whether each of its inputs must add up the rises of dials.
+    pub needs_dials: bool,
     /// Whether it must not come on for lack of a reading.
     pub is_alarm: bool,
     /// Whether it closes periods, and keeps their [statements](crate::Reactor::statements).
@@ -94,11 +96,11 @@ pub enum OfCombined {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Tracking {
     /// The rises of a cumulative meter.
-    Dial { rollover: Option<i64>, is_net: bool, is_float: bool },
+    Dial { rollover: Option<i64>, is_net: bool, is_float: bool, no_meter: Option<i64> },
     /// The energy of samples that each hold until the next.
-    Held { gap_ms: u64 },
+    Held { gap_ms: u64, no_meter: Option<i64> },
     /// The energy of samples that each are the mean of an interval.
-    Mean { interval_ms: u64 },
+    Mean { interval_ms: u64, no_meter: Option<i64> },
     /// Only when each key was last heard of.
     Newest,
 }
@@ -111,10 +113,11 @@ impl Tracking {
         }
         let dial = |it| if let Self::Dial { rollover, is_net, .. } = it { Some((rollover, is_net)) } else { None };
         match (dial(self).zip(dial(then)), now) {
-            (Some((own, then)), Self::Dial { rollover, is_net, is_float }) => Self::Dial {
-                rollover: pick([own.0, then.0, rollover], is_named("rollover")),
-                is_net: pick([own.1, then.1, is_net], is_named("net")),
+            (Some((own, last)), Self::Dial { rollover, is_net, is_float, .. }) => Self::Dial {
+                rollover: pick([own.0, last.0, rollover], is_named("rollover")),
+                is_net: pick([own.1, last.1, is_net], is_named("net")),
                 is_float,
+                no_meter: pick([self, then, now].map(Self::no_meter), is_named("no_meter")),
             },
             // These two exclude each other.
             _ => pick([self, then, now], is_named("gap_ms") || is_named("interval_ms")),
@@ -135,6 +138,7 @@ impl Traits {
             counts_updates: false,
             skips_missing: false,
             of_combined: OfCombined::Allowed,
+            needs_dials: false,
             is_alarm: false,
             has_statements: false,
             names_inputs: false,
@@ -145,6 +149,14 @@ impl Traits {
 }
 
 impl Tracking {
+    /// The reading which says that the meter has been taken out.
+    pub(crate) fn no_meter(self) -> Option<i64> {
+        match self {
+            Self::Dial { no_meter, .. } | Self::Held { no_meter, .. } | Self::Mean { no_meter, .. } => no_meter,
+            Self::Newest => None,
+        }
+    }
+
     /// Whether its series must keep undated updates and events too.
     pub fn needs_undated(self) -> bool {
         self != Self::Newest

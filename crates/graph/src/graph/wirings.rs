@@ -85,7 +85,23 @@ impl Graph {
             }
         }
         self.check_namings()?;
+        self.check_dials()?;
         self.check_keyed_wirings()
+    }
+
+    fn check_dials(&self) -> Result<(), GraphError> {
+        let needs_dials = |setup: &Setup| setup.kind.traits.needs_dials;
+        let reactors =
+            self.ids().skip(if self.setups.iter().any(needs_dials) { self.source_count() } else { self.len() });
+        let tracking = |id| (!self.is_source(id)).then(|| self.setup(id).recipe.tracking())?;
+        for reactor in reactors.filter(|&id| needs_dials(self.setup(id))) {
+            let is_other = |&&input: &&SignalId| !matches!(tracking(input), Some(crate::Tracking::Dial { .. }));
+            if let Some(&input) = self.inputs(reactor).iter().find(is_other) {
+                let problem = format!("{:?} is no register: give it a register of the dial", excerpt(self.name(input)));
+                return Err(GraphError::about("reactor", self.name(reactor), problem));
+            }
+        }
+        Ok(())
     }
 
     fn combination_refusal(&self, reactor: SignalId, input: SignalId) -> GraphError {

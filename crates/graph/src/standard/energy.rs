@@ -34,6 +34,17 @@ pub struct LenientEnergy {
     pub leave_out_forgotten: bool,
 }
 
+/// All params of an energy.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PowerParams {
+    pub interval_ms: Option<u64>,
+    pub gap_ms: Option<u64>,
+    pub leave_out_forgotten: bool,
+    /// The sample which says that a meter has been taken out.
+    pub no_meter: Option<i64>,
+}
+
 impl EnergyParams {
     /// For how long a sample holds at most, if it waits for the next.
     pub(crate) fn hold_ms(self) -> Option<u64> {
@@ -57,6 +68,20 @@ impl Metering<EnergyParams> for LenientEnergy {
     }
 }
 
+impl Metering<EnergyParams> for PowerParams {
+    fn tuning(&self) -> EnergyParams {
+        EnergyParams { interval_ms: self.interval_ms, gap_ms: self.gap_ms }
+    }
+
+    fn leaves_out_forgotten(&self) -> bool {
+        self.leave_out_forgotten
+    }
+
+    fn no_meter(&self) -> Option<i64> {
+        self.no_meter
+    }
+}
+
 impl<P: Metering<EnergyParams>> Reactor for Energy<P> {
     type Inputs = Updates<f64>;
     type Output = f64;
@@ -70,8 +95,9 @@ impl<P: Metering<EnergyParams>> Reactor for Energy<P> {
     }
 
     fn tracking(params: &P) -> Option<Tracking> {
-        let mean = params.tuning().interval_ms.map(|interval_ms| Tracking::Mean { interval_ms });
-        mean.or(params.tuning().hold_ms().map(|gap_ms| Tracking::Held { gap_ms }))
+        let no_meter = params.no_meter();
+        let mean = params.tuning().interval_ms.map(|interval_ms| Tracking::Mean { interval_ms, no_meter });
+        mean.or(params.tuning().hold_ms().map(|gap_ms| Tracking::Held { gap_ms, no_meter }))
     }
 
     fn check(params: &P, _: usize) -> Result<()> {

@@ -21,6 +21,11 @@ pub trait Metering<T>: Default + DeserializeOwned + Send + Sync + 'static {
     fn is_net(&self) -> bool {
         false
     }
+
+    /// The reading which says that a meter has been taken out.
+    fn no_meter(&self) -> Option<i64> {
+        None
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]

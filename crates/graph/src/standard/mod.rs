@@ -34,11 +34,11 @@ pub use latch::Latch;
 pub use tariff::{HolidayTariff, Rate, Rates, Tariff, TariffParams};
 pub use threshold::{Limits, LowerLimit, Threshold, ThresholdParams};
 
-pub use energy::{Energy, EnergyParams, LenientEnergy};
-pub use fresh::{Fresh, FreshKeys, FreshParams, FreshSum, Stale, StaleKeys};
+pub use energy::{Energy, EnergyParams, LenientEnergy, PowerParams};
+pub use fresh::{Fresh, FreshKeys, FreshParams, FreshSum, MeanRate, RateParams, Stale, StaleCount, StaleKeys};
 pub use metered::Metering;
 pub use peak::{Peak, PeakParams};
-pub use register::{LenientRegister, NetRegister, Register, RegisterParams};
+pub use register::{DialParams, LenientRegister, Register, RegisterParams};
 pub use total::{Count, Total, TotalByKey};
 pub use window::{Extent, SteppedWindow, Window, WindowParams};
 
@@ -94,12 +94,15 @@ fn with_meters(kinds: Kinds) -> Kinds {
     .kind::<Fresh>("fresh")
     .kind::<FreshKeys>("fresh_keys")
     .kind::<StaleKeys>("stale_keys")
+    .kind::<StaleCount>("stale_count")
+    .kind::<MeanRate>("rate")
     .kind::<Energy>("energy")
     .overload::<Energy<LenientEnergy>>("energy")
+    .overload::<Energy<PowerParams>>("energy")
     .overload::<Register<i64, LenientRegister>>("register")
     .overload::<Register<f64, LenientRegister>>("register")
-    .overload::<Register<i64, NetRegister>>("register")
-    .overload::<Register<f64, NetRegister>>("register")
+    .overload::<Register<i64, DialParams>>("register")
+    .overload::<Register<f64, DialParams>>("register")
 }
 
 fn with_billing(kinds: Kinds) -> Kinds {

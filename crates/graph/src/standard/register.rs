@@ -28,13 +28,16 @@ pub struct LenientRegister {
     pub leave_out_forgotten: bool,
 }
 
-/// With `net`, a dial runs backwards while power is fed in, and that counts as less than nothing.
+/// All params of a register.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct NetRegister {
+pub struct DialParams {
     pub rollover: Option<i64>,
     pub leave_out_forgotten: bool,
+    /// A dial runs backwards while power is fed in, and that counts as less than nothing.
     pub net: bool,
+    /// The reading which says that a meter has been taken out. The one before is its last, and the next a new meter's first.
+    pub no_meter: Option<i64>,
 }
 
 impl Metering<Option<i64>> for RegisterParams {
@@ -53,7 +56,7 @@ impl Metering<Option<i64>> for LenientRegister {
     }
 }
 
-impl Metering<Option<i64>> for NetRegister {
+impl Metering<Option<i64>> for DialParams {
     fn tuning(&self) -> Option<i64> {
         self.rollover
     }
@@ -64,6 +67,10 @@ impl Metering<Option<i64>> for NetRegister {
 
     fn is_net(&self) -> bool {
         self.net
+    }
+
+    fn no_meter(&self) -> Option<i64> {
+        self.no_meter
     }
 }
 
@@ -80,7 +87,8 @@ impl<N: Number, P: Metering<Option<i64>>> Reactor for Register<N, P> {
     }
 
     fn tracking(params: &P) -> Option<Tracking> {
-        Some(Tracking::Dial { rollover: params.tuning(), is_net: params.is_net(), is_float: !N::IS_EXACT })
+        let (rollover, is_net, no_meter) = (params.tuning(), params.is_net(), params.no_meter());
+        Some(Tracking::Dial { rollover, is_net, is_float: !N::IS_EXACT, no_meter })
     }
 
     fn check(params: &P, _: usize) -> Result<()> {

@@ -13,6 +13,7 @@ mod divisors;
 mod edited;
 mod edits;
 mod exact;
+mod exchanges;
 #[expect(clippy::disallowed_methods, reason = "it writes graph files")]
 mod files;
 mod former_inputs;

@@ -153,7 +153,7 @@ fn doubt_the_past(
             *is_open |= was.as_ref().is_some_and(|was| reader.takes_growth_of(was) != reader.takes_growth_of(input));
             *is_open |= reader.role == Role::Follows && !input.is_total;
         }
-        if graph.kind(id).contains("fresh") || graph.kind(id) == "stale_keys" {
+        if super::fresh::KINDS.contains(&graph.kind(id)) {
             let leaves = graph.inputs(id).iter().flat_map(|input| graph.inputs(*input).iter().chain([input]));
             let came_early = |leaf: SignalId| {
                 let mut entries = facts.updates(leaf).meters.values().flat_map(|meter| meter.entries.items());

@@ -1,4 +1,4 @@
-//! `fresh`, `fresh_sum`, `fresh_keys` and `stale_keys`: the meters that have been heard of lately.
+//! The `fresh` and `stale` kinds, and `rate`: the meters that have been heard of lately.
 
 use super::kinds::{Verdict, View};
 use super::number::Number;
@@ -7,11 +7,13 @@ use super::rules::time::NEVER;
 use serde_json::{Value as Json, json};
 use wavefront_graph::Value;
 
+pub const KINDS: [&str; 6] = ["fresh", "fresh_sum", "fresh_keys", "stale_keys", "stale_count", "rate"];
 const STALE_LISTED_MAX: usize = 100;
 
 pub struct Freshness {
     kind: String,
     ms: u64,
+    per_ms: u64,
     /// When each that it has lived through began and ended.
     outages: Vec<(u64, u64)>,
     /// The oracle does not follow ages across clocks that differ from wave time, or across very many outages.
@@ -22,14 +24,15 @@ struct Heard {
     input: usize,
     key: u64,
     is_fresh: bool,
+    is_retired: bool,
     value: Number,
+    span_ms: u64,
 }
 
 impl Freshness {
     pub fn new(kind: &str, params: &Json) -> Option<Self> {
-        let ms =
-            params["ms"].as_u64().filter(|_| matches!(kind, "fresh" | "fresh_sum" | "fresh_keys" | "stale_keys"))?;
-        Some(Self { kind: kind.into(), ms, outages: Vec::new(), is_open: false })
+        let (ms, per_ms) = (params["ms"].as_u64().unwrap_or(NEVER), params["per_ms"].as_u64().unwrap_or(3_600_000));
+        KINDS.contains(&kind).then(|| Self { kind: kind.into(), ms, per_ms, outages: Vec::new(), is_open: false })
     }
 
     pub fn inherit(&mut self, earlier: Self) {
@@ -53,8 +56,9 @@ impl Freshness {
                 for (&key, meter) in &written.meters {
                     let mut counting = meter.entries.items().iter().filter(|entry| entry.counts);
                     let Some(last) = counting.clone().next_back() else { continue };
-                    let value =
-                        metering.and_then(|it| meter.track(it)).map_or(last.number(), |track| Some(track.newest));
+                    let track = metering.and_then(|it| meter.track(it));
+                    let value = track.map_or(last.number(), |track| Some(track.newest)).unwrap_or_default();
+                    let (is_retired, span_ms) = track.map_or((false, 0), |track| (track.is_retired, track.newest_ms));
                     let now_ms = view.now.time_ms;
                     let is_fresh = counting.clone().rev().any(|it| self.is_fresh(it.end_ms().min(it.due_ms), now_ms));
                     // Once another has been withdrawn, a reading that came early may count from its date.
@@ -64,8 +68,9 @@ impl Freshness {
                     (is_fresh || !counting.any(is_early) || !has_withdrawn()).then_some(())?;
                     // What an expired reading has added is known only if it has been the last ever since.
                     let is_uncovered = meter.has_expired(last) && meter.entries.items().last() != Some(last);
-                    (!is_fresh || !is_uncovered || metering.is_none() || self.kind != "fresh_sum").then_some(())?;
-                    meters.push(Heard { input, key, is_fresh, value: value.unwrap_or_default() });
+                    let needs_amount = metering.is_some() && ["fresh_sum", "rate"].contains(&&*self.kind);
+                    (!is_fresh || !is_uncovered || !needs_amount).then_some(())?;
+                    meters.push(Heard { input, key, is_fresh, is_retired, value, span_ms });
                 }
             }
         }
@@ -80,11 +85,20 @@ impl Freshness {
         let Some(meters) = (!self.is_open && !view.is_start).then(|| self.meters(view)).flatten() else {
             return Verdict::Open;
         };
-        let (fresh, stale): (Vec<_>, Vec<_>) = meters.into_iter().partition(|meter| meter.is_fresh);
+        let are_all_retired = !meters.is_empty() && meters.iter().all(|meter| meter.is_retired);
+        let in_service = meters.into_iter().filter(|meter| !meter.is_retired);
+        let (fresh, stale): (Vec<_>, Vec<_>) = in_service.partition(|meter| meter.is_fresh);
         let count = |count: usize| Verdict::Is(Value::Int(count as i64));
         match self.kind.as_str() {
             "fresh" => count(fresh.chunk_by(|one, next| one.input == next.input).count()),
             "fresh_keys" => count(fresh.len()),
+            "stale_count" => count(stale.len()),
+            "fresh_sum" | "rate" if are_all_retired => Verdict::Comes(Number::ZERO),
+            "rate" => {
+                let rate = |it: &Heard| Number::from(it.value.as_f64() * self.per_ms as f64 / it.span_ms as f64);
+                let sum = fresh.iter().filter(|meter| meter.span_ms > 0).map(rate).reduce(|sum, rate| sum + rate);
+                sum.map_or_else(|| Verdict::Is(view.error(wavefront_graph::Error::missing())), Verdict::Comes)
+            }
             "fresh_sum" if fresh.is_empty() => Verdict::Is(view.error(wavefront_graph::Error::missing())),
             "fresh_sum" => Verdict::Comes(fresh.iter().map(|meter| meter.value).sum()),
             _ => {

@@ -1,7 +1,7 @@
 //! Draws a graph, its edits and its facts. Each seed has only some of the features, which reaches deeper than a mix of all.
 
 use crate::case::{Case, MINUTE_MS, START_MS, Step};
-use crate::setting;
+use crate::{exchanges, setting};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
@@ -58,6 +58,7 @@ impl Drawn {
         let features = FEATURES.into_iter().filter(is_on).map(|(name, _)| name).collect();
         let mut drawn = Self { seed, features, graph: GraphSpec::default(), waves: vec![], facts: vec![] };
         drawn.graph = drawn.accounts().graph(random.random_range(2..16), random);
+        exchanges::add_to(&mut drawn.graph, seed, random);
         drawn.add_waves(random);
         drawn.add_edits(random).values().for_each(|source| drawn.add_facts(source, random));
         drawn
@@ -138,9 +139,11 @@ impl Drawn {
                 continue;
             }
             let mut spec = graph.to_spec();
+            exchanges::remove_watchers(&mut spec);
             for part in ["a", "b", "c"].into_iter().take(random.random_range(1..=3)) {
                 self.accounts().change(&mut spec, &format!("{number}{part}"), random);
             }
+            exchanges::add_to(&mut spec, self.seed, random);
             let Ok(new) = Graph::new(&spec, graph.kinds()) else { continue };
             let is_dated = self.has("dated_edits") && (!self.has("plain_edits") || random.random());
             let from_ms = is_dated.then(|| if random.random_ratio(1, 8) { 0 } else { self.date_ms(random) });
@@ -195,6 +198,7 @@ impl Drawn {
         let shown = (at_ms as i64 - START_MS as i64) / 900 + random.random_range(0..100);
         let int = match (source.name.contains("/dial/"), random.random_range(0..24)) {
             (_, 0) if self.has("extremes") => *[i64::MIN, i64::MAX, 1 << 53, -1 << 61].choose(random).unwrap(),
+            (_, 20..) if self.seed >= exchanges::FIRST_SEED => exchanges::NO_METER,
             (true, 1..5) if self.has("glitches") => {
                 *[0, u32::MAX.into(), shown.abs() / 7, shown + 94_000].choose(random).unwrap()
             }

@@ -8,6 +8,7 @@
 
 mod case;
 mod draw;
+mod exchanges;
 mod forgetting;
 mod invoices;
 mod play;

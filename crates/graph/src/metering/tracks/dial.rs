@@ -1,6 +1,6 @@
 //! Which of a cumulative meter's readings to believe.
 
-use super::rule::{Made, Rule, Steady};
+use super::rule::{Made, Rule, Steady, is_no_meter};
 use super::size::Size;
 use crate::metering::amounts::Run;
 use crate::metering::piece::{Arrival, Piece, Scalar};
@@ -30,6 +30,7 @@ const LISTED_MAX: usize = 16;
 pub(super) struct Face {
     pub rollover: Option<i64>,
     pub is_net: bool,
+    pub no_meter: Option<i64>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -193,11 +194,26 @@ impl Face {
     }
 }
 
+impl<N: Number> Dial<N> {
+    /// No reading can confirm the last of a meter that is taken out, so that one counts if the dial can have got there.
+    fn last_rise(&self, face: Face) -> Option<Rise<N>> {
+        let (high, [last, _]) = (self.high?, **self.doubt.as_ref()?);
+        let is_possible = |turn: &Turn<N>| last.value > high.value || turn.size() <= face.capped::<N>(turn.size(), 2);
+        let turn =
+            if face.is_net { face.shortest(high, last) } else { face.forward(high, last).filter(is_possible)? };
+        (last.value != N::default()).then(|| turn.between(high, last))
+    }
+}
+
 impl<N: Number> Rule for Dial<N> {
     type Params = Face;
 
     fn step(&mut self, face: Face, sample: &Sample, made: &mut Made) {
-        made.own = 0;
+        (made.own, made.own_ms) = (0, 0);
+        if is_no_meter(face.no_meter, &sample.value) {
+            let removed = std::mem::replace(self, Self { verdict: Verdict::Ignored, ..Self::default() });
+            return made.pieces.extend(removed.last_rise(face).into_iter().flat_map(|rise| rise.pieces(sample.key)));
+        }
         self.verdict = match (Shown::of(sample).filter(|shown| face.can_show(shown.value)), self.high) {
             (None, _) => Verdict::Ignored,
             (_, None) => Verdict::Believed,
@@ -238,6 +254,8 @@ impl<N: Number> Rule for Dial<N> {
         // Such a rise is within reach, and changes no pace. A dial at 0 may be blank.
         let (end, half) = face.rollover.map_or((i64::MAX, i64::MAX), |rollover| (rollover, rollover / 2));
         let is_usual = |rise: i64| (0..half).contains(&rise) && rise as f64 / quarters as f64 <= pace.fastest;
+        // A steady dial rises, and so meets the code for no meter only if that lies ahead.
+        let end = face.no_meter.filter(|&code| code >= from).map_or(end, |code| code.min(end));
         let mut before = from;
         let is_steady = |&&int: &&i64| {
             int != 0 && int < end && int.checked_sub(std::mem::replace(&mut before, int)).is_some_and(is_usual)
@@ -374,6 +392,7 @@ impl<N: Number> Judge<'_, N> {
         let earlier = self.made.pieces.len();
         self.count(turn.between(from, self.shown));
         self.made.own = self.made.pieces.len() - earlier;
+        self.made.own_ms = self.shown.at_ms.saturating_sub(from.at_ms);
         Verdict::Believed
     }
 }

@@ -21,6 +21,7 @@ use itertools::Itertools;
 use newest::Added;
 pub(crate) use newest::Newest;
 use power::Hold;
+pub(crate) use rule::{Gain, is_no_meter};
 use serde::{Deserialize, Serialize};
 pub(crate) use size::Size;
 use walk::{Entry, Landmarks};
@@ -68,11 +69,13 @@ impl Tracks {
         for &of in wanted {
             let Err(place) = self.0.binary_search_by_key(&of, |track| track.of) else { continue };
             let mut notes = match of {
-                Tracking::Dial { rollover, is_net, is_float } => match (Face { rollover, is_net }) {
-                    face if is_float => Notes::FloatDial(Landmarks::new(face)),
-                    face => Notes::IntDial(Landmarks::new(face)),
-                },
-                Tracking::Held { gap_ms } => Notes::Hold(Landmarks::new(gap_ms)),
+                Tracking::Dial { rollover, is_net, is_float, no_meter } => {
+                    match (Face { rollover, is_net, no_meter }) {
+                        face if is_float => Notes::FloatDial(Landmarks::new(face)),
+                        face => Notes::IntDial(Landmarks::new(face)),
+                    }
+                }
+                Tracking::Held { gap_ms, no_meter } => Notes::Hold(Landmarks::new((gap_ms, no_meter))),
                 Tracking::Mean { .. } => Notes::None,
                 Tracking::Newest => Notes::Newest(Newest::of(series, standing())),
             };
@@ -131,10 +134,10 @@ impl Tracks {
             let last = series.newest(key);
             let added = || last.as_ref().map(|last| if_ordered!(notes, |marks| marks.added_by(series, last)));
             if if_ordered!(notes, |_marks| true)
-                && let pieces = added().unwrap_or(Some(Vec::new()))
+                && let gain = added().unwrap_or(Some(Gain::default()))
                 && let Some(newest) = self.newest_mut()
             {
-                newest.note_added(key, Added { of, by: last.as_ref().map_or(0, walk::stamp), pieces });
+                newest.note_added(key, Added { of, by: last.as_ref().map_or(0, walk::stamp), gain });
             }
         }
     }
@@ -215,12 +218,12 @@ impl Tracks {
             .find_map(|track| if let Notes::Newest(newest) = &mut track.notes { Some(newest) } else { None })
     }
 
-    /// The parts of what the key's last sample has added, unless that is forgotten.
-    pub fn last_amount(&self, of: Tracking, series: &Series, key: u64) -> Option<Vec<Piece>> {
-        let Some(last) = series.newest(key) else { return Some(Vec::new()) };
+    /// What the key's last sample has added, unless that is forgotten.
+    pub fn last_gain(&self, of: Tracking, series: &Series, key: u64) -> Option<Gain> {
+        let Some(last) = series.newest(key) else { return Some(Gain::default()) };
         match power::mean(of, &last) {
-            Some(mean) => Some(vec![mean]),
-            None => self.newest().and_then(|newest| newest.added(key, of)).map_or(Some(Vec::new()), |it| it.pieces),
+            Some(mean) => Some(Gain { pieces: vec![mean], span_ms: 0 }),
+            None => self.newest().and_then(|newest| newest.added(key, of)).map_or(Some(Gain::default()), |it| it.gain),
         }
     }
 }

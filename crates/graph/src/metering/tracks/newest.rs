@@ -1,6 +1,7 @@
 //! When each meter last reported, and what.
 
-use crate::metering::piece::{Arrival, Piece};
+use super::rule::Gain;
+use crate::metering::piece::Arrival;
 use crate::store::{Sample, Series};
 use crate::{Change, Table, Tracking, Value};
 use serde::{Deserialize, Serialize};
@@ -28,7 +29,7 @@ pub(super) struct Added {
     /// The sample's stamp.
     pub by: u64,
     /// `None` if it had expired before a withdrawal made it the last.
-    pub pieces: Option<Vec<Piece>>,
+    pub gain: Option<Gain>,
 }
 
 /// The latest end of the key's readings, which need not be that of the one that began last.
@@ -70,7 +71,7 @@ impl Newest {
 
     pub(super) fn note_added(&mut self, key: u64, added: Added) {
         self.by_key.update(key, |heard| match heard.added.iter_mut().find(|known| known.of == added.of) {
-            Some(known) if known.by == added.by && added.pieces.is_none() => {}
+            Some(known) if known.by == added.by && added.gain.is_none() => {}
             Some(known) => *known = added,
             None => heard.added.push(added),
         });

@@ -1,9 +1,9 @@
 //! Energy from samples of power.
 
-use super::rule::{Made, Rule};
+use super::rule::{Made, Rule, is_no_meter};
 use crate::metering::piece::Piece;
 use crate::store::Sample;
-use crate::{Data, Tracking};
+use crate::{Data, Tracking, Value};
 use serde::{Deserialize, Serialize};
 
 const HOUR_MS: f64 = 3_600_000.0;
@@ -16,8 +16,9 @@ fn energy(power: f64, ms: u64) -> Option<f64> {
 /// The energy of a sample that is the mean of an interval, and so needs no other.
 pub(super) fn mean(of: Tracking, sample: &Sample) -> Option<Piece> {
     let ms = match (of, sample.until_ms) {
+        _ if is_no_meter(of.no_meter(), &sample.value) => return None,
         (Tracking::Held { .. } | Tracking::Mean { .. }, Some(until_ms)) => until_ms - sample.time_ms,
-        (Tracking::Mean { interval_ms }, None) => interval_ms,
+        (Tracking::Mean { interval_ms, .. }, None) => interval_ms,
         _ => return None,
     };
     let energy = energy(f64::from_value(&sample.value).ok()?, ms)?;
@@ -31,11 +32,12 @@ pub(super) fn mean(of: Tracking, sample: &Sample) -> Option<Piece> {
 pub(super) struct Hold(Option<(u64, f64)>);
 
 impl Rule for Hold {
-    /// For how long a sample holds at most.
-    type Params = u64;
+    /// For how long a sample holds at most, and the code for no meter.
+    type Params = (u64, Option<i64>);
 
-    fn step(&mut self, gap_ms: u64, sample: &Sample, made: &mut Made) {
-        let held = self.0.and_then(|(since_ms, power)| {
+    fn step(&mut self, (gap_ms, no_meter): Self::Params, sample: &Sample, made: &mut Made) {
+        let held = self.0.filter(|&(_, power)| !is_no_meter(no_meter, &Value::Float(power)));
+        let held = held.and_then(|(since_ms, power)| {
             let ms = sample.at_ms().saturating_sub(since_ms).min(gap_ms);
             Some(Piece::span(since_ms, since_ms + ms, energy(power, ms)?).of_key(sample.key))
         });

@@ -1,10 +1,11 @@
 //! How the samples of one meter make amounts, one after the other.
 
+use crate::Value;
 use crate::metering::amounts::Run;
 use crate::metering::piece::Piece;
 use crate::store::Sample;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 /// What is known of a meter after some of its samples.
 pub(crate) trait Rule: Clone + Default + PartialEq + Serialize + DeserializeOwned {
@@ -44,4 +45,23 @@ pub(crate) struct Made {
     pub pieces: Vec<Piece>,
     /// How many at their end are the last sample's own, as opposed to what it has settled of earlier ones.
     pub own: usize,
+    /// The time in which a dial made those. It is 0 unless the sample was believed, and rose from another.
+    pub own_ms: u64,
+}
+
+/// What one sample has added.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Gain {
+    pub pieces: Vec<Piece>,
+    /// See [`Made::own_ms`].
+    pub span_ms: u64,
+}
+
+/// Whether a reading is the code for a meter that has been taken out.
+pub(crate) fn is_no_meter(code: Option<i64>, reading: &Value) -> bool {
+    code.is_some_and(|code| match *reading {
+        Value::Int(int) => int == code,
+        Value::Float(float) => float == code as f64,
+        _ => false,
+    })
 }

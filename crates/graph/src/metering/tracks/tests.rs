@@ -12,14 +12,14 @@ use std::collections::BTreeMap;
 
 const QUARTER: u64 = 900_000;
 const NOW: u64 = 1_800_000_000_000;
-const PLAIN: Face = Face { rollover: None, is_net: false };
+const PLAIN: Face = Face { rollover: None, is_net: false, no_meter: None };
 const ALL: [Tracking; 6] = [
-    Tracking::Dial { rollover: None, is_net: false, is_float: false },
-    Tracking::Dial { rollover: None, is_net: false, is_float: true },
-    Tracking::Dial { rollover: Some(100_000), is_net: false, is_float: false },
-    Tracking::Dial { rollover: Some(100_000), is_net: true, is_float: false },
-    Tracking::Held { gap_ms: 2 * QUARTER },
-    Tracking::Mean { interval_ms: 3 * QUARTER },
+    Tracking::Dial { rollover: None, is_net: false, is_float: false, no_meter: None },
+    Tracking::Dial { rollover: None, is_net: false, is_float: true, no_meter: None },
+    Tracking::Dial { rollover: Some(100_000), is_net: false, is_float: false, no_meter: None },
+    Tracking::Dial { rollover: Some(100_000), is_net: true, is_float: false, no_meter: None },
+    Tracking::Held { gap_ms: 2 * QUARTER, no_meter: None },
+    Tracking::Mean { interval_ms: 3 * QUARTER, no_meter: None },
 ];
 
 fn source(merge: Merge, remember: u32) -> Sources {

@@ -4,7 +4,7 @@
 //! mark and the sample before it. A change is followed from there, with the old and the new state side by side, until
 //! the two are equal.
 
-use super::rule::{Made, Rule, Steady};
+use super::rule::{Gain, Made, Rule, Steady};
 use crate::metering::amounts::{Amounts, Run, Shape};
 use crate::metering::piece::{Arrival, Piece};
 use crate::store::{KnownBy, Sample, Series, Stretch, samples};
@@ -300,13 +300,13 @@ impl<R: Rule> Landmarks<R> {
     }
 
     /// Given a key's last sample. `None` if that has expired, and with it the one before.
-    pub fn added_by(&self, series: &Series, last: &Sample) -> Option<Vec<Piece>> {
+    pub fn added_by(&self, series: &Series, last: &Sample) -> Option<Gain> {
         if series.floor(last.key).is_some_and(|floor| stamp(&floor) >= stamp(last)) {
             return None;
         }
         let (mut state, mut made) = (self.state_before(series, last.key, stamp(last)), Made::default());
         since(series, last.key, stamp(last)).for_each(|sample| state.step(self.params, &sample, &mut made));
-        Some(made.pieces.split_off(made.pieces.len() - made.own))
+        Some(Gain { pieces: made.pieces.split_off(made.pieces.len() - made.own), span_ms: made.own_ms })
     }
 
     #[cfg(test)]

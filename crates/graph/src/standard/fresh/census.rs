@@ -2,14 +2,14 @@
 //!
 //! When a meter last reported is a fact of its own signal, so a reader that is added or rewired is right at once.
 
-use super::FreshParams;
 use super::outages::Outages;
 use crate::engine::Facts;
 use crate::keys::KeyView;
 use crate::live::Wires;
+use crate::metering::tracks::{Gain, is_no_meter};
 use crate::store::Series;
 use crate::time::GAP_MS_MAX;
-use crate::{Data, ExactSum, Number, SignalId, Tracking, Updates, View, Wave};
+use crate::{Data, Error, ExactSum, Number, SignalId, Tracking, Updates, View, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,6 +27,7 @@ pub(super) enum Detail {
     Inputs,
     Keys,
     Values,
+    Rates { per_ms: u64 },
 }
 
 #[derive(Clone, Copy)]
@@ -40,6 +41,10 @@ pub(super) struct LastReport<N> {
 pub(super) enum Lack {
     TooWide,
     Forgotten,
+    /// The reading is a dial's first, or was not believed.
+    Rise,
+    /// It says that the meter has been taken out.
+    Meter,
 }
 
 /// An input's place, a key, and the place of its feeder.
@@ -61,23 +66,27 @@ pub(crate) struct Roll<N: Number> {
     /// The same, each after its `heard_ms`.
     ageing: BTreeSet<(u64, MeterId)>,
     pub(super) stale: BTreeSet<MeterId>,
+    /// They are neither fresh nor stale.
+    retired: BTreeSet<MeterId>,
     /// These three are of the fresh ones.
     pub(super) inputs: usize,
-    pub(super) sum: N::Sum,
+    sum: N::Sum,
     /// By [`Lack`].
-    pub(super) lacking: [usize; 2],
+    lacking: [usize; Lack::Meter as usize],
 }
 
 impl<N: Number> Census<N> {
-    pub(super) fn take<T: Data>(
+    /// Without `ms`, no meter goes stale.
+    pub(super) fn take<T: Data, P>(
         &mut self,
         inputs: &View<Updates<T>>,
         detail: Detail,
-        wave: &mut Wave<FreshParams>,
+        ms: Option<u64>,
+        wave: &mut Wave<P>,
     ) -> &Roll<N> {
         let (Self { outages, roll }, facts, view) = (self, inputs.facts(), inputs.wires.names.key());
-        let (now_ms, ms) = (wave.time_ms(), wave.params().ms);
-        outages.note(wave.moment.time, ms);
+        let now_ms = wave.time_ms();
+        ms.into_iter().for_each(|ms| outages.note(wave.moment.time, ms));
         // A start has no time by which to tell an age.
         if wave.is_start() {
             wave.wake_at(0);
@@ -89,6 +98,7 @@ impl<N: Number> Census<N> {
         for meter @ (_, key, place) in due {
             roll.enter(meter, roll.feeders[place].report(facts, view, key, detail));
         }
+        let Some(ms) = ms else { return roll };
         // It must hear of outages in which nothing is fresh too, since a reading from within one may come later.
         wave.wake_after_outage();
         while let Some(&(heard_ms, meter)) = roll.ageing.first() {
@@ -102,6 +112,22 @@ impl<N: Number> Census<N> {
             roll.stale.insert(meter);
         }
         roll
+    }
+}
+
+impl Detail {
+    fn of<N: Number>(self, gain: &Gain) -> Result<N, Lack> {
+        let mut sum = N::Sum::default();
+        gain.pieces.iter().for_each(|part| part.add_to::<N>(&mut sum));
+        let value = match self {
+            Self::Rates { .. } if gain.span_ms == 0 => return Err(Lack::Rise),
+            Self::Rates { per_ms } => {
+                let rate = sum.get().map(|rise| rise.to_float() * per_ms as f64 / gain.span_ms as f64);
+                rate.and_then(f64::into_value).and_then(|rate| N::from_value(&rate))
+            }
+            _ => sum.get(),
+        };
+        value.or(Err(Lack::TooWide))
     }
 }
 
@@ -134,20 +160,33 @@ impl Feeder {
         };
         let newest = tracks.newest()?;
         let heard_ms = newest.heard_ms(key).max(newest.unkeyed_ms.filter(|_| detail == Detail::Inputs))?;
+        let no_meter = self.behind.and_then(Tracking::no_meter);
         let value = match self.behind {
-            _ if detail != Detail::Values => Ok(N::default()),
+            _ if no_meter.is_some() && is_no_meter(no_meter, &newest.value(key, series)?) => Err(Lack::Meter),
+            _ if matches!(detail, Detail::Inputs | Detail::Keys) => Ok(N::default()),
             None => N::from_value(&newest.value(key, series)?).or(Err(Lack::TooWide)),
-            Some(of) => tracks.last_amount(of, series, key).ok_or(Lack::Forgotten).and_then(|parts| {
-                let mut sum = N::Sum::default();
-                parts.iter().for_each(|part| part.add_to::<N>(&mut sum));
-                sum.get().or(Err(Lack::TooWide))
-            }),
+            Some(of) => tracks.last_gain(of, series, key).ok_or(Lack::Forgotten).and_then(|gain| detail.of(&gain)),
         };
         Some(LastReport { heard_ms, value })
     }
 }
 
 impl<N: Number> Roll<N> {
+    /// Of the fresh meters. Where all are retired, nothing flows.
+    pub(super) fn total(&self) -> crate::Result<N> {
+        if self.lacking[Lack::Forgotten as usize] > 0 {
+            return Err(Error::new(
+                "a meter's readings are withdrawn back to an expired one, whose amount is forgotten",
+            ));
+        }
+        if self.lacking[Lack::TooWide as usize] > 0 {
+            return Err(Error::overflow());
+        }
+        let are_all_retired = !self.retired.is_empty() && self.fresh.is_empty() && self.stale.is_empty();
+        let is_known = self.fresh.len() > self.lacking[Lack::Rise as usize] || are_all_retired;
+        if is_known { self.sum.get() } else { Err(Error::missing()) }
+    }
+
     /// Finds its feeders, and gives all that may be meters of theirs.
     fn list(&mut self, facts: Facts, view: Option<KeyView>) -> BTreeSet<MeterId> {
         self.feeders = Feeder::all(facts);
@@ -180,7 +219,12 @@ impl<N: Number> Roll<N> {
     fn enter(&mut self, meter: MeterId, report: Option<LastReport<N>>) {
         self.remove_fresh(meter);
         self.stale.remove(&meter);
+        self.retired.remove(&meter);
         let Some(report) = report else { return };
+        if let Err(Lack::Meter) = report.value {
+            self.retired.insert(meter);
+            return;
+        }
         self.inputs += usize::from(!self.has_fresh(meter.0));
         report.value.err().into_iter().for_each(|lack| self.lacking[lack as usize] += 1);
         self.sum.add(report.value.unwrap_or_default());

@@ -4,7 +4,7 @@ pub(crate) mod census;
 pub(crate) mod outages;
 
 use crate::past::upgrade::meters as upgrade;
-use crate::{Custom, Data, Error, ExactSum, Number, Reactor, Result, Tracking, Updates, View, Wave};
+use crate::{Custom, Data, Error, Number, Reactor, Result, Tracking, Traits, Updates, View, Wave};
 use census::{Census, Detail};
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
@@ -29,7 +29,7 @@ impl<T: Data> Reactor for Fresh<T> {
     const VERSION: u32 = 2;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<i64> {
-        Ok(self.0.take(&inputs, Detail::Inputs, wave).inputs as i64)
+        Ok(self.0.take(&inputs, Detail::Inputs, Some(wave.params().ms), wave).inputs as i64)
     }
 
     fn tracking(_: &FreshParams) -> Option<Tracking> {
@@ -53,16 +53,7 @@ impl<N: Number> Reactor for FreshSum<N> {
     const VERSION: u32 = 2;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<N> {
-        let roll = self.0.take(&inputs, Detail::Values, wave);
-        if roll.lacking[census::Lack::Forgotten as usize] > 0 {
-            return Err(Error::new(
-                "a meter's readings are withdrawn back to an expired one, whose amount is forgotten",
-            ));
-        }
-        if roll.lacking[census::Lack::TooWide as usize] > 0 {
-            return Err(Error::overflow());
-        }
-        if roll.fresh.is_empty() { Err(Error::missing()) } else { roll.sum.get() }
+        self.0.take(&inputs, Detail::Values, Some(wave.params().ms), wave).total()
     }
 
     fn tracking(_: &FreshParams) -> Option<Tracking> {
@@ -85,7 +76,7 @@ impl Reactor for FreshKeys {
     const VERSION: u32 = 2;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<i64> {
-        Ok(self.0.take(&inputs, Detail::Keys, wave).fresh.len() as i64)
+        Ok(self.0.take(&inputs, Detail::Keys, Some(wave.params().ms), wave).fresh.len() as i64)
     }
 
     fn tracking(_: &FreshParams) -> Option<Tracking> {
@@ -119,7 +110,7 @@ impl Reactor for StaleKeys {
     const VERSION: u32 = 2;
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<Stale> {
-        let stale = &self.0.take(&inputs, Detail::Keys, wave).stale;
+        let stale = &self.0.take(&inputs, Detail::Keys, Some(wave.params().ms), wave).stale;
         let meters = stale.iter().take(LISTED_MAX).map(|&(input, key, _)| (inputs.get(input).name().to_owned(), key));
         Ok(Stale { count: stale.len(), meters: meters.collect() })
     }
@@ -130,5 +121,62 @@ impl Reactor for StaleKeys {
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
         Some(upgrade::census(version, state)?.map(Self))
+    }
+}
+
+/// `stale_count`: how many meters have gone silent.
+#[derive(Default, Serialize, Deserialize)]
+pub struct StaleCount(Census<f64>);
+
+impl Reactor for StaleCount {
+    type Inputs = Updates<f64>;
+    type Output = i64;
+    type Params = FreshParams;
+
+    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<FreshParams>) -> Result<i64> {
+        Ok(self.0.take(&inputs, Detail::Keys, Some(wave.params().ms), wave).stale.len() as i64)
+    }
+
+    fn tracking(_: &FreshParams) -> Option<Tracking> {
+        Some(Tracking::Newest)
+    }
+}
+
+/// `rate`: how fast the dials behind its registers rose between their last two readings, so Wh give W.
+#[derive(Default, Serialize, Deserialize)]
+pub struct MeanRate(Census<f64>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RateParams {
+    /// The unit of time: an hour, unless given.
+    pub per_ms: u64,
+    /// A meter is left out once its last reading is so old.
+    pub ms: Option<u64>,
+}
+
+impl Default for RateParams {
+    fn default() -> Self {
+        Self { per_ms: 3_600_000, ms: None }
+    }
+}
+
+impl Reactor for MeanRate {
+    type Inputs = Updates<f64>;
+    type Output = f64;
+    type Params = RateParams;
+    const TRAITS: Traits = Traits { needs_dials: true, ..Traits::NONE };
+
+    fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<RateParams>) -> Result<f64> {
+        let &RateParams { per_ms, ms } = wave.params();
+        self.0.take(&inputs, Detail::Rates { per_ms }, ms, wave).total()
+    }
+
+    fn tracking(_: &RateParams) -> Option<Tracking> {
+        Some(Tracking::Newest)
+    }
+
+    fn check(params: &RateParams, _: usize) -> Result<()> {
+        if params.per_ms == 0 { Err(Error::new("per_ms must be at least 1")) } else { Ok(()) }
     }
 }

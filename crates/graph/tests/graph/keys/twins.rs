@@ -14,6 +14,7 @@ const HOUR: u64 = 4 * QUARTER;
 const START: u64 = 1_800_000_000_000;
 const KEYS: [u64; 3] = [0, 7, u64::MAX];
 const PLANS: [&str; 3] = ["tariff", "spot", "hedged"];
+const NO_METER: i64 = -1;
 /// More than any price.
 const BARRED: i64 = 1_000_000;
 
@@ -39,6 +40,11 @@ fn signals() -> Vec<Json> {
         linear("gross#", &["price#", "spot"], json!({"weights": [2, 1]})),
         of("used#", "register", &["dial#"]),
         of("fed#", "register", &["export#"]),
+        reactor("swapped#", "register", &["export#"], json!({"no_meter": NO_METER})),
+        reactor("both_ways#", "register", &["export#"], json!({"no_meter": NO_METER, "net": true})),
+        reactor("load#", "rate", &["used#", "both_ways#"], json!({})),
+        reactor("silent#", "stale_count", &["used#", "swapped#"], json!({"ms": 6 * HOUR})),
+        of("swapped_bill#", "bill", &["price#", "swapped#", "both_ways#"]),
         of("energy#", "energy", &["power#"]),
         of("total#", "total", &["volume#", "event#", "used#"]),
         linear("net#", &["used#", "fed#"], json!({"weights": [1, -1]})),
@@ -157,12 +163,13 @@ impl Twins {
 
     /// A dial mostly rises with its time.
     fn value(&mut self, name: &str, at_ms: u64) -> i64 {
-        match name {
+        let int = match name {
             "dial#" | "export#" if self.rng.random_ratio(1, 40) => self.rng.random_range(0..50),
             "dial#" | "export#" => (since_start(at_ms) + 100 * HOUR as i64) / 9000 + self.rng.random_range(0..90),
             "plan#" => self.rng.random_range(0..3),
             _ => self.rng.random_range(-5..40),
-        }
+        };
+        if name == "export#" && int % 13 == 0 { NO_METER } else { int }
     }
 
     /// Within the days that are kept, and often on a quarter hour.

@@ -3,7 +3,7 @@
 
 use super::{Scene, limits_of};
 use crate::oracle::number::Number;
-use crate::oracle::whole_engine;
+use crate::oracle::{fresh, whole_engine};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use wavefront_graph::{Engine, Graph, GraphSpec, ReactorSpec, SignalId, SourceSpec, Update, WaveTime};
@@ -11,7 +11,7 @@ use wavefront_graph::{Engine, Graph, GraphSpec, ReactorSpec, SignalId, SourceSpe
 /// Each takes an engine, so only the first keys have a twin.
 const KEYS_MAX: usize = 32;
 const REMEMBERED: u32 = 1_000_000;
-const TAKING_UPDATES: [&str; 7] = ["window", "peak", "count", "fresh", "fresh_sum", "fresh_keys", "stale_keys"];
+const TAKING_UPDATES: [&str; 3] = ["window", "peak", "count"];
 
 /// Of the founding graph. A reactor is followed until an edit changes it or anything upstream.
 #[derive(Default)]
@@ -35,7 +35,7 @@ fn upstream(graph: &Graph, reactor: SignalId) -> Option<BTreeSet<SignalId>> {
         // increments depends on their order.
         let is_alike = match graph.kind(id) {
             "register" | "energy" => true,
-            _ if graph.kind(reactor).contains("fresh") || graph.kind(reactor) == "stale_keys" => false,
+            _ if fresh::KINDS.contains(&graph.kind(reactor)) => false,
             kind => kind != "linear" || (TAKING_UPDATES.contains(&graph.kind(reactor)) && !graph.divides(id)),
         };
         let is_metered = graph.per(id).is_some() && graph.has_increments(id) && is_aligned && is_alike;
@@ -69,7 +69,11 @@ impl Twins {
     pub fn of(graph: &Graph) -> Self {
         let has_state = |&id: &SignalId| {
             graph.has_own_kind(id)
-                || ["threshold", "digest"].iter().chain(&TAKING_UPDATES).any(|it| *it == graph.kind(id))
+                || ["threshold", "digest"]
+                    .iter()
+                    .chain(&TAKING_UPDATES)
+                    .chain(&fresh::KINDS)
+                    .any(|it| *it == graph.kind(id))
         };
         let reactors =
             graph.parted_ids().filter(|&id| !graph.is_source(id) && graph.space(id).is_some()).filter(has_state);

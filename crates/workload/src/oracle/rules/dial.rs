@@ -95,8 +95,24 @@ impl Dial {
         Self { belief: None, doubt: None, former: None }
     }
 
-    /// Gives how far this reading has advanced it.
-    pub fn read(&mut self, face: Face, reading: Quantity, rises: &mut Rises) -> Number {
+    /// The meter's last reading needs no other to confirm it. What follows is another meter.
+    pub fn take_out(&mut self, face: Face, rises: &mut Rises) {
+        let Self { belief: Some(Belief { high, .. }), doubt: Some([last, _]), .. } =
+            std::mem::replace(self, Self::new())
+        else {
+            return;
+        };
+        let rise = match last.value {
+            blank if blank.is_zero() => None,
+            value if face.is_net => Some(face.swing(high.value, value)),
+            value if value.exceeds(high.value) => Some(value - high.value),
+            value => face.turn_within(high.value, value, f64::INFINITY, 2.0),
+        };
+        rise.into_iter().for_each(|rise| add_rise(rises, rise, &high, &last));
+    }
+
+    /// Gives how far this reading has advanced it, and in what time.
+    pub fn read(&mut self, face: Face, reading: Quantity, rises: &mut Rises) -> (Number, u64) {
         let new = Quantity { value: reading.value.to_float_if(face.is_float), ..reading };
         let is_outside = |all: Number| Number::ZERO.exceeds(new.value) || !all.exceeds(new.value);
         match (self.belief, &mut self.doubt) {
@@ -107,11 +123,11 @@ impl Dial {
                 let judge = if face.is_net { Self::judge_both_ways } else { Self::judge };
                 if let Some((from, rise)) = judge(self, face, belief, new, rises) {
                     self.advance(from, new, rise, rises);
-                    return rise;
+                    return (rise, new.at.date_ms.saturating_sub(from.at.date_ms));
                 }
             }
         }
-        Number::ZERO
+        (Number::ZERO, 0)
     }
 
     fn advance(&mut self, from: Quantity, high: Quantity, rise: Number, rises: &mut Rises) {

@@ -31,7 +31,14 @@ impl Quantity {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Metering {
+pub struct Metering {
+    method: Method,
+    /// The reading which says that the meter has been taken out.
+    no_meter: Option<Number>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Method {
     Dial(Face),
     Mean { interval_ms: u64 },
     Held { gap_ms: u64 },
@@ -39,15 +46,16 @@ pub enum Metering {
 
 impl Metering {
     pub fn new(kind: &str, params: &Json, is_float: bool) -> Self {
-        match params["interval_ms"].as_u64() {
-            _ if kind == "register" => Self::Dial(Face {
+        let method = match params["interval_ms"].as_u64() {
+            _ if kind == "register" => Method::Dial(Face {
                 rollover: Number::of_json(&params["rollover"]),
                 is_net: params["net"] == true,
                 is_float,
             }),
-            Some(interval_ms) => Self::Mean { interval_ms },
-            None => Self::Held { gap_ms: params["gap_ms"].as_u64().unwrap_or(HOUR_MS) },
-        }
+            Some(interval_ms) => Method::Mean { interval_ms },
+            None => Method::Held { gap_ms: params["gap_ms"].as_u64().unwrap_or(HOUR_MS) },
+        };
+        Self { method, no_meter: Number::of_json(&params["no_meter"]) }
     }
 }
 
@@ -58,6 +66,9 @@ pub struct Track {
     pub amounts: Revised<Quantity>,
     /// What the last update has added.
     pub newest: Number,
+    /// The time in which a dial rose by that, or 0.
+    pub newest_ms: u64,
+    pub is_retired: bool,
     walked: usize,
     dial: Dial,
     held: Option<Quantity>,
@@ -74,6 +85,8 @@ impl Meter {
             metering: *metering,
             amounts,
             newest: Number::ZERO,
+            newest_ms: 0,
+            is_retired: false,
             walked: 0,
             dial: Dial::new(),
             held: None,
@@ -93,26 +106,29 @@ impl Meter {
 
 impl Track {
     fn take(&mut self, sample: Quantity) {
-        self.newest = Number::ZERO;
-        if let (Metering::Held { gap_ms }, Some(held)) = (self.metering, self.held.take()) {
+        (self.newest, self.newest_ms) = (Number::ZERO, 0);
+        self.is_retired = self.metering.no_meter.is_some_and(|code| (code - sample.value).is_zero());
+        if let (Method::Held { gap_ms }, Some(held)) = (self.metering.method, self.held.take()) {
             self.add_energy(
                 held,
                 Moment::dated(held.at.date_ms),
                 sample.at.date_ms.saturating_sub(held.at.date_ms).min(gap_ms),
             );
         }
-        match self.metering {
-            Metering::Dial(face) => self.newest = self.dial.read(face, sample, &mut self.amounts),
+        match self.metering.method {
+            Method::Dial(face) if self.is_retired => self.dial.take_out(face, &mut self.amounts),
+            _ if self.is_retired => {}
+            Method::Dial(face) => (self.newest, self.newest_ms) = self.dial.read(face, sample, &mut self.amounts),
             _ if sample.length_ms > 0 => self.add_energy(sample, sample.at, sample.length_ms),
-            Metering::Mean { interval_ms } => self.add_energy(sample, sample.at, interval_ms),
-            Metering::Held { .. } => self.held = Some(sample),
+            Method::Mean { interval_ms } => self.add_energy(sample, sample.at, interval_ms),
+            Method::Held { .. } => self.held = Some(sample),
         }
     }
 
     fn add_energy(&mut self, power: Quantity, at: Moment, ms: u64) {
         self.newest = (power.value.as_f64() * (ms as f64 / HOUR_MS as f64)).into();
         if !self.newest.is_zero() {
-            let length_ms = if let Metering::Mean { .. } = self.metering { power.length_ms } else { ms };
+            let length_ms = if let Method::Mean { .. } = self.metering.method { power.length_ms } else { ms };
             self.amounts.push(Quantity { at, length_ms, value: self.newest, is_rise: false });
         }
     }
