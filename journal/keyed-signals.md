@@ -27,4 +27,10 @@ never by saves, before the target for disk writes can be met.
 The first version took any old price or mapping, and its readers then showed a lasting error: one stale spot price made every bill unknown. A model tester found that.
 A source cannot see its readers' amounts, since every copy must judge alike from its own updates. So it notes the horizon of its first wave, and sets aside a reading that would
 change any time between that and the present horizon. Each key has its own first horizon, because a new meter has no amounts. Taking only a key's first mapping at any age was not enough: the tester sent two old contracts, and the bill depended on their order.
-The rule still sets aside an old mapping of a key that could have had amounts then and had none. To be exact, a mapping's part would have to see its meters' parts.
+That rule still set aside an old mapping of a key that had no amounts then. It also took the first mapping of a key whose amounts had expired, and left that bill unknown for good.
+
+So whoever holds a part of a keyed price or mapping now holds that part of its meters' sources, and asks them which times of the key have expired. Standard kinds had both in one cell already.
+A cell of users' kinds that reads only a mapping pays with a copy of the meters. Each key keeps one more time, from its first expiry on.
+
+My first form went by the key's first and newest reading, expired or not. A wave's own writes can change those, and nothing promises that two copies get the writes to different sources in one order. Expiry happens only at a wave's end.
+Amounts that are a reactor's state, such as a group's, are still judged by time: a source's copies cannot hold those.

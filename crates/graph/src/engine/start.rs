@@ -161,7 +161,12 @@ pub(crate) fn source_rules(graph: &Graph, source: SignalId) -> Rules {
     // A rise that a keyed reactor can still correct may have begun long before its horizon, and needs those prices too.
     let spared_ms = graph.retain_ms(source).map_or(0, |retain_ms| 2 * retain_ms);
     let expiry = graph.retain_ms(source).filter(|_| graph.is_price_source(source));
-    let expiry = expiry.map(|retain_ms| Expiry { retain_ms, is_by_key: graph.space(source).is_some() });
+    let expiry = expiry.map(|retain_ms| Expiry {
+        retain_ms,
+        is_by_key: graph.space(source).is_some(),
+        has_unseen_amounts: graph.concern(source).is_none_or(|it| it.has_others),
+        is_borrowed: graph.options(source).starts_empty && !graph.is_mapping(source),
+    });
     Rules { remember, spared_ms, expiry, ahead_ms, mended_from_ms, keeps_undated: graph.keeps_undated(source) }
 }
 

@@ -3,12 +3,14 @@
 //! It takes in all that the latest edit's date could call for, so it does not depend on that date.
 
 use super::Setup;
+use super::concerns::Concern;
 use crate::author::ports::Port;
 use crate::traits::Purpose;
 use crate::{Data, Feed, Graph, Keying, SignalId, Sort, Tracking};
 use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
 
 #[derive(Clone, Copy, Default)]
 struct Demand {
@@ -37,6 +39,7 @@ pub(super) struct Demands {
     pub price_sources: usize,
     prices_by_waves: usize,
     has_redefinitions: bool,
+    pub concerns: OnceLock<BTreeMap<SignalId, Concern>>,
 }
 
 /// A signal that some reactor reads or has read over time.
@@ -190,6 +193,7 @@ impl Graph {
                 price_sources: 0,
                 prices_by_waves: 0,
                 has_redefinitions: self.has_redefinitions(),
+                concerns: OnceLock::new(),
             };
             let mut watched = BTreeSet::new();
             self.left_tracks().for_each(|(id, tracking)| demands.add_track([id].into_iter(), tracking));

@@ -22,6 +22,16 @@ struct Walk<'a> {
 impl Graph {
     /// [`Graph::uses`] for a part id, or for a signal that has parts.
     pub(super) fn keyed_uses(&self, id: SignalId) -> Option<Vec<(SignalId, Use)>> {
+        let mut uses = self.keyed_reads(id)?;
+        let parts = uses.iter().map(|&(used, _)| used).chain([id]).filter_map(|id| self.part(id));
+        let meters = |part: Part| self.meters_of_price(part.signal).iter().map(move |&signal| Part { signal, ..part });
+        let beside = Vec::from_iter(parts.flat_map(meters).map(|part| (self.part_id(part), Use::VALUE)));
+        uses.extend(beside);
+        Some(uses)
+    }
+
+    /// The same without what only the sources among those need.
+    pub(crate) fn keyed_reads(&self, id: SignalId) -> Option<Vec<(SignalId, Use)>> {
         let partials = |signal| self.parts_of(signal, true).map(|partial| (partial, Use::VALUE)).collect();
         let Some(Part { signal, index, is_partial }) = self.part(id) else {
             return if self.space(id).is_some() { Some(Vec::new()) } else { self.gathers(id).then(|| partials(id)) };

@@ -4,6 +4,7 @@ pub mod alarms;
 pub(crate) mod assemble;
 pub mod change;
 pub mod codec;
+mod concerns;
 pub(crate) mod dates;
 mod demands;
 mod diff;

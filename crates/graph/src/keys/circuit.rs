@@ -7,6 +7,7 @@ use super::source::{SourceRules, Writing};
 use super::{KeyDelta, KeyMap, KeyedWave, News, Output, PartView, Reach, Run, SourcePart, Told};
 use crate::engine::Facts;
 use crate::metering::prices::Barred;
+use crate::store::Series;
 use crate::time::BY_CLOCKS;
 use crate::{Fact, KeySpace, Part, Sender, SetAside, SignalId, Value, WaveTime};
 use bytes::Bytes;
@@ -86,7 +87,14 @@ impl KeyedSignal {
     }
 
     /// Does nothing if the part is not held.
-    fn write(&mut self, index: u32, wave: u64, time: WaveTime, write: impl FnOnce(&mut SourcePart, Writing)) {
+    fn write(
+        &mut self,
+        index: u32,
+        wave: u64,
+        time: WaveTime,
+        meters: &[&Series],
+        write: impl FnOnce(&mut SourcePart, Writing),
+    ) {
         if self.touch(index).is_none() {
             return;
         }
@@ -96,7 +104,7 @@ impl KeyedSignal {
             unreachable!("only sources are written")
         };
         let due_ms = part.due_ms();
-        write(part, Writing { source, wave, time, news });
+        write(part, Writing { source, wave, time, meters, news });
         if part.due_ms() != due_ms {
             due_ms.map(|due_ms| self.wakes.remove(&(BY_CLOCKS + due_ms, index)));
             self.wakes.extend(part.due_ms().map(|due_ms| (BY_CLOCKS + due_ms, index)));
@@ -113,7 +121,7 @@ impl KeyedSignal {
         self.touched.sort_unstable();
         for nth in 0..self.touched.len() {
             let index = self.touched[nth];
-            self.write(index, wave, time, |part, writing| part.settle(writing, given));
+            self.write(index, wave, time, &[], |part, writing| part.settle(writing, given));
             self.touch(index).expect("it has been written to").settle(given, wave, delta);
         }
     }
@@ -204,15 +212,24 @@ impl KeyedCircuit {
     pub fn begin(&mut self, wave: u64, time: WaveTime) {
         (self.next, self.wave, self.time) = (0, wave, time);
         for source in self.signals.iter_mut().take_while(|it| matches!(it.role, Role::Source(_))) {
-            source.due(time).into_iter().for_each(|index| source.write(index, wave, time, SourcePart::release));
+            source.due(time).into_iter().for_each(|index| source.write(index, wave, time, &[], SourcePart::release));
         }
     }
 
     fn write(&mut self, id: SignalId, key: u64, write: impl FnOnce(&mut SourcePart, Writing)) {
         let (wave, time) = (self.wave, self.time);
-        if let Some(source) = self.signal_mut(id) {
-            source.write(source.space.part_of(key), wave, time, write);
+        let Some(place) = KeyedSignal::place(&self.signals, id, false) else { return };
+        let (before, [source, after @ ..]) = self.signals.split_at_mut(place) else { unreachable!("it is there") };
+        let (index, Role::Source(rules)) = (source.space.part_of(key), &source.role) else { return };
+        if rules.meters.is_empty() {
+            return source.write(index, wave, time, &[], write);
         }
+        let meters = before.iter().chain(&*after).filter(|signal| rules.meters.contains(&signal.id));
+        let meters = Vec::from_iter(meters.filter_map(|signal| match &signal.parts[index as usize].as_ref()?.body {
+            Body::Source(part) => Some(part.series()),
+            _ => None,
+        }));
+        source.write(index, wave, time, &meters, write);
     }
 
     pub fn write_undated(&mut self, id: SignalId, key: u64, value: Value) {

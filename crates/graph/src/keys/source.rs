@@ -26,6 +26,8 @@ pub(super) struct SourceRules {
     tracks: Vec<Tracking>,
     /// `None` for a price or a mapping, whose readings hold until the next and so never expire.
     retain_ms: Option<u64>,
+    /// The sources whose amounts it prices or maps, rising.
+    pub meters: Vec<SignalId>,
 }
 
 impl SourceRules {
@@ -33,7 +35,8 @@ impl SourceRules {
         let (rules, tracks) = (Rules { remember: u32::MAX, ..source_rules(graph, id) }, graph.tracks(id).to_vec());
         let retain_ms = graph.retain_ms(id).filter(|_| !graph.is_price_source(id));
         let (merge, initial, name) = (graph.merge(id), graph.initial(id).clone(), graph.name(id).into());
-        Self { rules, merge, initial, name, tracks, retain_ms }
+        let meters = graph.meters_of_price(id).to_vec();
+        Self { rules, merge, initial, name, tracks, retain_ms, meters }
     }
 
     /// Readings from before this time are set aside.
@@ -47,6 +50,8 @@ pub(super) struct Writing<'a> {
     pub source: &'a SourceRules,
     pub wave: u64,
     pub time: WaveTime,
+    /// See [`Intake::meters`].
+    pub meters: &'a [&'a Series],
     pub news: &'a mut News,
 }
 
@@ -56,6 +61,7 @@ impl Writing<'_> {
             rules: self.source.rules,
             wave: self.wave,
             clock_ms: self.time.clock_ms(),
+            meters: self.meters,
             changes: &mut self.news.changes,
         }
     }
@@ -206,7 +212,7 @@ impl SourcePart {
     }
 
     /// The usual case, which needs no work for each reading. Tells whether it applies.
-    fn take_run(&mut self, run: Run, revision: u64, Writing { source, wave, time, news }: &mut Writing) -> bool {
+    fn take_run(&mut self, run: Run, revision: u64, Writing { source, wave, time, news, .. }: &mut Writing) -> bool {
         // Those who read prices and mappings go by their changes.
         let is_usual =
             source.merge == Merge::Last && source.retain_ms.is_some() && run.start_ms >= source.horizon_ms(*time);
@@ -236,7 +242,7 @@ impl SourcePart {
         }
     }
 
-    pub(super) fn write_undated(&mut self, key: u64, value: Value, Writing { source, wave, time, news }: Writing) {
+    pub(super) fn write_undated(&mut self, key: u64, value: Value, Writing { source, wave, time, news, .. }: Writing) {
         if source.rules.keeps_undated {
             self.book.series.push_undated(key, value.clone(), Arrival::new(wave, time));
         } else {
@@ -251,7 +257,7 @@ impl SourcePart {
     /// Comes after a wave's writes, and gives the value of each key that they concern.
     pub(super) fn settle(
         &mut self,
-        Writing { source, wave, time, news }: Writing,
+        Writing { source, wave, time, news, .. }: Writing,
         given: &mut Vec<(u64, Option<Value>)>,
     ) {
         self.follow(&news.changes, Arrival::new(wave, time));

@@ -110,7 +110,7 @@ impl KeyedCircuit {
 /// The keyed signals that a part reads part by part, and the plain ones. All parts of a side are alike in that.
 fn used_by(graph: &Graph, reader: Part) -> (BTreeSet<SignalId>, BTreeSet<SignalId>) {
     let (mut aligned, mut plain) = (BTreeSet::new(), BTreeSet::new());
-    for (id, _) in graph.uses(graph.part_id(reader)) {
+    for (id, _) in graph.keyed_reads(graph.part_id(reader)).expect("it is a part") {
         match graph.part(id) {
             Some(part) if part.is_partial || graph.space_of_part(part) != graph.space_of_part(reader) => {}
             Some(part) => _ = aligned.insert(part.signal),

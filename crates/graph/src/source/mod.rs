@@ -115,7 +115,10 @@ impl Sources {
         let (merged, Details { book, rules, .. }) = (&mut self.merged[slot as usize], &mut self.details[slot as usize]);
         let book = book.get_or_insert_default();
         let (first, due_ms) = (changes.len(), book.first_due_ms());
-        judge(book, &mut Intake { rules: *rules, wave: self.wave, clock_ms: self.time.clock_ms(), changes });
+        judge(
+            book,
+            &mut Intake { rules: *rules, wave: self.wave, clock_ms: self.time.clock_ms(), meters: &[], changes },
+        );
         if due_ms != book.first_due_ms() {
             due_ms.into_iter().for_each(|due_ms| _ = self.due.remove(&(due_ms, slot)));
             self.due.extend(book.first_due_ms().map(|due_ms| (due_ms, slot)));

@@ -106,6 +106,9 @@ struct Expired {
     floors: Table<u64, Datum>,
     /// The hull of all that counted.
     lost: Option<Range<u64>>,
+    /// Where that begins for each key, and for what was [lost](KeyedStore::lose) of any.
+    starts_ms: Table<u64, u64>,
+    shared_start_ms: Option<u64>,
     /// How many have expired since it last looked for buckets to drop.
     unswept: u64,
 }
@@ -143,6 +146,20 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
 
     pub fn lost(&self) -> Option<Range<u64>> {
         self.expired.as_ref()?.lost.clone()
+    }
+
+    /// The hull of the key's data that have expired, if any of them counted.
+    pub fn expired_times(&self, key: u64) -> Option<Range<u64>> {
+        self.floor(key)
+            .and(self.expired.as_ref()?.starts_ms.get(key))
+            .map(|start_ms| start_ms..self.head(key).horizon_ms())
+    }
+
+    /// Nothing that the key has lost begins before this time.
+    pub fn lost_from_ms(&self, key: u64) -> Option<u64> {
+        let Expired { lost, starts_ms, shared_start_ms, .. } = self.expired.as_deref()?;
+        let own_ms = starts_ms.get(key).unwrap_or(0).min(shared_start_ms.unwrap_or(u64::MAX));
+        Some(own_ms.max(lost.as_ref()?.start))
     }
 
     pub fn get(&self, place: Place) -> Option<Datum> {
@@ -261,7 +278,9 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
 
     /// Notes that data of these times have counted, and are not here.
     pub fn lose(&mut self, times: Range<u64>) {
-        include(&mut self.expired.get_or_insert_default().lost, times);
+        let Expired { lost, shared_start_ms, .. } = &mut **self.expired.get_or_insert_default();
+        *shared_start_ms = Some(times.start.min(shared_start_ms.unwrap_or(u64::MAX)));
+        include(lost, times);
     }
 
     /// Starts a key that has no data as if this one were the last that has expired.
@@ -322,6 +341,9 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         self.len -= old.len - head.len;
         let expired = self.expired.get_or_insert_default();
         (expired.lost, expired.unswept) = (lost, expired.unswept + old.len - head.len);
+        if old.first_ms == 0 && head.first_ms > 0 {
+            expired.starts_ms.insert(key, old.oldest_ms);
+        }
         floor.into_iter().for_each(|floor| _ = expired.floors.insert(key, floor));
     }
 
@@ -332,7 +354,8 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
             Ok(convert(value)?.map(|value| Datum { value: Some(value), ..datum }))
         };
         let mut new = Self::default();
-        new.expired = self.expired.as_ref().map(|_| Box::new(Expired { lost: self.lost(), ..Expired::default() }));
+        new.expired =
+            self.expired.clone().map(|old| Box::new(Expired { floors: Table::default(), unswept: 0, ..*old }));
         for (key, head) in self.heads() {
             let KeyHead { first_ms, expired_overhang_ms, .. } = head;
             new.set_head(key, KeyHead { first_ms, expired_overhang_ms, ..KeyHead::default() });

@@ -212,6 +212,16 @@ impl Series {
         Lost { dated, undated: self.undated().lost() }
     }
 
+    /// Nothing that the key has lost begins before this time.
+    pub fn lost_from_ms(&self, key: u64) -> u64 {
+        self.dated.lost_from_ms(key).into_iter().chain(self.undated().lost_from_ms(key)).min().unwrap_or(0)
+    }
+
+    /// Of its dated samples and of its undated ones. They change only at the end of a wave.
+    pub fn expired_times(&self, key: u64) -> impl Iterator<Item = Range<u64>> {
+        [&self.dated, self.undated()].into_iter().filter_map(move |store| store.expired_times(key))
+    }
+
     /// The same for the sequences. Those also lack the kept samples of one sort that lie before a lost one of the other.
     pub fn lost_in_order(&self) -> Lost {
         let all = Some(0..self.kept_from_ms()).filter(|all| !all.is_empty());

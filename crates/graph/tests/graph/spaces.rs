@@ -103,7 +103,7 @@ fn every_form_of_a_graph_keeps_its_spaces() {
 fn a_part_uses_the_same_part_of_all_that_tells_its_amounts() {
     let graph = graph();
     assert_eq!(used_by(&graph, "used", false), "dial# feeder_of#");
-    assert_eq!(used_by(&graph, "price", false), "flat plan/1 plan_of# spot");
+    assert_eq!(used_by(&graph, "price", false), "dial# flat plan/1 plan_of# spot");
     assert_eq!(used_by(&graph, "bill", false), "dial# flat plan_of# price# spot used#");
     assert_eq!(used_by(&graph, "invoice", false), "bill# dial# flat plan_of# spot");
     assert_eq!(used_by(&graph, "feeder/used", true), "dial# feeder_of# used#");

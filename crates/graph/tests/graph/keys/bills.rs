@@ -120,14 +120,32 @@ fn a_keyed_price_that_goes_by_the_waves_has_the_values_that_it_showed() {
 }
 
 #[test]
-fn a_first_plan_for_amounts_that_have_expired_leaves_their_key_unknown() {
+fn a_first_plan_for_amounts_that_have_expired_is_set_aside() {
     let mut rig = plans();
     rig.write("spot", 0, 7, Some(START)).series("volume", 1, START, HOUR, &[1, 2]).wave(START + DAY);
     let now = START + 70 * DAY;
     (1..20).for_each(|key| _ = rig.write("volume", key, 1, Some(now)));
     rig.wave(now).write("plan_of", 1, 1, Some(START + 1)).write("plan_of", 2, 1, Some(START + 1)).wave(now);
-    assert!(error(&rig, "bill", "1").contains("forgotten"), "{}", rig.json("bill"));
+    assert!(error(&rig, "bill", "1").contains("no price"), "{}", rig.json("bill"));
+    assert_eq!(rig.write("plan_of", 1, 1, Some(now)).wave(now).whole.set_aside_count(), 1);
     assert_eq!([&rig.json("bill")["2"], &rig.json("today")["1"]], [7, 7]);
+}
+
+#[test]
+fn an_old_plan_counts_if_its_key_had_no_amounts_then() {
+    let mut rig = plans();
+    (1..20).for_each(|key| _ = rig.write("plan_of", key, 0, Some(START)));
+    (3..20).for_each(|key| _ = rig.write("volume", key, 1, Some(START)));
+    rig.write("spot", 0, 7, Some(START)).wave(START);
+    let (moved_in, now) = (START + 5 * DAY, START + 70 * DAY);
+    rig.write("plan_of", 2, 0, Some(moved_in)).write("volume", 2, 1, Some(moved_in)).wave(moved_in);
+    (1..20).for_each(|key| _ = rig.write("volume", key, 1, Some(now)));
+    rig.wave(now);
+    // The first had none so long ago, the second has them under its next plan, and the third had some.
+    (1..3).for_each(|key| _ = rig.write("plan_of", key, 1, Some(START + DAY)));
+    let bills = rig.write("plan_of", 3, 1, Some(START)).wave(now).json("bill");
+    assert_eq!([&bills["1"], &bills["2"], &bills["3"]], [7, 20, 20]);
+    assert_eq!(rig.whole.set_aside_count(), 1);
 }
 
 #[test]

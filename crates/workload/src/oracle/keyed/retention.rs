@@ -1,7 +1,7 @@
 //! Which readings are too old to count, in a graph with keys.
 
 use crate::oracle::rules::time::Moment;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use wavefront_graph::{Cause, Engine, Graph, SignalId, Update};
 
 const DAY_MS: u64 = 86_400_000;
@@ -17,7 +17,11 @@ pub fn limits_of(graph: &Graph, source: SignalId) -> (u64, usize) {
 pub struct Retention {
     /// The least and the greatest that the clocks have shown.
     clocks_ms: Option<(u64, u64)>,
-    /// A price or a mapping has been taken for a time whose amounts may have expired.
+    /// The sources that have had readings while they were no price or mapping.
+    expiring: BTreeSet<String>,
+    /// By source and key, the earliest time that an update has had.
+    firsts_ms: BTreeMap<(String, u64), u64>,
+    /// A price has been taken for a time whose amounts may have expired, or a mapping that cannot see those.
     pub has_late_price: bool,
 }
 
@@ -32,8 +36,8 @@ impl Retention {
         self.clocks_ms.is_some_and(|(least_ms, most_ms)| least_ms / DAY_MS < most_ms / DAY_MS)
     }
 
-    /// An old reading of a meter must be set aside, and a young one of any source must not. The witness tells of the
-    /// rest: old prices and mappings, and what is young only since the clocks have gone back.
+    /// An old reading of a meter must be set aside, and a young one of any source must not, nor a price or a mapping of a
+    /// key without old readings. The witness tells of the rest: other old prices and mappings, and what is young only since the clocks have gone back.
     pub fn admit(
         &mut self,
         graph: &Graph,
@@ -46,6 +50,8 @@ impl Retention {
         let (mut listed, mut fault) = (BTreeMap::new(), None);
         let mut counts = |update: &Update| {
             let (source, key) = (update.source, update.key);
+            let first_ms = self.firsts_ms.entry((graph.name(source).into(), key)).or_insert(u64::MAX);
+            *first_ms = update.at_ms.unwrap_or(now.time_ms).min(*first_ms);
             let Some((at_ms, retain_ms)) = update.at_ms.zip(graph.retain_ms(source)) else { return true };
             let listed: &mut Vec<_> = listed.entry(source).or_insert_with(|| {
                 let lists = witness.set_aside_by_parts(source).chain(witness.set_aside(source));
@@ -60,7 +66,20 @@ impl Retention {
                 let name = graph.name(source);
                 fault.get_or_insert(format!("a young reading was set aside; key {key} of {name:?} at {at_ms}"));
             }
-            self.has_late_price |= is_price && is_old && !is_listed && self.may_have_expired();
+            let has_old = |&meter: &SignalId| {
+                let first_ms = self.firsts_ms.get(&(graph.name(meter).into(), key));
+                first_ms.is_some_and(|&first_ms| first_ms < self.horizon_ms(graph, source))
+            };
+            let meters = graph.all_meters_of_price(source);
+            // Its own readings may have expired before it became one.
+            let has_lost_own = || self.expiring.contains(graph.name(source));
+            if is_listed && meters.is_some_and(|meters| !meters.iter().any(has_old)) && !has_lost_own() {
+                let name = graph.name(source);
+                fault.get_or_insert(format!("key {key} has no old amounts, but {name:?} at {at_ms} was set aside"));
+            }
+            let is_harmless = graph.is_mapping(source) && meters.is_some();
+            self.has_late_price |= is_price && is_old && !is_listed && !is_harmless && self.may_have_expired();
+            self.expiring.extend((!is_price).then(|| graph.name(source).into()));
             let is_over = update.until_ms.unwrap_or(at_ms + 1) + retain_ms <= now.date_ms;
             !(is_listed || (is_over && !is_price && graph.space(source).is_some()))
         };
