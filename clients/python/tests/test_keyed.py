@@ -83,3 +83,21 @@ def test_only_the_alarms_are_followed_and_an_invoice_has_lines(start: Callable[.
             assert alarms.apply(next(sink).values["on"]).values == {8: True}
         statement = Statement(day_ms, day_ms + 86_400_000, 15, 0, 15, False, {"use": {"quantity": 5, "amount": 15}})
         assert client.series("daily", day_ms, day_ms + 1, key=7).rows == [statement]
+
+
+def test_an_exchange_is_one_series(start: Callable[..., LocalCluster]) -> None:
+    hour, first_ms = 3_600_000, int(time.time() * 1000) - 86_400_000
+    graph = {
+        "keys": {"meter": {"expected": 10, "retain_days": 9}},
+        "sources": [{"name": "dial", "per": "meter"}],
+        "reactors": [
+            {"name": "used", "kind": "register", "per": "meter", "inputs": ["dial"], "params": {"no_meter": -1}},
+            {"name": "load", "kind": "rate", "per": "meter", "inputs": ["used"]},
+        ],
+    }
+    with start(1, graph=graph).connect() as client:
+        writer = client.writer()
+        writer.write([Series("dial", [500, 893_250], first_ms, 2 * hour, 7)])
+        writer.write([Series("dial", [1500, -1, 893_000], first_ms + hour - 2, 1, 7)])
+        for name, value in [("used", 1250), ("load", 250)]:
+            assert Keyed().apply(client.read(name).values[name]).values == {7: value}

@@ -12,6 +12,7 @@ mod client;
 mod cold;
 mod commands;
 mod dated_edits;
+mod exchanges;
 mod files;
 mod formats;
 mod health;

@@ -86,7 +86,7 @@ impl<N: Number> Census<N> {
     ) -> &Roll<N> {
         let (Self { outages, roll }, facts, view) = (self, inputs.facts(), inputs.wires.names.key());
         let now_ms = wave.time_ms();
-        ms.into_iter().for_each(|ms| outages.note(wave.moment.time, ms));
+        outages.note(wave.moment.time, ms.unwrap_or(u64::MAX));
         // A start has no time by which to tell an age.
         if wave.is_start() {
             wave.wake_at(0);
@@ -98,9 +98,9 @@ impl<N: Number> Census<N> {
         for meter @ (_, key, place) in due {
             roll.enter(meter, roll.feeders[place].report(facts, view, key, detail));
         }
-        let Some(ms) = ms else { return roll };
         // It must hear of outages in which nothing is fresh too, since a reading from within one may come later.
         wave.wake_after_outage();
+        let Some(ms) = ms else { return roll };
         while let Some(&(heard_ms, meter)) = roll.ageing.first() {
             let left_ms = ms.saturating_sub(outages.age_ms(heard_ms, now_ms));
             if left_ms > 0 {
