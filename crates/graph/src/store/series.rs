@@ -212,14 +212,14 @@ impl Series {
         Lost { dated, undated: self.undated().lost() }
     }
 
-    /// Nothing that the key has lost begins before this time.
+    /// Nothing that the key has lost begins before this time. An undated sample may have any date before its place.
     pub fn lost_from_ms(&self, key: u64) -> u64 {
-        self.dated.lost_from_ms(key).into_iter().chain(self.undated().lost_from_ms(key)).min().unwrap_or(0)
+        self.dated.lost_from_ms(key).filter(|_| self.undated().floor(key).is_none()).unwrap_or(0)
     }
 
     /// Of its dated samples and of its undated ones. They change only at the end of a wave.
     pub fn expired_times(&self, key: u64) -> impl Iterator<Item = Range<u64>> {
-        [&self.dated, self.undated()].into_iter().filter_map(move |store| store.expired_times(key))
+        self.dated.expired_times(key).into_iter().chain(self.undated().expired_times(key).map(|times| 0..times.end))
     }
 
     /// The same for the sequences. Those also lack the kept samples of one sort that lie before a lost one of the other.

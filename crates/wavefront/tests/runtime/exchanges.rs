@@ -41,7 +41,8 @@ fn each_client_states_an_exchange_that_outlasts_the_leader() {
         client.writer().write(batch).await.unwrap();
     });
     for (at_ms, value) in (at_ms..).zip(exchange).chain([(start_ms + 4 * HOUR_MS, -1)]) {
-        shell.ok(&format!("write dial {value} --key 3 --at {at_ms}"));
+        let time = jiff::Timestamp::from_millisecond(at_ms as i64).unwrap();
+        shell.ok(&format!("write dial {value} --key 3 --at {time}"));
     }
     cluster.kill(leader);
     assert_eq!(keys("used"), json!({"1": 1250, "2": 1250, "3": 1250}));

@@ -192,8 +192,7 @@ fn pull_source(source: &SourcePart, supply: Supply, key: u64, times: Range<u64>,
         (Supply::Track(Tracking::Dial { .. }), _) | (Supply::Track(Tracking::Held { .. }), None) => floor.time_ms,
         (_, until_ms) => until_ms.unwrap_or(floor.time_ms + 1),
     });
-    // An undated sample may have a date before its place.
-    let from_ms = if series.has_undated_of(key) { 0 } else { series.lost_from_ms(key) };
+    let from_ms = series.lost_from_ms(key);
     let own = |lost: Range<u64>| Some(lost.start.max(from_ms)..until_ms).filter(|own| !own.is_empty());
     (lost.dated, lost.undated) = (lost.dated.and_then(own), lost.undated.and_then(own));
     lost
