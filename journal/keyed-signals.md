@@ -34,3 +34,5 @@ A cell of users' kinds that reads only a mapping pays with a copy of the meters.
 
 My first form went by the key's first and newest reading, expired or not. A wave's own writes can change those, and nothing promises that two copies get the writes to different sources in one order. Expiry happens only at a wave's end.
 Amounts that are a reactor's state, such as a group's, are still judged by time: a source's copies cannot hold those.
+
+The oracle had excused every "unknown" after an old mapping. Without that excuse, seed 900000177 showed another fault: a reader of groups that had had no amount was wired for all times, though readings behind them had expired.

@@ -89,7 +89,8 @@ impl Graph {
     #[doc(hidden)]
     pub fn asked(&self, old: &Graph) -> Vec<SignalId> {
         let mut asked = self.maybe_unused();
-        asked.extend(old.origins(asked.iter().copied()));
+        let keyed = Vec::from_iter(asked.iter().flat_map(|&was| old.keyed_origins(was)));
+        asked.extend([old.origins(asked.iter().copied()), keyed].concat());
         asked.extend(self.dates.annals.leaving.values().map(|&(was, _)| was));
         self.each_need(0, |Need { of, .. }| match of {
             Needed::Kept(id) | Needed::Unkept(id) | Needed::Waves(id) => asked.extend(self.predecessor(id, old)),
@@ -174,7 +175,8 @@ impl Graph {
                 partial.insert(was);
             }
         }
-        unused.retain(|was| !partial.contains(was));
+        let has_expired = |was| old.keyed_origins(was).into_iter().any(|source| kept(source).from_ms > 0);
+        unused.retain(|&was| !partial.contains(&was) && !has_expired(was));
         unused
     }
 
@@ -215,6 +217,17 @@ impl Graph {
     fn origins(&self, signals: impl Iterator<Item = SignalId>) -> Vec<SignalId> {
         let of_total = |id| self.ever_metered(id).filter(move |&input| !self.tells_again(id, input));
         self.totals_behind(signals).into_iter().flat_map(of_total).collect()
+    }
+
+    /// The keyed sources from which a running total has its amounts.
+    fn keyed_origins(&self, total: SignalId) -> Vec<SignalId> {
+        let (mut found, mut unvisited) = (BTreeSet::new(), Vec::from_iter(self.is_total(total).then_some(total)));
+        while let Some(id) = unvisited.pop() {
+            if !self.is_source(id) && self.rests_on_keys(id) {
+                unvisited.extend(self.ever_metered(id).filter(|&input| found.insert(input)));
+            }
+        }
+        found.into_iter().filter(|&id| self.is_source(id) && self.rests_on_keys(id)).collect()
     }
 
     /// Does what a leader does between the `old` graph's last wave and this one's first. `saved` gives the old states.

@@ -423,3 +423,13 @@ fn a_quotient_of_a_group_tells_only_the_steps_that_the_group_keeps() {
     assert_eq!(steps(DAY), [Value::Int(30)]);
     assert!(steps(HOUR).iter().all(Value::is_error), "{:?}", steps(HOUR));
 }
+
+#[test]
+fn groups_without_amounts_count_as_used_once_readings_behind_them_have_expired() {
+    let (mut rig, later) = (feeders(&[]), NOW + 70 * DAY);
+    rig.write("feeder_of", 7, 1, Some(THEN)).series("dial", 7, THEN, DAY, &[5, 5]).wave(NOW);
+    rig.write("dial", 7, 5, Some(later)).wave(later);
+    let edit = json!({"reactors": [per("group", daily("added", "so_far", "energy"))]});
+    rig.edit(edit, None, later + 1).unwrap().wave(later + 1);
+    assert_eq!(rig.write("dial", 7, 8, Some(later + HOUR)).wave(later + HOUR).json("energy"), json!({"1": 3}));
+}
