@@ -108,7 +108,7 @@ fn a_part_uses_the_same_part_of_all_that_tells_its_amounts() {
     assert_eq!(used_by(&graph, "invoice", false), "bill# dial# flat plan_of# spot");
     assert_eq!(used_by(&graph, "feeder/used", true), "dial# feeder_of# used#");
     assert_eq!(used_by(&graph, "feeder/used", false), "feeder/used*");
-    assert_eq!(used_by(&graph, "own_limit", false), "feeder_of# limit*");
+    assert_eq!(used_by(&graph, "own_limit", false), "dial# feeder_of# limit*");
     let all = graph.find("all").unwrap();
     assert!(graph.uses(all).map(|(id, _)| id).eq(graph.parts_of(all, true)));
     assert_eq!(graph.uses(graph.find("bill").unwrap()).count(), 0);
