@@ -33,7 +33,7 @@ fn a_pick_begins_with_what_its_key_does() {
 #[test]
 fn the_sum_of_keys_that_begin_with_something_has_no_rounded_amounts() {
     let signals = with_tens(&[events_from_five(), reactor("all", "group_sum", &["events"], Json::Null)], &["all"]);
-    let refusal = keyed::graph(&Kinds::standard(), &signals).err().expect("it has no right value").to_string();
+    let refusal = keyed::graph(&Kinds::standard(), &signals).expect_err("it has no right value").to_string();
     assert!(refusal.contains(r#""tens" divides "all""#) && refusal.contains("floats"), "{refusal}");
     let mut rig = KeyedRig::new(&signals[..3]);
     assert_eq!(rig.write("events", 7, 5, Some(NOW - 1)).wave(NOW).json("tens"), 1);
