@@ -559,6 +559,7 @@ paths:
                   active: {$ref: "#/components/schemas/Count"}
                   failed: {$ref: "#/components/schemas/Count"}
                   matching: {$ref: "#/components/schemas/Count"}
+                  keyed: {type: array, items: {type: string}, description: "The alarms with `per`, which the counts leave out."}
                   alarms:
                     type: array
                     items: {$ref: "#/components/schemas/NamedValue", properties: {number: {type: integer}}}
@@ -582,6 +583,10 @@ paths:
                 required: [matching, signals]
                 properties:
                   matching: {$ref: "#/components/schemas/Count"}
+                  spaces:
+                    description: The key spaces, each with a signal of it.
+                    type: array
+                    items: {type: object, properties: {name: {type: string}, signal: {type: string}}}
                   signals:
                     type: array
                     items:
@@ -599,6 +604,7 @@ paths:
         - {name: name, in: query, required: true, schema: {type: string}, example: grid/load}
         - $ref: "#/components/parameters/search"
         - $ref: "#/components/parameters/limit"
+        - {name: key, in: query, description: "Of keyed signals, only this key. It is 0 by default if some signal has `per`.", schema: {$ref: "#/components/schemas/Count"}}
         - {name: inputs_from, in: query, schema: {$ref: "#/components/schemas/Count"}}
         - {name: readers_from, in: query, schema: {$ref: "#/components/schemas/Count"}}
       responses:
@@ -615,6 +621,55 @@ paths:
                   signal: {$ref: "#/components/schemas/Signal"}
                   inputs: {$ref: "#/components/schemas/SignalPage"}
                   readers: {$ref: "#/components/schemas/SignalPage"}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /v1/key:
+    get:
+      operationId: describeKey
+      summary: One key in the first 200 signals of its space
+      x-role: ReadAll
+      parameters:
+        - {name: per, in: query, required: true, description: The key space., schema: {type: string}, example: meter}
+        - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 7}
+      responses:
+        "200":
+          description: All values are of one wave. An unknown space has no signals.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [wave, matching, signals]
+                properties:
+                  wave: {type: [integer, "null"]}
+                  matching: {$ref: "#/components/schemas/Count"}
+                  signals: {type: array, items: {$ref: "#/components/schemas/Signal"}}
+        default: {$ref: "#/components/responses/Refused"}
+
+  /v1/top:
+    get:
+      operationId: rankKeys
+      summary: A signal's highest or lowest keys, or those in error
+      description: It reads every key. A signal without keys has none to rank.
+      x-role: ReadAll
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}, example: grid/load}
+        - {name: order, in: query, schema: {enum: [highest, lowest, errors], default: highest}}
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: All values are of one wave.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [wave, keys, active, failed, top]
+                properties:
+                  wave: {$ref: "#/components/schemas/Count"}
+                  keys: {$ref: "#/components/schemas/Count"}
+                  active: {$ref: "#/components/schemas/Count", description: The keys that are true.}
+                  failed: {$ref: "#/components/schemas/Count", description: The keys that are errors.}
+                  top: {type: array, description: Pairs of a key and its value., items: {type: array, minItems: 2, maxItems: 2}}
+                  error: {type: [string, "null"], description: That of the whole signal.}
         default: {$ref: "#/components/responses/Refused"}
 
 components:
@@ -992,6 +1047,9 @@ components:
       type: object
       required: [name, kind, cell, inputs, readers, value]
       properties:
+        keyed: {type: boolean}
+        per: {type: [string, "null"], description: Its key space.}
+        series: {enum: [readings, growth, statements, null], description: What the rows of its series are.}
         name: {type: string}
         kind: {type: string}
         cell: {$ref: "#/components/schemas/Count"}

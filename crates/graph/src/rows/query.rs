@@ -89,7 +89,8 @@ impl SeriesQuery {
 }
 
 impl Graph {
-    fn closes_periods(&self, reactor: SignalId) -> bool {
+    #[doc(hidden)]
+    pub fn closes_periods(&self, reactor: SignalId) -> bool {
         self.setup(reactor).kind.traits.has_statements
     }
 }

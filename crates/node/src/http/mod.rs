@@ -73,6 +73,8 @@ fn router(handle: Handle) -> Router {
         .route("/metrics", Role::AnyToken, get(monitor::metrics))
         .route("/v1/pulse", Role::ReadAll, get(dashboard::overview::pulse))
         .route_with_query("/v1/alarms", Role::ReadAll, get(dashboard::overview::alarms))
+        .route_with_query("/v1/key", Role::ReadAll, get(dashboard::keys::one))
+        .route_with_query("/v1/top", Role::ReadAll, get(dashboard::keys::top))
         .route_with_query("/v1/signals", Role::ReadAll, get(dashboard::signals::list))
         .route_with_query("/v1/signal", Role::ReadAll, get(dashboard::signals::around));
     crate::grpc::add_routes(routes, handle.clone()).serve(handle)

@@ -22,10 +22,13 @@ const FILES: &[(&str, &str)] = files![
     "explain.js",
     "graph.js",
     "icon.svg",
+    "keys.js",
     "main.js",
     "nodes.js",
     "plots.js",
     "search.js",
+    "series.js",
+    "statements.js",
     "style.css",
     "uplot.min.css",
     "uplot.min.js"

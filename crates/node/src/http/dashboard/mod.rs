@@ -1,6 +1,7 @@
 //! The page at `/`, and the routes that feed it. It polls, so a node does nothing for it unless it is being looked at.
 
 pub mod assets;
+pub mod keys;
 pub mod overview;
 pub mod signals;
 
@@ -8,7 +9,7 @@ use super::ApiError;
 use crate::serving::{FEW_SIGNALS_MAX, aside_if, in_time};
 use crate::{Handle, SharedFrame};
 use std::sync::Arc;
-use wavefront_core::{Program, Refusal, Selection};
+use wavefront_core::{Frame, Program, Refusal, Selection};
 use wavefront_graph::SignalId;
 
 /// The most entries in one list of an answer.
@@ -20,20 +21,55 @@ async fn scan<T: Send + 'static>(program: &Arc<Program>, work: impl FnOnce(&Prog
     aside_if(program.graph().len() > FEW_SIGNALS_MAX, move || work(&program)).await
 }
 
+/// Of keyed signals it gives only that key, if there is one.
 async fn read(
     handle: &Handle,
     program: &Arc<Program>,
     mut signals: Vec<SignalId>,
+    key: Option<u64>,
 ) -> Result<Arc<SharedFrame>, ApiError> {
     signals.sort_unstable();
     signals.dedup();
     let patterns = signals.iter().map(|&signal| program.graph().name(signal).to_owned()).collect();
-    let selection = Selection { program: program.clone(), patterns, signals: signals.into(), keys: None };
+    let selection =
+        Selection { program: program.clone(), patterns, signals: signals.into(), keys: key.map(|key| [key].into()) };
     let frame = in_time(handle.read(selection, None)).await?;
     match frame.program.graph_id() == program.graph_id() {
         true => Ok(frame),
         false => Err(Refusal::Unavailable("the graph has just changed".into()).into()),
     }
+}
+
+fn find(program: &Program, name: &str) -> Result<SignalId, Refusal> {
+    program.graph().find(name).ok_or_else(|| Refusal::Invalid(format!("the graph has no signal {name:?}")))
+}
+
+fn check_limit(limit: Option<usize>) -> Result<usize, Refusal> {
+    match limit.unwrap_or(LISTED_MAX) {
+        limit @ 1..=LISTED_MAX => Ok(limit),
+        limit => Err(Refusal::Invalid(format!("limit must be from 1 to {LISTED_MAX}, not {limit}"))),
+    }
+}
+
+fn describe(frame: &Frame, signal: SignalId) -> serde_json::Value {
+    let graph = frame.program.graph();
+    let place = frame.values.binary_search_by_key(&signal, |&(id, _)| id).ok();
+    let series = match signal {
+        _ if graph.is_total(signal) => Some("growth"),
+        _ if graph.is_source(signal) => Some("readings"),
+        _ => graph.closes_periods(signal).then_some("statements"),
+    };
+    serde_json::json!({
+        "name": graph.name(signal),
+        "kind": graph.kind(signal),
+        "keyed": graph.is_keyed(signal),
+        "per": graph.space(signal).map(|space| &space.name),
+        "series": series,
+        "cell": frame.program.cell_of(signal),
+        "inputs": graph.inputs(signal).len(),
+        "readers": graph.present_readers(signal).len(),
+        "value": place.map(|place| frame.values[place].1.as_json()),
+    })
 }
 
 /// Matches the names that hold all of its words, in any letter case.

@@ -24,13 +24,13 @@ pub struct AlarmsQuery {
     also: String,
 }
 
-/// Times a fresh read from every cell. It takes the path of an update: to the leader, into a wave, onto the disks,
+/// Times a fresh read from every cell, and of one key where signals have keys. It takes the path of an update: to the leader, into a wave, onto the disks,
 /// through the graph and back. So any node can tell the cluster's latency, with or without traffic of its own.
 pub async fn pulse(State(handle): State<Handle>) -> ApiResult {
     let program = handle.program()?;
     let probes = scan(&program, one_signal_of_each_cell).await;
     let start = Instant::now();
-    let frame = read(&handle, &program, probes).await?;
+    let frame = read(&handle, &program, probes, Some(0)).await?;
     let latency_ms = start.elapsed().as_secs_f64() * 1e3;
 
     let metric = METERS.writes.metric();
@@ -57,7 +57,7 @@ fn one_signal_of_each_cell(program: &Program) -> Vec<SignalId> {
     last.into_iter().flatten().collect()
 }
 
-/// An alarm is a reactor whose value is a bool.
+/// An alarm is a reactor whose value is a bool. Those with `per` are only named, since they may have millions of keys.
 pub async fn alarms(State(handle): State<Handle>, query: Result<Query<AlarmsQuery>, QueryRejection>) -> ApiResult {
     let Query(AlarmsQuery { search, also }) = query?;
     let also: Result<BTreeSet<u32>, _> = also.split_terminator(',').map(str::parse).collect();
@@ -65,11 +65,12 @@ pub async fn alarms(State(handle): State<Handle>, query: Result<Query<AlarmsQuer
     let program = handle.program()?;
     let alarms = scan(&program, |program| {
         let graph = program.graph();
-        graph.ids().skip(graph.source_count()).filter(|&id| graph.value_type(id).name() == "bool").collect::<Vec<_>>()
+        let alarms = graph.ids().skip(graph.source_count()).filter(|&id| graph.value_type(id).name() == "bool");
+        alarms.partition::<Vec<_>, _>(|&id| graph.space(id).is_none())
     });
-    let alarms = alarms.await;
+    let (alarms, keyed) = alarms.await;
     let total = alarms.len();
-    let frame = if alarms.is_empty() { None } else { Some(read(&handle, &program, alarms).await?) };
+    let frame = if alarms.is_empty() { None } else { Some(read(&handle, &program, alarms, None).await?) };
 
     let answer = scan(&program, move |program| {
         let values = || frame.iter().flat_map(|frame| &frame.values);
@@ -90,6 +91,7 @@ pub async fn alarms(State(handle): State<Handle>, query: Result<Query<AlarmsQuer
             "active": active.count(),
             "failed": failed.count(),
             "matching": matching.len(),
+            "keyed": Vec::from_iter(keyed.iter().take(LISTED_MAX).map(|&id| program.graph().name(id))),
             "alarms": listed.collect::<Vec<_>>(),
         }))
     });

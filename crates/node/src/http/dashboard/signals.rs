@@ -1,6 +1,6 @@
 //! `GET /v1/signals` and `GET /v1/signal`. Neither answer grows with the graph.
 
-use super::{LISTED_MAX, Search, read, scan};
+use super::{Search, check_limit, describe, find, read, scan};
 use crate::Handle;
 use crate::http::{ApiResult, json_response, to_json};
 use axum::extract::rejection::QueryRejection;
@@ -9,7 +9,6 @@ use rustc_hash::FxHashSet;
 use serde::Deserialize;
 use serde_json::json;
 use std::cmp::Reverse;
-use wavefront_core::{Frame, Program, Refusal};
 use wavefront_graph::{Graph, SignalId};
 
 #[derive(Deserialize)]
@@ -24,6 +23,7 @@ pub struct SignalsQuery {
 #[serde(deny_unknown_fields)]
 pub struct SignalQuery {
     name: String,
+    key: Option<u64>,
     #[serde(default)]
     search: Search,
     #[serde(default)]
@@ -49,7 +49,12 @@ pub async fn list(State(handle): State<Handle>, query: Result<Query<SignalsQuery
             }),
         }
         let listed = found.iter().take(limit).map(|&id| json!({"name": graph.name(id), "kind": graph.kind(id)}));
-        to_json(&json!({"matching": found.len(), "signals": listed.collect::<Vec<_>>()}))
+        let spaces = graph.spaces().iter().filter_map(|space| {
+            let own = || graph.ids().filter(|&id| graph.space(id).is_some_and(|it| it.name == space.name));
+            let signal = own().find(|&id| graph.is_total(id)).or_else(|| own().next())?;
+            Some(json!({"name": space.name, "signal": graph.name(signal)}))
+        });
+        to_json(&json!({"matching": found.len(), "signals": Vec::from_iter(listed), "spaces": Vec::from_iter(spaces.take(limit))}))
     })
     .await;
     Ok(json_response(answer))
@@ -57,36 +62,30 @@ pub async fn list(State(handle): State<Handle>, query: Result<Query<SignalsQuery
 
 /// A signal with a page of its inputs and of its readers. All values are of one wave.
 pub async fn around(State(handle): State<Handle>, query: Result<Query<SignalQuery>, QueryRejection>) -> ApiResult {
-    let Query(SignalQuery { name, search, inputs_from, readers_from, limit }) = query?;
+    let Query(SignalQuery { name, key, search, inputs_from, readers_from, limit }) = query?;
     let (limit, program) = (check_limit(limit)?, handle.program()?);
-    let unknown = || Refusal::Invalid(format!("the graph has no signal {name:?}"));
-    let signal = program.graph().find(&name).ok_or_else(unknown)?;
+    let signal = find(&program, &name)?;
     let (inputs, readers) = scan(&program, move |program| {
         let graph = program.graph();
         let page = |signals: &[SignalId], from| Page::of(graph, signals, &search, from, limit);
         (page(graph.inputs(signal), inputs_from), page(&graph.present_readers(signal), readers_from))
     })
     .await;
-    let frame = read(&handle, &program, [&[signal], &inputs.signals[..], &readers.signals].concat()).await?;
+    let shown = [&[signal], &inputs.signals[..], &readers.signals].concat();
+    let key = key.or(shown.iter().any(|&it| program.graph().space(it).is_some()).then_some(0));
+    let frame = read(&handle, &program, shown, key).await?;
 
     let side = |Page { matching, from, signals }| {
-        let signals: Vec<_> = signals.into_iter().map(|signal| describe(&program, &frame, signal)).collect();
+        let signals: Vec<_> = signals.into_iter().map(|signal| describe(&frame, signal)).collect();
         json!({"matching": matching, "from": from, "signals": signals})
     };
     Ok(json_response(to_json(&json!({
         "wave": frame.wave,
         "time_ms": frame.time_ms,
-        "signal": describe(&program, &frame, signal),
+        "signal": describe(&frame, signal),
         "inputs": side(inputs),
         "readers": side(readers),
     }))))
-}
-
-fn check_limit(limit: Option<usize>) -> Result<usize, Refusal> {
-    match limit.unwrap_or(LISTED_MAX) {
-        limit @ 1..=LISTED_MAX => Ok(limit),
-        limit => Err(Refusal::Invalid(format!("limit must be from 1 to {LISTED_MAX}, not {limit}"))),
-    }
 }
 
 struct Page {
@@ -103,17 +102,4 @@ impl Page {
         let from = if from < found.len() { from } else { found.len().saturating_sub(1) / limit * limit };
         Self { matching: found.len(), from, signals: found.into_iter().skip(from).take(limit).copied().collect() }
     }
-}
-
-fn describe(program: &Program, frame: &Frame, signal: SignalId) -> serde_json::Value {
-    let graph = program.graph();
-    let place = frame.values.binary_search_by_key(&signal, |&(id, _)| id).ok();
-    json!({
-        "name": graph.name(signal),
-        "kind": graph.kind(signal),
-        "cell": program.cell_of(signal),
-        "inputs": graph.inputs(signal).len(),
-        "readers": graph.present_readers(signal).len(),
-        "value": place.map(|place| frame.values[place].1.as_json()),
-    })
 }

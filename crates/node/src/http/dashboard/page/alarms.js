@@ -1,6 +1,6 @@
 // The alarms that are active now.
 
-import { causeOf, getAnew, poll } from "./api.js";
+import { LONG_TIMEOUT_MS, causeOf, get, getAnew, poll } from "./api.js";
 import { byId, count, h, linkTo, number, on, show, value } from "./dom.js";
 import { explain } from "./explain.js";
 
@@ -10,6 +10,10 @@ const ROWS_MAX = 600;
 
 /** By name, in the order in which they came, each with the last wave that showed it. */
 const rows = new Map();
+
+/** The names of the alarms with `per`, and the last counts of their keys. Those come less often. */
+let keyed = [];
+const counts = new Map();
 
 /** No row moves while the pointer or the keyboard is in the list. */
 function update({ wave, graph, alarms }) {
@@ -26,18 +30,32 @@ function update({ wave, graph, alarms }) {
 }
 
 function showAlarms(answer) {
-  const { total, active, failed, matching } = answer;
+  keyed = answer.keyed;
+  const sum = (field) => keyed.reduce((all, name) => all + (counts.get(name)?.[field] ?? 0), 0);
+  const [total, active, failed] = [answer.total + sum("keys"), answer.active + sum("active"), answer.failed + sum("failed")];
   const unknown = failed > 0 && h("small.warn", {}, `${number(failed)} failed`);
   show(byId("active"), h(active ? "span.bad" : "span", {}, number(active)), h("small", {}, `of ${number(total)}`), unknown);
   update(answer);
-  show(byId("alarm-list"), [...rows].map(([name, { json, absence }]) =>
+  show(byId("alarm-list"), keyed.map(keyedRow), [...rows].map(([name, { json, absence }]) =>
     h(`a.alarm.${absence ? "over" : json === true ? "" : "failed"}`, { href: linkTo(name), "data-alarm": name, title: name },
       h("b", {}, name), json !== true && value(json), h("span.quiet", {}, absence ?? "why?"))));
-  show(byId("alarm-note"), note(total, active + failed, matching, [...rows.values()].filter((row) => !row.absence).length));
+  show(byId("alarm-note"), note(total, active + failed, answer.matching, [...rows.values()].filter((row) => !row.absence).length));
+}
+
+function keyedRow(name) {
+  const { active, failed } = counts.get(name) ?? {};
+  const text = active === undefined ? "not counted yet" : count(active, "key") + (failed ? `, ${number(failed)} failed` : "");
+  return h(`a.alarm.keyed.${active ? "" : failed ? "failed" : "over"}`, { href: linkTo(name, null), title: name },
+    h("b", {}, name), h("span.quiet", {}, text));
+}
+
+async function countKeys() {
+  for (const name of keyed) counts.set(name, await get("top", { name, limit: 1 }, LONG_TIMEOUT_MS));
 }
 
 function note(total, raised, matching, listed) {
-  if (total === 0) return "The graph has no alarms. Any reactor whose value is a bool counts as one.";
+  if (keyed.some((name) => !counts.has(name)) || (keyed.length > 0 && raised > 0 && matching === 0)) return false;
+  if (total === 0 && keyed.length === 0) return "The graph has no alarms. Any reactor whose value is a bool counts as one.";
   if (raised === 0) return `All clear: none of ${count(total, "alarm")} is active.`;
   if (matching === 0) return "No active alarm matches.";
   return listed < matching && `The first ${listed} of ${number(matching)}; filter for others.`;
@@ -52,10 +70,11 @@ export function watchAlarms() {
     show: showAlarms,
     fail: (error) => show(byId("alarm-note"), `Out of date: ${causeOf(error)}`),
   });
+  poll({ panel: ".keyed", everyMs: 1000, restRatio: 10, lateMs: LONG_TIMEOUT_MS, load: countKeys, show() {}, fail: () => counts.clear() });
   byId("sift").addEventListener("input", () => {
     rows.clear();
     refresh();
   });
   // It may have cleared since, but the question is why it was on.
-  on(byId("alarm-list"), "click", "alarm", (name) => explain(name, rows.get(name)?.wave));
+  on(byId("alarm-list"), "click", "alarm", (name) => explain(name, rows.has(name) ? { through: rows.get(name).wave } : {}));
 }

@@ -21,11 +21,14 @@ class Refusal extends Error {}
 
 const askers = new Map();
 
-/** Ends the route's earlier request. A browser has six connections to a node, and the status must not wait for one. */
-export function getAnew(route, query, timeoutMs) {
-  askers.get(route)?.abort();
-  askers.set(route, new AbortController());
-  return get(route, query, timeoutMs, [askers.get(route).signal]);
+/** For what goes through many keys or readings. */
+export const LONG_TIMEOUT_MS = 120_000;
+
+/** Ends the asker's earlier request. A browser has six connections to a node, and the status must not wait for one. */
+export function getAnew(route, query, timeoutMs, asker = route) {
+  askers.get(asker)?.abort();
+  askers.set(asker, new AbortController());
+  return get(route, query, timeoutMs, [askers.get(asker).signal]);
 }
 
 export async function get(route, query = {}, timeoutMs = TIMEOUT_MS, stops = []) {
@@ -73,9 +76,10 @@ export function markAllStale() {
 /**
  * Loads and shows, again and again, while the page is visible. While an answer is late or has failed,
  * and while the page is hidden, `panel` is marked as stale and `fail` has been called.
+ * It pauses `everyMs`, or `restRatio` times as long as the last load took if that is longer.
  * Returns a function that starts the next round at once, and drops the answer to one that is under way.
  */
-export function poll({ panel, everyMs, lateMs = LATE_MS, load, show, fail }) {
+export function poll({ panel, everyMs, restRatio = 0, lateMs = LATE_MS, load, show, fail }) {
   panels.push(panel);
   let [latest, timer] = [0, 0];
   function settle({ status, value, reason }) {
@@ -89,10 +93,11 @@ export function poll({ panel, everyMs, lateMs = LATE_MS, load, show, fail }) {
     const round = ++latest;
     if (document.hidden) return settle({});
     timer = setTimeout(settle, lateMs, {});
+    const startMs = performance.now();
     const [outcome] = await Promise.allSettled([load()]);
     if (round !== latest) return;
     clearTimeout(timer);
-    timer = setTimeout(refresh, everyMs);
+    timer = setTimeout(refresh, Math.max(everyMs, restRatio * (performance.now() - startMs)));
     settle(outcome);
   }
   document.addEventListener("visibilitychange", refresh);

@@ -49,9 +49,25 @@ export const rough = (value) => value.toLocaleString("en", { maximumSignificantD
 export const when = (timeMs) => new Date(timeMs).toLocaleString();
 export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
 
-/** The address of the page with this signal in the middle of the graph. */
-export const linkTo = (signal) => `#${new URLSearchParams({ signal })}`;
-export const linkedSignal = () => new URLSearchParams(location.hash.slice(1)).get("signal");
+const linked = (name) => new URLSearchParams(location.hash.slice(1)).get(name);
+export const linkedSignal = () => linked("signal");
+export const linkedKey = () => asKey(linked("key") ?? "");
+
+/** A key stays text, since it may have 64 bits. */
+export const asKey = (text) => (/^\s*\d+\s*$/.test(text) && BigInt(text) < 2n ** 64n ? `${BigInt(text)}` : null);
+
+/** The address of the page with this signal in the middle of the graph, and this key of those that have keys. */
+export const linkTo = (signal, key = linkedKey()) => `#${new URLSearchParams({ signal, ...(key !== null && { key }) })}`;
+
+/** Of a keyed signal it is that of the linked key. A statement shows its amount. */
+export function valueOf({ keyed, per, series, value: json }) {
+  const key = linkedKey();
+  if (keyed && key === null) return h("span.value.quiet", {}, `by ${per ?? "key"}`);
+  const own = !keyed ? json : json?.error ? { error: json.error } : json?.keys?.[key];
+  return own === undefined ? h("span.value.quiet", {}, "no value") : brief(series, own);
+}
+
+export const brief = (series, json) => value(series === "statements" ? (json?.amount ?? json) : json);
 
 export function value(json) {
   const isError = typeof json?.error === "string" && Object.keys(json).length === 1;

@@ -13,8 +13,8 @@ const LISTED_MAX = 500;
 
 let latest = 0;
 
-/** Its last change up to the wave `through`, or else up to the present. */
-export async function explain(signal, through) {
+/** Its last change. `query` may name a `key`, and the wave `through` which to look. */
+export async function explain(signal, query) {
   const [round, panel] = [++latest, byId("explanation")];
   const say = (...parts) => round === latest && byId("causes").replaceChildren(...parts);
   panel.hidden = false;
@@ -23,7 +23,7 @@ export async function explain(signal, through) {
   // Not once the answer is here, when the pointer may be aiming at another alarm.
   panel.scrollIntoView({ block: "nearest" });
   try {
-    say(...story(await getAnew("explain", { signal, ...(through && { through }) }, TIMEOUT_MS)).filter(Boolean));
+    say(...story(await getAnew("explain", { signal, ...query }, TIMEOUT_MS)).filter(Boolean));
   } catch (error) {
     say(h("p.warn", {}, causeOf(error)));
   }
@@ -62,7 +62,7 @@ function tree({ signals }, root) {
 
   /** Many paths may lead to one signal, so a branch is built only when it is opened. */
   function branch(step, depth) {
-    const [before, after] = [value(step.before), value(step.value)];
+    const [before, after] = [step.before, step.value].map((json) => (json === null ? h("span.quiet", {}, "no value") : value(json)));
     const change = h("span.change", {}, before.isEqualNode(after) ? "stays " : [before, " → "], after);
     const details = h("details", {}, h("summary", {}, link(step.name), h("span.quiet", {}, step.kind), change));
     const build = () => {

@@ -1,7 +1,7 @@
 // One signal between a page of its inputs and a page of its readers.
 
 import { causeOf, get, getAnew, poll } from "./api.js";
-import { byId, count, h, linkTo, linkedSignal, number, on, show, value } from "./dom.js";
+import { byId, count, h, linkTo, linkedKey, linkedSignal, number, on, show, valueOf } from "./dom.js";
 import { explain } from "./explain.js";
 
 const PAGE = 8;
@@ -15,7 +15,7 @@ async function chosenName() {
 function neighbour(signal, onward) {
   const further = signal[onward] > 0 && `, ${count(signal[onward], onward.slice(0, -1))}`;
   return h("a.signal", { href: linkTo(signal.name), title: `${signal.name}: ${signal.kind}${further || ""}` },
-    h("b", {}, h("bdi", { dir: "ltr" }, signal.name)), value(signal.value), h("span.quiet", {}, signal.kind, further));
+    h("b", {}, h("bdi", { dir: "ltr" }, signal.name)), valueOf(signal), h("span.quiet", {}, signal.kind, further));
 }
 
 /** Curves from each row to the middle, in a box whose height is that of a full page. */
@@ -43,17 +43,21 @@ function sparkline(trail) {
   return h("svg", { viewBox: "0 -.1 1 1.2", preserveAspectRatio: "none" }, trail.length > 1 && h("path", { d: `M${points.join("L")}` }));
 }
 
-export function watchGraph(onCell) {
-  let [name, from, trail] = [null, { inputs: 0, readers: 0 }, []];
+/** `onSignal` gets the one in the middle and the time of its wave, or nothing if there is none. */
+export function watchGraph(onSignal) {
+  let [name, key, from, trail] = [null, null, { inputs: 0, readers: 0 }, []];
 
   async function load() {
     const [search, wanted] = [byId("narrow").value, name ?? (await chosenName())];
-    return getAnew("signal", { name: wanted, search, limit: PAGE, inputs_from: from.inputs, readers_from: from.readers });
+    // Any key keeps the answer small.
+    return getAnew("signal", { name: wanted, key: linkedKey() ?? 0, search, limit: PAGE, inputs_from: from.inputs, readers_from: from.readers });
   }
 
-  function draw({ wave, signal, inputs, readers }) {
+  function draw({ wave, time_ms, signal, inputs, readers }) {
     name = signal.name;
-    trail = [...trail.slice(1 - TRAIL_MAX), Number(signal.value)].filter(Number.isFinite);
+    key = signal.keyed ? linkedKey() : null;
+    const place = !signal.keyed ? `, in cell ${signal.cell}` : key !== null && `, key ${key}`;
+    trail = [...trail.slice(1 - TRAIL_MAX), Number(signal.keyed ? signal.value?.keys?.[key] : signal.value)].filter(Number.isFinite);
     show(byId("graph-note"), `in wave ${number(wave)}`);
     byId("narrow").hidden = Math.max(signal.inputs, signal.readers) <= PAGE;
     show(byId("around"),
@@ -63,17 +67,20 @@ export function watchGraph(onCell) {
       wires(inputs.signals, true),
       h("div", { id: "focus" },
         h("b", { title: name }, name),
-        h("span.quiet", {}, `${signal.kind}, in cell ${signal.cell}`),
-        value(signal.value),
+        h("span.quiet", {}, signal.kind, place),
+        valueOf(signal),
         sparkline(trail),
-        h("button", { "data-explain": name }, "Why did it change?")),
+        h("button", { "data-explain": name, disabled: signal.per !== null && key === null }, "Why did it change?")),
       wires(readers.signals, false),
       h("div.column", { id: "readers" }, readers.signals.map((reader) => neighbour(reader, "readers"))));
-    onCell(signal.cell);
+    onSignal(signal, time_ms);
   }
 
   function fail(error) {
-    if (name === null) show(byId("around"));
+    if (name === null) {
+      show(byId("around"));
+      onSignal();
+    }
     show(byId("graph-note"), causeOf(error));
   }
 
@@ -88,5 +95,5 @@ export function watchGraph(onCell) {
   });
   byId("narrow").addEventListener("input", () => turnTo({ inputs: 0, readers: 0 }));
   for (const side of ["inputs", "readers"]) on(byId("around"), "click", side, (to) => turnTo({ [side]: Math.max(to, 0) }));
-  on(byId("around"), "click", "explain", (signal) => explain(signal));
+  on(byId("around"), "click", "explain", (signal) => explain(signal, key === null ? {} : { key }));
 }

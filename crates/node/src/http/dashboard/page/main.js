@@ -4,6 +4,7 @@ import { watchAlarms } from "./alarms.js";
 import { get, markAllStale, needsToken, poll } from "./api.js";
 import { byId, count, h, number, show } from "./dom.js";
 import { watchGraph } from "./graph.js";
+import { watchKeys } from "./keys.js";
 import { markCell, pageOf, showNodes } from "./nodes.js";
 import { watchPulse } from "./plots.js";
 import { offerSearch } from "./search.js";
@@ -75,5 +76,9 @@ poll({
 });
 watchPulse();
 watchAlarms();
-watchGraph(markCell);
+const showKeysOf = watchKeys();
+watchGraph((signal, timeMs) => {
+  markCell(signal?.per === null ? signal.cell : null);
+  showKeysOf(signal, timeMs);
+});
 offerSearch();

@@ -9,14 +9,14 @@ const PULSES = 4;
 /** Nothing was measured between two samples this far apart, so no line joins them. */
 const GAP_S = 7;
 
-const colour = (name) => getComputedStyle(document.body).getPropertyValue(`--${name}`);
+export const colour = (name) => getComputedStyle(document.body).getPropertyValue(`--${name}`);
+export const axis = { stroke: () => colour("quiet"), font: "11px system-ui", ticks: { show: false }, gap: 2 };
 
 /** Returns a function that adds a value to each line. */
 function plot(panel, lines) {
   const box = panel.querySelector(".plot");
   const data = [[], ...lines.map(() => [])];
   const size = () => ({ width: box.clientWidth, height: box.clientHeight });
-  const axis = { stroke: () => colour("quiet"), font: "11px system-ui", ticks: { show: false }, gap: 2 };
   const readOut = ({ cursor }) => {
     const at = cursor.idx ?? data[0].length - 1;
     panel.querySelectorAll("output").forEach((output, line) => {

@@ -1,7 +1,7 @@
-// Finds a signal by words of its name.
+// Finds a signal by words of its name, or a key by its number.
 
 import { causeOf, get } from "./api.js";
-import { byId, h, linkTo, number, show } from "./dom.js";
+import { asKey, byId, h, linkTo, number, show } from "./dom.js";
 
 const FOUND_MAX = 10;
 
@@ -25,7 +25,8 @@ export function offerSearch() {
 
   async function search() {
     const text = input.value;
-    const rows = await get("signals", { search: text, limit: FOUND_MAX }).then(rowsOf, (error) => remark(causeOf(error)));
+    const rows = await get("signals", { search: text, limit: FOUND_MAX })
+      .then((answer) => rowsOf(answer, asKey(text)), (error) => remark(causeOf(error)));
     if (text !== input.value) return;
     show(list, rows);
     choose(0);
@@ -56,9 +57,10 @@ export function offerSearch() {
 
 const remark = (text) => h("span.quiet", {}, text);
 
-function rowsOf({ matching, signals }) {
-  const rows = signals.map(({ name, kind }, place) =>
-    h("a", { id: `found-${place}`, role: "option", tabindex: -1, href: linkTo(name), title: name }, h("b", {}, name), remark(kind)));
-  const rest = matching > rows.length && remark(`and ${number(matching - rows.length)} more`);
-  return matching ? [...rows, rest] : remark("No signal matches");
+function rowsOf({ matching, signals, spaces }, key) {
+  const keys = key === null ? [] : spaces.map(({ name, signal }) => [`${name} ${key}`, "key", linkTo(signal, key)]);
+  const rows = [...keys, ...signals.map(({ name, kind }) => [name, kind, linkTo(name)])].map(([name, kind, href], place) =>
+    h("a", { id: `found-${place}`, role: "option", tabindex: -1, href, title: name }, h("b", {}, name), remark(kind)));
+  const rest = matching > signals.length && remark(`and ${number(matching - signals.length)} more`);
+  return rows.length ? [...rows, rest] : remark("No signal matches");
 }
