@@ -141,7 +141,7 @@ Wrong guesses:
 - Nodes that died as a large cluster restarted were excused along with those that were unpacking the program (11562216). Only a node that has reported is excused now.
 
 ## Still open
-The README's [known issues](../README.md#known-issues) list what is open now. This section has what was seen up to `a83d7f6`, and what became of it.
+The [known issues](../docs/known-issues.md) list what is open now. This section has what was seen up to `a83d7f6`, and what became of it.
 
 | Seeds or scenario | Now |
 |---|---|

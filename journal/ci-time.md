@@ -60,3 +60,10 @@ With the default features, installed from a checkout, on a busy machine:
 | stripped, fat LTO | 40.7 | 12 |
 
 Thin left no room to grow under 50 MB, so users get fat, and CI builds thin. A package carries no profile, so a program installed from one keeps its symbols and has no LTO.
+
+## A failure without a name
+One run failed a single script of `tests/finds`, and the service kept only the end of the output, which did not name it. Each runner now repeats its failures last.
+The same commit then failed only `record/far_links_slow_the_refill`, with 63 s against 60, on a machine whose load was 100. The three scripts that had last failed now and then passed 12 times of 12.
+
+That run took 1,550 s: the build until 228 s, Rust's tests until 856 s, and then the finds. The simulator's 186 regressions had run one after another, on four threads, and each planted bug
+had been sought on all cores, though most show within a few seeds. Both now run side by side. All steps together take 23,000 s of processor time, which is 12 minutes of 32 cores, so 15 minutes needs less work and not only a better order.

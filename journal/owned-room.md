@@ -66,3 +66,7 @@ In return a full cluster still takes backups and readmits rebooted nodes (`state
 ## Days until full
 Each node samples what it has left for writes, and takes the median of the falls between samples that are half of its window apart. The window grows to a day or two, since meters often send once a day.
 It is on the nodes and not on the leader, so that an election forgets nothing. The used bytes would say nothing, since history fills any disk to the same level.
+
+## Seed 973
+It was listed as a matter of a tiny cache of pages, which was a wrong guess: it has no pages. The simulator's operator had doubled five of eight disks. Three nodes then lost theirs, so a majority needed two of the small ones.
+Those were full of what a named sink was owed, and three elections' rosters and blocks had taken their reserves, so the sink's commit could not be saved either. It is the first case under "Left", and is kept as `scenarios/open/lost-disks-need-the-smallest.toml`.

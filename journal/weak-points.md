@@ -1,7 +1,7 @@
 # Weak points of 7880328, and what became of them
 
 A review of 7880328 listed where its documents promised less than the brief. A model then read each point against the documents, the tests and this journal, and ran nothing.
-"Known issue" means a row in [the README](../README.md#known-issues).
+"Known issue" means a row in [that list](../docs/known-issues.md).
 
 | Point | Fixed | Still so, and stated in |
 |---|---|---|
@@ -32,4 +32,4 @@ A review of 7880328 listed where its documents promised less than the brief. A m
 | A reactor or a holder uses up a node | [holders have shares](bugs/one-token-shut-the-others-out.md) | memory and rates: known issues. Stuck threads: [operations](../docs/operations.md#when-a-reactor-misbehaves). Halts: [reactors](../docs/reactors.md#new-code-for-a-running-kind) |
 | What is not simulated | | [simulator](../docs/simulator.md#limits), [changes](../docs/changes.md#limits) |
 | The simulator's excuses | [the audit's early end, and others](bugs/the-simulator-excused-too-much.md) | [simulator](../docs/simulator.md#when-service-is-owed), and known issues |
-| What is not tested or measured | | [README](../README.md#limits), [Kubernetes](../docs/kubernetes.md), [guarantees](../docs/guarantees.md#checking-a-real-cluster), [scale](../docs/scale.md#larger-machines-measured-on-010) |
+| What is not tested or measured | | [limits](../docs/known-issues.md#limits), [Kubernetes](../docs/kubernetes.md), [guarantees](../docs/guarantees.md#checking-a-real-cluster), [scale](../docs/scale.md#larger-machines-measured-on-010) |

@@ -200,6 +200,8 @@ fn the_demo_counts_every_reading_and_cleans_up() {
     let output = demo(&scratch, "3").output().unwrap();
     let text = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success() && text.contains("STORM") && text.contains("counted 84000"), "{output:?}");
+    // 24 kWh at 30 pence, and then a third of them at 12 and the rest at 36, or nearly so if the clocks change.
+    assert!(text.contains("from £7.20 to £6."), "{text}");
     assert_eq!(scratch.path().read_dir().unwrap().count(), 0);
 }
 

@@ -7,6 +7,7 @@ mod any_order;
 mod backup;
 #[cfg(feature = "bench")]
 mod bench;
+mod billing_guide;
 mod changes;
 mod client;
 mod cold;

@@ -113,14 +113,13 @@ fn watch_ends_quietly_when_its_reader_has_left() {
 }
 
 #[test]
-fn the_readmes_commands_raise_the_alarm_and_explain_it() {
+fn the_manuals_example_raises_the_alarm_and_explains_it() {
     const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
     let graph = wavefront::GraphSpec::load(format!("{ROOT}/examples/grid.toml").as_ref()).unwrap();
     let cluster = Cluster::of(crate::common::WAVEFRONT.into(), 1, Some(&json!(graph)), &[]);
     let shell = Shell::of(&cluster);
     std::os::unix::fs::symlink(format!("{ROOT}/examples"), shell.0.join("examples")).unwrap();
-    let lines = include_str!("../../../../README.md").lines();
-    let commands = lines.filter_map(|line| line.strip_prefix("wavefront ")?.strip_suffix(" --dir /tmp/grid"));
-    let said: String = commands.map(|command| shell.ok(&command.replace('\'', ""))).collect();
+    let commands = ["import examples/readings.csv", "write tx/17 450 --key 2", "read *", "explain sub/1/alarm"];
+    let said = commands.map(|command| shell.ok(command)).concat();
     assert!(said.contains("\tgrid/load\t9662\n") && said.contains("(threshold): false → true"), "{said}");
 }

@@ -1,5 +1,6 @@
 //! `wavefront demo`.
 
+mod billing;
 mod caretaker;
 mod dashboard;
 
@@ -7,6 +8,7 @@ use crate::App;
 use crate::local::{Launch, LocalCluster};
 use crate::runtime::runtime;
 use anyhow::{Context, Result, ensure};
+use billing::Billing;
 use caretaker::{Caretaker, has_keyboard, keyboard};
 use dashboard::Dashboard;
 use futures_util::future::try_join_all;
@@ -47,9 +49,11 @@ pub fn run(args: Args, app: &App) -> Result<ExitCode> {
     }
     let is_endless = args.seconds.is_none() && has_keyboard();
     let seconds = args.seconds.unwrap_or(if is_endless { WATCHED_DAY_S } else { UNWATCHED_DAY_S });
-    let workload = halvard(Size { scale: 0.2, seconds, ..Size::default() });
+    let mut workload = halvard(Size { scale: 0.2, seconds, ..Size::default() });
     let (sources, reactors) = (workload.graph.sources.len(), workload.graph.reactors.len());
     say(format!("Starting a small Halvard Grid on {} nodes: {sources} sources, {reactors} reactors.", args.nodes))?;
+    billing::add_to(&mut workload.graph)?;
+    say(format!("Beside it, a few keyed signals bill {} households.", billing::METERS))?;
     let dir = tempfile::Builder::new().prefix("wavefront-demo-").tempdir().context("cannot make a temporary folder")?;
     super::generate::save(&workload, dir.path())?;
 
@@ -115,6 +119,7 @@ impl Grid {
         // One for each node, so that every node's page has writes to show.
         let mut gateways: Vec<_> = (0..nodes.len()).map(|n| client.named_writer(&format!("gateway-{n}"), 1)).collect();
         let mut weather = [client.named_writer("weather", 1)];
+        let mut billing = Billing::open(&client).await?;
 
         let mut grid = Self {
             caretaker,
@@ -134,6 +139,7 @@ impl Grid {
             say(format!("\nThe meters sent {sent} readings, and the grid counted {counted}."))?;
             say(format!("Its load is added up along two paths, which differed in {glitches} waves."))?;
             ensure!(counted as u64 == sent && glitches == 0, "the cluster broke a promise");
+            billing.mend_a_bill().await?;
             if !is_endless {
                 return Ok(());
             }
