@@ -248,10 +248,13 @@ impl Checkpoints {
         let outweighs = bytes_since + waves as usize * RECORD_BYTES > size;
         let is_long = grown(self.work_since_us) > WORK_US_MAX.max((size / LOADED_BYTES_PER_US) as Micros)
             || bytes_since > (LOG_TO_SIZE_MAX * size).clamp(BYTES_MIN, size.max(8 * BYTES_MIN))
-            // History goes a checkpoint at a time, so a small disk needs several.
-            || (waves > WAVES_MAX.min(self.disk_waves / 8) && outweighs)
+            || (waves > WAVES_MAX && outweighs);
+        // History goes a checkpoint at a time, so a small disk needs several.
+        let is_for_history = (waves > self.disk_waves / 8 && outweighs)
             || since_us > (if bytes_since > 0 { BUSY_US_MAX } else { IDLE_US_MAX }).min(cx.settings.history_s * 250_000);
-        self.renewer.wants_whole || is_affordable && (is_long || self.wanted > 0)
+        // While the floor cannot rise, such a one frees nothing, and takes the last room from the writes.
+        let is_useful = is_long || self.wanted > 0 || (is_for_history && !self.renewer.is_put_off);
+        self.renewer.wants_whole || is_affordable && is_useful
     }
 
     /// Changes and an export's checkpoint take turns, so that neither can starve the other.
