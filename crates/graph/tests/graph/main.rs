@@ -20,6 +20,7 @@ mod former_inputs;
 mod growth;
 mod invoices;
 mod itemized;
+mod itemized_edits;
 mod keyed;
 mod keys;
 mod meters;

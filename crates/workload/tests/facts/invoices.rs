@@ -9,7 +9,7 @@ use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use wavefront_graph::{Engine, Graph, GraphSpec, Kinds, SignalId, Update, Value, WaveTime};
+use wavefront_graph::{Edit, Engine, Graph, GraphSpec, Kinds, SignalId, Update, Value, WaveTime};
 use wavefront_workload::{Oracle, edited_engine, whole_engine};
 
 /// 00:00 UTC on Good Friday.
@@ -256,6 +256,16 @@ impl Drawer {
     }
 }
 
+/// The edit's own date, or one of the two that its refusal names.
+pub fn advised_date(engine: &Engine, edit: &Edit, from_ms: Option<u64>, wave: u64, time: WaveTime) -> Option<u64> {
+    let refusal = engine.graph().find("invoice").and_then(|_| edited_engine(engine, edit, from_ms, wave, time).err());
+    let advised = |refusal: String| {
+        let date = refusal.split_once("date that change ")?.1.split([' ', ',']).nth(wave as usize % 2 * 2)?;
+        Some(date.parse::<jiff::Timestamp>().unwrap().as_millisecond() as u64)
+    };
+    refusal.and_then(|it| advised(it.to_string())).or(from_ms)
+}
+
 /// With an engine that is restored from its saves, and must save the same.
 pub fn play_with_keys(case: &Case) -> Result<Figures, Failure> {
     let graph = Arc::new(Graph::new(&case.graph, &Kinds::standard()).map_err(|_| Failure::default())?);
@@ -263,10 +273,11 @@ pub fn play_with_keys(case: &Case) -> Result<Figures, Failure> {
     let (mut time, mut figures) = (WaveTime::default(), Figures { cases: 1, ..Figures::default() });
     for (wave, step) in (1..).zip(&case.waves) {
         time = time.then(step.time_ms, step.time_ms - step.behind_ms);
-        if let Some((edit, from_ms)) =
-            step.edit.as_ref().filter(|(edit, from_ms)| oracle.edit(edit, *from_ms, wave, time).is_ok())
+        if let Some((edit, from_ms)) = &step.edit
+            && let from_ms = advised_date(&twin, edit, *from_ms, wave, time)
+            && oracle.edit(edit, from_ms, wave, time).is_ok()
         {
-            twin = edited_engine(&twin, edit, *from_ms, wave, time).unwrap();
+            twin = edited_engine(&twin, edit, from_ms, wave, time).unwrap();
             figures.edits += 1;
         }
         let graph = twin.graph().clone();

@@ -185,6 +185,7 @@ impl Players {
         let is_valid =
             |(edit, from_ms): &&(_, _)| graph.edited_from(edit, *from_ms).is_ok_and(|edited| !edited.plan.is_empty());
         let Some((edit, from_ms)) = step.edit.as_ref().filter(is_valid) else { return Ok(()) };
+        let from_ms = &crate::invoices::advised_date(&self.twin, edit, *from_ms, wave, time);
         if let Err(refusal) = self.oracle.edit(edit, *from_ms, wave, time) {
             self.figures.refused += 1;
             let plan = graph.edited_from(edit, *from_ms).unwrap().plan;
@@ -195,7 +196,10 @@ impl Players {
             let date_ms = from_ms.filter(|_| !refusal.contains("have been set back")).unwrap_or(time.clock_ms());
             let is_fair =
                 date_ms < time.time_ms && (drops_signals || lacks_waves || date_ms < self.oracle.kept_from_ms());
-            return require(is_fair, || {
+            let may_have_other_inputs =
+                self.figures.edits > 0 || drops_signals || plan.rewired.len() + plan.added.len() > 0;
+            let splits_a_period = may_have_other_inputs && refusal.contains("a period keeps its inputs");
+            return require(is_fair || splits_a_period, || {
                 ("refusal".into(), format!("nothing is forgotten, but in wave {wave}: {refusal}"))
             });
         }

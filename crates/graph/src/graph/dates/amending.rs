@@ -184,6 +184,10 @@ impl<'a> Amending<'a> {
             }
         }
         before.removed_until_ms = was.map_or(0, |was| old.removed_until_ms(was));
+        if let Some(was) = was.filter(|_| self.new.setup(id).kind.traits.names_inputs) {
+            let kept = old.chronicle(was).and_then(|it| it.first_ms);
+            before.first_ms = if amendment.removed.is_empty() { kept } else { Some(old.first_ms(was)) };
+        }
         for (input, steps) in past {
             let seats = now.remove(&input).unwrap_or_default();
             let named_ms = amendment.date(from_ms).filter(|_| naming.inputs.contains(&input));

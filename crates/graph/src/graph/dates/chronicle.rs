@@ -20,6 +20,8 @@ pub(crate) struct Chronicle {
     pub definition: Option<Succession<PricePart>>,
     /// Before this, it had an input that has been removed.
     pub removed_until_ms: u64,
+    /// Of a reactor that names its inputs and has lost one for good: its [first time](Graph::first_ms_by) until then.
+    pub first_ms: Option<u64>,
     /// Of a part of a price, for the times whose facts earlier edits have dropped.
     pub errors: Errors,
 }

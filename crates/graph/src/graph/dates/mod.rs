@@ -11,6 +11,7 @@ mod restating;
 mod shown;
 pub(crate) mod starts;
 pub(crate) mod steps;
+mod whole_periods;
 mod wires;
 
 pub(super) use amending::Namings;

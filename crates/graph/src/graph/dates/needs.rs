@@ -142,7 +142,10 @@ impl Graph {
         let removed_until_ms = BTreeSet::from_iter(removed.map(|it| it.0)).into_iter().map(reach_ms).max().unwrap_or(0);
         let errors = self.errors_at_changes(&kept);
         let bits = self.dates.annals.leaving.values().map(|&(was, _)| (was, kept(was).bits)).collect();
-        refusal.map_or_else(|| Ok(Judgement { unused: self.unused(old, &kept), removed_until_ms, errors, bits }), Err)
+        refusal.map_or(Ok(()), Err)?;
+        let judgement = Judgement { unused: self.unused(old, &kept), removed_until_ms, errors, bits };
+        let settlement = Settlement { wave: 0, clock_ms: time.clock_ms(), time_ms: time.time_ms, judgement };
+        self.check_whole_periods(&settlement).map(|()| settlement.judgement)
     }
 
     /// The errors of the removed parts of prices that last until some price has another definition.

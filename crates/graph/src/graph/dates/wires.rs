@@ -1,9 +1,9 @@
 //! Which inputs a reactor has at which times.
 
-use super::chronicle::{Measure, Seat};
-use super::steps::Succession;
+use super::chronicle::{Chronicle, Measure, Seat};
+use super::steps::{Axis, Succession};
 use super::{Dated, UNLISTED};
-use crate::{SignalId, Tracking, Value};
+use crate::{Graph, SignalId, Tracking, Value};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -84,20 +84,48 @@ impl Dated<'_> {
         self.all_prices(reactor).by(self.axis).clone().into_vec()
     }
 
+    /// The reactor has no running total before this time.
+    pub(crate) fn first_ms(self, reactor: SignalId) -> u64 {
+        self.graph.first_ms_by(reactor, self.chronicle(reactor)).unwrap_or(0)
+    }
+
     pub(super) fn seats(self, id: SignalId) -> BTreeMap<SignalId, Succession<Vec<Seat>>> {
-        let present = self.graph.present_seats(id).into_iter().map(|(input, seats)| (input, Succession::always(seats)));
-        let mut seats = BTreeMap::from_iter(present);
-        seats.extend(self.chronicle(id).into_iter().flat_map(|chronicle| chronicle.seats.clone()));
-        seats
+        self.graph.seats_by(id, self.chronicle(id))
     }
 
     pub(super) fn measures(self, reactor: SignalId) -> Succession<Measure> {
-        let kept = self.chronicle(reactor).and_then(|chronicle| chronicle.measure.clone());
-        kept.unwrap_or_else(|| Succession::always(self.graph.present_measure(reactor)))
+        self.graph.measures_by(reactor, self.chronicle(reactor))
     }
 
     pub(super) fn all_prices(self, reactor: SignalId) -> Succession<Vec<SignalId>> {
         let kept = self.chronicle(reactor).and_then(|chronicle| chronicle.prices.clone());
         kept.unwrap_or_else(|| Succession::always(self.graph.read_over_time(reactor).collect()))
+    }
+}
+
+/// What a chronicle tells, with what it leaves out.
+impl Graph {
+    pub(super) fn seats_by(
+        &self,
+        id: SignalId,
+        chronicle: Option<&Chronicle>,
+    ) -> BTreeMap<SignalId, Succession<Vec<Seat>>> {
+        let present = self.present_seats(id).into_iter().map(|(input, seats)| (input, Succession::always(seats)));
+        let mut seats = BTreeMap::from_iter(present);
+        seats.extend(chronicle.into_iter().flat_map(|chronicle| chronicle.seats.clone()));
+        seats
+    }
+
+    pub(super) fn measures_by(&self, reactor: SignalId, chronicle: Option<&Chronicle>) -> Succession<Measure> {
+        let kept = chronicle.and_then(|chronicle| chronicle.measure.clone());
+        kept.unwrap_or_else(|| Succession::always(self.present_measure(reactor)))
+    }
+
+    /// From when it has had some running total as an input.
+    pub(super) fn first_ms_by(&self, reactor: SignalId, chronicle: Option<&Chronicle>) -> Option<u64> {
+        let totals = self.seats_by(reactor, chronicle).into_iter().filter(|(input, _)| self.is_total(*input));
+        let starts =
+            totals.filter_map(|(_, steps)| Some(steps.by(Axis::Clocks).stretches().find(|it| !it.2.is_empty())?.0));
+        starts.chain(chronicle.and_then(|chronicle| chronicle.first_ms)).min()
     }
 }

@@ -55,13 +55,6 @@ pub(super) struct Edition<N> {
     pub first_plans: Vec<(u64, Option<u32>)>,
 }
 
-/// It has no amounts before this time.
-fn first_ms(graph: &Graph, dated: Dated, id: SignalId) -> u64 {
-    let wires = dated.wires(id).into_iter().filter(|wire| wire.from_ms < wire.until_ms);
-    let first = wires.map(|wire| (!graph.is_total(wire.input), wire.from_ms)).min();
-    first.filter(|_| graph.dated().removed_until_ms(id) == 0).map_or(0, |(_, from_ms)| from_ms)
-}
-
 fn first_plans(dated: Dated, source: SignalId) -> Vec<(u64, Option<u32>)> {
     let unwritten = |form: &PriceForm| match form.terms() {
         [Term::Source { unwritten, .. }] => plan_in(unwritten),
@@ -105,9 +98,9 @@ impl<N: Number> Terms<N> {
         let periods = editions.iter().map(|(from_ms, Edition { params, .. })| {
             (*from_ms, PeriodParams { zone: params.zone.clone(), period: params.period })
         });
-        let calendar = Calendar::new(periods, first_ms(graph, dated, id))?;
+        let calendar = Calendar::new(periods, dated.first_ms(id))?;
         let edited_ms = match first_difference(&before.params(id), &dated.params(id)) {
-            _ if first_ms(graph, before, id) != calendar.first_ms => Some(0),
+            _ if before.first_ms(id) != calendar.first_ms => Some(0),
             Some(from_ms) if from_ms > calendar.first_ms => Some(calendar.around(from_ms - 1)?.end),
             from_ms => from_ms.map(|_| 0),
         };

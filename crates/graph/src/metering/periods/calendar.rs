@@ -39,12 +39,17 @@ impl Calendar {
 
     /// The same, whatever other dated params its kind has.
     pub fn in_graph(graph: &Graph, dated: Dated, id: SignalId) -> Result<Self> {
+        Self::of(dated, id, |json| Self::among(graph, json))
+    }
+
+    /// Reads its own two among any params.
+    pub fn among(graph: &Graph, json: &str) -> Result<PeriodParams> {
         #[derive(serde::Deserialize)]
         struct Among {
             zone: Zone,
             period: Period,
         }
-        Self::of(dated, id, |json| graph.read_params(json).map(|Among { zone, period }| PeriodParams { zone, period }))
+        graph.read_params(json).map(|Among { zone, period }| PeriodParams { zone, period })
     }
 
     #[inline]

@@ -43,9 +43,13 @@ impl<'a> Account<'a> {
             let steps =
                 std::iter::successors(Some(0), |&ms| Some(listing.weights.next_step(ms)).filter(|&it| it < NEVER));
             first_ms = steps.filter(|&ms| !listing.weights.at(Moment::dated(ms)).is_empty()).fold(first_ms, u64::min);
+        }
+        for listing in &definition.listings {
             let cuts = |ms: u64| (ms + 1).next_multiple_of(QUARTER_MS).min(listing.weights.next_step(ms));
             walk.growth(listing.input, key, Share::Whole, &cuts, &mut |part, lacks_price| {
-                if !listing.weights.at(part.at).is_empty() {
+                // A line owes all that its input has in the period, so no edit may have unwired any of it.
+                let is_owed = part.at.date_ms == part.at.time_ms && part.at.date_ms >= first_ms;
+                if is_owed || !listing.weights.at(part.at).is_empty() {
                     let quarter_ms = part.at.date_ms - part.at.date_ms % QUARTER_MS;
                     let sum = growth.entry((scene.graph.name(listing.input), quarter_ms)).or_default();
                     *sum = (sum.0 + part.value.to_float_if(is_float).rounded_like(part.whole), sum.1 || lacks_price);
