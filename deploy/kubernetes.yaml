@@ -39,6 +39,8 @@ spec:
   serviceName: wavefront
   # No node is ready alone, so none may wait for the one before it. Updates still go one at a time.
   podManagementPolicy: Parallel
+  # Time for the cells' new copies to catch up before the next pod goes. Raise it if the state is large.
+  minReadySeconds: 20
   selector:
     matchLabels: { app: wavefront }
   template:

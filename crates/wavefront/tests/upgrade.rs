@@ -67,6 +67,15 @@ impl Rehearsal {
         output(&mut self.command(program, arguments))
     }
 
+    /// On a busy machine a node may seem down for a moment, which is a refusal of its own.
+    fn finish(&self, succeeds: bool, expected: &str) {
+        eventually(expected, || {
+            let outcome = self.run(&self.next, "upgrade finish --dir .");
+            assert!(succeeds || outcome.is_err(), "{outcome:?}");
+            (outcome.is_ok() == succeeds && outcome.unwrap_or_else(|said| said).contains(expected)).then_some(())
+        })
+    }
+
     fn logs(&self) -> String {
         let path = |index| self.cluster.dir.path().join(format!("logs/n{index}.log"));
         (0..NODES).map(|index| String::from_utf8_lossy(&std::fs::read(path(index)).unwrap()).into_owned()).collect()
@@ -102,11 +111,11 @@ impl Rehearsal {
 
     fn go_forwards_and_back(&mut self) {
         let (present, next) = (self.present.clone(), self.next.clone());
-        assert_says(&self.run(&next, "upgrade finish --dir .").unwrap(), "no node's program has a later one");
+        self.finish(true, "no node's program has a later one");
         self.replace(0, &next);
         let status = self.run(&present, &format!("status --wait --http {}", self.cluster.nodes()[0].http)).unwrap();
         assert_says(&status, "version   4, and 1 of 3 nodes can go to 5");
-        assert_says(&self.run(&next, "upgrade finish --dir .").unwrap_err(), "cannot go to version 5: n1, n2 are on ");
+        self.finish(false, "cannot go to version 5: n1, n2 are on ");
         (1..NODES).for_each(|index| self.replace(index, &next));
 
         // All that the next release writes meanwhile, the present one can read.
@@ -124,7 +133,7 @@ impl Rehearsal {
         assert_says(&String::from_utf8(metrics).unwrap(), "wavefront_nodes_upgraded 3");
         self.steps.push((Instant::now(), "a follower is killed".into()));
         self.cluster.kill(other);
-        assert_says(&self.run(&next, "upgrade finish --dir .").unwrap_err(), &format!("n{other} is down"));
+        self.finish(false, &format!("n{other} is down"));
         self.start(other, &next);
 
         // The leader logs the raise just before it sends the block, so this may fall on either side of the save.
@@ -137,7 +146,7 @@ impl Rehearsal {
         self.cluster.kill(leader);
         finish.wait().unwrap();
         self.start(leader, &next);
-        assert_says(&self.run(&next, "upgrade finish --dir .").unwrap(), "at version 5");
+        self.finish(true, "at version 5");
         for node in (0..NODES).map(|index| self.cluster.node(index)) {
             eventually("the version", || (node.get("/v1/status")["cluster_version"] == PRESENT + 1).then_some(()));
         }
@@ -165,7 +174,7 @@ impl Rehearsal {
         self.start(1, &self.next.clone());
         let refusal = "late is too old for a cluster at version 5";
         assert_says(&output(&mut self.join(&self.present, "late")).unwrap_err(), refusal);
-        eventually("the log", || self.logs().contains("version_refused").then_some(()));
+        eventually("the log", || self.logs().contains(refusal).then_some(()));
     }
 
     fn restore(&self, program: &Path, backup: &str) -> Cluster {

@@ -74,7 +74,8 @@ pub struct Node {
     tick_us: Micros,
     hello_us: Micros,
     fork_warning_us: Micros,
-    refusal_warning_us: Micros,
+    /// The refusals of other releases that it has lately logged, each with when.
+    refusals: Vec<(String, Micros)>,
 }
 
 impl Node {
@@ -117,7 +118,7 @@ impl Node {
             tick_us,
             hello_us,
             fork_warning_us: 0,
-            refusal_warning_us: 0,
+            refusals: vec![],
         };
         node.founding = genesis.map(|genesis| Founding::new(&node.cx, genesis, node.hello()));
         Ok(node)

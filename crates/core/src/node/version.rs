@@ -7,6 +7,8 @@ use crate::context::bundle::Origin;
 use crate::types::timeout::LASTING_US;
 use crate::types::{NodeId, Version};
 
+const REFUSALS_MAX: usize = 16;
+
 impl Node {
     pub(super) fn follow_logged_version(&mut self) {
         if let Some(state) = self.follower.cluster_state.as_ref().filter(|it| it.marks.saved > it.view.since) {
@@ -58,8 +60,9 @@ impl Node {
 
     /// A node that is refused may be started again and again.
     pub(super) fn note_refusal(&mut self, cause: String) {
-        if self.cx.mono_us() >= self.refusal_warning_us {
-            self.refusal_warning_us = self.cx.mono_us() + LASTING_US;
+        self.refusals.retain(|&(_, logged_us)| self.cx.since(logged_us) < LASTING_US);
+        if self.refusals.len() < REFUSALS_MAX && self.refusals.iter().all(|(logged, _)| *logged != cause) {
+            self.refusals.push((cause.clone(), self.cx.mono_us()));
             self.cx.warn("version_refused", cause);
         }
     }

@@ -14,6 +14,7 @@ const rows = new Map();
 /** The names of the alarms with `per`, and the last counts of their keys. Those come less often. */
 let keyed = [];
 const counts = new Map();
+const areAllCounted = () => keyed.every((name) => counts.has(name));
 
 /** No row moves while the pointer or the keyboard is in the list. */
 function update({ wave, graph, alarms }) {
@@ -34,7 +35,8 @@ function showAlarms(answer) {
   const sum = (field) => keyed.reduce((all, name) => all + (counts.get(name)?.[field] ?? 0), 0);
   const [total, active, failed] = [answer.total + sum("keys"), answer.active + sum("active"), answer.failed + sum("failed")];
   const unknown = failed > 0 && h("small.warn", {}, `${number(failed)} failed`);
-  show(byId("active"), h(active ? "span.bad" : "span", {}, number(active)), h("small", {}, `of ${number(total)}`), unknown);
+  const whole = areAllCounted() ? `of ${number(total)}` : "so far";
+  show(byId("active"), h(active ? "span.bad" : "span", {}, number(active)), h("small", {}, whole), unknown);
   update(answer);
   show(byId("alarm-list"), keyed.map(keyedRow), [...rows].map(([name, { json, absence }]) =>
     h(`a.alarm.${absence ? "over" : json === true ? "" : "failed"}`, { href: linkTo(name), "data-alarm": name, title: name },
@@ -54,7 +56,7 @@ async function countKeys() {
 }
 
 function note(total, raised, matching, listed) {
-  if (keyed.some((name) => !counts.has(name)) || (keyed.length > 0 && raised > 0 && matching === 0)) return false;
+  if (!areAllCounted() || (keyed.length > 0 && raised > 0 && matching === 0)) return false;
   if (total === 0 && keyed.length === 0) return "The graph has no alarms. Any reactor whose value is a bool counts as one.";
   if (raised === 0) return `All clear: none of ${count(total, "alarm")} is active.`;
   if (matching === 0) return "No active alarm matches.";

@@ -1,0 +1,17 @@
+# Keys on the page
+
+## The problem
+The page showed a keyed signal as the JSON of all its keys. It also read all keys of such signals twice a second, to time the cluster and to look for alarms, and then ignored the keyed alarms.
+
+## Where keys are ranked
+| option | why it lost, or won |
+|---|---|
+| in the browser, from `/v1/read` | It sends every key to every open tab |
+| only where the graph has a `top` | It takes an edit before a look, and then costs every wave |
+| in each cell, as a new sort of scan | It moves the least, but is a new message between nodes, for a page that few have open. It is the next step if this one gets too slow |
+| **on the node that was asked, over the scan that a read uses** | Its memory stays level, and its answer is small |
+
+Only the last was built. With 200,000 keys on three nodes of a busy machine, it took 36 to 41 ms for ints, and 250 to 320 ms for statements, whose JSON is parsed. It was not measured with millions.
+The page pauses ten times as long as an answer took, so no panel keeps a node at it for more than a tenth of the time.
+
+The series and the statements needed no route of their own, since `/v1/series` has both. All of the page's other reads now name one key.
