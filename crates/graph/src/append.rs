@@ -17,6 +17,8 @@ pub(crate) fn take_bytes<'de, D: Deserializer<'de>, B: From<bytes::Bytes>>(deser
     bytes::Bytes::deserialize(deserializer).map(B::from)
 }
 
+const VARINT_BYTES_MAX: usize = 10;
+
 struct Appender<'a>(&'a mut Vec<u8>);
 
 impl Flavor for Appender<'_> {
@@ -28,12 +30,13 @@ impl Flavor for Appender<'_> {
         Ok(())
     }
 
-    /// Most calls bring one number of a byte or two, for which a call of `memcpy` takes twice as long.
+    /// Most calls bring one number, for which a call of `memcpy` takes twice as long.
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         match *bytes {
             [only] => self.0.push(only),
             [first, second] => self.0.extend_from_slice(&[first, second]),
+            _ if bytes.len() <= VARINT_BYTES_MAX => bytes.iter().for_each(|&byte| self.0.push(byte)),
             _ => self.0.extend_from_slice(bytes),
         }
         Ok(())

@@ -49,6 +49,7 @@ mod live;
 mod metering;
 mod paging;
 mod past;
+mod row_map;
 mod rows;
 mod runner;
 mod series;

@@ -1,6 +1,7 @@
 //! The national load in one engine, step by step: `cargo bench -p wavefront-workload --bench national -- METERS DAYS`.
 //!
-//! `UNTIL=day` ends after that step, and `SHUFFLED=1` gives each meter its days in an order of its own.
+//! `UNTIL=day` ends after that step, `WAVE=20000` puts that many meters in a wave, and `SHUFFLED=1` gives each meter
+//! its days in an order of its own. The thread has the name of its step, for `perf report --comm`.
 //! The last line is a hash of all that the engine has shown, which no tuning may change.
 #![allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it measures time and memory")]
 
@@ -23,8 +24,7 @@ struct Site {
     writes: Vec<(Field, u64, u64, u64, usize)>,
     values: Vec<i64>,
     readings: u64,
-    /// Processor time for writes, and for reactors.
-    spent_ns: [u64; 2],
+    spent_ns: u64,
 }
 
 fn number_in(file: &str, place: usize) -> u64 {
@@ -53,7 +53,6 @@ impl Site {
             let run = Run { key, start_ms, step_ms: QUARTER_MS, shape: Shape::Point, is_taken_back: false, ints };
             engine.write_run(slots[field as usize], run, revision);
         }
-        let written_ns = processor_ns();
         engine.run(&mut |id, value| {
             let hash = match value {
                 Value::Keys(delta) => FxBuildHasher.hash_one((id, delta.as_bytes())),
@@ -61,8 +60,7 @@ impl Site {
             };
             self.hash = self.hash.wrapping_add(hash);
         });
-        self.spent_ns[0] += written_ns - start_ns;
-        self.spent_ns[1] += processor_ns() - written_ns;
+        self.spent_ns += processor_ns() - start_ns;
         self.readings += self.values.drain(..).len() as u64;
     }
 }
@@ -75,14 +73,16 @@ fn main() {
     let (load, graph) = (Load::new(national), Graph::new(&spec, &Kinds::standard()).unwrap());
     let all = Vec::from_iter(graph.ids().chain(graph.part_ids()));
     let engine = Engine::new(graph.into(), &all, &mut |_| None).unwrap();
-    let mut site = Site { engine, wave: 0, hash: 0, writes: vec![], values: vec![], readings: 0, spent_ns: [0; 2] };
+    let mut site = Site { engine, wave: 0, hash: 0, writes: vec![], values: vec![], readings: 0, spent_ns: 0 };
     let (resident, is_shuffled) = (number_in("/proc/self/statm", 1), std::env::var("SHUFFLED").is_ok());
-    println!("{:18}{:>11}{:>12}{:>12}{:>10}{:>12}", "step", "values", "ns to write", "ns to run", "ms", "B a meter");
+    println!("{:18}{:>11}{:>12}{:>10}{:>12}", "step", "values", "ns each", "ms", "B a meter");
+    let meters_in_a_wave = std::env::var("WAVE").map_or(METERS_IN_A_WAVE, |count| count.parse().unwrap());
     for step in Step::ALL {
+        std::fs::write("/proc/thread-self/comm", step.name()).unwrap();
         load.spot(step, |write| site.add(0, write));
         site.wave();
         for turn in 0..load.turns(step) {
-            for some in Vec::from_iter(0..load.meters_of(step)).chunks(METERS_IN_A_WAVE) {
+            for some in Vec::from_iter(0..load.meters_of(step)).chunks(meters_in_a_wave) {
                 for &meter in some {
                     let shift = if is_shuffled && step == Step::History { 6 * turn as u64 + meter } else { 0 };
                     let turn = ((u64::from(turn) + shift) % u64::from(load.turns(step))) as u32;
@@ -91,11 +91,10 @@ fn main() {
                 site.wave();
             }
         }
-        let (count, [writing, running]) = (std::mem::take(&mut site.readings), std::mem::take(&mut site.spent_ns));
-        let [each_writing, each_running] = [writing, running].map(|ns| ns as f64 / count.max(1) as f64);
+        let (count, spent_ns) = (std::mem::take(&mut site.readings), std::mem::take(&mut site.spent_ns));
+        let (each, ms) = (spent_ns as f64 / count.max(1) as f64, spent_ns / 1_000_000);
         let bytes = number_in("/proc/self/statm", 1).saturating_sub(resident) * 4096 / meters;
-        let ms = (writing + running) / 1_000_000;
-        println!("{:18}{count:>11}{each_writing:>12.1}{each_running:>12.1}{ms:>10}{bytes:>12}", step.name());
+        println!("{:18}{count:>11}{each:>12.1}{ms:>10}{bytes:>12}", step.name());
         if std::env::var("UNTIL").is_ok_and(|name| name == step.name()) {
             break;
         }

@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 
 /// An exact sum of `i64`s and their products: `low` + `wraps` × 2^128.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+// Millions of rows have one, and would have 16 bytes of padding.
+#[repr(Rust, packed(8))]
 pub struct IntSum {
     low: i128,
     wraps: i64,

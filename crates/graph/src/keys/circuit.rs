@@ -3,8 +3,9 @@
 use super::delta::DeltaWriter;
 use super::operator::AnyOperator;
 use super::part::{Body, HeldPart};
+use super::queue::WriteQueue;
 use super::source::{SourceRules, Writing};
-use super::{KeyDelta, KeyMap, KeyedWave, News, Output, PartView, Reach, Run, SourcePart, Told};
+use super::{KeyDelta, KeyMap, KeyedWave, News, Output, PartView, Reach, Run, Shape, SourcePart, Told};
 use crate::engine::Facts;
 use crate::metering::prices::Barred;
 use crate::store::Series;
@@ -12,6 +13,9 @@ use crate::time::BY_CLOCKS;
 use crate::{Fact, KeySpace, Part, Sender, SetAside, SignalId, Value, WaveTime};
 use bytes::Bytes;
 use std::collections::BTreeSet;
+
+/// A part often has only a key or two in a wave, so the rows of this many are fetched together.
+const PARTS_AHEAD: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct KeyedCircuit {
@@ -22,6 +26,7 @@ pub(crate) struct KeyedCircuit {
     wave: u64,
     time: WaveTime,
     given: Vec<(u64, Option<Value>)>,
+    queue: WriteQueue,
 }
 
 /// The parts of one signal, or of its partial side.
@@ -121,6 +126,11 @@ impl KeyedSignal {
         self.touched.sort_unstable();
         for nth in 0..self.touched.len() {
             let index = self.touched[nth];
+            for &ahead in self.touched[nth..].iter().take(PARTS_AHEAD).take_while(|_| nth.is_multiple_of(PARTS_AHEAD)) {
+                if let Some(HeldPart { values, news, .. }) = self.parts[ahead as usize].as_deref() {
+                    values.prefetch(news.amounts.run_keys().chain(news.changes.iter().map(|change| change.key)));
+                }
+            }
             self.write(index, wave, time, &[], |part, writing| part.settle(writing, given));
             self.touch(index).expect("it has been written to").settle(given, wave, delta);
         }
@@ -167,6 +177,15 @@ impl KeyedSignal {
         matches!(body, Some(Body::Reactor(running)) if running.quarantine.is_stopping())
     }
 
+    fn prefetch(&self, index: u32, before: &[Self], facts: Facts) {
+        if let (Role::Reactor(reactor), Some(HeldPart { body: Body::Reactor(running), values, .. })) =
+            (&self.role, self.parts[index as usize].as_deref())
+        {
+            let wave = KeyedWave { facts, signals: before, plain: &reactor.plain };
+            reactor.operator.prefetch(&running.state, wave.part(index), values);
+        }
+    }
+
     fn run_part(&mut self, index: u32, before: &[Self], facts: Facts, values: &mut Vec<(u64, Option<Value>)>) {
         self.touch(index);
         let (Role::Reactor(reactor), Some(HeldPart { body: Body::Reactor(running), values: shown, ledger, news, .. })) =
@@ -187,7 +206,7 @@ impl KeyedSignal {
         }
         let inputs = reactor.aligned.iter().filter_map(|&place| before[place].parts[index as usize].as_deref());
         running.quarantine.overrule(shown, inputs.map(|input| &input.news), values);
-        if *wakes != running.wakes {
+        if !wakes.iter().eq(&running.wakes) {
             running.wakes.iter().for_each(|&wake_ms| _ = self.wakes.remove(&(wake_ms, index)));
             self.wakes.extend(wakes.iter().map(|&wake_ms| (wake_ms, index)));
             running.wakes = std::mem::take(wakes);
@@ -217,10 +236,16 @@ impl KeyedCircuit {
     }
 
     fn write(&mut self, id: SignalId, key: u64, write: impl FnOnce(&mut SourcePart, Writing)) {
+        self.write_queued();
+        if let Some(place) = KeyedSignal::place(&self.signals, id, false) {
+            self.write_part(place, self.signals[place].space.part_of(key), write);
+        }
+    }
+
+    fn write_part(&mut self, place: usize, index: u32, write: impl FnOnce(&mut SourcePart, Writing)) {
         let (wave, time) = (self.wave, self.time);
-        let Some(place) = KeyedSignal::place(&self.signals, id, false) else { return };
         let (before, [source, after @ ..]) = self.signals.split_at_mut(place) else { unreachable!("it is there") };
-        let (index, Role::Source(rules)) = (source.space.part_of(key), &source.role) else { return };
+        let Role::Source(rules) = &source.role else { return };
         if rules.meters.is_empty() {
             return source.write(index, wave, time, &[], write);
         }
@@ -237,11 +262,45 @@ impl KeyedCircuit {
     }
 
     pub fn write_fact(&mut self, id: SignalId, fact: Fact, sender: Sender) {
+        if let Fact { key, at_ms: start_ms, until_ms, value: Some(Value::Int(int)), revision, is_replaced: false } =
+            fact
+            && until_ms.is_none_or(|until_ms| until_ms > start_ms)
+        {
+            let (step_ms, shape) = until_ms.map_or((1, Shape::Point), |until_ms| (until_ms - start_ms, Shape::Span));
+            let run = Run { key, start_ms, step_ms, shape, is_taken_back: false, ints: &[int] };
+            return self.write_run(id, run, revision, sender);
+        }
         self.write(id, fact.key, |part, writing| part.write_fact(fact, sender, writing));
     }
 
     pub fn write_run(&mut self, id: SignalId, run: Run, revision: u64, sender: Sender) {
-        self.write(id, run.key, |part, writing| part.write_run(run, revision, sender, writing));
+        if let Some(place) = KeyedSignal::place(&self.signals, id, false).filter(|_| !run.ints.is_empty()) {
+            self.queue.push(place, self.signals[place].space.part_of(run.key), run, revision, sender);
+        }
+        if self.queue.is_full() {
+            self.write_queued();
+        }
+    }
+
+    fn write_queued(&mut self) {
+        if self.queue.is_empty() {
+            return;
+        }
+        let mut queue = std::mem::take(&mut self.queue);
+        for some in queue.by_part().chunks(PARTS_AHEAD) {
+            for writes in some {
+                if let Some(HeldPart { body: Body::Source(part), .. }) =
+                    self.signals[writes.signal()].parts[writes.part() as usize].as_deref()
+                {
+                    part.prefetch(*writes);
+                }
+            }
+            for &writes in some {
+                self.write_part(writes.signal(), writes.part(), |part, writing| part.write_runs(writes, writing));
+            }
+        }
+        queue.clear();
+        self.queue = queue;
     }
 
     /// Takes what another engine has reported, as far as it concerns the parts that are mirrored here.
@@ -288,6 +347,7 @@ impl KeyedCircuit {
 
     /// All plain signals before it have run.
     pub fn run_next(&mut self, facts: Facts) -> Ran {
+        self.write_queued();
         let (before, [signal, ..]) = self.signals.split_at_mut(self.next) else { unreachable!("one is next") };
         self.next += 1;
         let indexes = if matches!(signal.role, Role::Reactor(_)) {
@@ -300,7 +360,10 @@ impl KeyedCircuit {
             return Ran::default();
         }
         let (mut delta, mut ran) = (DeltaWriter::new(false), Ran::default());
-        for index in indexes {
+        for (nth, &index) in indexes.iter().enumerate() {
+            if nth.is_multiple_of(PARTS_AHEAD) {
+                indexes[nth..].iter().take(PARTS_AHEAD).for_each(|&index| signal.prefetch(index, before, facts));
+            }
             ran.has_stopped |= signal.is_partial && signal.is_stopping(index);
             signal.run_part(index, before, facts, &mut self.given);
             let part = signal.touch(index).expect("it has run");
@@ -321,7 +384,8 @@ impl KeyedCircuit {
         for KeyedSignal { parts, touched, role, .. } in &mut self.signals {
             for index in touched.drain(..) {
                 let part = parts[index as usize].as_mut().expect("it has been touched");
-                (part.news, part.is_touched) = (News::default(), false);
+                part.news.end_wave();
+                part.is_touched = false;
                 part.ledger.iter_mut().for_each(|ledger| ledger.changes.clear());
                 if let (Role::Source(source), Body::Source(part)) = (&*role, &mut part.body) {
                     part.end_wave(source, self.time);

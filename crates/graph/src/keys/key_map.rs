@@ -3,7 +3,7 @@
 
 use crate::Chunk;
 use crate::chunk::{chunk_bytes, unscoped};
-use rustc_hash::FxHashMap;
+use crate::row_map::{RowMap, mix};
 use serde::de::{DeserializeOwned, Error as _};
 use serde::ser::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -17,7 +17,7 @@ pub struct KeyMap<T>(Option<Arc<Rows<T>>>);
 
 #[derive(Debug)]
 struct Rows<T> {
-    all: FxHashMap<u64, T>,
+    all: RowMap<T>,
     saved: Mutex<Saved>,
 }
 
@@ -29,8 +29,9 @@ struct Saved {
     stale: Vec<u64>,
 }
 
+#[inline]
 fn page_of(key: u64, count: usize) -> usize {
-    xxhash_rust::xxh3::xxh3_64_with_seed(&key.to_le_bytes(), 1) as usize & (count - 1)
+    (mix(key, 1) >> 32) as usize & (count - 1)
 }
 
 fn page_count(len: usize) -> usize {
@@ -83,20 +84,20 @@ impl<T> KeyMap<T> {
 
     #[inline]
     pub fn get(&self, key: u64) -> Option<&T> {
-        self.0.as_ref()?.all.get(&key)
+        self.0.as_ref()?.all.get(key)
     }
 
-    /// Brings these keys' rows into the processor's cache. Their misses overlap here, and would not in the work itself.
+    /// See [`RowMap::prefetch`].
     #[inline]
     pub(crate) fn prefetch(&self, keys: impl Iterator<Item = u64>) {
         if let Some(rows) = &self.0 {
-            std::hint::black_box(keys.filter(|key| rows.all.contains_key(key)).count());
+            rows.all.prefetch(keys);
         }
     }
 
     /// In an order that depends on its history.
     pub(crate) fn unordered(&self) -> impl Iterator<Item = (u64, &T)> {
-        self.0.iter().flat_map(|rows| &rows.all).map(|(&key, row)| (key, row))
+        self.0.iter().flat_map(|rows| rows.all.iter())
     }
 
     /// Rising, which takes a sort.
@@ -116,24 +117,33 @@ impl<T> KeyMap<T> {
     }
 }
 
-impl<T: Clone> KeyMap<T> {
+/// A map that is open for many changes.
+pub(crate) struct RowsMut<'a, T> {
+    all: &'a mut RowMap<T>,
+    saved: &'a mut Saved,
+}
+
+impl<'a, T> RowsMut<'a, T> {
+    #[inline]
+    pub fn get(&self, key: u64) -> Option<&T> {
+        self.all.get(key)
+    }
+
     /// For a change of this key.
     #[inline]
-    fn open(&mut self, key: u64) -> &mut FxHashMap<u64, T> {
-        let new = || Arc::new(Rows { all: FxHashMap::default(), saved: Mutex::default() });
-        let Rows { all, saved } = Arc::make_mut(self.0.get_or_insert_with(new));
-        let Saved { pages, stale } = saved.get_mut().unwrap_or_else(PoisonError::into_inner);
+    pub fn at(&mut self, key: u64) -> &mut RowMap<T> {
+        let Saved { pages, stale } = self.saved;
         if !pages.is_empty() {
             let page = page_of(key, pages.len());
             stale[page / 64] |= 1 << (page % 64);
         }
-        all
+        self.all
     }
 
     #[inline]
-    pub fn get_mut(&mut self, key: u64) -> Option<&mut T> {
-        self.get(key)?;
-        self.open(key).get_mut(&key)
+    fn into_rows(mut self, key: u64) -> &'a mut RowMap<T> {
+        self.at(key);
+        self.all
     }
 
     #[inline]
@@ -141,18 +151,41 @@ impl<T: Clone> KeyMap<T> {
     where
         T: Default,
     {
-        self.open(key).entry(key).or_default()
+        self.at(key).get_or_insert_with(key, T::default)
+    }
+}
+
+impl<T: Clone> KeyMap<T> {
+    #[inline]
+    pub(crate) fn rows_mut(&mut self) -> RowsMut<'_, T> {
+        let new = || Arc::new(Rows { all: RowMap::default(), saved: Mutex::default() });
+        let Rows { all, saved } = Arc::make_mut(self.0.get_or_insert_with(new));
+        RowsMut { all, saved: saved.get_mut().unwrap_or_else(PoisonError::into_inner) }
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, key: u64) -> Option<&mut T> {
+        self.get(key)?;
+        self.rows_mut().into_rows(key).get_mut(key)
+    }
+
+    #[inline]
+    pub fn entry(&mut self, key: u64) -> &mut T
+    where
+        T: Default,
+    {
+        self.rows_mut().into_rows(key).get_or_insert_with(key, T::default)
     }
 
     #[inline]
     pub fn insert(&mut self, key: u64, row: T) -> Option<T> {
-        self.open(key).insert(key, row)
+        self.rows_mut().at(key).insert(key, row)
     }
 
     #[inline]
     pub fn remove(&mut self, key: u64) -> Option<T> {
         self.get(key)?;
-        self.open(key).remove(&key)
+        self.rows_mut().at(key).remove(key)
     }
 }
 
@@ -179,14 +212,16 @@ impl<T: Serialize> Serialize for KeyMap<T> {
 
 impl<'de, T: DeserializeOwned> Deserialize<'de> for KeyMap<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (pages, mut all) = (Vec::<Chunk>::deserialize(deserializer)?, FxHashMap::default());
+        let (pages, mut all) = (Vec::<Chunk>::deserialize(deserializer)?, RowMap::default());
         if !pages.is_empty() && !pages.len().is_power_of_two() {
             return Err(D::Error::custom("the pages of a map of keys are no power of two"));
         }
-        for page in &pages {
-            all.extend(unscoped(|| postcard::from_bytes::<Vec<(u64, T)>>(&page.bytes())).map_err(D::Error::custom)?);
-        }
-        Ok(Self((!all.is_empty()).then(|| Rows { all, saved: Saved::of(pages).into() }.into())))
+        let decode = |page: &Chunk| unscoped(|| postcard::from_bytes::<Vec<(u64, T)>>(&page.bytes()));
+        let rows = pages.iter().map(decode).collect::<Result<Vec<_>, _>>().map_err(D::Error::custom)?;
+        let len: usize = rows.iter().map(Vec::len).sum();
+        all.make_room(len + len / 8);
+        rows.into_iter().flatten().for_each(|(key, row)| _ = all.insert(key, row));
+        Ok(Self((len > 0).then(|| Rows { all, saved: Saved::of(pages).into() }.into())))
     }
 }
 

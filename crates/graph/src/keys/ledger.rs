@@ -2,7 +2,7 @@
 //!
 //! It belongs to the signal, like a source's series: every engine that holds the part keeps the same.
 
-use super::{Amounts, KeyMap, News};
+use super::{Amounts, KeyMap, News, Run, Shape};
 use crate::engine::{Facts, pieces, widen};
 use crate::metering::piece::{Arrival, Original, Phase, Piece, Scalar};
 use crate::store::{Lost, Series};
@@ -127,8 +127,10 @@ impl Ledger {
             return;
         }
         let changes = news.changes.iter().flat_map(|change| pieces::of_change(change, arrival));
-        let runs = news.amounts.runs().flat_map(|run| run.pieces());
         news.amounts.doubts.iter().for_each(|doubt| self.add::<i64>(doubt.clone(), true));
+        let has_ints = graph.value_type(id) != f64::TYPE;
+        let runs = Vec::from_iter(news.amounts.runs().filter(|&run| !(has_ints && self.add_int(run))));
+        let runs = runs.into_iter().flat_map(Run::pieces);
         self.keep(runs.chain(news.amounts.pieces.iter().cloned()).chain(changes), graph, id, arrival);
     }
 
@@ -168,6 +170,26 @@ impl Ledger {
             self.first_day_of_values = first_day;
             self.values.expire_before(first_day * DAY_MS, arrival.time_ms.into());
         }
+    }
+
+    /// The usual case of [`add`](Self::add): a group's sum, where it has at most one such. Tells whether it applies.
+    fn add_int(&mut self, run: Run) -> bool {
+        let Run { key, start_ms, shape: Shape::Point, is_taken_back: false, ints: &[more], .. } = run else {
+            return false;
+        };
+        let (place, sum) = ((key, slot(start_ms + 1, 0)), |int| Entry::Sum { length_ms: 1, int });
+        let add = |entries: &mut Vec<Entry>| match entries[..] {
+            [] => {
+                entries.push(sum(more));
+                true
+            }
+            [Entry::Sum { length_ms: 1, int }] => {
+                int.checked_add(more).filter(|&int| int != 0).map(|int| entries[0] = sum(int)).is_some()
+            }
+            _ => false,
+        };
+        self.length_ms_max = self.length_ms_max.max(1);
+        more != 0 && start_ms < crate::limits::AT_MS_MAX && self.amounts.update(place, add)
     }
 
     /// What is taken back leaves no trace.

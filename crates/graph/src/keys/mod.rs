@@ -14,6 +14,7 @@ pub(crate) mod metering;
 mod operator;
 mod part;
 mod quarantine;
+mod queue;
 mod rows;
 mod saved;
 mod source;

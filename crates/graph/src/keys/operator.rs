@@ -28,6 +28,9 @@ pub(crate) trait Operator: Send + 'static {
         if wave.has_plain_news() { Reach::All } else { Reach::None }
     }
 
+    /// Fetches the rows that a part's run is about to need, also those of the values that it will set.
+    fn prefetch(&self, _: &Self::State, _: PartView, _shown: &KeyMap<Value>) {}
+
     fn run(&mut self, state: &mut Self::State, part: PartView, out: &mut Output);
 
     /// Ends a wave in which some part has run. The partial side of a gathering kind gives what it tells the final one.
@@ -116,6 +119,7 @@ pub(super) type AnyState = Box<dyn Any + Send>;
 /// An [`Operator`] with its type erased.
 pub(super) trait AnyOperator: Send {
     fn begin(&mut self, wave: KeyedWave) -> Reach;
+    fn prefetch(&self, state: &AnyState, part: PartView, shown: &KeyMap<Value>);
     fn run(&mut self, state: &mut AnyState, part: PartView, out: &mut Output);
     fn finish(&mut self, wave: KeyedWave) -> Option<Bytes>;
     fn statements(&self, state: &AnyState, key: u64, clock_ms: u64, name: &str) -> Vec<SeriesRow>;
@@ -130,6 +134,10 @@ const OWN: &str = "an operator gets only its own states";
 impl<O: Operator> AnyOperator for O {
     fn begin(&mut self, wave: KeyedWave) -> Reach {
         Operator::begin(self, wave)
+    }
+
+    fn prefetch(&self, state: &AnyState, part: PartView, shown: &KeyMap<Value>) {
+        Operator::prefetch(self, state.downcast_ref().expect(OWN), part, shown);
     }
 
     fn run(&mut self, state: &mut AnyState, part: PartView, out: &mut Output) {

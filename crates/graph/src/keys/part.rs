@@ -1,9 +1,11 @@
 //! One part of a keyed signal, as an engine holds it.
 
 use super::delta::DeltaWriter;
+use super::key_map::RowsMut;
 use super::operator::AnyState;
 use super::quarantine::Quarantine;
 use super::{Amounts, KeyMap, Ledger, SourcePart};
+use crate::metering::amounts::empty_for_next_wave;
 use crate::{Change, Outputs, Value};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -43,6 +45,11 @@ pub(super) struct Running {
 pub(crate) struct News {
     /// The keys whose values have changed, rising, each with its value before.
     pub changed: Vec<(u64, Option<Value>)>,
+    /// The places among those of the keys that are or were absent or in error.
+    pub unsound: Vec<u32>,
+    /// By how much the others have grown together, unless some have no ints.
+    int_growth: i128,
+    has_other_values: bool,
     /// These two have its dated news between them, and each only once. A source's runs are new readings.
     pub amounts: Amounts,
     pub changes: Vec<Change<Value>>,
@@ -70,6 +77,31 @@ impl News {
     pub fn previous(&self, key: u64) -> Option<Option<&Value>> {
         let place = self.changed.binary_search_by_key(&key, |&(key, _)| key).ok()?;
         Some(self.changed[place].1.as_ref())
+    }
+
+    /// By how much the sum of the part's values has grown, if nothing but ints has changed.
+    pub fn int_growth(&self) -> Option<i128> {
+        (self.unsound.is_empty() && !self.has_other_values).then_some(self.int_growth)
+    }
+
+    /// Tells by how many the part's errors have grown.
+    #[inline]
+    fn note_change(&mut self, key: u64, before: Option<Value>, after: Option<&Value>) -> isize {
+        let [was_error, is_error] = [before.as_ref(), after].map(|value| value.is_some_and(Value::is_error));
+        match (&before, after) {
+            (&Some(Value::Int(old)), Some(&Value::Int(new))) => self.int_growth += i128::from(new) - i128::from(old),
+            (Some(_), Some(_)) if !was_error && !is_error => self.has_other_values = true,
+            _ => self.unsound.push(self.changed.len() as u32),
+        }
+        self.changed.push((key, before));
+        isize::from(is_error) - isize::from(was_error)
+    }
+
+    pub(super) fn end_wave(&mut self) {
+        let (mut changed, mut amounts) = (std::mem::take(&mut self.changed), std::mem::take(&mut self.amounts));
+        empty_for_next_wave(&mut changed);
+        amounts.end_wave();
+        *self = Self { changed, amounts, ..Self::default() };
     }
 
     pub(super) fn told(&self, part: u32) -> Told {
@@ -101,18 +133,21 @@ impl HeldPart {
 
     /// Takes the values that keys were given in a wave, and notes those that differ.
     pub fn settle(&mut self, given: &mut Vec<(u64, Option<Value>)>, wave: u64, delta: &mut DeltaWriter) {
-        given.reverse();
-        given.sort_by_key(|&(key, _)| key);
-        given.dedup_by_key(|&mut (key, _)| key);
-        self.values.prefetch(given.iter().map(|&(key, _)| key));
+        if given.is_empty() {
+            return;
+        }
+        if !given.is_sorted_by(|one, next| one.0 < next.0) {
+            given.sort_by_key(|&(key, _)| key);
+            given.dedup_by(|later, earlier| (later.0 == earlier.0).then(|| std::mem::swap(later, earlier)).is_some());
+        }
         self.news.changed.reserve(given.len());
-        let start = delta.bytes().len();
+        let (start, mut values) = (delta.bytes().len(), self.values.rows_mut());
         for (key, value) in given.drain(..) {
-            if self.values.get(key) != value.as_ref() {
+            if values.get(key) != value.as_ref() {
                 if self.is_owned {
                     delta.push(key, value.as_ref());
                 }
-                self.set(key, value);
+                self.error_count = self.error_count.wrapping_add_signed(set(&mut values, &mut self.news, key, value));
             }
         }
         if delta.bytes().len() > start {
@@ -122,12 +157,17 @@ impl HeldPart {
 
     /// Keys must come rising.
     pub fn set(&mut self, key: u64, value: Option<Value>) {
-        self.error_count += usize::from(value.as_ref().is_some_and(Value::is_error));
-        let before = match value {
-            Some(value) => self.values.insert(key, value),
-            None => self.values.remove(key),
-        };
-        self.error_count -= usize::from(before.as_ref().is_some_and(Value::is_error));
-        self.news.changed.push((key, before));
+        let more_errors = set(&mut self.values.rows_mut(), &mut self.news, key, value);
+        self.error_count = self.error_count.wrapping_add_signed(more_errors);
     }
+}
+
+/// Tells by how many the errors have grown.
+#[inline]
+fn set(values: &mut RowsMut<Value>, news: &mut News, key: u64, value: Option<Value>) -> isize {
+    let before = match value.clone() {
+        Some(value) => values.at(key).insert(key, value),
+        None => values.at(key).remove(key),
+    };
+    news.note_change(key, before, value.as_ref())
 }

@@ -1,7 +1,9 @@
 //! One part of a keyed source: its facts, its tracks, and which update gives each key its value.
 
-use super::{Amounts, KeyMap, News, Run, Shape};
+use super::queue::Writes;
+use super::{Amounts, KeyMap, News, Run};
 use crate::engine::source_rules;
+use crate::metering::amounts::empty_for_next_wave;
 use crate::metering::piece::Arrival;
 use crate::metering::prices::NewestReadings;
 use crate::metering::tracks::Tracks;
@@ -37,6 +39,11 @@ impl SourceRules {
         let (merge, initial, name) = (graph.merge(id), graph.initial(id).clone(), graph.name(id).into());
         let meters = graph.meters_of_price(id).to_vec();
         Self { rules, merge, initial, name, tracks, retain_ms, meters }
+    }
+
+    /// Those who read prices and mappings go by their changes.
+    fn takes_runs(&self) -> bool {
+        self.merge == Merge::Last && self.retain_ms.is_some()
     }
 
     /// Readings from before this time are set aside.
@@ -80,6 +87,8 @@ pub(crate) struct SourcePart {
     float_sums: KeyMap<FloatSum>,
     /// Its facts from before this time have expired.
     first_ms: u64,
+    /// Until it has had any, the newest reading of a key without intervals is one that counts.
+    has_withdrawals: bool,
     #[serde(skip)]
     must_note_horizon: bool,
     /// The rest is of the open wave: what it has added to each track and taken back,
@@ -183,25 +192,31 @@ impl SourcePart {
     }
 
     pub(super) fn write_fact(&mut self, fact: Fact, sender: Sender, mut writing: Writing) {
-        if let Fact { key, at_ms: start_ms, until_ms, value: Some(Value::Int(int)), revision, is_replaced: false } =
-            fact
-        {
-            let (step_ms, shape) = until_ms.map_or((1, Shape::Point), |it| (it.saturating_sub(start_ms), Shape::Span));
-            let run = Run { key, start_ms, step_ms, shape, is_taken_back: false, ints: &[int] };
-            if step_ms > 0 && self.take_run(run, revision, &mut writing) {
-                return;
-            }
-        }
         self.take(fact, sender, &mut writing);
     }
 
-    pub(super) fn write_run(&mut self, run: Run, revision: u64, sender: Sender, mut writing: Writing) {
-        if !run.ints.is_empty() && !self.take_run(run, revision, &mut writing) {
-            run.facts(revision).for_each(|fact| self.take(fact, sender, &mut writing));
+    pub(super) fn prefetch(&self, writes: Writes) {
+        let keys = writes.iter().map(|(run, ..)| run.key);
+        self.book.series.dated.prefetch(keys.clone());
+        self.tracks.prefetch(keys);
+    }
+
+    pub(super) fn write_runs(&mut self, writes: Writes, mut writing: Writing) {
+        if writing.source.takes_runs() {
+            let (runs, steps) = (writes.iter().len(), writes.iter().map(|(run, ..)| run.ints.len()).sum());
+            let lists = self.tracked.iter_mut().map(|(_, amounts)| amounts).chain([&mut writing.news.amounts]);
+            lists.for_each(|amounts| amounts.reserve(runs, steps));
+            self.given.reserve(runs);
+        }
+        for (run, revision, sender) in writes.iter() {
+            if !self.take_run(run, revision, &mut writing) {
+                run.facts(revision).for_each(|fact| self.take(fact, sender, &mut writing));
+            }
         }
     }
 
     fn take(&mut self, fact: Fact, sender: Sender, writing: &mut Writing) {
+        self.has_withdrawals |= fact.value.is_none();
         match fact.until_ms.map_or(fact.at_ms, |until_ms| until_ms.saturating_sub(1))
             < writing.source.horizon_ms(writing.time)
         {
@@ -212,14 +227,17 @@ impl SourcePart {
     }
 
     /// The usual case, which needs no work for each reading. Tells whether it applies.
-    fn take_run(&mut self, run: Run, revision: u64, Writing { source, wave, time, news, .. }: &mut Writing) -> bool {
-        // Those who read prices and mappings go by their changes.
-        let is_usual =
-            source.merge == Merge::Last && source.retain_ms.is_some() && run.start_ms >= source.horizon_ms(*time);
+    fn take_run(&mut self, run: Run, revision: u64, writing: &mut Writing) -> bool {
+        let Writing { source, wave, time, news, .. } = writing;
+        let is_usual = source.takes_runs() && run.start_ms >= source.horizon_ms(*time);
         let is_usual = is_usual && self.undated.get(run.key).is_none();
         let arrived = match is_usual.then(|| self.book.judge_run(run, revision, time.clock_ms())).flatten() {
             None => return false,
             Some(Arrived::Again) => return true,
+            Some(Arrived::Revised { old, final_ms }) => {
+                self.book.revise(run, revision, old, final_ms, &mut writing.intake());
+                return true;
+            }
             Some(arrived) => arrived,
         };
         let arrival = Arrival::new(*wave, *time);
@@ -264,10 +282,14 @@ impl SourcePart {
         for (of, amounts) in &mut self.tracked {
             self.tracks.pieces(*of).iter().for_each(|piece| amounts.push_piece(piece.clone()));
         }
-        given.extend(std::mem::take(&mut self.given));
+        given.append(&mut self.given);
+        empty_for_next_wave(&mut self.given);
         for changes in news.changes.chunk_by(|one, next| one.key == next.key) {
             let key = changes[0].key;
             self.newest.forget(key);
+            if source.merge == Merge::Last && self.are_superseded(changes) {
+                continue;
+            }
             given.push((
                 key,
                 match source.merge {
@@ -275,10 +297,37 @@ impl SourcePart {
                         Some(add_up::<f64>(self.float_sums.entry(key), changes, source))
                     }
                     Merge::Sum => Some(add_up::<i64>(self.int_sums.entry(key), changes, source)),
-                    _ => self.newest(key),
+                    _ => self.newest_after(&changes[changes.len() - 1], source),
                 },
             ));
         }
+    }
+
+    /// Whether one key's changes are all of times before that of a reading which counts.
+    fn are_superseded(&self, changes: &[Change<Value>]) -> bool {
+        let head = self.book.series.dated.head(changes[0].key);
+        let is_earlier = |change: &Change<Value>| change.at_ms.is_some_and(|at_ms| at_ms + 1 < head.end_ms());
+        !self.has_withdrawals && head.span_ms_max == 0 && changes.iter().all(is_earlier)
+    }
+
+    /// Given the key's last change, which spares the search if it is of its newest time.
+    fn newest_after(
+        &mut self,
+        &Change { key, at_ms, ref new, .. }: &Change<Value>,
+        source: &SourceRules,
+    ) -> Option<Value> {
+        let (series, head) = (&self.book.series, self.book.series.dated.head(key));
+        let is_newest = |&at_ms: &u64| at_ms + 1 == head.end_ms() && head.span_ms_max == 0;
+        let (Some(at_ms), Some(new), None) = (at_ms.filter(is_newest), new, self.undated.get(key)) else {
+            return self.newest(key);
+        };
+        if let &Value::Int(int) = new
+            && !source.takes_runs()
+            && at_ms >= series.whole_from_ms(key)
+        {
+            self.newest.note(key, at_ms, int);
+        }
+        Some(new.clone())
     }
 
     fn newest(&self, key: u64) -> Option<Value> {
@@ -287,7 +336,7 @@ impl SourcePart {
     }
 
     pub(super) fn end_wave(&mut self, source: &SourceRules, time: WaveTime) {
-        self.tracked.iter_mut().for_each(|(_, amounts)| *amounts = Amounts::default());
+        self.tracked.iter_mut().for_each(|(_, amounts)| amounts.end_wave());
         self.followed = 0;
         self.turns.clear();
         self.tracks.end_wave();

@@ -84,6 +84,12 @@ impl<'a> PartView<'a> {
         &self.held(id).values
     }
 
+    /// Whether this signal's part is here, and has no value for the key.
+    pub fn lacks(self, id: SignalId, key: u64) -> bool {
+        let signal = KeyedSignal::place(self.wave.signals, id, false).map(|place| &self.wave.signals[place]);
+        signal.and_then(|it| it.parts[self.index as usize].as_ref()).is_some_and(|part| part.values.get(key).is_none())
+    }
+
     pub fn has_errors(self, id: SignalId) -> bool {
         self.held(id).error_count > 0
     }

@@ -125,9 +125,28 @@ impl<'a> Run<'a> {
         }
     }
 
+    /// Of its values, with its sign.
+    #[inline]
+    pub(crate) fn total(&self) -> i128 {
+        // Up to 2^31 ints of 32 bits need no carry, and are added several at a time.
+        let (sum, wide) = (self.ints.iter())
+            .fold((0_i64, 0), |(sum, wide), &int| (sum.wrapping_add(int), wide | int.wrapping_add(1 << 31)));
+        let is_exact = wide >> 32 == 0 && self.ints.len() >> 31 == 0;
+        let total = if is_exact { sum.into() } else { self.ints.iter().map(|&int| i128::from(int)).sum::<i128>() };
+        if self.is_taken_back { -total } else { total }
+    }
+
+    /// The same with each value times a factor. `None` if that overflows.
+    #[inline]
+    pub(crate) fn weighed(&self, factors: &[i64]) -> Option<i128> {
+        let mut products = self.ints.iter().zip(factors).map(|(&int, &by)| i128::from(int) * i128::from(by));
+        let total = products.try_fold(0, i128::checked_add)?;
+        if self.is_taken_back { total.checked_neg() } else { Some(total) }
+    }
+
+    #[inline]
     pub(crate) fn add_to<N: Number>(&self, sum: &mut N::Sum) {
-        let total: i128 = self.ints.iter().map(|&int| i128::from(int)).sum();
-        match N::sum_of_tally(|| if self.is_taken_back { -total } else { total }) {
+        match N::sum_of_tally(|| self.total()) {
             Some(total) => sum.add_sum(&total),
             None => self.pieces().for_each(|piece| piece.add_to::<N>(sum)),
         }
@@ -158,6 +177,9 @@ pub(crate) struct Amounts {
 }
 
 impl Amounts {
+    pub const NONE: &Self =
+        &Self { heads: Vec::new(), ints: Vec::new(), pieces: Vec::new(), doubts: Vec::new(), numerators: Vec::new() };
+
     pub fn is_empty(&self) -> bool {
         self.heads.is_empty() && self.pieces.is_empty() && self.doubts.is_empty() && self.numerators.is_empty()
     }
@@ -175,6 +197,29 @@ impl Amounts {
         })
     }
 
+    /// Those of its runs, which may repeat.
+    #[inline]
+    pub fn run_keys(&self) -> impl ExactSizeIterator<Item = u64> + Clone {
+        self.heads.iter().map(|head| head.key)
+    }
+
+    pub fn reserve(&mut self, runs: usize, steps: usize) {
+        self.heads.reserve(runs);
+        self.ints.reserve(steps);
+    }
+
+    /// Adds an int that has no span, unless it is 0.
+    #[inline]
+    pub fn push_sum(&mut self, key: u64, start_ms: u64, int: i64) {
+        if int != 0 {
+            self.push_with(
+                Run { key, start_ms, step_ms: 1, shape: Shape::Point, is_taken_back: false, ints: &[] },
+                [int],
+            );
+        }
+    }
+
+    #[inline]
     pub fn push(&mut self, run: Run) {
         let start = self.ints.len();
         self.ints.extend_from_slice(run.ints);
@@ -182,6 +227,7 @@ impl Amounts {
     }
 
     /// Adds a run like this one that has other values.
+    #[inline]
     pub fn push_with(&mut self, like: Run, ints: impl IntoIterator<Item = i64>) {
         let start = self.ints.len();
         self.ints.extend(ints);
@@ -225,6 +271,12 @@ impl Amounts {
         self.numerators.clear();
     }
 
+    pub fn end_wave(&mut self) {
+        empty_for_next_wave(&mut self.heads);
+        empty_for_next_wave(&mut self.ints);
+        (self.pieces, self.doubts, self.numerators) = Default::default();
+    }
+
     pub fn extend(&mut self, other: &Self) {
         other.runs().for_each(|run| self.push(run));
         self.pieces.extend_from_slice(&other.pieces);
@@ -242,6 +294,12 @@ impl Amounts {
         let all = self.runs().map(|run| run.times()).chain(self.pieces.iter().map(Piece::wired_times));
         all.reduce(|one, other| one.start.min(other.start)..one.end.max(other.end)).unwrap_or_default()
     }
+}
+
+/// Keeps its room if that is little, since a wave's few items would cost less than their allocation.
+pub(crate) fn empty_for_next_wave<T>(list: &mut Vec<T>) {
+    const KEPT_BYTES_MAX: usize = 256;
+    if list.capacity() * size_of::<T>() <= KEPT_BYTES_MAX { list.clear() } else { *list = Vec::new() }
 }
 
 #[cfg(test)]

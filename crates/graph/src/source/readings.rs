@@ -18,6 +18,8 @@ pub(crate) enum Arrived {
     Late,
     /// They change nothing.
     Again,
+    /// It is one, of a key that has no intervals, and has a higher revision than this int of its time.
+    Revised { old: i64, final_ms: u64 },
 }
 
 /// A reading of which a fact gives a value.
@@ -50,6 +52,12 @@ impl Logbook {
         for stored in store.stretches((run.key, head), from_ms..=times.end - 1) {
             let (first, sent) = (&stored.first, run.ints.get(known..known + stored.len())?);
             let is_in_step = first.time_ms == run.time_ms(known) && [0, run.step_ms].contains(&stored.step_ms());
+            if let (Some(old), 1, [_], 0) = (first.int(), first.count, run.ints, head.span_ms_max.max(span_ms))
+                && first.tag < revision
+                && self.unusual.as_ref().is_none_or(|it| run.start_ms >= it.untraced_before_ms)
+            {
+                return Some(Arrived::Revised { old, final_ms: head.horizon_ms() });
+            }
             let stands = first.tag > revision || (first.tag == revision && stored.ints() == Some(sent));
             known += (is_in_step && first.span_ms == span_ms && stands).then_some(sent.len())?;
         }
@@ -60,6 +68,13 @@ impl Logbook {
     pub fn add_run(&mut self, run: Run, revision: u64) {
         let first = datum_of(run.facts(revision).next().expect("a run has a value"));
         self.series.dated.insert_column(first, run.step_ms, &run.ints[1..]);
+    }
+
+    /// Takes a reading that is [revised](Arrived::Revised).
+    pub fn revise(&mut self, run: Run, revision: u64, old: i64, final_ms: u64, intake: &mut Intake) {
+        let reading = datum_of(run.facts(revision).next().expect("a run has a value"));
+        intake.change(&reading, Some(crate::Value::Int(old)), reading.value.clone(), final_ms);
+        self.series.dated.replace(reading);
     }
 
     pub(super) fn take_reading(

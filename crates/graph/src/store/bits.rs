@@ -39,6 +39,41 @@ impl BitWriter {
         (self.pending, self.pending_bits) = (pending.into(), pending_bits);
     }
 
+    /// The same without a branch for each word, and with four narrow numbers at a time.
+    pub fn put_slice(&mut self, numbers: &[u64], width: u32, number: impl Fn(u64) -> u64) {
+        let rest = match width {
+            ..=14 => self.put_together::<4>(numbers, width, &number),
+            15..=28 => self.put_together::<2>(numbers, width, &number),
+            _ => numbers,
+        };
+        self.put_all(rest.iter().copied().map(number), width);
+    }
+
+    /// So many fit 56 bits. Gives those that are left over.
+    #[inline]
+    fn put_together<'a, const LEN: usize>(
+        &mut self,
+        all: &'a [u64],
+        width: u32,
+        number: impl Fn(u64) -> u64,
+    ) -> &'a [u64] {
+        let (groups, rest) = all.as_chunks::<LEN>();
+        let mut end = self.bytes.len() + self.pending_bits as usize / 8;
+        self.bytes.extend((self.pending as u64).to_le_bytes());
+        self.bytes.resize(end + 7 * groups.len() + 8, 0);
+        let (mut pending, mut bits) = ((self.pending >> (self.pending_bits & !7)) as u64, self.pending_bits & 7);
+        let bytes = &mut self.bytes[..];
+        for group in groups {
+            pending |= group.iter().rfold(0, |word, &one| word << width | number(one)) << bits;
+            bytes[end..end + 8].copy_from_slice(&pending.to_le_bytes());
+            bits += LEN as u32 * width;
+            (end, pending, bits) = (end + bits as usize / 8, pending >> (bits & !7), bits & 7);
+        }
+        self.bytes.truncate(end);
+        (self.pending, self.pending_bits) = (pending.into(), bits);
+        rest
+    }
+
     /// In bits.
     pub fn position(&self) -> u64 {
         8 * self.bytes.len() as u64 + u64::from(self.pending_bits)
@@ -73,15 +108,17 @@ pub fn bits_at(bytes: &[u8], position: u64, width: u8) -> u64 {
     (u128::from_le_bytes(window) >> (position % 8)) as u64 & u64::MAX >> 64_u8.saturating_sub(width)
 }
 
-/// So many numbers from a position on.
+/// What `each` makes of so many numbers from a position on.
 #[inline]
-pub(super) fn unpack(bytes: &[u8], position: u64, width: u8, count: u64) -> impl Iterator<Item = u64> {
-    let mask = u64::MAX.checked_shr(64_u32.saturating_sub(width.into())).unwrap_or(0);
-    (0..count).map(move |nth| {
-        let position = position.wrapping_add(nth * u64::from(width));
-        match bytes.get((position / 8) as usize..).and_then(<[u8]>::first_chunk) {
-            Some(&window) if width <= 57 => u64::from_le_bytes(window) >> (position % 8) & mask,
-            _ => bits_at(bytes, position, width),
-        }
-    })
+pub(super) fn unpack(bytes: &[u8], position: u64, width: u8, count: u64, each: impl FnMut(u64) -> i64) -> Vec<i64> {
+    let positions = (0..count).map(move |nth| position.wrapping_add(nth * u64::from(width)));
+    if width > 56 || position.saturating_add(count * u64::from(width)) / 8 + 8 > bytes.len() as u64 {
+        return positions.map(|position| bits_at(bytes, position, width)).map(each).collect();
+    }
+    let number = move |position: u64| {
+        let start = (position / 8) as usize;
+        let word = u64::from_le_bytes(bytes[start..start + 8].try_into().expect("they are eight"));
+        word >> (position % 8) & !(u64::MAX << width)
+    };
+    positions.map(number).map(each).collect()
 }

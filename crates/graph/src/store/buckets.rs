@@ -120,11 +120,17 @@ impl<const DAYS: u64> Buckets<DAYS> {
             });
         }
         if self.buckets.iter().all(|bucket| bucket.merge.is_none())
-            && let Some(index) = self.buckets.iter().position(|bucket| bucket.untidy(self.taken).is_some())
+            && let Some((index, first)) = (0..self.buckets.len()).find_map(|index| Some((index, self.untidy(index)?)))
         {
-            let first = self.buckets[index].untidy(self.taken);
-            self.change(index, horizons, |_| first);
+            self.change(index, horizons, |_| Some(first));
         }
+    }
+
+    /// A bucket's [pile](Bucket::pile), once data have stopped coming, or it has as many as the finished one before it.
+    fn untidy(&self, index: usize) -> Option<usize> {
+        let (bucket, before) = (&self.buckets[index], self.buckets[..index].last());
+        let is_whole = || before.is_some_and(|before| before.runs.len() == 1 && before.len() == bucket.len());
+        bucket.pile().filter(|_| self.taken - bucket.taken >= REST_TIMES * bucket.len() || is_whole())
     }
 
     /// A bucket with this many data takes no further days.
@@ -264,11 +270,6 @@ impl Bucket {
             true => Some(0),
             false => (overlay.len() > OVERLAY_RUNS_MAX).then_some(1),
         }
-    }
-
-    /// The same once those have stopped coming.
-    fn untidy(&self, taken: u64) -> Option<usize> {
-        self.pile().filter(|_| taken - self.taken >= REST_TIMES * self.len())
     }
 
     fn step(&mut self, horizons: Horizons) {

@@ -94,11 +94,25 @@ impl Datum {
         if let Some(Value::Int(int)) = self.value { Some(int) } else { None }
     }
 
-    /// Whether the two are ints that differ in nothing else but their times.
+    /// An int, or the bits of a float, as a column has them.
+    #[inline]
+    pub fn bits(&self) -> Option<i64> {
+        if let Some(Value::Float(float)) = self.value { Some(float.to_bits() as i64) } else { self.int() }
+    }
+
+    /// The same datum at another time, with another number of its sort.
+    #[inline]
+    pub fn with_bits(&self, time_ms: u64, bits: i64) -> Self {
+        let is_float = matches!(self.value, Some(Value::Float(_)));
+        let value = if is_float { Value::Float(f64::from_bits(bits as u64)) } else { Value::Int(bits) };
+        Self { time_ms, value: Some(value), ..*self }
+    }
+
+    /// Whether the two are numbers of one sort that differ in nothing else but their times.
     #[inline]
     pub fn joins(&self, other: &Self) -> bool {
         let sort = |it: &Self| (it.key, it.span_ms, it.tag, it.count, it.number, it.known_by, it.int().is_some());
-        sort(self) == sort(other) && self.known_by == KnownBy::Span && self.int().is_some()
+        sort(self) == sort(other) && self.known_by == KnownBy::Span && self.bits().and(other.bits()).is_some()
     }
 
     #[inline]

@@ -129,6 +129,11 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         self.open.head(key, &self.heads).or_else(|| Some(self.heads.get(key)?.0)).unwrap_or_default()
     }
 
+    /// Fetches the heads of keys that are about to be written.
+    pub fn prefetch(&self, keys: impl Iterator<Item = u64>) {
+        self.open.prefetch(keys);
+    }
+
     pub fn len(&self, key: Option<u64>) -> u64 {
         key.map_or(self.len, |key| self.head(key).len)
     }

@@ -14,6 +14,7 @@ mod measure;
 mod open;
 mod page;
 mod page_list;
+mod rises;
 mod run;
 mod series;
 mod straddlers;

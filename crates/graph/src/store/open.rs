@@ -5,18 +5,20 @@
 
 use super::datum::{Datum, Direction, KnownBy, Place};
 use super::keyed::KeyHead;
+use super::rises;
 use super::run::Extent;
 use super::stretch::{self, Stretch, batch_len_max};
 use crate::append::append;
 use crate::chunk::chunk_bytes;
+use crate::row_map::RowMap;
 use crate::{Chunk, Table};
-use rustc_hash::FxHashMap;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::sync::OnceLock;
 
-/// The log is cut into blocks of this part of a chunk. Every save writes the rest again.
-const BLOCK_PART: usize = 16;
+/// The log is cut into blocks, which grow from the first of these parts of a chunk to the second. Every save writes the
+/// rest again, and copies the smaller blocks into packs.
+const BLOCK_PARTS: [usize; 2] = [16, 4];
 const WRITTEN: &str = "a chunk is known by its hash, so it has the entries that were written";
 
 /// Each head as it was last set, with how many of the log's data it has taken.
@@ -31,7 +33,8 @@ pub(super) struct OpenLog {
     index: OnceLock<Box<Index>>,
 }
 
-/// Stored. It is followed by the difference of each further int from the one before.
+/// Stored. It is followed by the difference of each further int from the one before: as [`rises`] in a column, and else
+/// as varints, to which more can be added.
 #[derive(Serialize, Deserialize)]
 struct Entry {
     #[serde(serialize_with = "put_datum", deserialize_with = "take_datum")]
@@ -71,7 +74,11 @@ impl Entry {
 
 #[derive(Clone, Default)]
 pub(super) struct Index {
-    tips: FxHashMap<u64, Tip>,
+    /// Of the log's keys, and of those that have had a column in an earlier log, since they are likely to come again.
+    tips: RowMap<Tip>,
+    keys: Vec<u64>,
+    /// Those that had no head when they came.
+    unstored: Vec<u64>,
     links: Vec<Link>,
     /// Where each block ends in the log.
     ends: Vec<usize>,
@@ -85,6 +92,7 @@ struct Tip {
     head: KeyHead,
     /// As in [`Heads`].
     taken: u32,
+    /// [`NONE`] unless the key is in the log.
     last: u32,
 }
 
@@ -102,7 +110,7 @@ const NONE: u32 = u32::MAX;
 
 impl Index {
     pub fn key_count(&self) -> usize {
-        self.tips.len()
+        self.keys.len()
     }
 
     pub fn entry_count(&self) -> usize {
@@ -113,10 +121,15 @@ impl Index {
     #[inline]
     fn link(&mut self, entry: &Entry, had: usize, position: usize, heads: &Heads) -> KeyHead {
         let (Entry { first, step_ms, len, origin }, last_ms) = (entry, entry.last_ms());
-        let tip = self.tips.entry(first.key).or_insert_with(|| {
-            let (head, taken) = heads.get(first.key).unwrap_or_default();
+        let tip = self.tips.get_or_insert_with(first.key, || {
+            let stored = heads.get(first.key);
+            self.unstored.extend(stored.is_none().then_some(first.key));
+            let (head, taken) = stored.unwrap_or_default();
             Tip { head, taken: taken as u32, last: NONE }
         });
+        if tip.last == NONE {
+            self.keys.push(first.key);
+        }
         let counted = had + (tip.taken as usize).saturating_sub(self.len);
         if *origin != Origin::Replacement && counted < *len {
             let time_ms = first.time_ms + counted as u64 * step_ms;
@@ -136,7 +149,7 @@ impl Index {
     }
 
     fn chain(&self, key: u64) -> impl Iterator<Item = &Link> {
-        let last = self.tips.get(&key).and_then(|tip| self.links.get(tip.last as usize));
+        let last = self.tips.get(key).and_then(|tip| self.links.get(tip.last as usize));
         std::iter::successors(last, |link| self.links.get(link.before as usize))
     }
 }
@@ -147,14 +160,17 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> T {
     item
 }
 
-/// Goes past one entry, and gives it with its last int. `None` unless it can be read.
+/// Goes past one entry, and gives it with its last int, or a column with its first. `None` unless it can be read.
 fn skip_entry(bytes: &mut &[u8]) -> Option<(Entry, i64)> {
     let (entry, mut rest) = postcard::take_from_bytes::<Entry>(bytes).ok()?;
     let Entry { ref first, step_ms, len, .. } = entry;
     (len as u64).checked_sub(1)?.checked_mul(step_ms)?.checked_add(first.time_ms)?;
     (len == 1 || (first.int().is_some() && step_ms > 0)).then_some(())?;
     let mut int = first.int().unwrap_or(0);
-    for _ in 1..len {
+    if entry.origin == Origin::Column && len > 1 {
+        rises::take(&mut rest, len - 1)?;
+    }
+    for _ in (1..len).take_while(|_| entry.origin != Origin::Column) {
         let (difference, next) = postcard::take_from_bytes(rest).ok()?;
         (int, rest) = (int.wrapping_add(difference), next);
     }
@@ -215,33 +231,40 @@ impl OpenLog {
         index
     }
 
-    /// `None` unless the key is in the log.
+    /// `None` if `heads` has it as it stands.
     #[inline]
     pub fn head(&self, key: u64, heads: &Heads) -> Option<KeyHead> {
-        (!self.is_empty()).then(|| Some(self.index(heads).tips.get(&key)?.head))?
+        let index = if self.is_empty() { self.index.get()? } else { self.index(heads) };
+        Some(index.tips.get(key)?.head)
     }
 
-    /// In order of key.
+    pub fn prefetch(&self, keys: impl Iterator<Item = u64>) {
+        if let Some(index) = self.index.get() {
+            index.tips.prefetch(keys);
+        }
+    }
+
+    /// Of the keys in the log, rising.
     pub fn heads(&self, heads: &Heads) -> Vec<(u64, KeyHead)> {
-        let tips = (!self.is_empty()).then(|| &self.index(heads).tips).into_iter().flatten();
-        let mut all = Vec::from_iter(tips.map(|(&key, tip)| (key, tip.head)));
-        all.sort_unstable_by_key(|&(key, _)| key);
-        all
+        let Some(Index { tips, keys, .. }) = (!self.is_empty()).then(|| self.index(heads)) else { return Vec::new() };
+        let mut keys = keys.clone();
+        keys.sort_unstable();
+        keys.into_iter().map(|key| (key, tips.get(key).expect("it is in the log").head)).collect()
     }
 
     pub fn set_head(&mut self, key: u64, head: KeyHead, heads: &mut Heads) {
         // Only a key of the log has its head set again when that is sealed.
-        let taken = self.head(key, heads).map_or(0, |_| self.index(heads).len);
-        heads.insert(key, (head, taken));
-        self.index.get_mut().and_then(|index| index.tips.get_mut(&key)).into_iter().for_each(|tip| tip.head = head);
+        let index = (!self.is_empty()).then(|| self.index(heads)).filter(|index| index.chain(key).next().is_some());
+        heads.insert(key, (head, index.map_or(0, |index| index.len)));
+        self.index.get_mut().and_then(|index| index.tips.get_mut(key)).into_iter().for_each(|tip| tip.head = head);
     }
 
-    /// Adds a datum, and one a step later for each of `more`. They hide those of their places. Gives the key's head.
+    /// Adds a datum, and to a column one a step later for each of `more`. They hide those of their places. Gives the key's head.
     #[inline]
     pub fn push(&mut self, first: Datum, step_ms: u64, more: &[i64], origin: Origin, heads: &Heads) -> KeyHead {
         self.index(heads);
         let (index, tail) = (self.index.get_mut().expect("it has just been read"), &mut self.tail);
-        let (start, mut last) = (index.ends.last().copied().unwrap_or(0), first.int().unwrap_or(0));
+        let (start, int) = (index.ends.last().copied().unwrap_or(0), first.int().unwrap_or(0));
         let at = index.links.last().and_then(|link| (link.position as usize).checked_sub(start));
         let at = at.filter(|_| origin == Origin::Lone);
         let head = match at.and_then(|at| Some((at, lengthen(tail, at, &first)?))) {
@@ -250,13 +273,13 @@ impl OpenLog {
                 let entry = Entry { first, step_ms, len: 1 + more.len(), origin };
                 let head = index.link(&entry, 0, start + tail.len(), heads);
                 append(tail, &entry).expect("numbers and text encode");
-                for &int in more {
-                    append(tail, &int.wrapping_sub(std::mem::replace(&mut last, int))).expect("numbers encode");
+                if !more.is_empty() {
+                    rises::put(tail, int, more);
                 }
                 head
             }
         };
-        if tail.len() >= chunk_bytes() / BLOCK_PART {
+        if tail.len() >= start.clamp(chunk_bytes() / BLOCK_PARTS[0], chunk_bytes() / BLOCK_PARTS[1]) {
             index.ends.push(start + tail.len());
             self.blocks.push(Chunk::new(bytes::Bytes::copy_from_slice(tail)));
             tail.clear();
@@ -270,7 +293,7 @@ impl OpenLog {
         let block = index.ends.partition_point(|&end| end <= position);
         let bytes = self.blocks.get(block).map_or(&self.tail[..], |block| &block.pieces()[0]);
         let mut bytes = &bytes[position - block.checked_sub(1).map_or(0, |before| index.ends[before])..];
-        let Entry { first, step_ms, len, .. } = take(&mut bytes);
+        let Entry { first, step_ms, len, origin } = take(&mut bytes);
         if first.time_ms > extent.last.time_ms || first.time_ms + (len as u64 - 1) * step_ms < extent.first.time_ms {
             return None;
         }
@@ -278,10 +301,13 @@ impl OpenLog {
             Some(mut int) => {
                 let mut ints = Vec::with_capacity(len);
                 ints.push(int);
-                ints.extend((1..len).map(|_| {
-                    int = int.wrapping_add(take(&mut bytes));
-                    int
-                }));
+                match origin {
+                    Origin::Column => rises::add_up(int, rises::take(&mut bytes, len - 1).expect(WRITTEN), &mut ints),
+                    _ => ints.extend((1..len).map(|_| {
+                        int = int.wrapping_add(take(&mut bytes));
+                        int
+                    })),
+                }
                 Stretch::new(first, step_ms, ints)
             }
             None => first.into(),
@@ -334,13 +360,22 @@ impl OpenLog {
 
     /// Empties it into the heads, and gives all its data, rising.
     pub fn drain(&mut self, heads: &mut Heads) -> Vec<Stretch> {
-        let (changed, mut data) = (self.heads(heads), Vec::new());
+        let (changed, index) = (self.heads(heads), self.index(heads));
+        let (mut data, mut links) = (Vec::with_capacity(changed.len()), Vec::new());
         for &(key, _) in &changed {
             let all = Extent { last: Place::last(key, u64::MAX), ..Extent::from(Place::first(key, 0)) };
-            data.append(&mut self.read(&all, heads));
+            links.extend(index.chain(key));
+            let layers = links.drain(..).rev().filter_map(|link| self.entry(index, link, &all));
+            layers.for_each(|layer| stretch::overlay(&mut data, layer));
         }
-        changed.into_iter().for_each(|(key, head)| _ = heads.insert(key, (head, 0)));
+        let Index { mut tips, unstored, len, lone_count, .. } = *self.index.take().expect("it has just been read");
         *self = Self::default();
+        if 2 * lone_count < len {
+            changed.iter().for_each(|&(key, head)| _ = tips.insert(key, Tip { head, taken: 0, last: NONE }));
+            self.index = Box::new(Index { tips, ..Index::default() }).into();
+        }
+        let new_count = unstored.into_iter().filter(|&key| heads.get(key).is_none()).count();
+        heads.insert_sorted(changed.into_iter().map(|(key, head)| (key, (head, 0))).collect(), new_count);
         data
     }
 }

@@ -72,7 +72,8 @@ impl SealedPage {
                 put(&mut scales, &(least, stride));
             }
         }
-        let (mut distances, mut segments, mut start) = (BitWriter::default(), Vec::<[u64; FIELDS]>::new(), 0);
+        let mut distances = BitWriter::after(Vec::with_capacity(2 * stretch::len_of(data)));
+        let (mut segments, mut start) = (Vec::<[u64; FIELDS]>::with_capacity(rows.len()), 0);
         for of_key in rows.chunk_by(|one, next| one.of.first.key == next.of.first.key) {
             // Most keys have one stretch, all of whose columns but its values are lines.
             let is_line = |column: usize| of_key.len() == 1 && column != BITS;
@@ -85,25 +86,26 @@ impl SealedPage {
                 let mut fields = [0; FIELDS];
                 (fields[KEY], fields[POSITION]) = (of_key[0].of.first.key, distances.position());
                 fields[EXTRA_DATA] = (start + first - segments.len()) as u64;
-                for (column, counts, scale) in &varying {
+                for (column, counts, scale) in &mut varying {
                     let line = match is_line(*column) {
                         true => of_key[0].line(*column, *scale, first as u64),
-                        false => fit(&counts[first..len.min(first + SEGMENT_DATA_MAX)], &mut distances),
+                        false => fit(&mut counts[first..len.min(first + SEGMENT_DATA_MAX)], &mut distances),
                     };
-                    fields[LINES + 3 * column..][..3].copy_from_slice(&line);
+                    fields[LINES + 3 * *column..][..3].copy_from_slice(&line);
                 }
                 segments.push(fields);
             }
             start += len;
         }
         let mut directory = BitWriter::default();
-        for field in 0..FIELDS {
+        let lines = varying.iter().flat_map(|(column, ..)| LINES + 3 * column..LINES + 3 * (column + 1));
+        for field in (0..LINES).chain(lines) {
             let (least, greatest) = hull(segments.iter().map(|fields| fields[field]));
             if greatest > 0 {
                 let width = width_of(greatest - least);
                 used |= 1 << (COLUMNS + field);
                 put(&mut scales, &(least, width as u8));
-                segments.iter().for_each(|fields| directory.put(fields[field] - least, width));
+                directory.put_all(segments.iter().map(|fields| fields[field] - least), width);
             }
         }
         let (directory, distances, mut preamble) = (directory.finish(), distances.finish(), Vec::with_capacity(24));
@@ -190,7 +192,7 @@ struct Rows<'a> {
 impl Rows<'_> {
     /// Those of a column that is not a line.
     fn ints(&self, column: usize) -> Option<&[i64]> {
-        self.of.ints().filter(|_| column == BITS)
+        self.of.bits().filter(|_| column == BITS)
     }
 
     fn step(&self, column: usize) -> u64 {
@@ -224,6 +226,12 @@ impl Rows<'_> {
 
 /// A column's least, taken as signed, and the stride in which all lie from that. A constant has stride 0.
 fn scale(rows: &[Rows], column: usize) -> (u64, u64) {
+    // With a stride of 1 any start will do, and the first few ints mostly show that.
+    if let Some([first, later @ ..]) = rows[0].ints(column)
+        && later.iter().take(8).fold(0, |stride, int| gcd(int.abs_diff(*first), stride)) == 1
+    {
+        return (0, 1);
+    }
     let (least, greatest) = hull(rows.iter().flat_map(|rows| rows.hull(column)));
     let (least, mut stride) = (least as u64, greatest.abs_diff(least));
     for rows in rows {
@@ -238,18 +246,28 @@ fn scale(rows: &[Rows], column: usize) -> (u64, u64) {
 }
 
 /// Writes a segment's distances from a line, and gives that line's base and slope, and their width.
-fn fit(counts: &[u64], out: &mut BitWriter) -> [u64; 3] {
-    let distances = |slope: u64| {
-        (0..).zip(counts).map(move |(step, count): (u64, &u64)| count.wrapping_sub(slope.wrapping_mul(step)))
+fn fit(counts: &mut [u64], out: &mut BitWriter) -> [u64; 3] {
+    // Takes a slope out of the counts, and gives the width and the least of what is left.
+    let tilt = |counts: &mut [u64], slope: u64| {
+        let (mut on_line, mut least, mut greatest) = (0_u64, i64::MAX, i64::MIN);
+        for count in counts {
+            (*count, on_line) = (count.wrapping_sub(on_line), on_line.wrapping_add(slope));
+            (least, greatest) = (least.min(*count as i64), greatest.max(*count as i64));
+        }
+        (width_of(greatest.abs_diff(least)), least)
     };
-    let line = |slope| {
-        let (least, greatest) = hull(distances(slope).map(|it| it as i64));
-        (width_of(greatest.abs_diff(least)), slope, least)
-    };
-    let slope = counts[counts.len() - 1].saturating_sub(counts[0]) / (counts.len() as u64 - 1).max(1);
-    let (width, slope, base) = if slope == 0 { line(0) } else { line(0).min(line(slope)) };
+    let rise = (counts[counts.len() - 1].wrapping_sub(counts[0]) as i64).max(0) as u64;
+    let mut slope = rise / (counts.len() as u64 - 1).max(1);
+    let (mut width, mut base) = tilt(counts, slope);
+    // A level line is at least as wide as the rise.
+    if slope > 0 && width >= width_of(rise) {
+        match tilt(counts, slope.wrapping_neg()) {
+            level if level.0 <= width => ((width, base), slope) = (level, 0),
+            _ => _ = tilt(counts, slope),
+        }
+    }
     if width > 0 {
-        distances(slope).for_each(|distance| out.put(distance.wrapping_sub(base as u64), width));
+        out.put_slice(counts, width, |distance| distance.wrapping_sub(base as u64));
     }
     [zigzag(base), slope, width.into()]
 }
@@ -273,6 +291,8 @@ pub(super) struct PageReader {
     texts: usize,
     /// The one that was read last.
     segment: Segment,
+    /// The first of the key that was sought last.
+    found: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -315,7 +335,7 @@ impl PageReader {
         let distances = directory + directory_bytes as usize;
         let texts = Some(distances + distance_bytes as usize).filter(|&texts| texts <= page.len())?;
         let (len, segments, segment) = (len.into(), segments.into(), Segment::default());
-        Some(Self { len, segments, scales, fields, page, directory, distances, texts, segment })
+        Some(Self { len, segments, scales, fields, page, directory, distances, texts, segment, found: 0 })
     }
 
     pub fn len(&self) -> u64 {
@@ -339,6 +359,8 @@ impl PageReader {
     fn enter(&mut self, row: u64) {
         let number = if row == self.segment.rows.end && row > 0 {
             self.segment.number + 1
+        } else if (self.first_row(self.found)..self.first_row(self.found + 1)).contains(&row) {
+            self.found
         } else {
             partition_point(1..self.segments, |segment| self.first_row(segment) <= row) - 1
         };
@@ -371,13 +393,12 @@ impl PageReader {
         let ((least, stride), first) = (self.scales[BITS], rows.start.wrapping_sub(self.segment.rows.start));
         let Line { base, slope, position, width } = self.segment.lines[BITS];
         let position = position.wrapping_add(first.wrapping_mul(width.into()));
-        let distances = unpack(&self.page[self.distances..self.texts], position, width, rows.end - rows.start);
         let mut on_line = base.wrapping_add(slope.wrapping_mul(first)).wrapping_sub(slope);
-        let int = |distance: u64| {
+        let int = move |distance: u64| {
             on_line = on_line.wrapping_add(slope);
             least.wrapping_add(on_line.wrapping_add(distance).wrapping_mul(stride)) as i64
         };
-        distances.map(int).collect()
+        unpack(&self.page[self.distances..self.texts], position, width, rows.end - rows.start, int)
     }
 
     #[inline]
@@ -406,7 +427,7 @@ impl PageReader {
             for column in (BITS + 1..COLUMNS).filter(varies) {
                 end = (row + 1..end).find(|&next| self.column(column, next) != self.column(column, row)).unwrap_or(end);
             }
-            if is_regular && end > row && matches!(first.value, Some(Value::Int(_))) {
+            if is_regular && end > row && first.bits().is_some() {
                 out.push(Stretch::new(first, step_ms, self.ints(row..end)));
                 rows.start = end;
             } else {
@@ -418,11 +439,13 @@ impl PageReader {
 
     /// How many data lie before this place, or with `is_included` up to it.
     pub fn count_before(&mut self, place: Place, is_included: bool) -> u64 {
-        self.search(self.rows_of(place.key), place, is_included)
+        let rows = self.rows_of(place.key);
+        self.search(rows, place, is_included)
     }
 
-    pub fn rows_of(&self, key: u64) -> Range<u64> {
+    pub fn rows_of(&mut self, key: u64) -> Range<u64> {
         let first = partition_point(0..self.segments, |segment| self.field(KEY, segment) < key);
+        self.found = first;
         // Most keys have one segment.
         let is_alone = first + 1 < self.segments && self.field(KEY, first + 1) > key;
         let last = if is_alone { first + 1 } else { self.segments };

@@ -1,6 +1,6 @@
 //! Regular data as one column, which is how they are written, merged and read again in bulk.
 
-use super::datum::{Datum, Direction, Place};
+use super::datum::{Datum, Place};
 use super::run::Extent;
 use crate::Value;
 use crate::chunk::chunk_bytes;
@@ -12,11 +12,11 @@ pub(super) fn batch_len_max() -> usize {
     (chunk_bytes() / 64).max(2)
 }
 
-/// One datum, or several at regular times that differ in nothing else but their ints.
+/// One datum, or several at regular times that differ in nothing else but their numbers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Stretch {
     pub first: Datum,
-    /// The step, and the ints of all its data.
+    /// The step, and the [bits](Datum::bits) of all its data.
     column: Option<Box<(u64, Vec<i64>)>>,
 }
 
@@ -27,9 +27,9 @@ impl From<Datum> for Stretch {
 }
 
 impl Stretch {
-    /// There is at least one int, and `like` gives all but the values.
+    /// There are the bits of at least one number, and `like` gives all else.
     pub fn new(like: Datum, step_ms: u64, ints: Vec<i64>) -> Self {
-        let first = Datum { value: Some(Value::Int(ints[0])), ..like };
+        let first = like.with_bits(like.time_ms, ints[0]);
         Self { first, column: (ints.len() > 1).then(|| Box::new((step_ms, ints))) }
     }
 
@@ -44,9 +44,14 @@ impl Stretch {
         self.column.as_ref().map_or(0, |column| column.0)
     }
 
-    /// `None` for one datum that has no int.
     #[inline]
     pub fn ints(&self) -> Option<&[i64]> {
+        self.first.int().and(self.bits())
+    }
+
+    /// `None` for one datum that has no int.
+    #[inline]
+    pub(super) fn bits(&self) -> Option<&[i64]> {
         match (&self.column, &self.first.value) {
             (Some(column), _) => Some(&column.1),
             (None, Some(Value::Int(int))) => Some(std::slice::from_ref(int)),
@@ -67,7 +72,7 @@ impl Stretch {
     #[inline]
     pub fn get(&self, row: usize) -> Datum {
         match &self.column {
-            Some(column) => Datum { time_ms: self.time_ms(row), value: Some(Value::Int(column.1[row])), ..self.first },
+            Some(column) => self.first.with_bits(self.time_ms(row), column.1[row]),
             None => self.first.clone(),
         }
     }
@@ -79,7 +84,11 @@ impl Stretch {
     /// How many of its data are from before this time.
     #[inline]
     pub fn count_before_ms(&self, time_ms: u64) -> usize {
-        time_ms.saturating_sub(self.first.time_ms).div_ceil(self.step_ms().max(1)).min(self.len() as u64) as usize
+        match time_ms.saturating_sub(self.first.time_ms) {
+            0 => 0,
+            _ if time_ms > self.last_ms() => self.len(),
+            elapsed_ms => elapsed_ms.div_ceil(self.step_ms()) as usize,
+        }
     }
 
     /// How many of its data lie before this place, or with `is_included` up to it.
@@ -117,12 +126,13 @@ impl Stretch {
         let step_ms = next.first.time_ms.saturating_sub(self.last_ms());
         let is_regular = step_ms > 0 && [&*self, &next].iter().all(|it| it.len() == 1 || it.step_ms() == step_ms);
         let is_alike = self.first.joins(&next.first);
-        let (true, Some(&[first, ..]), Some(more)) =
-            (is_regular && is_alike && self.len() < batch_len_max(), self.ints(), next.ints())
+        let (true, Some(first), Some(only)) =
+            (is_regular && is_alike && self.len() < batch_len_max(), self.first.bits(), next.first.bits())
         else {
             return Some(next);
         };
-        self.column.get_or_insert_with(|| Box::new((step_ms, vec![first]))).1.extend_from_slice(more);
+        let (_, bits) = &mut **self.column.get_or_insert_with(|| Box::new((step_ms, vec![first])));
+        bits.extend_from_slice(next.bits().unwrap_or(&[only]));
         None
     }
 }
@@ -167,22 +177,23 @@ pub(super) fn touching<'a>(list: &'a [Stretch], &Extent { first, last, .. }: &Ex
 pub(super) fn merge(mut layers: Vec<Stretch>) -> Vec<Stretch> {
     layers.sort_by_key(|stretch| stretch.first.key);
     let mut merged = Vec::<Stretch>::with_capacity(layers.len());
-    for next in layers {
-        let place = next.first.place();
-        let is_before = |it: &Stretch| (it.first.key, it.last_ms()) < (place.key, place.time_ms);
-        if merged.last().is_none_or(is_before) {
-            push(&mut merged, next);
-            continue;
-        }
-        let extent =
-            Extent { first: place, last: Place::last(place.key, next.last_ms()), direction: Direction::Rising };
-        if touching(&merged, &extent).is_empty() {
-            insert(&mut merged, next);
-        } else {
-            next.data().for_each(|datum| insert(&mut merged, datum.into()));
-        }
-    }
+    layers.into_iter().for_each(|next| overlay(&mut merged, next));
     merged
+}
+
+/// Puts a stretch into a rising list, where it hides the data of its places.
+#[inline]
+pub(super) fn overlay(list: &mut Vec<Stretch>, next: Stretch) {
+    let Datum { key, time_ms, .. } = next.first;
+    if list.last().is_none_or(|last| (last.first.key, last.last_ms()) < (key, time_ms)) {
+        return push(list, next);
+    }
+    let extent = Extent { last: Place::last(key, next.last_ms()), ..Extent::from(next.first.place()) };
+    if touching(list, &extent).is_empty() {
+        insert(list, next);
+    } else {
+        next.data().for_each(|datum| insert(list, datum.into()));
+    }
 }
 
 pub(super) fn len_of(list: &[Stretch]) -> usize {
@@ -191,7 +202,7 @@ pub(super) fn len_of(list: &[Stretch]) -> usize {
 
 /// Cuts them where the days change, and so that each fits a page.
 pub(super) fn by_day(list: Vec<Stretch>, day_ms: u64) -> Vec<Stretch> {
-    let mut cut = Vec::with_capacity(list.len());
+    let mut cut = Vec::with_capacity(2 * list.len());
     for stretch in list {
         if stretch.first.time_ms / day_ms == stretch.last_ms() / day_ms && stretch.len() <= batch_len_max() {
             cut.push(stretch);

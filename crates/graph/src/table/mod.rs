@@ -8,6 +8,7 @@ mod series;
 pub(crate) mod tests;
 
 use crate::chunk::{chunk_bytes, stagger};
+use itertools::{EitherOrBoth, Itertools};
 pub use key::Key;
 use levels::{Found, Levels};
 use page::Rows;
@@ -25,6 +26,10 @@ const RECENT_ROWS: [usize; 2] = [128, 1024];
 const APPENDED_ROWS: [usize; 2] = [16, 32];
 /// With chunks too small for those counts, as in tests, a row counts as this much.
 const ROW_BYTES: usize = 32;
+
+fn rows_max() -> usize {
+    (chunk_bytes() / ROW_BYTES).max(2)
+}
 
 /// What a [`Table`] holds. It is stored in postcard, so it cannot have serde's `tag`, `untagged`, `flatten` or
 /// `skip_serializing_if` in it.
@@ -225,7 +230,21 @@ impl<K: Key, V: Row> Table<K, V> {
         self.len += 1;
     }
 
-    /// The same for a key that it holds.
+    /// Puts in rising rows, of which so many have keys that it does not hold. Many are stored at once, with no search.
+    pub(crate) fn insert_sorted(&mut self, sorted: Vec<(K, V)>, new_count: usize) {
+        if sorted.len() < self.usual_rows() {
+            return sorted.into_iter().for_each(|(key, value)| _ = self.insert(key, value));
+        }
+        let (mut rows, recent) = (Rows::with_capacity(sorted.len()), std::mem::take(&mut self.recent));
+        let sorted = sorted.into_iter().map(|(key, value)| (key, Some(value)));
+        for (key, value) in sorted.merge_join_by(recent, |new, old| new.0.cmp(&old.0)).map(EitherOrBoth::into_left) {
+            rows.encode(key.to_bits(), &value).unwrap_or_else(|error| unfit(error));
+        }
+        self.stored.store(&rows, rows.len());
+        (self.stored_last, self.len) = (self.stored.last_key().map(K::from_bits), self.len + new_count);
+    }
+
+    /// Removes a key that it holds, which spares a search.
     pub(crate) fn remove_held(&mut self, key: K) {
         match self.place(key) {
             _ if self.first_key() == Some(key) => return self.remove_first(key),
@@ -303,10 +322,14 @@ impl<K: Key, V: Row> Table<K, V> {
         }
     }
 
+    /// How many are stored at a time.
+    fn usual_rows(&self) -> usize {
+        self.len.isqrt().clamp(RECENT_ROWS[0], RECENT_ROWS[1]).min(rows_max())
+    }
+
     #[inline(never)]
     fn store_if_full(&mut self, is_at_end: bool) {
-        let rows_max = (chunk_bytes() / ROW_BYTES).max(2);
-        let usual_rows = self.len.isqrt().clamp(RECENT_ROWS[0], RECENT_ROWS[1]).min(rows_max);
+        let (rows_max, usual_rows) = (rows_max(), self.usual_rows());
         if self.room > 0 && !is_at_end && self.recent.len() < usual_rows {
             return;
         }

@@ -53,6 +53,12 @@ impl<N: Number> Book<N> {
         self.at(Place { phase, at_ms: grain.stretch(time_ms).start, wave: None })
     }
 
+    /// Adds an int at the start of a stretch.
+    pub fn add_int(&mut self, at_ms: u64, int: i128) {
+        let sum = N::sum_of_tally(|| int).expect("only a sum of ints gets some");
+        self.at(Place { phase: Phase::Now, at_ms, wave: None }).add_sum(&sum);
+    }
+
     /// If it is dated, it lies within one stretch of the grain.
     pub fn add(&mut self, piece: Piece, grain: &Grain) {
         let is_like_dated = |it: Arrival| grain.has_one_time && grain.stretch(piece.at_ms).contains(&it.time_ms);

@@ -6,6 +6,7 @@ use crate::keys::metering::{Grain, Intake, KeyNews, Sought, common, doubts_of};
 use crate::keys::{Amounts, KeyMap, KeyedWave, PartView, Run};
 use crate::metering::piece::{Phase, Piece};
 use crate::metering::prices::Version;
+use crate::standard::NO_GROUP;
 use crate::{Graph, IntSum, Number, SignalId};
 use std::ops::Range;
 
@@ -39,6 +40,12 @@ impl Grouping {
         Self { routing: Routing::of(wave), intake: Intake::of(wave), grain }
     }
 
+    pub fn prefetch(&self, part: PartView) {
+        if let Routing::Mapped(mapping, _) = &self.routing {
+            mapping.prefetch(part, self.intake.run_keys(part));
+        }
+    }
+
     /// Reports a part's news. Gives each key whose doubts have changed, with by how much.
     pub fn run<N: Number>(&self, part: PartView, report: &mut Report<N>) -> Vec<(u64, IntSum)> {
         let (wave, graph, id) = (part.wave, part.wave.graph(), self.intake.id);
@@ -50,15 +57,23 @@ impl Grouping {
         let mut remapped = Vec::from_iter(mappings.iter().flat_map(|&it| &part.news(it).changes).map(|it| it.key));
         remapped.retain(|&key| !self.intake.is_blank(part, key));
         remapped.sort_unstable();
-        mappings
-            .iter()
-            .flat_map(|&id| part.source(id))
-            .for_each(|it| it.newest.prefetch(self.intake.likely_keys(part)));
+        let mut summing = self.grain.summing(part);
+        let standing = if let Routing::Mapped(it, _) = &self.routing { Some(it.standing(part)) } else { None };
+        let mut book = |run: Run| {
+            let group = match &standing {
+                Some(mapping) => mapping.of(run.key, run.start_ms)?.try_into().unwrap_or(NO_GROUP),
+                None => matches!(self.routing, Routing::All).then_some(0)?,
+            };
+            let sums = summing.of(run, |steps| Some(run.steps(steps).total()))?;
+            sums.iter().for_each(|&(time_ms, sum)| report.add_int(group, self.grain.stretch(time_ms).start, sum));
+            Some(())
+        };
+        let remaining = self.intake.skim(part, |run| N::IS_EXACT && book(run).is_some());
         let restated_ms = restated_ms(graph, id, wave.facts.is_edit_wave());
         let inputs = graph.restated(id).iter().take_while(|_| restated_ms.is_some());
         let more = inputs.flat_map(|&(input, _)| part.values(input).keys()).chain(remapped.iter().copied());
         let (mut pulled, mut doubted) = (Amounts::default(), Vec::new());
-        self.intake.each_key(part, &KeyMap::<()>::default(), more, |KeyNews { key, amounts, .. }| {
+        self.intake.each_key(part, remaining, &KeyMap::<()>::default(), more, |KeyNews { key, amounts, .. }| {
             if !self.routing.concerns(|other| other == key) {
                 return;
             }

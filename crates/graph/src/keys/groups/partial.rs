@@ -113,6 +113,10 @@ impl<N: Number> Operator for PartialSum<N> {
         Reach::None
     }
 
+    fn prefetch(&self, _: &Troubles, part: PartView, _: &KeyMap<Value>) {
+        self.grouping.iter().for_each(|grouping| grouping.prefetch(part));
+    }
+
     fn run(&mut self, Troubles { doubts, errors }: &mut Troubles, part: PartView, _: &mut Output) {
         let (inputs, grouping) = (Inputs::of(part), &self.grouping);
         let doubted = grouping.as_ref().map_or_else(Vec::new, |grouping| grouping.run(part, &mut self.report));
@@ -138,6 +142,12 @@ impl<N: Number> Operator for PartialSum<N> {
         }
         if is_by_amounts && errors.is_empty() && !part.has_errors(inputs.summed) {
             return;
+        }
+        if let Some(growth) = part.news(inputs.summed).int_growth().and_then(|growth| N::sum_of_tally(|| growth))
+            && inputs.mapping.is_none()
+            && !inputs.is_edit_wave
+        {
+            return self.report.of(0).level.add_sum(&growth);
         }
         let (values, graph) = (part.values(inputs.summed), part.wave.graph());
         for key in inputs.changed().into_iter().merge(doubted.into_iter().map(|(key, _)| key)).dedup() {

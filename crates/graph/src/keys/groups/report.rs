@@ -1,12 +1,12 @@
 //! What the partial side of a `group_sum` or a `pick` tells the final one.
 
 use super::books::Book;
+use crate::append::append;
 use crate::{ExactSum, Number, Value};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::hash::Hash;
 use std::sync::Arc;
 
 /// What some keys change in one group. In an edit's wave, all but the amounts are told anew, from nothing.
@@ -37,37 +37,54 @@ impl<N: Number> Share<N> {
 
 /// By group. A plain signal is group 0.
 #[derive(Default)]
-pub(super) struct Report<N: Number>(FxHashMap<u64, Share<N>>);
+pub(super) struct Report<N: Number> {
+    shares: FxHashMap<u64, Share<N>>,
+    /// Most groups have nothing but these: sums of dated ints, by group and time.
+    ints: FxHashMap<(u64, u64), i128>,
+}
+
+/// Both are rising.
+type Encoded<S> = (Vec<(u64, S)>, Vec<((u64, u64), i128)>);
 
 impl<N: Number> Report<N> {
     #[inline]
     pub fn of(&mut self, group: u64) -> &mut Share<N> {
-        self.0.entry(group).or_default()
+        self.shares.entry(group).or_default()
+    }
+
+    /// As [`Book::add_int`].
+    #[inline]
+    pub fn add_int(&mut self, group: u64, at_ms: u64, int: i64) {
+        *self.ints.entry((group, at_ms)).or_default() += i128::from(int);
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.shares.is_empty() && self.ints.is_empty()
     }
 
     /// Gives it encoded, and keeps its room for the next wave.
     pub fn drain(&mut self) -> Bytes {
-        let mut shares = Vec::from_iter(&self.0);
-        shares.sort_unstable_by_key(|&(group, _)| *group);
-        let (bytes, len) = (postcard::to_stdvec(&shares).expect("numbers and values encode"), shares.len());
-        self.0.clear();
-        self.0.shrink_to(4 * len);
+        let encoded: Encoded<_> = (drain_sorted(&mut self.shares), drain_sorted(&mut self.ints));
+        let mut bytes = Vec::with_capacity(16 * encoded.1.len());
+        append(&mut bytes, &encoded).expect("numbers and values encode");
         bytes.into()
     }
 }
 
-pub(super) fn joined<N: Number>(reports: &[Bytes]) -> BTreeMap<u64, Share<N>> {
-    let decode = |bytes: &Bytes| postcard::from_bytes::<Vec<(u64, Share<N>)>>(bytes).expect("a partial side wrote it");
-    let mut all = BTreeMap::new();
-    for (group, share) in reports.iter().flat_map(decode) {
-        match all.entry(group) {
-            Entry::Vacant(entry) => _ = entry.insert(share),
-            Entry::Occupied(entry) => entry.into_mut().join(share),
-        }
-    }
+fn drain_sorted<K: Copy + Ord + Hash, V>(map: &mut FxHashMap<K, V>) -> Vec<(K, V)> {
+    let mut all = Vec::from_iter(map.drain());
+    all.sort_unstable_by_key(|&(key, _)| key);
+    map.shrink_to(4 * all.len());
     all
+}
+
+/// By group, rising.
+pub(super) fn joined<N: Number>(reports: &[Bytes]) -> Vec<(u64, Box<Share<N>>)> {
+    let mut all = FxHashMap::<u64, Box<Share<N>>>::default();
+    for bytes in reports {
+        let (shares, ints): Encoded<Share<N>> = postcard::from_bytes(bytes).expect("a partial side wrote it");
+        shares.into_iter().for_each(|(group, share)| all.entry(group).or_default().join(share));
+        ints.into_iter().for_each(|((group, at_ms), int)| all.entry(group).or_default().amounts.add_int(at_ms, int));
+    }
+    drain_sorted(&mut all)
 }

@@ -105,8 +105,8 @@ impl<N: Number> Groups<N> {
     /// Of a plain signal: takes a wave's reports, and gives its amounts.
     pub fn gather(&mut self, facts: Facts) -> Vec<Piece> {
         self.begin(facts);
-        let share = joined(facts.gathered()).remove(&0).unwrap_or_default();
-        self.take(0, share, facts.ledger(facts.reactor()), facts).amounts
+        let share = joined(facts.gathered()).pop().unwrap_or_default().1;
+        self.take(0, *share, facts.ledger(facts.reactor()), facts).amounts
     }
 
     /// The sum of the values of the group's keys.
@@ -120,7 +120,7 @@ impl<N: Number> Groups<N> {
 #[derive(Default)]
 pub(crate) struct GroupSums<N: Number> {
     /// Of the open wave, by part and group.
-    shares: BTreeMap<u32, BTreeMap<u64, Share<N>>>,
+    shares: BTreeMap<u32, BTreeMap<u64, Box<Share<N>>>>,
 }
 
 impl<N: Number> Operator for GroupSums<N> {
@@ -140,7 +140,7 @@ impl<N: Number> Operator for GroupSums<N> {
         let (name, is_total) = (facts.graph().name(facts.reactor()), facts.graph().is_total(facts.reactor()));
         groups.begin(facts).into_iter().for_each(|group| _ = shares.entry(group).or_default());
         for (group, share) in shares {
-            let Growth { amounts, doubts } = groups.take(group, share, out.ledger, facts);
+            let Growth { amounts, doubts } = groups.take(group, *share, out.ledger, facts);
             amounts.into_iter().for_each(|piece| push(piece.of_key(group).in_phase(Phase::Now), out.amounts));
             out.amounts.doubts.extend(doubts.into_iter().map(|doubt| doubt.of_key(group).in_phase(Phase::Now)));
             let sum = |it: &Group<N>| if is_total { it.total.get() } else { it.level.get() };

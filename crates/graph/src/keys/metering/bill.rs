@@ -2,17 +2,19 @@
 
 use super::costs::{Charging, Costs, Unpriced};
 use super::doubts::{DoubtSums, doubt_in, doubts_of};
-use super::grain::common;
+use super::grain::{Summing, common};
 use super::intake::{first_error, value_of};
+use super::mapping::Standing;
+use super::plans::Plans;
 use super::pull::{ALWAYS, join};
 use super::{Grain, Intake, Sought, Teller};
 use crate::engine::widen;
-use crate::keys::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach};
+use crate::keys::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Run};
 use crate::metering::piece::Piece;
 use crate::metering::pile::Pile;
 use crate::metering::prices::{Price, Schedule, UnitCost, Version, parts};
 use crate::store::Lost;
-use crate::{Error, ExactSum, Number, Result, SignalId};
+use crate::{Error, ExactSum, Number, Result, SignalId, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
@@ -24,7 +26,7 @@ const PRICELESS_MAX: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct KeyedBill<N> {
-    setup: Option<Setup>,
+    setup: Option<(Setup, Plans)>,
     /// From when the open wave may have changed the price of every key.
     moved_ms: u64,
     /// By part, how far its amounts reach, as far as is known here.
@@ -64,6 +66,71 @@ struct Account<S> {
     owed: S,
     /// All its amounts lie in these.
     times: Range<u64>,
+}
+
+/// Prices one part's keys where that takes nothing but a plan's column. Its sums are those that [`Charging`] would tell.
+struct UsualCosts<'a> {
+    wave: KeyedWave<'a>,
+    plans: &'a mut Plans,
+    mapping: Option<Standing<'a>>,
+    summing: Summing<'a>,
+    sums: Vec<(u64, i64)>,
+}
+
+impl UsualCosts<'_> {
+    /// By the former prices.
+    #[inline]
+    fn of(&mut self, run: Run) -> Option<&[(u64, i64)]> {
+        let plan = self.plans.of_key(self.wave, self.mapping.as_ref(), run.key, run.start_ms)?;
+        let prices = plan.column(self.wave, run, false)?;
+        self.summing.of(run, |steps| run.steps(steps.clone()).weighed(&prices[steps]))
+    }
+
+    /// As [`Setup::reprice`], for a key whose mappings the wave has left alone.
+    fn anew(&mut self, setup: &Setup, sought: &Sought, amounts: &mut Amounts) -> Option<&[(u64, i64)]> {
+        let (Intake { id, puller, .. }, wave) = (&setup.intake, self.wave);
+        (!setup.can_doubt && !wave.facts.is_edit_wave()).then_some(())?;
+        let plan = self.plans.of_key(wave, self.mapping.as_ref(), sought.key, sought.times.start)?;
+        self.sums.clear();
+        for times in
+            plan.moved(wave).iter().map(|it| common(it.clone(), sought.times.clone())).filter(|it| !it.is_empty())
+        {
+            amounts.clear();
+            let lost = puller.pull_inputs(*id, Version::Present, &Sought { times, ..*sought }, amounts);
+            (lost == Lost::default() && amounts.pieces.is_empty()).then_some(())?;
+            for run in amounts.runs() {
+                let changes = plan.column(wave, run, true)?;
+                self.sums.extend(self.summing.of(run, |steps| run.steps(steps.clone()).weighed(&changes[steps]))?);
+            }
+        }
+        Some(&self.sums)
+    }
+}
+
+impl<S> Account<S> {
+    /// Adds costs, each with its time, and tells them.
+    #[inline]
+    fn charge<N: Number<Sum = S>>(&mut self, key: u64, costs: &[(u64, i64)], grain: &Grain, told: &mut Amounts)
+    where
+        S: ExactSum<N>,
+    {
+        for &(time_ms, cost) in costs {
+            self.owed.add(N::from_int(cost));
+            if grain.is_wanted {
+                told.push_sum(key, time_ms, cost);
+            }
+        }
+    }
+
+    /// Notes the times of new amounts, also for the part.
+    #[inline]
+    fn reach(&mut self, times: Range<u64>, until_ms: &mut u64) {
+        if !times.is_empty() {
+            let start = if self.times.is_empty() { times.start } else { times.start.min(self.times.start) };
+            self.times = start..times.end.max(self.times.end);
+            *until_ms = times.end.max(*until_ms);
+        }
+    }
 }
 
 /// Why a key has no right value, whatever price comes.
@@ -121,7 +188,11 @@ impl<N: Number> Operator for KeyedBill<N> {
 
     fn begin(&mut self, wave: KeyedWave) -> Reach {
         let is_first = self.setup.is_none();
-        let setup = self.setup.get_or_insert_with(|| Setup::of(wave));
+        let (setup, _) = self.setup.get_or_insert_with(|| {
+            let setup = Setup::of(wave);
+            let plans = Plans::of(wave, &setup.costs.schedule);
+            (setup, plans)
+        });
         if is_first {
             self.until_ms = vec![u64::MAX; wave.graph().parts_of(setup.intake.id, false).len()];
         }
@@ -140,8 +211,18 @@ impl<N: Number> Operator for KeyedBill<N> {
         Reach::Parts(parts.filter(|&(_, &until_ms)| until_ms > self.moved_ms).map(|(index, _)| index).collect())
     }
 
+    fn prefetch(&self, accounts: &Accounts<N>, part: PartView, shown: &KeyMap<Value>) {
+        let (Setup { intake, grain, .. }, plans) = self.setup.as_ref().expect("the wave has begun");
+        let keys = intake.run_keys(part);
+        accounts.all.prefetch(keys.clone());
+        shown.prefetch(keys.clone());
+        plans.mapping().into_iter().for_each(|mapping| mapping.prefetch(part, keys.clone()));
+        grain.prefetch(part, keys);
+    }
+
     fn run(&mut self, accounts: &mut Accounts<N>, part: PartView, out: &mut Output) {
-        let setup @ Setup { intake, grain, costs, .. } = self.setup.as_ref().expect("the wave has begun");
+        let (setup, plans) = self.setup.as_mut().expect("the wave has begun");
+        let Setup { intake, grain, costs, .. } = &*setup;
         let (wave, shown, name) = (part.wave, out.shown, part.wave.graph().name(intake.id));
         let mut remapped = Vec::new();
         for news in setup.own.iter().map(|&id| part.news(id)) {
@@ -156,38 +237,62 @@ impl<N: Number> Operator for KeyedBill<N> {
             Vec::from_iter(moved.chain(remapped.iter().copied().filter(|&key| shown.get(key).is_some()))),
             <[Amounts; 2]>::default(),
         );
-        accounts.all.prefetch(intake.likely_keys(part));
-        setup.own.iter().flat_map(|&id| part.source(id)).for_each(|it| it.newest.prefetch(intake.likely_keys(part)));
-        intake.each_key(part, shown, more, |mut news| {
+        let runs = intake.run_keys(part).len();
+        out.amounts.reserve(2 * runs, 2 * runs);
+        let (mapping, summing) = (plans.mapping().map(|it| it.standing(part)), grain.summing(part));
+        let mut usual = UsualCosts { wave, plans, mapping, summing, sums: Vec::new() };
+        let check_price = |key| first_error(setup.shown_price.map(|it| value_of(part, it, key)).as_deref().into_iter());
+        let mut rows = accounts.all.rows_mut();
+        let mut charge = |run @ Run { key, .. }: Run| {
+            let is_known =
+                !accounts.unknown.contains_key(&key) && !accounts.awaited.has(key) && !accounts.doubts.has(key);
+            // A run whose price may have moved needs its key to be visited.
+            (N::IS_EXACT && is_known && run.times().end <= self.moved_ms && check_price(key).is_ok()).then_some(())?;
+            let costs = usual.of(run)?;
+            let account = rows.entry(key);
+            account.reach(run.times(), &mut accounts.until_ms);
+            account.charge::<N>(key, costs, grain, out.amounts);
+            out.set(key, account.owed.get().and_then(N::into_value).unwrap_or_else(|error| error.into_value(name)));
+            Some(())
+        };
+        let remaining = intake.skim(part, |run| charge(run).is_some());
+        intake.each_key(part, remaining, shown, more, |mut news| {
             let (key, account) = (news.key, accounts.all.entry(news.key));
             intake.rewire(part, None, &mut news);
-            let mut times = Some(account.times.clone()).filter(|times| !times.is_empty());
-            widen(&mut times, Some(news.amounts.times()), &ALWAYS);
-            account.times = times.unwrap_or_default();
-            accounts.until_ms = accounts.until_ms.max(account.times.end);
+            account.reach(news.amounts.times(), &mut accounts.until_ms);
             untold.clear();
             let told = if grain.is_wanted { &mut *out.amounts } else { &mut untold };
-            grain.with_bounds(wave, key, |bounds| {
-                let mut charging = costs.charging(&wave, key, Teller::<N>::new(key, bounds, told));
-                charging.charge(news.amounts, Version::Former);
-                let is_remapped = || !account.times.is_empty() && remapped.binary_search(&key).is_ok();
-                if account.times.end > self.moved_ms || is_remapped() {
-                    let sought = Sought { part, key, times: account.times.clone(), bounds: None };
-                    join(&mut news.lost, setup.reprice(&sought, &mut charging, &mut pulled));
-                }
-                let Unpriced { awaited, priceless } = std::mem::take(&mut charging.unpriced);
-                if !priceless.is_empty() || news.lost != Lost::default() || accounts.unknown.contains_key(&key) {
-                    let mut unknown = accounts.unknown.remove(&key).unwrap_or_default();
-                    unknown.follow(priceless, Vec::from_iter(doubts_of(&news.lost, wave)), &mut charging);
-                    accounts.unknown.extend(unknown.doubted.is_some().then_some((key, unknown)));
-                }
-                accounts.awaited.add_sum(key, awaited);
-                accounts.doubts.add(key, &news.amounts.doubts);
-                account.owed.add_sum(&charging.teller.finish());
-            });
+            let is_only_moved =
+                news.amounts.is_empty() && news.lost == Lost::default() && !accounts.unknown.contains_key(&key);
+            let moved =
+                Sought { part, key, times: account.times.start.max(self.moved_ms)..account.times.end, bounds: None };
+            let applies =
+                N::IS_EXACT && is_only_moved && !moved.times.is_empty() && remapped.binary_search(&key).is_err();
+            if let Some(costs) = applies.then(|| usual.anew(setup, &moved, &mut pulled)).flatten() {
+                account.charge::<N>(key, costs, grain, told);
+            } else {
+                grain.with_bounds(wave, key, |bounds| {
+                    let mut charging = costs.charging(&wave, key, Teller::<N>::new(key, bounds, told));
+                    charging.charge(news.amounts, Version::Former);
+                    let is_remapped = || !account.times.is_empty() && remapped.binary_search(&key).is_ok();
+                    if account.times.end > self.moved_ms || is_remapped() {
+                        let sought = Sought { part, key, times: account.times.clone(), bounds: None };
+                        join(&mut news.lost, setup.reprice(&sought, &mut charging, &mut pulled));
+                    }
+                    let Unpriced { awaited, priceless } = std::mem::take(&mut charging.unpriced);
+                    if !priceless.is_empty() || news.lost != Lost::default() || accounts.unknown.contains_key(&key) {
+                        let mut unknown = accounts.unknown.remove(&key).unwrap_or_default();
+                        unknown.follow(priceless, Vec::from_iter(doubts_of(&news.lost, wave)), &mut charging);
+                        accounts.unknown.extend(unknown.doubted.is_some().then_some((key, unknown)));
+                    }
+                    accounts.awaited.add_sum(key, awaited);
+                    accounts.doubts.add(key, &news.amounts.doubts);
+                    account.owed.add_sum(&charging.teller.finish());
+                });
+            }
             let value = || {
                 accounts.unknown.get(&key).map_or(Ok(()), Unknown::check)?;
-                first_error(setup.shown_price.map(|price| value_of(part, price, key)).as_deref().into_iter())?;
+                check_price(key)?;
                 intake.check(part, key)?;
                 match (accounts.awaited.has(key), accounts.doubts.has(key)) {
                     (true, _) => Err(Error::unpriced()),

@@ -1,5 +1,6 @@
 //! `close`, by key. A period with an amount that nobody knows closes as an error, and again once that is known.
 
+use super::grain::as_int;
 use super::periods::{Doubts, Now, PeriodKind, Settled};
 use crate::metering::periods::{Booked, PackedStatements, Periods, Stated, StatedPeriods, Statements};
 use crate::standard::{Closing, Statement};
@@ -77,12 +78,28 @@ where
         let due_ms = doubts.unshown().map(|period| due_ms_of(statements, &period)).fold(due_ms, u64::min);
         let open = statements.around(last_ms.unwrap_or(clock_ms), calendar)?;
         let is_later = open.end.saturating_add(settle_after_ms) >= due_ms && stated(statements, open.end).is_none();
+        let is_plain = statements.fixed.is_empty() && doubts.periods.is_empty() && doubts.closed.is_empty();
+        let is_last =
+            |last: &&Stated<N::Sum>| open == (last.start_ms..end_ms) && !statements.unstated.contains_key(&end_ms);
+        let closed = last.as_ref().filter(|last| is_plain && is_last(last)).and_then(
+            |&Stated { start_ms, ref amount, revision }| {
+                Some((end_ms, Stated { start_ms, amount: as_int::<N>(amount)?, revision }))
+            },
+        );
         let value = last.map_or_else(no_statement::<N>, |last| statement::<N>(end_ms, last, Some(doubts)));
-        Ok(Settled { value, due_ms, open: is_later.then_some(open) })
+        Ok(Settled { value, due_ms, open: is_later.then_some(open), closed })
     }
 
     fn grown(_: i64) -> Option<Value> {
         None
+    }
+
+    fn stated(end_ms: u64, stated: Stated<N::Sum>) -> Result<Value> {
+        statement::<N>(end_ms, stated, None)
+    }
+
+    fn keep(statements: &mut Self::Periods, end_ms: u64, stated: Stated<N::Sum>) {
+        statements.stated.insert(end_ms, stated);
     }
 
     fn statements(

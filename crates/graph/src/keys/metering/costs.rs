@@ -55,6 +55,14 @@ impl Costs {
     }
 }
 
+/// Turns present prices into their steps from the former ones.
+pub(super) fn subtract(present: &mut [i64], former: &[i64]) {
+    for (new, &old) in present.iter_mut().zip(former) {
+        let (step, has_overflowed) = new.overflowing_sub(old);
+        *new = if has_overflowed | (*new == IRREGULAR) | (old == IRREGULAR) { IRREGULAR } else { step };
+    }
+}
+
 impl<N: Number> Charging<'_, N> {
     fn is_of_this_wave(&self, piece: &Piece) -> bool {
         piece.arrival.is_some_and(|arrival| arrival.wave == self.price.arrival.wave)
@@ -72,10 +80,7 @@ impl<N: Number> Charging<'_, N> {
         let prices = |this: &Self, run: Run, [steps, former]: &mut [Vec<i64>; 2]| {
             this.column(run, Version::Former, former);
             this.column(run, Version::Present, steps);
-            for (new, &old) in steps.iter_mut().zip(&*former) {
-                let (step, has_overflowed) = new.overflowing_sub(old);
-                *new = if has_overflowed | (*new == IRREGULAR) | (old == IRREGULAR) { IRREGULAR } else { step };
-            }
+            subtract(steps, former);
         };
         self.take(amounts, prices, Self::charge_piece_anew);
     }

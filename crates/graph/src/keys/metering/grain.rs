@@ -1,14 +1,15 @@
 //! How finely a running total must tell its amounts.
 
 use super::Mapping;
-use crate::keys::{Amounts, KeyedWave, Run, Shape};
+use super::mapping::Standing;
+use crate::keys::{Amounts, KeyedWave, PartView, Run};
 use crate::metering::periods::Calendar;
 use crate::metering::piece::Piece;
 use crate::metering::pile::quarter_hour_of;
 use crate::metering::prices::Version;
 use crate::traits::Purpose;
 use crate::{Data, ExactSum, Feed, Graph, IntSum, Number, SignalId, Sort};
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, RefMut};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -29,11 +30,41 @@ pub(crate) struct Grain {
     /// Some calendar keeps bounds that its zone's present rules do not tell.
     is_by_quarter_hours: bool,
     mappings: Vec<Mapping>,
-    /// Stretches that have been asked for, by their end, and the last of those.
+    /// Stretches that have been asked for, by their end, and some of those by the hour that was asked for.
     known: RefCell<BTreeMap<u64, u64>>,
-    last: Cell<(u64, u64)>,
+    recent: Box<[Cell<(u64, u64)>]>,
+    /// Room for a [`Summing`].
+    sums: RefCell<Vec<(u64, i64)>>,
 }
 
+/// Tells one part's runs as sums, where that takes no search and cuts no step.
+pub(crate) struct Summing<'a> {
+    grain: &'a Grain,
+    mappings: Vec<Standing<'a>>,
+    /// Of the last run, each with its time.
+    sums: RefMut<'a, Vec<(u64, i64)>>,
+}
+
+impl Summing<'_> {
+    /// `sum` gives that of some steps. The result has each with the time of its first.
+    #[inline]
+    pub fn of(&mut self, run: Run, sum: impl Fn(Range<usize>) -> Option<i128>) -> Option<&[(u64, i64)]> {
+        if self.grain.is_each || self.mappings.iter().any(|mapping| mapping.of(run.key, run.start_ms).is_none()) {
+            return None;
+        }
+        self.sums.clear();
+        let mut step = 0;
+        while step < run.ints.len() {
+            let time_ms = run.time_ms(step);
+            let end = Some(run.steps_in(&(0..self.grain.stretch(time_ms).end)).end).filter(|&end| end > step)?;
+            self.sums.push((time_ms, sum(step..end)?.try_into().ok()?));
+            step = end;
+        }
+        Some(&self.sums)
+    }
+}
+
+const RECENT_LEN: usize = 1024;
 const KNOWN_MAX: usize = 100_000;
 
 impl Grain {
@@ -64,7 +95,8 @@ impl Grain {
                 }
             }
         }
-        Self { cuts: graph.cuts().to_vec(), has_one_time: graph.has_one_time(), ..grain }
+        let recent = vec![Cell::default(); RECENT_LEN].into();
+        Self { recent, cuts: graph.cuts().to_vec(), has_one_time: graph.has_one_time(), ..grain }
     }
 
     fn add_calendars(&mut self, graph: &Graph, reader: SignalId) {
@@ -77,14 +109,27 @@ impl Grain {
     /// The times around this one that no reader's calendar or wiring cuts.
     #[inline]
     pub fn stretch(&self, time_ms: u64) -> Range<u64> {
-        let (start_ms, end_ms) = self.last.get();
-        if (start_ms..end_ms).contains(&time_ms) {
-            return start_ms..end_ms;
+        let recent = &self.recent[(time_ms >> 22) as usize % RECENT_LEN];
+        if !(recent.get().0..recent.get().1).contains(&time_ms) {
+            recent.set(self.search(time_ms));
         }
+        recent.get().0..recent.get().1
+    }
+
+    #[inline(never)]
+    fn search(&self, time_ms: u64) -> (u64, u64) {
         let known = self.known.borrow().range(time_ms + 1..).next().map(|(&end_ms, &start_ms)| start_ms..end_ms);
         let stretch = known.filter(|known| known.start <= time_ms).unwrap_or_else(|| self.find(time_ms));
-        self.last.set((stretch.start, stretch.end));
-        stretch
+        (stretch.start, stretch.end)
+    }
+
+    pub fn prefetch(&self, part: PartView, keys: impl Iterator<Item = u64> + Clone) {
+        self.mappings.iter().take_while(|_| !self.is_each).for_each(|mapping| mapping.prefetch(part, keys.clone()));
+    }
+
+    pub fn summing<'a>(&'a self, part: PartView<'a>) -> Summing<'a> {
+        let mappings = self.mappings.iter().take_while(|_| !self.is_each).map(|it| it.standing(part)).collect();
+        Summing { grain: self, mappings, sums: self.sums.borrow_mut() }
     }
 
     fn find(&self, time_ms: u64) -> Range<u64> {
@@ -190,9 +235,8 @@ impl<'a, N: Number> Teller<'a, N> {
             return steps.for_each(|step| self.piece(&piece(step)));
         }
         let add = |sum: &mut N::Sum, steps: Range<usize>| {
-            let cost = dot(&run.ints[steps.clone()], &prices[steps.clone()]);
+            let cost = run.steps(steps.clone()).weighed(&prices[steps.clone()]);
             match cost.and_then(|cost| N::sum_of_tally(|| cost)) {
-                Some(cost) if run.is_taken_back => sum.remove_sum(&cost),
                 Some(cost) => sum.add_sum(&cost),
                 None => steps.for_each(|step| piece(step).add_to::<N>(sum)),
             }
@@ -252,17 +296,7 @@ impl<'a, N: Number> Teller<'a, N> {
         let place = || Piece::point(start_ms, 0).of_key(key);
         self.total.add_sum(&sum);
         match as_int::<N>(&sum) {
-            Some(0) => {}
-            Some(int) => {
-                self.out.push(Run {
-                    key,
-                    start_ms,
-                    step_ms: 1,
-                    shape: Shape::Point,
-                    is_taken_back: false,
-                    ints: &[int],
-                });
-            }
+            Some(int) => self.out.push_sum(key, start_ms, int),
             None => Piece::of_sum::<N>(&place(), &sum, |piece| self.out.pieces.push(piece)),
         }
         if self.doubt != IntSum::default() {
@@ -282,10 +316,4 @@ impl<'a, N: Number> Teller<'a, N> {
 pub(super) fn as_int<N: Number>(sum: &N::Sum) -> Option<i64> {
     let number = N::IS_EXACT.then(|| sum.get().ok())??;
     if let crate::metering::piece::Scalar::Int(int) = number.into() { Some(int) } else { None }
-}
-
-/// `None` if it overflows.
-#[inline]
-fn dot(one: &[i64], other: &[i64]) -> Option<i128> {
-    one.iter().zip(other).try_fold(0i128, |sum, (&one, &other)| sum.checked_add(i128::from(one) * i128::from(other)))
 }

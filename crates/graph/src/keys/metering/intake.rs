@@ -5,11 +5,13 @@ use super::wiring::{Lead, Wiring};
 use super::{Bounds, Puller, Sought};
 use crate::engine::pieces;
 use crate::engine::taps::Supply;
-use crate::keys::{Amounts, KeyMap, KeyedWave, PartView, Run};
+use crate::keys::{Amounts, KeyMap, KeyedWave, News, PartView, Run};
 use crate::metering::piece::Piece;
 use crate::metering::prices::Version;
 use crate::store::Lost;
 use crate::{Change, Error, Result, SignalId, Sort, Value};
+use itertools::Itertools;
+use rustc_hash::FxHashSet;
 use std::borrow::Cow;
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -37,6 +39,13 @@ enum Item<'a> {
     Piece(usize, &'a Piece),
     Doubt(usize, &'a Piece),
     Change(usize, &'a Change<Value>),
+}
+
+/// The runs of a wave that are yet to be counted.
+pub(crate) struct Remaining<'a> {
+    items: Vec<(u64, Item<'a>)>,
+    /// A key is also visited if an input has gone from one value to another.
+    follows_values: bool,
 }
 
 /// What a key has in the open wave.
@@ -105,37 +114,81 @@ impl Intake {
         values.filter(|(new, old)| new != old).any(|(new, old)| !only_errors || new.is_error() || old.is_error())
     }
 
-    /// Most of the keys that the open wave concerns, found without a search.
-    pub fn likely_keys<'a>(&'a self, part: PartView<'a>) -> impl Iterator<Item = u64> + 'a {
-        self.keyed.last().into_iter().flat_map(move |&input| &part.news(input).changed).map(|&(key, _)| key)
+    /// The keys of the open wave's runs, whose rows are worth fetching ahead.
+    pub fn run_keys<'a>(&'a self, part: PartView<'a>) -> impl ExactSizeIterator<Item = u64> + Clone + 'a {
+        self.first_amounts(part).run_keys()
+    }
+
+    /// Those of the first lead that has runs. Few reactors have two.
+    pub fn first_amounts<'a>(&self, part: PartView<'a>) -> &'a Amounts {
+        let mut all = self.leads(part.wave).iter().filter_map(|lead| amounts_of(lead, part));
+        all.find(|amounts| amounts.step_count() > 0).unwrap_or(Amounts::NONE)
+    }
+
+    /// For a reactor whose value follows from those of its inputs.
+    pub fn all<'a>(&self, part: PartView<'a>) -> Remaining<'a> {
+        Remaining { follows_values: true, ..self.skim(part, |_| false) }
+    }
+
+    /// Offers each run that the wiring leaves as it is to `take`, which counts it as it would be counted among all of its
+    /// key's news, or else declines it. No key of those has an input in error, and the wave is not an edit's.
+    #[inline]
+    pub fn skim<'a>(&self, part: PartView<'a>, mut take: impl FnMut(Run) -> bool) -> Remaining<'a> {
+        let (mut items, mut declined) = (Vec::new(), FxHashSet::default());
+        let has_errors = |&id: &SignalId| match self.plain.contains(&id) {
+            true => part.wave.facts.value(id).is_error(),
+            false => part.has_errors(id),
+        };
+        let has_errors = self.fallible.iter().any(has_errors);
+        // A key's first run also brings it all amounts of a plain input.
+        let is_calm = !part.wave.facts.is_edit_wave() && self.leads(part.wave).iter().all(|lead| lead.is_keyed);
+        for (place, lead) in self.leads(part.wave).iter().enumerate() {
+            for run in amounts_of(lead, part).unwrap_or(Amounts::NONE).runs() {
+                // A key's runs stay in order.
+                let is_usual = is_calm && lead.passes_whole(run) && !declined.contains(&run.key);
+                if !(is_usual && (!has_errors || self.check(part, run.key).is_ok()) && take(run)) {
+                    declined.insert(run.key);
+                    items.push((run.key, Item::Run(place, run)));
+                }
+            }
+        }
+        Remaining { items, follows_values: false }
     }
 
     /// Whether the key can have had no amount, by any wiring.
     pub fn is_blank(&self, part: PartView, key: u64) -> bool {
-        let mut leads = [Version::Former, Version::Present].into_iter().flat_map(|it| self.wiring.leads(it));
-        let graph = part.wave.graph();
-        // Such a kind gives a value to each key that has had an amount.
-        let adds = |id| !graph.is_source(id) && !graph.is_users(id) && graph.setup(id).kind.traits.sort == Sort::Adding;
-        let is_absent = |id| adds(id) && part.values(id).get(key).is_none();
-        graph.dated().removed_until_ms(self.id) == 0 && leads.all(|it| it.is_keyed && is_absent(it.input))
+        self.has_blank_inputs(self.id, &self.wiring, part, key)
     }
 
-    /// Visits, rising, each key that has amounts or another value on an input, and those among `more`.
-    /// In an edit's wave, and if a plain input has amounts, those are all keys. `known` are those that it has had.
-    pub fn each_key<T>(
+    fn has_blank_inputs(&self, id: SignalId, wiring: &Wiring, part: PartView, key: u64) -> bool {
+        let leads = [Version::Former, Version::Present].into_iter().flat_map(|it| wiring.leads(it));
+        let graph = part.wave.graph();
+        // Such a kind gives a value to each key that has had an amount, and makes amounts only of those that it takes.
+        let adds = |id| !graph.is_source(id) && !graph.is_users(id) && graph.setup(id).kind.traits.sort == Sort::Adding;
+        let is_unfed =
+            |input| id == self.id && self.has_blank_inputs(input, &self.puller.wiring(part.wave, input), part, key);
+        let is_blank = |id| adds(id) && (part.lacks(id, key) || is_unfed(id));
+        let mut inputs = leads.map(|lead| (lead.is_keyed, lead.input)).dedup();
+        graph.dated().removed_until_ms(id) == 0 && inputs.all(|(is_keyed, input)| is_keyed && is_blank(input))
+    }
+
+    /// Visits, rising, each key that has amounts left or whose input has come, gone, failed or recovered, and those
+    /// among `more`. In an edit's wave, and if a plain input has amounts, those are all keys. `known` are those that it
+    /// has had.
+    pub fn each_key<'a, T>(
         &self,
-        part: PartView,
+        part: PartView<'a>,
+        Remaining { mut items, follows_values }: Remaining<'a>,
         known: &KeyMap<T>,
         more: impl IntoIterator<Item = u64>,
         mut each: impl FnMut(KeyNews),
     ) {
-        let (wave, leads) = (part.wave, self.leads(part.wave));
-        let (mut items, arrival) =
-            (Vec::from_iter(more.into_iter().map(|key| (key, Item::Nothing))), wave.facts.arrival());
-        items.reserve(4 * self.likely_keys(part).count());
+        let (wave, leads, arrival) = (part.wave, self.leads(part.wave), part.wave.facts.arrival());
+        items.extend(more.into_iter().map(|key| (key, Item::Nothing)));
         for &input in &self.keyed {
-            let changed = part.news(input).changed.iter();
-            let only_new = self.price_lookup == Some(input);
+            let (News { changed, unsound, .. }, only_new) = (part.news(input), self.price_lookup == Some(input));
+            let unsound = unsound.iter().map(|&place| &changed[place as usize]);
+            let changed = changed.iter().take_while(|_| follows_values).chain(unsound);
             items.extend(changed.filter(|it| !only_new || it.1.is_none()).map(|&(key, _)| (key, Item::Nothing)));
         }
         if wave.facts.is_edit_wave() || part.is_new {
@@ -149,16 +202,11 @@ impl Intake {
                     .each_change_of(lead.input, lead.tap.supply, &mut |it| lead.pass_piece(0, it, &ALWAYS, &mut plain));
                 continue;
             }
-            let news = part.news(lead.input);
-            let amounts = match lead.tap.supply {
-                Supply::Track(of) => part.source(lead.input).and_then(|source| source.tracked(of)),
-                _ => {
-                    items.extend(news.changes.iter().map(|change| (change.key, Item::Change(place, change))));
-                    Some(&news.amounts)
-                }
-            };
-            for amounts in amounts.into_iter() {
-                items.extend(amounts.runs().map(|run| (run.key, Item::Run(place, run))));
+            if !matches!(lead.tap.supply, Supply::Track(_)) {
+                let changes = part.news(lead.input).changes.iter();
+                items.extend(changes.map(|change| (change.key, Item::Change(place, change))));
+            }
+            if let Some(amounts) = amounts_of(lead, part) {
                 items.extend(amounts.pieces.iter().map(|piece| (piece.key, Item::Piece(place, piece))));
                 items.extend(amounts.doubts.iter().map(|doubt| (doubt.key, Item::Doubt(place, doubt))));
             }
@@ -234,6 +282,15 @@ impl Intake {
             let all = of.zip(part.source(lead.input)).into_iter().flat_map(|(of, source)| source.tracks().left_out(of));
             all.filter(|change| change.at_ms.is_some_and(|at_ms| lead.tap.dated.contains(&at_ms)))
         })
+    }
+}
+
+/// What a keyed input has for this lead in the open wave.
+fn amounts_of<'a>(lead: &Lead, part: PartView<'a>) -> Option<&'a Amounts> {
+    match lead.tap.supply {
+        _ if !lead.is_keyed => None,
+        Supply::Track(of) => part.source(lead.input)?.tracked(of),
+        _ => Some(&part.news(lead.input).amounts),
     }
 }
 

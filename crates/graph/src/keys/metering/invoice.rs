@@ -195,7 +195,7 @@ where
         for is_plain in [false, true] {
             let keys = Vec::from_iter(news.keys().copied().take_while(|_| is_plain));
             for (place, intake) in intakes.iter().filter(|(_, intake)| intake.is_plain() == is_plain) {
-                intake.each_key(part, out.shown, keys.iter().copied(), |own| {
+                intake.each_key(part, intake.all(part), out.shown, keys.iter().copied(), |own| {
                     let (all, lost) = news.entry(own.key).or_default();
                     let skews = own.amounts.pieces.iter().filter_map(|it| Some(it.arrival?.behind_ms.unsigned_abs()));
                     books.skew_ms = skews.fold(books.skew_ms, u64::max);

@@ -59,7 +59,7 @@ impl<N: Number> Operator for KeyedLinear<N> {
             self.setup.as_ref().expect("the wave has begun");
         let (wave, graph, shown) = (part.wave, part.wave.graph(), out.shown);
         let has_values = intake.has_plain_values(wave, false);
-        intake.each_key(part, shown, shown.keys_if(has_values), |mut news| {
+        intake.each_key(part, intake.all(part), shown, shown.keys_if(has_values), |mut news| {
             let key = news.key;
             if *is_total {
                 grain.with_bounds(wave, key, |bounds| {

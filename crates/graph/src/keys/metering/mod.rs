@@ -13,6 +13,7 @@ mod invoice;
 mod linear;
 mod mapping;
 mod periods;
+mod plans;
 mod pull;
 mod so_far;
 mod total;

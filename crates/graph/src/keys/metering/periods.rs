@@ -5,10 +5,12 @@ use super::grain::{common, period_of};
 use super::intake::KeyNews;
 use super::pull::join;
 use super::{Intake, Sought, Teller};
+use crate::append::append;
 use crate::keys::{Amounts, KeyMap, KeyedWave, Operator, Operators, Output, PartView, Reach, Run};
-use crate::metering::periods::{Booked, Calendar, Periods, book};
+use crate::metering::periods::{Booked, Calendar, Periods, Stated, book};
 use crate::metering::piece::Phase;
 use crate::metering::prices::Version;
+use crate::store::Lost;
 use crate::{Error, ExactSum, IntSum, Number, Result, SeriesRow, Value};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -28,6 +30,14 @@ pub(crate) trait PeriodKind<N: Number>: Send + 'static {
 
     /// The key's value once its open period has grown to this sum. `None` if that changes nothing.
     fn grown(sum: i64) -> Option<Value>;
+
+    /// These two are for a kind that names a period as [closed last](Settled::closed). They show a statement of that, and
+    /// keep it.
+    fn stated(_end_ms: u64, _: Stated<N::Sum>) -> Result<Value> {
+        unreachable!("it closes no period")
+    }
+
+    fn keep(_: &mut Self::Periods, _end_ms: u64, _: Stated<N::Sum>) {}
 
     /// All that it has closed or that are due, each with its amount.
     fn statements(&self, _: &Self::Periods, _: Option<&Doubts>, _clock_ms: u64, _name: &str) -> Vec<SeriesRow> {
@@ -50,6 +60,9 @@ pub(crate) struct Settled {
     pub due_ms: u64,
     /// Until then, ints in this period only need adding up.
     pub open: Option<Range<u64>>,
+    /// Or else the end and the statement of the period that was closed last. Until then, a wave whose ints all lie in
+    /// that only closes it again.
+    pub closed: Option<(u64, Stated<i64>)>,
 }
 
 /// The periods of one key that have an amount which nobody knows.
@@ -64,10 +77,16 @@ pub(crate) struct Doubts {
 pub(super) struct Row {
     due_ms: u64,
     open: Range<u64>,
-    /// The open period's sum, which the packed periods lack.
+    /// That period's sum, which the packed periods lack,
     sum: i64,
-    #[serde(serialize_with = "crate::append::put_bytes", deserialize_with = "crate::append::take_bytes")]
-    packed: Vec<u8>,
+    /// and how often it has been closed.
+    closings: u64,
+    #[serde(serialize_with = "crate::append::put_bytes", deserialize_with = "take_packed")]
+    packed: Box<[u8]>,
+}
+
+fn take_packed<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Box<[u8]>, D::Error> {
+    crate::append::take_bytes(deserializer).map(Vec::into_boxed_slice)
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -96,35 +115,58 @@ impl Row {
     pub fn unpack<N: Number, K: PeriodKind<N>>(&self) -> K::Periods {
         let unpack = || postcard::from_bytes(&self.packed).expect("a row has what its kind has packed");
         let mut periods = if self.packed.is_empty() { K::Periods::default() } else { unpack() };
-        if self.sum != 0 {
+        if let Some(stated) = self.stated::<N>() {
+            K::keep(&mut periods, self.open.end, stated);
+        } else if self.sum != 0 {
             let empty = Booked { start_ms: self.open.start, ..Booked::default() };
             K::sums(&mut periods).entry(self.open.end).or_insert(empty).amount.add(N::from_int(self.sum));
         }
         periods
     }
 
-    fn pack<N: Number, K: PeriodKind<N>>(mut periods: K::Periods, due_ms: u64, open: Option<Range<u64>>) -> Self {
-        let sums = K::sums(&mut periods);
+    fn stated<N: Number>(&self) -> Option<Stated<N::Sum>> {
+        let revision = self.closings.checked_sub(1)?;
+        Some(Stated { start_ms: self.open.start, amount: N::sum_of_tally(|| self.sum.into())?, revision })
+    }
+
+    fn pack<N: Number, K: PeriodKind<N>>(mut periods: K::Periods, settled: &Settled) -> Self {
+        let (sums, due_ms, open) = (K::sums(&mut periods), settled.due_ms, settled.open.clone());
         let sum_of = |open: &Range<u64>| match sums.get(&open.end) {
             Some(booked) => super::grain::as_int::<N>(&booked.amount).filter(|_| booked.start_ms == open.start),
             None => N::IS_EXACT.then_some(0),
         };
         let (sum, open) = open.and_then(|open| Some((sum_of(&open)?, open))).unwrap_or_default();
         sums.remove(&open.end);
-        let mut packed = postcard::to_stdvec(&periods).expect("numbers encode");
-        packed.shrink_to_fit();
-        Self { due_ms, open, sum, packed }
+        let mut packed = Vec::with_capacity(256);
+        append(&mut packed, &periods).expect("numbers encode");
+        let row = Self { due_ms, open, sum, closings: 0, packed: packed[..].into() };
+        match settled.closed {
+            Some((end_ms, Stated { start_ms, amount, revision })) => {
+                Self { open: start_ms..end_ms, sum: amount, closings: revision + 1, ..row }
+            }
+            None => row,
+        }
+    }
+
+    #[inline]
+    fn has(&self, run: Run) -> bool {
+        self.open.start <= run.start_ms && run.times().end <= self.open.end
+    }
+
+    /// The usual case of late amounts, which are all of a wave. Tells whether the sum is another, if it applies.
+    fn close_again(&mut self, amounts: &Amounts) -> Option<bool> {
+        (self.closings > 0 && amounts.pieces.is_empty() && amounts.doubts.is_empty()).then_some(())?;
+        let sum = amounts.runs().try_fold(i128::from(self.sum), |sum, run| self.has(run).then(|| sum + run.total()))?;
+        let has_grown = std::mem::replace(&mut self.sum, sum.try_into().ok()?) != self.sum;
+        self.closings += u64::from(has_grown);
+        Some(has_grown)
     }
 
     /// The usual case. Tells whether it applies.
-    fn grow(&mut self, amounts: &Amounts) -> bool {
-        let add = |sum: i64, run: Run| {
-            let mut own = IntSum::from(i128::from(sum));
-            run.add_to::<i64>(&mut own);
-            own.get().ok().filter(|_| common(run.times(), self.open.clone()) == run.times())
-        };
-        let is_usual = !self.open.is_empty() && amounts.pieces.is_empty() && amounts.doubts.is_empty();
-        is_usual && amounts.runs().try_fold(self.sum, add).map(|sum| self.sum = sum).is_some()
+    #[inline]
+    fn grow(&mut self, run: Run) -> bool {
+        let is_open = self.closings == 0 && self.has(run);
+        is_open && i64::try_from(i128::from(self.sum) + run.total()).map(|sum| self.sum = sum).is_ok()
     }
 }
 
@@ -199,6 +241,12 @@ impl<N: Number, K: PeriodKind<N>> Operator for ByPeriods<N, K> {
         rows.all.get(key).map(all).unwrap_or_default()
     }
 
+    fn prefetch(&self, rows: &Rows, part: PartView, shown: &KeyMap<Value>) {
+        let keys = self.setup.as_ref().expect("the wave has begun").0.run_keys(part);
+        rows.all.prefetch(keys.clone());
+        shown.prefetch(keys);
+    }
+
     fn run(&mut self, rows: &mut Rows, part: PartView, out: &mut Output) {
         let (intake, _) = self.setup.as_ref().expect("the wave has begun");
         let (facts, shown, name) = (part.wave.facts, out.shown, part.wave.graph().name(intake.id));
@@ -211,12 +259,22 @@ impl<N: Number, K: PeriodKind<N>> Operator for ByPeriods<N, K> {
             let later = rows.all.unordered().map(|(_, row)| row.due_ms).filter(|&due_ms| due_ms > clock_ms);
             rows.due_ms = later.min().unwrap_or(u64::MAX);
         }
-        rows.all.prefetch(intake.likely_keys(part));
-        intake.each_key(part, shown, due, |mut news| {
+        let mut all = rows.all.rows_mut();
+        let remaining = intake.skim(part, |run| {
+            let row = all.entry(run.key);
+            let has_grown = !is_all_due && clock_ms < row.due_ms && row.grow(run);
+            K::grown(row.sum).filter(|_| has_grown).into_iter().for_each(|value| out.set(run.key, value));
+            has_grown
+        });
+        intake.each_key(part, remaining, shown, due, |mut news| {
             let (key, input) = (news.key, intake.check(part, news.key));
-            let row = rows.all.entry(key);
-            if !is_all_due && clock_ms < row.due_ms && input.is_ok() && row.grow(news.amounts) {
-                return K::grown(row.sum).into_iter().for_each(|value| out.set(key, value));
+            let row = all.entry(key);
+            let is_calm = !is_all_due && clock_ms < row.due_ms && input.is_ok() && news.lost == Lost::default();
+            if let Some(has_grown) = is_calm.then(|| row.close_again(news.amounts)).flatten() {
+                let value = row.stated::<N>().filter(|_| has_grown).map(|stated| K::stated(row.open.end, stated));
+                return value
+                    .into_iter()
+                    .for_each(|it| out.set(key, it.unwrap_or_else(|error| error.into_value(name))));
             }
             let (mut periods, mut doubts) = (row.unpack::<N, K>(), rows.doubts.remove(key).unwrap_or_default());
             let settled = self.follow(part, &mut news, &mut periods, &mut doubts).and_then(|calendar| {
@@ -229,9 +287,10 @@ impl<N: Number, K: PeriodKind<N>> Operator for ByPeriods<N, K> {
                 let now = Now { calendar, clock_ms, input: if is_dated { Ok(()) } else { input }, last_ms };
                 self.kind.settle(&mut periods, &mut doubts, now)
             });
-            let Settled { value, due_ms, open } =
-                settled.unwrap_or_else(|error| Settled { value: Err(error), due_ms: u64::MAX, open: None });
-            *row = Row::pack::<N, K>(periods, due_ms, open);
+            let failed = |error| Settled { value: Err(error), due_ms: u64::MAX, open: None, closed: None };
+            let settled = settled.unwrap_or_else(failed);
+            *row = Row::pack::<N, K>(periods, &settled);
+            let Settled { value, due_ms, .. } = settled;
             if !doubts.periods.is_empty() || !doubts.closed.is_empty() {
                 rows.doubts.insert(key, doubts);
             }

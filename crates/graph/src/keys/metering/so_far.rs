@@ -19,7 +19,7 @@ impl<N: Number> PeriodKind<N> for KeyedSoFar {
         let (amount, is_in_doubt) = (periods.amount(&present), doubts.periods.contains_key(&present.end));
         let value =
             now.input.and_then(|()| if is_in_doubt { Err(Error::in_doubt()) } else { amount?.get()?.into_value() });
-        Ok(Settled { due_ms: present.end, open: value.is_ok().then_some(present), value })
+        Ok(Settled { due_ms: present.end, open: value.is_ok().then_some(present), closed: None, value })
     }
 
     fn grown(sum: i64) -> Option<Value> {

@@ -2,9 +2,9 @@
 
 use super::doubts::{DoubtSums, doubts_of};
 use super::{Grain, Intake, Teller};
-use crate::keys::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach};
+use crate::keys::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Run};
 use crate::metering::piece::Piece;
-use crate::{Aside, Cause, Data, Error, ExactSum, Number, SetAside};
+use crate::{Aside, Cause, Data, Error, ExactSum, Number, SetAside, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
@@ -43,6 +43,14 @@ impl<N: Number> Operator for KeyedTotal<N> {
         if intake.has_plain_amounts(wave) || intake.has_plain_values(wave, true) { Reach::All } else { Reach::None }
     }
 
+    fn prefetch(&self, totals: &Totals<N>, part: PartView, shown: &KeyMap<Value>) {
+        let (intake, grain) = self.setup.as_ref().expect("the wave has begun");
+        let keys = intake.run_keys(part);
+        totals.sums.prefetch(keys.clone());
+        shown.prefetch(keys.clone());
+        grain.prefetch(part, keys);
+    }
+
     fn run(&mut self, Totals { sums, unknown, doubts, aside }: &mut Totals<N>, part: PartView, out: &mut Output) {
         let (intake, grain) = self.setup.as_ref().expect("the wave has begun");
         let (wave, shown, name) = (part.wave, out.shown, part.wave.graph().name(intake.id));
@@ -57,8 +65,27 @@ impl<N: Number> Operator for KeyedTotal<N> {
         let has_errors = intake.has_plain_values(wave, true);
         let more = Vec::from_iter(shown.keys_if(has_errors).chain(left_out.keys().copied()));
         let mut untold = Amounts::default();
-        sums.prefetch(intake.likely_keys(part));
-        intake.each_key(part, shown, more, |mut news| {
+        let amounts = intake.first_amounts(part);
+        if grain.is_each {
+            out.amounts.reserve(amounts.run_keys().len(), amounts.step_count());
+        }
+        let (mut summing, mut rows) = (grain.summing(part), sums.rows_mut());
+        let remaining = intake.skim(part, |run @ Run { key, .. }| {
+            if !N::IS_EXACT || unknown.contains_key(&key) || doubts.has(key) {
+                return false;
+            }
+            if grain.is_each {
+                out.amounts.push(run);
+            } else if grain.is_wanted {
+                let Some(sums) = summing.of(run, |steps| Some(run.steps(steps).total())) else { return false };
+                sums.iter().for_each(|&(time_ms, sum)| out.amounts.push_sum(key, time_ms, sum));
+            }
+            let sum = rows.entry(key);
+            run.add_to::<N>(sum);
+            out.set(key, sum.get().and_then(Data::into_value).unwrap_or_else(|error| error.into_value(name)));
+            true
+        });
+        intake.each_key(part, remaining, shown, more, |mut news| {
             let (key, sum) = (news.key, sums.entry(news.key));
             grain.with_bounds(wave, key, |bounds| {
                 intake.rewire(part, bounds, &mut news);

@@ -104,6 +104,13 @@ impl Lead {
         has_only_runs && self.tap.factor.is_none() && self.tap.via == 0 && amounts.runs().all(is_within)
     }
 
+    /// Whether it lets the run through as it is.
+    #[inline]
+    pub fn passes_whole(&self, run: Run) -> bool {
+        let Tap { dated, factor, via, .. } = &self.tap;
+        factor.is_none() && *via == 0 && dated.start <= run.start_ms && run.times().end <= dated.end
+    }
+
     /// Lets through what lies in these times.
     pub fn pass(&self, key: u64, amounts: &Amounts, times: &Range<u64>, out: &mut Amounts) {
         amounts.runs().for_each(|run| self.pass_run(Run { key, ..run }, times, out));

@@ -5,9 +5,9 @@ use super::schedule::Basis;
 use super::source::SourceTerm;
 use super::{Price, Prices, Quote, Schedule, Stamp, UnitCost, Version, When};
 use crate::metering::piece::Scalar;
+use crate::row_map::RowMap;
 use crate::store::Series;
 use crate::{Change, Error, Graph, Merge, SignalId, Value};
-use rustc_hash::FxHashMap;
 use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
@@ -28,22 +28,31 @@ pub(crate) struct KeyedSource<'a> {
 
 /// For some keys of a mapping, the time and the value of the newest reading. It only spares looking that up.
 #[derive(Default)]
-pub(crate) struct NewestReadings(RefCell<FxHashMap<u64, (u64, i64)>>);
+pub(crate) struct NewestReadings(RefCell<RowMap<(u64, i64)>>);
 
 impl NewestReadings {
     pub fn forget(&mut self, key: u64) {
-        self.0.get_mut().remove(&key);
+        self.0.get_mut().remove(key);
     }
 
-    /// As [`KeyMap::prefetch`](crate::KeyMap::prefetch).
+    pub fn note(&mut self, key: u64, time_ms: u64, int: i64) {
+        self.0.get_mut().insert(key, (time_ms, int));
+    }
+
     pub fn prefetch(&self, keys: impl Iterator<Item = u64>) {
-        let known = self.0.borrow();
-        std::hint::black_box(keys.filter(|key| known.contains_key(key)).count());
+        self.0.borrow().prefetch(keys);
     }
 
     /// The time is `u64::MAX` if there is none.
-    fn of(&self, series: &Series, key: u64) -> (u64, i64) {
-        *self.0.borrow_mut().entry(key).or_insert_with(|| match series.newest(key).map(|it| (it.time_ms, it.value)) {
+    #[inline]
+    pub fn of(&self, series: &Series, key: u64) -> (u64, i64) {
+        let known = self.0.borrow().get(key).copied();
+        known.unwrap_or_else(|| self.find(series, key))
+    }
+
+    #[inline(never)]
+    fn find(&self, series: &Series, key: u64) -> (u64, i64) {
+        *self.0.borrow_mut().get_or_insert_with(key, || match series.newest(key).map(|it| (it.time_ms, it.value)) {
             Some((time_ms, Value::Int(int))) => (time_ms, int),
             _ => (u64::MAX, -1),
         })
@@ -71,7 +80,31 @@ fn target(value: &Option<Value>) -> Option<u64> {
     if let Some(Value::Int(int)) = *value { u64::try_from(int).ok() } else { None }
 }
 
+impl Schedule {
+    /// The source that it is from some time on, if it is nothing else.
+    pub fn last_source(&self) -> Option<(SignalId, u64)> {
+        let (basis, times) = self.at(u64::MAX - 1, false, false);
+        if let Operand::Source(source) = basis.sole()? { Some((source.id, times.start)) } else { None }
+    }
+
+    /// The same for a lookup.
+    pub fn last_lookup(&self) -> Option<(SignalId, u64)> {
+        let (basis, times) = self.at(u64::MAX - 1, false, false);
+        if let Operand::Lookup(lookup) = basis.sole()? { Some((*lookup, times.start)) } else { None }
+    }
+}
+
 impl Prices {
+    /// The price that a value of a lookup's mapping names.
+    pub fn plan(&self, graph: &Graph, lookup: SignalId, to: u64) -> Arc<Schedule> {
+        let first = self.schedule(graph, lookup, 1);
+        if first.is_keyed || to == 0 {
+            return first;
+        }
+        let len = self.schedules.borrow_mut().list_len(graph, lookup);
+        self.schedule(graph, lookup, to.saturating_add(1).min(len as u64) as usize)
+    }
+
     /// The plain prices that a schedule consists of or looks up, and whether it has nothing else beside mappings.
     pub fn plans(&self, graph: &Graph, schedule: &Arc<Schedule>) -> (Vec<Arc<Schedule>>, bool) {
         if !schedule.is_keyed {
@@ -107,12 +140,7 @@ impl<'a> Price<'a> {
 
     /// Gives the price that a mapping's value names.
     fn with_plan<T>(&self, lookup: SignalId, to: u64, work: impl FnOnce(Price) -> T) -> T {
-        let (graph, prices) = (self.facts.graph(), self.facts.prices());
-        let mut plan = prices.schedule(graph, lookup, 1);
-        if !plan.is_keyed && to > 0 {
-            let len = prices.schedules.borrow_mut().list_len(graph, lookup);
-            plan = prices.schedule(graph, lookup, to.saturating_add(1).min(len as u64) as usize);
-        }
+        let plan = self.facts.prices().plan(self.facts.graph(), lookup, to);
         work(Price::new(self.facts, &plan).of_key(self.scope().0, to))
     }
 

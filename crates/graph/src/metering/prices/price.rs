@@ -4,7 +4,7 @@ use super::formula::{Barred, Formula, Operand, Unworked, barred};
 use super::keyed::{KeyedFacts, is_unmapped};
 use super::remains::Leaf;
 use super::schedule::{Basis, Schedule};
-use super::source::{KeyTerm, KeyTerms, SourceTerm, Undone, next_after};
+use super::source::{KeyTerm, KeyTerms, SourceTerm, Undone, with_next};
 use super::{Quote, Record, Stamp, When};
 use crate::engine::Facts;
 use crate::metering::piece::{Arrival, Scalar};
@@ -127,13 +127,14 @@ impl<'a> Price<'a> {
     }
 
     /// The times for which this wave's updates of one source hold.
-    fn each_change(&self, source: SignalId, mut note: impl FnMut(Stamp, Option<Stamp>)) {
-        let mut note = |(key, stamp)| note(stamp, next_after(self.series(source), key, stamp));
+    fn each_change(&self, source: SignalId, note: impl FnMut(Stamp, Option<Stamp>)) {
         match self.key_of(source) {
             Some((keyed, key)) if keyed.source(source, key).changes.is_empty() => {}
-            Some((_, key)) => self.undone(source).stamps_of(key).for_each(|stamp| note((key, stamp))),
+            Some((_, key)) => {
+                with_next(self.series(source), self.undone(source).stamps_of(key).map(|it| (key, it)), note)
+            }
             None if self.facts.changes(source).next().is_none() => {}
-            None => self.undone(source).stamps().for_each(note),
+            None => with_next(self.series(source), self.undone(source).stamps(), note),
         }
     }
 

@@ -33,6 +33,24 @@ pub(super) fn next_after(series: &Series, key: u64, stamp: Stamp) -> Option<Stam
     series.since(key, stamp.time_ms).map(|sample| stamp_of(&sample)).find(|&later| later > stamp)
 }
 
+/// The same for each of some keys and stamps, which rise. Those that follow each other need no search.
+pub(super) fn with_next(
+    series: &Series,
+    stamps: impl Iterator<Item = (u64, Stamp)>,
+    mut each: impl FnMut(Stamp, Option<Stamp>),
+) {
+    let mut stamps = stamps.peekable();
+    while let Some((key, mut stamp)) = stamps.next() {
+        let mut later = series.since(key, stamp.time_ms).map(|sample| stamp_of(&sample));
+        loop {
+            let next = later.find(|&later| later > stamp);
+            each(stamp, next);
+            let Some((_, next)) = stamps.next_if(|it| (it.0, Some(it.1)) == (key, next)) else { break };
+            stamp = next;
+        }
+    }
+}
+
 /// The time before a source's first update, unless that is forgotten.
 pub(crate) fn unwritten_spell(series: &Series) -> Option<Spell> {
     let firsts = series.keys().filter_map(|key| series.since(key, 0).next());

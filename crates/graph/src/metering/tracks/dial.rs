@@ -1,6 +1,6 @@
 //! Which of a cumulative meter's readings to believe.
 
-use super::rule::{Made, Rule, Steady, is_no_meter};
+use super::rule::{Made, Rule, Steady, Tip, is_no_meter};
 use super::size::Size;
 use crate::metering::amounts::Run;
 use crate::metering::piece::{Arrival, Piece, Scalar};
@@ -119,6 +119,13 @@ impl Pace {
 
     fn over(self, quarters: u64) -> Size {
         Size::Rounded(self.fastest * quarters as f64)
+    }
+
+    /// No rise of ints up to this, within so many quarter hours, is faster than the fastest.
+    #[inline]
+    fn rise_max(self, quarters: u64) -> i64 {
+        let near = (self.fastest * quarters as f64).min((1_u64 << 50) as f64) as i64;
+        near - i64::from(near as f64 / quarters as f64 > self.fastest)
     }
 
     /// How far the dial may get from a reading within so many quarter hours.
@@ -253,14 +260,38 @@ impl<N: Number> Rule for Dial<N> {
         };
         // Such a rise is within reach, and changes no pace. A dial at 0 may be blank.
         let (end, half) = face.rollover.map_or((i64::MAX, i64::MAX), |rollover| (rollover, rollover / 2));
-        let is_usual = |rise: i64| (0..half).contains(&rise) && rise as f64 / quarters as f64 <= pace.fastest;
+        let rise_max = pace.rise_max(quarters).min(half - 1);
         // A steady dial rises, and so meets the code for no meter only if that lies ahead.
         let end = face.no_meter.filter(|&code| code >= from).map_or(end, |code| code.min(end));
         let mut before = from;
-        let is_steady = |&&int: &&i64| {
-            int != 0 && int < end && int.checked_sub(std::mem::replace(&mut before, int)).is_some_and(is_usual)
+        let is_odd = |&int: &i64| {
+            let rise = int.checked_sub(std::mem::replace(&mut before, int));
+            int == 0 || int >= end || !rise.is_some_and(|rise| (0..=rise_max).contains(&rise))
         };
-        Steady { len: ints.iter().take_while(is_steady).count(), from, step_ms }
+        Steady { len: ints.iter().position(is_odd).unwrap_or(ints.len()), from, step_ms }
+    }
+
+    fn to_mark(&self) -> Self {
+        Self { high: self.high.filter(|_| self.verdict != Verdict::Believed), ..self.clone() }
+    }
+
+    #[inline]
+    fn to_tip(&self) -> Option<Tip> {
+        let Self { verdict: Verdict::Believed, high: Some(high), pace, doubt: None, former: None } = self else {
+            return None;
+        };
+        let (Scalar::Int(int), None) = (high.value.into(), high.arrival) else { return None };
+        Some([int as u64, high.at_ms, pace.fastest.to_bits(), pace.interval?])
+    }
+
+    #[inline]
+    fn of_tip([int, at_ms, fastest, interval]: Tip) -> Option<Self> {
+        let high = Some(Shown { value: N::from_int(int as i64), at_ms, arrival: None });
+        Some(Self {
+            high,
+            pace: Pace { fastest: f64::from_bits(fastest), interval: Some(interval) },
+            ..Self::default()
+        })
     }
 
     fn open_from_ms(&self) -> u64 {

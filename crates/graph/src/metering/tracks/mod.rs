@@ -116,6 +116,11 @@ impl Tracks {
         self.note_added(series, [run.key].into_iter(), |_, _, _| true);
     }
 
+    /// Fetches what [`add_run`](Self::add_run) will need of these keys.
+    pub fn prefetch(&self, keys: impl Iterator<Item = u64> + Clone) {
+        self.0.iter().for_each(|track| if_ordered!(&track.notes, |marks| marks.prefetch(keys.clone())));
+    }
+
     /// Keeps what these keys' last samples added, if anything asks for the newest.
     fn note_added(
         &mut self,

@@ -22,6 +22,20 @@ pub(crate) trait Rule: Clone + Default + PartialEq + Serialize + DeserializeOwne
         Steady::default()
     }
 
+    /// As a mark has it, which may lack what coasting over the mark's own sample gives back.
+    fn to_mark(&self) -> Self {
+        self.clone()
+    }
+
+    /// A short form of a state that has nothing unusual in it.
+    fn to_tip(&self) -> Option<Tip> {
+        None
+    }
+
+    fn of_tip(_: Tip) -> Option<Self> {
+        None
+    }
+
     /// No later sample adds or takes back anything before this time.
     fn open_from_ms(&self) -> u64;
 
@@ -30,6 +44,8 @@ pub(crate) trait Rule: Clone + Default + PartialEq + Serialize + DeserializeOwne
         self.open_from_ms()
     }
 }
+
+pub(crate) type Tip = [u64; 4];
 
 #[derive(Default)]
 pub(crate) struct Steady {

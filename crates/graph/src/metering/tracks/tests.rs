@@ -221,7 +221,8 @@ fn columns_give_the_amounts_that_single_samples_give() {
             let others = Vec::from_iter(ints.iter().map(|int| int + 1));
             let judged = |ints, revision| book.judge_run(Run { ints, ..run }, revision, NOW);
             assert_eq!([judged(&ints, 1), judged(&others, 0)], [Some(Arrived::Again); 2]);
-            assert_eq!([judged(&ints, 2), judged(&others, 1)], [None; 2]);
+            let revised = (ints.len() == 1).then_some(Arrived::Revised { old: ints[0], final_ms: 0 });
+            assert_eq!([judged(&ints, 2), judged(&others, 1)], [revised, None]);
         }
         for (of, appended) in appended {
             let right = &singly[ALL.iter().position(|&it| it == of).unwrap()];

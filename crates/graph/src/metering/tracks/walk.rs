@@ -4,13 +4,13 @@
 //! mark and the sample before it. A change is followed from there, with the old and the new state side by side, until
 //! the two are equal.
 
-use super::rule::{Gain, Made, Rule, Steady};
+use super::rule::{Gain, Made, Rule, Steady, Tip};
 use crate::metering::amounts::{Amounts, Run, Shape};
 use crate::metering::piece::{Arrival, Piece};
+use crate::row_map::RowMap;
 use crate::store::{KnownBy, Sample, Series, Stretch, samples};
 use crate::{Change, Table, Value};
 use itertools::Itertools;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -78,12 +78,12 @@ pub(super) struct Landmarks<R: Rule> {
     lag_ms: u64,
     /// For some keys, the state after the last sample. It only spares looking that up.
     #[serde(skip)]
-    tips: FxHashMap<u64, R>,
+    tips: RowMap<Tip>,
 }
 
 impl<R: Rule> Landmarks<R> {
     pub fn new(params: R::Params) -> Self {
-        Self { params, marks: Table::default(), lag_ms: 0, tips: FxHashMap::default() }
+        Self { params, marks: Table::default(), lag_ms: 0, tips: RowMap::default() }
     }
 
     /// Marks all that the series has.
@@ -116,19 +116,29 @@ impl<R: Rule> Landmarks<R> {
 
     /// Steps through a group, and leaves a mark there only if it needs one.
     fn pass(&mut self, state: &mut R, place: (u64, u64), group: &[Sample], made: &mut Made) {
+        match Self::steps_beyond_coasting(self.params, state, group, made) {
+            true => self.marks.insert(place, state.clone()),
+            false => self.marks.remove(place),
+        };
+    }
+
+    /// Steps through a group, and tells whether that needs a mark.
+    fn steps_beyond_coasting(params: R::Params, state: &mut R, group: &[Sample], made: &mut Made) -> bool {
         let mut coasted = state.clone();
         group.last().into_iter().for_each(|last| coasted.coast(last));
-        group.iter().for_each(|sample| state.step(self.params, sample, made));
-        match coasted == *state {
-            true => self.marks.remove(place),
-            false => self.marks.insert(place, state.clone()),
-        };
+        group.iter().for_each(|sample| state.step(params, sample, made));
+        coasted != *state
+    }
+
+    /// Fetches the states of keys that are about to get readings.
+    pub fn prefetch(&self, keys: impl Iterator<Item = u64>) {
+        self.tips.prefetch(keys);
     }
 
     /// Gives what one key's entries add and take back.
     pub fn follow(&mut self, series: &Series, entries: &[Entry], out: &mut Vec<Piece>) {
         let (key, start) = (entries[0].sample.key, out.len());
-        self.tips.remove(&key);
+        self.tips.remove(key);
         let lags = entries.iter().map(|Entry { sample, .. }| sample.time_ms.saturating_sub(sample.at_ms()));
         self.lag_ms = lags.fold(self.lag_ms, u64::max);
         let (floor, whole_from_ms) = (series.floor(key), series.whole_from_ms(key));
@@ -143,16 +153,20 @@ impl<R: Rule> Landmarks<R> {
 
     /// Gives what readings add and take back that the series has just taken.
     pub fn add_run(&mut self, series: &Series, run: Run, is_newest: bool, out: &mut Amounts) {
-        let tip = match is_newest {
-            true => self.tips.get_mut(&run.key).map(std::mem::take),
-            false => self.tips.remove(&run.key).and(None),
-        };
+        let tip = self.tips.get(run.key).filter(|_| is_newest).and_then(|&tip| R::of_tip(tip));
         let mut state = tip.unwrap_or_else(|| self.state_before(series, run.key, run.start_ms << 1));
         let old = (!is_newest).then(|| state.clone());
         Self::step_through(self.params, &mut state, run, out, |state, sample, made| {
-            self.pass(state, (run.key, stamp(&sample)), &[sample], made);
+            let place = (run.key, stamp(&sample));
+            if Self::steps_beyond_coasting(self.params, state, &[sample], made) {
+                self.marks.insert_new(place, state.to_mark());
+            }
         });
-        let Some(old) = old else { return drop(self.tips.insert(run.key, state)) };
+        match state.to_tip().filter(|_| is_newest) {
+            Some(tip) => self.tips.insert(run.key, tip),
+            None => self.tips.remove(run.key),
+        };
+        let Some(old) = old else { return };
         let after_ms = run.time_ms(run.ints.len() - 1) + 1;
         self.catch_up(series.stretches(run.key, after_ms..=u64::MAX), [old, state], &mut |piece| out.push_piece(piece));
     }
@@ -197,12 +211,13 @@ impl<R: Rule> Landmarks<R> {
     ) {
         let mut made = Made::default();
         while !run.ints.is_empty() {
-            let Steady { len, mut from, step_ms } = state.steady_len(params, run);
+            let Steady { len, from, step_ms } = state.steady_len(params, run);
             if len == 0 {
                 step(state, run.sample(0), &mut made);
                 made.pieces.drain(..).for_each(|piece| out.push_piece(piece));
             } else {
-                let rises = run.ints[..len].iter().map(|&int| int - std::mem::replace(&mut from, int));
+                let later = run.ints.iter().zip(&run.ints[1..len]).map(|(before, int)| int - before);
+                let rises = std::iter::once(run.ints[0] - from).chain(later);
                 out.push_with(Run { start_ms: run.start_ms - step_ms, step_ms, shape: Shape::Rise, ..run }, rises);
                 state.coast(&run.sample(len - 1));
             }

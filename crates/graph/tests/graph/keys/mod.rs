@@ -7,6 +7,7 @@ mod frame;
 mod groups;
 mod kinds;
 mod regrouped;
+mod regular;
 pub mod rig;
 mod stopped;
 mod twins;

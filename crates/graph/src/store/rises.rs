@@ -1,0 +1,57 @@
+//! A column of ints in the open log: each one's rise from the one before, in as many whole bytes as the largest needs.
+
+#[inline]
+fn zigzag(rise: i64) -> u64 {
+    (rise << 1 ^ rise >> 63) as u64
+}
+
+/// Appends the width and the rises of the ints that follow a first, of which there is at least one.
+#[inline]
+pub(super) fn put(out: &mut Vec<u8>, first: i64, more: &[i64]) {
+    let rises = more.iter().zip(&more[1..]).map(|(before, int)| zigzag(int.wrapping_sub(*before)));
+    let first = zigzag(more[0].wrapping_sub(first));
+    match rises.clone().fold(first, |any, rise| any | rise).leading_zeros() / 8 {
+        7.. => put_in::<1>(out, first, rises),
+        6 => put_in::<2>(out, first, rises),
+        4 | 5 => put_in::<4>(out, first, rises),
+        _ => put_in::<8>(out, first, rises),
+    }
+}
+
+fn put_in<const WIDTH: usize>(out: &mut Vec<u8>, first: u64, rises: impl ExactSizeIterator<Item = u64>) {
+    out.push(WIDTH as u8);
+    out.extend_from_slice(&first.to_le_bytes()[..WIDTH]);
+    let start = out.len();
+    out.resize(start + WIDTH * rises.len(), 0);
+    for (bytes, rise) in out[start..].as_chunks_mut::<WIDTH>().0.iter_mut().zip(rises) {
+        bytes.copy_from_slice(&rise.to_le_bytes()[..WIDTH]);
+    }
+}
+
+/// Goes past so many rises, and gives them with their width. `None` unless they can be read.
+#[inline]
+pub(super) fn take<'a>(bytes: &mut &'a [u8], count: usize) -> Option<(u8, &'a [u8])> {
+    let &width = bytes.split_off_first().filter(|width| matches!(width, 1 | 2 | 4 | 8))?;
+    Some((width, bytes.split_off(..count.checked_mul(width.into())?)?))
+}
+
+/// Appends the ints that follow a first.
+#[inline]
+pub(super) fn add_up(first: i64, (width, bytes): (u8, &[u8]), out: &mut Vec<i64>) {
+    match width {
+        1 => add_up_in::<1>(first, bytes, out),
+        2 => add_up_in::<2>(first, bytes, out),
+        4 => add_up_in::<4>(first, bytes, out),
+        _ => add_up_in::<8>(first, bytes, out),
+    }
+}
+
+fn add_up_in<const WIDTH: usize>(mut int: i64, bytes: &[u8], out: &mut Vec<i64>) {
+    out.extend(bytes.as_chunks::<WIDTH>().0.iter().map(move |bytes| {
+        let mut word = [0; 8];
+        word[..WIDTH].copy_from_slice(bytes);
+        let rise = u64::from_le_bytes(word);
+        int = int.wrapping_add_unsigned(rise >> 1 ^ (rise & 1).wrapping_neg());
+        int
+    }));
+}
