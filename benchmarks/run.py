@@ -10,7 +10,8 @@ import tempfile
 import time
 import tomllib
 import urllib.request
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -20,6 +21,12 @@ HERE = Path(__file__).resolve().parent
 CASES = tomllib.loads((HERE / "cases.toml").read_text())
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 Json = dict[str, Any]
+# Each takes its own number.
+EDITS: dict[str, Callable[[int], Json]] = {
+    "retune": lambda nth: {"retune": [{"name": "limit", "params": {"on_above": 10**18 + 1 + nth}}]},
+    "add": lambda nth: {"sources": [{"name": f"new/{nth}"}]},
+}
+EDIT_PAUSE_S = 5
 
 
 @dataclass
@@ -38,9 +45,11 @@ class Case:
     after: int = 0  # seconds of the plain storm at the end
     resume: int = 0  # with 1, a snapshot and a resume are timed after the run
     tls: int = 0  # with 1, TLS and tokens
+    bills: int = 0  # so many plain meters with a bill each, in place of the shape
     meters: int = 0  # with the shape "national"
     days: int = 0
     storm: int = 1  # with 0, the national load runs alone
+    edit: str = ""  # one of EDITS, which is made every few seconds
     flags: str = ""  # for `wavefront bench`
     settings: list[str] = field(default_factory=list)
 
@@ -61,10 +70,30 @@ class Case:
         return case
 
 
+def write_bills(meters: int, folder: Path) -> None:
+    """Puts a plain bill for each meter in the place of Halvard's graph, and keeps the first stream of its storm."""
+    sources: list[Json] = [{"name": "price", "initial": 10}]
+    sources += [{"name": f"meter/{at}", "merge": "last", "initial": 0} for at in range(meters)]
+    reactors: list[Json] = [
+        {"name": f"bill/{at}", "kind": "bill", "inputs": ["price", f"meter/{at}"]} for at in range(meters)
+    ]
+    for group, first in enumerate(range(0, meters, 200)):
+        bills = [f"bill/{at}" for at in range(first, min(first + 200, meters))]
+        reactors.append({"name": f"group/{group}", "kind": "sum", "inputs": bills})
+    never = {"on_above": 10**18, "off_below": 10**18}
+    reactors.append({"name": "limit", "kind": "threshold", "inputs": ["group/0"], "params": never})
+    (folder / "graph.json").write_text(json.dumps({"sources": sources, "reactors": reactors}))
+    traffic = json.loads((folder / "storm.json").read_text())
+    stream = traffic["streams"][0] | {"sources": "meter/*", "zipf": 0, "keys": 1}
+    (folder / "storm.json").write_text(json.dumps(traffic | {"streams": [stream], "sinks": ["group/*"]}))
+
+
 def write_workload(program: Path, case: Case, folder: Path) -> Json:
     size = [f"--scale={case.scale}", f"--load={case.load}", f"--seconds={case.seconds}"]
     size += [f"--meters={case.meters}", f"--days={case.days}"] if case.meters else []
     subprocess.run([program, "generate", case.shape, folder, *size], check=True, stdout=subprocess.DEVNULL)
+    if case.bills:
+        write_bills(case.bills, folder)
     traffic: Json = json.loads((folder / "storm.json").read_text())
     streams = traffic["streams"]
     for stream in streams if case.after else []:
@@ -128,6 +157,20 @@ def measure_resume(node: Json, patterns: list[str]) -> str:
     with DIRECT.open(f"http://{node['http']}/v1/subscribe?{query}") as events:
         next(line for line in events if line.startswith(b"id:") and int(line[3:]) >= last)
     return f" snapshot {snapshot_s * 1e3:.0f}ms resume {last - first} waves {time.monotonic() - start:.1f}s"
+
+
+def make_edits(node: Json, case: Case) -> str:
+    """Begins with the traffic, which the bench may take long to prepare."""
+    while get(node, "read?signals=group/0")["values"]["group/0"] == 0:
+        time.sleep(0.2)
+    end, took_s = time.monotonic() + case.seconds - EDIT_PAUSE_S, list[float]()
+    while time.monotonic() + EDIT_PAUSE_S < end:
+        time.sleep(EDIT_PAUSE_S)
+        body, start = json.dumps({"edit": EDITS[case.edit](len(took_s))}).encode(), time.monotonic()
+        request = urllib.request.Request(f"http://{node['http']}/v1/graph", body, {"Content-Type": "application/json"})
+        DIRECT.open(request).close()
+        took_s.append(time.monotonic() - start)
+    return f" edits {len(took_s)} in force after {max(took_s, default=0):.2f}s"
 
 
 def loopback_bytes() -> int:
@@ -200,12 +243,14 @@ def play(program: Path, case: Case, folder: Path) -> str:
 def run(case: Case, program: Path, nodes_program: Path, folder: Path) -> str:
     traffic = write_workload(program, case, folder)
     start = time.monotonic()
-    with cluster(nodes_program, case, folder) as nodes:
+    with ThreadPoolExecutor() as pool, cluster(nodes_program, case, folder) as nodes:
         start_s = time.monotonic() - start
         if case.pin:
             pin(nodes, case.pin)
         time.sleep(1 + case.nodes / 50)  # Cells are still being spread.
+        edits = pool.submit(make_edits, nodes[-1], case) if case.edit else None
         line = measure_idle(nodes, case.seconds) if case.rate == 0 else play(program, case, folder)
+        line += edits.result(timeout=120) if edits else ""
         line += measure_resume(nodes[-1], traffic["sinks"]) if case.resume else ""
         terms = sum(log.read_text().count("elected") for log in folder.glob("grid/logs/*"))
     return f"{line} up {start_s:.1f}s" + (f" elections {terms - 1}" if terms > 1 else "")
