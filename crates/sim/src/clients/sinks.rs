@@ -342,7 +342,7 @@ impl Clients<'_> {
         let index = self.sinks.iter().position(|sink| sink.name() == name && sink.offered.is_some());
         let index = index.ok_or("none of that name has ever committed")?;
         let committed = self.sinks[index].commits.iter().rfind(|&&(at, _)| at < since);
-        if committed.is_some_and(|&(_, wave)| wave >= env.health.view.checkpoint_wave) {
+        if committed.is_some_and(|&(_, wave)| wave >= env.health.last_checkpoint()) {
             Err("that is past the last checkpoint")
         } else if !env.health.were_disks_short(blame, since) {
             Err("most disks have room")

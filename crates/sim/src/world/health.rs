@@ -313,6 +313,11 @@ impl Health {
         !short.is_empty() && 2 * (short.len() + away) >= members
     }
 
+    /// The view is only sampled, and a refusal may follow a checkpoint at once.
+    pub fn last_checkpoint(&self) -> Wave {
+        self.view.checkpoint_wave.max(self.history.checkpoint)
+    }
+
     /// Whether sinks and nodes may have to wait for history that only an absent member can still have.
     pub fn may_lack_history(&self) -> bool {
         let mut absent =

@@ -48,7 +48,8 @@ pub(super) struct History {
     staying_max: usize,
     /// Those that have failed for lack of room.
     pub overrun: BTreeSet<usize>,
-    /// The size of the last checkpoint.
+    /// The wave and the size of the last checkpoint.
+    pub checkpoint: u64,
     pub state_bytes: u64,
     /// Those that have been short of room, and have said that they leave history to the others.
     pub shed: BTreeSet<usize>,

@@ -613,6 +613,8 @@ impl World<'_> {
         if name == "checkpoint_saved" {
             let size = detail.split(" bytes").next().and_then(|text| text.rsplit(' ').next()?.parse().ok());
             self.health.history.state_bytes = size.expect("the event tells the checkpoint's size");
+            let wave = detail.split([' ', ',']).nth(1).and_then(|wave| wave.parse().ok());
+            self.health.history.checkpoint = self.health.history.checkpoint.max(wave.expect("and its wave"));
             let written = detail.split(" of ").next().and_then(|text| text.rsplit(' ').next()?.parse::<u64>().ok());
             self.machines[node].load.bytes_saved += written.expect("and what it wrote");
             self.machines.iter_mut().for_each(|machine| machine.disk.on_checkpoint_saved());
