@@ -55,6 +55,7 @@ struct Search {
     /// Who has answered in this step, and how far into it the others are asked again.
     answered: BTreeSet<NodeId>,
     again_us: Micros,
+    was_asked_again: bool,
     wanted_us: Micros,
     failure: Option<Lost>,
 }
@@ -167,6 +168,7 @@ impl BlobCache {
                 step: Step::New,
                 awaited,
                 asked_us: now_us,
+                was_asked_again: false,
                 answered,
                 again_us: 0,
                 wanted_us: 0,
@@ -242,6 +244,10 @@ impl BlobCache {
             let busy_us =
                 if key.is_of_state() && search.step == Step::Keepers { heard_us.min().unwrap_or(0) } else { 0 };
             let (waited_us, all_answered) = (now_us - search.asked_us.max(busy_us), search.awaited.is_empty());
+            // All that are up have lacked it twice. Whoever waits may give up before a second is over, and begin anew elsewhere.
+            if all_answered && view.awaits_absent && search.was_asked_again {
+                search.failure.get_or_insert(Lost { for_good: false });
+            }
             let nodes = match search.step {
                 Step::New if waited_us < bus.net.slack.allow(OWN_COPY) && search.blob_ref.keepers.contains(&bus.me) => {
                     continue;
@@ -256,7 +262,7 @@ impl BlobCache {
                     &view.up
                 }
                 Step::Everyone if waited_us > search.again_us => {
-                    search.again_us = 2 * waited_us;
+                    (search.again_us, search.was_asked_again) = (2 * waited_us, true);
                     search.awaited.extend(view.up.iter().filter(|node| !search.answered.contains(node)));
                     search.awaited.iter().for_each(|&node| requests.entry(node).or_default().push(key));
                     continue;
