@@ -9,6 +9,8 @@ const JOB_US_MAX: Micros = 4_000;
 /// A job that is expected to take longer is worth a thread of a lower priority.
 const BRIEF_US_MAX: Micros = 1_000;
 const IN_PLACE_US_MAX: Micros = 250;
+/// Standard kinds may spread the work that a wave brings over the next few, and fewer waves would not lessen it.
+const EMPTY_RUN_WAVES: usize = 32;
 /// About what it takes to encode a slice of a state.
 const SLICE_US: Micros = 150;
 
@@ -23,6 +25,8 @@ pub struct Costs {
     pub fed_us: Micros,
     /// The time spent running one that is not.
     pub empty_us: Micros,
+    /// How many of those it has run since that last could rise, and what the quickest took.
+    empty_run: Option<(usize, Micros)>,
     /// When it last finished one that was fed, and one that was long.
     fed_at_us: Micros,
     long_at_us: Option<Micros>,
@@ -64,8 +68,14 @@ impl Costs {
                 (self.fed_work_us, self.fed_us) = (0, 0);
             }
             // Only a cost that comes again and again sets a pace, and not that of a month's close.
-            let usual_us = (8 * self.empty_us + BRIEF_US_MAX / 4) * waves as Micros;
-            blend(&mut self.empty_us, work_us.min(usual_us), waves);
+            if self.has_own_kinds {
+                let usual_us = (8 * self.empty_us + BRIEF_US_MAX / 4) * waves as Micros;
+                return blend(&mut self.empty_us, work_us.min(usual_us), waves);
+            }
+            let (count, least_us) = self.empty_run.unwrap_or((0, Micros::MAX));
+            let (count, least_us) = (count + waves, least_us.min(work_us / waves as Micros));
+            self.empty_run = (count < EMPTY_RUN_WAVES).then_some((count, least_us));
+            self.empty_us = if self.empty_run.is_some() { self.empty_us.min(least_us) } else { least_us };
         } else {
             self.fed_at_us = cx.mono_us();
             blend(&mut self.fed_work_us, work_us - empty_us, fed);

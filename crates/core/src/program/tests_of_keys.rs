@@ -132,12 +132,16 @@ fn a_space_reaches_all_nodes_and_each_reading_is_kept_once() {
 #[test]
 fn no_plain_signal_waits_for_keys_that_it_does_not_rest_on() {
     let (mut spec, halvard) = (national(2000), Shape::Halvard.generate(Size { scale: 0.2, ..Size::default() }).graph);
-    spec.sources.extend(halvard.sources);
+    spec.sources.extend(halvard.sources.clone());
     spec.reactors.extend(halvard.reactors.clone());
     let program = program(&spec, 5);
     check(&program);
     let first_keyed = cells_of(&program, "dial")[0];
     assert!(halvard.reactors.iter().all(|reactor| cells_of(&program, &reactor.name)[0] < first_keyed));
+    let update = |name: &str| Update::new(program.graph().find(name).unwrap(), 0, Value::Int(1));
+    let storm = program.batch("w", 1, &Vec::from_iter(halvard.sources.iter().map(|source| update(&source.name))));
+    let reached = program.regions_reached(program.epoch, &batch::entries(&storm.entry).next().unwrap());
+    assert!(!reached.meets(program.regions().keyed));
 }
 
 #[test]

@@ -27,7 +27,8 @@ pub(super) struct Divisions(BTreeMap<String, BTreeSet<u32>>);
 /// Cells are numbered in this order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Place {
-    tier: u32,
+    /// `None` for the [feeding](Tiers::feeding) signals.
+    tier: Option<u32>,
     /// `None` for plain signals.
     group: Option<Group>,
     /// The first part of the run, or the cell of the plain cut.
@@ -105,12 +106,13 @@ impl Kept {
             let (group, starts) =
                 (tiers.groups[&Part { index: 0, ..part }], &self.divisions.0[&graph.space_of_part(part).name]);
             let number = *starts.range(..=part.index).next_back().expect("a run starts at 0");
-            Place { tier: group.tier, group: Some(group), number }
+            Place { tier: Some(group.tier), group: Some(group), number }
         };
         let place = |id: SignalId| match graph.part(id).or_else(|| graph.part(graph.parts_of(id, false).next()?)) {
             Some(part) => of_part(part),
+            None if tiers.feeding.contains(&id) => Place { tier: None, group: None, number: 0 },
             None => {
-                let tier = tiers.plain.get(&id).copied().unwrap_or(0);
+                let tier = Some(tiers.plain.get(&id).copied().unwrap_or(0));
                 Place { tier, group: None, number: self.cut.cell_of[id.index()] }
             }
         };
@@ -120,7 +122,8 @@ impl Kept {
             let (place, is_plain) = (places[id.index()], id.index() < graph.len());
             let origin = origins.entry(place).or_default();
             // Sources come first, so a cell goes on from the one that has its readings.
-            *origin = origin.or_else(|| if is_plain { self.origins[place.number as usize] } else { home(id) });
+            *origin = origin
+                .or_else(|| if is_plain { self.origins[self.cut.cell_of[id.index()] as usize] } else { home(id) });
         }
         for (id, part) in graph.part_ids().filter_map(|id| Some((id, graph.part(id)?))) {
             let origin = origins.get_mut(&places[id.index()]).expect("each place is listed");
