@@ -92,6 +92,18 @@ fn a_restored_twin_saves_the_same_chunks_and_they_hold_the_whole_state() {
 }
 
 #[test]
+fn an_edit_that_keeps_the_numbers_writes_no_state_again() {
+    let mut twin = meters(5000, 10);
+    twin.run(START_MS, (0..5000).map(|meter| (meter, 0, meter as i64, Some(START_MS))));
+    let (saved, whole) = twin.save();
+    let mut heir = Twin::new(twin.engine.graph(), &saved);
+    heir.saver = twin.saver.renumbered();
+    let (again, written) = heir.save();
+    assert_eq!(cell_state::open(&again).unwrap().states, twin.engine.save());
+    assert!(written < whole / 10, "{written} of {whole}");
+}
+
+#[test]
 fn meters_that_each_get_a_reading_are_saved_at_the_cost_of_those() {
     const METERS: usize = 2000;
     /// A source, a key, a time and a value.

@@ -84,6 +84,8 @@ pub use chunk::{Chunk, SavedState};
 pub use chunk::{scoped, use_default_chunks};
 pub use dating::check_at_ms;
 pub use edit::{Edit, Retune, Rewire};
+#[doc(hidden)]
+pub use engine::{Blueprint, Forerunner};
 pub use engine::{Crossing, Engine, Outputs, Passed, Rise, SignalState, Slot, Unsaved};
 pub use error::GraphError;
 pub use exact::{ExactSum, FloatSum, IntSum, Number};

@@ -4,7 +4,7 @@ use parking_lot::Mutex;
 use prost::Message;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::{Arc, LazyLock};
-use wavefront_graph::{Graph, Kinds, SignalId};
+use wavefront_graph::{FoldedGraph, Graph, SignalId};
 use wavefront_proto::{Alias, Signals, Updates};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -25,9 +25,8 @@ pub struct Directory {
 struct Known {
     /// From a source's number on, this many have the names from this place on.
     runs: BTreeMap<u32, (u32, u32)>,
-    /// A whole graph is decoded only if it is ever needed.
-    encoded: Option<(Vec<u8>, Kinds)>,
-    graph: Option<Graph>,
+    /// It stays compressed until a name is needed.
+    graph: Option<FoldedGraph>,
 }
 
 impl Directory {
@@ -53,8 +52,8 @@ impl Directory {
         }
     }
 
-    pub fn add_graph(&mut self, id: u64, encoded: Vec<u8>, kinds: &Kinds) {
-        self.graphs.entry(id).or_default().encoded = Some((encoded, kinds.clone()));
+    pub fn add_graph(&mut self, id: u64, graph: &Graph) {
+        self.graphs.entry(id).or_default().graph = Some(graph.fold());
     }
 
     /// Makes up a graph of these sources, whose numbers are their places. No node has it, so each is told the names.
@@ -83,17 +82,11 @@ impl Directory {
 
 impl Known {
     /// A number that was never resolved gets a name that no source can have, so that the node refuses it.
-    fn name(&mut self, number: u32, names: &[Arc<str>]) -> String {
-        if let Some((encoded, kinds)) = self.encoded.take() {
-            self.graph = Graph::decode(&encoded, &kinds).ok();
-        }
+    fn name(&self, number: u32, names: &[Arc<str>]) -> String {
         let run = self.runs.range(..=number).next_back().filter(|(first, (count, _))| number - *first < *count);
-        let name = run.map(|(first, (_, from))| &names[(from + (number - first)) as usize]);
-        match (name, self.graph.as_ref().filter(|graph| (number as usize) < graph.len())) {
-            (Some(name), _) => name.to_string(),
-            (None, Some(graph)) => graph.name(SignalId(number)).to_string(),
-            (None, None) => format!("number {number}, of another graph"),
-        }
+        let name = run.map(|(first, (_, from))| &*names[(from + (number - first)) as usize]);
+        let name = name.or_else(|| self.graph.as_ref()?.name(SignalId(number)));
+        name.map_or_else(|| format!("number {number}, of another graph"), str::to_owned)
     }
 }
 

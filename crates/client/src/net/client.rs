@@ -188,7 +188,7 @@ impl Client {
         let found =
             self.cluster.call_large(|mut stub: Stub| async move { stub.get_graph(GetGraphRequest {}).await }).await?;
         let graph = Graph::decode(&found.encoded, kinds).map_err(|error| Error::Invalid(error.to_string()))?;
-        DIRECTORY.lock().add_graph(found.graph, found.encoded, kinds);
+        DIRECTORY.lock().add_graph(found.graph, &graph);
         Ok((graph.under(RuleSet::NEWEST), found.graph))
     }
 }

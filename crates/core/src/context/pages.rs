@@ -11,6 +11,7 @@ use rustc_hash::FxHashSet;
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use wavefront_graph::ChunkSource;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -51,8 +52,24 @@ pub struct Home {
     /// They are of this checkpoint.
     pub states: Vec<CellState>,
     pub wave: Wave,
-    /// Of a runner, with its program's generation. Its pages are also in the cell's latest checkpoint.
-    pub cell: Option<(u32, CellId)>,
+    /// Of a runner, whose pages are also in its cell's latest checkpoint.
+    pub owner: Option<Arc<Owner>>,
+}
+
+/// A program's generation and a cell. Pages stay with their runner through a change of the graph, which changes both.
+#[derive(Default)]
+pub struct Owner(AtomicU64);
+
+impl Owner {
+    pub fn set(&self, generation: u32, cell: CellId) {
+        self.0.store(u64::from(generation) << 32 | u64::from(cell), Relaxed);
+    }
+}
+
+impl Home {
+    pub fn cell(&self) -> Option<(u32, CellId)> {
+        self.owner.as_ref().map(|owner| owner.0.load(Relaxed)).map(|both| ((both >> 32) as u32, both as CellId))
+    }
 }
 
 thread_local! {

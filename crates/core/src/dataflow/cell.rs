@@ -13,7 +13,10 @@ use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use wavefront_graph::{Engine, Extract, FrozenKeys, KeyMap, SeriesQuery, SetAside, SignalId, Slot, Unsaved, Value};
+use wavefront_graph::{
+    Blueprint, Engine, Extract, Forerunner, FrozenKeys, KeyMap, SeriesQuery, SetAside, SignalId, SignalState, Slot,
+    Unsaved, Value,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 const WORK_NS_PER_BYTE: u64 = 6;
@@ -41,43 +44,79 @@ pub struct Cell {
     pub readings_set_aside: u64,
 }
 
-impl Cell {
-    pub fn restore(program: &Arc<Program>, id: CellId, Opened { states, fresh, .. }: Opened) -> Result<Self, String> {
-        let sizes = Sizes::of_states(program.graph(), &states).into();
-        let (part, mut states) = (&program.cells[id as usize], FxHashMap::from_iter(states));
+/// All of a cell that needs no state.
+pub struct CellBlueprint {
+    program: Arc<Program>,
+    id: CellId,
+    engine: Blueprint,
+    routes: Vec<u32>,
+    exports: FxHashMap<SignalId, Box<[usize]>>,
+    has_own_kinds: bool,
+}
+
+impl CellBlueprint {
+    pub fn new(program: &Arc<Program>, id: CellId) -> Self {
+        let (graph, part) = (program.graph(), &program.cells[id as usize]);
         let Contents { owned, routes, readers } = part.contents.read();
         let owned = owned.to_vec();
-        let mut saved = |signal| states.remove(&signal);
-        let engine = Engine::new(program.graph().clone(), &owned, &mut saved);
-        let engine = engine.map_err(|error| error.to_string())?;
-        let slots = |route: u32| {
-            let sources = program.routes[route as usize].sources().iter();
-            sources.map(|&source| engine.slot(source).expect("a cell holds the sources routed to it")).collect()
-        };
-        let routes = routes.into_iter().map(|route| (route.into(), slots(route))).collect();
+        routes.iter().for_each(|&route| _ = program.routes[route as usize].sources());
         let part_for = |cell| part.downstream.binary_search(cell).expect("a reader's cell is downstream");
-        let reactors = owned.iter().map(|&id| program.graph().visible(id)).filter(|&id| !program.graph().is_source(id));
-        let own_kinds = program.graph().own_kinds();
-        let has_own_kinds = reactors.clone().any(|reactor| own_kinds.contains(program.graph().kind(reactor)));
+        let reactors = owned.iter().map(|&id| graph.visible(id)).filter(|&id| !graph.is_source(id));
+        let own_kinds = graph.own_kinds();
+        let has_own_kinds = reactors.clone().any(|reactor| own_kinds.contains(graph.kind(reactor)));
         let mut exports = FxHashMap::<_, BTreeSet<_>>::default();
         for (reactor, cells) in reactors.zip(&readers).filter(|(_, cells)| !cells.is_empty()) {
             exports.entry(reactor).or_default().extend(cells.iter().map(part_for));
         }
         let exports = exports.into_iter().map(|(reactor, parts)| (reactor, parts.into_iter().collect())).collect();
-        Ok(Self {
-            program: program.clone(),
+        let engine = Blueprint::new(graph.clone(), &owned).expect("a cell's signals are in its graph");
+        Self { program: program.clone(), id, engine, routes, exports, has_own_kinds }
+    }
+
+    pub fn restore(self, Opened { states, fresh, .. }: Opened) -> Result<Cell, String> {
+        let (sizes, mut states) = (Sizes::of_states(self.program.graph(), &states), FxHashMap::from_iter(states));
+        self.start(&mut |signal| states.remove(&signal), None, fresh, sizes)
+    }
+
+    pub fn start(
+        self,
+        saved: &mut dyn FnMut(SignalId) -> Option<SignalState>,
+        forerunner: Option<Forerunner>,
+        fresh: Vec<SignalId>,
+        sizes: Sizes,
+    ) -> Result<Cell, String> {
+        let Self { program, id, engine, routes, exports, has_own_kinds } = self;
+        let engine = engine.start(saved, forerunner).map_err(|error| error.to_string())?;
+        let slots = |route: u32| {
+            let sources = program.routes[route as usize].sources().iter();
+            sources.map(|&source| engine.slot(source).expect("a cell holds the sources routed to it")).collect()
+        };
+        let part = &program.cells[id as usize];
+        Ok(Cell {
             upstream: part.upstream.len(),
             readings_set_aside: engine.set_aside_count(),
+            routes: routes.into_iter().map(|route| (route.into(), slots(route))).collect(),
             engine,
             freezer: Freezer::default(),
-            sizes,
-            routes,
+            sizes: sizes.into(),
             exports,
             parts: vec![vec![]; part.downstream.len() + 3],
             fresh,
             has_own_kinds,
             is_harmless: !program.graph().has_authors_code(),
+            program,
         })
+    }
+}
+
+impl Cell {
+    #[cfg(test)]
+    pub fn restore(program: &Arc<Program>, id: CellId, opened: Opened) -> Result<Self, String> {
+        CellBlueprint::new(program, id).restore(opened)
+    }
+
+    pub fn as_forerunner<'a>(&'a mut self, was: &'a dyn Fn(SignalId) -> Option<SignalId>) -> Forerunner<'a> {
+        Forerunner { engine: &mut self.engine, was }
     }
 
     pub fn snapshot(&self, signal: SignalId, keys: Option<&[u64]>) -> Option<Value> {

@@ -17,6 +17,7 @@ pub mod saves;
 pub mod shares;
 pub mod snapshots;
 pub mod spread;
+pub mod succession;
 #[cfg(test)]
 mod tests_of_keys;
 pub mod transfers;
@@ -66,6 +67,7 @@ pub struct Cells {
     emitted: BTreeMap<CellId, BTreeMap<Wave, Bytes>>,
     /// The last states of runners that may have been dropped, until all cells have their seeds. Most chunks recur.
     spare: BTreeMap<(u64, CellId), Arc<SavedState>>,
+    pub succession: succession::Succession,
     pub transfers: transfers::Transfers,
     pub extracts: extracts::Extracts,
     pub warming: paging::Warming,
@@ -98,6 +100,12 @@ impl Cells {
         self.computed.retain(|&(epoch, _), _| generation(epoch) + 1 >= new.program.generation());
         let is_new_program = old.is_none_or(|old| old.view.epoch != new.view.epoch);
         let mut dropped: Vec<_> = self.runners.extract_if(.., |_, _| is_new_program).collect();
+        let is_next = old.is_some_and(|old| old.program.generation() + 1 == new.program.generation());
+        if is_next && new.view.epoch == self.succession.epoch {
+            for (cell, runner) in &mut dropped {
+                runner.retire().into_iter().for_each(|(retired, pages)| self.succession.keep(*cell, retired, pages));
+            }
+        }
         self.seeding.retain(|cell, _| is_same_course && assigned.contains(cell));
         dropped.extend(self.runners.extract_if(.., |cell, runner| {
             let is_on_course = old.is_some_and(|old| old.view.lineage.agrees(&new.view.lineage, runner.taken));
@@ -127,6 +135,12 @@ impl Cells {
             }
         }
         self.unpark(cx, new);
+    }
+
+    /// See [`Succession::prepare`](succession::Succession::prepare).
+    pub fn prepare_for(&mut self, cx: &mut Context, next: &Arc<Program>) -> bool {
+        let runs_here = |cell| self.runners.get(&cell).is_some_and(|it| generation(it.epoch) + 1 == next.generation());
+        self.succession.prepare(cx, next, runs_here)
     }
 
     /// Must be called before any runner is dropped.
@@ -174,9 +188,12 @@ impl Cells {
             );
             self.remember_progress();
             let computed_before = self.computed.get(&(cluster_state.view.epoch, cell)).copied().unwrap_or(0);
-            let chunks = self.spare.values().flat_map(|saved| &saved.chunks);
+            let (head_start, pages) = self.succession.take(cluster_state.view.epoch, cell, seed.wave);
+            let own = head_start.retired.as_ref().map(|retired| &retired.saved);
+            own.into_iter().for_each(|_| cx.debug("runner_went_on", format!("cell {cell}")));
+            let chunks = own.into_iter().chain(self.spare.values().filter(|_| own.is_none())).flat_map(|it| &it.chunks);
             let at_hand = Found { chunks: chunks.map(|it| (hash_of(it), it.clone())).collect(), ..Found::default() };
-            let mut runner = CellRunner::new(cx, cluster_state, seed, at_hand, computed_before);
+            let mut runner = CellRunner::new(cx, cluster_state, seed, (at_hand, head_start, pages), computed_before);
             runner.twins.emitted = self.emitted.remove(&cell).unwrap_or_default();
             self.runners.insert(cell, runner);
             self.unpark(cx, cluster_state);
@@ -375,6 +392,7 @@ impl Cells {
         if self.seeding.is_empty() {
             self.spare.clear();
         }
+        self.succession.tick(cx, self.seeding.is_empty().then_some(cluster_state.view.epoch));
         if self.seeding.is_empty() && !self.runners.values().any(CellRunner::is_seeding) {
             let saved = self.runners.values().map(|runner| &runner.checkpoint_writer.saved);
             self.warming.tick(cx, saved, self.runners.values().any(|runner| runner.pages.has_any));

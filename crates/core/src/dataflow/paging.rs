@@ -3,6 +3,7 @@
 use crate::context::Context;
 use crate::context::job::{JobId, Task};
 use crate::context::pages::{self, Home};
+use crate::protocol::message::Seed;
 use crate::types::timeout::{MEMORY_US, OPERATION_US};
 use crate::types::{Micros, Progress, Usage, Wave};
 use rustc_hash::FxHashSet;
@@ -21,7 +22,7 @@ pub struct NewPages(VecDeque<(Wave, Vec<NewPage>)>);
 
 pub struct RunnerPages {
     pub new: NewPages,
-    home: Arc<Home>,
+    pub home: Arc<Home>,
     /// Whether it has started with any, or has evicted any since,
     pub has_any: bool,
     /// and the last checkpoint for which it did so.
@@ -63,8 +64,13 @@ impl NewPages {
 }
 
 impl RunnerPages {
-    pub fn new(home: Arc<Home>) -> Self {
-        Self { new: NewPages::default(), home, has_any: false, evicted_for: 0 }
+    /// It takes over those of its forerunner.
+    pub fn new(seed: &Seed, inherited: Option<Self>) -> Self {
+        let (new, owner) = inherited.map(|it| (it.new, it.home.owner.clone())).unwrap_or_default();
+        let owner = owner.unwrap_or_default();
+        owner.set(seed.generation, seed.cell);
+        let home = Home { states: seed.stored.states().cloned().collect(), wave: seed.wave, owner: Some(owner) };
+        Self { new, home: home.into(), has_any: false, evicted_for: 0 }
     }
 
     pub fn tick(&mut self, cx: &mut Context, checkpoint: Wave) {

@@ -8,6 +8,7 @@ use super::record::Record;
 use super::saves::Save;
 use super::shares;
 use super::snapshots::{self, Signals};
+use super::succession::{HeadStart, Retired};
 use crate::context::job::{Manners, Task};
 use crate::program::Program;
 use crate::program::cell_state::StateSaver;
@@ -41,7 +42,7 @@ pub struct Run {
 }
 
 pub enum CellBody {
-    Saved(Box<(StoredCell, Found)>),
+    Saved(Box<(StoredCell, Found, HeadStart)>),
     Reactors(Box<Cell>),
     Deduplicator(Box<Deduplicator>),
 }
@@ -50,6 +51,8 @@ pub struct Ran {
     pub body: CellBody,
     /// The state that it began by reading, and what goes on from that.
     pub restored: Option<(Basis, StateSaver)>,
+    /// The cell that it has taken over from.
+    pub spent: Option<Box<Retired>>,
     pub records: Vec<Record>,
     /// The cell's state after each wave that asked for a checkpoint.
     pub states: Vec<(Wave, Save)>,
@@ -81,27 +84,27 @@ impl Task for Run {
 
     fn run(self, progress: &Progress, work_ns: &mut u64) -> Result<Ran, String> {
         let Self { program, id, mut body, first, waves, .. } = self;
-        let mut restored = None;
+        let (mut restored, mut spent) = (None, None);
         if let CellBody::Saved(stored) = body {
-            let (stored, found) = *stored;
-            let basis = stored.basis(&found)?;
+            let (stored, found, mut head_start) = *stored;
             *work_ns += found.blobs.values().map(|blob| blob.len() as u64).sum::<u64>();
-            let mut saver = StateSaver::default();
             body = match id.checked_sub(program.cells.len() as CellId) {
                 None => {
-                    let mut opened = stored.open(&basis.saved, &found)?;
-                    saver = std::mem::take(&mut opened.saver);
-                    drop(found);
-                    CellBody::Reactors(Box::new(Cell::restore(&program, id, opened)?))
+                    let (cell, basis, saver) = head_start.start((&program, id), &stored, found)?;
+                    (restored, spent) = (Some((basis, saver)), head_start.retired);
+                    CellBody::Reactors(cell.into())
                 }
-                Some(shard) => CellBody::Deduplicator(Box::new(Deduplicator::restore(shard, &basis.saved)?)),
+                Some(shard) => {
+                    let (basis, _) = restored.insert((stored.basis(&found)?, StateSaver::default()));
+                    CellBody::Deduplicator(Deduplicator::restore(shard, &basis.saved)?.into())
+                }
             };
-            restored = Some((basis, saver));
         }
         let records = Vec::with_capacity(waves.len());
         let mut ran = Ran {
             body,
             restored,
+            spent,
             records,
             states: vec![],
             unsaved: vec![],

@@ -11,10 +11,10 @@ use super::run::{CellBody, Ran, Run};
 use super::saves::{Save, Saves, Sealed};
 use super::shares;
 use super::snapshots::Snapshots;
+use super::succession::{HeadStart, Retired};
 use super::twins::{Computed, Twins};
 use crate::context::blob_cache::BlobFetch;
-use crate::context::job::{JobId, Manners};
-use crate::context::pages::Home;
+use crate::context::job::{Discard, JobId, Manners};
 use crate::context::{Context, Output};
 use crate::net::LINKS_MAX;
 use crate::program::cell_state::Sizes;
@@ -77,7 +77,7 @@ pub struct CellRunner {
 
 enum State {
     /// Fetches the state to start from.
-    Seeding(StoredCell, Box<StateFetch>),
+    Seeding(Box<(StoredCell, HeadStart)>, Box<StateFetch>),
     Idle(CellBody),
     /// A deduplicator fetches the blobs that the shares of its next job name.
     Loading(Run, BlobFetch),
@@ -101,11 +101,16 @@ fn is_hub(cluster_state: &ClusterState, producer: Producer) -> bool {
 
 impl CellRunner {
     /// `at_hand` has chunks that need not be fetched.
-    pub fn new(cx: &Context, cluster_state: &ClusterState, seed: Seed, at_hand: Found, computed_before: Wave) -> Self {
-        let Seed { generation, cell: id, wave: base, time_ms, stored, patient_through } = seed;
-        let home =
-            Arc::new(Home { states: stored.states().cloned().collect(), wave: base, cell: Some((generation, id)) });
-        let fetch = StateFetch::hot(cx, home.clone(), at_hand);
+    pub fn new(
+        cx: &Context,
+        cluster_state: &ClusterState,
+        seed: Seed,
+        (at_hand, head_start, pages): (Found, HeadStart, Option<RunnerPages>),
+        computed_before: Wave,
+    ) -> Self {
+        let pages = RunnerPages::new(&seed, pages);
+        let Seed { cell: id, wave: base, time_ms, stored, patient_through, .. } = seed;
+        let fetch = StateFetch::hot(cx, pages.home.clone(), at_hand);
         let mut runner = Self {
             id,
             base,
@@ -116,10 +121,10 @@ impl CellRunner {
             time: WaveTime { time_ms, clocks: None, outage_ms: 0 },
             saves: Saves::default(),
             checkpoint_writer: CheckpointWriter::new(id, base),
-            pages: RunnerPages::new(home),
+            pages,
             has_lost_page: false,
             unsaved: vec![],
-            state: State::Seeding(stored, fetch.into()),
+            state: State::Seeding((stored, head_start).into(), fetch.into()),
             sought_us: cx.mono_us(),
             inlets: vec![],
             outlet: Outlet::new(base, is_hub(cluster_state, Producer::Cell(id))),
@@ -161,6 +166,16 @@ impl CellRunner {
         }
         self.outlet.retain_pullers(|node, stream| stream.course == course && view.is_up(node));
         self.twins.follow(cx, cluster_state);
+    }
+
+    /// Gives up its cell, if that is as it was last saved.
+    pub fn retire(&mut self) -> Option<(Retired, RunnerPages)> {
+        self.checkpoint_writer.holds(self.taken).then_some(())?;
+        let State::Idle(CellBody::Reactors(cell)) = self.take_state() else { return None };
+        let (saver, saved) = (std::mem::take(&mut self.saves.saver), self.checkpoint_writer.saved.clone());
+        let pages =
+            RunnerPages { new: std::mem::take(&mut self.pages.new), home: self.pages.home.clone(), ..self.pages };
+        Some((Retired { wave: self.taken, cell, saver, saved }, pages))
     }
 
     /// The last wave that it has run to its end.
@@ -230,7 +245,7 @@ impl CellRunner {
         ran: Result<Ran, String>,
         took_us: Micros,
     ) -> Vec<(Wave, Key, Answers)> {
-        let Ran { body, restored, records, states, unsaved, answers, snapshots, scanned } = match ran {
+        let Ran { body, restored, spent, records, states, unsaved, answers, snapshots, scanned } = match ran {
             Ok(ran) => ran,
             Err(error) => {
                 // It read back when it was saved, so the code on this node is other code.
@@ -239,6 +254,7 @@ impl CellRunner {
                 return vec![];
             }
         };
+        spent.into_iter().for_each(|spent| _ = cx.work(Discard(spent)));
         if let State::Busy { since_us, typical: Some(stretch), .. } = self.state {
             self.costs.on_ran(cx, stretch, took_us, cx.since(since_us));
         }
@@ -510,7 +526,8 @@ impl CellRunner {
         if let State::Seeding(state, fetch) = &mut self.state
             && let Ok(Some(found)) = fetch.poll(cx)
         {
-            self.state = State::Idle(CellBody::Saved((std::mem::take(state), found).into()));
+            let (stored, head_start) = std::mem::take(&mut **state);
+            self.state = State::Idle(CellBody::Saved((stored, found, head_start).into()));
         }
         let State::Loading(_, blob_fetch) = &mut self.state else { return };
         let Ok(Some(contents)) = blob_fetch.poll(&mut cx.blob_cache, cx.now.mono_us) else { return };

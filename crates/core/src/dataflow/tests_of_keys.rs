@@ -96,7 +96,7 @@ impl Cluster {
         let contents = Vec::from_iter(
             bridge.moves.transfers.iter().zip(&made).map(|(it, made)| is_read(it).then(|| made.clone())),
         );
-        let judgement = bridge.judge(&contents, time)?;
+        let judgement = bridge.judge(&bridge.evidence(&contents)?, time)?;
         let patches = bridge.patches(&contents, &mut 0)?;
         bridge.parting(&contents)?;
         new.settle(Settlement { wave: self.wave + 1, clock_ms: time.clock_ms(), time_ms: time.time_ms, judgement });

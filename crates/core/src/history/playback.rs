@@ -230,7 +230,7 @@ impl Playback {
         } else if has_pages {
             let cells = cells_around(&program, &self.scope.owned(&program));
             let states = cells.into_iter().filter_map(|cell| checkpoint.cells.get(cell as usize)).cloned().collect();
-            let home = Home { states, wave: checkpoint.wave, cell: None };
+            let home = Home { states, wave: checkpoint.wave, owner: None };
             self.new_pages.page_out(checkpoint.wave, home.into()).run(&Progress::default(), &mut 0);
         }
         Ok(())

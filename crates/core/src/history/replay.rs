@@ -120,7 +120,7 @@ impl Replay {
         }
         if let Some(playback) = subject.playback() {
             if let Some((states, found)) = playback.take_awaited() {
-                let home = Arc::new(Home { states, wave: self.after, cell: None });
+                let home = Arc::new(Home { states, wave: self.after, owner: None });
                 let bytes = home.states.iter().map(|state| state.bytes).sum::<usize>();
                 self.state_fetch = Some(Box::new(match bytes > state_bytes_max(cx, cluster_state) {
                     true => StateFetch::new(cx, self.weighed.insert(home).states.clone(), Reach::Head, found),

@@ -127,7 +127,7 @@ impl Follower {
         self.cluster_state.iter().map(|cluster_state| &cluster_state.program).chain(self.programs.iter().flatten())
     }
 
-    fn program(&self, epoch: u64) -> Option<&Arc<Program>> {
+    pub fn program(&self, epoch: u64) -> Option<&Arc<Program>> {
         self.programs().find(|program| program.epoch() == epoch)
     }
 
@@ -136,9 +136,7 @@ impl Follower {
     }
 
     pub fn on_program(&mut self, cx: &mut Context, packed: PackedProgram) {
-        if self.program(packed.epoch).is_some() {
-            self.tell_leader(cx, FollowerMessage::Fit(packed.epoch, Ok(())));
-        } else if self.unpacking.replace(packed.epoch) != Some(packed.epoch) {
+        if self.program(packed.epoch).is_none() && self.unpacking.replace(packed.epoch) != Some(packed.epoch) {
             // A program that is in force already is waited for.
             let is_next = self.view.as_ref().is_some_and(|view| view.epoch != packed.epoch);
             let present = self.cluster_state.as_ref().filter(|_| is_next).map(|it| it.program.clone());
@@ -155,11 +153,13 @@ impl Follower {
     ) -> Result<(), String> {
         self.unpacking.take_if(|unpacking| *unpacking == epoch);
         let verdict = program.map(|program| self.learn(program));
-        self.tell_leader(cx, FollowerMessage::Fit(epoch, verdict.clone()));
+        if verdict.is_err() {
+            self.tell_leader(cx, FollowerMessage::Fit(epoch, verdict.clone()));
+        }
         if self.view.as_ref().is_some_and(|view| view.epoch == epoch) { verdict } else { Ok(()) }
     }
 
-    fn tell_leader(&self, cx: &mut Context, message: FollowerMessage) {
+    pub fn tell_leader(&self, cx: &mut Context, message: FollowerMessage) {
         if let Some((leader, term)) = self.leader {
             cx.bus.send_by(Route::Root, leader, Message::ToLeader(term, message));
         }

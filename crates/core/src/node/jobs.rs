@@ -7,16 +7,19 @@ use crate::context::blob_loads::LoadBlob;
 use crate::context::job::{Discard, Done, JobId};
 use crate::context::stripe_cache::JoinStripe;
 use crate::control::{Assemble, CarryOver, Pack, Recode};
+use crate::dataflow::cell::CellBlueprint;
 use crate::dataflow::extracts::MakePage;
 use crate::dataflow::paging::{PageOut, Survey, Warm};
 use crate::dataflow::run::Run;
 use crate::dataflow::saves::Seal;
 use crate::dataflow::snapshots::EncodePart;
+use crate::dataflow::succession::LayOut;
 use crate::dataflow::transfers::FillTransfer;
 use crate::history::replay::ReplayStep;
 use crate::log::follower::Unpack;
 use crate::log::store::{CheckSegments, Sift};
 use crate::program::prepare::Prepare;
+use crate::protocol::message::FollowerMessage;
 use crate::store::packing::PackState;
 use crate::store::sealing::PlanStripes;
 use crate::store::stripe_coder::CutStripe;
@@ -31,6 +34,20 @@ impl Node {
         self.cells.on_page_lost(&mut self.cx, job, &cause);
         self.leader.iter_mut().for_each(|leader| leader.on_page_lost(&mut self.cx, job, &cause));
         self.on_replayed(job, Err(Refusal::Unavailable(cause)));
+    }
+
+    /// Tells the leader once this node is ready for the program on offer.
+    pub(super) fn prepare_for_change(&mut self) {
+        if let Some(next) = self.follower.program(self.cells.succession.epoch)
+            && self.cells.prepare_for(&mut self.cx, next)
+        {
+            self.follower.tell_leader(&mut self.cx, FollowerMessage::Fit(next.epoch(), Ok(())));
+        }
+    }
+
+    pub(super) fn on_laid_out(&mut self, job: JobId, blueprint: Option<Box<CellBlueprint>>) {
+        self.cells.succession.on_laid_out(&mut self.cx, job, blueprint);
+        self.prepare_for_change();
     }
 
     pub(super) fn on_done(&mut self, mut done: Done) {
@@ -90,6 +107,9 @@ impl Node {
                 Ok(()) => self.adopt_cluster_state(),
                 Err(reason) => cx.output(Output::Halt(Err(reason))),
             }
+            self.prepare_for_change();
+        } else if let Some(blueprint) = done.take::<LayOut>() {
+            self.on_laid_out(job, Some(blueprint));
         } else if let Some(leader) = &mut self.leader {
             if let Some(block) = done.take::<Assemble>() {
                 leader.on_assembled(cx, job, block);

@@ -296,6 +296,11 @@ impl Node {
                 self.adopt_cluster_state();
             }
             LeaderMessage::Program(packed) => self.follower.on_program(cx, packed),
+            LeaderMessage::NextProgram(packed, origins) => {
+                self.cells.succession.on_offer(cx, packed.epoch, origins);
+                self.follower.on_program(cx, packed);
+                self.prepare_for_change();
+            }
             LeaderMessage::Store { fragment, attempt } => {
                 if crate::types::planted!(cx, AckBeforeSync) {
                     self.follower.on_synced(cx, [(term, attempt)]);

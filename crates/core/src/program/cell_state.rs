@@ -125,6 +125,11 @@ pub fn open(saved: &SavedState) -> Result<Opened, String> {
     Ok(Opened { states, fresh, saver, handed })
 }
 
+/// The states that a [`StateSaver`] has put in the root itself.
+pub fn listed(root: &[u8]) -> Result<States, String> {
+    read_root(root).map(|(states, ..)| states)
+}
+
 /// The states of these signals, rising. It is an error if one is missing.
 pub fn open_some(saved: &SavedState, signals: &[SignalId]) -> Result<States, String> {
     let wanted = std::collections::BTreeSet::from_iter(signals.iter().copied());

@@ -42,6 +42,14 @@ impl Renumbering {
         Self(runs)
     }
 
+    /// From new numbers to old ones.
+    #[must_use]
+    pub fn reversed(&self) -> Self {
+        let mut runs = Vec::from_iter(self.0.iter().map(|&[old, new, len]| [new, old, len]));
+        runs.sort_unstable();
+        Self(runs)
+    }
+
     pub fn heir(&self, SignalId(was): SignalId) -> Option<SignalId> {
         let [old, new, len] = self.0[self.0.partition_point(|&[old, ..]| old <= was).checked_sub(1)?];
         (was - old < len).then(|| SignalId(new + (was - old)))

@@ -15,6 +15,9 @@ use wavefront_graph::{
 
 const WORK_NS_PER_SIGNAL: u64 = 300;
 
+/// What the old graph's signals and parts keep, as far as an edit depends on that.
+pub type Evidence = BTreeMap<SignalId, Kept>;
+
 /// How an author's reactor ended that a change of the graph has removed, replaced or converted. Replays compare with it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Parting {
@@ -183,12 +186,21 @@ impl Bridge {
         self.new.graph.edits() > self.old.graph.edits()
     }
 
-    /// As [`Graph::judge`]. `contents` is as for [`Self::patches`].
-    pub fn judge(&self, contents: &[Option<SavedState>], time: WaveTime) -> Result<Judgement, String> {
+    /// `contents` is as for [`Self::patches`].
+    pub fn evidence(&self, contents: &[Option<SavedState>]) -> Result<Evidence, String> {
+        self.answers(Purpose::Judging, contents)
+    }
+
+    pub fn is_answered_by(&self, evidence: &Evidence) -> bool {
+        let asking = self.moves.transfers.iter().filter(|transfer| transfer.purpose == Purpose::Judging);
+        asking.flat_map(|transfer| transfer.values.to_vec()).all(|was| evidence.contains_key(&was))
+    }
+
+    /// As [`Graph::judge`].
+    pub fn judge(&self, kept: &Evidence, time: WaveTime) -> Result<Judgement, String> {
         if !self.is_edit() {
             return Ok(Judgement::default());
         }
-        let kept: BTreeMap<_, Kept> = self.answers(Purpose::Judging, contents)?;
         let of_signal =
             |was| self.old.graph.holders_of(was).map(|it| kept[&it].clone()).reduce(Kept::and).unwrap_or_default();
         self.new.graph.judge(&self.old.graph, time, of_signal).map_err(|error| error.to_string())

@@ -5,7 +5,7 @@ use crate::program::cell_state::{self, Opened};
 use crate::program::change::Renumbering;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use wavefront_graph::SavedState;
+use wavefront_graph::{SavedState, SignalId};
 
 /// With one, each of the checkpoint's cells is only a patch on what the cell inherits.
 #[derive(Clone, Serialize, Deserialize)]
@@ -46,19 +46,30 @@ impl StoredCell {
     /// Where several states have a signal, the last counts. It may give signals that the cell no longer holds.
     pub fn open(&self, basis: &SavedState, found: &Found) -> Result<Opened, String> {
         let opened = cell_state::open(basis)?;
-        let Some((_, transfers)) = self.inherited.split_first() else { return opened.taken_over() };
-        let Opened { states, saver, .. } = opened;
-        let renumber = |(was, state)| Some((self.renumbering.heir(was)?, state));
-        let mut later = BTreeMap::new();
-        for transfer in transfers {
-            later.extend(cell_state::open(&transfer.open(found)?)?.states.into_iter().filter_map(renumber));
+        if self.inherited.is_empty() {
+            return opened.taken_over();
         }
-        let patch = cell_state::open(&self.own.open(found)?)?;
-        later.extend(patch.states);
-        let mut states: Vec<_> = states.into_iter().filter_map(renumber).collect();
-        states.retain(|(signal, _)| !later.contains_key(signal));
+        let (Opened { states: later, fresh, handed, .. }, mut states) = (self.open_additions(found)?, Vec::new());
+        let is_kept = |(signal, _): &(SignalId, _)| later.binary_search_by_key(signal, |&(other, _)| other).is_err();
+        states.extend(self.renumbered(opened.states).filter(is_kept));
         states.extend(later);
         states.sort_by_key(|&(signal, _)| signal);
-        Opened { states, fresh: patch.fresh, saver: saver.renumbered(), handed: patch.handed }.taken_over()
+        Opened { states, fresh, saver: opened.saver.renumbered(), handed }.taken_over()
+    }
+
+    /// What a cell that inherits has beside its basis: the transfers and the patch.
+    pub fn open_additions(&self, found: &Found) -> Result<Opened, String> {
+        let mut states = BTreeMap::new();
+        for transfer in self.inherited.iter().skip(1) {
+            states.extend(self.renumbered(cell_state::open(&transfer.open(found)?)?.states));
+        }
+        let patch = cell_state::open(&self.own.open(found)?)?;
+        states.extend(patch.states);
+        Ok(Opened { states: states.into_iter().collect(), ..patch })
+    }
+
+    /// Leaves out the signals without an heir.
+    pub fn renumbered<T>(&self, by_old_id: Vec<(SignalId, T)>) -> impl Iterator<Item = (SignalId, T)> {
+        by_old_id.into_iter().filter_map(|(was, it)| Some((self.renumbering.heir(was)?, it)))
     }
 }

@@ -20,6 +20,7 @@ impl Message {
             // A wave may be waiting for it.
             Self::Stripe(StripeMessage::Fetched(wanted, _)) if wanted.page.is_some() => Class::Live,
             Self::FromLeader(_, LeaderMessage::Program(_) | LeaderMessage::Refill { .. } | LeaderMessage::Seed(_))
+            | Self::FromLeader(_, LeaderMessage::NextProgram(..))
             | Self::FromLeader(_, LeaderMessage::Write(_) | LeaderMessage::Transfer(_) | LeaderMessage::Latest(_))
             | Self::ToLeader(_, FollowerMessage::Transfer { news: TransferNews::Made(..), .. })
             | Self::ToLeader(_, FollowerMessage::Saving { saving: Saving::State { .. } | Saving::Root(_), .. })

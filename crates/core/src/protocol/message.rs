@@ -126,8 +126,10 @@ pub enum LeaderMessage {
         floor: Wave,
     },
     View(Arc<View>),
-    /// The one in force, or the next.
+    /// The one in force.
     Program(PackedProgram),
+    /// With the present cell that each of its cells continues.
+    NextProgram(PackedProgram, Vec<Option<CellId>>),
     Transfer(Box<TransferOrder>),
     /// A fragment to sync.
     Store {

@@ -81,7 +81,7 @@ impl PageFetches {
     }
 
     pub fn on_latest(&mut self, latest: &Seed) {
-        let is_for = |it: &&mut Directory| it.home.cell == Some((latest.generation, latest.cell));
+        let is_for = |it: &&mut Directory| it.home.cell() == Some((latest.generation, latest.cell));
         for directory in self.directories.iter_mut().filter(is_for) {
             let Some((first_us, _)) = directory.asking_us.take() else { continue };
             directory.asked_us = Some(first_us);
@@ -233,7 +233,7 @@ impl Directory {
     }
 
     fn may_ask(&self, cluster_state: &ClusterState) -> bool {
-        self.home.cell.is_some_and(|(generation, _)| generation == cluster_state.program.generation())
+        self.home.cell().is_some_and(|(generation, _)| generation == cluster_state.program.generation())
     }
 
     /// Whether the leader may know of better places than the checkpoint of this wave.
@@ -252,7 +252,7 @@ impl Directory {
     }
 
     fn ask<T>(&mut self, cx: &mut Context, cluster_state: &ClusterState) -> Step<T> {
-        if let Some((_, cell)) = self.home.cell
+        if let Some((_, cell)) = self.home.cell()
             && self.asking_us.is_none_or(|(_, last_us)| cx.is_past(last_us, RETRY))
         {
             self.asking_us = Some((self.asking_us.map_or(cx.mono_us(), |(first_us, _)| first_us), cx.mono_us()));

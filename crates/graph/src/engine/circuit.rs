@@ -137,6 +137,8 @@ pub(super) struct Duties {
     pub marks: bool,
     pub has_facts: bool,
     pub has_fault: bool,
+    /// Whether its price rests on its own meters, once the graph has been asked.
+    pub prices_itself: Option<bool>,
 }
 
 impl Owned {

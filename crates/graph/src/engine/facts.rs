@@ -77,6 +77,8 @@ pub(crate) struct Holdings {
     pub(super) imported_facts: Vec<u32>,
     /// And those whose facts begin with the next wave.
     pub(super) beginning: Vec<u32>,
+    /// Whether any have begun with the open wave.
+    pub(super) has_new_facts: bool,
     pub(super) prices: Prices,
     /// Of the open wave, or else the last.
     pub(super) wave: u64,
@@ -106,6 +108,7 @@ impl Holdings {
             facts,
             imported_facts,
             beginning,
+            has_new_facts: false,
             prices,
             wave,
             time,
@@ -173,6 +176,7 @@ impl Circuit {
     /// Starts the series and records that waited for a wave to tell the time.
     pub(super) fn begin_facts(&mut self) {
         let arrival = self.held.arrival();
+        self.held.has_new_facts = !self.held.beginning.is_empty();
         for slot in std::mem::take(&mut self.held.beginning) {
             let facts = self.held.facts.get_mut(&slot).expect("it has facts");
             let value = &self.board.signals[slot as usize].value;

@@ -79,18 +79,19 @@ impl Circuit {
     /// Notes the faults that the `changed_edges` bring, and gives the error that the reactor must show.
     pub(super) fn note_faults(&mut self, place: usize) -> Option<Error> {
         let Owned { id, slot, errors, hidden_edge, duties, .. } = self.reactors[place];
-        let graph = self.held.graph.clone();
+        let graph = &self.held.graph;
         let mut faults = if duties.has_fault { self.held.facts[&slot].faults.clone() } else { Faults::default() };
         faults.of_former = (errors > 0).then(|| self.unknown_former(place)).flatten();
-        for &edge in self.changed_edges.iter().filter(|&&edge| self.is_moved(self.edge_slots[edge as usize])) {
-            let Some(feeding) = self.feedings.get(self.edge_feedings[edge as usize] as usize) else { continue };
-            let input = self.edge_slots[edge as usize];
-            faults.prices_itself |= graph.prices_own_meters(id) && !graph.is_users(id);
+        for &edge in &self.changed_edges {
+            let (input, feeding) = (self.edge_slots[edge as usize], self.edge_feedings[edge as usize]);
+            let Some(feeding) = self.feedings.get(feeding as usize).filter(|_| self.is_moved(input)) else { continue };
+            let ask = || graph.prices_own_meters(id) && !graph.is_users(id);
+            faults.prices_itself |= *self.reactors[place].duties.prices_itself.get_or_insert_with(ask);
             if feeding.is_fragile && edge < hidden_edge && !self.is_spoiled(place, input) {
                 faults.levels.push(graph.name(self.held.ids[input as usize]).to_owned());
             }
         }
-        let error = faults.error(&graph, id);
+        let error = faults.error(graph, id);
         if duties.has_fault || error.is_some() {
             self.held.facts.entry(slot).or_default().faults = faults;
             self.reactors[place].duties.has_fault = error.is_some();

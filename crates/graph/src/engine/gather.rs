@@ -228,6 +228,8 @@ impl Circuit {
             self.reactors[place].duties.gathers = graph.gathered_space(id).is_none();
             self.marked.insert(self.reactors[place].wake_edge);
         }
+        // A price that replaces another shows only in its record.
+        let (may_reprice, has_new_records) = (graph.may_reprice(), self.held.has_new_facts);
         for &mut Owned { id, wake_edge, ref mut runner, ref mut duties, .. } in &mut self.reactors {
             // The edit may have removed the former input that was its cause.
             if duties.has_fault {
@@ -238,7 +240,7 @@ impl Circuit {
                 runner.outdate();
                 self.marked.insert(wake_edge);
             }
-            let looks_behind = graph.read_over_time(id).next().is_some()
+            let looks_behind = ((has_new_records || may_reprice(id)) && graph.read_over_time(id).next().is_some())
                 || graph.setup(id).recipe.tracking() == Some(crate::Tracking::Newest)
                 || graph.setup(id).kind.traits.names_inputs
                 || graph.divides(id);

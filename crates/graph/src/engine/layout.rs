@@ -218,8 +218,8 @@ pub(crate) fn wiring_hash(graph: &Graph, reactor: SignalId, more: impl IntoItera
 #[derive(Default)]
 struct Draft {
     feedings: Vec<Feeding>,
-    /// By reactor.
-    reactors: Vec<Drafted>,
+    /// By reactor, in whatever order they are added.
+    reactors: Vec<Option<Drafted>>,
     /// By label, a reactor's place and the feeding by which it reads the sources that have the label.
     labels: Vec<(usize, u32)>,
 }
@@ -232,12 +232,12 @@ struct Drafted {
 }
 
 impl Draft {
-    fn add(&mut self, graph: &Graph, id: SignalId, ids: &Ids, partition: &mut Partition) {
+    fn add(&mut self, graph: &Graph, (place, id): (usize, SignalId), ids: &Ids, partition: &mut Partition) {
         let mut wirer = Wirer::new(graph, id, &mut self.feedings);
         if graph.gathered_space(id).is_some() {
             let inputs = graph.inputs(id).iter().map(|&input| (0, Edge::without_news(input))).collect();
             let duties = Duties { relays: false, ..wirer.duties };
-            return self.reactors.push(Drafted { duties, inputs, hidden: Vec::new() });
+            return self.reactors[place] = Some(Drafted { duties, inputs, hidden: Vec::new() });
         }
         let mut edges = Vec::from_iter(graph.ported(id).map(|(input, port)| wirer.input_edge(input, port)));
         let hidden = wirer.hidden_edges(&mut edges);
@@ -255,9 +255,9 @@ impl Draft {
         tallied.sort_by_key(|&(feeding, _)| feeding);
         for alike in tallied.chunk_by(|one, next| one.0 == next.0) {
             alike.iter().for_each(|&(_, source)| partition.label(slot_of(ids, source), self.labels.len() as u32));
-            self.labels.push((self.reactors.len(), alike[0].0));
+            self.labels.push((place, alike[0].0));
         }
-        self.reactors.push(Drafted { duties, inputs, hidden });
+        self.reactors[place] = Some(Drafted { duties, inputs, hidden });
     }
 }
 
@@ -265,9 +265,18 @@ fn slot_of(ids: &Ids, id: SignalId) -> usize {
     ids.get_index_of(&id).expect("all that is owned or used is held")
 }
 
-impl Circuit {
-    /// Fills in all but the states and the values. Also gives what is done with each slot.
-    pub(super) fn lay_out(graph: Arc<Graph>, owned: &[SignalId]) -> (Self, Vec<Use>) {
+/// An engine without its states and values. Most of it can be made before the graph's latest edit has its dates.
+pub(crate) struct Layout {
+    circuit: Circuit,
+    /// What is done with each slot.
+    uses: Vec<Use>,
+    /// Until the circuit has its edges.
+    unwired: Option<(Draft, Partition)>,
+}
+
+impl Layout {
+    /// `owned` is rising.
+    pub fn new(graph: &Arc<Graph>, owned: &[SignalId]) -> Self {
         let mut uses = indexmap::IndexMap::<_, _, rustc_hash::FxBuildHasher>::default();
         let (plain, parts) = owned.split_at(owned.partition_point(|id| id.index() < graph.len()));
         // A plain reactor that gathers over keys lists its inputs, though only its partial side reads them.
@@ -281,26 +290,15 @@ impl Circuit {
         let (ids, uses): (Ids, Vec<Use>) = uses.into_iter().unzip();
         let source_count = ids.partition_point(|&id| graph.is_source(id));
         let is_reactor = |&id: &SignalId| !graph.is_source(id) && graph.space(id).is_none();
-        let owned_reactors = Vec::from_iter(plain.iter().copied().filter(is_reactor));
-
-        let (mut draft, mut partition) = (Draft::default(), Partition::with_capacity(source_count));
-        (0..source_count).for_each(|_| partition.push(0));
-        owned_reactors.iter().for_each(|&id| draft.add(&graph, id, &ids, &mut partition));
-        let Classes { class_of, roots, labels } = partition.finish();
-        let listed = |tally| {
-            let readers = labels.get(tally).iter().map(|&label| draft.labels[label as usize]);
-            readers.map(move |(place, feeding)| (place, (tally as u32, feeding)))
-        };
-        let tallies_of = Lists::grouped(owned_reactors.len(), (0..roots.len()).flat_map(listed), (0, 0));
-        let inlet = |(&class, used): (&u32, &Use)| Inlet {
-            tally: if labels.get(class as usize).is_empty() { NONE } else { class },
+        let inlet = |used: &Use| Inlet {
+            tally: NONE,
             is_owned: used.covers(Use::OWN),
             is_watched: used.covers(Use::VALUE),
             is_logged: false,
             has_facts: false,
             is_keyed: false,
         };
-        let mut inlets = Vec::from_iter(class_of.iter().zip(&uses).map(inlet));
+        let mut inlets = Vec::from_iter(uses[..source_count].iter().map(inlet));
         let read_by_parts = parts.iter().flat_map(|&id| graph.uses(id)).filter_map(|(id, _)| ids.get_index_of(&id));
         let keyed = (0..source_count).filter(|&slot| graph.has_keys() && graph.space(ids[slot]).is_some());
         for slot in read_by_parts.filter(|&slot| slot < source_count).chain(keyed) {
@@ -308,17 +306,74 @@ impl Circuit {
             inlets[slot] = Inlet { is_watched: true, is_logged: true, is_keyed, ..inlets[slot] };
         }
 
-        let mut circuit = Self::without_edges(Holdings::new(graph, ids), inlets, roots.len());
-        circuit.feedings = draft.feedings;
-        let mut reading = Vec::new();
-        for (place, (&id, drafted)) in owned_reactors.iter().zip(draft.reactors).enumerate() {
-            circuit.add_reactor(id, drafted, tallies_of.get(place), &mut reading);
-        }
-        circuit.link(&reading);
-        (circuit, uses)
+        let mut circuit = Circuit::without_edges(Holdings::new(graph.clone(), ids), inlets);
+        circuit.held.sources.reserve(source_count);
+        plain.iter().copied().filter(is_reactor).for_each(|id| circuit.add_reactor(id));
+        let draft = Draft { reactors: circuit.reactors.iter().map(|_| None).collect(), ..Draft::default() };
+        let mut partition = Partition::with_capacity(source_count);
+        (0..source_count).for_each(|_| partition.push(0));
+        let mut layout = Self { circuit, uses, unwired: Some((draft, partition)) };
+        layout.wire(|id| !graph.has_dates(id));
+        layout
     }
 
-    fn add_reactor(&mut self, id: SignalId, drafted: Drafted, tallies: &[(u32, u32)], reading: &mut Vec<u32>) {
+    pub(super) fn finish(mut self) -> (Circuit, Vec<Use>) {
+        self.wire(|_| true);
+        (self.circuit, self.uses)
+    }
+
+    /// Drafts the edges of these reactors. Once all are drafted, it numbers them.
+    fn wire(&mut self, is_known: impl Fn(SignalId) -> bool) {
+        let (circuit, Some((mut draft, mut partition))) = (&mut self.circuit, self.unwired.take()) else { return };
+        for (place, &Owned { id, .. }) in circuit.reactors.iter().enumerate() {
+            if draft.reactors[place].is_none() && is_known(id) {
+                draft.add(circuit.graph(), (place, id), &circuit.held.ids, &mut partition);
+            }
+        }
+        match draft.reactors.iter().all(Option::is_some) {
+            true => circuit.wire(draft, partition.finish()),
+            false => self.unwired = Some((draft, partition)),
+        }
+    }
+}
+
+impl Circuit {
+    fn add_reactor(&mut self, id: SignalId) {
+        let graph = &self.held.graph;
+        self.reactors.push(Owned {
+            runner: Runner::new(graph.setup(id), wiring_hash(graph, id, None)),
+            id,
+            slot: slot_of(&self.held.ids, id) as u32,
+            wake_edge: NONE,
+            hidden_edge: NONE,
+            end_edge: NONE,
+            errors: 0,
+            outputs: Default::default(),
+            alarm: Alarm::of(graph, id),
+            duties: Duties::default(),
+        });
+    }
+
+    fn wire(&mut self, draft: Draft, Classes { class_of, roots, labels }: Classes) {
+        let listed = |tally| {
+            let readers = labels.get(tally).iter().map(|&label| draft.labels[label as usize]);
+            readers.map(move |(place, feeding)| (place, (tally as u32, feeding)))
+        };
+        let tallies_of = Lists::grouped(self.reactors.len(), (0..roots.len()).flat_map(listed), (0, 0));
+        for (inlet, class) in self.inlets.iter_mut().zip(class_of) {
+            inlet.tally = if labels.get(class as usize).is_empty() { NONE } else { class };
+        }
+        self.board.tallies = vec![Tallied::default(); roots.len()];
+        self.board.amounts = vec![Vec::new(); roots.len()];
+        (self.dated_parts, self.feedings) = (vec![Default::default(); roots.len()], draft.feedings);
+        let mut reading = Vec::new();
+        for (place, drafted) in draft.reactors.into_iter().flatten().enumerate() {
+            self.add_edges(place, drafted, tallies_of.get(place), &mut reading);
+        }
+        self.link(&reading);
+    }
+
+    fn add_edges(&mut self, place: usize, drafted: Drafted, tallies: &[(u32, u32)], reading: &mut Vec<u32>) {
         let wake_edge = self.add_edge(NONE, Hears::default(), NONE);
         // A list has no more tallies than sources, so they take the places of the first.
         let mut placed = 0;
@@ -332,19 +387,10 @@ impl Circuit {
         }
         let hidden_edge = self.edge_slots.len() as u32;
         reading.extend(drafted.hidden.iter().filter_map(|edge| self.add_signal_edge(edge)));
-        let graph = &self.held.graph;
-        self.reactors.push(Owned {
-            runner: Runner::new(graph.setup(id), wiring_hash(graph, id, None)),
-            id,
-            slot: slot_of(&self.held.ids, id) as u32,
-            wake_edge,
-            hidden_edge,
-            end_edge: self.edge_slots.len() as u32,
-            errors: 0,
-            outputs: Default::default(),
-            alarm: Alarm::of(graph, id),
-            duties: drafted.duties,
-        });
+        self.edge_reactors.resize(self.edge_slots.len(), place as u32);
+        let reactor = &mut self.reactors[place];
+        (reactor.wake_edge, reactor.hidden_edge) = (wake_edge, hidden_edge);
+        (reactor.end_edge, reactor.duties) = (self.edge_slots.len() as u32, drafted.duties);
     }
 
     /// Gives its number if it [is reading](Edge::is_reading).
@@ -358,7 +404,6 @@ impl Circuit {
 
     fn add_edge(&mut self, slot: u32, hears: Hears, feeding: u32) -> u32 {
         self.edge_slots.push(slot);
-        self.edge_reactors.push(self.reactors.len() as u32);
         self.edge_hears.push(hears);
         self.edge_feedings.push(feeding);
         self.edge_slots.len() as u32 - 1
@@ -373,13 +418,11 @@ impl Circuit {
         self.marked = Marks::new(edges);
     }
 
-    fn without_edges(held: Holdings, inlets: Vec<Inlet>, tallies: usize) -> Self {
+    fn without_edges(held: Holdings, inlets: Vec<Inlet>) -> Self {
         let graph = &held.graph;
         Self {
             board: Board {
                 signals: held.ids.iter().map(|&id| Live::new(Value::Int(0), Role::in_graph(graph, id))).collect(),
-                tallies: vec![Tallied::default(); tallies],
-                amounts: vec![Vec::new(); tallies],
                 room: graph.room(),
                 checks_outputs: true,
                 rule_set: graph.rule_set(),
@@ -405,7 +448,7 @@ impl Circuit {
             retuned: Vec::new(),
             failures: Vec::new(),
             tallied: Vec::new(),
-            dated_parts: vec![Default::default(); tallies],
+            dated_parts: Vec::new(),
             marked: Marks::new(0),
             touched: Vec::new(),
             changed_edges: Vec::new(),

@@ -2,6 +2,7 @@
 
 mod amends;
 mod amounts;
+mod blueprint;
 mod circuit;
 mod facts;
 mod faults;
@@ -23,6 +24,7 @@ mod write;
 
 pub(crate) use amends::Amends;
 pub(crate) use amounts::{Supplies, deeper, widen};
+pub use blueprint::{Blueprint, Forerunner};
 pub(crate) use facts::{Facts, Holdings, SignalFacts};
 pub(crate) use gather::{Gatherer, Intake};
 pub(crate) use layout::{Edge, Edges, wiring_hash};
@@ -84,16 +86,7 @@ impl Engine {
         owned: &[SignalId],
         saved: &mut dyn FnMut(SignalId) -> Option<SignalState>,
     ) -> Result<Self, GraphError> {
-        if let Some(id) = owned.iter().find(|&&id| id.index() >= graph.len() && graph.part(id).is_none()) {
-            return Err(GraphError::new(format!("the graph has no signal number {}", id.0)));
-        }
-        let mut owned = owned.to_vec();
-        owned.sort_unstable();
-        owned.dedup();
-        Ok(Self(match graph.rule_set().is_past() {
-            true => ByRules::Past(Box::new(past::engine::Engine::new(graph, &owned, saved)?)),
-            false => ByRules::Present(Box::new(circuit::Circuit::new(graph, &owned, saved)?)),
-        }))
+        Blueprint::new(graph, owned)?.start(saved, None)
     }
 
     pub fn graph(&self) -> &Arc<Graph> {
@@ -126,6 +119,12 @@ impl Engine {
     #[inline]
     pub fn warm(&self, slots: impl Iterator<Item = Slot>) {
         either!(&self.0, warm(slots))
+    }
+
+    /// Fetches what readings of these sources and keys will touch besides.
+    #[inline]
+    pub fn warm_readings(&self, meters: impl Iterator<Item = (Slot, u64)>) {
+        either!(&self.0, warm_readings(meters))
     }
 
     /// Gives the value to which another engine's reactor changed in the open wave.

@@ -1,11 +1,13 @@
 //! Starts each signal of an engine from its saved state, or from scratch.
 
+use super::blueprint::{Forerunner, Heritage};
 use super::circuit::Circuit;
-use super::facts::SignalFacts;
+use super::facts::{Holdings, SignalFacts};
+use super::layout::Layout;
 use super::save::split_facts;
 use super::{Engine, SignalState, on_reactor};
 use crate::author::reactor::Moment;
-use crate::chunk::{scoped, set_chunk_bytes};
+use crate::chunk::scoped;
 use crate::keys::{KeyedCircuit, Ledger};
 use crate::metering::prices::Stamp;
 use crate::source::Rules;
@@ -18,26 +20,40 @@ pub(crate) type Saved<'a> = &'a mut dyn FnMut(SignalId) -> Option<SignalState>;
 
 impl Circuit {
     /// `owned` is rising.
-    pub fn new(graph: Arc<Graph>, owned: &[SignalId], saved: Saved) -> Result<Self, GraphError> {
-        set_chunk_bytes(graph.kinds().chunk_bytes());
-        crate::past::upgrade::converting(&graph, saved, |saved| Self::start(graph.clone(), owned, saved))
-    }
-
-    fn start(graph: Arc<Graph>, owned: &[SignalId], saved: Saved) -> Result<Self, GraphError> {
-        let (mut circuit, uses) = Self::lay_out(graph.clone(), owned);
-        let mut states = Vec::from_iter(circuit.held.ids.iter().map(|&id| saved(id)));
+    pub(super) fn start(
+        layout: Layout,
+        owned: &[SignalId],
+        saved: Saved,
+        mut forerunner: Option<Forerunner>,
+    ) -> Result<Self, GraphError> {
+        let (mut circuit, uses) = layout.finish();
+        let graph = circuit.graph().clone();
         circuit.bare = (0..).zip(&uses).filter(|&(_, &used)| used == Use::NONE).map(|(slot, _)| slot).collect();
-        for &slot in &circuit.bare {
-            states[slot as usize] = Some(SignalState::of_value(Value::Int(0)));
+        // An engine that goes on from another has a state for every signal, and reads each only as it starts it.
+        let mut states = Vec::new();
+        if forerunner.is_none() {
+            states.extend(circuit.held.ids.iter().map(|&id| saved(id)));
+            circuit.bare.iter().for_each(|&slot| states[slot as usize] = bare());
+            evaluate_unsaved_imports(&graph, &circuit.held.ids, owned, &mut states, saved)?;
         }
-        evaluate_unsaved_imports(&graph, &circuit.held.ids, owned, &mut states, saved)?;
         circuit.keyed = KeyedCircuit::start(&graph, owned, saved)?;
-        for ((slot, state), used) in (0..).zip(states).zip(uses) {
-            let id = circuit.held.ids[slot as usize];
+        let mut states = states.into_iter();
+        for (slot, used) in (0..).zip(uses) {
+            let (id, is_read) = (circuit.held.ids[slot as usize], used.covers(Use::VALUE));
+            let mut state = || states.next().unwrap_or_else(|| if used == Use::NONE { bare() } else { saved(id) });
             let started = match graph.is_source(id) {
-                true => circuit.start_source(slot, state, used.covers(Use::VALUE)),
-                false if used.covers(Use::OWN) => on_reactor(&graph, id, || circuit.start_reactor(slot, state)),
-                false => circuit.start_import(slot, state.expect("it has been evaluated"), used),
+                true => {
+                    let forerunner = forerunner.as_mut().filter(|_| used != Use::NONE);
+                    let taken = forerunner.and_then(|it| it.take_source(&graph, id, is_read));
+                    circuit.start_source(slot, taken.unwrap_or_else(|| Heritage::Saved(state())), is_read)
+                }
+                false if used.covers(Use::OWN) => {
+                    let state = state();
+                    on_reactor(&graph, id, || circuit.start_reactor(slot, state))
+                }
+                false => state()
+                    .ok_or_else(|| Error::new("it is missing"))
+                    .and_then(|it| circuit.start_import(slot, it, used)),
             };
             circuit.set(slot as usize, started.map_err(|error| refusal(&graph, id, &error))?);
             circuit.board.signals[slot as usize].end_wave();
@@ -47,27 +63,34 @@ impl Circuit {
         Ok(circuit)
     }
 
-    fn start_source(&mut self, slot: u32, saved: Option<SignalState>, is_read: bool) -> Result<Value> {
-        let (graph, id) = (self.held.graph.clone(), self.held.ids[slot as usize]);
-        let (setup, rules, mut facts) = (graph.source_setup(id), source_rules(&graph, id), None);
-        // The value alone is enough for an engine that only starts the source's readers, and runs no wave.
-        match saved.as_ref().filter(|saved| !saved.state.is_empty()) {
-            None => self.held.sources.push(setup, rules, is_read),
-            Some(SignalState { value, state, chunks, .. }) => {
-                let restore = || split_facts(self.held.sources.restore(setup, rules, is_read, value, state)?);
-                facts = scoped(chunks, restore).0?.0;
-                // They differ when `initial` was changed, which then shows in the next wave.
-                self.retuned.extend((is_read && self.source_value(slot) != *value).then_some(slot));
+    fn start_source(&mut self, slot: u32, heritage: Heritage, is_read: bool) -> Result<Value> {
+        let (Holdings { graph, sources, ids, .. }, index) = (&mut self.held, slot as usize);
+        let (setup, rules) = (graph.source_setup(ids[index]), source_rules(graph, ids[index]));
+        let (facts, shown, has_state) = match heritage {
+            Heritage::Source { state, facts, value, last_change } => {
+                sources.adopt(setup, rules, state);
+                (facts, Some((value, last_change)), true)
             }
-        }
-        let Some(saved) = saved.filter(|_| is_read) else {
+            Heritage::Saved(Some(SignalState { value, state, outputs, chunks })) if !state.is_empty() => {
+                let restore = || split_facts(sources.restore(setup, rules, is_read, &value, &state)?);
+                (scoped(&chunks, restore).0?.0, Some((value, outputs.last_change)), true)
+            }
+            // The value alone is enough for an engine that only starts the source's readers, and runs no wave.
+            Heritage::Saved(saved) => {
+                sources.push(setup, rules, is_read);
+                (None, saved.map(|saved| (saved.value, saved.outputs.last_change)), false)
+            }
+        };
+        let Some((value, last_change)) = shown.filter(|_| is_read) else {
             let value = self.source_value(slot);
-            self.inlets[slot as usize].has_facts = is_read && self.start_facts(slot, None, &value, 0);
+            self.inlets[index].has_facts = is_read && self.start_facts(slot, None, &value, 0);
             return Ok(value);
         };
-        self.source_changes[slot as usize] = saved.outputs.last_change;
-        self.inlets[slot as usize].has_facts = self.start_facts(slot, facts, &saved.value, saved.outputs.last_change);
-        Ok(saved.value)
+        // They differ when `initial` was changed, which then shows in the next wave.
+        self.retuned.extend((has_state && self.source_value(slot) != value).then_some(slot));
+        self.source_changes[index] = last_change;
+        self.inlets[index].has_facts = self.start_facts(slot, facts, &value, last_change);
+        Ok(value)
     }
 
     fn start_import(&mut self, slot: u32, saved: SignalState, used: Use) -> Result<Value> {
@@ -153,6 +176,11 @@ impl Circuit {
         held.facts.insert(slot, facts);
         is_kept_up
     }
+}
+
+/// Of a slot that only stands for parts.
+fn bare() -> Option<SignalState> {
+    Some(SignalState::of_value(Value::Int(0)))
 }
 
 pub(crate) fn source_rules(graph: &Graph, source: SignalId) -> Rules {

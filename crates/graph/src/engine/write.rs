@@ -55,6 +55,14 @@ impl Circuit {
         std::hint::black_box(watched.fold(0, |any, Slot(slot)| any | self.held.sources.warm(slot)));
     }
 
+    #[inline]
+    pub fn warm_readings(&self, meters: impl Iterator<Item = (Slot, u64)>) {
+        let touch = |(Slot(slot), key)| {
+            self.held.sources.warm_reading(slot, key) | u64::from(self.board.signals[slot as usize].update_count)
+        };
+        std::hint::black_box(meters.map(touch).fold(0, |any, bits| any | bits));
+    }
+
     #[inline(always)]
     fn count(&mut self, slot: u32, int: i64) -> Inlet {
         let inlet = self.inlets[slot as usize];

@@ -5,7 +5,7 @@ use super::dates::{Annals, Dates};
 use super::lineage::{Lineage, RuleSet};
 use super::packed::{NameReader, read_inputs};
 use super::remembering::Remembering;
-use super::section::{FoldedSection, add_run, each_setup};
+use super::section::{FoldedSection, SECTION_LEN, Section, add_run, each_setup};
 use super::spaces::Spaces;
 use super::{Merging, Setup, Signals, SourceSetup};
 use crate::past::graph::{Traces, former_prices::FormerPrices, formers::Former, tenures::Tenure, untraced::Untraced};
@@ -154,6 +154,12 @@ impl FoldedGraph {
             ..graph
         }
         .with_lineage(self.extras.lineage))
+    }
+
+    /// Unpacks only the names around it.
+    pub fn name(&self, id: SignalId) -> Option<&str> {
+        let section = self.signals.sections.get(id.index() / SECTION_LEN).filter(|_| id.index() < self.signals.len)?;
+        Some(section.open(Section::unfold).names.get(id.index() % SECTION_LEN))
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -13,7 +13,7 @@ pub(crate) mod standing;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use saved::{convert, is_present};
+pub(crate) use saved::{SourceState, convert, is_present};
 
 use crate::graph::SourceSetup;
 use crate::metering::piece::Arrival;
@@ -74,6 +74,11 @@ impl Sources {
         self.unnoted.extend(rules.expiry.map(|_| self.merged.len() as u32));
         self.merged.push(if is_read { Merged::new(setup) } else { Merged::default() });
         self.details.push(Details { book: None, rules, has_events: setup.merge == Merge::Sum, is_opened: false });
+    }
+
+    pub fn reserve(&mut self, count: usize) {
+        self.merged.reserve_exact(count);
+        self.details.reserve_exact(count);
     }
 
     #[inline]
@@ -206,6 +211,13 @@ impl Sources {
     #[inline]
     pub fn warm(&self, slot: u32) -> u32 {
         self.merged[slot as usize].update_count
+    }
+
+    /// And what a reading will.
+    #[inline]
+    pub fn warm_reading(&self, slot: u32, key: u64) -> u64 {
+        let book = self.book(slot).map_or(0, |book| book.series.dated.warm(key) | book.first_due_ms().unwrap_or(0));
+        book | self.dates.warm(slot as usize) | u64::from(self.warm(slot))
     }
 
     #[inline]

@@ -36,6 +36,13 @@ impl Logbook {
         short.filter(reaches).filter(|it| it.span_ms <= SHORT_SPAN_MS_MAX).chain(long)
     }
 
+    /// Stores a due reading that overlaps no other, in place of the `old` one.
+    pub(super) fn count_alone(&mut self, old: Option<&Datum>, new: &Datum, final_ms: u64, intake: &mut Intake) {
+        let new = Datum { count: new.value.is_some().into(), ..new.clone() };
+        intake.change(&new, old.and_then(counted), new.value.clone(), final_ms);
+        if old.is_some() { self.series.dated.replace(new) } else { self.insert_reading(new) }
+    }
+
     /// Stores due readings of one key and time, and makes the changes that follow. What stops counting comes first.
     pub(super) fn recount(&mut self, changed: Vec<Datum>, final_ms: u64, intake: &mut Intake) {
         let Some(longest) = changed.iter().max_by_key(|reading| reading.span_ms) else { return };

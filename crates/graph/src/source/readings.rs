@@ -86,36 +86,65 @@ impl Logbook {
     ) -> Result<(), Cause> {
         let head = self.series.dated.head(fact.key);
         let is_held = self.unusual.as_ref().is_some_and(|it| it.held.at(fact.key, fact.time_ms).next().is_some());
-        if fact.time_ms >= head.end_ms().max(head.horizon_ms()) && intake.is_due(fact) && !is_held && !is_replaced {
-            intake.change(fact, None, fact.value.clone(), head.horizon_ms());
-            self.insert_reading(Datum { count: fact.value.is_some().into(), ..fact.clone() });
-            return Ok(());
+        let is_prompt = intake.is_due(fact) && !is_held && !is_replaced;
+        if is_prompt && fact.time_ms >= head.end_ms().max(head.horizon_ms()) {
+            self.count_alone(None, fact, head.horizon_ms(), intake);
+        } else if is_prompt && fact.span_ms == 0 && head.span_ms_max == 0 {
+            self.check_remembered(fact, false, head)?;
+            let old = self.series.dated.get(fact.place()).map(|reading| Addressed { reading, is_stored: true });
+            let is_news = old.as_ref().is_none_or(|old| revises(fact, &old.reading));
+            if self.may_revise(fact, old.as_slice(), sender, intake)? && is_news {
+                let old = old.as_ref().map(|old| &old.reading);
+                old.filter(|old| rivals(fact, old)).into_iter().for_each(|old| self.note_replaced(old));
+                self.count_alone(old, fact, head.horizon_ms(), intake);
+            }
+        } else {
+            self.take_any_reading((fact, head), is_replaced, sender, intake)?;
         }
-        let addressed = self.addressed(fact, head);
-        // An interval that is held is judged when it is due, and until then keeps nothing from counting.
-        let has_span = fact.span_ms > 0 || addressed.iter().any(|it| it.is_stored && it.reading.span_ms > 0);
-        self.check_remembered(fact, has_span, head)?;
-        let is_rival = |reading: &Datum| reading.tag == fact.tag && reading.value != fact.value;
-        let has_rival = addressed.iter().any(|it| is_rival(&it.reading));
-        if is_replaced {
-            has_rival.then(|| self.note_replaced(fact));
-            return Ok(());
-        }
-        if has_rival && self.may_be_repeat(fact, sender) {
-            return if sender.on_conflict == OnConflict::SameEvents { Ok(()) } else { Err(Cause::Conflict) };
+        Ok(())
+    }
+
+    /// Whether the fact may take the place of these readings, as far as its revision lets it.
+    fn may_revise(
+        &self,
+        fact: &Datum,
+        addressed: &[Addressed],
+        sender: Sender,
+        intake: &Intake,
+    ) -> Result<bool, Cause> {
+        if addressed.iter().any(|it| rivals(fact, &it.reading)) && self.may_be_repeat(fact, sender) {
+            return if sender.on_conflict == OnConflict::SameEvents { Ok(false) } else { Err(Cause::Conflict) };
         }
         let untraced_ms = self.unusual.as_ref().map_or(0, |it| it.untraced_before_ms);
         let is_corrected =
             |it: &Addressed| it.is_stored && it.reading.tag <= fact.tag && it.reading.value != fact.value;
-        if fact.time_ms < untraced_ms.min(intake.rules.mended_from_ms.unwrap_or(u64::MAX))
-            && addressed.iter().any(is_corrected)
-        {
-            return Err(Cause::Forgotten);
+        let is_untraced = fact.time_ms < untraced_ms.min(intake.rules.mended_from_ms.unwrap_or(u64::MAX));
+        if is_untraced && addressed.iter().any(is_corrected) { Err(Cause::Forgotten) } else { Ok(true) }
+    }
+
+    #[inline(never)]
+    fn take_any_reading(
+        &mut self,
+        (fact, head): (&Datum, KeyHead),
+        is_replaced: bool,
+        sender: Sender,
+        intake: &mut Intake,
+    ) -> Result<(), Cause> {
+        let addressed = self.addressed(fact, head);
+        // An interval that is held is judged when it is due, and until then keeps nothing from counting.
+        let has_span = fact.span_ms > 0 || addressed.iter().any(|it| it.is_stored && it.reading.span_ms > 0);
+        self.check_remembered(fact, has_span, head)?;
+        if is_replaced {
+            addressed.iter().any(|it| rivals(fact, &it.reading)).then(|| self.note_replaced(fact));
+            return Ok(());
+        }
+        if !self.may_revise(fact, &addressed, sender, intake)? {
+            return Ok(());
         }
         let mut changed = Vec::new();
         for Addressed { mut reading, is_stored } in addressed {
-            let is_revised = is_rival(&reading) || reading.tag < fact.tag;
-            if is_rival(&reading) {
+            let is_revised = revises(fact, &reading);
+            if rivals(fact, &reading) {
                 self.note_replaced(&reading);
             }
             if is_revised {
@@ -183,6 +212,14 @@ impl Logbook {
             replaced.insert(datum);
         }
     }
+}
+
+fn rivals(fact: &Datum, reading: &Datum) -> bool {
+    reading.tag == fact.tag && reading.value != fact.value
+}
+
+fn revises(fact: &Datum, reading: &Datum) -> bool {
+    rivals(fact, reading) || reading.tag < fact.tag
 }
 
 /// It stands for all spans of its time. A withdrawal has a span only so that its place is no value's.

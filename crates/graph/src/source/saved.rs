@@ -2,7 +2,7 @@
 
 use super::dates::Dates;
 use super::logbook::Logbook;
-use super::merged::{Merged, SavedMerge};
+use super::merged::{Merged, SavedMerge, Stage};
 use super::{Rules, Sources, standing};
 use crate::append::append;
 use crate::chunk::scoped;
@@ -15,6 +15,8 @@ const FORM: u8 = 8;
 
 /// The dates are the greatest, and for each 0 or how far it lies before that, plus 1.
 type SavedSource = (u8, SavedMerge, (u64, Vec<u64>), Option<Box<Logbook>>);
+
+pub(crate) type SourceState = (Merged, Dates, Option<Box<Logbook>>);
 
 pub(crate) struct SourceSaver<'a> {
     sources: &'a Sources,
@@ -62,8 +64,18 @@ impl Sources {
         Ok(rest)
     }
 
+    /// Between waves, gives what a save and a restore would, and leaves the slot blank.
+    pub fn take_state(&mut self, slot: u32) -> SourceState {
+        self.enter_dates();
+        let mut merged = std::mem::take(&mut self.merged[slot as usize]);
+        if merged.stage == Stage::Plain {
+            merged.stage = Stage::Written;
+        }
+        (merged, self.dates.get(slot), self.details[slot as usize].book.take())
+    }
+
     /// Adds a source that has a past as the next slot. The rules may have changed since.
-    pub fn adopt(&mut self, setup: &SourceSetup, rules: Rules, parts: (Merged, Dates, Option<Box<Logbook>>)) {
+    pub fn adopt(&mut self, setup: &SourceSetup, rules: Rules, parts: SourceState) {
         let (slot, (merged, dates, mut book)) = (self.len(), parts);
         if merged.merge.is_none() || !rules.keeps_undated {
             book.iter_mut().for_each(|book| book.series.drop_undated());

@@ -93,6 +93,11 @@ impl<const DAYS: u64> Buckets<DAYS> {
             .flat_map(move |bucket| MergedRuns::new(&bucket.runs, extent))
     }
 
+    /// The datum of an extent of one place.
+    pub fn get(&self, place: &Extent) -> Option<Datum> {
+        self.touching(place).first()?.runs.iter().rev().find_map(|run| run.get(place))
+    }
+
     /// Takes rising data, which hide those of the same places.
     pub fn add(&mut self, data: Vec<Stretch>, horizons: Horizons) {
         let (mut data, day) = (stretch::by_day(data, DAYS * DAY_MS), |it: &Stretch| Self::day(it.first.time_ms));

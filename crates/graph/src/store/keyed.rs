@@ -168,7 +168,14 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     }
 
     pub fn get(&self, place: Place) -> Option<Datum> {
-        self.scan(self.head(place.key), Extent { first: place, last: place, direction: Direction::Rising }).next()
+        let extent = self.head(place.key).narrow(Extent { first: place, last: place, direction: Direction::Rising })?;
+        self.open.get(&extent, &self.heads).or_else(|| self.sealed.get(&extent))
+    }
+
+    /// Fetches what a lone datum of this key will touch.
+    #[inline]
+    pub fn warm(&self, key: u64) -> u64 {
+        self.open.warm(key) | self.len | self.grown.capacity() as u64
     }
 
     /// A key's data of these times, given its head.

@@ -266,7 +266,9 @@ impl OpenLog {
         let (index, tail) = (self.index.get_mut().expect("it has just been read"), &mut self.tail);
         let (start, int) = (index.ends.last().copied().unwrap_or(0), first.int().unwrap_or(0));
         let at = index.links.last().and_then(|link| (link.position as usize).checked_sub(start));
-        let at = at.filter(|_| origin == Origin::Lone);
+        let is_keys_last =
+            |at: &usize| index.chain(first.key).next().is_some_and(|it| it.position as usize == start + at);
+        let at = at.filter(|_| origin == Origin::Lone && first.known_by == KnownBy::Span).filter(is_keys_last);
         let head = match at.and_then(|at| Some((at, lengthen(tail, at, &first)?))) {
             Some((at, entry)) => index.link(&entry, entry.len - 1, start + at, heads),
             None => {
@@ -314,6 +316,20 @@ impl OpenLog {
         };
         let is_inside = extent.first.time_ms < whole.first.time_ms && whole.last_ms() < extent.last.time_ms;
         if is_inside { Some(whole) } else { whole.into_part(extent) }
+    }
+
+    /// The datum of an extent of one place.
+    pub fn get(&self, place: &Extent, heads: &Heads) -> Option<Datum> {
+        let index = (!self.is_empty()).then(|| self.index(heads))?;
+        let mut links = index.chain(place.first.key).take_while(|link| link.reach_ms >= place.first.time_ms);
+        links.find_map(|link| self.entry(index, link, place)).map(|found| found.first)
+    }
+
+    #[inline]
+    pub fn warm(&self, key: u64) -> u64 {
+        let Some(index) = self.index.get() else { return 0 };
+        let links = index.chain(key).next().into_iter().chain(index.links.last());
+        links.fold(self.tail.last().map_or(0, |&byte| byte.into()), |any, link| any | link.reach_ms)
     }
 
     /// The data of one key, rising.

@@ -54,6 +54,15 @@ impl SortedRun {
         &pages[..pages.partition_point(|page| page.first <= (last.key, last.time_ms))]
     }
 
+    /// The datum of an extent of one place.
+    pub fn get(&self, place: &Extent) -> Option<Datum> {
+        self.pages_in(place).iter().find_map(|page| {
+            let mut reader = page.open();
+            let row = reader.count_before(place.first, false);
+            (row < reader.len()).then(|| reader.get(row)).filter(|datum| datum.place() == place.first)
+        })
+    }
+
     /// Where its pages begin, as far as that is after this place.
     pub fn starts_after(&self, place: Place) -> impl Iterator<Item = Place> {
         let pages = &self.pages[self.pages.partition_point(|page| page.first <= (place.key, place.time_ms))..];

@@ -4,7 +4,7 @@ use crate::case::{Case, Step};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use wavefront_graph::{Engine, Graph, Kinds, SignalId, SignalState, Update, Value, WaveTime};
+use wavefront_graph::{Blueprint, Engine, Forerunner, Graph, Kinds, SignalId, SignalState, Update, Value, WaveTime};
 use wavefront_workload::{Oracle, edited_engine, whole_engine};
 
 #[derive(Clone, Default)]
@@ -86,10 +86,19 @@ impl Cut {
         let saved = BTreeMap::from_iter(self.0.iter().flat_map(owned));
         let graph = whole.graph();
         let started = |id| whole.save().into_iter().find(|(saved, _)| *saved == id).map(|(_, state)| state);
-        *self = Self::new(graph, len, |id| match graph.replaced_price(id, old) {
+        let mut state = |id| match graph.replaced_price(id, old) {
             Some(_) => started(id),
             None => saved.get(&graph.predecessor(id, old)?).cloned(),
-        });
+        };
+        // An engine that takes over from another needs a state for every signal.
+        let is_complete = graph.ids().all(|id| graph.predecessor(id, old).is_some());
+        let mut forerunners = std::mem::take(&mut self.0).into_iter().filter(|_| is_complete);
+        for owned in Vec::from_iter(graph.ids()).chunks(len) {
+            let (mut before, was) = (forerunners.next(), &|id| graph.predecessor(id, old));
+            let forerunner = before.as_mut().map(|(_, engine)| Forerunner { engine, was });
+            let engine = Blueprint::new(graph.clone(), owned).unwrap().start(&mut state, forerunner);
+            self.0.push((owned.to_vec(), engine.unwrap()));
+        }
     }
 
     fn run(&mut self, wave: u64, time: WaveTime, updates: &[Update]) {

@@ -101,7 +101,8 @@ impl Leader {
         let tempo = Tempo {
             gap_us: self.pace.gap_us,
             has_live_writes: backlogs.has_live_writes(),
-            saves_soon: self.checkpoints.is_announced(cx, self.sequencer.last),
+            saves_soon: self.checkpoints.is_announced(cx, self.sequencer.last)
+                || (self.changes.is_near() && self.checkpoints.is_idle()),
             yielding: backlogs.yielding,
             bytes_per_s: self.replicator.window.bytes_in(cx.mono_us(), 1_000_000),
             save_us: self.replicator.latency_us,

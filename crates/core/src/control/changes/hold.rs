@@ -132,7 +132,7 @@ impl Hold {
                 let reshared =
                     pack.draft.deduplicators.iter().filter(|_| pack.draft.deduplicators.len() != self.shards);
                 let read = self.read_transfers().filter(|(_, is_read)| *is_read).map(|(state, _)| state);
-                let home = Home { states: read.chain(reshared.cloned()).collect(), wave: self.wave, cell: None };
+                let home = Home { states: read.chain(reshared.cloned()).collect(), wave: self.wave, owner: None };
                 let fetch = StateFetch::hot(cx, home.into(), Found::default());
                 self.fetch(cx, pack, fetch.into())
             }

@@ -3,7 +3,7 @@
 use crate::context::job::{PATIENCE, Task};
 use crate::control::checkpoints::pack::Pack;
 use crate::program::change::Bridge;
-use crate::program::moves::Patch;
+use crate::program::moves::{Evidence, Patch};
 use crate::program::prepare::Prepare;
 use crate::protocol::carry::Carry;
 use crate::protocol::checkpoint::Checkpoint;
@@ -40,8 +40,20 @@ pub struct Carried {
     pub recollections: Recollections,
 }
 
+pub struct Refused {
+    pub cause: String,
+    /// If that is what the edit failed on.
+    pub evidence: Option<Evidence>,
+}
+
+impl From<String> for Refused {
+    fn from(cause: String) -> Self {
+        Self { cause, evidence: None }
+    }
+}
+
 impl Task for CarryOver {
-    type Outcome = Result<Carried, String>;
+    type Outcome = Result<Carried, Refused>;
 
     fn patience_beside_runs(&self) -> Option<u64> {
         let bytes: usize = self.transfers.iter().filter(|(_, is_read)| *is_read).map(|(state, _)| state.bytes).sum();
@@ -53,7 +65,8 @@ impl Task for CarryOver {
             self;
         let read = |(state, is_read): &(CellState, bool)| is_read.then(|| state.open(&found)).transpose();
         let contents = transfers.iter().map(read).collect::<Result<Vec<_>, _>>()?;
-        let judgement = bridge.judge(&contents, time)?;
+        let evidence = bridge.evidence(&contents)?;
+        let judgement = bridge.judge(&evidence, time).map_err(|cause| Refused { cause, evidence: Some(evidence) })?;
         transfers.iter().filter(|(_, is_read)| *is_read).for_each(|(state, _)| packer.keep_cold_pages(state, &found));
         let (mut patches, mut inherited, mut places) = (vec![], vec![], IndexSet::<usize, FxBuildHasher>::default());
         for (cell, Patch { saved, transfers }) in bridge.patches(&contents, work_ns)?.into_iter().enumerate() {

@@ -12,7 +12,6 @@ mod raise;
 use crate::context::Context;
 use crate::context::job::JobId;
 use crate::control::Leader;
-use crate::control::checkpoints::Checkpoints;
 use crate::control::checkpoints::pack::Pack;
 use crate::control::disks::space::Allowance;
 use crate::control::runners::placement::Placement;
@@ -21,6 +20,7 @@ use crate::control::runners::seeding::Seeding;
 use crate::control::sequencing::writers_turn::WritersTurn;
 use crate::dataflow::outlet::Outlet;
 use crate::program::change::Bridge;
+use crate::program::moves::Evidence;
 use crate::program::plan::CellId;
 use crate::program::prepare::{Goal, Prepare, STALE_PLAN};
 use crate::program::{Apply, Program, cell_state};
@@ -35,7 +35,7 @@ use crate::types::timeout::{BEHIND, MEMORY_US, OPERATION_US, PROMISE};
 use crate::types::{Micros, NodeId, Refusal, Version, Wave};
 use editors::Editors;
 use hold::Hold;
-use jobs::Carried;
+use jobs::{Carried, Refused};
 use rand::Rng;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
@@ -48,14 +48,14 @@ const HOLD_US: Micros = 700_000;
 const HOLDS_MAX: u32 = 3;
 /// Every cell costs its messages in every wave, so past this many they get larger instead.
 const PARTS_PER_NODE_MAX: usize = 4;
+/// A hold may as well save what has changed in this time.
+const UNSAVED_US_MAX: Micros = 40_000;
 const EDITS_REMEMBERED: usize = 1_000;
 
 pub struct Changes {
     stage: Stage,
     /// When the stage began.
     since_us: Micros,
-    /// The last wave before the program was begun, or else made.
-    stage_wave: Wave,
     /// What was asked for, and by whom. `None` for a new cut of the same graph.
     apply: Option<Apply>,
     /// Or else the cluster version that was.
@@ -64,6 +64,8 @@ pub struct Changes {
     editors: Editors,
     /// The editions that this leader's latest edits led from and to, the newest first.
     begun: VecDeque<(u64, u64)>,
+    /// What the states told of the last edit that they refused, and when.
+    refused: Option<(Evidence, Micros)>,
     /// From the previous program to the present one.
     pub bridge: Option<Arc<Bridge>>,
     /// The size of cluster that the present cut suits.
@@ -97,6 +99,8 @@ struct Next {
     /// When each node was last sent the program. `None` once it can run it.
     offers: BTreeMap<NodeId, Option<Micros>>,
     holds: u32,
+    /// How old the latest checkpoint was when the last one before the hold began.
+    unsaved_us: Micros,
     /// The job of a hold that was given up. The next hold waits for it, and allows for its time.
     late_job: Option<JobId>,
     /// Whether a hold was given up for a whole checkpoint.
@@ -106,12 +110,12 @@ struct Next {
 impl Changes {
     pub fn new(program: &Program) -> Self {
         let (stage, apply, askers, editors, begun, bridge, unsplit) = Default::default();
-        let (since_us, stage_wave, size, rules_due_us, writers_turn) = Default::default();
+        let (since_us, refused, size, rules_due_us, writers_turn) = Default::default();
         let cut_for = program.nodes;
         Self {
             stage,
             since_us,
-            stage_wave,
+            refused,
             apply,
             raise: None,
             askers,
@@ -130,12 +134,15 @@ impl Changes {
         matches!(self.stage, Stage::Holding(..))
     }
 
-    /// Checkpoints just before the hold leave little to write in it. One begins with each of the stages before.
-    /// So does one that the change must wait for.
-    pub fn wants_checkpoint(&self, checkpoints: &Checkpoints) -> bool {
-        let is_near = matches!(self.stage, Stage::Preparing(_) | Stage::Offering(Next { holds: 0, .. }));
-        (is_near && checkpoints.writing_us() > 0 && checkpoints.started() <= self.stage_wave)
-            || (matches!(self.stage, Stage::Offering(_)) && checkpoints.is_exports_turn())
+    /// Whether a checkpoint is about to come for a change.
+    pub fn is_near(&self) -> bool {
+        matches!(self.stage, Stage::Preparing(_) | Stage::Offering(_))
+    }
+
+    pub fn on_checkpoint(&mut self, unsaved_us: Micros) {
+        if let Stage::Offering(next) = &mut self.stage {
+            next.unsaved_us = next.unsaved_us.min(unsaved_us);
+        }
     }
 
     /// The change that this job starts signals for.
@@ -195,7 +202,6 @@ impl Leader {
         let entropy = cx.rng.random();
         let job = cx.work(Prepare { old, goal, nodes, may_cut_anew, entropy, leader });
         self.changes.enter(cx, Stage::Preparing(job));
-        self.changes.stage_wave = self.sequencer.last;
     }
 
     fn raise_rules(&mut self, cx: &mut Context, recollections: Recollections) {
@@ -230,19 +236,28 @@ impl Leader {
             {
                 (self.changes.cut_for, self.changes.stage) = (bridge.new.nodes, Stage::Idle);
             }
+            Ok(bridge) if let Some(cause) = self.foreseen_refusal(cx, &bridge) => {
+                self.refuse_change(cx, Refusal::Invalid(cause))
+            }
             Ok(bridge) => {
                 self.changes.stage = Stage::Offering(Next {
                     bridge,
                     work_us: took_us,
                     offers: [].into(),
                     holds: 0,
+                    unsaved_us: Micros::MAX,
                     late_job: None,
                     has_made_room: false,
                 });
-                self.changes.stage_wave = self.sequencer.last;
                 self.review_change(cx);
             }
         }
+    }
+
+    /// No state gets back what it lacks, so an edit that is tried again and again needs no hold until time has helped it.
+    fn foreseen_refusal(&self, cx: &Context, bridge: &Bridge) -> Option<String> {
+        let (evidence, _) = self.changes.refused.as_ref().filter(|(_, at_us)| cx.since(*at_us) < OPERATION_US)?;
+        bridge.is_answered_by(evidence).then(|| bridge.judge(evidence, self.clock.last()).err())?
     }
 
     /// Code that hangs or crashes as it is checked, started or migrated costs only the change.
@@ -292,6 +307,23 @@ impl Leader {
 
     /// Whether it waits for nothing but that.
     pub(in crate::control) fn is_change_ready(&self, cx: &Context) -> bool {
+        self.could_hold(cx) && !self.is_worth_saving_first(cx)
+    }
+
+    pub(in crate::control) fn change_wants_checkpoint(&self, cx: &Context) -> bool {
+        (matches!(self.changes.stage, Stage::Offering(_)) && self.checkpoints.is_exports_turn())
+            || (self.is_worth_saving_first(cx) && self.could_hold(cx))
+    }
+
+    /// Each checkpoint leaves less to write for the next, and so for the hold. They go on for as long as that gains a third.
+    fn is_worth_saving_first(&self, cx: &Context) -> bool {
+        let Stage::Offering(Next { holds: 0, unsaved_us, .. }) = self.changes.stage else { return false };
+        self.checkpoints.latest.cells.iter().any(CellState::has_blobs)
+            && (UNSAVED_US_MAX..unsaved_us / 3 * 2).contains(&self.checkpoints.age_us(cx))
+            && self.may_begin_checkpoint(cx)
+    }
+
+    fn could_hold(&self, cx: &Context) -> bool {
         let Stage::Offering(next) = &self.changes.stage else { return false };
         let waited_us = cx.since(self.changes.since_us);
         let is_passed_over =
@@ -378,7 +410,7 @@ impl Leader {
         }
     }
 
-    pub fn on_carried(&mut self, cx: &mut Context, job: JobId, carried: Result<Carried, String>, took_us: Micros) {
+    pub fn on_carried(&mut self, cx: &mut Context, job: JobId, carried: Result<Carried, Refused>, took_us: Micros) {
         let Some(next) = self.changes.next_for(job) else { return };
         (next.late_job, next.work_us) = (None, next.work_us + took_us);
         match (carried, &mut self.changes.stage) {
@@ -392,7 +424,10 @@ impl Leader {
                 }
             }
             (Ok(_), _) => {}
-            (Err(cause), _) => self.refuse_change(cx, Refusal::Invalid(cause)),
+            (Err(Refused { cause, evidence }), _) => {
+                self.changes.refused = evidence.map(|evidence| (evidence, cx.mono_us()));
+                self.refuse_change(cx, Refusal::Invalid(cause))
+            }
         }
     }
 
@@ -479,7 +514,7 @@ impl Leader {
         let assignments = self.placement.after_change(&bridge, shards);
         let bytes = checkpoint.encode();
         self.checkpoints.switch(checkpoint, bytes, blob_refs);
-        self.changes.unsplit.clear();
+        (self.changes.unsplit, self.changes.refused) = Default::default();
         self.changes.writers_turn = (shards > 0).then(|| WritersTurn::new(cx, &self.peers, self.replicator.latency_us));
         self.dedup_table.lift_quarantines(&bridge);
         (self.sequencer.tail, self.sequencer.shares) = (Default::default(), Outlet::new(self.sequencer.last, true));
@@ -553,7 +588,10 @@ impl Leader {
                 if !owed.is_empty() {
                     cx.bus.multicast(
                         owed,
-                        &Message::FromLeader(self.term, LeaderMessage::Program(bridge.packed.clone())),
+                        &Message::FromLeader(
+                            self.term,
+                            LeaderMessage::NextProgram(bridge.packed.clone(), bridge.origins.clone()),
+                        ),
                     );
                 }
             }

@@ -206,6 +206,11 @@ impl Checkpoints {
         self.started.0
     }
 
+    /// The time since then.
+    pub fn age_us(&self, cx: &Context) -> Micros {
+        cx.since(self.started.1)
+    }
+
     /// About how long it may take to write the cells' states, going by the last time.
     pub fn writing_us(&self) -> Micros {
         (self.written.0 / BYTES_PER_US_MAX) as Micros

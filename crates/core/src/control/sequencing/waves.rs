@@ -92,8 +92,9 @@ impl Leader {
     /// When the next wave is to be closed.
     pub(in crate::control) fn wave_due_us(&self, cx: &Context) -> Micros {
         let Some(closed_us) = self.pace.closed_us() else { return 0 };
-        let wants_checkpoint =
-            self.membership.wants_checkpoint && self.checkpoints.is_idle() && self.may_begin_checkpoint(cx);
+        let wants_checkpoint = (self.membership.wants_checkpoint || self.change_wants_checkpoint(cx))
+            && self.checkpoints.is_idle()
+            && self.may_begin_checkpoint(cx);
         let is_asked = !self.offers.is_empty() || self.questions.awaits_wave_after(self.sequencer.last);
         let writes_us = self.turns.due_us().filter(|_| self.has_newest_rules()).unwrap_or(Micros::MAX);
         let has_business = is_asked
@@ -115,7 +116,7 @@ impl Leader {
         }
     }
 
-    fn may_begin_checkpoint(&self, cx: &Context) -> bool {
+    pub(in crate::control) fn may_begin_checkpoint(&self, cx: &Context) -> bool {
         !self.awaits_disks(cx) && !self.awaits_room()
     }
 
@@ -162,7 +163,7 @@ impl Leader {
         let is_wanted = self.changes.is_holding()
             || self.membership.wants_checkpoint
             || awaits_resync
-            || self.changes.wants_checkpoint(&self.checkpoints)
+            || self.change_wants_checkpoint(cx)
             || (self.checkpoints.is_due(cx, wave) && !self.is_change_ready(cx));
         let begins_checkpoint =
             is_wanted && self.checkpoints.is_idle() && (self.changes.is_holding() || self.may_begin_checkpoint(cx));
@@ -190,6 +191,7 @@ impl Leader {
                 if crate::types::planted!(cx, OldBlobsNotRenewed) { 0 } else { self.membership.wanted_floor() };
             self.checkpoints.renewer.wanted = wanted.max(self.retention.wanted_floor());
             let space = self.space();
+            self.changes.on_checkpoint(self.checkpoints.age_us(cx));
             self.checkpoints.start(
                 cx,
                 &block,

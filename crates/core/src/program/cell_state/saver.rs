@@ -26,6 +26,7 @@ pub struct StateSaver {
     is_packed: bool,
     /// Until then, all states.
     listed: Changes,
+    is_renumbered: bool,
     /// By signal: the serial numbers of its chunks, which are shorter than their hashes, and then its state.
     roots: Packs,
     /// These three by serial number.
@@ -103,19 +104,37 @@ impl StateSaver {
         roots.into_iter().map(state).collect()
     }
 
-    /// For a new engine whose signals have other ids. The chunks that it still has are not written again.
+    /// As of the last save, unless that listed the states in its root.
+    pub fn state_of(&self, signal: SignalId) -> Option<SignalState> {
+        let (serials, state): (Vec<u64>, SignalState) = postcard::from_bytes(self.roots.get(signal.0.into())?).ok()?;
+        let chunk =
+            |serial| self.large.get(&serial).cloned().or_else(|| self.small.get(serial).cloned().map(Chunk::new));
+        Some(SignalState { chunks: serials.into_iter().map(chunk).collect::<Option<_>>()?, ..state })
+    }
+
+    /// For a new engine, whose signals may have other ids. The chunks that it still has are not written again.
     #[must_use]
-    pub fn renumbered(mut self) -> Self {
-        let roots = std::mem::take(&mut self.roots);
-        self.ending.extend(roots.numbers().into_iter().filter_map(|number| roots.get(number)).flat_map(serials_in));
-        self.signals.clear();
-        self
+    pub fn renumbered(self) -> Self {
+        Self { is_renumbered: true, listed: Changes::default(), ..self }
+    }
+
+    /// The log cannot say that a root has ended. So unless these states replace all, it begins again.
+    fn end_roots_beside(&mut self, states: &[Encoded]) {
+        let mut new = states.iter().map(|state| state.signal);
+        if !self.signals.keys().all(|&old| new.find(|&signal| signal >= old) == Some(old)) {
+            let roots = std::mem::take(&mut self.roots);
+            self.ending.extend(roots.numbers().into_iter().filter_map(|number| roots.get(number)).flat_map(serials_in));
+            self.signals.clear();
+        }
     }
 
     /// The changes are always those of the same engine, whose first are all its states.
     pub fn save(&mut self, graph: &Graph, changes: Changes) -> SavedState {
         let (chunk_bytes, changes) = (graph.kinds().chunk_bytes(), std::mem::take(&mut self.listed).then(changes));
         let states = changes.latest();
+        if std::mem::take(&mut self.is_renumbered) {
+            self.end_roots_beside(&states);
+        }
         if !self.is_packed
             && let Some(root) = flat_root(&states, FLAT_MAX * chunk_bytes)
         {

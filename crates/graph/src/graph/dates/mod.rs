@@ -272,6 +272,11 @@ impl Graph {
         self.dates.annals.from_ms
     }
 
+    /// Without any, nothing of its wiring depends on the [settlement](Self::settle).
+    pub(crate) fn has_dates(&self, reactor: SignalId) -> bool {
+        self.dates.annals.chronicles.contains_key(&reactor) || self.dates.annals.amendments.contains_key(&reactor)
+    }
+
     /// Whether any signal, as a part of a price, has had another definition.
     pub(super) fn has_redefinitions(&self) -> bool {
         let Annals { chronicles, amendments, .. } = &*self.dates.annals;

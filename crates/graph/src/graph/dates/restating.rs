@@ -37,6 +37,14 @@ impl Graph {
         self.dated().restating().restated.keys().copied()
     }
 
+    /// Tells of a reactor whether the latest edit may change its prices, or which of its amounts can be priced anew.
+    pub(crate) fn may_reprice(&self) -> impl Fn(SignalId) -> bool {
+        let (annals, recounted) = (&*self.dates.annals, &self.dated().restating().recounted);
+        let removes = !annals.leaving.is_empty() || annals.amendments.values().any(|it| !it.removed.is_empty());
+        let concerns_all = removes || annals.latest != super::Latest::Edit;
+        move |id| concerns_all || recounted.contains_key(&id) || annals.amendments.contains_key(&id)
+    }
+
     /// The readers whose price the latest edit changes, each with the first time at which it does.
     fn repriced(&self, after: Dated) -> Vec<(SignalId, u64)> {
         let (before, amendments) = (after.before(), &self.dates.annals.amendments);

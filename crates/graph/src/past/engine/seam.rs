@@ -14,13 +14,6 @@ impl Engine {
         if let ByRules::Past(engine) = &self.0 { engine.kept_out(id) } else { None }
     }
 
-    #[inline]
-    pub fn warm_readings(&self, meters: impl Iterator<Item = (Slot, u64)>) {
-        if let ByRules::Past(engine) = &self.0 {
-            engine.warm_readings(meters);
-        }
-    }
-
     pub fn note_time_of_states(&mut self, time_ms: u64) {
         self.past().into_iter().for_each(|engine| engine.note_time_of_states(time_ms));
     }
