@@ -71,3 +71,32 @@ and to renumber the engine of an untouched cell in place.
 - An edit that removes what is not there seemed harmless, and a retry needs that. But a misspelt name in a move then leaves a transformer on two feeders.
   So an edit is either wholly in force already, or must find all that it removes.
 - Progress of a transfer extended the hold, also while a cell was behind. One seed held waves for 2.1 s.
+
+## Runners that go on
+
+After the hold, each runner used to decode its whole state and build its engine again. One retune among 800,000 signals stopped outputs for 2.2 s on a busy machine.
+
+| Option | Why not, or why |
+|---|---|
+| Patch the running engine | Its tables are dense and shared between reactors, and an added source renumbers all later signals. It would be a second way to every state, which twins must agree with. |
+| Leave untouched cells alone | An added source touches the numbers of all, and the touched cell still waits. |
+| **Lay out the next engine ahead, and move the state over** | One way to build an engine. A node that misses a step falls back to the checkpoint. |
+
+Reactors' own states are read again from their saved bytes, since they cache answers that rest on the graph. Sources' readings and facts are moved.
+
+The longest wait of a write, for one added source among 800,000 signals on a machine with no other work, one run each:
+
+| | ms |
+|---|---|
+| before, with saves off the wave's path | 519 |
+| engines laid out ahead, state moved, checkpoints repeated before the hold, only repriced bills woken | 418 |
+| and the client no longer decodes the old graph | 250 |
+| the same for a retune | 219 |
+
+**The wrong guess was that the rest was in the nodes.** The Rust client decoded the whole old graph at its first write after an edit, to name its sources.
+It now keeps the names compressed, and unpacks those that it needs.
+
+**The target of 100 ms is missed.** The hold is 40 to 50 ms, and taking over costs about 1 µs for each signal of a cell. An edit is in force only after about 4 s,
+since the leader still makes the whole next program.
+
+An edit that is refused as too early is judged again from what the states told at the first try. In one simulated run, 134 refusals took 2 holds instead of one each.

@@ -82,7 +82,7 @@ In the simulator (`scenarios/apart`, one seed each), an alarm beside a load at t
 
 Waves of 4 ms beside a backlog raised the first p99 from 1.9 ms.
 
-**The real target of 25 and 250 ms is missed.** Five nodes and the bench shared four cores of an overloaded machine, with 40,000 meters and a fifth of the storm.
+**The real target of 25 and 250 ms was missed at first.** Five nodes and the bench shared four cores of an overloaded machine, with 40,000 meters and a fifth of the storm.
 There was one run each, with outputs checked, before the last wrong guess above was mended, and with saves still on the wave's path.
 
 | Phase | Before: p50, p99 | s | After: p50, p99 | s |
@@ -95,8 +95,7 @@ There was one run each, with outputs checked, before the last wrong guess above 
 | spot prices issued anew | 1,058, 1,523 | 1.4 | 95, 728 | 1.1 |
 | supplier's move | 772, 1,019 | 0.6 | 138, 599 | 1.0 |
 
-Mending that guess changed little: in one more run the p99 was 146 ms for history, 423 for corrections and 579 for the spot prices. **The cause of that tail is not known.**
-In an earlier run's samples the leader saw the storm's cells under 50 ms behind while its sink was hundreds behind, so look at the hub and the sink's process too.
+Mending that guess changed little: in one more run the p99 was 146 ms for history, 423 for corrections and 579 for the spot prices. The next section has its cause.
 
 Bulk work takes about half as long again on such a machine, since the alarms' waves now get their time. The two builds also differ in other work.
 Waves of 4 ms took history from 2.6 to 2.8 million readings a second, which is within the noise. `SCHED_IDLE` in place of a niceness of 10 halved the median during history, and left its p99.
@@ -104,9 +103,34 @@ In that run the corrections followed the history without a pause, and the alarms
 
 Seed 468 has a cell that is slow to restore from stripes. Its scenario failed in 14 of 30 seeds before, as all writes were refused meanwhile, and in none after.
 
+## The tail was a shared cell
+
+The storm's cells were at most 30 ms behind while its batches waited for hundreds. They waited at the leader's door. The cut had put the national
+price plans into the storm's cells, so the keyed cells were downstream of those. Each of the storm's batches thus counted as reaching the keyed regions, and was
+let in at their pace.
+
+The leader could follow batches by signal instead of by cell, but that needs the open graph on every gateway. Instead the cut now gives the cheap plain signals that
+keyed ones rest on a cell of their own (`program/plan/cut/tiers.rs`).
+
+Alarms' p50 and p99 in ms, one run each on a machine with no other work. Both builds have saves off the wave's path. They also differ in other work, the cheaper edits among it.
+
+| Phase | A million meters on 32 cores: before | after | longest | 40,000 on four cores: before | after | longest |
+|---|---|---|---|---|---|---|
+| history | 24, 116 | 11, 33 | 99 | 24, 154 | 16, 61 | 74 |
+| month's close | 14, 1,013 | 11, 60 | 101 | 24, 233 | 16, 128 | 138 |
+| corrections | 613, 4,641 | 6, 18 | 58 | 51, 254 | 14, 71 | 87 |
+| spot prices issued anew | 137, 892 | 6, 13 | 20 | 66, 276 | 13, 33 | 38 |
+| supplier's move | 576, 997 | 6, 19 | 28 | 103, 229 | 20, 70 | 73 |
+
+The longest wait now meets its 250 ms in every phase. **The p99 of 25 ms is still missed while readings are loaded:** it is 33 to 86 ms on 32 cores.
+
+Wrong guesses were the hub, the sink's process, and that a repricing's empty waves slowed the pace. The last led to judging standard cells by the quickest of 32 empty waves,
+which showed no gain by itself.
+
 ## What is left
 
-- Measure again on cores that are not all full, and with an alarm's saves off its path.
+- State blobs share appends with live waves, and a keyed job starts at the normal priority.
+- A graph whose keyed signals read a costly or a user's plain signal gets no such cell. Nor does one that was cut earlier, until it is cut anew.
 - A limit that was learnt on cheap batches lets in too many costly ones, if those follow within 2 s.
 - Beside a reactor with a large fixed cost, the limit takes seconds to grow to a heavy load.
 - A slow user's kind that declares no cost gets many waves before the second is measured.
