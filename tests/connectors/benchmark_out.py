@@ -36,7 +36,7 @@ def postgres(lab: Lab, meters: int, has_history: bool = False) -> tuple[str, Arr
 
 
 def kafka(lab: Lab, meters: int) -> tuple[str, Arrived]:
-    broker = Tansu(lab, {"out": 1}, storage="memory://tansu/")
+    broker = Tansu(lab, {"out": 1})
     reader = Consumer({"bootstrap.servers": broker.address, "group.id": "plain"})
     set_up = OUT.format(broker.address, "", 'topic = "out"')
     return set_up, lambda revision: reader.get_watermark_offsets(TopicPartition("out", 0))[1] > (revision + 1) * meters

@@ -83,3 +83,20 @@ def test_each_statement_reaches_postgres_once_though_its_transaction_is_killed(l
         connector.while_running(partial(has_all, revision))
     assert has_all(0) and has_all(1)
     assert server.query("SELECT count(key), sum((json->>'amount')::int) FROM grid.latest") == [(meters, 3 * meters)]
+
+
+def test_a_large_wave_changes_adds_and_removes_keys_between_others_in_postgres(lab: Lab) -> None:
+    server, cluster = Postgres(lab), Cluster(lab, graph(10_000))
+    connector = cluster.connect("postgres", test_postgres.head(server) + '[out]\nsignals = ["wh", "all"]')
+    expected: dict[int, object] = {}
+    for step in 2, 3:
+        given = {key(meter): "" if step == 3 and meter % 5 == 0 else step for meter in range(0, 24_000, step)}
+        rows = "".join(f"{meter},{START_MS},{value}\n" for meter, value in given.items())
+        cluster.run("import", lab.file("day.csv", "key,time,value\n" + rows), "--source", "wh", "--withdraw-gaps")
+        expected |= given
+        query = "SELECT key, value FROM grid.latest WHERE key IS NOT NULL"
+        connector.while_running(partial(has_rows, server, query, {row for row in expected.items() if row[1]}))
+
+
+def has_rows(server: Postgres, query: str, rows: set[tuple[int, object]]) -> bool:
+    return set(server.query(query)) == rows

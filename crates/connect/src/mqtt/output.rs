@@ -6,7 +6,7 @@
 mod restating;
 
 use super::retained::{list, signature};
-use super::{Connection, OVERHEAD_BYTES, options};
+use super::{Connection, OVERHEAD_BYTES, PUBLISHED_IN_FLIGHT_MAX, options};
 use crate::Connector;
 use crate::change::{CHANGES_AT_ONCE_MAX, Change, OldKeys, with_moved_keys, with_old_keys};
 use crate::config::Out;
@@ -37,6 +37,8 @@ struct Publisher<'a> {
     /// How many messages the broker has taken.
     taken: usize,
     packet_bytes_max: usize,
+    /// Any more would wait in the library, which looks at each of them again after every packet.
+    in_flight_max: usize,
     /// A broker need not say what it takes. It has refused a payload of this size.
     refused_bytes: Option<usize>,
     taken_bytes: usize,
@@ -64,6 +66,7 @@ pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
     let retains_all = retain && template.fields().count() > 0;
     let mut is_after_gap = retains_all && connector.from_snapshot;
     reconnecting(&connector.config.server, connect, async |Connection { client, mut events, accepted }| {
+        let receive_max = accepted.properties.as_ref().and_then(|it| it.receive_max).unwrap_or(u16::MAX);
         let packet_bytes_max = accepted.properties.and_then(|it| it.max_packet_size).unwrap_or(u32::MAX) as usize;
         // It holds for one connection, since a broker that was restarted may take more.
         let (known, tried_bytes) = (refused_bytes.take(), None);
@@ -76,6 +79,7 @@ pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
             last_sent: &mut last_sent,
             taken: 0,
             packet_bytes_max,
+            in_flight_max: receive_max.min(PUBLISHED_IN_FLIGHT_MAX).into(),
             refused_bytes: known,
             taken_bytes: 0,
             tried_bytes,
@@ -177,7 +181,7 @@ impl Publisher<'_> {
             }
             let is_largest = bytes > self.taken_bytes;
             let may_stay = if is_largest { 0 } else { in_flight.sent_since_forerunner(change) };
-            self.settle(&mut in_flight, may_stay).await?;
+            self.settle(&mut in_flight, may_stay.min(self.in_flight_max)).await?;
             self.tried_bytes = is_largest.then_some(bytes);
             let options = match self.retain {
                 true => PublishOptions::at_least_once().retained().properties(signature(&self.connector.config)),

@@ -3,15 +3,15 @@
 //! Nothing is kept in the session, neither a setting nor a prepared statement, since a pooler may give each
 //! transaction another.
 
+mod rows;
+
 use crate::Connector;
-use crate::change::Change;
 use crate::config::{Config, Out};
 use crate::feed::{Feed, Start};
 use crate::past;
 use crate::retry::{Lost, reconnecting};
 use anyhow::{Context, Result, anyhow, ensure};
-use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use std::collections::BTreeMap;
+use futures_util::TryFutureExt;
 use std::time::{Duration, Instant};
 use tokio::task::JoinSet;
 use tokio_postgres::config::SslMode;
@@ -23,12 +23,6 @@ use wavefront_client::Frame;
 /// For connecting, and for a server whose machine has gone silent.
 const TIMEOUT: Duration = Duration::from_secs(10);
 const PATIENCE_MIN: Duration = Duration::from_secs(20);
-/// A statement takes no further row past this size, since only an answer shows either side that the other is there.
-const STATEMENT_BYTES: usize = 256 << 10;
-/// So that the server never waits for the next.
-const STATEMENTS_AHEAD: usize = 3;
-/// What a row takes on the wire beside its texts.
-const ROW_BYTES: usize = 40;
 
 // `jsonb` would refuse a value with \u0000 in it. A publication needs primary keys, and those can have no null.
 const TABLES: &str = "
@@ -43,17 +37,6 @@ const TABLES: &str = "
         one boolean PRIMARY KEY DEFAULT true CHECK (one), wave bigint, time timestamptz, cluster text, signals text[]
     );
     INSERT INTO progress DEFAULT VALUES ON CONFLICT DO NOTHING";
-const WITH_ROWS: &str = "WITH r (signal, key, value, json, wave, time, is_latest) AS (
-    SELECT s, k::numeric, v::numeric, j::json, w, to_timestamp(0) + ms * interval '1 ms', l
-    FROM unnest($1::text[], $2::text[], $3::text[], $4::text[], $5::bigint[], $6::bigint[], $7::boolean[])
-    AS u (s, k, v, j, w, ms, l))";
-const AND_HISTORY: &str = ", h AS (INSERT INTO history SELECT signal, key, value, json, wave, time FROM r)";
-const CLEAR: &str = "DELETE FROM latest USING r WHERE latest.signal = r.signal";
-const REMOVE: &str = "DELETE FROM latest USING r WHERE latest.signal = r.signal AND coalesce(latest.key, -1) = r.key";
-const UPSERT: &str = "
-    INSERT INTO latest SELECT signal, key, value, json, wave, time FROM r WHERE is_latest
-    ON CONFLICT (signal, coalesce(key, -1)) DO UPDATE
-    SET (value, json, wave, time) = (excluded.value, excluded.json, excluded.wave, excluded.time)";
 const ADVANCE: &str = "
     UPDATE progress SET (wave, time, cluster, signals) = ($2, to_timestamp(0) + $3::bigint * interval '1 ms', $4, $5)
     WHERE wave IS NOT DISTINCT FROM $1";
@@ -168,7 +151,7 @@ async fn follow(
         if patience.ask(database.execute_typed(ADVANCE, values)).await? == 0 {
             return Err(anyhow!("another connector with this `name` has written meanwhile").context(Lost));
         }
-        write(database, patience, out, frames[0].snapshot, &changes).await?;
+        rows::write(database, patience, out, frames[0].snapshot, &changes).await?;
         patience.ask(database.batch_execute("COMMIT")).await?;
         patience.relax();
         *was_refused = false;
@@ -210,86 +193,6 @@ async fn progress(connector: &Connector, out: &Out, database: &Client) -> Result
     ensure!(is_ours, "these tables hold the waves of another cluster: {remedy}");
     ensure!(row.try_get::<_, Vec<String>>("signals")? == out.signals, "these tables follow other `signals`: {remedy}");
     Ok(Some(wave))
-}
-
-async fn write(
-    database: &Client,
-    patience: &mut Patience,
-    out: &Out,
-    is_snapshot: bool,
-    changes: &[Change<'_>],
-) -> Result<()> {
-    if is_snapshot {
-        patience.ask(database.batch_execute("DELETE FROM latest")).await?;
-    }
-    let rows = changes.iter().zip(are_last(changes));
-    execute(database, patience, CLEAR, rows.clone().filter(|(change, _)| change.clears_keys)).await?;
-    execute(database, patience, REMOVE, rows.clone().filter(|&(it, is_last)| is_last && it.value.is_none())).await?;
-    let rows = rows.map(|(change, is_last)| (change, is_last && change.value.is_some()));
-    match out.history {
-        true => execute(database, patience, &format!("{AND_HISTORY} {UPSERT}"), rows).await,
-        false => execute(database, patience, UPSERT, rows.filter(|&(_, is_latest)| is_latest)).await,
-    }
-}
-
-/// Of each change, whether no later one replaces it. Only the last frame can be large, and none of its own is replaced.
-fn are_last(changes: &[Change]) -> Vec<bool> {
-    let (mut are_last, mut newest) = (vec![true; changes.len()], BTreeMap::<_, usize>::new());
-    for (place, &Change { frame, signal, key, clears_keys, .. }) in changes.iter().enumerate() {
-        let replaced = (signal, key)..=(signal, if clears_keys { Some(u64::MAX) } else { key });
-        newest.extract_if(replaced, |_, _| true).for_each(|(_, earlier)| are_last[earlier] = false);
-        if frame.wave < changes[changes.len() - 1].frame.wave {
-            newest.insert((signal, key), place);
-        }
-    }
-    are_last
-}
-
-/// Runs a statement for each part of these changes, with that part as the table `r`.
-async fn execute<'a>(
-    database: &Client,
-    patience: &mut Patience,
-    statement: &str,
-    changes: impl Iterator<Item = (&'a Change<'a>, bool)>,
-) -> Result<()> {
-    let (mut changes, statement) = (changes.peekable(), &format!("{WITH_ROWS} {statement}"));
-    let parts = std::iter::from_fn(|| {
-        changes.peek()?;
-        let mut bytes = 0;
-        let rows = std::iter::from_fn(|| {
-            let (Change { frame, signal, key, value, .. }, is_latest) = changes.next_if(|_| bytes < STATEMENT_BYTES)?;
-            let (key, text) = (key.map(|key| key.to_string()), value.as_deref());
-            let number = text.and_then(number);
-            let texts = [Some(*signal), key.as_deref(), number, text];
-            bytes += ROW_BYTES + texts.into_iter().flatten().map(str::len).sum::<usize>();
-            Some((*signal, key, number, text, frame.wave as i64, frame.time_ms as i64, is_latest))
-        });
-        Some(rows.collect::<(Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>, Vec<_>)>())
-    });
-    let answers = stream::iter(parts).map(|(signals, keys, numbers, texts, waves, times, are_latest)| async move {
-        let (text, int) = (|| Type::TEXT_ARRAY, || Type::INT8_ARRAY);
-        let columns: Parameters = &[
-            (&signals, text()),
-            (&keys, text()),
-            (&numbers, text()),
-            (&texts, text()),
-            (&waves, int()),
-            (&times, int()),
-            (&are_latest, Type::BOOL_ARRAY),
-        ];
-        database.execute_typed(statement, columns).await
-    });
-    let mut answers = answers.buffered(STATEMENTS_AHEAD);
-    while patience.ask(answers.try_next()).await?.is_some() {}
-    Ok(())
-}
-
-fn number(json: &str) -> Option<&str> {
-    match json {
-        "true" => Some("1"),
-        "false" => Some("0"),
-        _ => json.starts_with(|first: char| first == '-' || first.is_ascii_digit()).then_some(json),
-    }
 }
 
 /// Waiting mends a broken connection, a standby, a clash with another transaction, a lack of room, a shutdown and a
