@@ -7,7 +7,7 @@ A quarter of that day took 37 s and 1,500 MB. It sent single readings in order o
 Every promise about files that come again, grow or are interrupted rested on lists of rows.
 
 ## Options
-Only the last was built.
+Of these, only the last was built.
 
 | Option | |
 |---|---|
@@ -66,6 +66,8 @@ The import was optimised within its crate, and the nodes were built without any 
 Splitting cells takes 55 ns a row, on a thread of its own. Sorting and writing runs take about 200 ns, on two more. The main thread takes 460 ns by meter and 570 by time,
 which bounds an import at about 2 million rows a second on threads as slow as these. Its profile is flat. The next gain is to interpret blocks on several threads, which leaves the merge and the hash on one.
 After that the nodes' 360 ns are the bound.
+
+Merging the runs on a thread of its own was built and taken out. In turns, 5.8 million rows by time took 4.9, 5.3 and 5.0 s without it, and 4.7, 4.6 and 5.1 s with it.
 
 Each record of an edited file costs a sort to rule out, if the file has more rows up to that record's time. A month's export that is edited every night can have 16 of those.
 
