@@ -106,8 +106,8 @@ struct Expired {
     floors: Table<u64, Datum>,
     /// The hull of all that counted.
     lost: Option<Range<u64>>,
-    /// Where that begins for each key, and for what was [lost](KeyedStore::lose) of any.
-    starts_ms: Table<u64, u64>,
+    /// Where that begins for each key that expires by time, and for what was [lost](KeyedStore::lose) of any.
+    starts_ms: Option<Box<Table<u64, u64>>>,
     shared_start_ms: Option<u64>,
     /// How many have expired since it last looked for buckets to drop.
     unswept: u64,
@@ -153,17 +153,18 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         self.expired.as_ref()?.lost.clone()
     }
 
-    /// The hull of the key's data that have expired, if any of them counted.
+    /// The hull of the key's data that have expired by time, if any of them counted.
     pub fn expired_times(&self, key: u64) -> Option<Range<u64>> {
         self.floor(key)
-            .and(self.expired.as_ref()?.starts_ms.get(key))
+            .and(self.expired.as_ref()?.starts_ms.as_ref()?.get(key))
             .map(|start_ms| start_ms..self.head(key).horizon_ms())
     }
 
     /// Nothing that the key has lost begins before this time.
     pub fn lost_from_ms(&self, key: u64) -> Option<u64> {
         let Expired { lost, starts_ms, shared_start_ms, .. } = self.expired.as_deref()?;
-        let own_ms = starts_ms.get(key).unwrap_or(0).min(shared_start_ms.unwrap_or(u64::MAX));
+        let own_ms =
+            starts_ms.as_ref().and_then(|it| it.get(key)).unwrap_or(0).min(shared_start_ms.unwrap_or(u64::MAX));
         Some(own_ms.max(lost.as_ref()?.start))
     }
 
@@ -353,8 +354,8 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
         self.len -= old.len - head.len;
         let expired = self.expired.get_or_insert_default();
         (expired.lost, expired.unswept) = (lost, expired.unswept + old.len - head.len);
-        if old.first_ms == 0 && head.first_ms > 0 {
-            expired.starts_ms.insert(key, old.oldest_ms);
+        if from_ms > 0 && old.first_ms == 0 && head.first_ms > 0 {
+            expired.starts_ms.get_or_insert_default().insert(key, old.oldest_ms);
         }
         floor.into_iter().for_each(|floor| _ = expired.floors.insert(key, floor));
     }

@@ -256,7 +256,8 @@ impl Checkpoints {
             || (waves > WAVES_MAX && outweighs);
         // History goes a checkpoint at a time, so a small disk needs several.
         let is_for_history = (waves > self.disk_waves / 8 && outweighs)
-            || since_us > (if bytes_since > 0 { BUSY_US_MAX } else { IDLE_US_MAX }).min(cx.settings.history_s * 250_000);
+            || since_us
+                > (if bytes_since > 0 { BUSY_US_MAX } else { IDLE_US_MAX }).min(cx.settings.history_s * 250_000);
         // While the floor cannot rise, such a one frees nothing, and takes the last room from the writes.
         let is_useful = is_long || self.wanted > 0 || (is_for_history && !self.renewer.is_put_off);
         self.renewer.wants_whole || is_affordable && is_useful
