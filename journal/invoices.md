@@ -18,6 +18,17 @@ None of the others was built. What is lost is that no group can add up invoices.
 
 Lines name their inputs, since places would shift under a dated edit. A period goes by the lines of its start, as it does by the calendar of its start: a tier of half a period has no meaning.
 
+## Inputs that change
+
+Lines held from a period's start, and inputs from the edit's date. So after a replacement the old line read nothing and no line read the new input. `lines` that were back-dated past a replacement
+lost whole periods. The oracle had the same rule, and agreed. It now owes a line all that its input has in the period, whatever the wiring.
+
+| Option | |
+|---|---|
+| Keep the old input wired until the period ends | An amount would not go by the wiring of its date, and a meter that was taken out has nothing more |
+| Let each line follow `of`, `meter` and `plan` by date | Lines have no identity across edits, and an added or dropped one has no answer |
+| **Refuse the edit unless inputs and params agree through each period** | chosen. A change within a period is made in the total behind the line, which cuts amounts by date |
+
 ## The highest quarter hours
 
 A correction can lower a peak, so the highest few are not enough.

@@ -4,6 +4,7 @@ use super::page::{Issued, OpenPage};
 use super::readings::Reported;
 use super::{Page, Past, Terms};
 use crate::engine::{Facts, widen};
+use crate::limits::DUE_LEAD_MS;
 use crate::metering::QUARTER_HOUR_MS;
 use crate::metering::amounts::Amounts;
 use crate::metering::periods::{Stated, StatedPeriods};
@@ -53,12 +54,14 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
         has_news: impl Fn(SignalId) -> bool,
     ) -> Result<()> {
         let (clock_ms, is_new, mut touched) = (facts.arrival().clock_ms(), self.opened_ms == 0, Touched::new());
-        if std::mem::replace(&mut self.zone_updates, terms.calendar.zone_updates()) < self.zone_updates {
-            self.fixed_ms = self.pages.last_key().unwrap_or(0);
+        let has_new_rules =
+            std::mem::replace(&mut self.zone_updates, terms.calendar.zone_updates()) < self.zone_updates;
+        if has_new_rules {
+            self.take_new_rules(terms, clock_ms)?;
         }
         let edited_ms = terms.edited_ms.filter(|_| facts.is_edit_wave());
         let restated = edited_ms.map(|from_ms| self.restate(from_ms, terms, past, &mut touched)).transpose()?;
-        let mut replans = terms.is_replanned && facts.is_edit_wave();
+        let mut replans = has_new_rules || (terms.is_replanned && facts.is_edit_wave());
         for (place, source) in terms.sources.iter().enumerate() {
             if let Some(id) = source.id.filter(|&id| is_new || facts.is_edit_wave() || has_news(id)) {
                 let reported = past.readings(id).reported(self.reported(terms, place), terms.no_meter);
@@ -88,6 +91,20 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
             let all = restated.as_ref().filter(|(from_ms, _)| *from_ms < end_ms);
             open.follow(all.map_or(news, |(_, all)| all), replans, past);
             self.put(end_ms, Stated { start_ms, amount: open.page, revision });
+        }
+        Ok(())
+    }
+
+    /// The open period ends by the zone's new rules, unless it may have amounts beyond that end.
+    fn take_new_rules(&mut self, terms: &Terms<N>, clock_ms: u64) -> Result<()> {
+        let Some(last) = self.periods().max_by_key(|period| period.end) else { return Ok(()) };
+        let end_ms = terms.calendar.around(last.start.midpoint(last.end))?.end;
+        self.fixed_ms = last.end;
+        if clock_ms < last.end && clock_ms + DUE_LEAD_MS < end_ms {
+            let stated = self.pages.get(last.end).expect("it has a page");
+            self.put(last.end, Stated { amount: stated.amount.voided(), ..stated });
+            self.put(end_ms, stated);
+            (self.fixed_ms, self.opened_ms) = (end_ms, self.opened_ms.min(clock_ms));
         }
         Ok(())
     }

@@ -149,6 +149,12 @@ impl KeyedRig {
         self.apart.iter_mut().chain([&mut self.whole]).for_each(|engine| engine.quarantine(unit, cause));
     }
 
+    /// Goes on in a program that has these kinds and zones.
+    pub fn restart_with(&mut self, kinds: &Kinds) {
+        let graph = Graph::decode(&self.whole.graph().encode(), kinds).unwrap();
+        (self.whole, self.apart) = Self::engines(&graph.into(), &States::from_iter(self.whole.save()));
+    }
+
     /// An edit whose first wave will be at this time.
     pub fn edit(
         &mut self,
