@@ -36,30 +36,6 @@ impl Graph {
         self.check_keyed_divisors(first)
     }
 
-    /// A divisor rounds each amount by all that lies before it, but a key has no date from which it exists.
-    fn check_keyed_divisors(&self, first: usize) -> Result<(), GraphError> {
-        // For each total that relays such a sum: that sum, and the first reactor that divides it.
-        let mut relaying = BTreeMap::<SignalId, (SignalId, Option<SignalId>)>::new();
-        for id in self.ids().skip(first).filter(|&id| self.rests_on_keys(id) && self.has_dated_wiring(id)) {
-            let behind = self.meters(id).filter_map(|input| relaying.get(&input).copied()).max_by_key(|it| it.1);
-            match (self.setup(id).kind.traits.sort, behind.or(self.grows_with_each_key(id).then_some((id, None)))) {
-                (Sort::Relaying, Some((sum, divider))) => {
-                    relaying.insert(id, (sum, divider.or(self.divides(id).then_some(id))));
-                }
-                (Sort::Following, Some((sum, Some(divider)))) => {
-                    let [sum, divider] = [sum, divider].map(|it| excerpt(self.name(it)));
-                    let problem = format!(
-                        "{divider:?} divides {sum:?}, to which each key adds an offset or an initial that has no date: \
-                         divide in floats, or sum keys that begin at 0"
-                    );
-                    return Err(GraphError::about("reactor", self.name(id), problem));
-                }
-                _ => {}
-            }
-        }
-        Ok(())
-    }
-
     /// Refuses a keyed bill that would take one of these sources, which are rising, for a price of 0 before its first reading.
     pub(super) fn check_keyed_prices(&self, unset: &[SignalId]) -> Result<(), GraphError> {
         let is_unset = |(source, _): &(SignalId, _)| unset.binary_search(source).is_ok();

@@ -11,6 +11,7 @@ mod diff;
 mod directory;
 pub mod edited;
 mod kept;
+mod keyed_divisors;
 mod keyed_uses;
 mod keyed_wirings;
 mod keying;

@@ -46,6 +46,9 @@ impl SeriesQuery {
         if !is_source && !is_total && !graph.closes_periods(signal) {
             return refuse("is a level, which has no series: ask for a source, a running total or a close");
         }
+        if let Some(problem) = graph.rounding_problem(signal) {
+            return refuse(&format!("has no series, since {problem}"));
+        }
         if key.is_some() && !is_source && !graph.is_keyed(signal) {
             return refuse("has no keys: leave the key out");
         }

@@ -7,7 +7,7 @@ use rand::seq::IndexedMutRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde_json::{Value as Json, json};
-use wavefront_graph::{GraphSpec, KeySpaceSpec, Merge, ReactorSpec, SourceSpec};
+use wavefront_graph::{Graph, GraphSpec, KeySpaceSpec, Kinds, Merge, ReactorSpec, SourceSpec};
 
 const METER: Option<&str> = Some("meter");
 const FEEDER: Option<&str> = Some("feeder");
@@ -97,6 +97,10 @@ pub struct KeyedAccounts {
     pub retain_days: u32,
 }
 
+fn is_refused_for_a_divisor(spec: &GraphSpec) -> bool {
+    Graph::new(spec, &Kinds::standard()).is_err_and(|refusal| refusal.to_string().contains("divide in floats"))
+}
+
 impl KeyedAccounts {
     pub fn workload(self, reactors: usize, size: Size) -> Workload {
         let graph = self.graph(reactors, &mut Xoshiro256PlusPlus::seed_from_u64(size.seed));
@@ -120,6 +124,8 @@ impl KeyedAccounts {
         while spec.reactors.len() < reactors.max(NATIONAL.len()) {
             let recipe = national.next().copied().unwrap_or_else(|| pick(OTHERS, random));
             spec.reactors.extend(self.reactor(&spec, recipe, &spec.reactors.len().to_string(), random));
+            // Some quotients have no amounts to read.
+            spec.reactors.truncate(spec.reactors.len() - usize::from(is_refused_for_a_divisor(&spec)));
         }
         let is_read = |source: &SourceSpec| spec.reactors.iter().any(|reactor| reactor.inputs.contains(&source.name));
         spec.sources = spec.sources.iter().filter(|it| is_read(it) || random.random_ratio(1, 4)).cloned().collect();

@@ -37,12 +37,14 @@ impl Graph {
         self.starts().of_inputs.get(&id).copied().unwrap_or(0)
     }
 
+    /// Whether it shows something before any amount.
+    pub(crate) fn has_start(&self, id: SignalId) -> bool {
+        self.starts().own.contains_key(&id)
+    }
+
     /// Whether it is a sum of all keys to which each new key adds something that is no amount.
     pub(crate) fn grows_with_each_key(&self, id: SignalId) -> bool {
-        self.gathers(id)
-            && self.space(id).is_none()
-            && !self.picks(id)
-            && self.starts().own.contains_key(&self.inputs(id)[0])
+        self.gathers(id) && self.space(id).is_none() && !self.picks(id) && self.has_start(self.inputs(id)[0])
     }
 
     /// Whether it has had all amounts that its present inputs show.
@@ -52,7 +54,7 @@ impl Graph {
     }
 
     /// The reactor, and all that relay amounts to it.
-    fn relays_up_to(&self, id: SignalId) -> BTreeSet<SignalId> {
+    pub(crate) fn relays_up_to(&self, id: SignalId) -> BTreeSet<SignalId> {
         let relays = |&it: &SignalId| !self.is_source(it) && self.setup(it).kind.traits.sort == Sort::Relaying;
         let (mut found, mut unvisited) = (BTreeSet::new(), vec![id]);
         while let Some(id) = unvisited.pop() {
