@@ -2,7 +2,7 @@
 
 use crate::keys::rig::KeyedRig;
 use serde_json::{Value as Json, json};
-use wavefront_graph::{Kinds, SeriesQuery, Value};
+use wavefront_graph::{Kinds, SeriesQuery, Value, WaveTime};
 
 const HOUR: u64 = 3_600_000;
 /// The start of 2027.
@@ -183,4 +183,16 @@ fn a_groups_invoice_follows_its_meters_across_cells() {
     assert_eq!(stated(rig.wave(at(26))), [(0, 50_050)]);
     assert_eq!(stated(rig.write("m", 20, 40, Some(at(18))).wave(at(27))), [(0, 70_090)]);
     assert_eq!([&rig.json("it")["7"]["amount"], &rig.json("it")["8"]["amount"]], [70_090, 50_050]);
+}
+
+/// An undated amount goes to the wiring of its wave's time, and to the period of its clock.
+#[test]
+#[should_panic(expected = "a known issue")]
+fn an_undated_amount_is_charged_while_the_clocks_are_back_before_a_change_of_inputs() {
+    let amounts = BOTH.map(|per| {
+        let (mut rig, edit) = (rig(per, Some(first(per))), json!({"reactors": [invoice(per, &["b"], ["m", "p"], 1)]}));
+        run(rig.edit(edit, Some(at(48)), at(30)).unwrap(), 30..54);
+        stated(rig.write("m", 7, 100, None).wave(WaveTime::from(at(48)).then(at(49), at(47))))[1].1
+    });
+    assert_eq!(amounts, [1104; 2], "a known issue");
 }
