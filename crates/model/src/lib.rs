@@ -1,4 +1,4 @@
-//! Model checks of the log protocol and of cold state. Each model stays small enough to search in full.
+//! Model checks of the log protocol, of cold state and of how copies agree. Each model stays small enough to search in full.
 //!
 //! Two check that no later leader loses or replaces a saved block:
 //! - [`recovery`]: which block a new leader takes, given erasure-coded pieces from several terms.
@@ -8,11 +8,14 @@
 //! - [`stripes`]: who holds its fragments, through lost disks, lazy repair and changes of the members.
 //! - [`catalog`]: when its fragments may be deleted.
 //!
+//! [`juries`] checks that a cell's outputs never change once two of its runners have agreed on them.
+//!
 //! Each can drop one of the protocol's rules, to show that the rule is needed and that the check notices.
 //! They count with the node's own rules. `journal/model-checking.md` and `journal/cold-pages.md` list what they leave out.
 
 pub mod catalog;
 mod check;
+pub mod juries;
 mod nodes;
 pub mod recovery;
 pub mod rosters;

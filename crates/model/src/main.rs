@@ -3,9 +3,11 @@
 use std::{num::NonZeroUsize, process::ExitCode};
 
 use clap::{Parser, Subcommand};
-use wavefront_model::{catalog::Catalog, check, recovery::Recovery, rosters::Rosters, stripes::Stripes};
+use wavefront_model::{
+    catalog::Catalog, check, juries::Juries, recovery::Recovery, rosters::Rosters, stripes::Stripes,
+};
 
-/// Searches every state of a model for a lost block or page
+/// Searches every state of a model for a lost block or page, or a value that changes
 #[derive(Parser)]
 struct Command {
     /// Threads to search with
@@ -21,6 +23,7 @@ enum Which {
     Rosters(Rosters),
     Stripes(Stripes),
     Catalog(Catalog),
+    Juries(Juries),
 }
 
 fn main() -> ExitCode {
@@ -30,6 +33,7 @@ fn main() -> ExitCode {
         Which::Rosters(model) => check(model, threads.get()),
         Which::Stripes(model) => check(model, threads.get()),
         Which::Catalog(model) => check(model, threads.get()),
+        Which::Juries(model) => check(model, threads.get()),
     };
     println!("{report}");
     if report.counterexample.is_some() { ExitCode::FAILURE } else { ExitCode::SUCCESS }

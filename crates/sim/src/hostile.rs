@@ -2,7 +2,7 @@
 
 use crate::editions::Editions;
 use crate::random::Random;
-use crate::scenario::GraphPlan;
+use crate::scenario::{Erring, GraphPlan};
 use crate::time::{from_seconds, unix_ms};
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
@@ -17,10 +17,11 @@ pub(crate) const PANICS: &str = "sim_panics";
 pub(crate) const FAILS_BY_KEY: &str = "sim_fails_by_key";
 const HANGS: &str = "sim_hangs";
 const DIFFERS: &str = "sim_differs";
+const ERRS: &str = "sim_errs";
 const SPOILS: &str = "sim_spoils";
 const LINGERS: &str = "sim_lingers";
 /// The kinds that a cluster is right to quarantine.
-pub(crate) const STOPPABLE: [&str; 4] = [HANGS, DIFFERS, SPOILS, LINGERS];
+pub(crate) const STOPPABLE: [&str; 5] = [HANGS, DIFFERS, ERRS, SPOILS, LINGERS];
 
 /// Whether it has a reactor whose copies are meant to differ.
 pub(crate) fn has_differing(graph: &wavefront_graph::Graph) -> bool {
@@ -121,6 +122,33 @@ impl Reactor for Differs {
     }
 }
 
+/// Repeats its input. At a given time some runners go astray, all in the same way, and add 1 from then on.
+#[derive(Default, Serialize, Deserialize)]
+struct Errs {
+    is_astray: Option<bool>,
+}
+
+impl Reactor for Errs {
+    type Inputs = Level<i64>;
+    type Output = i64;
+    type Params = Erring;
+
+    fn react(&mut self, input: View<Self::Inputs>, wave: &mut Wave<Erring>) -> Result<i64> {
+        let (&Erring { at, node, late_ms }, time_ms) = (wave.params(), wave.time_ms());
+        if time_ms < unix_ms(from_seconds(at)) {
+            wave.wake_at(unix_ms(from_seconds(at)));
+            return input.value();
+        }
+        let errs = |job: &Setting| {
+            job.runs_at_ms.is_some_and(|now_ms| {
+                node == Some(job.node) || late_ms.is_some_and(|ms| now_ms > time_ms.saturating_add(ms))
+            })
+        };
+        let is_astray = self.is_astray.get_or_insert_with(|| JOB.with_borrow(|job| job.as_ref().is_some_and(errs)));
+        Ok(input.value().unwrap_or(0).wrapping_add(i64::from(*is_astray)))
+    }
+}
+
 /// Counts its runs in a state that postcard cannot read, and from a given time on in one that nothing can.
 #[derive(Default, Serialize, Deserialize)]
 struct Spoils {
@@ -186,6 +214,8 @@ pub(crate) struct Setting {
     pub node: usize,
     /// When the process began, as Unix time, if its machine is still busy starting.
     pub started_ms: Option<u64>,
+    /// The Unix time, if it is a runner's job.
+    pub runs_at_ms: Option<u64>,
     pub patience: u64,
 }
 
@@ -239,7 +269,9 @@ pub(crate) fn add(plan: &GraphPlan, spec: &mut GraphSpec, kinds: Kinds, random: 
     let lingers = plan.slow_replays.iter().map(|timeouts| (LINGERS, json!({"timeouts": timeouts})));
     let sources: Vec<_> =
         spec.sources.iter().filter(|source| source.value_type == "int" && source.per.is_none()).collect();
-    for (number, (kind, params)) in panics.chain(hangs).chain(differs).chain(lingers).chain(spoils).enumerate() {
+    let errs = plan.erring.iter().map(|erring| (ERRS, json!(erring)));
+    let all = panics.chain(hangs).chain(differs).chain(lingers).chain(spoils).chain(errs);
+    for (number, (kind, params)) in all.enumerate() {
         let (Some(first), Some(second)) = (sources.choose(random), sources.choose(random)) else { break };
         let name = format!("sim/hostile/{number}");
         let inputs = vec![name.clone(), second.name.clone()];
@@ -272,6 +304,6 @@ pub(crate) fn add(plan: &GraphPlan, spec: &mut GraphSpec, kinds: Kinds, random: 
         spec.reactors.push(reactor(format!("{name}/all"), "group_sum", None, name.clone()));
         spec.reactors.push(reactor(name, FAILS_BY_KEY, source.per.clone(), source.name.clone()));
     }
-    let kinds = kinds.kind::<Spoils>(SPOILS).kind::<FailsByKey>(FAILS_BY_KEY);
+    let kinds = kinds.kind::<Spoils>(SPOILS).kind::<FailsByKey>(FAILS_BY_KEY).kind::<Errs>(ERRS);
     kinds.kind::<Panics>(PANICS).kind::<Hangs>(HANGS).kind::<Differs>(DIFFERS).kind::<Lingers>(LINGERS)
 }

@@ -42,6 +42,8 @@ pub(crate) trait Task: Send + 'static {
     const IS_URGENT: bool = false;
     /// See [`Job::is_background`].
     const IS_BACKGROUND: bool = false;
+    /// See [`Job::is_a_runners`].
+    const IS_A_RUNNERS: bool = false;
 
     /// For a task that is only sometimes in the background.
     fn is_background(&self) -> bool {
@@ -100,6 +102,7 @@ pub struct Job {
     id: JobId,
     work: Box<Work>,
     kinds: Kinds,
+    is_a_runners: bool,
     is_urgent: bool,
     is_background: bool,
     manners: Manners,
@@ -123,6 +126,7 @@ impl Job {
     pub(crate) fn new<T: Task>(id: JobId, task: T, kinds: Kinds) -> Self {
         Self {
             id,
+            is_a_runners: T::IS_A_RUNNERS,
             is_urgent: T::IS_URGENT,
             is_background: task.is_background(),
             brief_us: task.brief_us(),
@@ -137,6 +141,11 @@ impl Job {
 
     pub fn id(&self) -> JobId {
         self.id
+    }
+
+    /// Whether it runs waves for a live copy of a cell, and not for a replay or an edit.
+    pub fn is_a_runners(&self) -> bool {
+        self.is_a_runners
     }
 
     /// Whether it is brief, runs no reactor, and holds up every write. Then it should not wait behind other jobs.

@@ -210,7 +210,7 @@ impl Leader {
 
     pub fn on_pull(&mut self, cx: &mut Context, from: NodeId, stream: Stream, pull: Pull) {
         if let (Consumer::Cell(cell), Some(after)) = (stream.consumer, pull.after)
-            && self.seeding.admits_pull(cx, overview!(self), from, cell)
+            && self.seeding.admits_pull(cx, overview!(self), from, cell, pull.jury)
         {
             self.sequencer.shares.on_pull(cx, from, stream, Want::Part(cell as usize), after, &pull);
         }

@@ -31,6 +31,7 @@ pub struct Inlet {
     is_due: bool,
     /// Whether the consumer has so many producers that it is reached through relays.
     is_crowded: bool,
+    jury: Wave,
 }
 
 /// The large values of a snapshot. One runner sends them all, and no other is pulled meanwhile.
@@ -80,6 +81,7 @@ impl Inlet {
             feeds: vec![],
             is_due: false,
             is_crowded: false,
+            jury: 0,
         }
     }
 
@@ -99,6 +101,15 @@ impl Inlet {
             }
         }
         self.is_due = true;
+    }
+
+    /// The leader ignores a pull that names an earlier jury than its own, so one that has no answer is made again.
+    pub fn name_jury(&mut self, number: Wave) {
+        if std::mem::replace(&mut self.jury, number) < number {
+            for feed in self.feeds.iter_mut().filter(|feed| feed.state == FeedState::Pulled) {
+                (feed.state, self.is_due) = (FeedState::Doubted, true);
+            }
+        }
     }
 
     pub fn received(&self) -> Option<Wave> {
@@ -139,6 +150,10 @@ impl Inlet {
             .back()
             .zip(self.queue.front())
             .map_or(0, |(last, first)| last.time.time_ms.saturating_sub(first.time.time_ms))
+    }
+
+    pub fn peek(&self) -> Option<&Slice> {
+        self.queue.front()
     }
 
     pub fn pop(&mut self) -> Option<Slice> {
@@ -303,7 +318,8 @@ impl Inlet {
             (feed.state, feed.since_us) = (FeedState::Pulled, cx.mono_us());
             let keys = self.keys.clone();
             let (signals, parts) = (self.signals.clone(), parts.map(|parts| (parts.wave, parts.slices.len())));
-            let pull = Pull { number: feed.pull, after: self.received, signals, keys, parts, is_crowded };
+            let pull =
+                Pull { number: feed.pull, after: self.received, signals, keys, parts, is_crowded, jury: self.jury };
             cx.bus.send_by(route, feed.node, Message::Pull(self.stream, pull));
         }
     }

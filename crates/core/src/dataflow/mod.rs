@@ -45,11 +45,11 @@ use crate::types::timeout::OVERDUE;
 use crate::types::{Invariant, Micros, NodeId, Usage, Wave, holds};
 use deduplicator::Answers;
 
-use bytes::Bytes;
 use run::Ran;
 use runner::CellRunner;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use twins::Votes;
 use wavefront_graph::{NewPage, SavedState, SignalId};
 
 /// Pulls can outrun the view or the seed that lets this node answer them. The consumer repeats one that is dropped.
@@ -63,8 +63,8 @@ pub struct Cells {
     parked: VecDeque<(Micros, NodeId, Stream, Pull)>,
     /// By epoch and cell, the last wave that an earlier runner in this process has run.
     computed: BTreeMap<(u64, CellId), Wave>,
-    /// What runners had released that are starting again for a quarantine.
-    emitted: BTreeMap<CellId, BTreeMap<Wave, Bytes>>,
+    /// And what they have voted for.
+    votes: BTreeMap<(u64, CellId), Votes>,
     /// The last states of runners that may have been dropped, until all cells have their seeds. Most chunks recur.
     spare: BTreeMap<(u64, CellId), Arc<SavedState>>,
     pub succession: succession::Succession,
@@ -121,8 +121,10 @@ impl Cells {
             !assigned.contains(cell) || is_ahead || !(is_on_course || crate::types::planted!(cx, NoRollback))
         }));
         dropped.into_iter().for_each(|(_, runner)| discard(cx, runner));
-        self.emitted
-            .retain(|cell, _| old.is_some_and(|old| old.view.epoch == new.view.epoch) && assigned.contains(cell));
+        self.votes.retain(|&(epoch, _), _| generation(epoch) + 1 >= new.program.generation());
+        for votes in self.votes.values_mut().filter(|_| !is_same_course) {
+            votes.retain(|&wave, _| old.is_some_and(|old| old.view.lineage.agrees(&new.view.lineage, wave)));
+        }
         let rewinds = new.view.quarantines.iter().filter(|quarantine| quarantine.rewinds());
         for quarantine in rewinds.skip(old.map_or(0, |old| old.view.course().rewinds as usize)) {
             self.rewind(new, quarantine);
@@ -156,14 +158,9 @@ impl Cells {
 
     fn rewind(&mut self, cluster_state: &ClusterState, quarantine: &Quarantine) {
         for cell in rewound(&cluster_state.program, quarantine) {
-            if let Some(runner) = self.runners.get_mut(&cell) {
-                runner.twins.emitted.retain(|&wave, _| wave < quarantine.from);
-                if runner.taken >= quarantine.from {
-                    self.emitted.insert(cell, std::mem::take(&mut runner.twins.emitted));
-                    self.runners.remove(&cell);
-                }
-            }
-            self.emitted.entry(cell).and_modify(|emitted| emitted.retain(|&wave, _| wave < quarantine.from));
+            self.runners.retain(|&other, runner| other != cell || runner.taken < quarantine.from);
+            let votes = self.votes.entry((cluster_state.view.epoch, cell));
+            votes.and_modify(|votes| votes.retain(|&wave, _| wave < quarantine.from));
             // Those waves never left the cell.
             if let Some(computed) =
                 self.computed.get_mut(&(cluster_state.view.epoch, cell)).filter(|_| !quarantine.is_withheld())
@@ -193,8 +190,7 @@ impl Cells {
             own.into_iter().for_each(|_| cx.debug("runner_went_on", format!("cell {cell}")));
             let chunks = own.into_iter().chain(self.spare.values().filter(|_| own.is_none())).flat_map(|it| &it.chunks);
             let at_hand = Found { chunks: chunks.map(|it| (hash_of(it), it.clone())).collect(), ..Found::default() };
-            let mut runner = CellRunner::new(cx, cluster_state, seed, (at_hand, head_start, pages), computed_before);
-            runner.twins.emitted = self.emitted.remove(&cell).unwrap_or_default();
+            let runner = CellRunner::new(cx, cluster_state, seed, (at_hand, head_start, pages), computed_before);
             self.runners.insert(cell, runner);
             self.unpark(cx, cluster_state);
         }
@@ -287,11 +283,11 @@ impl Cells {
         ran: Result<Ran, String>,
         took_us: Micros,
     ) -> Vec<(Wave, Key, Answers)> {
-        let Some(runner) = self.runners.values_mut().find(|runner| runner.has_job(job)) else {
+        let Some((&cell, runner)) = self.runners.iter_mut().find(|(_, runner)| runner.has_job(job)) else {
             discard(cx, ran);
             return vec![];
         };
-        runner.on_ran(cx, cluster_state, ran, took_us)
+        runner.on_ran(cx, cluster_state, ran, took_us, self.votes.entry((runner.epoch, cell)).or_default())
     }
 
     pub fn on_sealed(&mut self, cx: &mut Context, cluster_state: &ClusterState, job: JobId, sealed: saves::Sealed) {
@@ -386,6 +382,10 @@ impl Cells {
 
     pub fn tick(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
         self.extracts.tick(cx);
+        self.votes.retain(|_, votes| {
+            *votes = votes.split_off(&(cluster_state.marks.checkpoint + 1));
+            !votes.is_empty()
+        });
         self.parked.retain(|(since_us, ..)| cx.since(*since_us) < OVERDUE.base_us);
         let late = self.seeding.iter().filter(|(_, asked_us)| cx.since(**asked_us) > OVERDUE.base_us);
         let mut unseeded: Vec<CellId> = late.map(|(&cell, _)| cell).collect();

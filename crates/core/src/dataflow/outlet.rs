@@ -31,6 +31,8 @@ pub struct Outlet {
     records: VecDeque<Record>,
     bytes: usize,
     pullers: BTreeMap<(NodeId, Consumer), Puller>,
+    /// These consumers get no later wave.
+    last_waves: BTreeMap<(NodeId, Consumer), Wave>,
     is_dirty: bool,
 }
 
@@ -90,8 +92,8 @@ fn none_after(pull: u16, sent: Wave, more: bool) -> Flow {
 
 impl Outlet {
     pub fn new(floor: Wave, is_hub: bool) -> Self {
-        let (records, pullers) = Default::default();
-        Self { floor, is_hub, lane: Some(0), records, bytes: 0, pullers, is_dirty: false }
+        let (records, pullers, last_waves) = Default::default();
+        Self { floor, is_hub, lane: Some(0), records, bytes: 0, pullers, last_waves, is_dirty: false }
     }
 
     pub fn of_the_log(floor: Wave) -> Self {
@@ -158,12 +160,16 @@ impl Outlet {
         self.pullers.retain(|&(node, _), puller| keep(node, puller.stream));
     }
 
+    pub fn set_last_waves(&mut self, last_waves: BTreeMap<(NodeId, Consumer), Wave>) {
+        self.is_dirty |= self.last_waves != last_waves;
+        self.last_waves = last_waves;
+    }
+
     /// Leaves it to others to send the newest record to the cells that have all before it. `delegate` says whether one will.
     pub fn delegate(&mut self, mut delegate: impl FnMut(NodeId, CellId, u16) -> bool) {
         let last = self.last();
-        for (&(node, consumer), puller) in
-            self.pullers.iter_mut().filter(|(_, it)| it.sent + 1 == last && !it.is_paused)
-        {
+        let current = self.pullers.iter_mut().filter(|(_, it)| it.sent + 1 == last && !it.is_paused);
+        for (&(node, consumer), puller) in current.filter(|(key, _)| !self.last_waves.contains_key(key)) {
             if matches!(consumer, Consumer::Cell(cell) if delegate(node, cell, puller.pull)) {
                 puller.sent = last;
             }
@@ -177,7 +183,8 @@ impl Outlet {
         let last = self.last();
         let behind = self.pullers.values().filter(|puller| last.saturating_sub(puller.sent) > BURST_WAVES_MIN as Wave);
         let share = BURST_BYTES_MAX / behind.count().max(1);
-        self.pullers.retain(|&(node, _), puller| {
+        self.pullers.retain(|key @ &(node, _), puller| {
+            let last = self.last_waves.get(key).map_or(last, |&own| own.min(last));
             let Puller { stream, want, sent, is_crowded, is_paused, told_us, .. } = puller;
             // A watch that has ended says so only in answer to a message, and the next frame may never come.
             if *sent >= last && matches!(want, Want::Signals { .. }) && cx.since(*told_us) > GIVE_UP_US {
@@ -235,7 +242,7 @@ mod tests {
     /// How many frames these consumers get together.
     fn pull(cx: &mut Context, outlet: &mut Outlet, consumers: u32, number: u16, after: Wave) -> usize {
         let course = Course { term: Default::default(), generation: 0, rewinds: 0 };
-        let pull = Pull { number, after: Some(after), signals: None, keys: None, parts: None, is_crowded: false };
+        let pull = Pull { number, after: Some(after), ..Pull::default() };
         for consumer in (0..consumers).map(Consumer::Cell) {
             let stream = Stream { course, producer: Producer::Log, consumer };
             outlet.on_pull(cx, cx.me, stream, Want::Part(0), after, &pull);
@@ -258,7 +265,7 @@ mod tests {
         let (mut cx, mut outlet) = long_backlog();
         let course = Course { term: Default::default(), generation: 0, rewinds: 0 };
         let stream = Stream { course, producer: Producer::Cell(0), consumer: Consumer::Watch(1) };
-        let pull = Pull { number: 1, after: Some(9999), signals: None, keys: None, parts: None, is_crowded: false };
+        let pull = Pull { number: 1, after: Some(9999), ..Pull::default() };
         let (me, want) = (cx.me, Want::Signals { set: FixedBitSet::new(), has_sources: false, keys: None });
         outlet.on_pull(&mut cx, me, stream, want, 9999, &pull);
         cx.bus.local.clear();

@@ -66,6 +66,8 @@ pub struct Ran {
 impl Task for Run {
     type Outcome = Result<Ran, String>;
 
+    const IS_A_RUNNERS: bool = true;
+
     fn is_patient(&self) -> bool {
         self.is_patient
     }

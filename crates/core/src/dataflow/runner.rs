@@ -12,7 +12,7 @@ use super::saves::{Save, Saves, Sealed};
 use super::shares;
 use super::snapshots::Snapshots;
 use super::succession::{HeadStart, Retired};
-use super::twins::{Computed, Twins};
+use super::twins::{Computed, Twins, Votes};
 use crate::context::blob_cache::BlobFetch;
 use crate::context::job::{Discard, JobId, Manners};
 use crate::context::{Context, Output};
@@ -109,7 +109,7 @@ impl CellRunner {
         computed_before: Wave,
     ) -> Self {
         let pages = RunnerPages::new(&seed, pages);
-        let Seed { cell: id, wave: base, time_ms, stored, patient_through, .. } = seed;
+        let Seed { cell: id, wave: base, time_ms, stored, patient_through, jury, .. } = seed;
         let fetch = StateFetch::hot(cx, pages.home.clone(), at_hand);
         let mut runner = Self {
             id,
@@ -128,7 +128,7 @@ impl CellRunner {
             sought_us: cx.mono_us(),
             inlets: vec![],
             outlet: Outlet::new(base, is_hub(cluster_state, Producer::Cell(id))),
-            twins: Twins::new(id, base),
+            twins: Twins::new(cluster_state, id, base, jury),
             snapshots: Snapshots::default(),
             orders: Orders::default(),
             assignment: 0,
@@ -166,6 +166,7 @@ impl CellRunner {
         }
         self.outlet.retain_pullers(|node, stream| stream.course == course && view.is_up(node));
         self.twins.follow(cx, cluster_state);
+        self.inlets[0].name_jury(self.twins.jury_number);
     }
 
     /// Gives up its cell, if that is as it was last saved.
@@ -244,6 +245,7 @@ impl CellRunner {
         cluster_state: &ClusterState,
         ran: Result<Ran, String>,
         took_us: Micros,
+        votes: &mut Votes,
     ) -> Vec<(Wave, Key, Answers)> {
         let Ran { body, restored, spent, records, states, unsaved, answers, snapshots, scanned } = match ran {
             Ok(ran) => ran,
@@ -257,9 +259,6 @@ impl CellRunner {
         spent.into_iter().for_each(|spent| _ = cx.work(Discard(spent)));
         if let State::Busy { since_us, typical: Some(stretch), .. } = self.state {
             self.costs.on_ran(cx, stretch, took_us, cx.since(since_us));
-        }
-        if matches!(&body, CellBody::Reactors(cell) if cell.has_own_kinds || cx.settings.compare_standard_kinds) {
-            self.twins.compare_from_now_on(cx, cluster_state);
         }
         if let CellBody::Reactors(cell) = &body {
             (self.readings_set_aside, self.is_standard) = (Some(cell.readings_set_aside), !cell.has_own_kinds);
@@ -286,7 +285,7 @@ impl CellRunner {
         let mut states = states.into_iter().peekable();
         for (wave, record) in (self.computed() + 1..).zip(records) {
             let state = states.next_if(|(saved_after, _)| *saved_after == wave).map(|(_, state)| state);
-            self.twins.push(Computed { record, state });
+            self.twins.push(cx, Computed { record, state }, votes);
         }
         self.snapshots.put(snapshots, self.computed(), self.time);
         self.orders.put(scanned, self.computed(), self.time.time_ms);
@@ -302,7 +301,7 @@ impl CellRunner {
 
     fn release(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
         while self.stuck().is_none_or(|stuck| stuck.failure != Failure::Disagreed)
-            && let Some(released) = self.twins.release()
+            && let Some(released) = self.twins.release(cx)
         {
             let wave = self.outlet.last() + 1;
             match released {
@@ -390,9 +389,8 @@ impl CellRunner {
                 Some("runner_left_behind")
             }
             _ if self.base < cluster_state.view.resync => Some("runner_resynced"),
-            _ => {
-                (self.inlets.iter().any(Inlet::is_gone) || self.twins.is_left_behind()).then_some("runner_left_behind")
-            }
+            _ => (self.inlets.iter().any(Inlet::is_gone) || self.twins.is_left_behind(&cluster_state.view))
+                .then_some("runner_left_behind"),
         }
     }
 
@@ -418,7 +416,7 @@ impl CellRunner {
             let is_owed = is_deduplicator(inlet) && inlet.received().map(|wave| wave + 1) < usual;
             inlet.tick(cx, is_owed);
         }
-        self.twins.tick(cx, cluster_state.marks.checkpoint);
+        self.twins.tick(cx);
         // A twin that is a little behind the checkpoint can still compare its outputs.
         for (outlet, kept_ms) in
             [(&mut self.outlet, cx.settings.history_s * 1000), (&mut self.twins.outlet, BEHIND.base_us / 1000)]

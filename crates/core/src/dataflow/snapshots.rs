@@ -266,7 +266,7 @@ mod tests {
         for watch in 0..10 {
             cx.now.mono_us += BEHIND.base_us;
             let stream = Stream { course, producer: Producer::Cell(0), consumer: Consumer::Watch(watch) };
-            let pull = Pull { number: 1, after: None, signals: None, keys: None, parts: None, is_crowded: false };
+            let pull = Pull { number: 1, after: None, ..Pull::default() };
             snapshots.on_pull(&mut cx, &mut outlet, (reader, stream), signals.clone(), pull);
             snapshots.put(pack(&cell, snapshots.wanted()), 1, 1.into());
             for _ in 0..2 {

@@ -1,6 +1,8 @@
-//! Holds a cell's waves back until a twin has computed the same outputs.
+//! Holds a cell's waves back until two of its jurors have computed the same outputs.
 //!
-//! So a value leaves a cell only if two runners agree on it, and its readers may take either copy.
+//! Each runner sends the others a *ballot* for each wave: its outputs, and the number of the jury that it knows. It
+//! releases a wave once two jurors' ballots equal its own. So readers may take any copy, and one that is slow or dead
+//! holds up nothing.
 
 use super::inlet::Inlet;
 use super::outlet::{Outlet, Want};
@@ -9,26 +11,37 @@ use super::saves::Save;
 use crate::context::Context;
 use crate::program::codec;
 use crate::program::plan::CellId;
+use crate::protocol::jury::{Juror, Jury};
 use crate::protocol::stream::{Consumer, Flow, Producer, Pull, Stream};
-use crate::protocol::view::ClusterState;
-use crate::types::{NodeId, Wave};
+use crate::protocol::view::{ClusterState, View};
+use crate::types::rules::{AGREEING, Incarnation};
+use crate::types::timeout::LAG;
+use crate::types::{Micros, NodeId, Wave, encode, planted};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
-use wavefront_graph::SignalId;
+use wavefront_graph::{SignalId, Value};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The outputs that this process has voted for since the checkpoint, by wave. A runner that starts again votes for the
+/// same, or it could be in two pairs that each agree.
+pub type Votes = BTreeMap<Wave, Bytes>;
 
 pub struct Twins {
     cell: CellId,
-    /// Whether the cell's outputs are compared wherever it has twins. This is known once it has been restored.
     is_compared: bool,
+    has_keys: bool,
+    /// There is none while it may release alone.
+    jury: Option<Jury>,
+    /// That of the latest jury that it has heard of.
+    pub jury_number: Wave,
     /// The last wave that was let go, and those since.
     released: Wave,
-    held: VecDeque<Computed>,
-    /// The outputs that this process has released since the checkpoint, by wave. A runner that starts again for a
-    /// quarantine must repeat them, since its twin may now agree with it on others by chance.
-    pub emitted: BTreeMap<Wave, Bytes>,
-    /// This runner's outputs, and the first copy of the others'. There is no inlet while it may release alone.
+    held: VecDeque<Held>,
+    /// When a ballot first differed on the next wave.
+    doubted_us: Option<Micros>,
+    /// This runner's ballots, and those of each other juror.
     pub outlet: Outlet,
-    inlet: Option<Inlet>,
+    inlets: BTreeMap<Juror, Inlet>,
 }
 
 /// What came of one wave.
@@ -37,28 +50,47 @@ pub struct Computed {
     pub state: Option<Save>,
 }
 
-impl Twins {
-    pub fn new(cell: CellId, base: Wave) -> Self {
-        let outlet = Outlet::new(base, false);
-        Self {
-            cell,
-            is_compared: false,
-            released: base,
-            held: VecDeque::new(),
-            emitted: BTreeMap::new(),
-            outlet,
-            inlet: None,
-        }
+struct Held {
+    computed: Computed,
+    /// In the form in which they are compared.
+    outputs: Bytes,
+    ballot: Bytes,
+}
+
+struct Ballot<'a> {
+    process: Incarnation,
+    jury: Wave,
+    outputs: &'a [u8],
+}
+
+impl<'a> Ballot<'a> {
+    fn write(&self) -> Bytes {
+        [&encode(&(self.process, self.jury)), self.outputs].concat().into()
     }
 
-    pub fn compare_from_now_on(&mut self, cx: &Context, cluster_state: &ClusterState) {
-        if !std::mem::replace(&mut self.is_compared, true) {
-            self.follow(cx, cluster_state);
+    fn read(bytes: &'a [u8]) -> Option<Self> {
+        postcard::take_from_bytes(bytes).ok().map(|((process, jury), outputs)| Self { process, jury, outputs })
+    }
+}
+
+impl Twins {
+    pub fn new(ClusterState { view, program, .. }: &ClusterState, cell: CellId, base: Wave, jury_number: Wave) -> Self {
+        Self {
+            cell,
+            is_compared: view.juries.contains_key(&cell),
+            has_keys: program.graph().has_keys(),
+            jury: None,
+            jury_number,
+            released: base,
+            held: VecDeque::new(),
+            doubted_us: None,
+            outlet: Outlet::new(base, false),
+            inlets: BTreeMap::new(),
         }
     }
 
     pub fn is_paired(&self) -> bool {
-        self.inlet.is_some()
+        self.jury.is_some()
     }
 
     pub fn computed(&self) -> Wave {
@@ -68,12 +100,14 @@ impl Twins {
     pub fn follow(&mut self, cx: &Context, cluster_state: &ClusterState) {
         let (view, course) = (&cluster_state.view, cluster_state.view.course());
         self.outlet.retain_pullers(|node, stream| stream.course == course && view.is_up(node));
-        self.inlet.take_if(|inlet| inlet.stream.course != course || !view.is_paired);
-        if self.is_compared && view.is_paired && !crate::types::planted!(cx, TwinNotAwaited) {
-            let stream = Stream { course, producer: Producer::Cell(self.cell), consumer: Consumer::Cell(self.cell) };
-            let others = view.assignments[self.cell as usize].iter().copied().filter(|&node| node != cx.me);
-            let inlet = self.inlet.get_or_insert_with(|| Inlet::new(stream, Some(self.released), None));
-            inlet.aim(&others.collect::<Vec<_>>(), None);
+        let jury = view.juries.get(&self.cell);
+        self.jury_number = self.jury_number.max(jury.map_or(0, |jury| jury.number));
+        self.jury = jury.filter(|_| self.is_compared && view.is_paired && !planted!(cx, TwinNotAwaited)).cloned();
+        let others = Vec::from_iter(self.jury.iter().flat_map(Jury::jurors).filter(|&(node, _)| node != cx.me));
+        self.inlets.retain(|juror, inlet| inlet.stream.course == course && others.contains(juror));
+        let stream = Stream { course, producer: Producer::Cell(self.cell), consumer: Consumer::Cell(self.cell) };
+        for juror in others {
+            self.inlets.entry(juror).or_insert_with(|| ballots_of(juror, stream, self.released));
         }
     }
 
@@ -82,62 +116,128 @@ impl Twins {
     }
 
     pub fn on_flow(&mut self, cx: &mut Context, from: NodeId, stream: Stream, flow: Flow) {
-        if let Some(inlet) = self.inlet.as_mut().filter(|inlet| inlet.stream == stream) {
+        let first = if let Flow::Frames { frames, .. } = &flow { frames.first() } else { None };
+        let sender = first.and_then(|frame| Ballot::read(&frame.bytes)).map(|ballot| ballot.process);
+        let is_sender = |&(node, process): &Juror| node == from && sender.is_none_or(|sender| sender == process);
+        if let Some((_, inlet)) = self.inlets.iter_mut().find(|(juror, it)| is_sender(juror) && it.stream == stream) {
             inlet.on_flow(cx, from, flow);
+            self.drop_late_ballots();
         }
     }
 
-    pub fn push(&mut self, computed: Computed) {
+    fn drop_late_ballots(&mut self) {
+        for inlet in self.inlets.values_mut() {
+            while inlet.front() <= Some(self.released) && inlet.pop().is_some() {}
+        }
+    }
+
+    pub fn push(&mut self, cx: &Context, computed: Computed, votes: &mut Votes) {
+        let (mut outputs, mut ballot) = Default::default();
         if self.is_compared {
             let Computed { record, .. } = &computed;
-            let bytes = record.outputs();
-            let ends = [bytes.len() as u32].into();
-            self.outlet.push(Record { time: record.time, checkpoint: false, bytes, ends });
+            outputs = if self.has_keys { with_keys_hashed(&record.outputs()) } else { record.outputs() };
+            let vote = votes.entry(self.computed() + 1).or_insert_with(|| Bytes::clone(&outputs));
+            ballot = Ballot { process: cx.incarnation, jury: self.jury_number, outputs: vote }.write();
+            let ends = [ballot.len() as u32].into();
+            self.outlet.push(Record { time: record.time, checkpoint: false, bytes: ballot.clone(), ends });
         }
-        self.held.push_back(computed);
+        self.held.push_back(Held { computed, outputs, ballot });
     }
 
     /// The next wave, once it may leave. An error names the first reactor that had another value in another copy.
-    pub fn release(&mut self) -> Option<Result<Computed, SignalId>> {
-        let record = &self.held.front()?.record;
-        if self.is_compared {
-            let own = record.outputs();
-            let theirs = match &mut self.inlet {
-                Some(inlet) => Some(inlet.pop()?.bytes),
-                None => None,
-            };
-            let mut others = theirs.iter().chain(self.emitted.get(&(self.released + 1))).filter(|&other| *other != own);
-            if let Some(reactor) = others.find_map(|other| first_difference(&own, other)) {
-                return Some(Err(reactor));
-            }
-            self.emitted.insert(self.released + 1, own);
+    pub fn release(&mut self, cx: &Context) -> Option<Result<Computed, SignalId>> {
+        if self.is_compared
+            && let Err(reactor) = self.count(cx)?
+        {
+            return Some(Err(reactor));
         }
-        self.released += 1;
-        self.held.pop_front().map(Ok)
+        let Held { computed, .. } = self.held.pop_front()?;
+        (self.released, self.doubted_us) = (self.released + 1, None);
+        self.drop_late_ballots();
+        Some(Ok(computed))
     }
 
-    /// Whether no twin has the outputs that are needed next.
-    pub fn is_left_behind(&self) -> bool {
-        self.inlet.as_ref().is_some_and(Inlet::is_gone)
+    /// `None` while the next wave is undecided.
+    fn count(&mut self, cx: &Context) -> Option<Result<(), SignalId>> {
+        let Held { outputs, ballot: own, .. } = self.held.front()?;
+        let with_itself = first_difference(outputs, Ballot::read(own)?.outputs);
+        let (Some(jury), None) = (&self.jury, with_itself) else { return Some(with_itself.map_or(Ok(()), Err)) };
+        let wave = if planted!(cx, NewcomerVotesOnThePast) { jury.since } else { self.released + 1 };
+        let (mut agreeing, mut awaited, mut differing) = (0, 0, vec![]);
+        for juror in jury.voters(wave) {
+            let theirs = self.inlets.get(&juror).and_then(Inlet::peek).map(|frame| &frame.bytes);
+            let ballot = if juror == (cx.me, cx.incarnation) { Some(own) } else { theirs };
+            // A runner that knows of a later jury may have lost this seat, and come back without one.
+            match ballot.and_then(|bytes| Ballot::read(bytes)).filter(|ballot| ballot.jury <= jury.since) {
+                None => awaited += 1,
+                Some(ballot) => match first_difference(outputs, ballot.outputs) {
+                    None => agreeing += 1,
+                    Some(reactor) => differing.push(reactor),
+                },
+            }
+        }
+        if agreeing >= AGREEING {
+            return Some(Ok(()));
+        }
+        let reactor = differing.into_iter().min()?;
+        // The juror that could decide may have given up itself.
+        let is_overdue = cx.is_past(*self.doubted_us.get_or_insert(cx.mono_us()), LAG);
+        (agreeing + awaited < AGREEING || is_overdue).then_some(Err(reactor))
     }
 
-    pub fn tick(&mut self, cx: &mut Context, checkpoint: Wave) {
-        self.emitted = self.emitted.split_off(&(checkpoint + 1));
-        self.inlet.iter_mut().for_each(|inlet| inlet.tick(cx, false));
+    /// Whether too few jurors still have their ballots on the next wave, or a leader with other settings has come.
+    pub fn is_left_behind(&self, view: &View) -> bool {
+        let is_gone = |juror: &Juror| self.inlets.get(juror).is_some_and(|it| gone_after(it) == Some(self.released));
+        let voters = || self.jury.iter().flat_map(|jury| jury.voters(self.released + 1));
+        (voters().any(|juror| is_gone(&juror)) && voters().filter(|juror| !is_gone(juror)).count() < AGREEING)
+            || self.is_compared != view.juries.contains_key(&self.cell)
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        for (&juror, inlet) in &mut self.inlets {
+            if gone_after(inlet).is_some_and(|wave| wave < self.released) {
+                *inlet = ballots_of(juror, inlet.stream, self.released);
+            }
+            inlet.tick(cx, false);
+        }
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
         self.outlet.flush(cx);
-        Inlet::flush_all(cx, self.inlet.as_mut_slice());
+        self.inlets.values_mut().for_each(|inlet| Inlet::flush_all(cx, std::slice::from_mut(inlet)));
     }
 
     pub fn queued_bytes(&self) -> usize {
-        self.inlet.as_ref().map_or(0, Inlet::bytes)
+        self.inlets.values().map(Inlet::bytes).sum()
     }
+}
+
+fn ballots_of((node, _): Juror, stream: Stream, after: Wave) -> Inlet {
+    let mut inlet = Inlet::new(stream, Some(after), None);
+    inlet.aim(&[node], None);
+    inlet
+}
+
+/// The wave after which the juror no longer has the next ballot.
+fn gone_after(inlet: &Inlet) -> Option<Wave> {
+    inlet.received().filter(|_| inlet.is_gone())
+}
+
+/// Keyed deltas may be large, and each ballot goes to two other nodes.
+fn with_keys_hashed(outputs: &[u8]) -> Bytes {
+    let mut bytes = vec![];
+    for (reactor, value) in codec::changes(outputs) {
+        let value = if let Value::Keys(delta) = value { Value::Int(xxh3_64(delta.as_bytes()) as i64) } else { value };
+        codec::put_change(&mut bytes, reactor, &value);
+    }
+    bytes.into()
 }
 
 /// Both copies had the same inputs and ran their reactors in rising order, so the lowest that differs is a cause.
 fn first_difference(own: &[u8], theirs: &[u8]) -> Option<SignalId> {
+    if own == theirs {
+        return None;
+    }
     let by_reactor = |outputs| {
         let mut changes: Vec<_> = codec::changes(outputs).collect();
         changes.sort_by_key(|(reactor, _)| *reactor);

@@ -11,5 +11,5 @@ mod records;
 pub use archives::archive_section;
 pub use batches::take_provenance;
 pub use checkpoints::{Format1Bookmark, checkpoint};
-pub use programs::program;
+pub use programs::{program, without_own_cells};
 pub use records::record;

@@ -41,13 +41,16 @@ pub struct Program {
     pub(crate) cells: Vec<Part>,
     pub(crate) routes: Vec<Route>,
     index: Index,
+    /// The cells that run a user's kind, rising.
+    pub(crate) own_cells: Vec<CellId>,
     regions: OnceLock<regions::RegionMap>,
 }
 
 impl Program {
     pub(crate) fn new(epoch: u64, graph: Arc<Graph>, cut: &Cut, nodes: usize, removed: Vec<String>) -> Self {
         let (cells, routes, index) = layout::lay_out(&graph, cut);
-        Self { epoch, graph, nodes, removed, cells, routes, index, regions: OnceLock::new() }
+        let own_cells = layout::own_cells(&graph, &cells);
+        Self { epoch, graph, nodes, removed, cells, routes, index, own_cells, regions: OnceLock::new() }
     }
 
     pub fn graph(&self) -> &Arc<Graph> {

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use wavefront_graph::{Code, Extras, FoldedGraph, Graph, Kinds, Settlement};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Begins the bytes, before their checksum. Without it they are of the first form.
-const FOLDED: &[u8] = b"fold";
+/// Begins the bytes, before their checksum. Without it they are of an earlier form.
+const FOLDED: &[u8] = b"fld4";
 /// Comes before that with the cluster version, so that a program which is too old for the rest can say so.
 const VERSIONED: &[u8] = b"vers";
 /// Comes before all that, with the dates of an edit that had none when it was packed.
@@ -28,8 +28,8 @@ pub struct PackedProgram {
 impl Program {
     pub(crate) fn pack(&self) -> PackedProgram {
         let graph = self.graph.fold();
-        let mut plain =
-            crate::types::encode(&(&graph, self.nodes, &self.removed, &self.cells, &self.routes, &self.index));
+        let Self { own_cells, nodes, removed, cells, routes, index, .. } = self;
+        let mut plain = crate::types::encode(&(own_cells, &graph, nodes, removed, cells, routes, index));
         graph.extras.append_to(&mut plain);
         let frame = zstd::bulk::compress(&plain, 0).expect("there is memory for it");
         let Version(version) = Version::of(&self.graph);
@@ -91,12 +91,16 @@ impl PackedProgram {
             Some([_, rest @ ..]) => rest,
             _ => bytes,
         };
-        let Some(checked) = bytes.strip_prefix(FOLDED) else {
-            return crate::past::program(self.epoch, &decompress(&self.compressed)?, kinds)?.ok_or_else(damaged);
+        let (own_cells, plain) = match (bytes.strip_prefix(FOLDED), crate::past::without_own_cells(bytes)) {
+            (Some(checked), _) => {
+                let plain = Bytes::from(open_checked(checked)?);
+                let (own_cells, rest) = postcard::take_from_bytes(&plain).map_err(|_| damaged())?;
+                (Some(own_cells), plain.slice_ref(rest))
+            }
+            (_, Some(checked)) => (None, open_checked(checked)?.into()),
+            _ => return crate::past::program(self.epoch, &decompress(&self.compressed)?, kinds)?.ok_or_else(damaged),
         };
-        let frame = checked.split_first_chunk().filter(|(sum, frame)| xxh3_64(frame).to_le_bytes() == **sum);
-        let plain = decompress(frame.ok_or_else(damaged)?.1)?;
-        let ((mut graph, nodes, removed, cells, routes, index), rest): ((FoldedGraph, _, _, _, _, _), _) =
+        let ((mut graph, nodes, removed, cells, routes, index), rest): ((FoldedGraph, _, _, Vec<_>, _, _), _) =
             postcard::take_from_bytes(&plain).map_err(|_| damaged())?;
         graph.extras = Extras::read(rest).map_err(|error| error.to_string())?;
         let graph = match kinds.check_stored(&self.code) {
@@ -107,6 +111,7 @@ impl PackedProgram {
         settlement.into_iter().for_each(|settlement| graph.settle(settlement));
         Ok(Arc::new(Program {
             epoch: self.epoch,
+            own_cells: own_cells.unwrap_or_else(|| super::layout::own_cells(&graph, &cells)),
             graph,
             nodes,
             removed,
@@ -116,6 +121,11 @@ impl PackedProgram {
             regions: Default::default(),
         }))
     }
+}
+
+fn open_checked(checked: &[u8]) -> Result<Vec<u8>, String> {
+    let frame = checked.split_first_chunk().filter(|(sum, frame)| xxh3_64(frame).to_le_bytes() == **sum);
+    decompress(frame.ok_or_else(damaged)?.1)
 }
 
 fn decompress(frame: &[u8]) -> Result<Vec<u8>, String> {

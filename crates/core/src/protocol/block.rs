@@ -110,6 +110,7 @@ impl LogCommand {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Runners {
     pub cell: CellId,
+    /// The most senior first.
     pub processes: Vec<Incarnation>,
     /// If the cell's outputs are compared, none of them releases a wave without a twin.
     pub are_paired: bool,

@@ -212,6 +212,8 @@ pub struct Seed {
     pub stored: StoredCell,
     /// Its reactors get longer up to this wave. A runner that has run out of time there starts again for that.
     pub patient_through: Wave,
+    /// The number of the cell's jury, since the view may come later.
+    pub jury: Wave,
 }
 
 /// A runner's word on its state at a checkpoint.
@@ -603,7 +605,7 @@ impl Stuck {
 pub enum Failure {
     /// The reactor did not return, so no twin has this runner's outputs either.
     Unfinished { cause: String, was_patient: bool, key: Option<u64> },
-    /// A twin gave it another value.
+    /// The jury gave it another value, or none that two agree on.
     Disagreed,
 }
 

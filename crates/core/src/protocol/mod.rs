@@ -15,6 +15,7 @@ pub mod findings;
 pub mod fragment;
 mod frame;
 pub mod holdings;
+pub mod jury;
 pub mod message;
 pub mod quarantine;
 mod requests;

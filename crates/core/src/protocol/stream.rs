@@ -38,7 +38,7 @@ pub enum Consumer {
     Watch(u64),
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Pull {
     /// A pull that repeats the last one's number only asks how far the frames were sent. So frames are sent again only
     /// when the consumer has seen a gap, and never because they are slow.
@@ -53,6 +53,8 @@ pub struct Pull {
     pub parts: Option<(Wave, usize)>,
     /// Whether the consumer has so many producers that their frames should come through relays.
     pub is_crowded: bool,
+    /// In a runner's pull of shares, the [number](super::jury::Jury::number) of the latest jury that it knows of.
+    pub jury: Wave,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 use super::blob::Key;
 use super::block::TermLineage;
+use super::jury::Jury;
 use super::quarantine::{Quarantine, rewinds};
 use super::sharding::{Shard, Stamp};
 use super::stream::{Course, Producer};
@@ -15,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use wavefront_graph::Settlement;
 
-/// None of this is in the log: any runner computes the same, so only speed depends on who runs what.
+/// Any runner of standard kinds computes the same, so only speed depends on who runs those. Juries follow the log.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct View {
     pub term: Term,
@@ -36,7 +37,9 @@ pub struct View {
     pub slow: Vec<NodeId>,
     /// The runners of each cell: the program's cells, and then the deduplicator of each ingest shard.
     pub assignments: Vec<Vec<NodeId>>,
-    /// Whether runners whose outputs are compared must wait for a twin. If not, the cluster has room for none.
+    /// The cells whose outputs are compared.
+    pub juries: BTreeMap<CellId, Jury>,
+    /// Whether their runners must wait for a twin. If not, the cluster has room for none.
     pub is_paired: bool,
     pub quarantines: Vec<Quarantine>,
     /// Runners that started from an earlier checkpoint start again, because twins have disagreed.

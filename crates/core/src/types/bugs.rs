@@ -43,6 +43,8 @@ pub enum Bug {
     NoFence,
     /// A runner releases a wave without its twin's word.
     TwinNotAwaited,
+    /// A new runner votes on the waves from before a juror left.
+    NewcomerVotesOnThePast,
     /// A leader takes the runners that it knows for all that ever ran a wave.
     EarlierRunnersForgotten,
     /// Any later checkpoint completes a change of roster, though it rests on blobs from before.

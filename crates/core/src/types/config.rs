@@ -34,10 +34,13 @@ pub struct Profile {
 pub struct Settings {
     /// Live copies of each cell.
     pub runners: usize,
+    /// The least for a cell whose outputs are compared, unless `runners` is 1. With 3, it waits for no slow or dead node.
+    /// With 2, it takes a third less memory and work; see `journal/two-of-three.md`.
+    pub compared_runners: usize,
     /// Whether a runner listens to one runner of each cell upstream, and to the others only on silence.
     pub paired_lanes: bool,
     /// Whether twins also compare the outputs of cells with only standard kinds. That catches a faulty processor before
-    /// a sink sees its work. It is off as each hop then waits for the slower twin; see `journal/twins-that-disagree.md`.
+    /// a sink sees its work. It is off as each cell then has a third runner, and each hop waits for two; see `journal/two-of-three.md`.
     pub compare_standard_kinds: bool,
     /// Whether cells run a wave while it is being saved, rather than afterwards.
     pub speculate: bool,
@@ -115,6 +118,7 @@ impl Default for Settings {
         Self {
             runners: 2,
             paired_lanes: false,
+            compared_runners: super::rules::JURORS,
             compare_standard_kinds: false,
             speculate: true,
             fixed_tick_us: None,

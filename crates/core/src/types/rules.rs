@@ -1,5 +1,5 @@
-//! How many nodes it takes to save a block or elect a leader. The node and its model share these functions.
-//! `journal/anchors-and-the-restart-rule.md` has the argument.
+//! How many nodes it takes to save a block, elect a leader or release a wave. The node and its models share these functions.
+//! `journal/anchors-and-the-restart-rule.md` and `journal/two-of-three.md` have the arguments.
 
 use super::chain::Era;
 
@@ -122,6 +122,28 @@ pub fn mandate([old, new]: [Census; 2], old_images: Option<usize>) -> Mandate {
     } else {
         Mandate::Most
     }
+}
+
+/// How many runners of a compared cell have a vote. Any two pairs of them share one.
+pub const JURORS: usize = 3;
+/// How many of those must have computed the same outputs before they leave the cell.
+pub const AGREEING: usize = 2;
+
+/// How many of the most senior runners vote on a wave. A juror that has left may have agreed with any that stays, so
+/// none of those may be outvoted on a wave from before it left.
+pub fn voters(is_before_a_juror_left: bool) -> usize {
+    if is_before_a_juror_left { AGREEING } else { JURORS }
+}
+
+/// Whether every juror stays. Both lists of runners have the most senior first.
+pub fn keeps_jurors<T: PartialEq>(old: &[T], new: &[T]) -> bool {
+    new.starts_with(&old[..old.len().min(JURORS)])
+}
+
+/// Whether no runner can have released a wave. The `unknown` ones have not said that they never will. The `seconders`
+/// have, but computed its outputs.
+pub fn is_unseen(unknown: usize, seconders: usize, is_paired: bool) -> bool {
+    unknown == 0 || (is_paired && unknown + seconders < AGREEING)
 }
 
 #[cfg(test)]

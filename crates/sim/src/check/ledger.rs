@@ -73,6 +73,8 @@ pub(crate) struct Ledger {
     pub(super) quarantines: BTreeMap<String, (Wave, String)>,
     /// By reactor, the waves that the status calls withheld.
     pub(super) withheld: BTreeMap<String, Range<Wave>>,
+    /// By reactor, the first wave of a quarantine that withheld nothing. A later one may reach back past it.
+    pub(super) openly_stopped: BTreeMap<String, Wave>,
     /// The last wave of each stretch that a leader has set out to withhold. A refusal may come before the status.
     pub withheld_ends: Vec<Wave>,
     /// Each receipt that named a newer wave than all before it, and when it came.
@@ -253,6 +255,7 @@ impl Ledger {
     pub fn on_quarantines(&mut self, quarantines: &[QuarantineStatus]) {
         for QuarantineStatus { reactor, from_wave, withheld_through_wave, cause, .. } in quarantines {
             self.withheld.extend(withheld_through_wave.map(|end| (reactor.clone(), *from_wave..end)));
+            self.openly_stopped.extend(withheld_through_wave.is_none().then(|| (reactor.clone(), *from_wave)));
             self.quarantines.insert(reactor.clone(), (*from_wave, cause.clone()));
         }
     }

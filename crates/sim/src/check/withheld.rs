@@ -25,7 +25,9 @@ impl<'a> Withheld<'a> {
                     found.extend(graph.readers(signal).iter().filter(|_| !withheld.has(signal)));
                     withheld.signals.insert(signal);
                 }
-                withheld.causes.push(cause);
+                withheld
+                    .causes
+                    .extend(ledger.openly_stopped.get(name).is_none_or(|&from| wave < from).then_some(&**cause));
             }
         }
         withheld

@@ -90,6 +90,8 @@ const PATTERNS: &[(&str, u32, Pattern)] = &[
     (KEYS, 8, keys::in_a_keyed_graph),
     ("tiny stripes", 80, stripes::tiny),
     (STRIPES, 10, stripes::of_many_days),
+    ("reactors that err on one node", 8, reactors::that_err_on_one_node),
+    ("two runners for compared cells", 10, reactors::on_two_runners),
 ];
 
 struct Draw(Random);

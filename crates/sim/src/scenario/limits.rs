@@ -42,6 +42,7 @@ impl Scenario {
         });
         let hangs = graph.hanging_at.iter().map(|&at| ("graph.hanging_at", at, 0.0, SECONDS_MAX));
         let hangs = hangs.chain(graph.differing_at.iter().map(|&at| ("graph.differing_at", at, 0.0, SECONDS_MAX)));
+        let hangs = hangs.chain(graph.erring.iter().map(|it| ("graph.erring.at", it.at, 0.0, SECONDS_MAX)));
         let hangs = hangs.chain(graph.unsavable_at.iter().map(|&at| ("graph.unsavable_at", at, 0.0, SECONDS_MAX)));
         let times = hangs.chain(graph.changes.iter().map(|change| ("graph.changes.at", change.at, 0.0, self.seconds)));
         let times =

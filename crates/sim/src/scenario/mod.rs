@@ -52,6 +52,7 @@ pub struct GraphPlan {
     pub hanging_at: Vec<f64>,
     /// Adds a reactor that gives another value on each node from each of these seconds on.
     pub differing_at: Vec<f64>,
+    pub erring: Vec<Erring>,
     /// Adds a reactor whose state cannot be read back from each of these seconds on.
     pub unsavable_at: Vec<f64>,
     /// Adds reactors that take these multiples of `reactor_timeout_ms` over waves from before their process began.
@@ -62,6 +63,17 @@ pub struct GraphPlan {
     pub chunk_bytes: Option<usize>,
     /// An operator applies these in turn, with leave to drop whatever state they drop.
     pub changes: Vec<GraphChange>,
+}
+
+/// A reactor of which some runners give another value from a given second on, all the same one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Erring {
+    pub at: f64,
+    /// Those on the node of this number do.
+    pub node: Option<usize>,
+    /// So do those that run the wave of that second this much later.
+    pub late_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -245,6 +257,7 @@ impl Default for GraphPlan {
             failing_by_key: 0,
             hanging_at: Vec::new(),
             differing_at: Vec::new(),
+            erring: Vec::new(),
             unsavable_at: Vec::new(),
             slow_replays: Vec::new(),
             keyed: 0,

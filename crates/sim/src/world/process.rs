@@ -517,7 +517,8 @@ impl World<'_> {
         let started_ms =
             (now < started + STARTING).then(|| unix_ms(started) - u64::from(self.scenario.machines.skew_ms));
         let progress = job.progress();
-        let setting = hostile::Setting { progress: progress.clone(), node, started_ms, patience };
+        let runs_at_ms = job.is_a_runners().then(|| unix_ms(now));
+        let setting = hostile::Setting { progress: progress.clone(), node, started_ms, runs_at_ms, patience };
         let (pages, condition) = (self.machines[node].pages.clone(), self.machines[node].condition);
         let ((mut done, reads), hang) = hostile::watch_for_hangs(setting, || pages.run(job, condition));
         let took = self.machines[node]

@@ -2,6 +2,7 @@
 
 use rayon::prelude::*;
 use std::path::{Path, PathBuf};
+use wavefront_core::rules::JURORS;
 use wavefront_graph::Kinds;
 use wavefront_sim::{Scenario, Simulation, Sweep, Watch};
 
@@ -162,7 +163,7 @@ fn a_newcomer_beside_a_dead_member_is_never_needed_for_a_majority() {
 fn a_runner_that_replaces_a_twin_does_not_repeat_its_hang() {
     let scenario = Scenario::load(&folder("cases").join("hang-and-lost-twin.toml")).unwrap();
     let sweep = simulation().scenario(scenario).check(0..6);
-    assert_eq!((sweep.reached["reactor_hung"].times, sweep.reached["quarantined"].seeds), (12, 6));
+    assert_eq!((sweep.reached["reactor_hung"].times, sweep.reached["quarantined"].seeds), (6 * JURORS as u64, 6));
     assert!(!sweep.reached.contains_key("waves_withheld"));
 }
 

@@ -34,16 +34,25 @@ fn betrays(bug: Bug, violation: &Violation) -> bool {
 
 #[test]
 fn each_is_found_within_a_thousand_seeds() {
-    let is_drawn = |bug: &Bug| !OF_STRIPES.contains(bug) && *bug != Bug::OwedHistoryDeleted;
+    let is_drawn =
+        |bug: &Bug| !OF_STRIPES.contains(bug) && ![Bug::OwedHistoryDeleted, Bug::NewcomerVotesOnThePast].contains(bug);
     find(Bug::ALL.iter().copied().filter(is_drawn), 0..SEEDS, None);
 }
 
 /// Writes stop before most disks are full, so drawn seeds seldom press one hard enough.
 #[test]
 fn so_is_the_deletion_of_owed_history_on_a_disk_that_fills() {
-    let path =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/regressions/unreadable-bytes-fill-a-disk.toml");
-    find([Bug::OwedHistoryDeleted], 0..100, Some(Scenario::load(&path).unwrap()));
+    find([Bug::OwedHistoryDeleted], 0..100, Some(scenario("regressions/unreadable-bytes-fill-a-disk.toml")));
+}
+
+/// It takes two copies that err in the same way, which no seed draws.
+#[test]
+fn so_is_a_second_pair_that_agrees() {
+    find([Bug::NewcomerVotesOnThePast], 0..10, Some(scenario("juries/newcomer-sides-with-the-outvoted.toml")));
+}
+
+fn scenario(name: &str) -> Scenario {
+    Scenario::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name)).unwrap()
 }
 
 #[test]

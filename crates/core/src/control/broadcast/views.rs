@@ -51,11 +51,13 @@ impl Leader {
             let replay = CatchUp {
                 is_paired: self.seeding.wants_pairs(cx, overview!(self)),
                 span_us: self.sequencer.time_ms.saturating_sub(self.checkpoints.latest.time_ms).saturating_mul(1000),
+                latest: self.sequencer.last,
                 overran: self.seeding.overran(&self.peers),
             };
             self.placement.weigh(&self.checkpoints.latest);
             let disk_bytes = |node| self.retention.disk(node).map_or(0, |disk| disk.room);
             self.placement.review(cx, roster, &self.peers, &self.pace, &replay, disk_bytes);
+            self.sequencer.shares.set_last_waves(self.placement.retirements.last_waves().clone());
             self.seeding.is_stale = true;
             self.announced.assigned_us = Some(cx.mono_us());
         }
@@ -82,6 +84,7 @@ impl Leader {
                 .filter(|&node| has_relays && self.peers.is_slow(node))
                 .collect(),
             assignments: self.placement.assignments.clone(),
+            juries: self.seeding.juries(overview!(self)),
             is_paired: self.seeding.is_paired(cx, overview!(self)),
             quarantines: self.dedup_table.quarantines_in_force(self.replicator.saved).to_vec(),
             resync: if self.checkpoints.latest.wave >= disagreement { disagreement } else { 0 },

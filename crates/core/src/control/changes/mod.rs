@@ -551,7 +551,11 @@ impl Leader {
             runners.next().is_none_or(|first| first.is_paired && runners.next().is_none())
         };
         let cells = || (0..).zip(&self.placement.assignments);
-        let is_unnamed = || self.checkpoints.is_collecting() && self.seeding.wants_wave() && cells().any(lacks_runner);
+        let lacks_jurors = |(cell, _)| self.seeding.lacks_jurors(crate::control::overview::overview!(self), cell);
+        let is_unnamed = || {
+            self.checkpoints.is_collecting()
+                && ((self.seeding.wants_wave() && cells().any(lacks_runner)) || cells().any(lacks_jurors))
+        };
         let needs_wave = self.changes.is_holding() && (cells().any(hangs) || is_unnamed());
         let lacks_a_shard = self.shards() == 0 && self.needs_a_shard(cx);
         let has_earlier_rules = !self.has_newest_rules();

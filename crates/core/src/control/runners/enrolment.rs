@@ -5,12 +5,24 @@
 
 use crate::program::plan::CellId;
 use crate::protocol::block::{Block, LogCommand, Runners};
+use crate::protocol::jury::{Juror, Jury};
 use crate::types::Wave;
 use crate::types::roster::Incarnation;
+use crate::types::rules::{JURORS, keeps_jurors};
 
 pub struct Enrolment {
-    /// For each cell, its runners from each of these waves on, since the checkpoint.
-    cells: Vec<Vec<(Wave, Runners)>>,
+    /// For each cell, since the checkpoint.
+    cells: Vec<Vec<Entry>>,
+}
+
+/// A cell's runners from one wave on.
+#[derive(Clone)]
+struct Entry {
+    from: Wave,
+    runners: Runners,
+    /// As in [`Jury`].
+    number: Wave,
+    since: Wave,
 }
 
 /// The processes that may have run a wave.
@@ -36,47 +48,64 @@ impl Enrolment {
 
     pub fn push(&mut self, wave: Wave, runners: Runners) {
         if let Some(entries) = self.cells.get_mut(runners.cell as usize) {
-            entries.push((wave, runners));
+            let (number, since) = match entries.last() {
+                None => (0, wave),
+                Some(last) if keeps_jurors(&last.runners.processes, &runners.processes) => (last.number, last.since),
+                Some(_) => (wave, wave),
+            };
+            entries.push(Entry { from: wave, runners, number, since });
         }
     }
 
     pub fn latest(&self, cell: CellId) -> Option<&Runners> {
-        self.cells[cell as usize].last().map(|(_, runners)| runners)
+        self.cells[cell as usize].last().map(|entry| &entry.runners)
     }
 
     pub fn names(&self, cell: CellId, process: Incarnation) -> bool {
-        self.cells[cell as usize].iter().any(|(_, runners)| runners.processes.contains(&process))
+        self.cells[cell as usize].iter().any(|entry| entry.runners.processes.contains(&process))
     }
 
     /// The entry that was in force in this wave, and all later ones. `None` if the log does not reach back so far.
-    fn since(&self, cell: CellId, wave: Wave) -> Option<&[(Wave, Runners)]> {
+    fn since(&self, cell: CellId, wave: Wave) -> Option<&[Entry]> {
         let entries = &self.cells[cell as usize];
-        Some(&entries[entries.iter().rposition(|&(from, _)| from <= wave)?..])
+        Some(&entries[entries.iter().rposition(|entry| entry.from <= wave)?..])
+    }
+
+    /// By the log up to this wave. It has no seats before the cell's first entry.
+    pub fn jury(&self, cell: CellId, wave: Wave, find: impl Fn(Incarnation) -> Option<Juror>) -> Jury {
+        let Some([Entry { runners, number, since, .. }, ..]) = self.since(cell, wave) else { return Jury::default() };
+        let seats = runners.processes.iter().copied().take(JURORS).map(find).collect();
+        Jury { seats, number: *number, since: *since }
+    }
+
+    /// Whether one of the waves after `before`, up to `last`, has an entry for the cell.
+    pub fn has_news(&self, cell: CellId, before: Wave, last: Wave) -> bool {
+        self.since(cell, last).is_some_and(|entries| entries[0].from > before)
     }
 
     /// Whether the process stays enrolled, whichever of the unsaved blocks are lost.
     pub fn admits(&self, cell: CellId, process: Incarnation, saved: Wave) -> bool {
-        self.since(cell, saved).is_some_and(|entries| entries.iter().all(|(_, it)| it.processes.contains(&process)))
+        self.since(cell, saved).is_some_and(|entries| entries.iter().all(|it| it.runners.processes.contains(&process)))
     }
 
     /// Whether some later leader may count on a cell's runners having waited for each other.
     pub fn counts_on_pairs(&self, saved: Wave) -> bool {
         let cells = (0..).zip(&self.cells);
-        cells.flat_map(|(cell, all)| self.since(cell, saved).unwrap_or(all)).any(|(_, runners)| runners.are_paired)
+        cells.flat_map(|(cell, all)| self.since(cell, saved).unwrap_or(all)).any(|entry| entry.runners.are_paired)
     }
 
     pub fn candidates(&self, cell: CellId, wave: Wave) -> Option<Candidates> {
         let entries = self.since(cell, wave)?;
-        let named = entries.iter().flat_map(|(from, runners)| runners.processes.iter().map(|&it| (it, *from)));
+        let named = entries.iter().flat_map(|entry| entry.runners.processes.iter().map(|&it| (it, entry.from)));
         let mut processes: Vec<_> = named.collect();
         processes.sort_unstable();
         processes.dedup_by_key(|(process, _)| *process);
-        Some(Candidates { processes, are_paired: entries.iter().all(|(_, runners)| runners.are_paired) })
+        Some(Candidates { processes, are_paired: entries.iter().all(|entry| entry.runners.are_paired) })
     }
 
     pub fn forget_before(&mut self, wave: Wave) {
         for entries in &mut self.cells {
-            entries.drain(..entries.iter().rposition(|&(from, _)| from <= wave).unwrap_or(0));
+            entries.drain(..entries.iter().rposition(|entry| entry.from <= wave).unwrap_or(0));
         }
     }
 }
@@ -97,6 +126,23 @@ mod tests {
     fn a_process_is_admitted_only_once_no_lost_block_can_unname_it() {
         let admitted = |saved| (1..=3).filter(|&process| enrolment().admits(0, process, saved)).collect::<Vec<_>>();
         assert_eq!([9, 10, 29, 30].map(admitted), [vec![], vec![1], vec![1], vec![1, 2]]);
+    }
+
+    #[test]
+    fn a_jury_gets_a_new_number_only_when_a_juror_leaves() {
+        let mut enrolment = Enrolment::new(1, &[]);
+        let lists: [&[_]; 5] = [&[1, 2], &[1, 2, 3, 4], &[1, 2, 3], &[2, 3, 1], &[2, 3, 1]];
+        for (wave, processes) in (10..).zip(lists) {
+            enrolment.push(wave, Runners { cell: 0, processes: processes.into(), are_paired: true });
+        }
+        let jury = |enrolment: &Enrolment, wave| {
+            let Jury { seats, number, since } = enrolment.jury(0, wave, |_| None);
+            (seats.len(), number, since)
+        };
+        let juries = [9, 10, 11, 12, 13].map(|wave| jury(&enrolment, wave));
+        assert_eq!(juries, [(0, 0, 0), (2, 0, 10), (3, 0, 10), (3, 0, 10), (3, 13, 13)]);
+        enrolment.forget_before(14);
+        assert_eq!(jury(&enrolment, 14), (3, 13, 13));
     }
 
     #[test]

@@ -56,14 +56,14 @@ impl Homes {
         let is_over = cx.mono_us() > self.until_us;
         for (cell, homes) in &mut self.awaited {
             let Some(runners) = assignments.get_mut(*cell as usize) else { continue };
+            let wanted = shapes[*cell as usize].runners(cx.settings.runners);
             for home in homes.extract_if(.., |home| is_over || peers.is_up(*home)).filter(|_| !is_over) {
                 self.returned.insert(home, cx.mono_us());
-                if runners.len() < cx.settings.runners && !runners.contains(&home) {
+                if runners.len() < wanted && !runners.contains(&home) {
                     runners.push(home);
                 }
             }
-            shapes[*cell as usize].awaited =
-                homes.len().min(cx.settings.runners.saturating_sub(1 + usize::from(is_paired)));
+            shapes[*cell as usize].awaited = homes.len().min(wanted.saturating_sub(1 + usize::from(is_paired)));
         }
         self.awaited.retain(|(_, homes)| !homes.is_empty());
         self.returned.retain(|&home, &mut us| newest.remove(&home) || (cx.since(us) < LASTING_US && peers.is_up(home)));

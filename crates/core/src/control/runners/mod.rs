@@ -6,4 +6,5 @@ mod level;
 pub mod memory;
 pub mod placement;
 pub mod quarantine;
+mod retirement;
 pub mod seeding;

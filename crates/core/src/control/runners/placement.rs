@@ -2,6 +2,7 @@
 
 use super::homes::{self, Homes};
 use super::memory;
+use super::retirement::Retirements;
 use crate::context::Context;
 use crate::control::members::peers::Peers;
 use crate::control::sequencing::pace::{Pace, is_held};
@@ -9,12 +10,13 @@ use crate::health::Verdict;
 use crate::net::{Groups, LINKS_MAX};
 use crate::program::Program;
 use crate::program::change::Bridge;
-use crate::program::plan::{self, Assignment, CellShape, Host};
+use crate::program::plan::{self, Assignment, CellId, CellShape, Host};
 use crate::protocol::block::LogCommand;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::types::roster::{Member, Role, Roster, Standing};
+use crate::types::rules::AGREEING;
 use crate::types::timeout::{LAG, REVIEW_US};
-use crate::types::{Micros, NodeId};
+use crate::types::{Micros, NodeId, Wave};
 use std::collections::{BTreeMap, BTreeSet};
 
 pub const KEEPERS_MAX: usize = 5;
@@ -29,6 +31,7 @@ pub struct CatchUp {
     pub is_paired: bool,
     /// The time from that checkpoint to the latest wave.
     pub span_us: Micros,
+    pub latest: Wave,
     /// The nodes on which such a replay has been too slow.
     pub overran: BTreeMap<NodeId, Overrun>,
 }
@@ -58,8 +61,17 @@ pub struct Placement {
     pub assignments: Vec<Vec<NodeId>>,
     pub keepers: Vec<NodeId>,
     pub homes: Homes,
+    pub retirements: Retirements,
     shapes: Vec<CellShape>,
     rebalanced_us: Micros,
+}
+
+/// Those whose runners compare their outputs, rising.
+pub fn compared_cells(cx: &Context, program: &Program) -> Vec<CellId> {
+    match cx.settings.compare_standard_kinds {
+        true => (0..program.cells.len() as CellId).collect(),
+        false => program.own_cells.clone(),
+    }
 }
 
 /// The nodes that have started since the checkpoint. If most have, only those that are far younger than most.
@@ -99,8 +111,12 @@ impl Placement {
         // A deduplicator counts as the costliest of cells, which keeps it apart from other deduplicators.
         let cost_ns = program.cells.iter().map(|part| part.estimate_ns).max().unwrap_or(1);
         let deduplicators = (0..shards).map(|_| CellShape { cost_ns, is_deduplicator: true, ..CellShape::default() });
-        let shapes: Vec<CellShape> = program.cells.iter().map(shape).chain(deduplicators).collect();
-        Self { assignments, keepers, homes: Homes::default(), shapes, rebalanced_us: cx.mono_us() }
+        let mut shapes: Vec<CellShape> = program.cells.iter().map(shape).chain(deduplicators).collect();
+        for cell in compared_cells(cx, program).into_iter().filter(|_| cx.settings.runners > 1) {
+            shapes[cell as usize].jurors = Some(cx.settings.compared_runners);
+        }
+        let (homes, retirements) = Default::default();
+        Self { assignments, keepers, homes, retirements, shapes, rebalanced_us: cx.mono_us() }
     }
 
     /// The assignments with which the next program starts: each cell's runners stay where its state is.
@@ -128,7 +144,12 @@ impl Placement {
 
     pub fn is_due(&self, cx: &Context) -> bool {
         cx.since(self.rebalanced_us) > REVIEW_US
-            || self.assignments.iter().any(|assignments| assignments.len() > cx.settings.runners)
+            || !self.retirements.is_empty()
+            || self
+                .assignments
+                .iter()
+                .zip(&self.shapes)
+                .any(|(nodes, shape)| nodes.len() > shape.runners(cx.settings.runners))
     }
 
     pub fn review(
@@ -168,7 +189,7 @@ impl Placement {
         let is_starved = |(cell, assignments): (u32, &Vec<NodeId>)| {
             let needs_two =
                 assignments.iter().any(|&node| peers.runner(node, cell).is_some_and(|runner| runner.is_paired));
-            assignments.iter().filter(|&&node| !is_suspect(node)).count() <= usize::from(needs_two)
+            assignments.iter().filter(|&&node| !is_suspect(node)).count() < if needs_two { AGREEING } else { 1 }
         };
         let shuns_suspects = (0..).zip(&self.assignments).any(is_starved)
             && 2 * up.iter().filter(|member| is_suspect(member.id)).count() < up.len();
@@ -216,19 +237,25 @@ impl Placement {
                 let least_us = assignments.iter().filter_map(|&node| lag_us(node)).min().unwrap_or(0);
                 let is_close = |lag_us| lag_us <= least_us + CAUGHT_UP_US + pace.gap_us;
                 // To reach a wave that another cannot finish is not to catch up. Moves would restart its time-out for ever.
-                let (own, arriving) = assignments.split_at(cx.settings.runners.min(assignments.len()));
+                let wanted = self.shapes[cell as usize].runners(cx.settings.runners);
+                let (own, arriving) = assignments.split_at(wanted.min(assignments.len()));
                 let held = own.iter().filter_map(|&node| peers.runner(node, cell)).filter(|runner| is_held(runner));
                 let held_at = held.map(|runner| runner.wave).max();
                 let is_short = |node| arriving.contains(&node) && peers.runner(node, cell).map(|it| it.wave) <= held_at;
-                assignments
-                    .iter()
-                    .map(|&node| Assignment { node, caught_up: lag_us(node).is_some_and(is_close) && !is_short(node) })
-                    .collect()
+                let has_finished = |node| self.retirements.has_finished(peers, node, cell);
+                let caught_up = |node| (lag_us(node).is_some_and(is_close) && !is_short(node)) || has_finished(node);
+                assignments.iter().map(|&node| Assignment { node, caught_up: caught_up(node) }).collect()
             })
             .collect();
         if !(crate::types::planted!(cx, NoRepair) && self.assignments.iter().all(|assignments| !assignments.is_empty()))
         {
-            self.assignments = plan::place(&self.shapes, &hosts, &current, cx.settings.runners.max(1), rebalance);
+            let mut next = plan::place(&self.shapes, &hosts, &current, cx.settings.runners.max(1), rebalance);
+            let is_sound = |node, cell: CellId| {
+                current[cell as usize].contains(&Assignment { node, caught_up: true })
+                    && !replay.overran.contains_key(&node)
+            };
+            self.retirements.review(peers, replay.latest, (&self.assignments, &mut next), is_sound);
+            self.assignments = next;
         }
     }
 

@@ -3,6 +3,9 @@
 //! Such a reactor becomes an error from the wave that its runners cannot release. That changes nothing that a client has
 //! seen only if no runner has ever released the wave. Where this cannot be shown, the runners try again for longer. If
 //! they still fail, the waves up to the present are withheld from all who depend on the reactor.
+//!
+//! A runner that fails alone stops nothing while two jurors go on. If they outvote it on a user's reactor, that one is an
+//! error from the next wave.
 
 use super::seeding::Seeding;
 use crate::context::Context;
@@ -15,6 +18,7 @@ use crate::program::plan::CellId;
 use crate::protocol::block::Block;
 use crate::protocol::message::{Failure, Report, RunnerReport, Stuck};
 use crate::protocol::quarantine::{Extent, Quarantine, is_quarantined};
+use crate::types::rules::{self, AGREEING};
 use crate::types::timeout::LAG;
 use crate::types::{Micros, NodeId, Wave};
 use bytes::Bytes;
@@ -109,10 +113,24 @@ fn extent_of(program: &Program, stuck: &Stuck, cell: CellId) -> Extent {
     }
 }
 
+/// The last wave that two jurors have released, if they can go on without the runners that have given up.
+fn released_by_others(overview: &Overview, seeding: &Seeding, cell: CellId) -> Option<Wave> {
+    let jury = seeding.jury(overview, cell)?;
+    let by_voters_on = |wave| {
+        let runners = jury.voters(wave).filter_map(|(node, _)| overview.peers.runner(node, cell));
+        let mut released =
+            Vec::from_iter(runners.filter(|it| it.is_paired && it.stuck.is_none()).map(|it| it.released));
+        released.sort_unstable();
+        released.into_iter().nth_back(AGREEING - 1)
+    };
+    by_voters_on(by_voters_on(jury.since)? + 1)
+}
+
 /// What to do about a cell whose runner has given up.
 enum Ruling {
     Wait,
     Retry(Vec<NodeId>),
+    Outvoted(SignalId),
     Quarantine { stuck: Stuck, is_withheld: bool },
 }
 
@@ -129,9 +147,11 @@ impl Inspector {
         if overview.dedup_table.pending_rewind(overview.replicator.saved).is_some() {
             return None;
         }
+        let mut outvoted = vec![];
         for cell in 0..overview.program.cells.len() as CellId {
             match self.rule(cx, overview, seeding, cell) {
                 Ruling::Wait => {}
+                Ruling::Outvoted(reactor) => outvoted.push(((reactor, cell), DISAGREED)),
                 Ruling::Retry(nodes) => {
                     nodes.into_iter().for_each(|node| seeding.give_longer(cx, overview, node, cell))
                 }
@@ -168,7 +188,10 @@ impl Inspector {
         // All downstream of such a reactor differ too, so there must be time to hear of the first.
         let differing = std::iter::from_fn(|| suspect.take_if(|(_, since_us)| cx.since(*since_us) > LAG.base_us));
         let (program, quarantines) = (overview.program, &overview.dedup_table.quarantines);
-        let ((id, cell), cause) = (unsaved.chain(differing.map(|(reactor, _)| (reactor, DISAGREED))))
+        // A standard kind is outvoted only through the fault of a machine.
+        let graph = program.graph();
+        outvoted.retain(|&((id, _), _)| graph.own_kinds().contains(graph.kind(graph.visible(id))));
+        let ((id, cell), cause) = (unsaved.chain(outvoted).chain(differing.map(|(reactor, _)| (reactor, DISAGREED))))
             .find(|&((id, cell), _)| !is_quarantined(quarantines, program, id, cell))?;
         let reactor = program.graph().visible(id);
         let quarantine = Quarantine::new(program.graph().name(reactor).into(), wave, wave, cause.into(), false);
@@ -192,9 +215,15 @@ impl Inspector {
         let retry = |test: fn(&Stuck) -> bool| {
             Ruling::Retry(assignments.iter().copied().filter(|&node| reported(node).is_some_and(test)).collect())
         };
-        // Some runner has finished the wave and no quarantine can reach it, so there is nothing to wait for.
-        if wave <= overview.checkpoints.collected().max(self.inherited_checkpoint) {
-            return retry(Stuck::may_retry);
+        match (released_by_others(overview, seeding, cell).map(|released| released >= wave), &stuck.failure) {
+            (Some(true), Failure::Disagreed) => return Ruling::Outvoted(stuck.reactor),
+            // Some runner has finished the wave and no quarantine can reach it, so there is nothing to wait for.
+            _ if wave <= overview.checkpoints.collected().max(self.inherited_checkpoint) => {
+                return retry(Stuck::may_retry);
+            }
+            (Some(true), Failure::Unfinished { .. }) => return retry(Stuck::may_retry),
+            (Some(false), Failure::Disagreed) => return Ruling::Wait,
+            _ => {}
         }
         let has_not_reported =
             |node: &NodeId| reported(*node).is_none() && seeding.may_run(overview, *node, cell, wave);
@@ -266,6 +295,6 @@ impl Inspector {
         }
         let is_paired = candidates.are_paired
             && assignments.iter().any(|&node| overview.peers.runner(node, cell).is_some_and(|it| it.is_paired));
-        unknown == 0 || (is_paired && unknown + seconders == 1) || crate::types::planted!(cx, EarlierRunnersForgotten)
+        rules::is_unseen(unknown, seconders, is_paired) || crate::types::planted!(cx, EarlierRunnersForgotten)
     }
 }

@@ -1,7 +1,7 @@
 //! Starts runners from the latest checkpoint, once the log names them.
 
 use super::enrolment::{Candidates, Enrolment};
-use super::placement::Overrun;
+use super::placement::{Overrun, compared_cells};
 use crate::context::Context;
 use crate::control::members::peers::Peers;
 use crate::control::overview::Overview;
@@ -9,8 +9,10 @@ use crate::health::Verdict;
 use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::protocol::block::{Block, LogCommand, Runners};
+use crate::protocol::jury::Jury;
 use crate::protocol::message::{LeaderMessage, Message, RunnerReport, Seed, Stuck};
 use crate::types::roster::Incarnation;
+use crate::types::rules::AGREEING;
 use crate::types::{Micros, NodeId, Wave};
 use std::collections::BTreeMap;
 
@@ -24,6 +26,7 @@ const RELIEFS_MAX: usize = 4;
 pub struct Seeding {
     /// `None` for a program of standard kinds, which always finish and never disagree.
     enrolment: Option<Enrolment>,
+    compared: Vec<CellId>,
     /// The last wave of earlier leaders.
     inherited: Wave,
     /// The wave in which all cells were last enrolled, and whether some cell's processes may have changed since the last.
@@ -40,6 +43,12 @@ pub struct Seeding {
     pub overrunning: Vec<NodeId>,
 }
 
+/// Whether two jurors have released the waves on which earlier ones have voted.
+fn is_settled(overview: &Overview, cell: CellId, jury: &Jury) -> bool {
+    let runners = jury.jurors().filter_map(|(node, _)| overview.peers.runner(node, cell));
+    runners.filter(|runner| runner.released + 1 >= jury.since).count() >= AGREEING.min(jury.seats.len())
+}
+
 impl Seeding {
     pub fn new(cx: &Context, program: &Program, blocks: &[Block]) -> Self {
         let costly_ns = cx.settings.reactor_timeout_ms.saturating_mul(1_000_000) / COSTLY_PART;
@@ -48,6 +57,7 @@ impl Seeding {
             || program.cells.iter().any(|part| part.estimate_ns > costly_ns);
         Self {
             enrolment: may_be_stopped.then(|| Enrolment::new(program.cells.len(), blocks)),
+            compared: compared_cells(cx, program),
             inherited: blocks.last().map_or(0, |block| block.wave),
             enrolled: 0,
             is_stale: true,
@@ -89,6 +99,41 @@ impl Seeding {
             || self.enrolment.as_ref().is_some_and(|it| it.counts_on_pairs(overview.replicator.saved))
     }
 
+    fn jury_in(&self, overview: &Overview, cell: CellId, wave: Wave) -> Option<Jury> {
+        let enrolment = self.enrolment.as_ref().filter(|_| self.compared.binary_search(&cell).is_ok())?;
+        let find = |process| {
+            let runs = |node: &NodeId| overview.peers.get(*node).is_some_and(|peer| peer.incarnation == process);
+            overview.assignments[cell as usize].iter().copied().find(runs).map(|node| (node, process))
+        };
+        Some(enrolment.jury(cell, wave, find))
+    }
+
+    /// That of a compared cell. It follows the saved log, so no later leader goes back on it.
+    pub fn jury(&self, overview: &Overview, cell: CellId) -> Option<Jury> {
+        self.jury_in(overview, cell, overview.replicator.saved)
+    }
+
+    fn jury_number(&self, overview: &Overview, cell: CellId) -> Wave {
+        self.jury(overview, cell).map_or(0, |jury| jury.number)
+    }
+
+    pub fn juries(&self, overview: &Overview) -> BTreeMap<CellId, Jury> {
+        self.compared.iter().filter_map(|&cell| Some((cell, self.jury(overview, cell)?))).collect()
+    }
+
+    pub fn may_change_juries(&self, saved_before: Wave, saved: Wave) -> bool {
+        let has_news = |it: &Enrolment| self.compared.iter().any(|&cell| it.has_news(cell, saved_before, saved));
+        self.enrolment.as_ref().is_some_and(has_news)
+    }
+
+    /// Whether the cell can release nothing until a further wave names other jurors.
+    pub fn lacks_jurors(&self, overview: &Overview, cell: CellId) -> bool {
+        self.jury_in(overview, cell, Wave::MAX).is_some_and(|jury| {
+            let has_vacancy = jury.seats.iter().take(AGREEING).any(Option::is_none);
+            has_vacancy && (jury.jurors().count() < AGREEING || !is_settled(overview, cell, &jury))
+        })
+    }
+
     /// A replay must not be the first to give the values of a wave that a quarantine may yet take for unseen.
     pub fn released(&self, overview: &Overview) -> Wave {
         let released = self.enrolment.as_ref().map_or(Wave::MAX, |_| overview.pace.released());
@@ -106,7 +151,9 @@ impl Seeding {
         let mut log_commands = vec![];
         for (cell, assignments) in (0..).zip(overview.assignments).take(overview.program.cells.len()) {
             let (latest, peers) = (enrolment.latest(cell), overview.peers);
-            let processes = assignments.iter().filter_map(|&node| Some(peers.get(node)?.incarnation)).collect();
+            let mut processes = Vec::from_iter(assignments.iter().filter_map(|&it| Some(peers.get(it)?.incarnation)));
+            let seniors = latest.map_or(&[][..], |latest| &latest.processes);
+            processes.sort_by_key(|process| seniors.iter().position(|it| it == process).unwrap_or(usize::MAX));
             // A runner that was alone goes on so until it has the view.
             let have_paired =
                 assignments.iter().all(|&node| peers.runner(node, cell).is_some_and(|runner| runner.is_paired));
@@ -134,9 +181,10 @@ impl Seeding {
         })
     }
 
-    pub fn admits_pull(&mut self, cx: &Context, overview: &Overview, node: NodeId, cell: CellId) -> bool {
+    /// A runner that knows only an earlier `jury` may have lost its seat since, and its ballots would not say so.
+    pub fn admits_pull(&mut self, cx: &Context, overview: &Overview, node: NodeId, cell: CellId, jury: Wave) -> bool {
         let process = overview.peers.get(node).map_or(0, |peer| peer.incarnation);
-        let is_admitted = self.admits(overview, node, cell, process);
+        let is_admitted = self.admits(overview, node, cell, process) && jury >= self.jury_number(overview, cell);
         if is_admitted && self.enrolment_of(overview, cell).is_some() {
             self.served.insert((cell, process), cx.mono_us());
         }
@@ -280,7 +328,8 @@ impl Seeding {
         let latest = &overview.checkpoints.latest;
         let (generation, wave, time_ms) = (overview.program.generation(), latest.wave, latest.time_ms);
         let stored = latest.stored(cell)?;
-        Some(Seed { generation, cell, wave, time_ms, stored, patient_through: self.patient_through(overview, cell) })
+        let (patient_through, jury) = (self.patient_through(overview, cell), self.jury_number(overview, cell));
+        Some(Seed { generation, cell, wave, time_ms, stored, patient_through, jury })
     }
 
     fn send_seed(&self, cx: &mut Context, overview: &Overview, node: NodeId, cell: CellId) {

@@ -8,6 +8,7 @@ use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::program::regions::Regions;
 use crate::protocol::message::{IDLE_WAVE_US, RunnerReport};
+use crate::types::rules::AGREEING;
 use crate::types::timeout::{ANSWER, BEHIND, MEMORY_US, OVERDUE, PROMISE};
 use crate::types::{Micros, NodeId, Wave};
 use std::collections::VecDeque;
@@ -79,9 +80,13 @@ fn needed_us<'a>(
         let (wave_us, backlog) = cost(runner);
         wave_us * (10 + backlog) / 8
     };
+    let mut all_us = Vec::from_iter(runners.map(needs_us));
+    all_us.sort_unstable();
+    let slowest_us = all_us.last().copied().unwrap_or(0);
+    let deciding_us =
+        if ahead.is_paired { all_us.get(AGREEING - 1).map_or(slowest_us, |&us| us) } else { needs_us(ahead) };
     // A slower twin is waited for a little, or it would fall behind for good and be no use in a failure.
-    let most_us = if ahead.is_paired { Micros::MAX } else { needs_us(ahead) * 3 / 2 };
-    runners.map(needs_us).max().unwrap_or(0).min(most_us).min(BEHIND.base_us)
+    slowest_us.min(deciding_us * 3 / 2).min(BEHIND.base_us)
 }
 
 /// Whether it waits for a reactor that runs long, or has given up on one.

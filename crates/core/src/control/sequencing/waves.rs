@@ -369,6 +369,8 @@ impl Leader {
         if self.dedup_table.pending_rewind(before).is_some_and(|quarantine| quarantine.logged <= saved) {
             self.sequencer.shares = Outlet::new(self.checkpoints.latest.wave, true);
             self.publish(cx);
+        } else if self.seeding.may_change_juries(before, saved) {
+            self.publish(cx);
         }
         self.send_seeds(cx);
         self.deal(cx, None);

@@ -1,7 +1,7 @@
 //! Users' reactors that misbehave.
 
 use super::Draw;
-use crate::scenario::{Action, Scenario};
+use crate::scenario::{Action, Erring, Scenario};
 use wavefront_core::Settings;
 
 /// At any time, or else within `lead` seconds before a fault.
@@ -12,15 +12,29 @@ fn onset(draw: &mut Draw, scenario: &Scenario, lead: f64) -> f64 {
     draw.between(least, most)
 }
 
+/// Without a twin, nothing shows that a reactor is not deterministic.
+fn may_be_alone(scenario: &Scenario) -> bool {
+    scenario.nodes == 1 || scenario.settings.runners == 1 || scenario.faults.iter().any(|it| it.action == Action::Drain)
+}
+
 pub(super) fn that_differ(draw: &mut Draw, scenario: &mut Scenario) {
-    // Without a twin, nothing shows that a reactor is not deterministic.
-    let may_be_alone = scenario.nodes == 1
-        || scenario.settings.runners == 1
-        || scenario.faults.iter().any(|fault| fault.action == Action::Drain);
-    if !may_be_alone {
+    if !may_be_alone(scenario) {
         let at = onset(draw, scenario, 0.2);
         scenario.graph.differing_at.push(at);
     }
+}
+
+/// The other two outvote that node, or one of them is lost in the attempt.
+pub(super) fn that_err_on_one_node(draw: &mut Draw, scenario: &mut Scenario) {
+    if !may_be_alone(scenario) {
+        let at = onset(draw, scenario, 0.2);
+        let node = draw.some_nodes(scenario, 1).pop();
+        scenario.graph.erring.push(Erring { at, node, late_ms: None });
+    }
+}
+
+pub(super) fn on_two_runners(_: &mut Draw, scenario: &mut Scenario) {
+    scenario.settings.compared_runners = 2;
 }
 
 pub(super) fn that_cannot_be_saved(draw: &mut Draw, scenario: &mut Scenario) {

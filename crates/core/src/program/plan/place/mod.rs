@@ -37,6 +37,14 @@ pub struct CellShape {
     pub awaited: usize,
     /// An ingest shard's, whose runners send far more bytes than any other.
     pub is_deduplicator: bool,
+    /// The least number of its runners, if they compare their outputs.
+    pub jurors: Option<usize>,
+}
+
+impl CellShape {
+    pub fn runners(&self, usual: usize) -> usize {
+        usual.max(self.jurors.unwrap_or(1))
+    }
 }
 
 /// A node that is up.
@@ -64,7 +72,7 @@ pub struct Assignment {
 
 /// The next assignments of each cell. `current` is the last answer, in the same order, or empty at first.
 ///
-/// Every cell gets `runners` assignments on different nodes, and in different zones where there are enough. An
+/// Every cell gets `runners` assignments, or as many as its jurors, on different nodes, and in different zones where there are enough. An
 /// assignment on a node that is up is dropped only once another has caught up in its place. Without `rebalance`, only
 /// draining moves a cell.
 pub fn place(
@@ -188,6 +196,7 @@ fn lighten(placer: &mut Placer) -> bool {
                 && placer.clashes(cell, lane, host) <= clashes
                 && !placer.would_crowd(cell, host)
                 && (placer.is_near(host) || !placer.can_stay_near(giver, 0) || placer.is_near_without(cell, lane))
+                && (placer.distance_ns(cell, host) <= placer.distance_ns(cell, giver) || placer.sets_the_pace(giver))
                 && placer.would_relieve(cell, giver, host)
         };
         if let Some(taker) = placer.best_host(cell, lane, suits) {

@@ -4,6 +4,7 @@ use super::quota::Quotas;
 use super::{Assignment, CellShape, Host};
 use crate::program::plan::CROWD_REACTORS;
 use crate::types::NodeId;
+use crate::types::rules::AGREEING;
 use std::cmp::Reverse;
 
 /// What any cell costs in a wave: the hand-off to its thread and back.
@@ -25,6 +26,8 @@ const NEAR_PART: usize = 3;
 const FAR_US: u64 = 5_000;
 /// A node with more work than this in each wave sets the pace of the waves, which costs more than a long link does.
 const NEAR_LOAD_NS_MAX: u64 = 2_000_000;
+/// Each hop waits for the second of a cell's jurors, or for the third if one fails. So 100 ms from the leader weigh like that load.
+const JUROR_NS_PER_US: u64 = NEAR_LOAD_NS_MAX / 100_000;
 /// Keeps sums of measured costs in range.
 const COST_NS_MAX: u64 = 1 << 40;
 /// State weighs like work, so that it spreads too: a cell that is about to be split counts as half a millisecond.
@@ -80,18 +83,18 @@ impl<'a> Placer<'a> {
             slots.iter_mut().for_each(|slot| slot.round_trip_us -= slot.round_trip_us % NEAR_US);
         }
         let open = slots.iter().filter(|slot| !slot.draining).count();
-        let lanes = runners.max(1).min(open);
+        let lanes = Vec::from_iter(shapes.iter().map(|shape| shape.runners(runners.max(1)).min(open)));
 
         let mut links: Vec<usize> = shapes.iter().map(|shape| shape.upstream.len()).collect();
         for &upstream in shapes.iter().flat_map(|shape| &shape.upstream) {
             links[upstream as usize] += 1;
         }
         let row = |(cell, shape): (usize, &CellShape)| {
-            let links_ns = (links[cell] * lanes).min(2 * slots.len()) as u64 * LINK_NS;
+            let links_ns = (links[cell] * lanes[cell]).min(2 * slots.len()) as u64 * LINK_NS;
             let weight = shape.cost_ns.saturating_add(shape.state_bytes / STATE_BYTES_PER_NS).min(COST_NS_MAX)
                 + HAND_OFF_NS
                 + links_ns;
-            let mut row = Row::new(current.get(cell).map_or(&[], Vec::as_slice), &slots, lanes, weight);
+            let mut row = Row::new(current.get(cell).map_or(&[], Vec::as_slice), &slots, lanes[cell], weight);
             // A lost primary's twin succeeds it. A new runner could answer no writer until it had caught up.
             if shape.is_deduplicator {
                 row.lanes.sort_by_key(Option::is_none);
@@ -99,17 +102,19 @@ impl<'a> Placer<'a> {
             row
         };
         let rows: Vec<Row> = shapes.iter().enumerate().map(row).collect();
-        let mean = |total: u64| total * lanes as u64 / open.max(1) as u64;
-        let reactors_max = CROWD_REACTORS.max(2 * mean(shapes.iter().map(|shape| u64::from(shape.reactors)).sum()));
-        let leader_ns = mean(rows.iter().map(|row| row.weight).sum()) / LEADER_PART + slots.len() as u64 * LINK_NS;
+        let mean = |of: &dyn Fn(usize) -> u64| {
+            lanes.iter().enumerate().map(|(cell, &lanes)| of(cell) * lanes as u64).sum::<u64>() / open.max(1) as u64
+        };
+        let reactors_max = CROWD_REACTORS.max(2 * mean(&|cell| shapes[cell].reactors.into()));
+        let leader_ns = mean(&|cell| rows[cell].weight) / LEADER_PART + slots.len() as u64 * LINK_NS;
 
         let leader = hosts.iter().position(|host| host.is_leader);
-        let quotas = Quotas::new(shapes, &hosts, lanes);
+        let quotas = Quotas::new(shapes, &hosts, &lanes);
         let mut placer = Self { shapes, rows, hosts: slots, open_zones, leader, reactors_max, quotas };
         for (slot, _) in placer.hosts.iter_mut().zip(&hosts).filter(|(_, host)| host.is_leader || host.is_root) {
             slot.load = leader_ns;
         }
-        for cell in 0..shapes.len() {
+        for (cell, &lanes) in lanes.iter().enumerate() {
             for lane in 0..lanes {
                 if let Some(runner) = placer.rows[cell].lanes[lane] {
                     placer.charge(cell, runner.host);
@@ -117,7 +122,7 @@ impl<'a> Placer<'a> {
                 }
             }
         }
-        placer.deal_lanes(lanes);
+        placer.deal_lanes(lanes.iter().copied().max().unwrap_or(0));
         placer
     }
 
@@ -197,9 +202,25 @@ impl<'a> Placer<'a> {
         (self.open_zones > 1 && row.at_rest()).then_some(lane)
     }
 
-    /// Whether another of the cell's lanes is near the leader.
+    /// Whether the cell's other lanes have enough runners near the leader to release a wave.
     pub fn is_near_without(&self, cell: usize, lane: usize) -> bool {
-        self.rows[cell].assigned().any(|(other, runner)| other != lane && self.is_near(runner.host))
+        let near = self.rows[cell].assigned().filter(|&(other, runner)| other != lane && self.is_near(runner.host));
+        near.count() >= if self.shapes[cell].jurors.is_some() { AGREEING } else { 1 }
+    }
+
+    /// The load that a juror's distance from the leader is worth. It is coarse, so that noise moves nothing. Jurors crowd the
+    /// near nodes, and on the leader itself they would hold up every wave.
+    pub fn distance_ns(&self, cell: usize, host: usize) -> u64 {
+        let Slot { round_trip_us, is_far, .. } = self.hosts[host];
+        match self.shapes[cell].jurors {
+            Some(_) if is_far => round_trip_us.next_multiple_of(NEAR_US) * JUROR_NS_PER_US,
+            Some(_) if self.leader == Some(host) && self.has_far_hosts() => NEAR_LOAD_NS_MAX,
+            _ => 0,
+        }
+    }
+
+    pub fn sets_the_pace(&self, host: usize) -> bool {
+        self.load(host) > NEAR_LOAD_NS_MAX
     }
 
     pub fn is_near(&self, host: usize) -> bool {
@@ -211,10 +232,11 @@ impl<'a> Placer<'a> {
         self.is_near(host) && self.load(host) + more_ns <= NEAR_LOAD_NS_MAX
     }
 
-    /// The lane to move, for a cell at rest that has only far runners.
+    /// The lane to move, for a cell at rest that has too few near runners.
     pub fn far_lane(&self, cell: usize) -> Option<usize> {
         let (row, is_far) = (&self.rows[cell], !self.is_near_without(cell, usize::MAX) && !self.is_deduplicator(cell));
-        row.assigned().map(|(lane, _)| lane).next().filter(|_| is_far && row.at_rest())
+        let furthest = row.assigned().min_by_key(|(_, runner)| Reverse(self.distance_ns(cell, runner.host)));
+        furthest.map(|(lane, _)| lane).filter(|_| is_far && row.at_rest())
     }
 
     pub fn has_far_hosts(&self) -> bool {
@@ -253,7 +275,7 @@ impl<'a> Placer<'a> {
         let row = &self.rows[cell];
         let mut feeds = vec![false; self.hosts.len()];
         for &upstream in &self.shapes[cell].upstream {
-            if let Some(runner) = self.rows[upstream as usize].lanes[lane] {
+            if let Some(Some(runner)) = self.rows[upstream as usize].lanes.get(lane) {
                 feeds[runner.host] = true;
             }
         }
@@ -267,7 +289,7 @@ impl<'a> Placer<'a> {
             let extra_hop = if feeds[host] { 0 } else { row.weight / 16 };
             let other_zone = if lagging_zone == Some(slot.zone) { 0 } else { row.weight / 2 };
             let detour = if needs_near && !self.can_stay_near(host, row.weight) { NEAR_LOAD_NS_MAX } else { 0 };
-            let load = slot.load + other_lane + extra_hop + other_zone + detour;
+            let load = slot.load + other_lane + extra_hop + other_zone + detour + self.distance_ns(cell, host);
             let traffic = traffic.as_ref().map(|zones| zones[slot.zone]);
             let crowding = (self.quotas.excess_with(&self.shapes[cell], host), self.would_crowd(cell, host));
             (self.clashes(cell, lane, host), crowding, traffic, load, slot.round_trip_us)
@@ -325,20 +347,19 @@ impl<'a> Placer<'a> {
         let mut booked = false;
         for runner in std::mem::take(&mut self.rows[cell].arriving) {
             let row = &self.rows[cell];
+            let can_spare = row.assigned().all(|(_, it)| it.caught_up);
             if let Some(lane) = row.lanes.iter().position(Option::is_none) {
                 self.rows[cell].lanes[lane] = Some(runner);
                 self.charge(cell, runner.host);
             } else if self.hosts[runner.host].draining {
                 // Called off, unless this assignment is still needed to keep the cell running.
-                if runner.caught_up && row.assigned().any(|(_, other)| !other.caught_up) {
+                if runner.caught_up && !can_spare {
                     self.rows[cell].arriving.push(runner);
                 }
             } else if !booked && let Some(lane) = self.least_wanted_lane(cell, runner.host) {
                 self.shift_load(cell, lane, runner.host);
                 // A runner that keeps up goes only if the others do too. One that is behind is no loss.
-                let row = &self.rows[cell];
-                let can_go = row.lanes[lane].is_some_and(|leaver| !leaver.caught_up)
-                    || row.assigned().all(|(_, it)| it.caught_up);
+                let can_go = can_spare || self.rows[cell].lanes[lane].is_some_and(|leaver| !leaver.caught_up);
                 if runner.caught_up && can_go {
                     self.rows[cell].lanes[lane] = Some(runner);
                 } else {
@@ -361,9 +382,11 @@ impl<'a> Placer<'a> {
         let worst = self.rows[cell].assigned().max_by_key(|&(lane, runner)| {
             let slot = &self.hosts[runner.host];
             let clashes_after = self.clashes(cell, lane, taker);
-            let stays_near = self.is_near(taker) || self.is_near_without(cell, lane) || !self.is_near(runner.host);
+            let is_replaced = self.is_near(taker) && self.is_near_without(cell, usize::MAX);
+            let stays_near = is_replaced || self.is_near_without(cell, lane) || !self.is_near(runner.host);
             let (clashes, excess) = (self.clashes(cell, lane, runner.host), self.excess(cell, runner.host));
-            (slot.draining, Reverse(clashes_after), stays_near || excess > 0, clashes, excess, slot.load)
+            let load = slot.load + self.distance_ns(cell, runner.host);
+            (slot.draining, Reverse(clashes_after), stays_near || excess > 0, clashes, excess, load)
         });
         worst.map(|(lane, _)| lane)
     }

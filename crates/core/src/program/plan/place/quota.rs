@@ -25,14 +25,14 @@ struct Resource {
 
 impl Resource {
     fn new(
-        (shapes, hosts, lanes): (&[CellShape], &[&Host], usize),
+        (shapes, hosts, lanes): (&[CellShape], &[&Host], &[usize]),
         taken_by: fn(&CellShape) -> u64,
         size_of: fn(&Host) -> u64,
     ) -> Self {
         let largest = hosts.iter().map(|host| size_of(host)).fold(1, u64::max);
         let size = |host: &&Host| u128::from(Some(size_of(host)).filter(|&size| size > 0).unwrap_or(largest));
         let sizes: u128 = hosts.iter().filter(|host| !host.draining).map(size).sum();
-        let all = shapes.iter().map(taken_by).sum::<u64>() * lanes as u64;
+        let all = shapes.iter().zip(lanes).map(|(shape, &lanes)| taken_by(shape) * lanes as u64).sum::<u64>();
         let quota = |host| (u128::from(all + all / LEEWAY_PART) * size(host) / sizes.max(size(host))) as u64;
         let quotas = hosts.iter().map(|host| quota(host).max(QUOTA_BYTES_MIN)).collect();
         Self { taken_by, quotas, held: vec![0; hosts.len()] }
@@ -46,7 +46,7 @@ impl Resource {
 }
 
 impl Quotas {
-    pub fn new(shapes: &[CellShape], hosts: &[&Host], lanes: usize) -> Self {
+    pub fn new(shapes: &[CellShape], hosts: &[&Host], lanes: &[usize]) -> Self {
         Self([
             Resource::new((shapes, hosts, lanes), |shape| shape.state_bytes, |host| host.memory_bytes),
             Resource::new((shapes, hosts, lanes), |shape| shape.cold_bytes, |host| host.disk_bytes),

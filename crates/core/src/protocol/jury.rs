@@ -1,0 +1,28 @@
+//! Whose copies decide on the outputs of a cell that may not be deterministic. `journal/two-of-three.md` has the argument.
+
+use crate::types::rules::{Incarnation, voters};
+use crate::types::{NodeId, Wave};
+use serde::{Deserialize, Serialize};
+
+pub type Juror = (NodeId, Incarnation);
+
+/// The runners of a cell that the saved log has named for longest, three at most.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Jury {
+    /// The most senior first. A seat is empty from when its process is gone until the log says so.
+    pub seats: Vec<Option<Juror>>,
+    /// The wave by which a juror last left, or 0 if that was before the leader's log begins.
+    pub number: Wave,
+    /// No earlier juror has voted on this wave or a later one. It is never below the number of any earlier jury.
+    pub since: Wave,
+}
+
+impl Jury {
+    pub fn voters(&self, wave: Wave) -> impl Iterator<Item = Juror> {
+        self.seats.iter().take(voters(wave < self.since)).flatten().copied()
+    }
+
+    pub fn jurors(&self) -> impl Iterator<Item = Juror> {
+        self.voters(self.since)
+    }
+}

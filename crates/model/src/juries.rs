@@ -1,0 +1,342 @@
+//! One wave of one cell whose copies may compute anything, while its runners move, are lost and come back.
+//!
+//! No ballot is ever lost, and a runner may count them by any jury that was ever saved, however old. That covers late
+//! views, broken links, and a new leader that knows less than the last.
+
+use std::collections::BTreeSet;
+
+use clap::{Parser, ValueEnum};
+use stateright::{Model, Property};
+use wavefront_core::rules::{AGREEING, is_unseen, keeps_jurors, voters};
+
+pub const CONSTANCY: &str = "a released value changes only after faults have taken two runners that voted for it";
+pub const UNSEEN: &str = "a wave that the leader takes for unseen was not released";
+
+/// The runners that decide on a wave's outputs
+#[derive(Parser, Clone, Debug)]
+pub struct Juries {
+    /// Nodes that may run the cell
+    #[arg(long, default_value_t = 4)]
+    nodes: u8,
+    /// How many of them do at first
+    #[arg(long, default_value_t = 3)]
+    runners: u8,
+    /// How often a runner may be added or dropped
+    #[arg(long, default_value_t = 3)]
+    changes: usize,
+    /// How many of those may be lost by a fault, whether they die or are only cut off
+    #[arg(long, default_value_t = 1)]
+    losses: usize,
+    /// Whether runners may give up, and tell the leader so
+    #[arg(long)]
+    give_up: bool,
+    /// A rule to drop
+    #[arg(long)]
+    without: Option<Rule>,
+}
+
+/// A rule that can be dropped.
+#[derive(ValueEnum, Clone, Copy, Debug, PartialEq)]
+pub enum Rule {
+    /// A fourth runner has no vote
+    ThreeSeats,
+    /// The third has none on the waves from before a juror left
+    Since,
+    /// A new runner goes to the end of the line
+    Seniority,
+    /// A seat is that of a process, and not of its node
+    Processes,
+    /// A ballot names the jury that its runner knew, and counts with no earlier one
+    Numbers,
+    /// A runner gets shares only once it knows the present jury
+    FreshPulls,
+    /// A process that runs a wave again repeats its ballot
+    OneBallot,
+    /// A jury is announced only once it is saved
+    SavedJuries,
+    /// A runner that is moved goes only once two others have released all waves that it got
+    Retirement,
+    /// A runner that gave up over a difference may still have agreed with another
+    Seconders,
+}
+
+/// A node, and how often it has restarted.
+type Process = (u8, u8);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Entry {
+    processes: Vec<Process>,
+    /// The place in the log of the last entry by which a juror left.
+    number: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ballot {
+    process: Process,
+    value: bool,
+    number: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Node {
+    restarts: u8,
+    /// The jury that it knew when it was granted shares, and when it got that of the wave.
+    granted: Option<usize>,
+    fed: Option<usize>,
+    /// If it retires, whether the wave had been closed by then.
+    retired: Option<bool>,
+    has_released: bool,
+    has_given_up: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    nodes: Vec<Node>,
+    log: Vec<Entry>,
+    /// The last entry that is saved, and the last before the wave.
+    saved: usize,
+    closed: Option<usize>,
+    changes: usize,
+    ballots: BTreeSet<Ballot>,
+    released: BTreeSet<bool>,
+    dropped: BTreeSet<Process>,
+    lost: BTreeSet<Process>,
+    losses: usize,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Step {
+    CloseWave,
+    Add {
+        node: u8,
+    },
+    Retire {
+        node: u8,
+    },
+    CallOffMove {
+        node: u8,
+    },
+    EndMove {
+        from: Process,
+    },
+    Lose {
+        process: Process,
+        restarts: bool,
+    },
+    Save,
+    /// The next leader lacks the last entry.
+    Elect,
+    Grant {
+        node: u8,
+        knowing: usize,
+    },
+    Vote {
+        node: u8,
+        value: bool,
+    },
+    Release {
+        node: u8,
+        on: [Ballot; 2],
+    },
+    GiveUp {
+        node: u8,
+    },
+}
+
+impl State {
+    fn latest(&self) -> &Entry {
+        self.log.last().expect("the first entry stays")
+    }
+
+    fn process(&self, node: u8) -> Process {
+        (node, self.nodes[usize::from(node)].restarts)
+    }
+
+    fn living(&self, process: Process) -> Option<&Node> {
+        Some(&self.nodes[usize::from(process.0)]).filter(|node| node.restarts == process.1)
+    }
+
+    fn values(&self, process: Process) -> impl Iterator<Item = bool> {
+        self.ballots.iter().filter(move |ballot| ballot.process == process).map(|ballot| ballot.value)
+    }
+
+    fn is_after_wave(&self, entry: usize) -> bool {
+        self.closed.is_some_and(|last| entry > last)
+    }
+
+    /// The leader counts those that were enrolled in the wave or later.
+    fn looks_unseen(&self, counts_seconders: bool) -> bool {
+        let Some(first) = self.closed else { return false };
+        let candidates = BTreeSet::from_iter(self.log[first..].iter().flat_map(|entry| &entry.processes));
+        let (reported, unknown): (Vec<Process>, Vec<_>) =
+            candidates.into_iter().partition(|&&it| self.living(it).is_some_and(|node| node.has_given_up));
+        let seconders = reported.iter().filter(|&&it| counts_seconders && self.values(it).next().is_some());
+        is_unseen(unknown.len(), seconders.count(), true)
+    }
+}
+
+impl Juries {
+    fn keeps(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    fn has_retired(&self, state: &State, process: Process) -> bool {
+        let others = state.latest().processes.iter().filter(|&&it| it != process).filter_map(|&it| state.living(it));
+        let is_safe = others.filter(|node| node.has_released).count() >= AGREEING || !self.keeps(Rule::Retirement);
+        state.living(process).and_then(|node| node.retired).is_some_and(|has_wave| is_safe || !has_wave)
+    }
+
+    fn counts(&self, state: &State, jury: &Entry, ballot: &Ballot) -> bool {
+        let is_early = self.keeps(Rule::Since) && state.is_after_wave(jury.number);
+        let seats = if self.keeps(Rule::ThreeSeats) || is_early { voters(is_early) } else { usize::MAX };
+        let is_sender =
+            |it: &Process| *it == ballot.process || (it.0 == ballot.process.0 && !self.keeps(Rule::Processes));
+        jury.processes.iter().take(seats).any(is_sender) && (ballot.number <= jury.number || !self.keeps(Rule::Numbers))
+    }
+
+    fn enrol(&self, state: &mut State, processes: Vec<Process>) {
+        let latest = state.latest();
+        let number = if keeps_jurors(&latest.processes, &processes) { latest.number } else { state.log.len() };
+        state.log.push(Entry { processes, number });
+        state.changes += 1;
+    }
+
+    fn drop_runner(&self, state: &mut State, process: Process) {
+        self.enrol(state, state.latest().processes.iter().copied().filter(|&other| other != process).collect());
+        let node = &mut state.nodes[usize::from(process.0)];
+        (node.granted, node.retired) = (None, None);
+    }
+
+    fn is_constant(&self, state: &State) -> bool {
+        let gone = || state.lost.iter().filter(|&&it| state.dropped.contains(&it) || state.living(it).is_none());
+        let is_forgotten =
+            |&value: &bool| gone().filter(|&&it| state.values(it).any(|own| own == value)).count() >= AGREEING;
+        state.released.len() < 2 || state.released.iter().any(is_forgotten)
+    }
+}
+
+impl Model for Juries {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let node = |node| Node { granted: (node < self.runners).then_some(0), ..Node::default() };
+        let (ballots, released, dropped, lost) = Default::default();
+        let nodes = (0..self.nodes).map(node).collect();
+        let log = vec![Entry { processes: (0..self.runners).map(|node| (node, 0)).collect(), number: 0 }];
+        vec![State { nodes, log, saved: 0, closed: None, changes: 0, ballots, released, dropped, lost, losses: 0 }]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        let (runners, last) = (&state.latest().processes, state.log.len() - 1);
+        steps.extend(state.closed.is_none().then_some(Step::CloseWave));
+        steps.extend((state.saved < last).then_some(Step::Save));
+        // An entry from before the wave would take the wave with it.
+        steps.extend((state.saved.max(state.closed.unwrap_or(0)) < last).then_some(Step::Elect));
+        for &process in runners.iter().filter(|_| state.changes < self.changes) {
+            let is_spare = runners.len() > self.runners.into() && state.nodes.iter().all(|it| it.retired.is_none());
+            steps.extend(is_spare.then_some(Step::Retire { node: process.0 }));
+            steps.extend(self.has_retired(state, process).then_some(Step::EndMove { from: process }));
+            if state.losses < self.losses {
+                steps.extend([false, true].map(|restarts| Step::Lose { process, restarts }));
+            }
+        }
+        let juries = &state.log[..=if self.keeps(Rule::SavedJuries) { state.saved } else { last }];
+        let pairs = state.ballots.iter().flat_map(|&one| state.ballots.iter().map(move |&other| [one, other]));
+        let pairs = pairs.filter(|[one, other]| one.process.0 < other.process.0 && one.value == other.value);
+        let decides = |pair: &[Ballot; 2]| juries.iter().any(|jury| pair.iter().all(|it| self.counts(state, jury, it)));
+        let deciding = Vec::from_iter(pairs.filter(decides));
+        for (node, own) in (0..).zip(&state.nodes) {
+            let process = state.process(node);
+            if state.changes < self.changes && runners.iter().all(|runner| runner.0 != node) {
+                steps.push(Step::Add { node });
+            }
+            if own.retired.is_some() {
+                steps.push(Step::CallOffMove { node });
+            } else if own.granted.is_none() && state.log[state.saved..].iter().all(|it| it.processes.contains(&process))
+            {
+                let knowing = if self.keeps(Rule::FreshPulls) { state.log[state.saved].number } else { 0 };
+                steps.push(Step::Grant { node, knowing });
+            }
+            if own.fed.is_none() || own.has_given_up {
+                continue;
+            }
+            let has_voted = |value| state.values(process).any(|other| other == value);
+            // The values are alike, so the first may as well be `false`.
+            let is_open = |&value: &bool| {
+                !((self.keeps(Rule::OneBallot) && has_voted(!value)) || (value && state.ballots.is_empty()))
+            };
+            steps.extend([false, true].into_iter().filter(is_open).map(|value| Step::Vote { node, value }));
+            if !own.has_released {
+                steps.extend(deciding.iter().filter(|on| has_voted(on[0].value)).map(|&on| Step::Release { node, on }));
+                steps.extend(self.give_up.then_some(Step::GiveUp { node }));
+            }
+        }
+    }
+
+    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+        let mut state = before.clone();
+        match step {
+            Step::CloseWave => state.closed = Some(state.log.len() - 1),
+            Step::Add { node } => {
+                let mut processes = state.latest().processes.clone();
+                processes.insert(if self.keeps(Rule::Seniority) { processes.len() } else { 0 }, state.process(node));
+                self.enrol(&mut state, processes);
+            }
+            Step::Retire { node } => {
+                let node = &mut state.nodes[usize::from(node)];
+                (node.granted, node.retired) = (None, Some(before.closed.is_some()));
+            }
+            Step::CallOffMove { node } => state.nodes[usize::from(node)].retired = None,
+            Step::EndMove { from } => self.drop_runner(&mut state, from),
+            Step::Lose { process, restarts } => {
+                self.drop_runner(&mut state, process);
+                state.lost.insert(process);
+                state.losses += 1;
+                if restarts && state.living(process).is_some() {
+                    state.nodes[usize::from(process.0)] = Node { restarts: process.1 + 1, ..Node::default() };
+                }
+            }
+            Step::Save => {
+                let [old, new] = [0, 1].map(|step| &before.log[before.saved + step].processes);
+                state.dropped.extend(old.iter().filter(|it| !new.contains(it)));
+                state.saved += 1;
+            }
+            Step::Elect => {
+                state.log.pop();
+                state.nodes.iter_mut().for_each(|node| (node.granted, node.retired) = (None, None));
+            }
+            Step::Grant { node, knowing } => state.nodes[usize::from(node)].granted = Some(knowing),
+            Step::Vote { node, value } => {
+                let number = state.nodes[usize::from(node)].fed?;
+                state.ballots.insert(Ballot { process: state.process(node), value, number });
+            }
+            Step::Release { node, on } => {
+                state.nodes[usize::from(node)].has_released = true;
+                state.released.insert(on[0].value);
+            }
+            Step::GiveUp { node } => state.nodes[usize::from(node)].has_given_up = true,
+        }
+        for node in state.nodes.iter_mut().filter(|_| state.closed.is_some()) {
+            node.fed = node.fed.or(node.granted);
+        }
+        Some(state).filter(|state| state != before)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(CONSTANCY, Self::is_constant),
+            Property::always(UNSEEN, |model: &Self, state: &State| {
+                state.released.is_empty() || !state.looks_unseen(model.keeps(Rule::Seconders))
+            }),
+            Property::sometimes("a juror is outvoted", |_, state: &State| {
+                state.released.iter().any(|&value| state.values((0, 0)).any(|own| own != value))
+            }),
+            Property::sometimes("a runner that voted is moved", |_, state: &State| {
+                state.dropped.difference(&state.lost).any(|&it| state.values(it).next().is_some())
+            }),
+            Property::sometimes("a value is lost with both who agreed", |_, state: &State| state.released.len() > 1),
+            Property::sometimes("a wave is shown to be unseen", |_, state: &State| state.looks_unseen(true)),
+        ]
+    }
+}

@@ -1,0 +1,40 @@
+//! Two of three runners release a compared cell's waves.
+
+use std::path::Path;
+use wavefront_graph::Kinds;
+use wavefront_sim::{Scenario, Simulation, Watch};
+
+fn simulation(name: &str) -> Simulation {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/juries/{name}.toml"));
+    Simulation::new(Kinds::standard()).scenario(Scenario::load(&path).unwrap())
+}
+
+#[test]
+fn no_sink_waits_for_one_copy_of_three() {
+    let longest_ms = |runners| {
+        let simulation = simulation("one-fails-after-another").settings(move |it| it.compared_runners = runners);
+        let report = simulation.run(0, Watch::default()).unwrap();
+        assert_eq!(report.violations, []);
+        report.sink_lag_ms_max
+    };
+    let [two, three] = [2, 3].map(longest_ms);
+    assert!(three < 50.0 && two > 200.0, "{three} ms with three, and {two} with two");
+}
+
+#[test]
+fn a_copy_that_is_outvoted_costs_no_wave() {
+    let reached = simulation("one-errs").check(0..6).reached;
+    assert_eq!(reached["twins_disagree"].seeds, 6);
+    assert!(reached.contains_key("quarantined") && !reached.contains_key("waves_withheld"));
+}
+
+#[test]
+fn a_newcomer_overrules_no_value_that_was_released() {
+    assert!(simulation("newcomer-sides-with-the-outvoted").check(0..4).reached.contains_key("waves_withheld"));
+}
+
+#[test]
+fn juries_outlast_moves_edits_and_checkpoints() {
+    let reached = simulation("juries-change").check(0..3).reached;
+    assert!(reached["graph_changed"].times >= 9 && reached.contains_key("twins_disagree"), "{reached:?}");
+}
