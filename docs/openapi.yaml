@@ -23,6 +23,8 @@ paths:
         After a 4xx, this request saved nothing. After a 5xx, a time-out or a broken connection, send the same batch
         again with the same `seq`, to any node.
       x-role: WriteSome
+      parameters:
+        - $ref: "#/components/parameters/holds"
       requestBody:
         required: true
         content:
@@ -35,6 +37,17 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Receipt"}
+        "202":
+          description: With `Wavefront-Holds`, while a new leader takes over. Blank lines come first, and then the real answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status, body]
+                properties:
+                  status: {type: integer}
+                  body:
+                    oneOf: [{$ref: "#/components/schemas/Receipt"}, {$ref: "#/components/schemas/Error"}]
         "409":
           description: "`sequence_gap`, `sequence_reused` or `already_saved`."
           content:
@@ -103,6 +116,7 @@ paths:
           in: query
           description: Go on after this wave, in place of a first snapshot.
           schema: {$ref: "#/components/schemas/Count"}
+        - $ref: "#/components/parameters/holds"
         - name: Last-Event-ID
           in: header
           description: Like `after`, and overrides it.
@@ -677,6 +691,11 @@ components:
     token: {type: http, scheme: bearer}
 
   parameters:
+    holds:
+      name: Wavefront-Holds
+      in: header
+      description: Send a sign of life every 100 ms while a new leader takes over.
+      schema: {type: boolean}
     signals:
       name: signals
       in: query

@@ -1,14 +1,18 @@
 """The client while nodes are killed, paused and replaced."""
 
 import itertools
+import json
 import threading
+import time
 from concurrent.futures import Future
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
 from conftest import PATIENCE_S, eventually
 
 from wavefront import Invalid, NotSent, Unsettled
+from wavefront._transport import get, post
 
 
 def in_thread(work, *arguments):
@@ -156,3 +160,57 @@ def test_a_client_outlives_the_only_node_that_it_was_given(start):
     cluster.signal(0, SIGKILL)
     receipt = client.writer().write({"in/a": 1})
     assert next(sink).wave == receipt.wave
+
+
+def test_a_node_that_holds_for_a_new_leader_keeps_its_writer_and_its_sink(start, monkeypatch) -> None:
+    """The node is a stand-in, since a real election may be over before the client's patience is."""
+    client = start(1).connect()
+    writer, sink = client.writer(), client.sink("total")
+    writer.write({"in/a": 1})
+    sink.close()
+    asked: list[str] = []
+    answers = [
+        {"status": 429, "body": {"error": "overloaded", "message": "later"}},
+        {"status": 200, "body": {"wave": 9000, "time_ms": 1, "index": 0}},
+    ]
+
+    class Holding(BaseHTTPRequestHandler):
+        def hold(self, status: int, sign: bytes, end: str) -> None:
+            asked.append(f"{self.command} {self.headers['Wavefront-Holds']}")
+            self.rfile.read(int(self.headers["Content-Length"] or 0))
+            self.send_response(status)
+            self.end_headers()
+            for _ in range(150):
+                self.wfile.write(sign)
+                time.sleep(0.02)
+            self.wfile.write(end.encode())
+
+        def do_POST(self) -> None:
+            self.hold(202, b"\n", json.dumps(answers.pop(0)))
+
+        def do_GET(self) -> None:
+            self.hold(200, b":holding\n\n", 'data: {"wave": 9000, "time_ms": 1, "values": {"total": 3}}\n\n')
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Holding) as server:
+        in_thread(server.serve_forever)
+        cluster = client._cluster
+        monkeypatch.setattr(cluster.routes, "patience_s", lambda _: 1.5)
+        monkeypatch.setattr(cluster, "survey_if_due", lambda _: None)
+        ask, stand_in = cluster.transport.open, f"127.0.0.1:{server.server_port}"
+        monkeypatch.setattr(cluster.transport, "open", lambda _, *rest: ask(stand_in, *rest))
+        frame = in_thread(lambda: sink.next(timeout=PATIENCE_S))
+        assert (writer.write({"in/a": 2}, timeout=PATIENCE_S).wave, frame.result().wave) == (9000, 9000)
+        server.shutdown()
+    assert sorted(asked) == ["GET true", "POST true", "POST true"]
+
+
+def test_a_node_says_that_it_holds_while_the_leader_is_replaced(start) -> None:
+    cluster = start(3)
+    transport, leader = cluster.connect()._cluster.transport, cluster.leader()
+    follower = cluster.nodes[leader - 1]["http"]
+    events = transport.open(follower, get("/v1/subscribe", signals="total"), PATIENCE_S)
+    cluster.signal(leader, SIGSTOP)
+    write = post("/v1/write", {"writer": "w", "seq": 1, "updates": [{"source": "in/a", "value": 1}]})
+    answer = transport.open(follower, write, PATIENCE_S)
+    assert (answer.status, set(json.loads(answer.read()))) == (202, {"status", "body"})
+    assert b":holding\n" in iter(events.readline, b"")

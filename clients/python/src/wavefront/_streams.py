@@ -28,6 +28,8 @@ def _frames(response: BaseHTTPResponse, hear: Callable[[], None]) -> Iterator[by
             if b"\n" in chunk:
                 *lines, buffer = buffer.split(b"\n")
                 yield from (line[5:] for line in lines if line.startswith(b"data:"))
+                if b":holding" in lines:
+                    hear()
             if buffer.startswith(b"data:"):
                 hear()
     except HTTPError as error:
@@ -41,7 +43,7 @@ class _Stream:
     def __init__(self, node: str) -> None:
         self.node = node
         self.heard_at = 0.0
-        """When a part of a frame last came."""
+        """When a part of a frame last came, or word that a new leader is taking over."""
         self._bytes_ahead = 0
         self._changed = threading.Condition()
         self._is_closed = False

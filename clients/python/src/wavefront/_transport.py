@@ -19,6 +19,7 @@ CONNECTIONS_KEPT_PER_NODE = 16
 NODES_KEPT = 16
 URL_BYTES_MAX = 60_000
 BODY_BYTES_MAX = 16 << 20
+HELD = 202
 OTHER_CLUSTER = 421
 
 
@@ -92,8 +93,9 @@ class Transport:
         return address
 
     def open(self, node: str, request: Request, patience_s: float) -> urllib3.BaseHTTPResponse:
-        """An answer of 200, with its body unread."""
+        """An answer of 200 or `HELD`, with its body unread."""
         headers = {"Content-Type": "application/json", "Content-Length": str(len(request.body))} if request.body else {}
+        headers["Wavefront-Holds"] = "true"
         if self._token:
             headers["Authorization"] = f"Bearer {self._token()}"
         if self.cluster_id:
@@ -113,20 +115,32 @@ class Transport:
             )
         except HTTPError as error:
             raise Failure(error) from error
-        if response.status == 200:
+        if response.status in (200, HELD):
             return response
-        body = _json(response)
-        if "error" not in body or "message" not in body:
-            raise Failure(f"its answer of {response.status} is not a Wavefront node's")
-        if response.status >= 500 or response.status in (408, OTHER_CLUSTER, 429):
-            raise Failure(body["message"], response.status)
-        raise refusal(body)
+        raise _error(response.status, _json(response))
 
     def call(self, node: str, request: Request, patience_s: float) -> dict[str, Any]:
-        return _json(self.open(node, request, patience_s))
+        response = self.open(node, request, patience_s)
+        # Each blank line before a held answer renews the patience.
+        match response.status, _json(response):
+            case 200, body:
+                return body
+            case _, {"status": 200, "body": dict(held)}:
+                return held
+            case _, {"status": int(status), "body": dict(held)}:
+                raise _error(status, held)
+        raise _error(response.status, {})
 
     def close(self) -> None:
         self._pools.clear()
+
+
+def _error(status: int, body: dict[str, Any]) -> Exception:
+    if "error" not in body or "message" not in body:
+        return Failure(f"its answer of {status} is not a Wavefront node's")
+    if status >= 500 or status in (408, OTHER_CLUSTER, 429):
+        return Failure(body["message"], status)
+    return refusal(body)
 
 
 def _json(response: urllib3.BaseHTTPResponse) -> dict[str, Any]:

@@ -28,8 +28,8 @@ pub struct ErrorBody {
 
 #[derive(Debug)]
 pub struct ApiError {
-    status: StatusCode,
-    body: ErrorBody,
+    pub(super) status: StatusCode,
+    pub(super) body: ErrorBody,
 }
 
 impl ApiError {

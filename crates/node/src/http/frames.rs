@@ -1,5 +1,6 @@
 //! `GET /v1/read` and `GET /v1/subscribe`.
 
+use super::holds::Holds;
 use super::{ApiError, ApiResult, event_source, frame_json, shared_json_response, streamed_json_response};
 use crate::access::Caller;
 use crate::parts::{self, Part, Read};
@@ -28,6 +29,7 @@ const FIRST_FRAME_PATIENCE: Duration = Duration::from_secs(5);
 /// A sink that does not want every wave still hears something after this much wave time.
 const QUIET_MS_MAX: u64 = 1_000;
 const KEEP_ALIVE: Bytes = Bytes::from_static(b":\n\n");
+const HOLDING: Bytes = Bytes::from_static(b":holding\n\n");
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -103,6 +105,12 @@ pub async fn subscribe(
         };
         Some((stream::iter([Ok(event)]).left_stream(), (subscription, None)))
     });
+    let events =
+        stream::unfold((events.boxed(), Holds::if_asked_for(&handle, &headers)), async |(mut events, mut holds)| {
+            let event =
+                holds.or(events.next()).await.unwrap_or_else(|| Some(stream::iter([Ok(HOLDING)]).left_stream()))?;
+            Some((event, (events, holds)))
+        });
     let head = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
     Ok((head, Body::from_stream(events.flatten())).into_response())
 }

@@ -11,6 +11,7 @@ mod frames;
 mod gate;
 mod graph;
 mod history;
+mod holds;
 mod lanes;
 mod monitor;
 mod pinning;

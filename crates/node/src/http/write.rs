@@ -1,6 +1,7 @@
 //! `POST /v1/write`.
 
-use super::{ApiError, ApiResult, json_response, parse_body, read_body, to_json};
+use super::holds::Holds;
+use super::{ApiError, ApiResult, parse_body, read_body};
 use crate::Handle;
 use crate::access::{Caller, Grant};
 use crate::metrics::METERS;
@@ -9,6 +10,7 @@ use crate::serving::{aside_if, in_time};
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Deserializer};
 use serde_json::Number;
@@ -58,13 +60,18 @@ fn is_there<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<&'de Ra
     Deserialize::deserialize(deserializer).map(Some)
 }
 
-pub async fn write(State(handle): State<Handle>, Extension(caller): Extension<Caller>, body: Body) -> ApiResult {
+pub async fn write(
+    State(handle): State<Handle>,
+    Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
+    body: Body,
+) -> ApiResult {
     let body = read_body(body).await?;
     let program = handle.program()?;
     let Packed { batch, misfit } =
         aside_if(body.len() > SHORT_BODY_BYTES_MAX, move || encode(&program, &caller, &body)).await?;
-    let receipt = naming::explain(in_time(handle.write(batch)).await, misfit)?;
-    Ok(json_response(to_json(&receipt)))
+    let holds = Holds::if_asked_for(&handle, &headers);
+    holds.answer(async move { Ok(naming::explain(in_time(handle.write(batch)).await, misfit)?) }).await
 }
 
 fn encode(program: &Program, caller: &Grant, body: &[u8]) -> Result<Packed, ApiError> {
