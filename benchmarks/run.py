@@ -35,6 +35,7 @@ class Case:
     scale: float = 1.0
     load: float = 1.0
     nodes: int = 5
+    example: str = ""  # the example program that the nodes run, for its kinds
     delay: str = ""  # of the links, in ms
     pin: int = 0  # cores for each node; with 0 they share all
     seconds: int = 10
@@ -242,6 +243,7 @@ def play(program: Path, case: Case, folder: Path) -> str:
 
 def run(case: Case, program: Path, nodes_program: Path, folder: Path) -> str:
     traffic = write_workload(program, case, folder)
+    nodes_program = nodes_program.parent / "examples" / case.example if case.example else nodes_program
     start = time.monotonic()
     with ThreadPoolExecutor() as pool, cluster(nodes_program, case, folder) as nodes:
         start_s = time.monotonic() - start
