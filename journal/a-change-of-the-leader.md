@@ -41,11 +41,11 @@ No target is met with `tcp_start`. Each change was then switched off alone, with
 ## What is left
 Of 859 ms, 377 are the silence, 76 the election, and 350 the backlog on cold links. So the next gain is to open the windows to the likely roots during the silence.
 With a site cut off, the new leader also sends heartbeats and views to each of its nodes until they are down.
-Clients over HTTP, and so Python's, are not told of a hold. Their writes are held all the same, but they send them again.
 
 ## Options that lost
 - **Bid as soon as most keepers miss a heartbeat.** It would gain 220 ms, and depose a leader for a pause of 150 ms.
 - **Probe early, and bid at the usual time.** The probe is only about 15 ms of the path once the dials are done.
 - **Each gateway asks the keepers whether the leader is lost.** That is a packet from every node for each late heartbeat.
 - **Hold whenever the leader is silent.** A node that is cut off would keep its clients from leaving.
+- **Tell HTTP clients of a hold by a status of 102.** The HTTP library sends no such answers. So a client asks with a header, and gets 202, blank lines and then the real answer, which renews any read time-out.
 - **Take the oldest writes of all gateways first.** It was built, and changed no run by a millisecond.

@@ -55,7 +55,7 @@ reactor. With waiting, no such value leaves, and no sink misses a wave. It also 
 [quarantines](quarantines-and-seen-waves.md) need when the other is gone.
 
 The steady cost is distance. Placement puts the second runner of each cell far from the leader, which was free while the first copy won.
-Putting compared twins in neighbouring zones should win back much of it. That was not tried.
+Putting compared twins in neighbouring zones should win back much of it. [Two of three](two-of-three.md) has since tried that, and replaced the pair.
 
 ## Ways that were not built
 - **Each consumer waits for both copies.** No further message, but every snapshot, state and link needs the rule, and a broken link between any

@@ -8,7 +8,7 @@
 
 use serde::{Deserialize, Serialize};
 use std::process::ExitCode;
-use wavefront::{App, Error, Inputs, Level, Levels, Reactor, Result, Tally, TimeSeries, View, Wave};
+use wavefront::{App, Error, ExactSum, Inputs, Level, Levels, Reactor, Result, Tally, TimeSeries, View, Wave};
 
 fn narrow(wide: i128) -> Result<i64> {
     wide.try_into().map_err(|_| Error::overflow())

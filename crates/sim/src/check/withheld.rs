@@ -1,10 +1,12 @@
 //! What clients saw of waves that were later withheld. The oracle has the quarantine in them, and the clients must not.
+//! Nor may they have seen different numbers.
 
 use super::Explained;
 use super::ledger::{Ledger, Sighting};
 use crate::report::{Promise, Violation};
 use crate::time::seconds;
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use wavefront_core::Wave;
 use wavefront_graph::{Graph, SignalId, Value};
 
@@ -13,6 +15,7 @@ pub(super) struct Withheld<'a> {
     /// The reactors that this wave is withheld for, and all downstream of them.
     signals: BTreeSet<SignalId>,
     causes: Vec<&'a str>,
+    seen: RefCell<BTreeMap<SignalId, i64>>,
 }
 
 impl<'a> Withheld<'a> {
@@ -46,8 +49,11 @@ impl<'a> Withheld<'a> {
     }
 
     pub fn check(&self, Sighting { at, client, frame, .. }: &Sighting) -> Result<(), Violation> {
-        let is_rewritten = |(signal, value): &&(SignalId, Value)| {
-            self.has(*signal) && matches!(value, Value::Error(error) if self.causes.iter().any(|it| error.contains(it)))
+        let is_rewritten = |(signal, value): &&(SignalId, Value)| match value {
+            _ if !self.has(*signal) => false,
+            Value::Error(error) => self.causes.iter().any(|it| error.contains(it)),
+            &Value::Int(int) => *self.seen.borrow_mut().entry(*signal).or_insert(int) != int,
+            _ => false,
         };
         let Some((_, value)) = frame.values.iter().find(is_rewritten) else { return Ok(()) };
         let message = format!("c{client} got {value:?} in wave {}, which others may have seen otherwise", frame.wave);
