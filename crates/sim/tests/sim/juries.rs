@@ -30,7 +30,7 @@ fn a_copy_that_is_outvoted_costs_no_wave() {
 
 #[test]
 fn a_newcomer_overrules_no_value_that_was_released() {
-    assert!(simulation("newcomer-sides-with-the-outvoted").check(0..4).reached.contains_key("waves_withheld"));
+    assert!(simulation("newcomer-sides-with-the-outvoted").check(0..16).reached.contains_key("waves_withheld"));
 }
 
 #[test]

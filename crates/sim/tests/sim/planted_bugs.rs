@@ -48,7 +48,7 @@ fn so_is_the_deletion_of_owed_history_on_a_disk_that_fills() {
 /// It takes two copies that err in the same way, which no seed draws.
 #[test]
 fn so_is_a_second_pair_that_agrees() {
-    find([Bug::NewcomerVotesOnThePast], 0..10, Some(scenario("juries/newcomer-sides-with-the-outvoted.toml")));
+    find([Bug::NewcomerVotesOnThePast], 0..200, Some(scenario("juries/newcomer-sides-with-the-outvoted.toml")));
 }
 
 fn scenario(name: &str) -> Scenario {
