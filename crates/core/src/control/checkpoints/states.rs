@@ -32,7 +32,7 @@ impl Leader {
             }
             Saving::State { .. } | Saving::Needs(_) | Saving::Stripes(_) | Saving::Advanced => None,
         };
-        let evidence = evidence.filter(|_| base >= quarantine::last_disagreement(&self.dedup_table.quarantines));
+        let evidence = evidence.filter(|_| quarantine::must_states_agree(&self.dedup_table.quarantines, base, wave));
         if evidence.is_some_and(|(hash, root)| self.inspector.on_state(cx, &self.program, (cell, wave), hash, root)) {
             let twins = &self.placement.assignments[cell as usize];
             twins.iter().for_each(|&twin| self.send(cx, twin, LeaderMessage::WantRoot(cell, wave)));

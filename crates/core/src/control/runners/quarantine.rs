@@ -53,6 +53,12 @@ pub fn last_disagreement(quarantines: &[Quarantine]) -> Wave {
     quarantines.iter().filter(|quarantine| !quarantine.rewinds()).map(|quarantine| quarantine.from).max().unwrap_or(0)
 }
 
+/// For the state after `wave` of a runner that started from `base`. A withheld wave is run without its quarantine, and with it.
+pub fn must_states_agree(quarantines: &[Quarantine], base: Wave, wave: Wave) -> bool {
+    let withholds = |it: &Quarantine| it.is_withheld() && (it.from..it.logged).contains(&wave);
+    base >= last_disagreement(quarantines) && !quarantines.iter().any(withholds)
+}
+
 impl Inspector {
     pub fn new(program: &Program, blocks: &[Block]) -> Self {
         let chunks = blocks.iter().filter_map(|block| block.chunk.as_ref());
