@@ -68,6 +68,11 @@ impl Detector {
         (self.owed, self.is_unheard) = (Some((now_us, now_us + within_us)), true);
     }
 
+    /// It is down then, unless it answers.
+    pub fn give_up_at(&mut self, time_us: Micros, slack: Slack) {
+        self.heard_us = self.heard_us.min(time_us.saturating_sub(slack.allow(SILENCE) + self.path_us()));
+    }
+
     pub fn on_promise(&mut self, now_us: Micros) {
         if !self.is_down && self.is_unheard {
             self.on_answer(now_us);

@@ -85,11 +85,15 @@ impl Leader {
 
         let view = follower.cluster_state.as_ref().map(|cluster_state| cluster_state.view.clone());
         let (mut peers, election_us) = (Peers::default(), cx.since(tally.since_us));
+        // The quorum is of the nearest, so a node that has not promised may only be far away.
+        let lives = |node| tally.promised.contains_key(&node) || cx.bus.net.has_heard_since(node, campaign.sought_us);
+        let last_zone = view.as_ref().and_then(|view| roster.member(view.leader)).map(|it| &it.profile.zone);
+        let silent_zone =
+            last_zone.filter(|&zone| roster.members.iter().all(|it| it.profile.zone != *zone || !lives(it.id)));
         for member in &roster.members {
             let was_up = view.as_ref().is_some_and(|view| view.is_up(member.id) && view.leader != member.id);
             let has_promised = tally.promised.contains_key(&member.id);
-            // The quorum is of the nearest, so a node that has not promised may only be far away.
-            let lives = has_promised || cx.bus.net.has_heard_since(member.id, campaign.sought_us);
+            let lives = lives(member.id);
             let heard_us = cx.mono_us().saturating_sub(if lives { 0 } else { LAG.base_us });
             peers.insert(
                 member.id,
@@ -109,6 +113,11 @@ impl Leader {
                 let left_us = (2 * campaign.round_trip_us).saturating_sub(cx.since(campaign.sought_us));
                 let again_us = election_us.min(cx.allow(LAG).saturating_sub(cx.since(campaign.began_us)));
                 peer.health.await_promise(cx.mono_us(), again_us.max(left_us) + cx.allow(STRAGGLING));
+                // Queues delay some nodes, but hardly all that may have failed with the leader.
+                if silent_zone == Some(&member.profile.zone) {
+                    let within_us = again_us.max(left_us) + 2 * STRAGGLING.base_us;
+                    peer.health.give_up_at(cx.mono_us() + within_us, cx.bus.net.slack);
+                }
             }
         }
         peers.find_near();
