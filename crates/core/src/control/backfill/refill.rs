@@ -8,20 +8,23 @@ use crate::control::sequencing::replicator::{Audience, Replicator};
 use crate::protocol::blob::BlobFragment;
 use crate::protocol::fragment::Fragment;
 use crate::protocol::message::{LeaderMessage, Message};
-use crate::types::timeout::{BURST_US, OVERDUE};
-use crate::types::{Micros, NodeId};
+use crate::types::timeout::{ACK_DELAY_US, BURST_US, OVERDUE};
+use crate::types::{Class, Micros, NodeId};
 use std::collections::{BTreeMap, VecDeque};
 
 /// A burst's bytes, for all nodes together, are at least this and at most this rate for a span. They double while it
 /// takes less than a span longer than a live block, and halve if it takes two.
 const BURST_BYTES_MIN: usize = 256 << 10;
 const BURST_BYTES_PER_US_MAX: usize = 84;
+/// The least starts from this, and falls to it again on a link that is slow to carry a burst. Heartbeats wait behind each.
+const SLOW_LINK_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub struct Refill {
     queue: VecDeque<Portion>,
     queued_bytes: usize,
     burst_bytes: usize,
+    least_bytes: usize,
     burst: Option<Burst>,
     resume_us: Micros,
 }
@@ -31,6 +34,7 @@ struct Burst {
     attempt: u64,
     nodes: Vec<NodeId>,
     is_full: bool,
+    has_clogged: bool,
 }
 
 fn weigh(Portion { fragment, blob_fragments, .. }: &Portion) -> usize {
@@ -75,7 +79,13 @@ impl Refill {
             return;
         }
         let usual_us = replicator.latency_us.max(audience.peers.round_trip_max_us());
-        if let Some(Burst { attempt, is_full, .. }) = self.burst.take_if(|burst| burst.is_over(cx, audience)) {
+        let carried_us = 3 * span_us(audience.peers) + ACK_DELAY_US;
+        if let Some(burst) = self.burst.as_mut().filter(|burst| cx.since(burst.attempt) > carried_us) {
+            let clogged = burst.nodes.iter().filter(|&&node| cx.bus.net.is_sending(node, Class::Bulk, burst.attempt));
+            burst.has_clogged |= clogged.count() > burst.nodes.len() / 4;
+        }
+        if let Some(Burst { attempt, is_full, has_clogged, .. }) = self.burst.take_if(|it| it.is_over(cx, audience)) {
+            self.least_bytes = if has_clogged { self.least_bytes / 2 } else { self.least_bytes << u8::from(is_full) };
             let delay_us = cx.since(attempt).saturating_sub(usual_us);
             if delay_us > 2 * span_us(audience.peers) {
                 self.burst_bytes /= 2;
@@ -94,7 +104,8 @@ impl Refill {
     }
 
     fn send(&mut self, cx: &mut Context, audience: Audience, attempt: u64) {
-        self.burst_bytes = self.burst_bytes.clamp(BURST_BYTES_MIN, burst_bytes_max(audience.peers));
+        self.least_bytes = self.least_bytes.clamp(SLOW_LINK_BYTES, BURST_BYTES_MIN);
+        self.burst_bytes = self.burst_bytes.clamp(self.least_bytes, burst_bytes_max(audience.peers));
         let (mut bytes, mut by_node) = (0, BTreeMap::<NodeId, (Vec<Fragment>, Vec<BlobFragment>)>::new());
         while let Some(portion) = self.queue.pop_front_if(|_| bytes < self.burst_bytes) {
             bytes += weigh(&portion);
@@ -105,8 +116,8 @@ impl Refill {
             }
         }
         self.queued_bytes -= bytes;
-        self.burst =
-            Some(Burst { attempt, nodes: by_node.keys().copied().collect(), is_full: bytes >= self.burst_bytes });
+        let (nodes, is_full) = (by_node.keys().copied().collect(), bytes >= self.burst_bytes);
+        self.burst = Some(Burst { attempt, nodes, is_full, has_clogged: false });
         for (node, (fragments, blob_fragments)) in by_node {
             let refill =
                 Message::FromLeader(audience.term, LeaderMessage::Refill { fragments, blob_fragments, attempt });
