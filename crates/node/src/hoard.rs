@@ -16,7 +16,8 @@ const CALM_US: Micros = 3_000_000;
 /// mimalloc's `mi_option_purge_delay`, which its Rust bindings do not name, and values for it.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 const USUAL_DELAY_MS: c_long = 1_000;
-const BUSY_DELAY_MS: c_long = 3_600_000;
+/// A node that is always busy must not keep what one burst has taken, or it seems short of memory for good.
+const BUSY_DELAY_MS: c_long = 10_000;
 
 /// The allocator puts its arenas side by side, far from all else. This much on either side of one takes them in.
 const HEAP_REACH: usize = 16 << 30;

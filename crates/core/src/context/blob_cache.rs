@@ -20,6 +20,8 @@ const SOUGHT_BYTES_MAX: usize = 2 << 20;
 /// stretch costs a round trip, and small changes leave a state in many small blobs.
 const AHEAD_MAX: usize = 1024;
 const AHEAD_BYTES_MAX: usize = 4 << 20;
+/// All fetches of states together have asked for no more. Else the answers come so late that they are asked for again.
+const ASKED_BYTES_MAX: usize = 8 << 20;
 /// A larger blob is put together in a job.
 const JOINED_BYTES_MAX: usize = 64 << 10;
 /// What each node's answer takes for a blob however small: the keys, and a padded fragment.
@@ -62,6 +64,8 @@ struct Search {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Step {
+    /// It waits for room among those that are asked for.
+    Queued,
     New,
     Keepers,
     Everyone,
@@ -110,6 +114,12 @@ impl BlobFetch {
     pub fn is_in_doubt(&self, blob_cache: &BlobCache) -> bool {
         let search = self.blob_refs.get(self.found()).and_then(|next| blob_cache.searches.get(&next.key));
         search.is_some_and(|search| search.step == Step::Everyone && search.awaited.is_empty())
+    }
+
+    /// Whether the next one has yet to be asked for.
+    pub fn is_queued(&self, blob_cache: &BlobCache) -> bool {
+        let search = self.blob_refs.get(self.found()).and_then(|next| blob_cache.searches.get(&next.key));
+        search.is_some_and(|search| search.step == Step::Queued)
     }
 
     /// Gives their contents in the references' order, once all are here.
@@ -163,9 +173,9 @@ impl BlobCache {
         let new = || {
             let (blob_ref, (shards, awaited, answered)) = (blob_ref.clone(), Default::default());
             Search {
+                step: if blob_ref.key.is_of_state() { Step::Queued } else { Step::New },
                 blob_ref,
                 shards,
-                step: Step::New,
                 awaited,
                 asked_us: now_us,
                 was_asked_again: false,
@@ -226,12 +236,28 @@ impl BlobCache {
         }
     }
 
+    /// Lets those go on that have been queued longest. One that seems lost takes no room.
+    fn admit(&mut self, now_us: Micros) {
+        let is_asked = |it: &&Search| it.blob_ref.key.is_of_state() && !it.awaited.is_empty() && it.failure.is_none();
+        let mut bytes: usize = self.searches.values().filter(is_asked).map(|search| search.blob_ref.len).sum();
+        let is_due = |it: &&mut Search| it.step == Step::Queued && now_us - it.wanted_us < GIVE_UP_US / 4;
+        let mut queued = Vec::from_iter(self.searches.values_mut().filter(is_due));
+        queued.sort_by_key(|search| search.asked_us);
+        for search in queued {
+            if bytes >= ASKED_BYTES_MAX {
+                break;
+            }
+            (search.step, bytes) = (Step::New, bytes + search.blob_ref.len);
+        }
+    }
+
     /// Asks the keepers first: their copies are whole, and the rest are spared the reading.
     pub fn flush(&mut self, bus: &mut MessageBus, view: &View, now_us: Micros) {
         self.nodes = view.up.len();
         if !std::mem::take(&mut self.has_news) || self.searches.is_empty() {
             return;
         }
+        self.admit(now_us);
         let mut requests = BTreeMap::<NodeId, Vec<Key>>::new();
         let sought_bytes: usize = self.searches.values().map(|search| search.blob_ref.len).sum();
         let sending_us = (sought_bytes.min(SOUGHT_BYTES_MAX) / BYTES_PER_US_MIN) as Micros;
@@ -304,5 +330,18 @@ mod tests {
         let mut blob_cache = BlobCache::default();
         assert!(matches!(BlobFetch::new(blob_refs.collect()).poll(&mut blob_cache, 0), Ok(None)));
         assert_eq!(blob_cache.searches.len(), 1000);
+    }
+
+    #[test]
+    fn many_fetches_share_one_window_in_the_order_in_which_they_came() {
+        let mut blob_cache = BlobCache::default();
+        let fetches = Vec::from_iter((0..50).map(|now_us| {
+            let key = Key::for_state(100 - now_us, 0);
+            let mut fetch = BlobFetch::new(vec![BlobRef { key, len: ASKED_BYTES_MAX / 8, keepers: vec![] }]);
+            assert!(matches!(fetch.poll(&mut blob_cache, now_us), Ok(None)));
+            fetch
+        }));
+        blob_cache.admit(50);
+        assert!(fetches.iter().enumerate().all(|(place, fetch)| fetch.is_queued(&blob_cache) == (place >= 8)));
     }
 }

@@ -17,6 +17,8 @@ use xxhash_rust::xxh3::xxh3_128;
 
 /// A driver whose disk has not given it a page by then does without that disk until it answers.
 pub const DISK_PATIENCE_US: Micros = 200_000;
+/// A cell may come back to a node, so its pages stay there this long.
+pub const GRACE_US: Micros = 300_000_000;
 
 /// A driver's copies of pages. It is only a cache, and may lose any.
 pub trait PageStore {

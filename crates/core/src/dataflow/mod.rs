@@ -16,6 +16,7 @@ mod runner;
 pub mod saves;
 pub mod shares;
 pub mod snapshots;
+mod spare;
 pub mod spread;
 pub mod succession;
 #[cfg(test)]
@@ -50,7 +51,7 @@ use runner::CellRunner;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use twins::Votes;
-use wavefront_graph::{NewPage, SavedState, SignalId};
+use wavefront_graph::{NewPage, SignalId};
 
 /// Pulls can outrun the view or the seed that lets this node answer them. The consumer repeats one that is dropped.
 const PARKED_MAX: usize = 4096;
@@ -65,8 +66,8 @@ pub struct Cells {
     computed: BTreeMap<(u64, CellId), Wave>,
     /// And what they have voted for.
     votes: BTreeMap<(u64, CellId), Votes>,
-    /// The last states of runners that may have been dropped, until all cells have their seeds. Most chunks recur.
-    spare: BTreeMap<(u64, CellId), Arc<SavedState>>,
+    /// These are kept until all cells have their seeds.
+    spare: BTreeMap<(u64, CellId), spare::Spare>,
     pub succession: succession::Succession,
     pub transfers: transfers::Transfers,
     pub extracts: extracts::Extracts,
@@ -151,7 +152,7 @@ impl Cells {
             let computed = self.computed.entry((runner.epoch, cell)).or_default();
             *computed = runner.computed().max(*computed);
             if !runner.is_seeding() {
-                self.spare.insert((runner.epoch, cell), runner.checkpoint_writer.saved.clone());
+                self.spare.entry((runner.epoch, cell)).or_default().set(&runner.checkpoint_writer.saved);
             }
         }
     }
@@ -188,7 +189,8 @@ impl Cells {
             let (head_start, pages) = self.succession.take(cluster_state.view.epoch, cell, seed.wave);
             let own = head_start.retired.as_ref().map(|retired| &retired.saved);
             own.into_iter().for_each(|_| cx.debug("runner_went_on", format!("cell {cell}")));
-            let chunks = own.into_iter().chain(self.spare.values().filter(|_| own.is_none())).flat_map(|it| &it.chunks);
+            let spare = self.spare.values().filter(|_| own.is_none()).flat_map(spare::Spare::hot_chunks);
+            let chunks = own.into_iter().flat_map(|it| &it.chunks).chain(spare);
             let at_hand = Found { chunks: chunks.map(|it| (hash_of(it), it.clone())).collect(), ..Found::default() };
             let runner = CellRunner::new(cx, cluster_state, seed, (at_hand, head_start, pages), computed_before);
             self.runners.insert(cell, runner);

@@ -10,7 +10,7 @@ pub const CRAWLING_RATIO: Micros = 25;
 const FLAKY_PERCENT: u8 = 60;
 const FAR_WORSE_PERCENT: u8 = 20;
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Symptoms {
     /// A running mean of how late its timers run.
     lateness_us: Micros,
@@ -37,6 +37,11 @@ impl Symptoms {
 
     pub fn is_any(&self) -> bool {
         self.is_sluggish() || self.has_flaky_links()
+    }
+
+    /// Whether they are worse than a busy machine's.
+    pub fn are_stark(&self) -> bool {
+        self.lateness_us > 2 * SLUGGISH_US || self.has_flaky_links()
     }
 
     /// On a starved machine all nodes are late, and the one with the most to do is the latest. That is not far worse.

@@ -189,6 +189,10 @@ impl Node {
         let has_led = self.follower.leader.is_some_and(|(leader, _)| leader == self.cx.me);
         let saved = self.store.checkpoint().max(if has_led { self.follower.marks.saved } else { 0 });
         if own.version > roster.version || saved > checkpoint {
+            self.cx.debug(
+                "roster_doubted",
+                format!("{:?} at {saved}, not {:?} at {checkpoint}", own.version, roster.version),
+            );
             return self.cx.output(Output::Halt(Err(RAN_BY_ITSELF.into())));
         }
         if roster.member(self.cx.me).is_none() {

@@ -208,6 +208,7 @@ impl Node {
                 self.follower.current().into_iter().for_each(|it| self.cells.on_kept(cx, it, from, kept))
             }
             BlobMessage::Kept(kept) => self.primaries.on_kept(cx, from, kept),
+            BlobMessage::Fetch(_) if cx.bus.net.is_swamped(from, cx.now.mono_us) => {}
             BlobMessage::Fetch(keys) => self.store.blob_index().on_fetch(cx, from, keys),
             BlobMessage::Fetched { keys, blob_fragments } => {
                 let joins = cx.blob_cache.on_fetched(from, &keys, blob_fragments, cx.now.mono_us);
@@ -220,6 +221,7 @@ impl Node {
         let cx = &mut self.cx;
         match message {
             StripeMessage::Keep(file) => self.cold.on_keep(cx, file, |bytes| self.store.has_room_for(bytes)),
+            StripeMessage::Fetch(_) if cx.bus.net.is_swamped(from, cx.now.mono_us) => {}
             StripeMessage::Fetch(wanted) => self.cold.on_fetch(from, wanted),
             StripeMessage::Fetched(wanted, fragments) => {
                 let join = cx.stripe_cache.on_fetched(from, wanted, fragments, cx.now.mono_us);

@@ -19,7 +19,7 @@ pub struct StateFetch {
     found: Found,
     keys: Vec<Key>,
     blob_fetch: BlobFetch,
-    /// When it began, or last got a blob.
+    /// When it began, last got a blob, or last waited for its turn.
     pub advanced_us: Micros,
     /// Whether every member has answered, and too little of a blob was found.
     pub is_lost: bool,
@@ -40,11 +40,11 @@ impl StateFetch {
     /// Gives all that it takes to read them, once.
     pub fn poll(&mut self, cx: &mut Context) -> Result<Option<Found>, Lost> {
         loop {
-            let before = self.blob_fetch.found();
+            let (before, was_queued) = (self.blob_fetch.found(), self.blob_fetch.is_queued(&cx.blob_cache));
             let contents = self.blob_fetch.poll(&mut cx.blob_cache, cx.now.mono_us);
             self.is_lost = matches!(contents, Err(Lost { for_good: true }));
             let contents = contents?;
-            if contents.is_some() || self.blob_fetch.found() > before {
+            if contents.is_some() || self.blob_fetch.found() > before || was_queued {
                 self.advanced_us = cx.mono_us();
             }
             let Some(contents) = contents else { return Ok(None) };

@@ -11,8 +11,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 pub const FOLDER: &str = "pages";
-/// A cell may come back to this node, so its pages stay this long.
-const GRACE: Duration = Duration::from_secs(300);
+const GRACE: Duration = Duration::from_micros(wavefront_core::GRACE_US);
+/// A power cut damages hundreds of pages at once.
+const WARN_EVERY: Duration = Duration::from_secs(10);
 /// A full cache drops this part at once, since that takes a sort.
 const TRIMMED_PART: u64 = 16;
 /// A file takes whole blocks.
@@ -22,6 +23,7 @@ pub struct PageFiles {
     path: PathBuf,
     /// Nobody holds it while waiting for the disk.
     index: Mutex<Index>,
+    warned_at: Mutex<Option<Instant>>,
 }
 
 struct Index {
@@ -41,6 +43,8 @@ struct Held {
     used: u64,
     /// Since when no cell here has it.
     dead_since: Option<Instant>,
+    /// An earlier run wrote it, so a power cut may have taken its bytes.
+    is_doubtful: bool,
 }
 
 impl Index {
@@ -48,7 +52,7 @@ impl Index {
         self.remove(hash);
         let bytes = len.next_multiple_of(BLOCK_BYTES);
         (self.bytes, self.uses) = (self.bytes + bytes, self.uses + 1);
-        self.files.insert(hash, Held { bytes, used: self.uses, dead_since: None });
+        self.files.insert(hash, Held { bytes, used: self.uses, dead_since: None, is_doubtful: false });
     }
 
     fn remove(&mut self, hash: u128) {
@@ -77,7 +81,8 @@ impl PageFiles {
             let hash = file.file_name().to_str().and_then(|name| u128::from_str_radix(name, 16).ok());
             hash.zip(file.metadata().ok()).into_iter().for_each(|(hash, it)| index.add(hash, it.len()));
         }
-        Self { path, index: index.into() }
+        index.files.values_mut().for_each(|held| held.is_doubtful = true);
+        Self { path, index: index.into(), warned_at: None.into() }
     }
 
     pub fn limit_to(&self, bytes: u64) {
@@ -114,7 +119,8 @@ impl PageFiles {
             // It may have just made way for another.
             Err(error) => (error.kind() != ErrorKind::NotFound).then(|| error.to_string()),
         };
-        if let Some(cause) = cause {
+        if let Some(cause) = cause.filter(|_| self.warned_at.lock().is_none_or(|at| at.elapsed() > WARN_EVERY)) {
+            *self.warned_at.lock() = Some(Instant::now());
             tracing::warn!(event = %"page_damaged", "fetching {} again: {cause}", self.path_of(hash).display());
         }
         self.index.lock().remove(hash);
@@ -124,7 +130,8 @@ impl PageFiles {
 
     /// Tells whether it has the page now.
     pub fn keep(&self, hash: u128, bytes: &[u8]) -> bool {
-        if self.has(hash) || self.index.lock().limit < bytes.len() as u64 {
+        let is_sound = self.index.lock().files.get(&hash).is_some_and(|held| !held.is_doubtful);
+        if is_sound || self.index.lock().limit < bytes.len() as u64 {
             return self.has(hash);
         }
         let outcome = self.write(hash, bytes);
@@ -210,6 +217,14 @@ mod tests {
             assert!(files.read(1, |bytes| bytes == PAGE).is_none() && !files.has(1));
             assert!(files.keep(1, &PAGE) && files.read(1, |bytes| bytes == PAGE).is_some());
         }
+    }
+
+    #[test]
+    fn a_page_that_a_power_cut_has_emptied_is_mended_when_it_comes_with_a_neighbour() {
+        let dir = tempfile::tempdir().unwrap();
+        assert!(PageFiles::open(dir.path()).keep(1, &[0; PAGE.len()]));
+        let files = PageFiles::open(dir.path());
+        assert!(files.keep(1, &PAGE) && files.read(1, |bytes| bytes == PAGE).is_some());
     }
 
     #[test]

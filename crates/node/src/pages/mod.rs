@@ -12,7 +12,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::time::Duration;
@@ -20,11 +20,14 @@ use wavefront_core::{DISK_PATIENCE_US, Input, PageStore, WantedPage};
 use xxhash_rust::xxh3::xxh3_128;
 
 const USUAL_PAGE_BYTES: u64 = 32 << 10;
-const FETCHED_BYTES_MAX: u64 = 16 << 20;
+/// The pages of one key's days, for well over a year.
+const JOB_BYTES_MAX: u64 = 32 << 20;
 const DISK_THREADS: usize = 4;
 /// The first is for what a wave may wait for.
 const READ_PATIENCE: Duration = Duration::from_micros(DISK_PATIENCE_US);
 const WRITE_PATIENCE: Duration = Duration::from_secs(5);
+/// For a page that only this disk has.
+const LAST_PATIENCE: Duration = Duration::from_secs(2);
 
 type Fetched = Result<Vec<(u128, Bytes)>, String>;
 
@@ -35,8 +38,10 @@ pub struct Pages(Arc<Shared>);
 /// One job's view of them.
 pub struct JobPages {
     shared: Arc<Shared>,
-    /// What it has fetched while the disk had no room. Else a wave could fetch the same pages again for each key.
-    fetched: OnceCell<Cache<u128, Bytes, ByLen>>,
+    /// What it has fetched while the disk had no room, or has had to read twice. A wave goes through all days of one key
+    /// after another, and would else get the same pages again for each.
+    own: OnceCell<Cache<u128, Bytes, ByLen>>,
+    missed: RefCell<FxHashSet<u128>>,
 }
 
 struct Shared {
@@ -72,7 +77,7 @@ impl Pages {
     }
 
     pub fn for_job(self) -> JobPages {
-        JobPages { shared: self.0, fetched: OnceCell::new() }
+        JobPages { shared: self.0, own: OnceCell::new(), missed: RefCell::default() }
     }
 
     pub fn on_fetched(&self, token: u64, pages: Fetched) {
@@ -85,15 +90,23 @@ impl Shared {
         self.overdue.lock().strong_count() > 0
     }
 
-    /// Gives up on a disk that takes longer, and leaves it alone until it has done that work.
+    /// Leaves a disk alone until it has done the work that it is late with.
     fn on_disk<T: Send + 'static>(
         &self,
         patience: Duration,
         work: impl FnOnce(&PageFiles) -> T + Send + 'static,
     ) -> Option<T> {
+        (!self.is_disk_late()).then(|| self.try_disk(patience, work))?
+    }
+
+    /// Gives up on a disk that takes longer.
+    fn try_disk<T: Send + 'static>(
+        &self,
+        patience: Duration,
+        work: impl FnOnce(&PageFiles) -> T + Send + 'static,
+    ) -> Option<T> {
         let threads = ThreadPoolBuilder::new().num_threads(DISK_THREADS).thread_name(|_| "disk-pages".into());
-        let threads =
-            self.disk_threads.get_or_init(|| threads.build().ok()).as_ref().filter(|_| !self.is_disk_late())?;
+        let threads = self.disk_threads.get_or_init(|| threads.build().ok()).as_ref()?;
         let (files, under_way, (sender, outcome)) = (self.files.clone(), Arc::new(()), mpsc::sync_channel(1));
         let overdue = Arc::downgrade(&under_way);
         threads.spawn(move || _ = (sender.send(work(&files)), under_way));
@@ -101,8 +114,12 @@ impl Shared {
     }
 
     fn read(&self, page: &WantedPage) -> Option<Bytes> {
+        (!self.is_disk_late()).then(|| self.read_within(READ_PATIENCE, page))?
+    }
+
+    fn read_within(&self, patience: Duration, page: &WantedPage) -> Option<Bytes> {
         let own = self.files.has(page.hash).then(|| page.clone())?;
-        self.on_disk(READ_PATIENCE, move |files| files.read(own.hash, |bytes| own.is(bytes)))?
+        self.try_disk(patience, move |files| files.read(own.hash, |bytes| own.is(bytes)))?
     }
 
     /// Maybe with its neighbours.
@@ -121,13 +138,28 @@ impl Shared {
 }
 
 impl JobPages {
+    fn hold(&self, hash: u128, bytes: Bytes) {
+        self.own.get_or_init(|| cache_of(JOB_BYTES_MAX)).insert(hash, bytes);
+    }
+
+    fn on_missed(&self, hash: u128, bytes: &Bytes) {
+        match self.missed.borrow_mut().insert(hash) {
+            true => self.shared.memory.insert(hash, bytes.clone()),
+            false => self.hold(hash, bytes.clone()),
+        }
+    }
+
+    /// A runner that lags may need a page that no checkpoint has any more. A slow disk is then better than none.
+    fn fetch_or_wait(&self, page: &WantedPage) -> Result<Bytes, String> {
+        self.fetch(page).or_else(|cause| self.shared.read_within(LAST_PATIENCE, page).ok_or(cause))
+    }
+
     fn fetch(&self, page: &WantedPage) -> Result<Bytes, String> {
         let has_room = self.shared.has_room();
         let mut pages = self.shared.fetch(page, has_room)?;
         let own = pages.iter().find(|&&(hash, _)| hash == page.hash).ok_or("a page of readings came damaged")?.clone();
         if !has_room {
-            let fetched = self.fetched.get_or_init(|| cache_of(FETCHED_BYTES_MAX));
-            pages.drain(..).for_each(|(hash, bytes)| fetched.insert(hash, bytes));
+            pages.drain(..).for_each(|(hash, bytes)| self.hold(hash, bytes));
             pages.push(own.clone());
         }
         let keep = move |files: &PageFiles| pages.iter().for_each(|(hash, bytes)| _ = files.keep(*hash, bytes));
@@ -139,10 +171,10 @@ impl JobPages {
 impl PageStore for JobPages {
     fn read(&self, page: WantedPage) -> Result<Bytes, String> {
         let memory = &self.shared.memory;
-        aside(|| match memory.get(&page.hash).or_else(|| self.fetched.get()?.get(&page.hash)) {
+        aside(|| match memory.get(&page.hash).or_else(|| self.own.get()?.get(&page.hash)) {
             Some(bytes) => Ok(bytes),
-            None => waiting(|| self.shared.read(&page).map_or_else(|| self.fetch(&page), Ok))
-                .inspect(|bytes| memory.insert(page.hash, bytes.clone())),
+            None => waiting(|| self.shared.read(&page).map_or_else(|| self.fetch_or_wait(&page), Ok))
+                .inspect(|bytes| self.on_missed(page.hash, bytes)),
         })
     }
 

@@ -137,6 +137,9 @@ fn the_national_load_is_verified_in_any_order_also_from_parts_and_through_ingest
         assert_eq!(phase("statements")["readings"], 100);
         assert!(phase("idle")["alarm_latency_ms"]["max"].as_f64() > Some(0.0));
     }
+    let audit = ["bench", "--json", "--national", &long_file, "--audit", "1", "--dir"];
+    let audit = report(&Command::new(WAVEFRONT).args(audit).arg(long.cluster.dir.path()).output().unwrap());
+    assert_eq!((&audit["verified"], &audit["phases"][1]["name"]), (&true.into(), &"audit".into()));
 }
 
 #[test]

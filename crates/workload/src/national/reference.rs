@@ -43,11 +43,17 @@ const METERS_AT_ONCE: usize = 64;
 
 impl<'a> Reference<'a> {
     pub fn new(load: &'a Load, steps: &[Step]) -> Self {
+        Self::with_surcharge(load, steps, 0)
+    }
+
+    /// As if every spot price were so much higher.
+    pub fn with_surcharge(load: &'a Load, steps: &[Step], surcharge: i64) -> Self {
         let national = &load.national;
         let mut spot = vec![0; national.slots() as usize];
         for &step in steps {
             load.spot(step, |it| spot[slot(load, it.at_ms)..][..it.values.len()].copy_from_slice(it.values));
         }
+        spot.iter_mut().for_each(|price| *price += surcharge);
         let times = Vec::from_iter((0..national.slots()).map(|slot| local(national.time_ms(slot))));
         let prices = |plan| times.iter().zip(&spot).map(|(time, &spot)| plans::price(plan, time, spot)).collect();
         let quarters = (national.start_ms() - 33 * DAY_MS..national.end_ms + 36 * DAY_MS).step_by(QUARTER_MS as usize);
@@ -60,6 +66,11 @@ impl<'a> Reference<'a> {
         let month_from = national.month_from();
         let (days, months) = (bounds(&|_| true), bounds(&|it| it.day() == month_from.min(it.days_in_month())));
         Self { load, steps: steps.to_vec(), prices: (0..PLANS).map(prices).collect(), spot, days, months }
+    }
+
+    /// All of its spot prices.
+    pub fn spot(&self, revision: u64) -> Write<'_> {
+        Write { field: Field::Spot, at_ms: self.load.national.start_ms(), revision, values: &self.spot }
     }
 
     /// Of each plan, at a time after the load's end.

@@ -245,8 +245,8 @@ impl Checkpoints {
         let grown = |count: u64| count + count.saturating_mul(ahead_us) / past_us.max(1);
         let (since_us, bytes_since) = (past_us + ahead_us, grown(self.bytes_since as u64) as usize);
         let (log_bytes, span_us) = (self.latest.log_bytes(), |bytes| (bytes / BYTES_PER_US_MAX) as Micros);
-        // Blobs are written as fast as the disks take them, so those rest for as long again at most.
-        let (size, rest_us) = (log_bytes + blob_bytes, span_us(log_bytes) + span_us(blob_bytes).min(2 * took_us));
+        // Blobs are written as fast as the disks take them, so those rest for three times as long at most.
+        let (size, rest_us) = (log_bytes + blob_bytes, span_us(log_bytes) + span_us(blob_bytes).min(4 * took_us));
         let is_affordable =
             since_us > SPACING_US_MIN.max(rest_us) || bytes_since > LOG_TO_SIZE_MAX * size.max(8 * BYTES_MIN);
         let waves = grown(wave.saturating_sub(self.started.0));

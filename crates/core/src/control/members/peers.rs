@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 
 /// With this share of the members, a tenth of those that a block needs may be slow.
 const NEAR_PERCENT: usize = 58;
+const SEVERAL: usize = 3;
 /// The last machines of a large cluster need this much longer than the others to unpack the program.
 const LOADING: Timeout = Timeout::with_slack_percent(0, 800);
 
@@ -148,6 +149,11 @@ impl Peers {
         self.get(id).is_some_and(|peer| peer.health.is_slow())
     }
 
+    /// Whether several are slow at once while there is much to do. To move their work would only add to that.
+    pub fn is_slow_by_load(&self, cx: &Context) -> bool {
+        cx.bus.net.is_busy(cx.mono_us()) && self.up().filter(|(_, peer)| peer.health.is_slow()).count() >= SEVERAL
+    }
+
     /// Those that are worse off than the median node. The others' work has no better place.
     pub fn unwell<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (NodeId, &'a Peer)> {
         let mut all: Vec<_> = self.up().map(|(node, peer)| severity(cx, node, peer)).collect();
@@ -237,7 +243,7 @@ impl Peers {
     pub fn mark_slow(&mut self, cx: &mut Context, id: NodeId, event: &'static str) {
         let Some(peer) = self.by_id.get_mut(&id) else { return };
         if !peer.health.is_slow() {
-            cx.debug(event, String::new());
+            cx.debug(event, format!("{:?}", peer.symptoms));
             self.has_changed = true;
         }
         peer.health.mark_slow(cx.mono_us());

@@ -4,6 +4,7 @@ mod enrolment;
 pub mod homes;
 mod level;
 pub mod memory;
+mod moving;
 pub mod placement;
 pub mod quarantine;
 mod retirement;

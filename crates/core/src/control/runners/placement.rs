@@ -2,6 +2,7 @@
 
 use super::homes::{self, Homes};
 use super::memory;
+use super::moving::{Moving, Need};
 use super::retirement::Retirements;
 use crate::context::Context;
 use crate::control::members::peers::Peers;
@@ -15,7 +16,7 @@ use crate::protocol::block::LogCommand;
 use crate::protocol::checkpoint::Checkpoint;
 use crate::types::roster::{Member, Role, Roster, Standing};
 use crate::types::rules::AGREEING;
-use crate::types::timeout::{LAG, REVIEW_US};
+use crate::types::timeout::{BEHIND, LAG, REVIEW_US};
 use crate::types::{Micros, NodeId, Wave};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -62,6 +63,7 @@ pub struct Placement {
     pub keepers: Vec<NodeId>,
     pub homes: Homes,
     pub retirements: Retirements,
+    moving: Moving,
     shapes: Vec<CellShape>,
     rebalanced_us: Micros,
 }
@@ -93,6 +95,32 @@ fn newest(up: &[&Member], peers: &Peers, since_checkpoint_us: Micros) -> BTreeSe
     new
 }
 
+fn need_to_move(
+    cx: &Context,
+    (peers, pace): (&Peers, &Pace),
+    unwanted: &BTreeMap<NodeId, Reluctance>,
+    cell: plan::CellId,
+    nodes: &[NodeId],
+) -> Need {
+    let may_pass = |it: &Reluctance| matches!(it, Reluctance::Flaky | Reluctance::Suspect | Reluctance::Crawling);
+    let runners = || nodes.iter().filter_map(|&node| peers.runner(node, cell));
+    let is_late = runners().all(|it| pace.own_lag_us(cx, cell, it.released) > cx.allow(BEHIND));
+    // A busy leader finds half of its links flaky, so that alone is not enough.
+    let has_symptoms = |node| peers.get(node).is_some_and(|peer| peer.symptoms.is_any());
+    let ails = |node| unwanted.get(&node).is_some_and(|&it| it != Reluctance::Flaky || has_symptoms(node));
+    let well = nodes.iter().filter(|&&node| !ails(node)).count();
+    let front = runners().max_by_key(|it| (it.wave, it.busy_us));
+    if !nodes.iter().filter_map(|node| unwanted.get(node)).all(may_pass)
+        || (is_late && well <= usize::from(runners().any(|it| it.is_paired)))
+    {
+        Need::Pressing
+    } else if front.is_some_and(|it| it.is_standard && it.busy_us > BEHIND.base_us) {
+        Need::Futile
+    } else {
+        Need::Optional
+    }
+}
+
 impl Placement {
     pub fn new(
         cx: &Context,
@@ -116,7 +144,7 @@ impl Placement {
             shapes[cell as usize].jurors = Some(cx.settings.compared_runners);
         }
         let (homes, retirements) = Default::default();
-        Self { assignments, keepers, homes, retirements, shapes, rebalanced_us: cx.mono_us() }
+        Self { assignments, keepers, homes, retirements, moving: Moving::new(cx), shapes, rebalanced_us: cx.mono_us() }
     }
 
     /// The assignments with which the next program starts: each cell's runners stay where its state is.
@@ -162,7 +190,8 @@ impl Placement {
         disk_bytes: impl Fn(NodeId) -> u64,
     ) {
         // A reactor that hangs would hang on the next node too, and have its time-out anew.
-        let may_hang = || peers.up().flat_map(|(_, peer)| &peer.runners).any(|it| it.busy_us > LAG.base_us);
+        let may_hang =
+            || peers.up().flat_map(|(_, peer)| &peer.runners).any(|it| !it.is_standard && it.busy_us > LAG.base_us);
         let rebalance = !may_hang() && cx.since(self.rebalanced_us) > REVIEW_US;
         if rebalance {
             self.rebalanced_us = cx.mono_us();
@@ -201,7 +230,10 @@ impl Placement {
         for (cell, assignments) in (0..).zip(&mut self.assignments) {
             assignments.retain(|&node| !is_new(node) || peers.runner(node, cell).is_some());
         }
-        let crawls = |node| peers.get(node).is_some_and(|peer| peer.health.is_slow() && peer.symptoms.is_sluggish());
+        let is_loaded = peers.is_slow_by_load(cx);
+        let is_slow =
+            |node| peers.get(node).is_some_and(|it| it.health.is_slow() && (!is_loaded || it.symptoms.are_stark()));
+        let crawls = |node| is_slow(node) && peers.get(node).is_some_and(|peer| peer.symptoms.is_sluggish());
         let relieved = if memory::can_relieve(peers) { memory::shortages(peers) } else { BTreeMap::new() };
         let reluctance = |member: &Member| match member.id {
             node if replay.overran.contains_key(&node) => Reluctance::Overran(replay.overran[&node]),
@@ -210,7 +242,7 @@ impl Placement {
             node if is_new(node) => Reluctance::New,
             node if relieved.contains_key(&node) => Reluctance::OutOfMemory,
             _ if member.draining || member.role == Role::Leaving => Reluctance::Leaving,
-            node if peers.is_slow(node) && !self.homes.has_just_returned(cx, node) => Reluctance::Flaky,
+            node if is_slow(node) && !self.homes.has_just_returned(cx, node) => Reluctance::Flaky,
             _ => Reluctance::None,
         };
         // An unwanted runner is better than none, so the best nodes are open to cells whatever ails them.
@@ -230,6 +262,11 @@ impl Placement {
                 disk_bytes: disk_bytes(member.id),
             })
             .collect();
+        let unwanted = up.iter().map(|member| (member.id, reluctance(member))).filter(|&(_, it)| Some(it) > borne);
+        let unwanted = BTreeMap::from_iter(unwanted);
+        self.moving.bring_home(&mut self.shapes, &hosts, &mut self.assignments);
+        let need = |cell| need_to_move(cx, (peers, pace), &unwanted, cell, &self.assignments[cell as usize]);
+        self.moving.tie(cx, &mut self.shapes, hosts.len(), need);
         let current: Vec<Vec<Assignment>> = (0..)
             .zip(&self.assignments)
             .map(|(cell, assignments)| {
@@ -255,6 +292,7 @@ impl Placement {
                     && !replay.overran.contains_key(&node)
             };
             self.retirements.review(peers, replay.latest, (&self.assignments, &mut next), is_sound);
+            self.moving.on_placed(cx, &mut self.shapes, &hosts, (&self.assignments, &next));
             self.assignments = next;
         }
     }

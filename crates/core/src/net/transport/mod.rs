@@ -21,6 +21,7 @@ use std::sync::Arc;
 
 /// With this much on its way, delays may come from this node's own queues and say nothing of its links.
 const QUEUE_BYTES: usize = 64 << 10;
+const SWAMPED_BYTES: usize = 4 << 20;
 const BULK_BYTES_MIN: usize = 512 << 10;
 
 pub struct Transport {
@@ -361,6 +362,12 @@ impl Transport {
     pub fn is_sending(&self, peer: NodeId, class: Class, then_us: Micros) -> bool {
         let queued_us = self.sessions.get(&peer).and_then(|session| session.senders[class as usize].queued_us());
         queued_us.is_some_and(|queued_us| queued_us <= then_us)
+    }
+
+    /// Whether so much bulk waits for the peer that it would ask again before a further answer came.
+    pub fn is_swamped(&self, peer: NodeId, now_us: Micros) -> bool {
+        self.sessions.get(&peer).is_some_and(|session| session.bulk().bytes > SWAMPED_BYTES)
+            && self.is_sending(peer, Class::Bulk, now_us.saturating_sub(BEHIND.base_us))
     }
 
     /// Whether more bulk would only queue.

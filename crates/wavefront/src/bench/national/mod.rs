@@ -45,6 +45,10 @@ pub struct Options {
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     #[arg(value_parser = PossibleValuesParser::new(Step::ALL.map(Step::name)).try_map(step))]
     phases: Vec<Step>,
+    /// Only check a cluster that has had those phases, by pricing all its days anew; give each audit a higher number
+    #[arg(long, value_name = "NUMBER", conflicts_with_all = ["parts", "traffic"])]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    audit: Option<u16>,
     /// How many threads load it, in each part [default: 2]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=256))]
     loaders: Option<u32>,
@@ -91,7 +95,7 @@ pub fn run(
     };
     let energy = site.control.block_on(site.client.read(["all/energy"]))?;
     ensure!(
-        !is_checked || energy.value("all/energy") == Some(&Value::Int(0)),
+        !is_checked || options.audit.is_some() || energy.value("all/energy") == Some(&Value::Int(0)),
         "this cluster has had readings before, so its outputs cannot be verified: start a fresh one, or add --no-verify"
     );
     let senders = match listener {
@@ -101,9 +105,21 @@ pub fn run(
     let timed = (0..load.meters_of(Step::TimedCorrections)).map(|meter| national.key(meter));
     let (results, marks) = (Results::start(&site.entry, &site.addresses, timed)?, &Marks::default());
     let reader = Reader { site, national, verdict: Verdict::default() };
-    let mut run = Run { site, load, job, senders, results, reader, marks, is_checked, played: vec![], phases: vec![] };
+    let mut run = Run {
+        site,
+        load,
+        job,
+        senders,
+        results,
+        reader,
+        marks,
+        is_checked,
+        surcharge: 0,
+        played: vec![],
+        phases: vec![],
+    };
     let is_chosen = |step: &Step| options.phases.is_empty() || *step == Step::Setup || options.phases.contains(step);
-    let mut play = || run.play(Step::ALL.into_iter().filter(is_chosen));
+    let mut play = || run.play(Step::ALL.into_iter().filter(is_chosen), options.audit);
     let (played, weathered) = match traffic {
         Some(traffic) => storm::during(site, traffic, general, marks, play).map(|(it, storm)| (it, Some(storm)))?,
         None => (play(), None),
@@ -138,6 +154,8 @@ struct Run<'a> {
     reader: Reader<'a>,
     marks: &'a Marks,
     is_checked: bool,
+    /// On every spot price.
+    surcharge: i64,
     played: Vec<Step>,
     phases: Vec<Phase>,
 }
@@ -149,12 +167,20 @@ struct Done {
     timings: BTreeMap<&'static str, Spread>,
 }
 
-impl Run<'_> {
-    fn play(&mut self, steps: impl Iterator<Item = Step>) -> Result<()> {
+impl<'a> Run<'a> {
+    fn reference(&self) -> Reference<'a> {
+        Reference::with_surcharge(self.load, &self.played, self.surcharge)
+    }
+
+    fn play(&mut self, mut steps: impl Iterator<Item = Step>, audit: Option<u16>) -> Result<()> {
         self.phase("idle", |_| {
             std::thread::sleep(IDLE);
             Ok(Done::default())
         })?;
+        if let Some(number) = audit {
+            self.played.extend(&mut steps);
+            self.phase("audit", |run| run.audit(number))?;
+        }
         for step in steps {
             self.played.push(step);
             self.phase(step.name(), |run| match step {
@@ -163,7 +189,7 @@ impl Run<'_> {
                 _ => run.write(step),
             })?;
         }
-        let reference = &Reference::new(self.load, &self.played);
+        let reference = &self.reference();
         self.phase("last_30_days", |run| {
             let [dial, bill] = run.reader.last_30_days(reference, run.load.meters_of(Step::TimedCorrections))?;
             Ok(Done { timings: [("dial_ms", dial.spread()), ("bill_ms", bill.spread())].into(), ..Done::default() })
@@ -228,6 +254,17 @@ impl Run<'_> {
         Ok(Done { sent, ..Done::default() })
     }
 
+    /// Totals would stay right without the readings behind them. A bill that is priced anew needs each one.
+    fn audit(&mut self, number: u16) -> Result<Done> {
+        self.surcharge = number.into();
+        let (reference, Site { control, client, .. }, sources) = (self.reference(), self.site, self.job.sources);
+        // The reissue has the first revision.
+        let prices = reference.spot(u64::from(number) + 1);
+        let readings = prices.values.len() as u64 * self.job.national.meters / 2;
+        let last_wave = control.block_on(client.writer().write(sources.batch([sources.update(0, prices)])))?.wave;
+        Ok(Done { sent: Sent { readings, last_wave, ..Sent::default() }, ..Done::default() })
+    }
+
     fn close_month(&mut self) -> Result<Done> {
         let edit = json!({"edit": {"retune": [{"name": INVOICE, "params": {"settle_after_ms": 0}}]}});
         let report: ChangeReport = Courier::new(std::slice::from_ref(&self.site.entry))?.ask("graph", &edit)?;
@@ -243,7 +280,7 @@ impl Run<'_> {
 
     /// One write at a time. Its meter's bill must be right in the frame of its wave, and it is read back.
     fn time(&mut self, step: Step) -> Result<Done> {
-        let (reference, mut writer) = (Reference::new(self.load, &self.played), self.site.client.writer());
+        let (reference, mut writer) = (self.reference(), self.site.client.writer());
         let (mut from_receipt, mut from_sending) = (Times::default(), Times::default());
         for meter in 0..self.load.meters_of(step) {
             let (key, mut made) = (self.job.national.key(meter), None);
@@ -266,7 +303,7 @@ impl Run<'_> {
 
     fn check(&mut self) -> Result<()> {
         eprintln!("checking every key");
-        let reference = Reference::new(self.load, &self.played);
+        let reference = self.reference();
         // A `close` states one of its changed periods in each wave.
         self.results.arrival(self.results.wave() + reference.days.len() as u64)?;
         self.reader.everything(&reference, if self.played.contains(&Step::MonthClose) { 0 } else { SETTLE_MS })

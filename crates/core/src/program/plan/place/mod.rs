@@ -33,6 +33,10 @@ pub struct CellShape {
     /// What a runner holds in memory, and in pages on its disk.
     pub state_bytes: u64,
     pub cold_bytes: u64,
+    /// It moves only to even out the bytes, or to leave its twin's zone.
+    pub is_tied: bool,
+    /// Its runners on these nodes are the first to make way.
+    pub stand_ins: Vec<NodeId>,
     /// So many of its lanes stay empty for nodes that are expected back. One never does.
     pub awaited: usize,
     /// An ingest shard's, whose runners send far more bytes than any other.
@@ -42,6 +46,10 @@ pub struct CellShape {
 }
 
 impl CellShape {
+    pub fn bytes(&self) -> u64 {
+        self.state_bytes.saturating_add(self.cold_bytes)
+    }
+
     pub fn runners(&self, usual: usize) -> usize {
         usual.max(self.jurors.unwrap_or(1))
     }
@@ -162,7 +170,7 @@ fn unload(placer: &mut Placer) -> bool {
 /// Starts one move that gives a cell a runner near the leader, if there is one to make.
 fn bring_near(placer: &mut Placer) -> bool {
     for cell in 0..placer.cells() {
-        if let Some(lane) = placer.far_lane(cell)
+        if let Some(lane) = placer.far_lane(cell).filter(|_| !placer.is_tied(cell))
             && let Some(taker) = placer.best_host(cell, lane, |host| !placer.would_crowd(cell, host))
             && placer.can_stay_near(taker, placer.weight(cell))
         {
@@ -193,6 +201,7 @@ fn lighten(placer: &mut Placer) -> bool {
         let clashes = placer.clashes(cell, lane, giver);
         let suits = |host| {
             placer.load(host) <= taker_load_max
+                && placer.may_move(cell, giver, host)
                 && placer.clashes(cell, lane, host) <= clashes
                 && !placer.would_crowd(cell, host)
                 && (placer.is_near(host) || !placer.can_stay_near(giver, 0) || placer.is_near_without(cell, lane))

@@ -191,7 +191,7 @@ impl<'a> Placer<'a> {
     pub fn draining_lane(&self, cell: usize) -> Option<usize> {
         let row = &self.rows[cell];
         let lane = row.assigned().find(|(_, runner)| self.hosts[runner.host].draining)?.0;
-        row.arriving.is_empty().then_some(lane)
+        (row.arriving.is_empty() && !self.shapes[cell].is_tied).then_some(lane)
     }
 
     /// A lane of a cell at rest that shares its zone with another, while some zone has none.
@@ -257,7 +257,16 @@ impl<'a> Placer<'a> {
     }
 
     pub fn bytes(&self, cell: usize) -> u64 {
-        self.shapes[cell].state_bytes.saturating_add(self.shapes[cell].cold_bytes)
+        self.shapes[cell].bytes()
+    }
+
+    pub fn is_tied(&self, cell: usize) -> bool {
+        self.shapes[cell].is_tied
+    }
+
+    /// A tied cell goes only to a host that has clearly fewer bytes. Such moves come to an end, however costs swing.
+    pub fn may_move(&self, cell: usize, giver: usize, taker: usize) -> bool {
+        !self.is_tied(cell) || self.quotas.held(taker) + self.bytes(cell) * 3 / 2 <= self.quotas.held(giver) / 8 * 7
     }
 
     /// How far a host that runs the cell is over a quota to which that adds.
@@ -386,7 +395,8 @@ impl<'a> Placer<'a> {
             let stays_near = is_replaced || self.is_near_without(cell, lane) || !self.is_near(runner.host);
             let (clashes, excess) = (self.clashes(cell, lane, runner.host), self.excess(cell, runner.host));
             let load = slot.load + self.distance_ns(cell, runner.host);
-            (slot.draining, Reverse(clashes_after), stays_near || excess > 0, clashes, excess, load)
+            let goes_first = (self.shapes[cell].stand_ins.contains(&slot.id), slot.draining);
+            (goes_first, Reverse(clashes_after), stays_near || excess > 0, clashes, excess, load)
         });
         worst.map(|(lane, _)| lane)
     }

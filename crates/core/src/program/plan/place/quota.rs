@@ -61,6 +61,10 @@ impl Quotas {
         self.0.iter_mut().for_each(|it| it.held[host] -= (it.taken_by)(shape));
     }
 
+    pub fn held(&self, host: usize) -> u64 {
+        self.0.iter().map(|it| it.held[host]).sum()
+    }
+
     /// How far the host is over a quota to which the cell adds.
     pub fn excess(&self, shape: &CellShape, host: usize) -> u64 {
         self.0.iter().map(|it| it.fill(shape, host, 0)).fold(FULL, u64::max) - FULL
