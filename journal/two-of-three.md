@@ -16,6 +16,8 @@ So a released value stands while one that agreed on it stays. A move takes none 
 **So a released value changes only after faults have taken two runners that voted for it.** That cannot be improved without saving outputs before they are emitted.
 A runner counts as lost if it is moved while it is behind, has given up or has overrun its time-out, or if a new leader drops it.
 
+A runner that had no room for a twin goes on alone until each compared cell has a second that is level. Meanwhile the others release only what it has voted for, so there is one value. The model leaves that out.
+
 The proof that a wave is [unseen](quarantines-and-seen-waves.md) needed no change. It rests only on a release taking two processes.
 
 ## The model

@@ -19,8 +19,8 @@
   Scenario: `history-lost-while-nodes-flap`.
 - **I. A leader loses its quorum of voters while restarted nodes are up (open).** It saved nothing for 1.8 s, until an election let those count. Scenario: `quorum-needs-restarted-nodes`.
 - **J. A cell with a user's kind waits for a newcomer that replays slowly (open).** Its outputs need a twin, which must replay from the last checkpoint. Sweeps found it in five seeds, all with a reactor that takes 20 time-outs on a new node.
-  A single node waits for its first twin as soon as that is a member, so this takes no fault: `first-twin-replays-slowly` fails in 398 of 400 seeds.
-  Pairing only after the join would leave outputs uncompared for longer, so no fix was tried.
+  A single node waited for its first twin as soon as that was a member, which took no fault: `first-twin-replays-slowly` failed in 398 of 400 seeds.
+  It now [goes on alone](../two-of-three.md#the-rules) until the twin is level. The wait after lost runners is open.
 - **K. Newcomers that were half of the nodes or more did not count as new,** so they replaced a lost twin though old nodes were free.
   Their age is now compared with that of the full members, if those are three or more. Shunning all learners could pile the cells of a forming cluster on its first two nodes.
   The regression `newcomers-outnumber-the-members` failed in 36 of 200 seeds, and now in none of 400.

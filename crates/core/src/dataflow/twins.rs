@@ -30,6 +30,7 @@ pub struct Twins {
     cell: CellId,
     is_compared: bool,
     has_keys: bool,
+    is_paired: bool,
     /// There is none while it may release alone.
     jury: Option<Jury>,
     /// That of the latest jury that it has heard of.
@@ -79,6 +80,7 @@ impl Twins {
             cell,
             is_compared: view.juries.contains_key(&cell),
             has_keys: program.graph().has_keys(),
+            is_paired: false,
             jury: None,
             jury_number,
             released: base,
@@ -90,7 +92,7 @@ impl Twins {
     }
 
     pub fn is_paired(&self) -> bool {
-        self.jury.is_some()
+        self.is_paired
     }
 
     pub fn computed(&self) -> Wave {
@@ -102,7 +104,14 @@ impl Twins {
         self.outlet.retain_pullers(|node, stream| stream.course == course && view.is_up(node));
         let jury = view.juries.get(&self.cell);
         self.jury_number = self.jury_number.max(jury.map_or(0, |jury| jury.number));
-        self.jury = jury.filter(|_| self.is_compared && view.is_paired && !planted!(cx, TwinNotAwaited)).cloned();
+        let jury = jury.filter(|_| self.is_compared && !planted!(cx, TwinNotAwaited));
+        self.is_paired = jury.is_some() && view.is_paired;
+        self.jury = match view.is_paired {
+            true => jury.cloned(),
+            false => {
+                jury.filter(|_| cx.settings.runners > 1).and_then(|it| it.beside_lone_runner((cx.me, cx.incarnation)))
+            }
+        };
         let others = Vec::from_iter(self.jury.iter().flat_map(Jury::jurors).filter(|&(node, _)| node != cx.me));
         self.inlets.retain(|juror, inlet| inlet.stream.course == course && others.contains(juror));
         let stream = Stream { course, producer: Producer::Cell(self.cell), consumer: Consumer::Cell(self.cell) };

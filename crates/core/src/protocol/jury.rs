@@ -22,6 +22,12 @@ impl Jury {
         self.seats.iter().take(voters(wave < self.since)).flatten().copied()
     }
 
+    /// While the most senior runner releases alone, any other releases only what that one has. `None` for the senior.
+    pub fn beside_lone_runner(&self, own: Juror) -> Option<Self> {
+        let senior = self.seats.first().copied().flatten();
+        (senior != Some(own)).then(|| Self { seats: vec![senior, Some(own)], ..*self })
+    }
+
     pub fn jurors(&self) -> impl Iterator<Item = Juror> {
         self.voters(self.since)
     }

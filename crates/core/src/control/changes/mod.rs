@@ -520,7 +520,7 @@ impl Leader {
         (self.sequencer.tail, self.sequencer.shares) = (Default::default(), Outlet::new(self.sequencer.last, true));
         self.placement = Placement::new(cx, &program, shards, assignments, take(&mut self.placement.keepers));
         self.inspector = Inspector::new(&program, &[]);
-        self.seeding = Seeding::new(cx, &program, &[]);
+        self.seeding.is_lone = std::mem::replace(&mut self.seeding, Seeding::new(cx, &program, &[])).is_lone;
         self.pace.restart(cells + shards, self.sequencer.last);
         self.turns.restart(cx);
         self.peers.excuse_hold(cx, self.changes.since_us);

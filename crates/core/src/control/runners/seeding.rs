@@ -13,6 +13,7 @@ use crate::protocol::jury::Jury;
 use crate::protocol::message::{LeaderMessage, Message, RunnerReport, Seed, Stuck};
 use crate::types::roster::Incarnation;
 use crate::types::rules::AGREEING;
+use crate::types::timeout::LAG;
 use crate::types::{Micros, NodeId, Wave};
 use std::collections::BTreeMap;
 
@@ -27,6 +28,8 @@ pub struct Seeding {
     /// `None` for a program of standard kinds, which always finish and never disagree.
     enrolment: Option<Enrolment>,
     compared: Vec<CellId>,
+    /// Whether the cluster has had room for only one runner, and some cell's second has yet to catch up.
+    pub is_lone: bool,
     /// The last wave of earlier leaders.
     inherited: Wave,
     /// The wave in which all cells were last enrolled, and whether some cell's processes may have changed since the last.
@@ -55,9 +58,13 @@ impl Seeding {
         let may_be_stopped = cx.settings.compare_standard_kinds
             || !program.graph().own_kinds().is_empty()
             || program.cells.iter().any(|part| part.estimate_ns > costly_ns);
+        let enrolment = may_be_stopped.then(|| Enrolment::new(program.cells.len(), blocks));
+        let compared = compared_cells(cx, program);
+        let is_lone = |it: &Enrolment| compared.iter().filter_map(|&cell| it.latest(cell)).any(|it| !it.are_paired);
         Self {
-            enrolment: may_be_stopped.then(|| Enrolment::new(program.cells.len(), blocks)),
-            compared: compared_cells(cx, program),
+            is_lone: enrolment.as_ref().is_some_and(is_lone),
+            enrolment,
+            compared,
             inherited: blocks.last().map_or(0, |block| block.wave),
             enrolled: 0,
             is_stale: true,
@@ -90,7 +97,24 @@ impl Seeding {
 
     /// Whether compared cells are to have two runners at least.
     pub fn wants_pairs(&self, cx: &Context, overview: &Overview) -> bool {
+        self.has_room_for_pairs(cx, overview) && !self.is_lone
+    }
+
+    fn has_room_for_pairs(&self, cx: &Context, overview: &Overview) -> bool {
         self.enrolment.is_some() && cx.settings.runners > 1 && overview.membership.cluster_size() > 1
+    }
+
+    /// A runner that was alone goes on so until its twin is level, since that may take long to start.
+    pub fn review_pairs(&mut self, cx: &Context, overview: &Overview) {
+        let is_level = |&cell: &CellId| {
+            let runners = overview.assignments[cell as usize].iter().filter_map(|&it| overview.peers.runner(it, cell));
+            // One that starts from a fresh checkpoint looks level while it fetches its state.
+            let started = runners.filter(|runner| runner.turnaround_us > 0);
+            let mut lags_us = Vec::from_iter(started.map(|runner| overview.pace.lag_us(cx, runner.released)));
+            lags_us.sort_unstable();
+            lags_us.get(AGREEING - 1).is_some_and(|&lag_us| lag_us <= lags_us[0] + cx.allow(LAG))
+        };
+        self.is_lone = !self.has_room_for_pairs(cx, overview) || (self.is_lone && !self.compared.iter().all(is_level));
     }
 
     /// Runners go on alone only once the log says that they may.
