@@ -4,17 +4,27 @@
 After [the cost of a key](the-cost-of-a-key.md), five nodes still took about 1,700 ns for a reading in series of 24, against a target of 77. Each of eight kinds sorted a wave's news by key, copied each
 key's amounts, and went through the general code for prices, mappings and periods, though nearly every run needs none of it.
 
-All figures are processor time of single runs, on a machine with two to five times as much work as cores. Equal runs differed by up to a third, so only the larger ratios mean anything.
+All figures are processor time, on a machine with two to five times as much work as cores. Equal runs differed by up to a third, so only the larger ratios mean anything.
 
 ## The roofline
 We had reckoned with 100 ns for a cache miss. The profiles fit about 250 on this machine. A series touches about 20 rows, and when a wave has one key for each part, as many more of the parts' own.
 So one copy cannot get below about 1 µs a series unless misses overlap, and the targets need one row for a key in all signals together. That was not built.
 
-**The size of a wave matters as much as the code.** With the same build, series of 24 took 171 ns a reading at 40 keys for each part and wave, and 465 at one key.
+**The size of a wave matters as much as the code.** With the same build, series of 24 took 171 ns a reading at 40 keys for each part and wave (200,000 meters), and 465 at one key (50,000).
 The loaders' closed loop gave about six on five nodes.
 
 ## What each step gained
-One engine, in ns for a value. The benchmark's hash of all results stayed the same through the first step.
+One engine, in ns for a value. The benchmark's hash of all results stayed the same through all steps.
+This is the whole gain, as the median (worst) of three runs side by side:
+
+| | series of 96 | series of 24 | single | a first mapping | a correction | spot prices anew, ms | a supplier's move, ms |
+|---|---|---|---|---|---|---|---|
+| 50,000 meters, 4 days: before | 148 (151) | 270 (292) | 4,570 (4,870) | 4,210 (4,670) | 25,900 (27,500) | 536 (536) | 387 (397) |
+| after | 88 (97) | 150 (172) | 2,550 (2,670) | 3,010 (3,290) | 17,600 (18,000) | 403 (426) | 396 (432) |
+| 5,000 meters, 40 days: before | 101 (108) | 193 (210) | 3,400 (3,450) | 4,720 (4,780) | 20,000 (21,000) | 278 (293) | 166 (174) |
+| after | 64 (66) | 96 (102) | 1,600 (1,650) | 2,410 (2,570) | 11,700 (11,700) | 215 (215) | 147 (150) |
+
+Only the first step was timed by itself, once:
 
 | 50,000 meters, 4 days | series of 96 | series of 24 | single | a first mapping | a correction |
 |---|---|---|---|---|---|
@@ -27,7 +37,7 @@ One engine, in ns for a value. The benchmark's hash of all results stayed the sa
 | before | 302 | 577 | 9,580 | 2,850 |
 | step 1 | 253 | 346 | 5,540 | 2,840 |
 
-The earlier entries' figures were of the first row's build, and so about a third too high. The changes within a step were not timed apart. Where a share is given, it is that of the profile before.
+Figures from builds without link-time optimisation are thus about a third too high. The changes within a step were not timed apart. Where a share is given, it is that of the profile before.
 
 **Step 1.**
 - **Skimming** (`Intake::skim`). Each run is first offered to the kind, which counts it with one row and a column, or declines it. Only what is declined is sorted by key and takes the general code.
@@ -38,7 +48,7 @@ The earlier entries' figures were of the first row's build, and so about a third
 - **The store** keeps its keys' heads from one log to the next, stores them in one merge (7%), and logs rises in whole bytes and not as varints (4%).
 
 **Step 2.**
-- **Pricing anew** asks a key's plan what has moved, and not its lookup. A month took 27 ns a reading, of which 8 were the plans' columns, which each engine works out once. Four days had taken 46.
+- **Pricing anew** asks a key's plan what has moved, and not its lookup. A month took 27 ns a reading, of which 8 were the plans' columns, which each engine works out once.
 - **A period that is closed again** stays unpacked in its key's row. In a long history, nearly every series does that.
 
 **Step 3.**
