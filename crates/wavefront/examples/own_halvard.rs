@@ -238,7 +238,7 @@ mod tests {
             };
             // The windows run empty at the end.
             let updates = Vec::from_iter((0..if wave < 30 { 5000 } else { 0 }).map(update));
-            oracles.iter_mut().for_each(|oracle| _ = oracle.step(wave, (wave * 500).into(), &updates));
+            oracles.iter_mut().for_each(|oracle| _ = oracle.step(wave, wave * 500, &updates));
             for id in graph.ids() {
                 assert_eq!(oracles[0].value(id), oracles[1].value(id), "{} in wave {wave}", graph.name(id));
             }
