@@ -185,14 +185,25 @@ fn a_groups_invoice_follows_its_meters_across_cells() {
     assert_eq!([&rig.json("it")["7"]["amount"], &rig.json("it")["8"]["amount"]], [70_090, 50_050]);
 }
 
-/// An undated amount goes to the wiring of its wave's time, and to the period of its clock.
+/// An undated amount goes to the period of its clock, and so by that period's inputs.
 #[test]
-#[should_panic(expected = "a known issue")]
 fn an_undated_amount_is_charged_while_the_clocks_are_back_before_a_change_of_inputs() {
     let amounts = BOTH.map(|per| {
         let (mut rig, edit) = (rig(per, Some(first(per))), json!({"reactors": [invoice(per, &["b"], ["m", "p"], 1)]}));
         run(rig.edit(edit, Some(at(48)), at(30)).unwrap(), 30..54);
         stated(rig.write("m", 7, 100, None).wave(WaveTime::from(at(48)).then(at(49), at(47))))[1].1
     });
-    assert_eq!(amounts, [1104; 2], "a known issue");
+    assert_eq!(amounts, [1104; 2]);
+}
+
+#[test]
+fn undated_amounts_of_a_former_input_leave_later_periods_alone() {
+    for per in BOTH {
+        let (mut rig, edit) =
+            (rig(per, Some(first(per))), |price| json!({"reactors": [invoice(per, &["b"], ["n", "p"], price)]}));
+        run(rig.edit(edit(1), Some(at(48)), at(30)).unwrap(), 30..60);
+        rig.write("m", 7, 100, None).wave(at(55));
+        run(rig.edit(edit(2), Some(at(48)), at(56)).unwrap(), 60..78);
+        assert_eq!(stated(&rig), [(0, 1004), (24, 1004), (48, 1080)]);
+    }
 }

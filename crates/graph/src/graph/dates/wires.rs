@@ -34,13 +34,29 @@ impl Dated<'_> {
     /// By input, and then by time. Prices and removed signals are not among them.
     pub fn wires(self, reactor: SignalId) -> Vec<Wire> {
         let mut wires = self.wires_by_one_time(reactor);
-        let undated = self.by_either_time().nth(1).map(|dated| dated.wires_by_one_time(reactor));
+        let mut undated = self.by_either_time().nth(1).map(|dated| dated.wires_by_one_time(reactor));
+        if !wires.is_empty() && self.graph.setup(reactor).kind.traits.names_inputs {
+            self.prolong_totals(undated.get_or_insert_with(|| wires.clone()));
+        }
         if let Some(undated) = undated.filter(|undated| *undated != wires) {
             wires.iter_mut().for_each(|wire| wire.undated = 0..0);
             wires.extend(undated.into_iter().map(|wire| Wire { from_ms: 0, until_ms: 0, ..wire }));
             wires.sort_by_key(|wire| wire.input);
         }
         wires
+    }
+
+    /// Clocks that are set back put an undated amount in an earlier period, whose params may still name a former total.
+    /// So its wires go on, and the params alone decide whether the amount counts.
+    fn prolong_totals(self, undated: &mut [Wire]) {
+        let by_input = undated.chunk_by_mut(|one, next| one.input == next.input);
+        for wires in by_input.filter(|wires| self.graph.is_total(wires[0].input)) {
+            let mut until_ms = u64::MAX;
+            for stretch in wires.chunk_by_mut(|one, next| one.from_ms == next.from_ms).rev() {
+                stretch.iter_mut().for_each(|wire| wire.undated.end = until_ms);
+                until_ms = stretch[0].from_ms;
+            }
+        }
     }
 
     pub(super) fn wires_by_one_time(self, reactor: SignalId) -> Vec<Wire> {

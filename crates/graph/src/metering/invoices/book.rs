@@ -168,8 +168,11 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
             self.put(end_ms, Stated { amount: stated.amount.voided(), ..stated });
         }
         let mut all = vec![Amounts::default(); terms.inputs.len()];
-        for (input, amounts) in terms.inputs.iter().zip(&mut all) {
-            self.lose(past.amounts(input, from_ms..u64::MAX, amounts));
+        for (place, (input, amounts)) in terms.inputs.iter().zip(&mut all).enumerate() {
+            // No period lacks what a former input has lost since its last line.
+            let last = terms.editions().filter(|(edition, _)| edition.inputs.contains(&Some(place))).last();
+            let charged = 0..last.map_or(0, |(_, times)| times.end);
+            widen(&mut self.lost, past.amounts(input, from_ms..u64::MAX, amounts), &charged);
         }
         Ok((from_ms, all))
     }

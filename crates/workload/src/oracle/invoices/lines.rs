@@ -48,7 +48,7 @@ impl<'a> Account<'a> {
             let cuts = |ms: u64| (ms + 1).next_multiple_of(QUARTER_MS).min(listing.weights.next_step(ms));
             walk.growth(listing.input, key, Share::Whole, &cuts, &mut |part, lacks_price| {
                 // A line owes all that its input has in the period, so no edit may have unwired any of it.
-                let is_owed = part.at.date_ms == part.at.time_ms && part.at.date_ms >= first_ms;
+                let is_owed = part.at.date_ms <= part.at.time_ms && part.at.date_ms >= first_ms;
                 if is_owed || !listing.weights.at(part.at).is_empty() {
                     let quarter_ms = part.at.date_ms - part.at.date_ms % QUARTER_MS;
                     let sum = growth.entry((scene.graph.name(listing.input), quarter_ms)).or_default();
