@@ -451,6 +451,17 @@ impl CellRunner {
         self.inlets[..awaited].iter().map(Inlet::len).min().unwrap_or(0)
     }
 
+    fn is_fed(&self, place: usize) -> bool {
+        self.inlets.iter().any(|inlet| inlet.bytes_at(place) > 0)
+    }
+
+    /// Shards feed different waves. A backlog that is too long to go through has at least its fullest inlet's.
+    fn fed_backlog(&self, cx: &Context) -> usize {
+        let (runnable, fullest) = (self.runnable(cx), self.inlets.iter().map(|inlet| inlet.filled).max());
+        let next = (0..runnable.min(JOB_WAVES_MAX)).filter(|&place| self.is_fed(place)).count();
+        next.max(fullest.unwrap_or(0).min(runnable))
+    }
+
     fn dispatch(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
         let State::Idle(body) = &self.state else { return };
         let is_live = !matches!(body, CellBody::Saved(_));
@@ -458,8 +469,7 @@ impl CellRunner {
         // Until its cost is known, a restored cell runs one wave at a time.
         let count = if is_live && self.costs.turnaround_us > 0 { count } else { count.min(usize::from(is_live)) };
         let count = self.orders.stop().saturating_sub(self.taken).min(count as Wave) as usize;
-        let is_fed = |place| self.inlets.iter().any(|inlet| inlet.bytes_at(place) > 0);
-        let stretch @ Stretch { waves: count, .. } = self.costs.stretch((0..count).map(is_fed));
+        let stretch @ Stretch { waves: count, .. } = self.costs.stretch((0..count).map(|place| self.is_fed(place)));
         let (snapshots, scans) = (self.snapshots.wanted(), self.orders.due(self.taken + count as Wave));
         let (is_read, saves_soon) = (!snapshots.is_empty() || !scans.is_empty(), cx.tempo.saves_soon);
         let has_errand = matches!(body, CellBody::Reactors(cell) if is_read || (saves_soon && cell.has_slice()));
@@ -559,7 +569,7 @@ impl CellRunner {
             turnaround_us,
             backlog: self.runnable(cx) as u64,
             fed_us,
-            fed_backlog: self.inlets.iter().map(|inlet| inlet.filled).max().unwrap_or(0).min(self.runnable(cx)) as u64,
+            fed_backlog: self.fed_backlog(cx) as u64,
             empty_us,
             had_long_wave: self.costs.had_long_wave(cx),
             is_standard,

@@ -111,7 +111,11 @@ impl Leader {
         if self.shards() == 0 {
             return Tempo { apart: backlogs.full.values().copied().chain([backlogs.apart]).collect(), ..tempo };
         }
-        let full = [backlogs.behind(cx.allow(BEHIND), true), backlogs.behind(cx.allow(OVERDUE), false)];
+        let overdue_us = cx.allow(OVERDUE);
+        let full = [
+            backlogs.behind(cx.allow(BEHIND), true) | backlogs.falling_behind(overdue_us * 3 / 2),
+            backlogs.behind(overdue_us, false) | backlogs.falling_behind(overdue_us),
+        ];
         let k = usize::from(audience!(self).code(cx, usize::MAX).k);
         let k = if cx.bus.net.slack.is_large_cluster() { bolder_k(k).min(self.membership.roster.k_max()) } else { k };
         let credit = if self.pace.has_room { self.credit.left().div_ceil(self.shards()) } else { 0 };

@@ -34,6 +34,8 @@ pub struct Standing {
     /// What such a wave takes, and for how long its present job has run.
     pub wave_us: Micros,
     pub busy_us: Micros,
+    /// What the waves that wait for it will take at that rate.
+    pub queued_us: Micros,
     /// Whether it waits for a job that runs long, and whether that is sure to end.
     pub is_held: bool,
     pub is_at_work: bool,
@@ -221,6 +223,11 @@ impl Backlogs {
     /// Those that are further behind than this, if so asked beyond what a long wave explains.
     pub fn behind(&self, lag_us: Micros, excuses: bool) -> Regions {
         self.those(|backlog| backlog.standing.lag_us > lag_us + if excuses { backlog.excused_us } else { 0 })
+    }
+
+    /// Those whose queues will put them that far behind. Under twice its load, a region's lag tells only half of that.
+    pub fn falling_behind(&self, lag_us: Micros) -> Regions {
+        self.behind(LAG.base_us, true) & self.those(|backlog| backlog.standing.queued_us > lag_us + backlog.excused_us)
     }
 
     pub fn is_any_yielding_behind(&self) -> bool {

@@ -225,6 +225,7 @@ impl Pace {
                 Some(region) if each_us.max(fed_us).max(ahead.busy_us / 4) > common_us_max => {
                     standing.gap_us = standing.gap_us.max(Some(fed_us));
                     standing.busy_us = standing.busy_us.max(ahead.busy_us);
+                    standing.queued_us = standing.queued_us.max(ahead.fed_us.saturating_mul(ahead.fed_backlog));
                     standing.wave_us = standing.wave_us.max(ahead.fed_us);
                     // Only fewer waves help if even empty ones are too many, or if the shards feed it in each.
                     let common_us = match (late.meets(Regions::one(region)), has_shards) {
