@@ -3,7 +3,7 @@
 //! Nobody can know that a job will be brief: one new price may reprice a month. So the thread lays the driver down while it
 //! runs one. If it lies there too long, a new thread goes on with it, and the old one ends with its job.
 
-use super::guard::{STACK_BYTES, processor_time_us};
+use super::guard::processor_time_us;
 use super::{BACKGROUND_NICENESS, Work};
 use crate::mailbox::{Mailbox, Message};
 use crate::process::{named, spawn_vital};
@@ -15,6 +15,8 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 use wavefront_core::{Input, Manners, Micros};
 
+/// As a main thread has. No author's code runs here, and each stack counts toward a limit on the process's data.
+const STACK_BYTES: usize = 8 << 20;
 /// A job that computes holds up the node for twice this at most.
 const LOOK_EVERY: Duration = Duration::from_millis(3);
 /// One that has had less of a processor between two looks most likely waits for one, as a new thread would have to.
