@@ -71,6 +71,22 @@ impl Hoard {
     }
 }
 
+/// The first arena is reserved before `main`.
+#[used]
+// SAFETY: the function takes no arguments, allocates nothing and does not unwind.
+#[unsafe(link_section = ".init_array")]
+static FIT_ARENAS: extern "C" fn() = fit_arenas;
+
+/// An arena counts whole toward `ulimit -d`, so one of 1 GiB may leave no room for the threads' stacks.
+extern "C" fn fit_arenas() {
+    /// `mi_option_arena_reserve`, in KiB.
+    const ARENA_RESERVE: libmimalloc_sys::mi_option_t = 23;
+    if let Some(limit) = rustix::process::getrlimit(rustix::process::Resource::Data).current {
+        // SAFETY: it stores one word, and no other thread runs yet.
+        unsafe { libmimalloc_sys::mi_option_set_default(ARENA_RESERVE, ((limit / 16).min(1 << 30) >> 10) as c_long) }
+    }
+}
+
 fn give_back() {
     // SAFETY: it takes no pointer, and any thread may call it.
     unsafe { libmimalloc_sys::mi_collect(true) }
