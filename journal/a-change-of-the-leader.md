@@ -38,6 +38,18 @@ No target is met with `tcp_start`. Each change was then switched off alone, with
 | the first roster goes down the tree | 1.6 MB from the leader | under 0.1 MB. The time is the same |
 | the last leader's rate, and round trips known at once | no difference in any run | kept, since the floor of 1 MB can bind only at rates that were not simulated |
 
+## 1,000 nodes
+Simulated: 1,000 one-core nodes in 25 zones on a flat network, 32 ingest shards, and only Halvard's calm load. The leader's whole zone of 40 nodes is destroyed. Two seeds each, in ms.
+
+| | bid | elected | first wave saved | its outputs | longest from write to sink |
+|---|---|---|---|---|---|
+| before | 730 | 845 | 930 to 937 | 1,535, 1,539 | 1,651, 1,632 |
+| after | 730 | 845 | 940 | 1,105, 1,178 | 1,186, 1,228 |
+
+Outputs came only once the zone's other nodes were called down, half a second after the election. A new leader now gives up on the last leader's zone as soon as an answer is overdue, if none of it has been heard.
+On 150 small machines with a site cut off, that gains little: 1,201 and 1,196 ms, from 1,241 and 1,219. Other changes lie between the two builds too.
+Ten times Halvard in a storm had the same steps before the change, with outputs after 1,632 ms. A hundred times was not run. The 730 ms of silence are now most of the wait.
+
 ## What is left
 Of 859 ms, 377 are the silence, 76 the election, and 350 the backlog on cold links. So the next gain is to open the windows to the likely roots during the silence.
 With a site cut off, the new leader also sends heartbeats and views to each of its nodes until they are down.

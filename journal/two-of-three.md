@@ -63,7 +63,16 @@ Each figure is the median of three seeds, as p50 / p99 / longest in ms from writ
 Three win every row, so they are the default. `compared_runners = 2` is the other design. Its near sites had no room for both runners of every cell, and one far runner on a path sets the pace.
 With more room its median should be that of three, but the wait for a paused node stays. The worst seed with three runners and delays by pair had a p99 of 617 ms.
 
-**The target is missed.** It was a p99 of 1.2 times that of standard kinds, and 50 ms more than their wait for a paused node. A pause now adds no more than it does to standard kinds. But p99 is 2.0 and 2.4 times theirs.
+On 30 real processes with delays of 1 to 50 ms by pair: a tenth of Halvard for 7 s, a debug build on 4 cores of a busy machine, three alternating runs each, all verified
+(`benchmarks/run.py own-kinds,scale=0.1,seconds=7`, and `own-kinds-paused`).
+
+| | p99 without a fault | longest with a paused node |
+|---|---|---|
+| standard kinds | 97, 125, 109 | 141, 144, 148 |
+| own, two runners | 362, 238, 361 | 657, 710, 688 |
+| own, three runners | 164, 238, 184 | 232, 207, 345 |
+
+**The target is missed.** It was a p99 of 1.2 times that of standard kinds, and 50 ms more than their wait for a paused node. In the simulator a pause now adds no more than it does to standard kinds. But p99 is 2.0 and 2.4 times theirs there, and 1.7 times on real processes.
 In the sites the median is 1.04 times theirs, and in the one run that was traced the tail is the 300 ms after a checkpoint, whose blobs the crowded near nodes write. With delays by pair, each step's ballot crosses a link of its own.
 
 ## Ways that were not built
