@@ -83,3 +83,9 @@ Each further meter took 7.3 KB over all nodes after the history, against a targe
 - **Pricing anew opens each day's page for each key.** That is a third of it.
 - **Memory.** By our count a meter has about 1,400 bytes in one copy beside its pages, and 300 more as its last save. Seven values take 44 each where an int would take 22.
 - **Expiry** goes through each key's day reading by reading. No benchmark runs long enough to show it.
+
+## A million meters
+Two days on five nodes that shared four cores of a busy machine. The mappings and the history alone were checked: 601 ns a reading, and 8.9 GB. Three runs of all phases did not finish, and no cause was found.
+1. With `history_disk_bytes` at 500 MB, a node was called down, runners started again 13 times for a lost page, and all cells ended on two nodes.
+2. With defaults, the history took 2,030 ns a reading, and the month's edit failed for want of a leader.
+3. With defaults, the folders grew from 10 to 25 GB in two minutes of corrections. We guess that small seals merge the same pages again and again.

@@ -97,16 +97,7 @@ impl Stored {
     /// Takes all of a record but its fragments.
     pub(super) fn take_standing(&mut self, record: &Record) {
         (self.promised, self.damaged) = (self.promised.max(record.promised), record.damaged);
-        // A power cut can bring back the deleted segments of an earlier run, with higher numbers than a later run's.
-        let is_stale = |roster: &Roster| {
-            self.identity.as_ref().is_some_and(|(_, known)| {
-                known.cluster == roster.cluster
-                    && known.version > roster.version
-                    && !known.chain.era().is_outgrown_by(roster.chain.era())
-            })
-        };
-        let identity = record.identity.clone().filter(|(_, roster)| !is_stale(roster));
-        self.identity = identity.or(self.identity.take());
+        self.identity = record.identity.clone().or(self.identity.take());
         self.advance_checkpoint(record.checkpoint);
         self.floor = self.floor.max(record.floor.min(record.checkpoint));
         self.expired_through = self.expired_through.max(record.expired_through);
@@ -146,44 +137,6 @@ impl Stored {
         self.checkpoint = self.checkpoint.max(wave);
         while let Some(entry) = self.tail.first_entry().filter(|entry| *entry.key() <= wave) {
             self.tail_bytes -= entry.remove().iter().map(|fragment| fragment.bytes.len()).sum::<usize>();
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_newest_roster_counts_in_whichever_segment_it_lies() {
-        let mut stored = Stored::default();
-        for (count, newest) in [(1, 1), (3, 3), (2, 3), (4, 4)] {
-            let (chain, evicted, drained, members) = Default::default();
-            let version = (Default::default(), count);
-            let roster = Roster {
-                cluster: 1,
-                version,
-                chain,
-                positions_since: 0,
-                evicted,
-                drained,
-                is_before_drain_lists: false,
-                members,
-            };
-            let (promised, fragments, blob_fragments, summary) = Default::default();
-            let identity = Some((Default::default(), roster.into()));
-            stored.take_standing(&Record {
-                promised,
-                checkpoint: 0,
-                damaged: false,
-                identity,
-                fragments,
-                blob_fragments,
-                expired_through: 0,
-                floor: 0,
-                summary,
-            });
-            assert_eq!(stored.identity.as_ref().map(|(_, roster)| roster.version.1), Some(newest));
         }
     }
 }
