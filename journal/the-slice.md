@@ -5,7 +5,7 @@ Pages and stripes had run with 8,000 meters for 430 days, on five processes that
 
 1. **What breaks when a node has one core, 4 GiB and a disk of its own, with far links to the others?** One machine cannot say: its nodes share 32 cores, 125 GB of page cache and one disk.
    The smallest cluster with each machine's full share and all five sites is the slice: 400,000 meters on 15 machines, and one more for the benchmark. A short history comes first, and then all 430 days with faults.
-2. **On 150 small machines, what does a change of the leader cost, and is the backlog on cold links the largest step after the silence,** as [the simulator says](a-change-of-the-leader.md)?
+2. **On 150 small machines, what does a change of the leader cost, and is the backlog on cold links the largest step after the silence,** as the simulator says? [That entry](a-change-of-the-leader.md#on-real-machines) has the answer.
 3. **Do small machines hold their full share through faults?** They load only 1.7 million readings a second, so 430 days would take them nearly three hours. So 15 larger machines load it, the small ones join, and the larger are drained.
 
 Every figure is from one run. The machines are virtual, differ in speed by up to a factor of two, and spend a quarter to a half of their core on the network's tunnel.
@@ -18,7 +18,7 @@ Every figure is from one run. The machines are virtual, differ in speed by up to
 | **The slice, loaded** on 15 machines with 64 cores in one site, with the storm and `history_s=60` | none, but [the edit](#an-edit-cost-nine-elections) | Every key was right. 16.5 billion readings took 818 s. Alarms in the history: p99 135 ms, longest 362 |
 | **The slice, on the small machines.** They joined, and the 15 others were drained | A machine lost in the drain, both runners of a cell killed, all restarted twice, one replaced, and twice seven wiped at once, the second time as soon as `can_lose` was 7 | No stripe was lost. An audit priced 8.3 billion readings anew, and every key was right |
 
-The slice's folders were in an early form of format 4, so it ran on `9a002fb9` with the changes below, but for the last in their table. It had none of the later gains in keys, saves and edits.
+The slice's folders were in an early form of format 4, so it ran on `272f6f3d`. The load had only the first two changes of the table below, and the faults had all changes but the last of that table. It had none of the later gains in keys and edits.
 
 | on the slice, unless said | target | measured | |
 |---|---|---|---|
