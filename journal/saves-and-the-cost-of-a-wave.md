@@ -46,9 +46,21 @@ The simulated 150 small machines have a p99 of 126 ms before and after.
 
 What held writes gain is within the noise.
 
+## Runs of a minute
+
+[Performance](../docs/performance.md#measured-on-f8cb614e) has the comparison with 9cf80ea. Overload and the wide national load were not part of it.
+
+Short runs flatter 9cf80ea in the dated storm: its median is 3 ms over 20 s, and 30 to 66 ms over 60 s. This version's is 8 to 10 ms.
+In a profile, 53% went into taking readings. One without a span now skips the search for overlaps, and is looked up without a scan.
+The pair of runs for that change alone was spoilt by a busy host, and it saved few cores, if any.
+
+At 20 million updates a second nearly all of the wait comes before the receipt. One guess was the 8 ms for which large batches may queue beside live ones.
+With 50 ms the median was 22, 29 and 25 ms, against 40, 24 and 24, so that was not kept.
+
 ## Left
 
-- The storm misses its target of 4 ms on half the cores. Its acknowledgements alone have a p99 of 7 to 8 ms here.
-- The dated storm takes half as many cores again as on 9cf80ea, and its median is five times as long. It has not been profiled since, and still writes 45 MB of checkpoints a second.
+- The median at 20 million updates a second, and the CPU of Halvard times 10, are worse than on 9cf80ea. The causes are not known.
+- The storm misses its target of 4 ms on half the cores. Its acknowledgements alone have a p99 of 5 to 8 ms here. No function has over 7% of its profile.
+- The dated storm takes half as many cores again as on 9cf80ea, and fills the disks at 100 MB/s.
 - Keyed parts, cells with users' kinds and the shards' tables are still encoded in the marked wave.
 - A graph with any author's code, and a cell with pages on disk, run no job on the node's thread.
