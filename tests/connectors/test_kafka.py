@@ -226,6 +226,8 @@ def test_a_topic_that_is_deleted_stops_it_with_the_cause(lab: Lab) -> None:
     publish(broker, "1")
     connector.while_running(lambda: cluster.read("m/1") == {"m/1": 1})
     connector.stop()
+    # So that no fetch of the killed connector is left. Tansu's storage has died when the topic went at that moment.
+    broker.restart()
     broker.ask("topic", "delete", "meters")
     connector.start()
     connector.fails('cannot use the topic "meters"')

@@ -6,6 +6,7 @@ import threading
 import time
 from concurrent.futures import Future
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import pytest
@@ -210,6 +211,10 @@ def test_a_node_says_that_it_holds_while_the_leader_is_replaced(start) -> None:
     follower = cluster.nodes[leader - 1]["http"]
     events = transport.open(follower, get("/v1/subscribe", signals="total"), PATIENCE_S)
     cluster.signal(leader, SIGSTOP)
+    # On a busy machine some of its threads run on for a while, and could save the write.
+    threads = Path(f"/proc/{cluster.nodes[leader]['pid']}/task")
+    while not all("State:\tT" in status.read_text() for status in threads.glob("*/status")):
+        time.sleep(0.001)
     write = post("/v1/write", {"writer": "w", "seq": 1, "updates": [{"source": "in/a", "value": 1}]})
     answer = transport.open(follower, write, PATIENCE_S)
     assert (answer.status, set(json.loads(answer.read()))) == (202, {"status", "body"})
