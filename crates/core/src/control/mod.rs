@@ -332,7 +332,8 @@ impl Leader {
     }
 
     pub fn resign(self, cx: &mut Context) {
-        self.peers.all().for_each(|(node, _)| self.send(cx, node, LeaderMessage::Resign));
+        let heir = self.resignation.heir();
+        self.peers.all().for_each(|(node, _)| self.send(cx, node, LeaderMessage::Resign { heir }));
     }
 
     fn review_membership(&mut self, cx: &mut Context) {

@@ -102,7 +102,9 @@ impl Node {
             Message::Vacant(term) => self.election.on_vacant(cx, term),
             Message::Probe { token, rank, roster, resigned, succeeds } => {
                 (self.founding, self.foundation) = (None, None);
-                resigned.into_iter().for_each(|term| self.vote(|election, voter| election.on_resigned(voter, term)));
+                resigned
+                    .into_iter()
+                    .for_each(|term| self.vote(|election, voter| election.on_resigned(voter, term, None)));
                 self.vote(|election, voter| election.on_probe(voter, from, (token, rank, roster), succeeds));
             }
             Message::Probed(probed) => self.vote(|election, voter| election.on_probed(voter, from, probed)),
@@ -137,7 +139,7 @@ impl Node {
                     leader.on_follower_message(cx, from, message);
                 } else {
                     // It has restarted, or its resignation was lost.
-                    cx.send(from, Message::FromLeader(term, LeaderMessage::Resign));
+                    cx.send(from, Message::FromLeader(term, LeaderMessage::Resign { heir: None }));
                 }
             }
 
@@ -269,9 +271,9 @@ impl Node {
     }
 
     fn on_leader_message(&mut self, from: NodeId, term: Term, message: LeaderMessage) {
-        if matches!(message, LeaderMessage::Resign) {
+        if let LeaderMessage::Resign { heir } = message {
             if self.follower.leader == Some((from, term)) {
-                self.vote(|election, voter| election.on_resigned(voter, term));
+                self.vote(|election, voter| election.on_resigned(voter, term, heir));
             }
             return;
         }
@@ -343,7 +345,7 @@ impl Node {
             LeaderMessage::Heard(serial, verdict) => self.cold.on_heard(term, serial, verdict),
             LeaderMessage::Code(order) => self.coder.on_order(cx, order),
             LeaderMessage::Succeed => self.vote(|election, voter| election.on_succeed(voter, term)),
-            LeaderMessage::Resign => {}
+            LeaderMessage::Resign { .. } => {}
         }
     }
 }

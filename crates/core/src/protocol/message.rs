@@ -162,7 +162,10 @@ pub enum LeaderMessage {
     /// The serial of the listing that the leader has of the receiver's run, and a verdict that this may lack.
     Heard(Option<u64>, Option<Verdict>),
     Code(CodeOrder),
-    Resign,
+    Resign {
+        /// The node that it has asked to take over, unless that has had its time.
+        heir: Option<NodeId>,
+    },
     /// The receiver is to take over.
     Succeed,
 }

@@ -36,6 +36,22 @@ fn a_leader_that_is_stopped_hands_over() {
     assert_fails_over("do = 'stop', nodes = 'leader'", "handing_over");
 }
 
+/// The leader is gone before its heir has synced the new term, and so before the heir asks for promises.
+#[test]
+fn nobody_bids_against_an_heir_that_is_slow_to_sync() {
+    let scenario = "nodes = 3
+        seconds = 4
+        fault = [{ at = 3, do = 'stop', nodes = 'leader' }]
+        traffic = { updates_per_s = 2000, batch = 1 }
+        machines = { sync_ms = [40.0, 60.0] }";
+    let simulation = Simulation::new(Kinds::standard()).scenario(Scenario::from_toml(scenario).unwrap());
+    for seed in 0..6 {
+        let Report { violations, counters, .. } = simulation.run(seed, Watch::default()).unwrap();
+        assert_eq!(violations, []);
+        assert_eq!(["handing_over", "pledged", "elected"].map(|name| counters.get(name)), [1; 3], "seed {seed}");
+    }
+}
+
 #[test]
 fn a_leader_outlasts_a_pause_that_its_keepers_notice() {
     for Report { violations, counters, .. } in runs("do = 'pause', nodes = 'leader', for = 0.25") {

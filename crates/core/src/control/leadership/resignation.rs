@@ -17,42 +17,47 @@ pub struct Resignation {
     /// Since when the leader has been far worse off than the others.
     ailing_us: Option<Micros>,
     pub reason_to_resign: Option<&'static str>,
-    /// When it asked another node to take over, and why.
-    handover: Option<(Micros, &'static str)>,
+    /// Whom it has asked to take over, when and why.
+    handover: Option<(NodeId, Micros, &'static str)>,
 }
 
 impl Resignation {
+    pub fn heir(&self) -> Option<NodeId> {
+        self.handover.filter(|_| self.reason_to_resign.is_none()).map(|(heir, ..)| heir)
+    }
+
     /// Looks at every member, so it is called only on a tick or when the members have changed.
     pub fn review(&mut self, cx: &mut Context, overview: &Overview, keepers: &[NodeId]) {
         if !overview.has_quorum(|_, _| true) {
             self.reason_to_resign = Some("too few nodes that count are in reach");
         } else if overview.is_stuck_without_returned_nodes(cx) {
             self.reason_to_resign = Some("it cannot save without nodes that only an election can count");
-        } else if let Some((since_us, reason)) = self.handover {
+        } else if let Some((_, since_us, reason)) = self.handover {
             self.reason_to_resign = self.reason_to_resign.or(cx.is_past(since_us, HANDOVER).then_some(reason));
         } else if overview.is_drained(cx) {
             // Without an heir that is well, the election would go to another node that is draining, and so on for ever.
-            self.hand_over(cx, overview, keepers, "this node is draining");
+            if let Some((heir, true)) = overview.best_heir(cx, keepers) {
+                self.hand_over(cx, overview, heir, "this node is draining");
+            }
         }
     }
 
     pub fn on_stop(&mut self, cx: &mut Context, overview: &Overview, keepers: &[NodeId]) {
         const STOPPING: &str = "this node is stopping";
-        if self.handover.is_none() && overview.has_quorum(|member, _| member.id != cx.me) {
-            self.hand_over(cx, overview, keepers, STOPPING);
+        if self.handover.is_none()
+            && overview.has_quorum(|member, _| member.id != cx.me)
+            && let Some((heir, _)) = overview.best_heir(cx, keepers)
+        {
+            self.hand_over(cx, overview, heir, STOPPING);
         }
         self.reason_to_resign = self.reason_to_resign.or(self.handover.is_none().then_some(STOPPING));
     }
 
     /// It leads on while the heir probes, and until that asks for promises.
-    fn hand_over(&mut self, cx: &mut Context, overview: &Overview, keepers: &[NodeId], reason: &'static str) {
-        let roster = &overview.membership.roster;
-        let mut heirs = keepers.iter().filter_map(|&keeper| roster.member(keeper)).chain(&roster.members);
-        if let Some(heir) = heirs.find(|heir| overview.may_succeed(cx, heir)) {
-            cx.info("handing_over", format!("to {}, as {reason}", heir.profile.name));
-            cx.send(heir.id, Message::FromLeader(overview.term, LeaderMessage::Succeed));
-            self.handover = Some((cx.mono_us(), reason));
-        }
+    fn hand_over(&mut self, cx: &mut Context, overview: &Overview, heir: &Member, reason: &'static str) {
+        cx.info("handing_over", format!("to {}, as {reason}", heir.profile.name));
+        cx.send(heir.id, Message::FromLeader(overview.term, LeaderMessage::Succeed));
+        self.handover = Some((heir.id, cx.mono_us(), reason));
     }
 
     /// It hands over once waves have been late for a while, though it had little to do, and a majority is far better off.
@@ -104,12 +109,15 @@ impl Overview<'_> {
         self.membership.roster.member(cx.me).is_some_and(|me| me.draining && me.since <= self.membership.settled)
     }
 
-    fn may_succeed(&self, cx: &Context, heir: &Member) -> bool {
-        let is_well = |peer: &Peer| peer.health.verdict() == Verdict::Up && severity(cx, heir.id, peer) == 0;
-        heir.id != cx.me
-            && heir.role == Role::Full
-            && !heir.draining
-            && self.peers.counts(heir)
-            && self.peers.get(heir.id).is_some_and(is_well)
+    /// The healthiest node that may lead, and whether it is well. Among equals, keepers come first.
+    fn best_heir(&self, cx: &Context, keepers: &[NodeId]) -> Option<(&Member, bool)> {
+        let roster = &self.membership.roster;
+        let members = keepers.iter().filter_map(|&keeper| roster.member(keeper)).chain(&roster.members);
+        let health = |id| self.peers.get(id).map(|peer| (peer.health.verdict(), severity(cx, id, peer)));
+        members
+            .filter(|heir| heir.id != cx.me && heir.role == Role::Full && !heir.draining && self.peers.counts(heir))
+            .filter_map(|heir| Some((heir, health(heir.id)?)))
+            .min_by_key(|&(_, health)| health)
+            .map(|(heir, health)| (heir, health == (Verdict::Up, 0)))
     }
 }

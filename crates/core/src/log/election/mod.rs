@@ -41,6 +41,7 @@ use vacancy::Vacancy;
 const MISSED: Timeout = Timeout::round_trip(60_000);
 /// A node that starts gives the others this long to find it, even if its disk says that there are none.
 pub const LISTEN_US: Micros = 600_000;
+const HANDED_OVER: &str = "the leader handed over";
 
 /// A node that starts may have an old roster, so the present leader gets time to call it before it asks for promises.
 fn listen_us(voter: &Voter) -> Micros {
@@ -184,7 +185,7 @@ impl Election {
     /// Its leader asks it to take over.
     pub fn on_succeed(&mut self, voter: &mut Voter, term: Term) {
         if self.has_leader() {
-            self.lose_leader("the leader handed over");
+            self.lose_leader(HANDED_OVER);
             self.vacancy.hold(voter.cx);
             self.bid(voter, Some(term));
         }
@@ -201,10 +202,13 @@ impl Election {
         }
     }
 
-    pub fn on_resigned(&mut self, voter: &mut Voter, term: Term) {
+    pub fn on_resigned(&mut self, voter: &mut Voter, term: Term, heir: Option<NodeId>) {
         if voter.follower.leader.is_some_and(|(_, followed)| followed == term) {
             self.resigned = Some(term);
-            self.lose_leader("the leader resigned");
+            self.lose_leader(if heir.is_some() { HANDED_OVER } else { "the leader resigned" });
+            if heir.is_some_and(|heir| heir != voter.cx.me) {
+                self.yield_to_heir(voter);
+            }
             match &mut self.state {
                 State::Following { .. } => self.release(voter),
                 State::Bidding(campaign) => campaign.resigned = self.resigned,

@@ -117,6 +117,12 @@ impl Election {
         cx.allow(Timeout::round_trip((needed_us << self.rounds.bids.min(DOUBLINGS_MAX)).min(YIELD_US_MAX)))
     }
 
+    /// A leader steps down as soon as its heir pledges a term, which that has yet to sync.
+    pub(super) fn yield_to_heir(&mut self, voter: &Voter) {
+        let until_us = voter.cx.mono_us() + self.yield_us(voter.cx) + voter.store.sync_us.min(YIELD_US_MAX);
+        self.rounds.held_until_us = self.rounds.held_until_us.max(until_us);
+    }
+
     /// The first in rank go on probing, which disturbs nobody. So they lose little if the rival is deaf.
     pub(super) fn yield_to(&mut self, voter: &mut Voter, rival: (usize, NodeId)) {
         let (now_us, own) = (voter.cx.mono_us(), self.state.campaign());
