@@ -205,6 +205,13 @@ def test_a_node_that_holds_for_a_new_leader_keeps_its_writer_and_its_sink(start,
     assert sorted(asked) == ["GET true", "POST true", "POST true"]
 
 
+def is_running(thread: Path) -> bool:
+    try:
+        return "State:\tT" not in (thread / "status").read_text()
+    except OSError:  # It has ended meanwhile.
+        return False
+
+
 def test_a_node_says_that_it_holds_while_the_leader_is_replaced(start) -> None:
     cluster = start(3)
     transport, leader = cluster.connect()._cluster.transport, cluster.leader()
@@ -213,7 +220,7 @@ def test_a_node_says_that_it_holds_while_the_leader_is_replaced(start) -> None:
     cluster.signal(leader, SIGSTOP)
     # On a busy machine some of its threads run on for a while, and could save the write.
     threads = Path(f"/proc/{cluster.nodes[leader]['pid']}/task")
-    while not all("State:\tT" in status.read_text() for status in threads.glob("*/status")):
+    while any(map(is_running, threads.iterdir())):
         time.sleep(0.001)
     write = post("/v1/write", {"writer": "w", "seq": 1, "updates": [{"source": "in/a", "value": 1}]})
     answer = transport.open(follower, write, PATIENCE_S)
