@@ -57,6 +57,17 @@ the library copying its session for our empty store at each acknowledgement. It 
 
 Each message is parsed into a JSON tree, and parsing does not overlap with saving. Those are the next things to change.
 
+Once Kafka's input worked in rounds, it was measured again: three runs each, a release build without link-time optimisation, and three nodes and the broker on four cores of a busy machine.
+
+| Arguments | Readings in a message | The connector | A client that only reads the backlog |
+|---|---|---|---|
+| `kafka` | 1 | 117,000 to 140,000 | 274,000 to 331,000 |
+| `kafka --size 100` | 100 | 138,000 to 170,000 | 333,000 to 337,000 |
+| `mqtt --readings 500000` | 1 | 100,000 to 110,000 | 139,000 to 170,000 |
+| `mqtt --size 100` | 100 | 220,000 to 276,000 | 6.0 to 6.1 million |
+
+Kafka's input reads a whole round before it saves any of it, so the two times add up.
+
 ## Can the tests fail?
 Three faults were planted by hand, and each failed its test of 20 kills: acknowledging MQTT before the save, writing Kafka's offsets in a batch of their own, and committing
 PostgreSQL's wave before its rows.
