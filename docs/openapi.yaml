@@ -4,7 +4,11 @@ info:
   version: 0.4.0
   license: {name: Apache-2.0, identifier: Apache-2.0}
   description: |
-    Every node serves the whole API. `http.md` has the rules for retrying and resuming, and the limits.
+    Write to a Wavefront cluster, read its values and follow their changes. Every node serves the whole API.
+    `http.md` has examples, the rules for retrying and resuming, and the limits.
+
+    A *signal* is a named value in the cluster's graph. Clients write to *sources*, and *reactors* compute the other
+    signals. The cluster applies writes in numbered steps called *waves*. A client that subscribes is a *sink*.
 
     A cluster with TLS needs a token. Each operation's `x-role` says which: `Public` needs none, `AnyToken` any,
     `WriteSome` and `ReadSome` one that covers the signals named, `ReadAll` one that reads `*`, and `Admin` an admin's.
@@ -58,7 +62,7 @@ paths:
   /v1/read:
     get:
       operationId: read
-      summary: One snapshot
+      summary: Read the values of signals, all from one wave
       x-role: ReadSome
       parameters:
         - $ref: "#/components/parameters/signals"
@@ -81,7 +85,7 @@ paths:
   /v1/series:
     get:
       operationId: series
-      summary: A source's readings, a running total's growth, or a close's statements
+      summary: A source's readings, a running total's growth, or the statements of a close or an invoice
       x-role: ReadSome
       parameters:
         - {name: signal, in: query, required: true, schema: {type: string}, example: tx/17}
@@ -218,7 +222,7 @@ paths:
                 graph:
                   description: The whole new graph, or the text of its JSON or TOML file.
                   oneOf: [{$ref: "#/components/schemas/Graph"}, {type: string}]
-                dry_run: {type: boolean, default: false, description: Only tell the plan.}
+                dry_run: {type: boolean, default: false, description: Return the plan and change nothing.}
                 base:
                   description: Refuse the change unless the graph in force has this id.
                   oneOf: [{$ref: "#/components/schemas/Count"}, {type: "null"}]
@@ -242,7 +246,7 @@ paths:
                 properties:
                   base: {$ref: "#/components/schemas/Count", description: The id of the graph before.}
                   id: {$ref: "#/components/schemas/Count", description: The id of the new graph.}
-                  wave: {$ref: "#/components/schemas/Count", description: The new graph's first. A dry run has none.}
+                  wave: {$ref: "#/components/schemas/Count", description: The new graph's first wave. A dry run has none.}
                   edit: {$ref: "#/components/schemas/Edit", description: From a dry run of a whole graph.}
                   plan:
                     type: object
@@ -317,7 +321,7 @@ paths:
   /v1/export:
     get:
       operationId: export
-      summary: A stretch of the log, for `wavefront replay`
+      summary: Part of the log, for `wavefront replay`
       x-role: Admin
       parameters:
         - name: after
@@ -326,7 +330,7 @@ paths:
           schema: {type: string}
         - name: to
           in: query
-          description: Likewise. By default, the newest wave.
+          description: A wave or a time, as for `after`. By default, the newest wave.
           schema: {type: string}
         - $ref: "#/components/parameters/at"
       responses:
@@ -337,14 +341,14 @@ paths:
   /v1/backup:
     get:
       operationId: backup
-      summary: All that a new cluster needs to go on from this one
+      summary: A full backup, from which a new cluster can be restored
       x-role: Admin
       responses:
         "200": {$ref: "#/components/responses/Archive"}
         default: {$ref: "#/components/responses/Refused"}
     post:
       operationId: backupAddingToEarlier
-      summary: The same without the chunks that earlier backups have, as `wavefront backup --adds-to` asks for it
+      summary: An incremental backup, without the chunks that earlier backups have
       x-role: Admin
       requestBody:
         description: The hashes of those chunks, 16 bytes each
@@ -387,7 +391,7 @@ paths:
                 node: {type: string}
                 id:
                   type: [string, "null"]
-                  description: Its `id` in the status. No namesake is then meant, and one that has left gets 200.
+                  description: Its `id` in the status. A retry then cannot drain a new node of the same name, and gets 200.
             example: {node: n3}
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -451,11 +455,11 @@ paths:
               properties:
                 nodes:
                   description: >-
-                    Names from the `stall` in this node's status, which is then renewed. If left out, the word is for
+                    The nodes to vouch for, from the `stall` in this node's status, which is then renewed. By default,
                     this node alone.
                   type: array
                   items: {type: string}
-                accept_loss: {type: boolean, description: Whether the word also holds for disks that are known to be damaged.}
+                accept_loss: {type: boolean, description: Also vouch for disks that are known to be damaged.}
             example: {nodes: []}
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -477,7 +481,7 @@ paths:
       x-role: Public
       responses:
         "200":
-          description: It does.
+          description: The node is ready.
           content:
             application/json:
               schema: {type: object, properties: {cluster_id: {type: string}}}
@@ -683,7 +687,7 @@ paths:
                   active: {$ref: "#/components/schemas/Count", description: The keys that are true.}
                   failed: {$ref: "#/components/schemas/Count", description: The keys that are errors.}
                   top: {type: array, description: Pairs of a key and its value., items: {type: array, minItems: 2, maxItems: 2}}
-                  error: {type: [string, "null"], description: That of the whole signal.}
+                  error: {type: [string, "null"], description: The error of the signal as a whole.}
         default: {$ref: "#/components/responses/Refused"}
 
 components:
@@ -870,6 +874,17 @@ components:
       type: object
       additionalProperties: false
       properties:
+        keys:
+          description: The key spaces, by name. See `keys.md`.
+          type: object
+          additionalProperties:
+            type: object
+            required: [expected, retain_days]
+            additionalProperties: false
+            properties:
+              expected: {$ref: "#/components/schemas/Count"}
+              retain_days: {type: integer, minimum: 1, maximum: 36500}
+              parts: {type: integer, minimum: 1, maximum: 4096}
         sources:
           type: array
           items:
@@ -878,6 +893,7 @@ components:
             additionalProperties: false
             properties:
               name: {type: string}
+              per: {type: string, description: "Its key space, if it has a value for each key."}
               type: {type: string, default: int}
               merge: {enum: [last, sum, sum_by_key], default: last}
               initial: {$ref: "#/components/schemas/Value"}
@@ -893,6 +909,7 @@ components:
             properties:
               name: {type: string}
               kind: {type: string}
+              per: {type: string, description: "Its key space, if it has a value for each key."}
               inputs: {$ref: "#/components/schemas/Names"}
               params: {}
 
@@ -901,6 +918,8 @@ components:
       type: object
       additionalProperties: false
       properties:
+        keys: {$ref: "#/components/schemas/Graph/properties/keys"}
+        remove_keys: {$ref: "#/components/schemas/Names"}
         sources: {$ref: "#/components/schemas/Graph/properties/sources"}
         reactors: {$ref: "#/components/schemas/Graph/properties/reactors"}
         remove: {$ref: "#/components/schemas/Names"}
@@ -914,6 +933,7 @@ components:
               name: {type: string}
               remove: {$ref: "#/components/schemas/Names"}
               add: {$ref: "#/components/schemas/Names"}
+              replace: {type: object, additionalProperties: {type: string}, description: "Inputs, each with its replacement."}
         retune:
           type: array
           items:
@@ -942,15 +962,15 @@ components:
       required: [name, ready, health, problems, evicted, leader, saved_wave, checkpoint_wave, history_wave, can_lose, nodes, quarantined, usage]
       properties:
         name: {type: string}
-        id: {type: string, description: That of its own row in `nodes`.}
+        id: {type: string, description: This node's `id` in `nodes`.}
         ready: {type: boolean, description: Whether this node can take writes and serve frames now.}
-        cluster_version: {type: [integer, "null"], description: "The one in which the nodes speak, write and compute."}
+        cluster_version: {type: [integer, "null"], description: "The version of the protocol, formats and rules that the nodes use."}
         settled: {type: boolean, description: Whether the next node may be restarted.}
         health: {enum: [healthy, degraded, stalled, cut_off]}
         problems: {type: array, items: {type: string}, description: Why it is not healthy.}
         waiting_for: {type: [string, "null"], description: Why it is not ready.}
         stall:
-          description: The members whose word does not count, while an election fails for that.
+          description: "While no leader can be elected, the members whose votes are missing or do not count."
           type: object
           properties:
             silent: {type: array, items: {type: string}}
@@ -998,7 +1018,7 @@ components:
               lag_ms: {$ref: "#/components/schemas/Count"}
         readings_set_aside: {$ref: "#/components/schemas/Count", description: Only on the leader.}
         storage:
-          description: Only on the leader. Where the state lies, and the repair that is owed.
+          description: Only on the leader. How the state is stored, and how much of it needs repair.
           type: object
           required: [hot_bytes, cold_bytes, history_bytes, stripes, repair_bytes]
           additionalProperties: {$ref: "#/components/schemas/Count"}
@@ -1020,7 +1040,7 @@ components:
               from_wave: {$ref: "#/components/schemas/Count"}
               withheld_through_wave:
                 type: [integer, "null"]
-                description: If set, the waves from `from_wave` up to this one cannot be had of signals that depend on the reactor.
+                description: If set, signals that depend on the reactor cannot be read for the waves from `from_wave` to this one.
               cause: {type: string}
         largest_states:
           description: The 10 signals with the most state on this node, as of its last checkpoint.
@@ -1045,11 +1065,11 @@ components:
       required: [name, http, zone, up, replica, keeper, draining, reactors, cells]
       properties:
         name: {type: string}
-        id: {type: string, description: Tells it from another node of its name.}
+        id: {type: string, description: Distinguishes it from other nodes that have had the same name.}
         http: {type: string, description: "host:port"}
         zone: {type: string}
         release:
-          description: What it runs, or last ran, with the cluster versions that this has.
+          description: The release that it runs or last ran, and the cluster versions which that supports.
           type: [object, "null"]
           properties: {name: {type: string}, oldest: {type: integer}, newest: {type: integer}}
         up: {type: boolean}
@@ -1124,7 +1144,7 @@ components:
           type: object
           required: [params, rose, crossed]
           properties:
-            params: {description: They hold its limits.}
+            params: {description: "The alarm's params, which include its limits."}
             rose:
               type: [object, "null"]
               properties:

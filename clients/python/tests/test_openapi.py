@@ -2,6 +2,7 @@
 
 import json
 import re
+import tomllib
 from urllib.parse import urlencode
 
 import jsonschema
@@ -59,6 +60,13 @@ def check(response, operation):
 
 def test_the_description_is_valid():
     openapi_spec_validator.validate(SPEC)
+
+
+def test_it_describes_graphs_and_edits_with_keys():
+    graph = tomllib.loads((ROOT / "examples/billing.toml").read_text())
+    edit = graph | {"remove_keys": ["region"], "rewire": [{"name": "price", "replace": {"plan/flat": "plan/new"}}]}
+    for schema, example in ("Graph", graph), ("Edit", edit):
+        jsonschema.validate(example, SPEC | {"$ref": f"#/components/schemas/{schema}"})
 
 
 def test_it_has_exactly_the_routers_routes_and_roles():
