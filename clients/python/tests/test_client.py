@@ -24,6 +24,7 @@ from wavefront import (
     SignalError,
     Unreachable,
     Update,
+    __version__,
 )
 
 NOON = 1_609_502_400_000
@@ -209,6 +210,10 @@ def test_bad_addresses_are_named():
         address = f"127.0.0.1:{closed.getsockname()[1]}"
         with pytest.raises(Unreachable, match=f"{address}.*refused"):
             Client(address, timeout=0.1)
+
+
+def test_its_version_is_that_of_the_crates():
+    assert __version__ == tomllib.loads((ROOT / "Cargo.toml").read_text())["workspace"]["package"]["version"]
 
 
 def test_the_manuals_example_runs(start, capsys):

@@ -27,7 +27,7 @@ _IN_DOUBT = (
 )
 _UNNOTED = (
     "an earlier client took the number {}, and the cluster cannot compare its batch with this one. "
-    "If that client was 9cf80ea's, or left out no refused batch, call vouch() once and write this batch again. "
+    "If that client was version 0.3.0, or left out no refused batch, call vouch() once and write this batch again. "
     "Otherwise go on after the last batch that it saved, with next_seq={}"
 )
 

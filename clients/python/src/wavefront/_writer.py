@@ -93,7 +93,7 @@ class Writer:
         return self._finish(batch, timeout) if batch else None
 
     def vouch(self, *, timeout: float | None = None) -> None:
-        """Notes for good that this writer's earlier clients were 9cf80ea's, or left out no refused batch."""
+        """Notes for good that this writer's earlier clients were version 0.3.0, or left out no refused batch."""
         with self._turn:
             self._numbers.vouch(deadline_after(timeout))
 
