@@ -10,8 +10,8 @@ use wavefront_graph::Cause;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Signals' names, in which * stands for any text
-    #[arg(default_value = "*")]
+    /// Names of signals, in which * stands for any run of characters
+    #[arg(default_value = "*", value_name = "PATTERN")]
     patterns: Vec<String>,
     /// Print it as JSON
     #[arg(long)]

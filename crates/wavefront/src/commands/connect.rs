@@ -11,6 +11,7 @@ use wavefront_connect::{Config, Connector, Protocol};
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// The kind of server
     protocol: Protocol,
     /// The connector's set-up, in TOML
     file: PathBuf,

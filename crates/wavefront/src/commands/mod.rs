@@ -58,9 +58,9 @@ enum Command {
     Read(read::Args),
     /// Print signals' values as they change, until interrupted
     Watch(watch::Args),
-    /// Print a source's readings, a running total's growth by steps, or a close's statements
+    /// Print a source's readings, a running total's growth over time, or the statements of a close or an invoice
     Series(series::Args),
-    /// Write the readings of a CSV file; safe to interrupt and to run again
+    /// Import readings from a CSV, Parquet or NEM12 file; safe to interrupt and to run again
     Import(import::Args),
     /// Carry messages and values between a cluster and MQTT, Kafka or PostgreSQL, until interrupted
     Connect(connect::Args),

@@ -21,7 +21,7 @@ pub struct Args {
     /// Of keyed signals, read only these keys
     #[arg(long, value_delimiter = ',')]
     keys: Vec<u64>,
-    /// Read only the keys and the plain signals that are true, as an alarm that is on, or an error
+    /// Read only the signals and keys whose value is true, such as alarms that are on, or is an error
     #[arg(long, value_delimiter = ',', value_name = "true,error")]
     only: Vec<Only>,
     #[command(flatten)]

@@ -20,7 +20,7 @@ pub struct Args {
     /// Of keyed signals, follow only these keys
     #[arg(long, value_delimiter = ',')]
     keys: Vec<u64>,
-    /// Follow only the keys and the plain signals that are true, as an alarm that is on, or an error
+    /// Follow only the signals and keys whose value is true, such as alarms that are on, or is an error
     #[arg(long, value_delimiter = ',', value_name = "true,error")]
     only: Vec<Only>,
     /// End after this many frames

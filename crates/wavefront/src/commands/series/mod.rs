@@ -18,12 +18,12 @@ use wavefront_node::Time;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The name of a source, a running total or a close
+    /// The name of a source, a running total, a close or an invoice
     signal: String,
-    /// The first time: 2027-01-05T13:02:11Z, "90m ago" or Unix milliseconds
+    /// Print the rows from this time on: 2027-01-05T13:02:11Z, "90m ago" or Unix milliseconds
     #[arg(long, value_name = "TIME")]
     from: Time,
-    /// The time at which it ends [default: now]
+    /// Print the rows that begin before this time [default: now]
     #[arg(long, value_name = "TIME")]
     to: Option<Time>,
     /// Print only this key [default: all]

@@ -30,14 +30,14 @@ const SEEDS_REPEATED: usize = 4;
 
 #[derive(Clone, clap::Args)]
 pub struct Args {
-    /// The run to play [default: the scenario's seed, or 0]
+    /// The seed to run [default: the scenario's seed, or 0]
     #[arg(long)]
     seed: Option<u64>,
-    /// Plays all seeds from A up to but not including B
+    /// Run all seeds from A up to but not including B
     #[arg(long, value_name = "A..B", value_parser = parse_seeds,
           conflicts_with_all = ["seed", "trace", "log", "until", "print_scenario"])]
     seeds: Option<Range<u64>>,
-    /// A scenario file [default: each seed draws one, with faults]
+    /// A scenario file [default: each seed generates one, with faults]
     #[arg(long, value_name = "FILE")]
     scenario: Option<PathBuf>,
     /// The size of the cluster, in place of the scenario's
@@ -49,25 +49,25 @@ pub struct Args {
     /// A traffic file, in place of the scenario's traffic
     #[arg(long, value_name = "FILE")]
     traffic: Option<PathBuf>,
-    /// Prints the result as one line of JSON
+    /// Print the result as one line of JSON
     #[arg(long)]
     json: bool,
-    /// Writes a timeline of everything, which https://ui.perfetto.dev opens
+    /// Write a timeline of everything, which https://ui.perfetto.dev opens
     #[arg(long, value_name = "FILE")]
     trace: Option<PathBuf>,
-    /// Prints what happens, with its time and node
+    /// Print what happens, with its time and node
     #[arg(long, value_name = "DETAIL", num_args = 0..=1, default_missing_value = "events")]
     log: Option<Log>,
-    /// Stops at this simulated second and prints each node's status
+    /// Stop at this simulated second and print each node's status
     #[arg(long, value_name = "SECONDS")]
     until: Option<f64>,
-    /// After a failure, writes the smallest scenario found that fails in the same way
+    /// After a failure, write the smallest scenario found that fails in the same way
     #[arg(long, value_name = "FILE")]
     shrink: Option<PathBuf>,
-    /// Prints the scenario that the seed draws, and does not run it
+    /// Print the scenario that the seed generates, and do not run it
     #[arg(long)]
     print_scenario: bool,
-    /// Does not compare the trace with that of a second process
+    /// Do not repeat the run in a second process, which checks that your own reactors are deterministic
     #[arg(long)]
     one_process: bool,
     /// Threads for --seeds [default: all cores]
