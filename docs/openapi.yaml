@@ -987,7 +987,7 @@ components:
           description: The first and last of the oldest waves of which this node has yet to get its share.
           type: [array, "null"]
           items: {$ref: "#/components/schemas/Count"}
-        sinks_at_risk: {$ref: "#/components/schemas/Names", description: Named sinks whose history is the next to go.}
+        sinks_at_risk: {$ref: "#/components/schemas/Names", description: Named sinks that are about to stop writes or lose their history.}
         sinks_without_history: {$ref: "#/components/schemas/Names", description: Named sinks that are behind the history.}
         time_ahead_ms: {type: integer, description: Wave time less the median of the nodes' clocks.}
         can_lose: {$ref: "#/components/schemas/Count", description: "How many more nodes can be lost, disks and all."}
@@ -1016,9 +1016,11 @@ components:
               name: {type: string}
               wave: {$ref: "#/components/schemas/Count"}
               lag_ms: {$ref: "#/components/schemas/Count"}
-        readings_set_aside: {$ref: "#/components/schemas/Count", description: Only on the leader.}
+        readings_set_aside: {$ref: "#/components/schemas/Count", description: Only on the leader. How many readings do not count.}
         storage:
-          description: Only on the leader. How the state is stored, and how much of it needs repair.
+          description: >-
+            Only on the leader. The state's hot and cold bytes, the number of stripes of old readings, the bytes in
+            stripes that only history needs, and the bytes that still need repair.
           type: object
           required: [hot_bytes, cold_bytes, history_bytes, stripes, repair_bytes]
           additionalProperties: {$ref: "#/components/schemas/Count"}
@@ -1058,7 +1060,7 @@ components:
         cluster_id:
           type: [string, "null"]
           description: Send it as `Wavefront-Cluster` with any request, and no other cluster will serve that.
-        cpu_s: {type: number}
+        cpu_s: {type: number, description: The CPU time that this process has used.}
         resident_bytes: {$ref: "#/components/schemas/Count"}
     Node:
       type: object
@@ -1073,7 +1075,7 @@ components:
           type: [object, "null"]
           properties: {name: {type: string}, oldest: {type: integer}, newest: {type: integer}}
         up: {type: boolean}
-        replica: {type: boolean, description: "Whether its vote counts, and it has its history."}
+        replica: {type: boolean, description: "Whether its vote counts, and it has its share of the history and the stripes."}
         keeper: {type: boolean, description: Whether it stores whole blocks of the log.}
         draining: {type: boolean}
         disk_failing: {type: boolean, description: "Whether its disk is full, failing or frozen."}
