@@ -1,6 +1,6 @@
 # A bad reading after a long vacancy bills the whole dial
 
-**Found by** a model tester of recent fixes. It is a regression of [an earlier fix](a-code-between-two-edits-erased-a-bill.md), and is open. 7880328 has it too, unless a good reading comes first.
+**Found by** a model tester of recent fixes. It is a regression of [an earlier fix](a-code-between-two-edits-erased-a-bill.md), and is open. 0.2.0 has it too, unless a good reading comes first.
 
 **How it shows.** A meter rose from 500,090 to 502,090 while no `register` had it. It sent the next one 1, 2 and its true dial, and was billed 502,129 for 40.
 

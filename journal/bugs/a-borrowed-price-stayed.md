@@ -11,4 +11,4 @@ The oracle had the same rule.
 
 **Cost.** None. Rules 2 are unchanged.
 
-**Tests.** `an_amount_that_had_a_price_from_ahead_takes_one_that_comes_sooner`, and `tests/finds/readings/borrowed_price_stays.py` at `9cf80ea`.
+**Tests.** `an_amount_that_had_a_price_from_ahead_takes_one_that_comes_sooner`, and `tests/finds/readings/borrowed_price_stays.py` at 0.3.0.

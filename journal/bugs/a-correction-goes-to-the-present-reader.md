@@ -60,4 +60,4 @@ and `they_agree_on_corrections_after_meters_have_moved`. `correction_misses_a_fo
 A model tester of the operator's tools found two of the third fix's cases on real processes: `added_register_bills_a_corrected_past.py`, in which a bill went from 400 to 18,398,
 and `moved_energy_takes_anothers_correction.py`.
 
-**Expected to fail.** `changes/correction_misses_an_edit_by_7880328` (20,000 and −18,000 for 2,000 and 0) and `correction_misses_a_reader_that_its_register_reads` (90 for 9). `tenures::a_corrected_increment_of_a_users_kind_goes_to_whoever_counted_it` has the increments of users' kinds. No fix was tried for these three.
+**Expected to fail.** `changes/correction_misses_an_edit_by_0_2_0` (20,000 and −18,000 for 2,000 and 0) and `correction_misses_a_reader_that_its_register_reads` (90 for 9). `tenures::a_corrected_increment_of_a_users_kind_goes_to_whoever_counted_it` has the increments of users' kinds. No fix was tried for these three.

@@ -14,4 +14,4 @@ Behind a user's kind with increments, a newest update that is taken back leaves 
 **Cost.** One more change for each such meter and wave. After a late reading the register goes through up to 72 samples to find the last increment. Rules 2 are unchanged.
 
 **Tests.** `a_dial_that_adds_nothing_is_fresh_and_makes_no_update`, `an_energy_is_as_fresh_as_its_last_sample`, `fresh_sum_has_the_last_increment_of_a_dial_in_any_order_and_after_any_correction`,
-and `tests/finds/readings/reporting_meter_is_left_out.py` at `9cf80ea`, also with `--taken-back`.
+and `tests/finds/readings/reporting_meter_is_left_out.py` at 0.3.0, also with `--taken-back`.

@@ -1,6 +1,6 @@
 # A drain was refused for a named sink that kept up
 
-**Found by** a model tester of the operator's tools. 7880328 has no such check.
+**Found by** a model tester of the operator's tools. 0.2.0 has no such check.
 
 **How it shows.** State takes under a third of the disks. A node joins, and the drain of an old one gets 429 with the name of a sink that commits every second. About a second later it passes.
 

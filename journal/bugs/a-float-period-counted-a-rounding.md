@@ -14,4 +14,4 @@
 
 **Cost.** A flag in both kinds' states.
 
-**Tests.** `the_rounding_of_a_float_total_around_an_error_is_no_growth`, and `tests/finds/readings/float_period_takes_a_rounding.py` at `9cf80ea`.
+**Tests.** `the_rounding_of_a_float_total_around_an_error_is_no_growth`, and `tests/finds/readings/float_period_takes_a_rounding.py` at 0.3.0.

@@ -20,7 +20,7 @@ The anchor on disk also lagged for ever on a node that had nothing more to appen
 **Wrong guesses.** We first put a hash of the folder's secret into the anchor. But a machine on an old image keeps the secret, and so does one on a convicted copy. The table test showed that with files that are copied into a folder.
 
 **What is left.** A machine that gets a copy before it has written any anchor has escaped its anchors. So has one on an old image, until it votes again. Both count against `old_images_max`.
-An anchor that 7880328 wrote does not say whether its run counted, so it is met by either its newest segment or its roster.
+An anchor that 0.2.0 wrote does not say whether its run counted, so it is met by either its newest segment or its roster.
 
 **Cost.** A node that does not count yet syncs its anchor once more for each segment. An anchor is three bytes longer.
 

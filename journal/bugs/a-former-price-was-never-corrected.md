@@ -14,8 +14,8 @@ A bill keeps its amounts of those times, whatever its price is now.
 **A model tester of this fix** removed such a source and added another of its name. Once that had left the price too, its readings priced the first one's times: 4,500 for 50. A stay was known only by name, merge and type.
 The graph now counts how often each source has left, and only that many of the latest stays are its own: `a_source_prices_its_own_stays_and_not_those_of_a_removed_namesake`, and `edited::prices::a_namesake_of_a_removed_source_prices_nothing_of_its_time`.
 
-**Limit.** 7880328 left no trace of such a source, so this holds for edits from this release on.
+**Limit.** 0.2.0 left no trace of such a source, so this holds for edits from this release on.
 
 **Tests.** `a_source_that_has_left_a_price_still_prices_its_own_times`, `a_later_bill_charges_what_one_does_that_was_there_all_the_time`, and `edited::prices::a_former_price_is_corrected_for_its_own_time`.
 
-**Expected to fail.** `changes/correction_misses_an_edit_by_7880328 --price` shows that limit: 20,000 for 2,000. No fix was tried.
+**Expected to fail.** `changes/correction_misses_an_edit_by_0_2_0 --price` shows that limit: 20,000 for 2,000. No fix was tried.

@@ -1,6 +1,6 @@
 # A named sink that committed nothing lost its history once that filled the disks
 
-**Known** since 7880328, which documents it as a limit.
+**Known** since 0.2.0, which documents it as a limit.
 
 **How it showed.** The sink's wave got 410, after the warning `sink_at_risk`.
 
@@ -8,7 +8,7 @@
 
 **Fix.** Nodes report the waves beside which the state would not fit once more, and those beside which the log may not grow. If a named sink needs them on most nodes, writes get 429
 with its name and the remedy (`control/arrears.rs`). Nothing is renewed meanwhile, and a checkpoint that would take over a 32nd of a disk waits. The default limit of 8 GiB no longer
-applies to what a sink holds. An operator who sets `history_disk_bytes` gets what 7880328 documents for it.
+applies to what a sink holds. An operator who sets `history_disk_bytes` gets what 0.2.0 documents for it.
 
 A sink that commits only the frames it gets, as the manual's example does, would stop all writes for good if its signals are quiet. So its node tells the leader up to where
 it has nothing to commit. The node does not commit for it, since any reader may subscribe under a sink's name.

@@ -11,4 +11,4 @@
 **Cost.** One entry for each quarter hour in which a price is missing. The state of `bill` has a new version.
 
 **Tests.** `amounts_beyond_a_bills_room_get_the_price_of_their_time` and `a_price_that_parts_pooled_amounts_makes_a_bill_unknown_behind_any_other_error`, and
-`tests/finds/readings/bill_past_its_room_prices_wrongly.py` at `9cf80ea`.
+`tests/finds/readings/bill_past_its_room_prices_wrongly.py` at 0.3.0.

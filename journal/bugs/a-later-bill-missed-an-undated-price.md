@@ -14,7 +14,7 @@ A `last` source notes the time of its first, and the times between the two count
 
 **Cost.** In format 3, a source that has both sorts of updates keeps one more value for each such key. A `last` source with an undated update keeps one more time. A later bill is unknown for a reading from a forgotten time, also where the old number was right.
 
-**Still open.** 7880328 left no trace of such an update: `a_later_bill_knows_of_an_undated_price_that_rule_set_two_replaced`. Its source has the state of one that only ever had readings.
+**Still open.** 0.2.0 left no trace of such an update: `a_later_bill_knows_of_an_undated_price_that_rule_set_two_replaced`. Its source has the state of one that only ever had readings.
 So the only error that covers it is one for every later bill and every time before the upgrade, in every cluster.
 
 **Tests.** `a_later_bill_knows_of_an_undated_price_between_two_dated_ones`, `a_later_bill_knows_of_an_undated_price_before_the_first_dated_one` and `a_later_bill_is_right_or_unknown_however_dated_and_undated_prices_mix`.

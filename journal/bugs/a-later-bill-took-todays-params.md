@@ -22,6 +22,6 @@ A later bill whose price has state shows an error for a reading from before it w
 - A source keeps only its last undated update, and its older readings were taken to hold until that. They now count as forgotten: `later_bill_takes_a_replaced_price.py`.
 - The fix made writes wait 6 s when 20,000 bills were added for a price with 200 definitions. A bill now takes a 256th of its room in definitions, which is 4 there: `many_later_bills_take_few_definitions_each`.
 
-Two more are in their own files: [an undated price that a reading replaced](a-later-bill-missed-an-undated-price.md), and [edits by 7880328](a-later-bill-missed-an-edit-by-7880328.md).
+Two more are in their own files: [an undated price that a reading replaced](a-later-bill-missed-an-undated-price.md), and [edits by 0.2.0](a-later-bill-missed-an-edit-by-0.2.0.md).
 
-**Tests.** `crates/graph/tests/graph/later_bills.rs`, and `tests/finds/readings/later_bill_takes_todays_params.py` at `9cf80ea`.
+**Tests.** `crates/graph/tests/graph/later_bills.rs`, and `tests/finds/readings/later_bill_takes_todays_params.py` at 0.3.0.

@@ -12,6 +12,6 @@
 
 **Cost.** One number in the state. A meter that goes stale no longer writes a row.
 
-**Tests.** `a_longer_ms_makes_a_stale_meter_fresh`, and `tests/finds/readings/reporting_meter_is_left_out.py --longer` at `9cf80ea`.
+**Tests.** `a_longer_ms_makes_a_stale_meter_fresh`, and `tests/finds/readings/reporting_meter_is_left_out.py --longer` at 0.3.0.
 
-**Expected to fail.** `changes/meter_that_was_stale_on_7880328_stays_so` shows the first limit. That release erased the time. No fix was tried.
+**Expected to fail.** `changes/meter_that_was_stale_on_0_2_0_stays_so` shows the first limit. That release erased the time. No fix was tried.

@@ -10,7 +10,7 @@
 
 **Failed attempt.** To hand over one sample but still step through the others took 2.1 to 2.2 s.
 
-**Open.** The wait still grows with the meters. In a release build on four cores, with eight runs side by side, the output took 1.15 to 1.71 s. With 400,000 meters it took 2.68 s, against 0.16 s on 7880328 (one run each).
+**Open.** The wait still grows with the meters. In a release build on four cores, with eight runs side by side, the output took 1.15 to 1.71 s. With 400,000 meters it took 2.68 s, against 0.16 s on 0.2.0 (one run each).
 Writes wait 0.8 to 1.9 s. Even without a handover, the debug build took 1.3 s. No further fix was tried.
 
 **Test.** `tests/finds/changes/move_of_many_energies_stalls_the_outputs.py`.

@@ -1,6 +1,6 @@
 # A page of a past wave came with the values of all signals
 
-**Found by** a model tester of the clients. 7880328 has it too.
+**Found by** a model tester of the clients. 0.2.0 has it too.
 
 **How it showed.** A gRPC read with `numbers` was under way when the graph was edited. It named its 4 signals, and had values for all 200 of its pattern.
 

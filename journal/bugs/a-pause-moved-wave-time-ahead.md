@@ -3,7 +3,7 @@
 **Found by** a model tester of the core, once in about 550 faults under load.
 
 **How it showed.** Three of seven nodes were paused for 6 s. At a later election wave time jumped 5.8 s ahead, though all clocks were right. Writers' names ended early,
-and periods would have closed early. 7880328 does so too.
+and periods would have closed early. 0.2.0 does so too.
 
 **Cause.** A node read its clock, and then its sockets. If it was stopped between the two, a heartbeat from after the pause got the time from before it.
 The node then took the leader's clock to be ahead by the pause. It keeps the greatest such estimate, since a delay can only understate one, and the next leader takes the greatest of all nodes'.

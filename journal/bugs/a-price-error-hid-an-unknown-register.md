@@ -10,4 +10,4 @@
 
 **Cost.** A run that ends with an input's error looks at all inputs. Rules 2 are unchanged.
 
-**Tests.** `no_other_error_hides_an_unknown_register_from_a_close`, and `tests/finds/readings/price_error_hides_unknown_register.py` at `9cf80ea`.
+**Tests.** `no_other_error_hides_an_unknown_register_from_a_close`, and `tests/finds/readings/price_error_hides_unknown_register.py` at 0.3.0.

@@ -10,4 +10,4 @@
 
 **Cost.** None, but see [the upgrade](an-upgraded-bill-ignored-a-corrected-diamond.md).
 
-**Tests.** `a_formula_counts_each_signal_once_and_passes_each_change_once`, and `tests/finds/readings/price_diamond_priced_by_arrival.py` at `9cf80ea`.
+**Tests.** `a_formula_counts_each_signal_once_and_passes_each_change_once`, and `tests/finds/readings/price_diamond_priced_by_arrival.py` at 0.3.0.

@@ -12,4 +12,4 @@
 
 **Cost.** Samples from before the upgrade keep the old rule, so what they added stays.
 
-**Tests.** `bad_readings_that_pass_for_a_new_meter_are_taken_back` and `a_registers_limits_are_exact`, and `tests/finds/readings/old_meter_back_billed_in_full.py` at `9cf80ea`.
+**Tests.** `bad_readings_that_pass_for_a_new_meter_are_taken_back` and `a_registers_limits_are_exact`, and `tests/finds/readings/old_meter_back_billed_in_full.py` at 0.3.0.

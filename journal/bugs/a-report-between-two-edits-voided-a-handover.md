@@ -14,7 +14,7 @@ takes no fall for a dip, and counts a rise through the old high only from there.
 
 **Tests.** `moved_meters::a_bad_reading_between_two_edits_bills_nothing_twice_and_holds_nothing_up`, and in `tests/finds/changes` `bad_reading_between_two_edits_bills_the_dial.py` and `report_between_two_edits_voids_the_handover.py`.
 
-**Still open.** An input that is a reactor's value loses one rise at a move in two edits, as on 7880328: `scaled_meter_moved_in_two_edits_loses_a_rise.py`. It has no tenure, so the old register drops its samples with it.
+**Still open.** An input that is a reactor's value loses one rise at a move in two edits, as on 0.2.0: `scaled_meter_moved_in_two_edits_loses_a_rise.py`. It has no tenure, so the old register drops its samples with it.
 Its value at the second edit is no safe start, since it may come from an `initial`, and the whole dial would then be billed. Tenures for such inputs would mend it, and were not tried.
 
 **Later.** This fix believed the vacancy's first reading, and [was replaced](a-code-between-two-edits-erased-a-bill.md).

@@ -13,4 +13,4 @@ the outages that a fresh reading can be older than, and take them out of its age
 **Cost.** The states of `fresh`, `fresh_sum`, `fresh_keys` and `stale_keys` have a new version. At first they saw an outage [only by their own runs](fresh-measured-outages-by-its-own-runs.md).
 
 **Tests.** `an_outage_is_no_part_of_the_age_of_a_reading_that_waited_for_its_end` and `a_meter_that_reports_is_not_stale_whatever_its_readings_were_dated_before` in
-`crates/graph/tests/graph/meters.rs`, and `tests/finds/readings/outage_turns_meter_stale.py` and `early_reading_turns_meter_stale.py` at `9cf80ea`.
+`crates/graph/tests/graph/meters.rs`, and `tests/finds/readings/outage_turns_meter_stale.py` and `early_reading_turns_meter_stale.py` at 0.3.0.

@@ -12,7 +12,7 @@ time nor whether a sum was written, and were taken for new and for written.
 has left a trace.
 
 **Cost.** An undated sum of format 1 whose updates were all 0, or add up to 0, counts as unwritten. That shows only with `starts_empty`, as an error until
-its next update. A source that 7880328 has upgraded is saved as written, and nothing tells it from one that was.
+its next update. A source that 0.2.0 has upgraded is saved as written, and nothing tells it from one that was.
 
 **Tests.** `a_quarantine_is_restored_and_spares_a_mended_reactor_in_a_replay`, `a_restored_source_of_format_1_takes_the_readings_since_its_last_wave` and
 `a_sum_that_format_1_never_had_written_starts_empty`. In `tests/finds/operator`: `restore_hides_a_quarantine.py`,

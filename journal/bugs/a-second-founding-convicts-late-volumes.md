@@ -1,6 +1,6 @@
 # Late volumes and a leftover `--found` mark intact folders as old
 
-**Found by** a model tester of the operator's tools. 7880328 shows it too.
+**Found by** a model tester of the operator's tools. 0.2.0 shows it too.
 
 **How it shows.** All nodes start before the volumes with their folders and anchors are mounted, one still with `--found`. They found a second cluster. With the volumes back they log `folder_is_old`,
 removing the anchors on disk does not help, and `recover` asks for `--accept-loss`.

@@ -36,7 +36,7 @@ That seed, 7007153, is now played from `scenarios/open`. In it the state grows f
 and the whole checkpoint misses its room by 333 bytes. Ingest shards are told only whether there is room, and not how much, which is the likely cause. In seed 7007228 two checkpoints are cut short.
 
 Once undated updates were kept, the first seed's state grew to 118 KB, of which two copies cannot fit 280 KB. The regression now has disks of 155 KB and seeds 7007162 to 7007165, whose states stay under a third of that.
-With the leader's count of the log taken out, 7007163 and 7007165 fail, and so do 25 of 65 seeds with such small states. With it 10 of those still fail, and 6 on 9cf80ea: the two that were traced had several checkpoints cut short.
+With the leader's count of the log taken out, 7007163 and 7007165 fail, and so do 25 of 65 seeds with such small states. With it 10 of those still fail, and 6 on 0.3.0: the two that were traced had several checkpoints cut short.
 The old size no longer showed the count at all with a state that fits.
 
 **Failed attempt.** Keeping up to a quarter of the state's size from the log, for growth. 3 of 600 seeds still failed so, 7007153 among them, and 29 of 200 of `log-fills-the-disks.toml` against 37. It was not kept.

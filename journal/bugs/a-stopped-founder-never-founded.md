@@ -13,7 +13,7 @@ looks the same, and then founded an empty cluster. `a_lone_founder_that_lost_its
 **Fix.** The two no longer look the same. A segment is written as `next.segment.part`, and gets its name once its first record is synced. So no crash leaves one without a record.
 That takes as many syncs as before, and one more at a start.
 
-A folder that 7880328 left in that way still did not found, as a model's review of the tests noticed. A founder of several nodes now takes one empty segment, without an anchor that names a cluster,
+A folder that 0.2.0 left in that way still did not found, as a model's review of the tests noticed. A founder of several nodes now takes one empty segment, without an anchor that names a cluster,
 for an empty folder. If it has lost its data after all, the others tell it of their cluster. A lone founder still refuses, and says what to remove.
 
 **Test.** `operator/stopped_founder_never_founds` has the founder killed inside that write, before the first byte and half way. It also makes the empty file itself. Each fails without its fix.

@@ -1,6 +1,6 @@
 # After an eviction beside a named sink, every node fails `/readyz`
 
-**Found by** a model tester of the operator's tools. It came with [the guard on refills](a-refill-cost-a-sink-its-history.md). 7880328 passes within 8 s, but loses the sink's history.
+**Found by** a model tester of the operator's tools. It came with [the guard on refills](a-refill-cost-a-sink-its-history.md). 0.2.0 passes within 8 s, but loses the sink's history.
 
 **How it shows.** A sink holds half of four disks or more, and the leader dies and is evicted. The other three fill to 87% and fail `/readyz` until the sink commits.
 They serve reads and commits if asked directly, but a load balancer that goes by the probe would send them none.

@@ -9,7 +9,7 @@
 **Fix.** A stay notes when it ends, and hands over no params for later dates. The model of `edit_fuzz.py` had the same mistake.
 
 **Still open.** After a move in two edits, the donor is picked by params and name, and need not be the last reader. A sample that the last one counted by `interval_ms` then counts again in an heir with `gap_ms`:
-`energy_follows_an_earlier_reader_after_two_edits.py`, which 7880328 passes. To take the newest past of all former readers would mend it. That was not tried, for lack of time, and it would mix up energies that measure one meter in different ways.
+`energy_follows_an_earlier_reader_after_two_edits.py`, which 0.2.0 passes. To take the newest past of all former readers would mend it. That was not tried, for lack of time, and it would mix up energies that measure one meter in different ways.
 The tester's fuzzer gave one more lead without a script: a key that first reports after a move gets none of the old reader's params.
 
 **Cost.** Meters of format 3 have one more field.

@@ -10,4 +10,4 @@
 
 **Cost.** Format 3 has a new part in graphs, of a few bytes for each default that sources have kept. A graph that has grown by edits may hold more readings than one that was founded so.
 
-**Tests.** `an_edit_takes_nothing_from_what_a_source_remembers`, and `tests/finds/readings/added_source_cuts_memory.py` at `9cf80ea`.
+**Tests.** `an_edit_takes_nothing_from_what_a_source_remembers`, and `tests/finds/readings/added_source_cuts_memory.py` at 0.3.0.

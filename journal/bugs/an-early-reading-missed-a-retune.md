@@ -12,4 +12,4 @@ And after 48000, 48010, a new `rollover` of 1000, 15 and 20, a `register` was -4
 **Cost.** A retune looks at the newest samples of each meter. A meter's state has one more number. Rules 2 are unchanged.
 
 **Tests.** `a_reading_that_came_before_a_retune_counts_by_the_params_of_its_date`, `a_dial_that_is_made_smaller_than_its_reading_starts_anew`, `they_agree_on_readings_of_retuned_registers`,
-and `tests/finds/readings/early_sample_misses_a_retune.py` at `9cf80ea`, also with `--smaller`.
+and `tests/finds/readings/early_sample_misses_a_retune.py` at 0.3.0, also with `--smaller`.

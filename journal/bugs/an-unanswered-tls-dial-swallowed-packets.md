@@ -1,6 +1,6 @@
 # An unanswered TLS dial swallowed a peer's packets for minutes
 
-**Found by** a model tester of the core, on 7880328.
+**Found by** a model tester of the core, on 0.2.0.
 
 **How it showed.** With TLS, a node stood still for a moment while it was dialled, and its link then went down. After the link was back, the dialler sent it nothing
 for 60 to 230 s. Two of three nodes ran and could reach each other, and nothing was written.

@@ -1,6 +1,6 @@
 # One key's undated update made all moved meters start afresh
 
-**Found by** a model tester of recent fixes. It was a regression of [an earlier fix](a-moved-meter-went-on-from-a-stale-reading.md), and 7880328 has it too.
+**Found by** a model tester of recent fixes. It was a regression of [an earlier fix](a-moved-meter-went-on-from-a-stale-reading.md), and 0.2.0 has it too.
 
 **How it showed.** Key 9 of a `last` source sent one undated update. After a move, a `fresh_sum` fell from 310 to 10 and tripped an alarm.
 After a move in two edits, a late reading of key 1 made two registers show 4,000 for 2,200.

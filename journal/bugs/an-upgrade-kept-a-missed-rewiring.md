@@ -1,4 +1,4 @@
-# An alarm that 7880328 had left wrong stayed so after the upgrade
+# An alarm that 0.2.0 had left wrong stayed so after the upgrade
 
 **Found by** a model tester of the fixes.
 
@@ -14,7 +14,7 @@ Its inputs do not count as new, so a running delay goes on. An author's kind can
 **Second fix.** If the old source has been removed, no hash tells of the rewiring. An author's reactor without state is now started once on its inputs' values, if it reads a source with a short name. It runs if it gives
 another value than it shows, and has asked for nothing but values. `an_authors_reactor_whose_old_source_is_gone_runs_too` tests it.
 
-**Still open, and why.** Take a kind that counts its runs, and two clusters of 7880328 with the same graph at the end. One rewired the reactor from a source that it then removed, and the other never had that source.
+**Still open, and why.** Take a kind that counts its runs, and two clusters of 0.2.0 with the same graph at the end. One rewired the reactor from a source that it then removed, and the other never had that source.
 They can store the same bytes for it, yet the first owes it a run and the second must not give it one. Only the log of the edit tells them apart, and that may be gone. To try a copy of a reactor with state would take made-up
 times and values, on which sound code may hang. A copy that runs in the first wave, on real values, does not settle it either: a kind that shows whether its input rose
 gives another value then, just as a rewired alarm does, and must keep its own. An error for each reactor in doubt would hit all such kinds that read a source with a short name.

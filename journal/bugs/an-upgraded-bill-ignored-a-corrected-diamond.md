@@ -4,11 +4,11 @@
 
 **How it showed.** 5 units stayed at 50 when their price, (max + min) / 2 of 15 sources, was corrected from 10 to 40. It made no difference whether they came before or after the upgrade.
 
-**Cause.** 7880328 [took such a price by the waves](a-price-was-counted-by-its-paths.md), and kept no amounts to price anew. The upgrade passed for an edit of the price, so all earlier times,
+**Cause.** 0.2.0 [took such a price by the waves](a-price-was-counted-by-its-paths.md), and kept no amounts to price anew. The upgrade passed for an edit of the price, so all earlier times,
 the outage too, stayed with the waves.
 
 **Fix.** In its first run by the new rules, a bill lets the formula hold back to the price's last change, and further while it gives what the waves showed.
-It cannot simply hold for all times, since a retune of such a price left no trace. The amounts that 7880328 charged count as forgotten, so a price that is dated
+It cannot simply hold for all times, since a retune of such a price left no trace. The amounts that 0.2.0 charged count as forgotten, so a price that is dated
 before the stop makes the bill unknown. No state tells when that was, so the leader that raises the rules notes in the graph the time of the last wave before its term.
 
 **A first fix** went by the time of the last price. A late price that was dated between that and the stop left the amounts as they were, with no error.
@@ -23,4 +23,4 @@ An author's `History` takes such a price by its readings only from the upgrade o
 
 **Not tried.** The amounts could be rebuilt from what the meters' sources remember, but nothing tells which of those readings a bill has counted.
 
-**Tests.** The tests of diamonds in `crates/graph/tests/graph/upgrades.rs`, `tests/finds/operator/upgraded_bill_ignores_a_corrected_diamond.py`, `upgrade_hides_what_7880328_forgot.py` and `upgraded_bill_ignores_a_late_diamond.py`.
+**Tests.** The tests of diamonds in `crates/graph/tests/graph/upgrades.rs`, `tests/finds/operator/upgraded_bill_ignores_a_corrected_diamond.py`, `upgrade_hides_what_0_2_0_forgot.py` and `upgraded_bill_ignores_a_late_diamond.py`.

@@ -2,7 +2,7 @@
 
 **Found by** a model tester of recent fixes. It is a regression of [an earlier fix](an-undated-neighbour-blanked-moved-meters.md), and is open.
 
-**How it shows.** A meter sent 7880328 a dated 1,200 and undated updates up to 2,900. After the upgrade and a move in two edits, its 3,000 was billed as 1,800. A `fresh_sum` showed 1,200.
+**How it shows.** A meter sent 0.2.0 a dated 1,200 and undated updates up to 2,900. After the upgrade and a move in two edits, its 3,000 was billed as 1,800. A `fresh_sum` showed 1,200.
 
 **Cause.** A source holds back only the keys in `Memory::followed`, which has nothing of the waves of rule set 2.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** A peak for ever had seen 900, and later 500. After an upgrade and an edit that gave it `ms`, it showed 0 for 500.
 
-**Cause.** 7880328 kept only the highest update, and the new code took that list for whole.
+**Cause.** 0.2.0 kept only the highest update, and the new code took that list for whole.
 
 **Fix.** Its first run by the new rules notes that any lower update up to then may be missing. So it is unknown while one of those could be the peak.
 The value itself cannot be had, since no state holds it.

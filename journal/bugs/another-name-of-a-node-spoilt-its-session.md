@@ -1,6 +1,6 @@
 # Another name of a node spoilt the session with it
 
-**Found by** a model tester of the operator's tools. It is in 7880328.
+**Found by** a model tester of the operator's tools. It is in 0.2.0.
 
 **How it showed.** Three nodes advertised 127.0.0.1, and `--join` said `localhost`. After a quick restart of a follower, a node stayed unready for over 13 s.
 With `--advertise` at a proxy and `--join` at the listening addresses, all three stayed without a leader for as long as they were watched.

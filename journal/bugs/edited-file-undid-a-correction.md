@@ -10,7 +10,7 @@ A model tester of the connectors showed it with no edit too: one lagging meter m
 
 **Fix.** Under rules 3, a source keeps the former values of each corrected reading, and which file gave the one that stands. An import's batches name their file, by a hash of the import's name and the path.
 A row with a former value is set aside as `corrected`, unless its file gave the value that stands, or `--all-new` insists. The import lists those rows and succeeds, so a nightly job goes on.
-Plain writes are as before. A higher revision drops the former values, since it keeps them out by itself. The file is no part of a batch's digest, so imports of 7880328 still resume.
+Plain writes are as before. A higher revision drops the former values, since it keeps them out by itself. The file is no part of a batch's digest, so imports of 0.2.0 still resume.
 
 **Wrong guesses.** Marks of the file cannot tell which row changed, and refusing edited files broke documented use: see `parts-of-a-file-misjudged-each-other.md`.
 Keeping out every former value would stop a file from taking back its own edit. Counting these rows with the others that are set aside would raise an alert, and push lost readings off the list.
@@ -32,4 +32,4 @@ A corrected reading keeps up to 16 former values. Past that, every other file's 
 **Tests.** `a_file_that_is_edited_renamed_or_cut_undoes_no_correction_and_says_so`, `a_file_takes_back_no_correction_but_its_own_even_of_a_reading_that_waits`, and `tests/finds/import/edited_file_undoes_a_correction.py`.
 The model of `rows_that_are_appended_in_any_order_undo_no_correction` changed: it let an appended row bring back a value from before a correction, and later still one that the file itself had corrected before it was sent.
 
-**Left then, and closed by [the note](../imports-from-a-note.md).** `import/correction_on_7880328_is_undone_by_an_edited_file` showed what was left: 902 for 11.
+**Left then, and closed by [the note](../imports-from-a-note.md).** `import/correction_on_0_2_0_is_undone_by_an_edited_file` showed what was left: 902 for 11.

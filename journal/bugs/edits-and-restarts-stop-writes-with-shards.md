@@ -10,7 +10,7 @@ The roster's own pause counted only changes that were under a second apart.
 **Fix.** Each gateway reports whether a new roster or program has made its batches start again, with no answer since. While one does, the turn goes on, and the roster's pause lasts as long as an attempt takes on those links.
 Both rules are in `control/turn.rs`. A gateway that reaches no shard holds up an edit by 5 s at most, counted from the edit before.
 
-**Still open.** Another tester slowed each sync by 150 ms, and restarted two followers in turn, one every 0.5 s. Writes stopped for 5.6 to 9.6 s, as on 7880328.
+**Still open.** Another tester slowed each sync by 150 ms, and restarted two followers in turn, one every 0.5 s. Writes stopped for 5.6 to 9.6 s, as on 0.2.0.
 The 503 for a batch that was packed for the last program counted as the writers' answer, and no longer does. Two runs then had waits of 3.4 and 5.7 s. What causes the rest is not shown.
 `operator/edits_and_two_restarting_followers_stop_writes` shows it now and then.
 

@@ -14,7 +14,7 @@
 
 A first divisor also summed the kept amounts by quarter hour across the dates of its readers' earlier edits. So a former reader got more than its share. Those dates now bound the sums.
 
-**Options that lost.** Refusing the last two would break edits that 9cf80ea takes, such as a `close` for a total of undated zeros. An error in the reader would never end.
+**Options that lost.** Refusing the last two would break edits that 0.3.0 takes, such as a `close` for a total of undated zeros. An error in the reader would never end.
 The sum cannot be taken from the value, which goes by the present wiring. That is done only at an upgrade, which has nothing else.
 
 **Cost.** An edit asks each plain source that it restates what it keeps. A `linear` of int totals takes its inputs' amounts even if nothing reads its own.

@@ -3,7 +3,7 @@
 **Found by** a model tester of the operator's tools.
 
 **How it showed.** An old price behind a `linear` was corrected. `explain` said that the bill went from 100 to 9,000 by the passing of time, and named no write.
-The same held for the readers of a `register` whose increments moved while its value stayed. 7880328 has it too.
+The same held for the readers of a `register` whose increments moved while its value stayed. 0.2.0 has it too.
 
 **Cause.** An input was a cause only if its value changed, or it was a source that was written.
 

@@ -1,6 +1,6 @@
 # A drain or an eviction beside full keepers cost a named sink its history
 
-**Found by** a model tester of the operator's tools. 7880328 loses it too.
+**Found by** a model tester of the operator's tools. 0.2.0 loses it too.
 
 **How it showed.** Of 11 equal disks the five keepers' were 86% full and the others 33%. The status was `healthy`. After a drain or an eviction of one of the others, the sink got 410 at once.
 

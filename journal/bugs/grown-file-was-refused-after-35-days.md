@@ -17,4 +17,4 @@ Batches of earlier releases get their marks at the first run that recognises the
 
 **Tests.** `tests/finds/import/same_name_fails_after_35_days.py`, and `old_import_misses_an_edit.py` beside it. They need a clock that can be set.
 
-**Left then, and closed by [the note](../imports-from-a-note.md).** `import/file_imported_by_7880328_cannot_grow_after_35_days` showed what was left.
+**Left then, and closed by [the note](../imports-from-a-note.md).** `import/file_imported_by_0_2_0_cannot_grow_after_35_days` showed what was left.

@@ -2,7 +2,7 @@
 
 **Found by** a model tester of the fixes.
 
-**How it showed.** A stopped cluster's folders were moved to new machines, whose nodes had run once without data. Each logged `folder_is_old`, and only `recover --vouch --accept-loss` went on. 7880328 went on by itself, if the folders had more than one segment.
+**How it showed.** A stopped cluster's folders were moved to new machines, whose nodes had run once without data. Each logged `folder_is_old`, and only `recover --vouch --accept-loss` went on. 0.2.0 went on by itself, if the folders had more than one segment.
 
 **Cause.** Since [an earlier fix](old-copies-around-a-power-cut-lose-writes.md), an anchor that names no cluster convicts a folder with a roster.
 
@@ -17,6 +17,6 @@ Now only the anchors keep the doubt, until the node votes. The manual and the ch
 Now the anchor of any damaged run that did not count gives only doubt. `operator/late_volume_marks_intact_folders_as_damaged` fails without that.
 This case could be told apart, if an empty run kept the anchor that it found. [It does so now](../late-volumes-and-foundings.md).
 
-**A limit.** If most nodes are on new machines that have run empty, the cluster waits for its operator. 7880328 went on there, also with old copies.
+**A limit.** If most nodes are on new machines that have run empty, the cluster waits for its operator. 0.2.0 went on there, also with old copies.
 
 **Tests.** `operator/intact_folders_are_called_old_after_an_empty_start`, and `a_folder_that_comes_to_a_new_machine_after_an_empty_run_is_in_doubt_until_it_votes_or_its_anchor_is_removed`. Both fail without the fix.

@@ -2,7 +2,7 @@
 
 **Found by** a model tester of the fixes.
 
-**How it shows.** A backlog's [timestamps start again and again](kafka-backlog-with-restarting-timestamps.md). If one record in 25 is a live meter's, 34,500 of 37,500 readings count (28,500 on 7880328).
+**How it shows.** A backlog's [timestamps start again and again](kafka-backlog-with-restarting-timestamps.md). If one record in 25 is a live meter's, 34,500 of 37,500 readings count (28,500 on 0.2.0).
 If each record is a list of 500 readings, 27,500 of 45,000 do. The rest are set aside as forgotten.
 
 **Cause.** A backlog is surveyed only if a step is noticed. `kafka/steps.rs` wanted 32 records in a row that lie behind, so one live record among them hid it. Long lists made a whole upload shorter than that.

@@ -1,6 +1,6 @@
 # After a `register` had changed readers, a late increment was billed twice or never, and a wide `total` stalled the cluster
 
-**Found by** a model tester of the operator's tools. All three came with the fix of corrections after a move. 7880328 has none of them.
+**Found by** a model tester of the operator's tools. All three came with the fix of corrections after a move. 0.2.0 has none of them.
 
 **How it showed.**
 - One edit connected a `register` to bill b, and the next disconnected it from a. A reading from before both was in both bills.

@@ -1,6 +1,6 @@
 # A late row hid another holder's import
 
-**Found by** a model tester of the connectors. One holder of a token imported 40 dated sales. The file gained two rows, one a second late, and another holder imported it: 82 for 42. 7880328 does so too.
+**Found by** a model tester of the connectors. One holder of a token imported 40 dated sales. The file gained two rows, one a second late, and another holder imported it: 82 for 42. 0.2.0 does so too.
 
 **Cause.** [The marks of where a file ended](checks-of-import-misjudged.md) held its rows sorted by time, and the late row fell among the earlier ones.
 

@@ -13,4 +13,4 @@ A reading that still cannot be put in order makes the reactor show an error, unt
 a register and its bills an error until an operator acts, where they showed a number without it.
 
 **Tests.** `late_events_count_as_a_sources_readings_would` and `a_reading_that_a_register_cannot_count_makes_it_unknown_until_that_is_accepted`, and
-`tests/finds/readings/energy_drops_late_samples.py` at `9cf80ea`.
+`tests/finds/readings/energy_drops_late_samples.py` at 0.3.0.

@@ -27,16 +27,16 @@ The last column is the new flag `yields` of a batch's provenance. The second fil
 
 **Two demands that exclude each other.** `mqtt_known_repeat_counts_again` asked that a known packet with DUP not count on a `sum` source. `mqtt_crash_drops_new_equal_events --resent` asks that it count.
 In both the connector has acknowledged a packet, loses its connection, is told that its session is present, and gets that packet with DUP. Only the broker's past differs, so a rule on packets fails one of them.
-The second stays, since it loses nothing. The first is [a known issue](mqtt-counted-a-known-repeat-again.md), which its script shows with `--sum`. 7880328 does not meet it either, and `at_least_once` allows counting twice.
+The second stays, since it loses nothing. The first is [a known issue](mqtt-counted-a-known-repeat-again.md), which its script shows with `--sum`. 0.2.0 does not meet it either, and `at_least_once` allows counting twice.
 
 **Not taken.** Setting such events aside would list every ordinary repeat, and count too few where `at_least_once` promises enough.
 Counting the connections that got no answer tells those two scripts apart on mosquitto, but not behind a proxy, nor on a broker that reuses a number at once.
 A new subscription identifier for each connection is lost in the same crash, and a message may come before it is renewed.
 
-**Left.** The same likeness forces a choice in the table's second and third row. A new message with an old one's number and content, at the start of a connection, is listed where 7880328 let it replace a value.
-Sent once more, it counts. And a repeat without DUP that a mended file reads differently replaces a correction, as in 7880328. A `revision` settles both.
+**Left.** The same likeness forces a choice in the table's second and third row. A new message with an old one's number and content, at the start of a connection, is listed where 0.2.0 let it replace a value.
+Sent once more, it counts. And a repeat without DUP that a mended file reads differently replaces a correction, as in 0.2.0. A `revision` settles both.
 
-**Cost.** Repeats are written, as in 7880328. One field in gRPC's `Updates`. A reading that a packet with DUP brings first takes a row among its source's corrections until it is forgotten.
+**Cost.** Repeats are written, as in 0.2.0. One field in gRPC's `Updates`. A reading that a packet with DUP brings first takes a row among its source's corrections until it is forgotten.
 
 **Tests.** `what_yields_fills_gaps_and_corrects_only_itself_and_the_rest_is_listed`, `only_a_dated_packet_that_opens_a_connection_again_is_marked`, and in `tests/finds/connectors`:
 `mqtt_shared_set_aside_file_drops_a_backlog`, `mqtt_crash_drops_new_equal_events`, `mqtt_crash_drops_a_mending_replay`, `mqtt_set_aside_replay_is_not_spared`,

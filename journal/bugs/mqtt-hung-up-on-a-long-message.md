@@ -1,6 +1,6 @@
 # A long MQTT message jammed a slow link
 
-**Found by** a model tester of the fixes. 7880328 has it too.
+**Found by** a model tester of the fixes. 0.2.0 has it too.
 
 **How it showed.** A message of 1 MB at 256 kbit/s never arrived, and nothing behind it did.
 

@@ -13,7 +13,7 @@ Letting it replace whatever the connector wrote: the device may have sent its co
 
 **Open.** A device that goes back to an earlier value (5, 7, 5) looks just like a stored 5 that was corrected to 7. It is listed, since the other choice undoes a correction unseen. The script shows it with `--back`.
 
-**Cost.** A retained value that has been followed by over 16 other corrections, none of them retained, comes back with a new subscription, as on 7880328.
+**Cost.** A retained value that has been followed by over 16 other corrections, none of them retained, comes back with a new subscription, as on 0.2.0.
 A model tester of the fixes showed that (9000 for 17). `mqtt_old_retained_value_comes_back.py` is expected to fail.
 One field in gRPC's `Updates`, one bit in the log, and another layout of a source's corrections, which no release has written. A reading with many values keeps 16, where it kept none.
 

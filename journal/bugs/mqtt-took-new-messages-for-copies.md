@@ -3,7 +3,7 @@
 **Found by** a model tester of the fixes. Earlier fixes of this release caused both.
 
 **How it showed.**
-1. 60,000 readings waited in the session of a connector of 7880328, and another device published with QoS 0. After the upgrade 16,384 counted. The rest were acknowledged, and not saved or listed.
+1. 60,000 readings waited in the session of a connector of 0.2.0, and another device published with QoS 0. After the upgrade 16,384 counted. The rest were acknowledged, and not saved or listed.
 2. The broker's session was ended, the connector restarted, and a gateway sent 100 readings again that had been set aside. None counted.
 
 **Cause.**

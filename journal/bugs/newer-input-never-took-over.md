@@ -1,6 +1,6 @@
 # A newer input never took over from a busy one
 
-**Found by** a model tester of the fixes. 7880328 has it too.
+**Found by** a model tester of the fixes. 0.2.0 has it too.
 
 **How it showed.** An MQTT input 20 ms from the cluster had not taken over after 30 s, while the older one took 200 messages a second. It logged nothing.
 

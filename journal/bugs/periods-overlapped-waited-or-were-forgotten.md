@@ -13,4 +13,4 @@
 `Zone::start_of` and `end_of` know no wave, so a user's reactor that asked them for that one hour gets the new answer in a replay too.
 
 **Tests.** `an_hour_ends_where_the_clocks_change_by_half_an_hour`, `periods_never_overlap_or_close_early_whatever_calendars_there_were`, `no_period_waits_behind_a_trickle_of_late_readings` and
-`close_forgets_no_period`. The scripts are `tests/finds/readings/half_hour_shift_moves_reading.py` at `9cf80ea` and `late_trickle_keeps_period_open.py` at `9cf80ea`, and `edited::corrections::a_close_that_gets_a_longer_period_closes_none_that_has_yet_to_end`.
+`close_forgets_no_period`. The scripts are `tests/finds/readings/half_hour_shift_moves_reading.py` at 0.3.0 and `late_trickle_keeps_period_open.py` at 0.3.0, and `edited::corrections::a_close_that_gets_a_longer_period_closes_none_that_has_yet_to_end`.

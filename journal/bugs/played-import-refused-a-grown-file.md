@@ -16,4 +16,4 @@ A file that ends before its imported rows do is refused too, as the manual says.
 
 **Tests.** `a_played_file_may_grow_within_its_last_time`, `a_file_whose_last_rows_were_removed_is_refused` and `tests/finds/newcomer/played_import_refuses_a_grown_file.py`.
 
-**Left then, and closed by [the note](../imports-from-a-note.md).** `import/file_played_by_7880328_cannot_grow` showed what was left.
+**Left then, and closed by [the note](../imports-from-a-note.md).** `import/file_played_by_0_2_0_cannot_grow` showed what was left.

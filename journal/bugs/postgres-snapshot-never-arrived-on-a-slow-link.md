@@ -1,6 +1,6 @@
 # A snapshot never reached PostgreSQL on a slow link
 
-**Found by** a model tester of the fixes. 7880328 has it too.
+**Found by** a model tester of the fixes. 0.2.0 has it too.
 
 **How it showed.** A snapshot of 200,000 signals at 1 Mbit/s was not written in 400 s.
 

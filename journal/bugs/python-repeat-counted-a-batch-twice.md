@@ -27,7 +27,7 @@ The client cannot do so itself, since later batches that are on their way would 
 `python_long_replay_counts_a_batch_twice.py`. One test had a mock call a saved batch invalid, and expected the client to take a number in use for its own.
 That guess was the cause here. `test_a_batch_that_is_saved_before_its_source_is_removed_gets_its_receipt` replaces it, with a real removal.
 
-**Runs that left no notes.** A long repeat of a run by 7880328's client counted 101 for 100 (`clients/python_repeat_of_a_run_by_7880328_counts_twice`).
+**Runs that left no notes.** A long repeat of a run by 0.2.0's client counted 101 for 100 (`clients/python_repeat_of_a_run_by_0_2_0_counts_twice`).
 The client now notes how many batches a writer had when it took over, and refuses to pass one of those that the cluster cannot compare (`_trust.py`).
-9cf80ea's client left no such note either, so its users are refused too, and `vouch()` is for them.
+0.3.0's client left no such note either, so its users are refused too, and `vouch()` is for them.
 To refuse only at the first new batch, and only if the last 64 fit a shift, would have spared most of them. It was dropped: a job may store its place in the middle of the repeat, and then be ahead without knowing it.

@@ -1,6 +1,6 @@
 # A Python repeat went wrong after equal rows, and with a narrower token
 
-**Found by** a model tester of the fixes, as gaps in that of `python-repeat-counted-a-batch-twice.md`. 7880328 has both.
+**Found by** a model tester of the fixes, as gaps in that of `python-repeat-counted-a-batch-twice.md`. 0.2.0 has both.
 
 **How it showed.** A refused row was left out, and an equal one was saved after an edit. A long repeat then counted its last row twice.
 And a repeat with a token that had lost a source called a saved batch `Denied`, after which every batch was `Rejected`.

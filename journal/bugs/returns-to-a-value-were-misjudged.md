@@ -15,8 +15,8 @@ A correction back was left out:
 6. **The run was killed, and repeated from another path.** The mark had been left before any row. It now comes after them.
    So if a run is killed between its row and its mark, and 7 is written before the next, another file with those rows undoes that.
 
-**Left then, and closed by [the note](../imports-from-a-note.md).** 7880328 left no marks, so a return that it imported counts as new once more, and undoes a 7 that was written since. It did so itself.
-Nothing tells those rows from a new return (`return_imported_by_7880328_undoes_a_correction.py`).
+**Left then, and closed by [the note](../imports-from-a-note.md).** 0.2.0 left no marks, so a return that it imported counts as new once more, and undoes a 7 that was written since. It did so itself.
+Nothing tells those rows from a new return (`return_imported_by_0_2_0_undoes_a_correction.py`).
 
 **Cost.** A reading that goes to and fro 17 times leaves up to 120 marks. Each run looks up each reading that ends with a return.
 

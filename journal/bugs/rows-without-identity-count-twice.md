@@ -25,6 +25,6 @@ So the import looks for a process that has the file open for writing, and for gr
 (`a_last_line_without_a_line_break_waits_while_the_file_is_open_for_writing`, and `--open` of the script). It cannot see a writer that has closed the file, or one of another user, container or machine.
 A growing file shows its writer's habit, though. A run that finds the last line ended marks the file's first two lines and that one. A later run leaves out a last line that is neither ended nor marked
 (`a_last_line_without_a_line_break_waits_if_the_file_had_one_before`, and `--grown`). At a file's first import nothing tells.
-One plain rule would close that: a last line without a line break counts only with a flag. It was not built. The manual of 7880328 forbade importing a file that is being written, and took whole ones without a last line break.
+One plain rule would close that: a last line without a line break counts only with a flag. It was not built. The manual of 0.2.0 forbade importing a file that is being written, and took whole ones without a last line break.
 A job that keeps to it would lose a row and fail every night, until it adds the flag that takes the protection away again.
 Then the next run revises such a reading, and refuses a file of other rows with the lines that differ. See `tests/finds/import/half_written_line_counts.py`.

@@ -1,8 +1,8 @@
 # Six runs of seeds did not end in 100 s
 
-**Found by** the sweep of 100,000 seeds on 7880328 (K22).
+**Found by** the sweep of 100,000 seeds on 0.2.0 (K22).
 
-**How it showed.** Played one by one on 7880328, one seed of each run took over 100 s, and the other 144 under 10 s.
+**How it showed.** Played one by one on 0.2.0, one seed of each run took over 100 s, and the other 144 under 10 s.
 
 **Cause.** No loop was seen. In all six the simulated time went on. One stack of each, after 35 s, showed where the work was:
 

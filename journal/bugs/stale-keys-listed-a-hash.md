@@ -10,4 +10,4 @@
 
 **Cost.** About 10 bytes for each such meter. One that was silent before the upgrade is listed by its number until it reports again.
 
-**Tests.** `the_stale_meters_of_a_register_are_listed_by_their_keys`, and `tests/finds/readings/stale_keys_names_no_meter.py` at `9cf80ea`.
+**Tests.** `the_stale_meters_of_a_register_are_listed_by_their_keys`, and `tests/finds/readings/stale_keys_names_no_meter.py` at 0.3.0.

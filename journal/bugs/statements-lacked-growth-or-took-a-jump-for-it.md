@@ -13,5 +13,5 @@ A `sum` showed only its first error, which could hide an unknown bill from `clos
 
 **Cost.** The states of `so_far` and `close` have a new version.
 
-**Tests.** `growth_counts_that_came_before_a_totals_first_value` and `a_total_that_jumps_with_an_edit_has_not_grown`, and `tests/finds/readings/float_sum_of_bills_loses_growth.py` at `9cf80ea` and
+**Tests.** `growth_counts_that_came_before_a_totals_first_value` and `a_total_that_jumps_with_an_edit_has_not_grown`, and `tests/finds/readings/float_sum_of_bills_loses_growth.py` at 0.3.0 and
 `edited::prices::no_other_error_of_a_sum_hides_an_unknown_bill_from_its_close`.

@@ -1,6 +1,6 @@
 # The checks excused too much (partly open)
 
-**Found by** a model's review of 7880328 (K35), and a second reading of the checks.
+**Found by** a model's review of 0.2.0 (K35), and a second reading of the checks.
 
 ## Taken out
 
@@ -33,7 +33,7 @@ Second readers found three checks weaker than at 6d821d9.
 A third reading found that a sink committed in the calm on the leader's word alone, and that any user's kind passed for stateless. Both are mended,
 and a bill's corrected price must now be named.
 
-A fourth found two checks still weaker than at 7880328.
+A fourth found two checks still weaker than at 0.2.0.
 
 | What had happened | Now | Test |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Two inputs of one name took each other's equal batches for their own
 
-**Found by** a model tester of the connectors. 7880328 has it too.
+**Found by** a model tester of the connectors. 0.2.0 has it too.
 
 **How it showed.**
 1. Two MQTT inputs of one name started at once, and a meter sent equal pulses. 31 of 60 counted. All were acknowledged, and both connectors ran on.

@@ -1,6 +1,6 @@
 # Undated keys lose a rise in two edits
 
-**Found by** a model tester of recent fixes. It is open, and 7880328 has it too.
+**Found by** a model tester of recent fixes. It is open, and 0.2.0 has it too.
 
 **How it shows.** Three undated meters of a `last` source moved in two edits with no update between them. The two registers showed 1,300 for 1,500.
 

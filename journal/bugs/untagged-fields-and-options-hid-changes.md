@@ -1,6 +1,6 @@
 # Untagged fields, and options beside a tag, hid changes of a type
 
-**Found by** a model tester of the fixes, in [the check of wide tagged types](wide-tagged-types-hid-changes.md). 7880328 misses both changes too.
+**Found by** a model tester of the fixes, in [the check of wide tagged types](wide-tagged-types-hid-changes.md). 0.2.0 misses both changes too.
 
 **How it showed.** A node got ready after an optional field was renamed, and a stored limit was gone: a reactor gave 60 for 10. The field came after five fields of an
 `untagged` enum, or lay within an `Option` in an enum with `tag` and `content`. The first was noticed before a66e6407, by chance.
@@ -17,4 +17,4 @@ Stored states and the shapes' hashes are read as before.
 
 **Cost.** The hashes of `parts of type …` change for such types. No release has stored one.
 Offers are longer, so a type with many untagged fields reaches the limit on work sooner. Of 529 changes that a model tester of the fixes tried, 28 are newly noticed, and 3 newly missed, all with seven or more such fields.
-7880328 checks none of these parts. `tuples_and_wide_types_hide_no_change` has one of the three.
+0.2.0 checks none of these parts. `tuples_and_wide_types_hide_no_change` has one of the three.

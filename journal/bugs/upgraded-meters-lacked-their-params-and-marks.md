@@ -9,7 +9,7 @@ The first late batch for 1,000 meters of 3,000 readings took 1.0 s of processor 
 the retune's. A sample that waited for the next had no limit of its own. Without marks, a late sample went through all of its meter's.
 
 **Fix.** Restoring an older state ends with `complete_upgrade`, which gives it the graph's params and its marks. Rule set 2 keeps both up to date.
-A meter whose samples do not lead to its state, as after some retunes under 7880328, gets no marks until its first late sample.
+A meter whose samples do not lead to its state, as after some retunes under 0.2.0, gets no marks until its first late sample.
 
 **Cost.** Restoring a state of format 2 goes through its samples once. That is before the first write is taken, and again for a read of a wave before the upgrade.
 

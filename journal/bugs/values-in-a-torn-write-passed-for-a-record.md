@@ -19,4 +19,4 @@ torn header claims would not do, since a power cut can lose the header and keep 
 **Left.** A write that an earlier release tore has no such bytes. A false version in it no longer stops the start, but a well-formed record
 of formats 1 to 3 would still be believed.
 
-**Expected to fail.** That script with `--from-7880328`: all three disks count as damaged, and `recover` asks for `--accept-loss`. No fix was tried.
+**Expected to fail.** That script with `--from-0.2.0`: all three disks count as damaged, and `recover` asks for `--accept-loss`. No fix was tried.

@@ -2,7 +2,7 @@
 
 Found by a model fixer, who was trying to repeat the elections that [overload](../overload.md#what-is-left) once caused on disks of 8 MB/s.
 
-**The elections did not show.** There were none in 12 seeds at 8 MB/s, nor in 22 at 1 to 4 MB/s. 7880328 had none in 8 seeds at 8 MB/s either. So nothing was changed for them.
+**The elections did not show.** There were none in 12 seeds at 8 MB/s, nor in 22 at 1 to 4 MB/s. 0.2.0 had none in 8 seeds at 8 MB/s either. So nothing was changed for them.
 `a_leader_outlasts_disks_of_half_that_speed` now plays that scenario.
 
 **How it shows.** Five nodes with disks of 2 MB/s are offered 3 million updates a second, and one restarts. In 2 of 4 seeds, a node gets no write acknowledged for 5 s.

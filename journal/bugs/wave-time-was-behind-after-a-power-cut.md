@@ -1,6 +1,6 @@
 # A wave's time was 3 s behind after a power cut (a limit: no fix is possible)
 
-**Found by** the simulator, seed 11907845 on 7880328. The scenario fails in 250 of 400 seeds.
+**Found by** the simulator, seed 11907845 on 0.2.0. The scenario fails in 250 of 400 seeds.
 
 **How it shows.** Two of five machines are destroyed, the clock of a third is 3 s slow, and the three that are left lose power for 2.8 s, counted to the next leader.
 Waves then go on at the slow clock's time, although four of the five clocks were right.
@@ -23,4 +23,4 @@ Time that is ahead closes periods early, and cannot be undone.
 **Ideas that fail.** A node could store how wrong its clock was before the outage. But C may have been slow before it in both histories, and been set right by its boot in the second.
 The nodes' uptimes give a better lower bound (0.9 s behind in the seed), but none for the outage itself.
 
-The manual states this limit. Its scenario is `scenarios/open/11907845.toml` of 9cf80ea.
+The manual states this limit. Its scenario is `scenarios/open/11907845.toml` of 0.3.0.

@@ -1,6 +1,6 @@
 # Wide tagged types, long arrays and keys hid changes (partly open)
 
-**Found by** a model tester of the fixes, in [the bounded check of tagged types](a-recursive-tagged-type-kept-its-node-from-starting.md). 7880328 misses these changes too.
+**Found by** a model tester of the fixes, in [the bounded check of tagged types](a-recursive-tagged-type-kept-its-node-from-starting.md). 0.2.0 misses these changes too.
 
 **How it showed.** A node got ready with a changed type, though the manual said that the part was checked: a renamed field in a week of days or in `[Hour; 24]`, an array's length above 16,
 a renamed variant of a map's key, a renamed `Option<serde_json::Value>`, and what follows an address in a tuple.

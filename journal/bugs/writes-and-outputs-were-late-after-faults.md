@@ -1,6 +1,6 @@
 # No write for 5 s, or no output for 2 s, with a working majority (partly open)
 
-**Found by** the simulator's sweeps on 7880328 (K21, K28, K29).
+**Found by** the simulator's sweeps on 0.2.0 (K21, K28, K29).
 
 ## Causes
 
@@ -31,7 +31,7 @@ In the failing seeds that were read, D is also the cause in 11908935. The true r
 
 "Before" is 6d821d9. The causes are from the logs of one to three failing seeds.
 
-| Scenario | Symptom on 7880328 | Before | After | Cause | Now |
+| Scenario | Symptom on 0.2.0 | Before | After | Cause | Now |
 |---|---|---|---|---|---|
 | 11927672 | no write | 8 | 1 | B, then E | open |
 | 11929702 | no write | 15 | 16 | D | open |
@@ -46,14 +46,14 @@ In the failing seeds that were read, D is also the cause in 11908935. The true r
 | 11952983 | late | 0 | 0 | not known | `drain-during-a-change` |
 | four-leaders | late | 9 | 9 | E | open |
 
-The four whose cause is not known fail on 7880328 in their own seeds, and passed before any of these fixes. So they test none of them, and are kept only as hard cases.
+The four whose cause is not known fail on 0.2.0 in their own seeds, and passed before any of these fixes. So they test none of them, and are kept only as hard cases.
 Each of A to C was taken out again in turn, and its regressions or its test's scenario then failed.
 
 Not counted, for lack of time: 11908935, 11720920 and 11934684, whose own seeds passed before these fixes, and the two of 150 nodes, 11967413 and 11912622.
 
 **A wrong guess.** In 11929702 a candidate seemed to ignore a promise from a node that had missed its probe. The packets showed that it had them all, and that one was a newcomer's.
 
-## The same on 7880328 itself
+## The same on 0.2.0 itself
 
 With its own checks, in seeds 0 to 400:
 

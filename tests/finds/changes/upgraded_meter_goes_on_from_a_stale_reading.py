@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-# Needs the standard program and WAVEFRONT_7880328. Usage: SCRIPT PROGRAM [--control]
-# On 7880328, key 1 of a `last` source has three imported readings up to 1,200, and then undated updates up to 2,900.
+# Needs the standard program and WAVEFRONT_0_2_0. Usage: SCRIPT PROGRAM [--control]
+# On 0.2.0, key 1 of a `last` source has three imported readings up to 1,200, and then undated updates up to 2,900.
 # After the upgrade and before its next update, it is moved in two edits. In the control the program itself takes those updates.
 from lib import *
 
@@ -14,7 +14,7 @@ def test() -> int:
             reactor(f"{who}_fresh", "fresh_sum", inputs, ms=86_400_000),
         ]
 
-    program, old = os.path.abspath(sys.argv[1]), os.path.abspath(os.environ["WAVEFRONT_7880328"])
+    program, old = os.path.abspath(sys.argv[1]), os.path.abspath(os.environ["WAVEFRONT_0_2_0"])
     sys.argv[1] = program if CONTROL else old
     c = Cluster([source("other"), source("m"), source("twin")], of("a", 1) + of("b", 0) + of("all", 1))
     hour_ago = int(time.time() * 1000) - 3_600_000

@@ -1,7 +1,7 @@
 """A daily export keeps its name. Today's is imported, a reading is corrected by hand, and the same unchanged file is imported again
 by another path, by which yesterday's was once imported (another machine's folder, a link, or just `jobs/../meters.csv`).
 
-It is sent whole, and undoes the correction. 7880328 sends nothing. Needs lib.py of tests/finds/clients. --control keeps to one path.
+It is sent whole, and undoes the correction. 0.2.0 sends nothing. Needs lib.py of tests/finds/clients. --control keeps to one path.
 """
 
 from lib import CONTROL, Cluster, call, run

@@ -1,7 +1,7 @@
 """A named Python job answers `Invalid` by writing the batch again without its bad update. It restarts, and repeats over 64 batches.
 
 The refused batch took two numbers at first, and takes one in the repeat (`AlreadySaved`). So a new batch gets the receipt of an old one
-and is lost. If the batches differ (--differing), the job is stuck on `Rejected`. With the client of 7880328 both come out right.
+and is lost. If the batches differ (--differing), the job is stuck on `Rejected`. With the client of 0.2.0 both come out right.
 Needs the Python client. --control repeats fewer than 64 batches.
 """
 

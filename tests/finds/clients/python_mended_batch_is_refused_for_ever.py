@@ -1,6 +1,6 @@
 """A named Python job ends on `Invalid`, as its row names a source that the graph lacks. The source is added, and the job restarted.
 
-The row is good now, but every restart gets `Invalid` for it: its number was used for an empty batch. With the client of 7880328 the job goes on.
+The row is good now, but every restart gets `Invalid` for it: its number was used for an empty batch. With the client of 0.2.0 the job goes on.
 Needs the Python client. --control adds the source before the first run.
 """
 

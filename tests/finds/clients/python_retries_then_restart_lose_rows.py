@@ -1,7 +1,7 @@
 """A named Python job meets a row whose source is not in the graph yet, and tries it again and again. It is restarted after 100 tries, when the source is there.
 
 Each try has used a number. So that row and the 35 after it, which were never sent, get `AlreadySaved` and are lost without a word.
-With the client of 7880328 all count. Needs the Python client. --control restarts after 10 tries.
+With the client of 0.2.0 all count. Needs the Python client. --control restarts after 10 tries.
 """
 
 import wavefront

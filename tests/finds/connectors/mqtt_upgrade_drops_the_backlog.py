@@ -1,4 +1,4 @@
-"""Readings of QoS 1 wait in mosquitto in a session whose subscription has no number, as release 7880328 made it. One other device publishes on the same
+"""Readings of QoS 1 wait in mosquitto in a session whose subscription has no number, as release 0.2.0 made it. One other device publishes on the same
 topic filter with QoS 0. The new connector acknowledges all of the backlog past the first 16,384, and neither saves nor lists it.
 
 Needs paho-mqtt and mosquitto. mosquitto has the manual's settings.

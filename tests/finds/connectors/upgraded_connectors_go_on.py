@@ -1,7 +1,7 @@
-"""A cluster and all connectors of 9cf80ea are killed under load, and go on as the new program.
+"""A cluster and all connectors of 0.3.0 are killed under load, and go on as the new program.
 
-Needs paho-mqtt, psycopg, confluent-kafka, mosquitto, PostgreSQL and Tansu, and in WAVEFRONT_9CF80EA that release built with
-`--features connectors`. Each record must count once, and each output must have every change. With --7880328 it is that release.
+Needs paho-mqtt, psycopg, confluent-kafka, mosquitto, PostgreSQL and Tansu, and in WAVEFRONT_0_3_0 that release built with
+`--features connectors`. Each record must count once, and each output must have every change. With --from-0.2.0 it is that release.
 """
 
 from lib import *
@@ -10,7 +10,7 @@ ROUNDS, RECORDS, PARTITIONS = 30, 7, 2
 
 
 def test(lab: Lab) -> bool:
-    release = "7880328" if "--7880328" in sys.argv else "9CF80EA"
+    release = "0_2_0" if "--from-0.2.0" in sys.argv else "0_3_0"
     new, lab.wavefront = lab.wavefront, os.environ[f"WAVEFRONT_{release}"]
     kafka, broker, database = Tansu(lab, {"meters": PARTITIONS, "out": 1}), Mosquitto(lab), Postgres(lab)
     sources = [{"name": "k", "merge": "sum"}, {"name": "m"}]

@@ -1,8 +1,8 @@
-"""A cluster and its inputs of 9cf80ea go on as the new program. Each Kafka record must count once, in partitions that ended on a record,
+"""A cluster and its inputs of 0.3.0 go on as the new program. Each Kafka record must count once, in partitions that ended on a record,
 on an aborted transaction and before their first record. A broker's repeat of an MQTT message from before must undo no correction.
 With --other-log a partition is made again meanwhile, which must be noticed.
 
-Needs only Python, and in WAVEFRONT_9CF80EA that release with its connectors. With --control all is the new program from the start.
+Needs only Python, and in WAVEFRONT_0_3_0 that release with its connectors. With --control all is the new program from the start.
 """
 
 # Also: --other-log
@@ -13,7 +13,7 @@ from small_mqtt import SmallMqtt
 
 def test(lab: Lab) -> bool:
     new, kafka, mqtt = lab.wavefront, SmallKafka(lab, "meters"), SmallMqtt(lab)
-    lab.wavefront = new if lab.control else os.environ["WAVEFRONT_9CF80EA"]
+    lab.wavefront = new if lab.control else os.environ["WAVEFRONT_0_3_0"]
     logs = kafka.logs["meters"] = [Log() for _ in range(3)]
     sources = [{"name": "k", "merge": "sum"}, {"name": "m"}, *({"name": f"kafka/grid/meters/{n}"} for n in range(3))]
     cluster, head = (

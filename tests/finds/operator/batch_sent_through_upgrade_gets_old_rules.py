@@ -1,6 +1,6 @@
-"""A batch that is resent through the upgrade is computed by the rules of 7880328, so its meter is called stale.
+"""A batch that is resent through the upgrade is computed by the rules of 0.2.0, so its meter is called stale.
 
-Usage: batch_sent_through_upgrade_gets_old_rules.py PROGRAM [--control]. Needs the program of 7880328 in WAVEFRONT_7880328.
+Usage: batch_sent_through_upgrade_gets_old_rules.py PROGRAM [--control]. Needs the program of 0.2.0 in WAVEFRONT_0_2_0.
 The control founds the cluster on PROGRAM, and restarts it in the same way.
 """
 

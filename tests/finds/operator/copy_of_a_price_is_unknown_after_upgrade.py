@@ -1,6 +1,6 @@
-"""7880328 kept no dates of its edits. So a later bill is unknown for that time, until a dated edit says that its price held then.
+"""0.2.0 kept no dates of its edits. So a later bill is unknown for that time, until a dated edit says that its price held then.
 
-Usage: copy_of_a_price_is_unknown_after_upgrade.py PROGRAM [--control]. Uses operator/lib.py and WAVEFRONT_7880328, which makes one unrelated edit.
+Usage: copy_of_a_price_is_unknown_after_upgrade.py PROGRAM [--control]. Uses operator/lib.py and WAVEFRONT_0_2_0, which makes one unrelated edit.
 The price is 2 × spot + fee, and nobody writes the fee. The control founds the cluster on PROGRAM.
 """
 

@@ -1,4 +1,4 @@
-"""An `up` that is stopped while it waits for the other machines never founds its cluster. 7880328 does.
+"""An `up` that is stopped while it waits for the other machines never founds its cluster. 0.2.0 does.
 
 Usage: SCRIPT PROGRAM [--control] [--alone]. The first machine's `up --nodes 2 --found 3` gets
 Ctrl-C after 3 s and is run again. Then the second machine joins. The control leaves out the Ctrl-C.

@@ -1,6 +1,6 @@
-"""A dead node that 7880328 drained, as the upgrade's step 3 says, joins the upgraded cluster again when it is started.
+"""A dead node that 0.2.0 drained, as the upgrade's step 3 says, joins the upgraded cluster again when it is started.
 
-Usage: node_drained_before_upgrade_joins_again.py PROGRAM [--control]. Uses operator/lib.py and WAVEFRONT_7880328. In the control it is drained after the upgrade.
+Usage: node_drained_before_upgrade_joins_again.py PROGRAM [--control]. Uses operator/lib.py and WAVEFRONT_0_2_0. In the control it is drained after the upgrade.
 """
 
 from lib import *

@@ -1,6 +1,6 @@
 """After going back to the earlier release by a restore, a second upgrade calls every disk damaged and needs `--accept-loss`.
 
-Usage: second_upgrade_calls_disks_damaged.py PROGRAM [--control]. Uses operator/lib.py. Needs the program of 0.1.0 in WAVEFRONT_OLD.
+Usage: second_upgrade_calls_disks_damaged.py PROGRAM [--control]. Uses operator/lib.py. Needs the program of 0.1.0 in WAVEFRONT_0_1_0.
 The control also removes the anchors on the way back.
 """
 

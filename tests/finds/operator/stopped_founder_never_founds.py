@@ -2,7 +2,7 @@
 
 Usage: stopped_founder_never_founds.py PROGRAM [--control]. Uses operator/lib.py, and preloads storage/failing_disk.c, which kills the
 founder before the first byte of that write, and in a second cluster half way through it. The control kills it while it waits for the others.
-A third cluster has the empty first segment that 7880328 left at such a kill. The control has none.
+A third cluster has the empty first segment that 0.2.0 left at such a kill. The control has none.
 """
 
 from lib import *

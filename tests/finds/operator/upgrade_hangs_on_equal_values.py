@@ -1,6 +1,6 @@
 """After the upgrade from 0.1.0, a cluster whose meters are numbered in a row and have equal values gives no outputs.
 
-Usage: upgrade_hangs_on_equal_values.py PROGRAM [--control]. Uses operator/lib.py. Needs the program of 0.1.0 in WAVEFRONT_OLD.
+Usage: upgrade_hangs_on_equal_values.py PROGRAM [--control]. Uses operator/lib.py. Needs the program of 0.1.0 in WAVEFRONT_0_1_0.
 The control has random values.
 """
 

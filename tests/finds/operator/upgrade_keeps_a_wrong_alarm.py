@@ -1,6 +1,6 @@
-"""An alarm that 7880328 did not run after a rewiring stays wrong after an upgrade or a restore.
+"""An alarm that 0.2.0 did not run after a rewiring stays wrong after an upgrade or a restore.
 
-Usage: upgrade_keeps_a_wrong_alarm.py PROGRAM [--control]. Needs the program of 7880328 in WAVEFRONT_7880328.
+Usage: upgrade_keeps_a_wrong_alarm.py PROGRAM [--control]. Needs the program of 0.2.0 in WAVEFRONT_0_2_0.
 The control founds the cluster on PROGRAM, and restarts it in the same way.
 """
 
@@ -29,7 +29,7 @@ def test(program: str, control: bool) -> str | None:
     wave = cluster.write("w", 2)["wave"]
     before = cluster.read(more=f"&wave={wave}")
     if not control and not differences(expected, before=before):
-        raise CannotRun("7880328 ran every reactor")
+        raise CannotRun("0.2.0 ran every reactor")
     upgrade(cluster, program)
     copy = restored(cluster, program)
     for each in (cluster, copy):

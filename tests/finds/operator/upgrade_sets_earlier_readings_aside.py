@@ -1,6 +1,6 @@
 """0.1.0 did not record which readings it had counted. So after the upgrade an earlier one is set aside by name, and a later one counts.
 
-Usage: upgrade_sets_earlier_readings_aside.py PROGRAM [--control]. Needs the program of 0.1.0 in WAVEFRONT_OLD.
+Usage: upgrade_sets_earlier_readings_aside.py PROGRAM [--control]. Needs the program of 0.1.0 in WAVEFRONT_0_1_0.
 The control founds the cluster on PROGRAM, where both count.
 """
 

@@ -1,6 +1,6 @@
 """After an upgrade or a restore, a bill whose price is a diamond ignores a corrected price.
 
-Usage: upgraded_bill_ignores_a_corrected_diamond.py PROGRAM [--control]. Needs the program of 7880328 in WAVEFRONT_7880328.
+Usage: upgraded_bill_ignores_a_corrected_diamond.py PROGRAM [--control]. Needs the program of 0.2.0 in WAVEFRONT_0_2_0.
 The control founds the cluster on PROGRAM, and restarts it in the same way.
 """
 
@@ -40,7 +40,7 @@ def test(program: str, control: bool) -> str | None:
     expected = {f"{size}/{when}": 200 for size in ("small", "large") for when in ("before", "after")}
     got = {"upgraded": cluster.read(), "restored": copy.read()}
     if not control and all("fallback_price" in str(values["large/before"]) for values in got.values()):
-        # 7880328 kept no amounts for that price, so no number would be right.
+        # 0.2.0 kept no amounts for that price, so no number would be right.
         del expected["large/before"]
     return differences(expected, **got)
 

@@ -1,6 +1,6 @@
-"""After an upgrade or a restore, a late price of a diamond leaves the amounts that 7880328 charged since its date.
+"""After an upgrade or a restore, a late price of a diamond leaves the amounts that 0.2.0 charged since its date.
 
-Usage: upgraded_bill_ignores_a_late_diamond.py PROGRAM [--control]. Needs the program of 7880328 in WAVEFRONT_7880328.
+Usage: upgraded_bill_ignores_a_late_diamond.py PROGRAM [--control]. Needs the program of 0.2.0 in WAVEFRONT_0_2_0.
 The control founds the cluster on PROGRAM, and restarts it in the same way.
 """
 
@@ -35,7 +35,7 @@ def test(program: str, control: bool) -> str | None:
     for name, each in (("upgraded", cluster), ("restored", copy)):
         each.write("w", 3, *price(40, late_ms))
         bill = each.read()["bill"]
-        # 7880328 kept no amounts for that price, so no number would be right.
+        # 0.2.0 kept no amounts for that price, so no number would be right.
         got[name] = {"bill": 200 if "fallback_price" in str(bill) and not control else bill}
     return differences({"bill": 200}, **got)
 

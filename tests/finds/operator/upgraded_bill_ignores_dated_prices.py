@@ -1,6 +1,6 @@
 """After the upgrade from 0.1.0, a bill whose price is a `linear` or a `sum_by_key` source ignores late and corrected prices.
 
-Usage: upgraded_bill_ignores_dated_prices.py PROGRAM [--control]. Needs the program of 0.1.0 in WAVEFRONT_OLD, or beside
+Usage: upgraded_bill_ignores_dated_prices.py PROGRAM [--control]. Needs the program of 0.1.0 in WAVEFRONT_0_1_0, or beside
 PROGRAM as `wavefront-0.1.0`. The control founds the cluster on PROGRAM, and restarts it in the same way.
 """
 

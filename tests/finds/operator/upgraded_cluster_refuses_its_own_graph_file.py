@@ -1,6 +1,6 @@
 """After the upgrade from 0.1.0, the same `up --graph` or `node --found --graph` does not start on its own data.
 
-Usage: upgraded_cluster_refuses_its_own_graph_file.py PROGRAM [--control]. Needs the program of 0.1.0 in WAVEFRONT_OLD, or beside PROGRAM
+Usage: upgraded_cluster_refuses_its_own_graph_file.py PROGRAM [--control]. Needs the program of 0.1.0 in WAVEFRONT_0_1_0, or beside PROGRAM
 as `wavefront-0.1.0`. The graph has a low-voltage alarm on a source without `initial`. The control gives that source one.
 """
 

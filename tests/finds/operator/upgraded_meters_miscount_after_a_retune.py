@@ -1,6 +1,6 @@
 """After an upgrade or a restore, a retuned `energy` or `register` counts its earlier readings by the new params.
 
-Usage: upgraded_meters_miscount_after_a_retune.py PROGRAM [--control]. Needs the program of 7880328 in WAVEFRONT_7880328.
+Usage: upgraded_meters_miscount_after_a_retune.py PROGRAM [--control]. Needs the program of 0.2.0 in WAVEFRONT_0_2_0.
 The control founds the cluster on PROGRAM, and restarts it in the same way.
 """
 

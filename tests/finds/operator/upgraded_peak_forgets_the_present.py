@@ -1,6 +1,6 @@
 """After an upgrade or a restore, a `peak` for ever that is given `ms` shows 0, just after an update of 500.
 
-Usage: upgraded_peak_forgets_the_present.py PROGRAM [--control]. Needs the program of 7880328 in WAVEFRONT_7880328.
+Usage: upgraded_peak_forgets_the_present.py PROGRAM [--control]. Needs the program of 0.2.0 in WAVEFRONT_0_2_0.
 The control founds the cluster on PROGRAM, and restarts it in the same way.
 """
 

@@ -1,6 +1,6 @@
 """The first late batch after the upgrade has a `register` go through all its readings, which holds up the outputs.
 
-Usage: upgraded_register_stalls_on_a_late_batch.py PROGRAM [--control]. Needs the program of 7880328 in WAVEFRONT_7880328.
+Usage: upgraded_register_stalls_on_a_late_batch.py PROGRAM [--control]. Needs the program of 0.2.0 in WAVEFRONT_0_2_0.
 The control founds the cluster on PROGRAM, and restarts it in the same way.
 """
 

@@ -1,6 +1,6 @@
 """After the upgrade from 0.1.0, `starts_empty` does nothing for a `sum` or `sum_by_key` source that was never written.
 
-Usage: upgraded_source_ignores_starts_empty.py PROGRAM [--control]. Needs the program of 0.1.0 in WAVEFRONT_OLD, or beside PROGRAM as
+Usage: upgraded_source_ignores_starts_empty.py PROGRAM [--control]. Needs the program of 0.1.0 in WAVEFRONT_0_1_0, or beside PROGRAM as
 `wavefront-0.1.0`. The control founds the cluster on PROGRAM, and restarts it in the same way.
 """
 

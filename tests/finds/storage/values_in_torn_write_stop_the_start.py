@@ -4,10 +4,10 @@
 Needs Linux and Python 3.9. Three nodes with default settings. One batch has integers from 0 to 255, twelve of which spell a record's
 header with a right checksum. A limit on the size of files ends each node in the middle of writing it, as a power cut would.
 The nodes then start without that limit. With --control one of the twelve values is another.
-With --from-7880328 that release (WAVEFRONT_7880328) tears the write, and the header names its format.
+With --from-0.2.0 that release (WAVEFRONT_0_2_0) tears the write, and the header names its format.
 """
 
-# Also: --from-7880328
+# Also: --from-0.2.0
 import resource
 
 from lib import *
@@ -30,8 +30,8 @@ def end_of(path):
 
 
 def test(control):
-    program, is_old = os.path.abspath(sys.argv[1]), "--from-7880328" in sys.argv
-    sys.argv[1] = os.environ["WAVEFRONT_7880328"] if is_old else program
+    program, is_old = os.path.abspath(sys.argv[1]), "--from-0.2.0" in sys.argv
+    sys.argv[1] = os.environ["WAVEFRONT_0_2_0"] if is_old else program
     c = Cluster(3)
     c.program = program
     c.write("w", 1, [{"source": "acc", "value": 1000}])

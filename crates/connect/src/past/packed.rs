@@ -1,4 +1,4 @@
-//! A Kafka position as 9cf80ea packed it into one int: 14 digits of offset, and before them a sign of the last record.
+//! A Kafka position as 0.3.0 packed it into one int: 14 digits of offset, and before them a sign of the last record.
 
 use crate::kafka::position::{Fingerprint, Last, Position};
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,4 @@
-//! The tables that 9cf80ea made in PostgreSQL have no primary key.
+//! The tables that 0.3.0 made in PostgreSQL have no primary key.
 
 /// Gives one to each that a publication needs it of. That writes the table anew, so the others are left as they are.
 pub const ADD_KEYS: &str = "

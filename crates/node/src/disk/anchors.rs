@@ -116,7 +116,7 @@ fn open_in_memory(on_disk: &Path, owner: &str, forgets: bool) -> io::Result<(Fil
     let folder = memory_folder()?;
     let header = [&fs::read("/proc/sys/kernel/random/boot_id")?, on_disk.as_os_str().as_bytes(), b"\0"].concat();
     let path = folder.join(file_name(on_disk, owner));
-    // 9cf80ea named it by the path alone.
+    // 0.3.0 named it by the path alone.
     let _ = rustix::fs::renameat_with(CWD, folder.join(file_name(on_disk, "")), CWD, &path, RenameFlags::NOREPLACE);
     let (file, bytes) = open_private(&path)?;
     let kept = bytes.strip_prefix(&header[..]).filter(|_| !forgets);

@@ -87,7 +87,7 @@ impl Store {
         *segment > 0 && !(has_only_waited && anchors.tie.is_none())
     }
 
-    /// Whether the folder is as 7880328 left it when it was stopped in its first write.
+    /// Whether the folder is as 0.2.0 left it when it was stopped in its first write.
     pub fn is_only_begun(&self) -> bool {
         let Stored { segment, index, anchors, .. } = &self.state;
         *segment == 1 && index.bytes() == 0 && anchors.tie.is_none()

@@ -1,4 +1,4 @@
-//! The sources do not know the events that 9cf80ea imported. But it marked each file's first and last one, and the ever
+//! The sources do not know the events that 0.3.0 imported. But it marked each file's first and last one, and the ever
 //! shorter spans of time around those, which lead a search there. A file that grows into another meets one of them.
 
 use crate::import::Import;

@@ -1,4 +1,4 @@
-//! Imports that 9cf80ea or an earlier release began. Those kept no note, but left receipts and marks, which are only read here.
+//! Imports that 0.3.0 or an earlier release began. Those kept no note, but left receipts and marks, which are only read here.
 
 mod edges;
 mod order;

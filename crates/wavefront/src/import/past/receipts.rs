@@ -1,7 +1,7 @@
 //! Compares a file with the batches that those releases saved, by sending each again under its `seq`, where nothing can be saved.
 //!
 //! A batch held the rows of one time, or a power of two of rows, and each writer had 64. Since old receipts are forgotten,
-//! 9cf80ea also left a mark of each batch's rows.
+//! 0.3.0 also left a mark of each batch's rows.
 
 use super::count;
 use crate::import::Import;
@@ -17,7 +17,7 @@ use wavefront_graph::Update;
 
 const BATCH_ROWS_MAX: usize = 8192;
 const BATCHES_PER_WRITER: u64 = 64;
-/// If a played file ended within a time, 9cf80ea marked that batch's size from this on, and the multiple of this below it.
+/// If a played file ended within a time, 0.3.0 marked that batch's size from this on, and the multiple of this below it.
 const SIZE_STEP: usize = 256;
 /// Other sizes must all be tried, which takes time by their square.
 const SIZES_TRIED_MAX: usize = 2048;

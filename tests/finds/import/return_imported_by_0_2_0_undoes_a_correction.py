@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""7880328 (WAVEFRONT_7880328) imports a file with 5, 7, 5 for a reading. After the upgrade 7 is written by hand,
+"""0.2.0 (WAVEFRONT_0_2_0) imports a file with 5, 7, 5 for a reading. After the upgrade 7 is written by hand,
 and the next export, with the same three rows, undoes that. In the control PROGRAM makes the first import too.
 """
 
@@ -9,7 +9,7 @@ from lib import *
 AT = "2026-01-01T00:00:00Z"
 rows = "source,value,time\n" + "".join(f"m,{it},{AT}\n" for it in (5, 7, 5))
 if not CONTROL:
-    lib.PROGRAM = os.environ["WAVEFRONT_7880328"]
+    lib.PROGRAM = os.environ["WAVEFRONT_0_2_0"]
 with node():
     command("import", file("a.csv", rows)).check_returncode()
 lib.PROGRAM = PROGRAM

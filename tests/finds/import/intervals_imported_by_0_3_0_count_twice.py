@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""9cf80ea (WAVEFRONT_9CF80EA) imports intervals, and leaves their ends out. After the upgrade the same rows come with ends:
+"""0.3.0 (WAVEFRONT_0_3_0) imports intervals, and leaves their ends out. After the upgrade the same rows come with ends:
 in the same file, in a grown one, and in an export that corrects and withdraws some. Each must count once.
 
 In the control PROGRAM makes the first import too.
@@ -26,7 +26,7 @@ def imports(name: str, source: str, values: list[int | None], total: int, *flags
         sys.exit(f"{name} with {values}: expected {total}, got {got}; {done.stdout} {done.stderr}")
 
 
-lib.PROGRAM = PROGRAM if CONTROL else os.environ["WAVEFRONT_9CF80EA"]
+lib.PROGRAM = PROGRAM if CONTROL else os.environ["WAVEFRONT_0_3_0"]
 with node():
     for source in "me":
         imports(f"{source}.csv", source, [1, 10, 100], 111)

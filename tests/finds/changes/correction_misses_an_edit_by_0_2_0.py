@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-# Needs the standard program, and WAVEFRONT_7880328. Usage: SCRIPT PROGRAM [--control]
-# 7880328 moves a meter from one bill to another, and keeps no date of that. So after the upgrade a correction from before the move
+# Needs the standard program, and WAVEFRONT_0_2_0. Usage: SCRIPT PROGRAM [--control]
+# 0.2.0 moves a meter from one bill to another, and keeps no date of that. So after the upgrade a correction from before the move
 # must be set aside, and one from after it count once an edit's date says that the graph held by then. With --price it gives the bill
 # another price instead, and the former one is corrected. The control runs PROGRAM all the time, and counts both.
 # Also: --price
@@ -9,7 +9,7 @@ from lib import *
 
 def test() -> int:
     program, at_ms = os.path.abspath(sys.argv[1]), int(time.time() * 1000) - 3_600_000
-    sys.argv[1] = program if CONTROL else os.environ["WAVEFRONT_7880328"]
+    sys.argv[1] = program if CONTROL else os.environ["WAVEFRONT_0_2_0"]
     bill = lambda name, *inputs: reactor(name, "bill", inputs)
     sources = [source("spot"), source("fixed", initial=30), source("meter"), source("other")]
     c = Cluster(sources, [bill("a", "spot", "other", "meter"), bill("b", "spot", "other")], nodes=1)

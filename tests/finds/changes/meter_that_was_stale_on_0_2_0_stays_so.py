@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-# Needs the standard program, and WAVEFRONT_7880328. Usage: SCRIPT PROGRAM [--control]
-# A reading is two hours old, and so stale on 7880328. After the upgrade `ms` goes from an hour to two days.
+# Needs the standard program, and WAVEFRONT_0_2_0. Usage: SCRIPT PROGRAM [--control]
+# A reading is two hours old, and so stale on 0.2.0. After the upgrade `ms` goes from an hour to two days.
 # The control runs PROGRAM all the time.
 from lib import *
 
@@ -9,7 +9,7 @@ HOUR = 3_600_000
 
 def test() -> int:
     program = os.path.abspath(sys.argv[1])
-    sys.argv[1] = program if CONTROL else os.environ["WAVEFRONT_7880328"]
+    sys.argv[1] = program if CONTROL else os.environ["WAVEFRONT_0_2_0"]
     kinds = lambda ms: [reactor(kind, kind, ["meter"], ms=ms) for kind in ("fresh", "fresh_keys")]
     c = Cluster([source("meter")], kinds(HOUR), nodes=1)
     c.write(("meter", 5, 0, int(time.time() * 1000) - 2 * HOUR))

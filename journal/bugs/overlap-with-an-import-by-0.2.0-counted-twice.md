@@ -1,13 +1,13 @@
-# An overlap with an import by 7880328 counted twice
+# An overlap with an import by 0.2.0 counted twice
 
 **Found by** a model tester of the fixes.
 
-**How it showed.** 7880328 imported events 0 to 9. After the upgrade that import was run again, and then one of events 5 to 14. The sum was 20.
+**How it showed.** 0.2.0 imported events 0 to 9. After the upgrade that import was run again, and then one of events 5 to 14. The sum was 20.
 
 **Cause.** The marks of the first and last rows were left only before a new batch, and the repeat had none.
 
 **Fix.** Any run that finds all its rows saved leaves the marks that are missing. A file that is not imported again after the upgrade has none, as the changelog says.
 
-**Test.** `tests/finds/import/overlap_with_an_import_by_7880328_counts_twice.py`.
+**Test.** `tests/finds/import/overlap_with_an_import_by_0_2_0_counts_twice.py`.
 
 **Left then, and closed by [the note](../imports-from-a-note.md).** That script with `--not-again`: 20 for 15.

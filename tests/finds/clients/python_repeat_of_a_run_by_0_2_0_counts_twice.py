@@ -1,4 +1,4 @@
-"""A named writer of 7880328's Python client writes 101 batches, of which an early one is invalid. The present client repeats them all,
+"""A named writer of 0.2.0's Python client writes 101 batches, of which an early one is invalid. The present client repeats them all,
 and must stop with an error that asks for `next_seq`.
 
 Needs the Python client, and this repository's history. With --control the present client makes the first run too.

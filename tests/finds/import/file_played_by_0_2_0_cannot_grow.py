@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""7880328 (WAVEFRONT_7880328) plays a file of 300 events of one time. After the upgrade it gains one more of that time, and is refused.
+"""0.2.0 (WAVEFRONT_0_2_0) plays a file of 300 events of one time. After the upgrade it gains one more of that time, and is refused.
 In the control PROGRAM makes the first import too.
 """
 
@@ -8,7 +8,7 @@ from lib import *
 
 GRAPH["sources"].append({"name": "e", "merge": "sum"})
 play = lambda rows: command("import", file("a.csv", "source,value,time\n" + "e,1,1767225600\n" * rows), "--play")
-lib.PROGRAM = PROGRAM if CONTROL else os.environ["WAVEFRONT_7880328"]
+lib.PROGRAM = PROGRAM if CONTROL else os.environ["WAVEFRONT_0_2_0"]
 with node():
     play(300).check_returncode()
 lib.PROGRAM = PROGRAM

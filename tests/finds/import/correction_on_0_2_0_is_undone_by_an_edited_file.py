@@ -1,15 +1,15 @@
 #!/usr/bin/env python3
-"""On 7880328 (WAVEFRONT_7880328) an imported reading is corrected by hand. After the upgrade another row of its file is edited,
+"""On 0.2.0 (WAVEFRONT_0_2_0) an imported reading is corrected by hand. After the upgrade another row of its file is edited,
 and the next import puts the old reading back. The control runs PROGRAM all the time.
 
-7880328 kept no replaced values, so both rows are conflicts. One write settles the edited one.
+0.2.0 kept no replaced values, so both rows are conflicts. One write settles the edited one.
 """
 
 import lib
 from lib import *
 
 rows = lambda value: f"source,value,time\nm,900,2026-01-01T00:00Z\nm,{value},2026-01-01T01:00Z\n"
-lib.PROGRAM = PROGRAM if CONTROL else os.environ["WAVEFRONT_7880328"]
+lib.PROGRAM = PROGRAM if CONTROL else os.environ["WAVEFRONT_0_2_0"]
 with node():
     command("import", file("a.csv", rows(1))).check_returncode()
     command("write", "m", 9, "--at", "2026-01-01T00:00:00Z").check_returncode()

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""7880328 imported dated events. After the upgrade that import is run again, and then an export that overlaps its end. The shared rows count twice.
+"""0.2.0 imported dated events. After the upgrade that import is run again, and then an export that overlaps its end. The shared rows count twice.
 
-Needs WAVEFRONT_7880328. In the control the new program makes the first import too.
+Needs WAVEFRONT_0_2_0. In the control the new program makes the first import too.
 With --not-again the first import is not run again.
 """
 
@@ -19,7 +19,7 @@ def events(name, first, end):
     return done
 
 
-lib.PROGRAM = PROGRAM if CONTROL else os.environ.get("WAVEFRONT_7880328") or sys.exit(2)
+lib.PROGRAM = PROGRAM if CONTROL else os.environ.get("WAVEFRONT_0_2_0") or sys.exit(2)
 with node():
     events("a.csv", 0, 10).returncode and sys.exit(2)
 lib.PROGRAM = PROGRAM

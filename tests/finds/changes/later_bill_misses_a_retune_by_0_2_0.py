@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-# Needs the standard program, WAVEFRONT_7880328, and the `lib` of tests/finds/changes. Usage: SCRIPT PROGRAM [--control]
-# 7880328 retunes a tariff from 10 to 30. After the upgrade a bill is added, and gets a reading from before the retune.
+# Needs the standard program, WAVEFRONT_0_2_0, and the `lib` of tests/finds/changes. Usage: SCRIPT PROGRAM [--control]
+# 0.2.0 retunes a tariff from 10 to 30. After the upgrade a bill is added, and gets a reading from before the retune.
 # It must cost 10 or be unknown. The control runs PROGRAM all the time.
 from lib import *
 
@@ -10,7 +10,7 @@ def test() -> int:
         os.path.abspath(sys.argv[1]),
         lambda price: reactor("price", "tariff", [], zone="UTC", price=price),
     )
-    sys.argv[1] = program if CONTROL else os.environ["WAVEFRONT_7880328"]
+    sys.argv[1] = program if CONTROL else os.environ["WAVEFRONT_0_2_0"]
     c = Cluster([source("meter"), source("other")], [tariff(10), reactor("old", "bill", ["price", "meter"])])
     c.write(("other", 1))
     time.sleep(0.2)

@@ -1,19 +1,19 @@
 #!/usr/bin/env python3
-"""9cf80ea (WAVEFRONT_9CF80EA) imports growing files of each kind, played or not, and some of its runs are killed. After the upgrade
+"""0.3.0 (WAVEFRONT_0_3_0) imports growing files of each kind, played or not, and some of its runs are killed. After the upgrade
 each goes on, and grows, without a flag. Each row must count once, no run may send a reading that its source has forgotten,
 and a correction must stand. The files are drawn from fixed seeds.
 
-With --from-7880328 that release (WAVEFRONT_7880328) begins. In the control PROGRAM does.
+With --from-0.2.0 that release (WAVEFRONT_0_2_0) begins. In the control PROGRAM does.
 """
 
-# Also: --from-7880328
+# Also: --from-0.2.0
 import random
 
 import lib
 from lib import *
 
 KINDS = ["r", "e", "u", "re", "reu"] * 4
-IS_OLDER = "--from-7880328" in sys.argv
+IS_OLDER = "--from-0.2.0" in sys.argv
 START = 1767225600
 NAMES = [f"{kind}{seed}" for seed, kinds in enumerate(KINDS) for kind in kinds]
 GRAPH.update(
@@ -37,7 +37,7 @@ class Log:
             for _ in range(self.random.randrange(200, 300)):
                 name, value = self.random.choice([*self.sums]), self.random.randrange(1, 10**6)
                 self.rows += 1
-                # Those releases took late rows only in a file of readings, and 7880328 then sent it whole.
+                # Those releases took late rows only in a file of readings, and 0.2.0 then sent it whole.
                 is_late = [it[0] for it in self.sums] == ["r"] and not IS_OLDER and self.random.random() < 0.05
                 key, at = (self.rows, START + self.rows // 2) if is_late else (0, START + self.rows)
                 out.write(f"{name},{key},{value},{'' if name[0] == 'u' else at}\n")
@@ -68,7 +68,7 @@ class Log:
 
 
 logs = [Log(seed) for seed in range(len(KINDS))]
-lib.PROGRAM = PROGRAM if CONTROL else os.environ["WAVEFRONT_7880328" if IS_OLDER else "WAVEFRONT_9CF80EA"]
+lib.PROGRAM = PROGRAM if CONTROL else os.environ["WAVEFRONT_0_2_0" if IS_OLDER else "WAVEFRONT_0_3_0"]
 with node():
     for log in logs * 2:
         log.grow()

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The command is upgraded before the nodes, which still run 7880328 (WAVEFRONT_7880328).
+"""The command is upgraded before the nodes, which still run 0.2.0 (WAVEFRONT_0_2_0).
 A file holds a reading and its correction. The import succeeds, and the replaced value stands.
 
 In the control the node runs PROGRAM too.
@@ -9,7 +9,7 @@ import lib
 from lib import *
 
 if not CONTROL:
-    lib.PROGRAM = os.environ["WAVEFRONT_7880328"]
+    lib.PROGRAM = os.environ["WAVEFRONT_0_2_0"]
 rows = "source,value,time\nm,9000,2026-01-01T00:00Z\nm,1,2026-01-01T01:00Z\nm,90,2026-01-01T00:00Z\n"
 with node():
     lib.PROGRAM = PROGRAM

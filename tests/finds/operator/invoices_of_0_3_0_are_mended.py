@@ -1,9 +1,9 @@
-"""9cf80ea priced and booked a dial's rise at its end. Its invoices must outlast an upgrade or a restore as they were,
+"""0.3.0 priced and booked a dial's rise at its end. Its invoices must outlast an upgrade or a restore as they were,
 until one changes or the changelog's edit mends it.
 
-Usage: invoices_of_9cf80ea_are_mended.py PROGRAM [--control]. Needs the program of 9cf80ea in WAVEFRONT_9CF80EA.
+Usage: invoices_of_0_3_0_are_mended.py PROGRAM [--control]. Needs the program of 0.3.0 in WAVEFRONT_0_3_0.
 The control founds the cluster on PROGRAM, whose invoices are right from the start.
-With --edited, 9cf80ea has also changed the graph, so a correction only adds its own cost.
+With --edited, 0.3.0 has also changed the graph, so a correction only adds its own cost.
 """
 # Also: --edited
 

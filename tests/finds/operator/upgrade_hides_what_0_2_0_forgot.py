@@ -1,7 +1,7 @@
-"""After an upgrade or a restore, three reactors show a wrong number where 7880328 kept too little to tell the right one.
+"""After an upgrade or a restore, three reactors show a wrong number where 0.2.0 kept too little to tell the right one.
 
 A `so_far` was rewired to an input that shows an error, a bill's amounts had cost nothing, and a bill is added for a retuned price.
-Usage: upgrade_hides_what_7880328_forgot.py PROGRAM [--control]. Needs the program of 7880328 in WAVEFRONT_7880328.
+Usage: upgrade_hides_what_0_2_0_forgot.py PROGRAM [--control]. Needs the program of 0.2.0 in WAVEFRONT_0_2_0.
 The control founds the cluster on PROGRAM, and restarts it in the same way.
 """
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""7880328 (WAVEFRONT_7880328) imports a file. It has grown 36 days later, after the upgrade, and is refused. Needs faketime.
+"""0.2.0 (WAVEFRONT_0_2_0) imports a file. It has grown 36 days later, after the upgrade, and is refused. Needs faketime.
 
 A small `busy_writers` stands in for 8,192 other writers. The control comes back after 30 days.
 """
@@ -18,7 +18,7 @@ def other_writers(prefix: str) -> None:
 now, flags = int(time.time()), ["--set", "busy_writers=16"]
 rows = lambda count: file("a.csv", "source,value,time\n" + "".join(f"m,1,{now - 7200 + n}\n" for n in range(count)))
 library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or sys.exit(2)
-lib.PROGRAM = os.environ["WAVEFRONT_7880328"]
+lib.PROGRAM = os.environ["WAVEFRONT_0_2_0"]
 with node(flags=flags):
     command("import", rows(96)).check_returncode()
     other_writers("a")
