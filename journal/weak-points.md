@@ -12,7 +12,7 @@ A review of 7880328 listed where its documents promised less than the brief. A m
 | Bills and the past | [a later bill has earlier params](bugs/a-later-bill-took-todays-params.md) | unknown bills, and mended rates: [readings](../docs/readings.md#prices), and known issues |
 | Quarantined and failing reactors | | [changes](../docs/changes.md#limits), [reactors](../docs/reactors.md) |
 | Names that end, and jumps of the clocks | | [HTTP](../docs/http.md#writers-names), [guarantees](../docs/guarantees.md#other-assumptions) |
-| Imports that count twice or wrongly | [two holders, most overlaps and most half lines](bugs/rows-without-identity-count-twice.md) | the rest: known issues. Gaps: [shell](../docs/shell.md#columns) |
+| Imports that count twice or wrongly | [two holders, most overlaps and most half lines](bugs/rows-without-identity-count-twice.md) | the rest: known issues. Gaps: [shell](../docs/import.md#columns) |
 | What a broker drops or repeats, and Kafka's positions | | [connectors](../docs/connectors.md#mqtt) |
 | The upgrade from 0.1.0 | | earlier readings: known issue. Lost states, and no way back: [backup](../docs/backup.md#formats) |
 | Reactors that are not deterministic | | [reactors](../docs/reactors.md#determinism), and a known issue. Standard kinds: [settings](../docs/operations.md#settings) |
