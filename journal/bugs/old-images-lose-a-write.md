@@ -9,7 +9,7 @@ away. With the other five they elected a leader, and the write was gone for good
 a power cut. The ten nodes that run cannot tell the two cases apart: their folders and anchors are the same in both. So no rule can
 stall in one and go on in the other.
 
-**Fix.** The default is the whole minority at every size. The brief prefers a stall to a loss.
+**Fix.** The default is the whole minority at every size. A stall is better than a loss.
 
 **Cost.** A power cut that leaves any machine dead waits for one `recover --vouch`, at every size, unless the operator has lowered the setting.
 

@@ -59,7 +59,7 @@ So the doubling stays, unless a scenario says `fixed_disks`. **Test:** `scenario
 
 ## Left
 
-`corrupt` still ends early if evictions would leave the rotten disks no minority. The brief promises nothing beyond a minority, so that is no excuse.
+`corrupt` still ends early if evictions would leave the rotten disks no minority. Wavefront promises nothing beyond a minority, so that is no excuse.
 
 | Where | Excuse | Why it stays |
 |---|---|---|

@@ -15,7 +15,7 @@ Waves then go on at the slow clock's time, although four of the five clocks were
 | 2 | a minute | A and B are an hour fast, and C is right |
 
 In both, most clocks are right at all times, and a majority runs. Every clock, disk and packet of A, B and C is the same in both, so they do the same in both.
-If they go by A and B, time is an hour ahead in the second. If they go by C, it is an hour behind in the first. If they wait, a working majority takes no writes, which the brief forbids.
+If they go by A and B, time is an hour ahead in the second. If they go by C, it is an hour behind in the first. If they wait, a working majority takes no writes, which breaks a promise.
 
 The cluster goes by C, since time that is behind is made up as soon as a majority of the members agrees, such as when D and E are evicted or replaced.
 Time that is ahead closes periods early, and cannot be undone.
