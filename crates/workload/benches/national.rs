@@ -2,12 +2,14 @@
 //!
 //! `UNTIL=day` ends after that step, `WAVE=20000` puts that many meters in a wave, and `SHUFFLED=1` gives each meter
 //! its days in an order of its own. The thread has the name of its step, for `perf report --comm`.
+//! `SAVES=50` takes a checkpoint after every 50 waves, whose time is not counted, and lists the signals' saved bytes.
 //! The last line is a hash of all that the engine has shown, which no tuning may change.
 #![allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it measures time and memory")]
 
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashSet};
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
-use wavefront_graph::{Engine, Graph, GraphSpec, Kinds, Run, Shape, Value};
+use wavefront_graph::{Chunk, Engine, Graph, GraphSpec, Kinds, Run, Shape, SignalId, SignalState, Value};
 use wavefront_workload::national::{Field, Load, National, QUARTER_MS, Step, Write};
 
 #[global_allocator]
@@ -25,6 +27,40 @@ struct Site {
     values: Vec<i64>,
     readings: u64,
     spent_ns: u64,
+    saves: Saves,
+}
+
+#[derive(Default)]
+struct Saves {
+    every: u64,
+    states: BTreeMap<SignalId, SignalState>,
+    /// Of roots, and of chunks that the save before lacked.
+    new_bytes: usize,
+}
+
+impl Saves {
+    fn take(&mut self, engine: &mut Engine) {
+        engine.save_changed(|id, state| {
+            let old = FxHashSet::from_iter(self.states.remove(&id).iter().flat_map(|it| &it.chunks).map(Chunk::hash));
+            let new = state.chunks.iter().filter(|chunk| !old.contains(&chunk.hash()));
+            self.new_bytes += state.state.len() + new.map(Chunk::len).sum::<usize>();
+            self.states.insert(id, state.into());
+        });
+    }
+
+    fn list(&self, graph: &Graph, meters: u64) {
+        let mut sizes = BTreeMap::<_, [usize; 2]>::new();
+        for (&id, state) in &self.states {
+            let in_pages: usize = state.chunks.iter().filter(|it| it.is_pageable()).map(Chunk::len).sum();
+            let [hot, pages] = sizes.entry(graph.name(graph.visible(id))).or_default();
+            (*hot, *pages) = (*hot + state.bytes() - in_pages, *pages + in_pages);
+        }
+        for (name, [hot, pages]) in sizes.into_iter().map(|(name, it)| (name, it.map(|it| it as u64 / meters))) {
+            if hot > 0 {
+                println!("{name:22}{hot:>7} B a meter, and {pages} in pages");
+            }
+        }
+    }
 }
 
 fn number_in(file: &str, place: usize) -> u64 {
@@ -62,6 +98,9 @@ impl Site {
         });
         self.spent_ns += processor_ns() - start_ns;
         self.readings += self.values.drain(..).len() as u64;
+        if self.wave.is_multiple_of(self.saves.every) {
+            self.saves.take(engine);
+        }
     }
 }
 
@@ -73,9 +112,10 @@ fn main() {
     let (load, graph) = (Load::new(national), Graph::new(&spec, &Kinds::standard()).unwrap());
     let all = Vec::from_iter(graph.ids().chain(graph.part_ids()));
     let engine = Engine::new(graph.into(), &all, &mut |_| None).unwrap();
-    let mut site = Site { engine, wave: 0, hash: 0, writes: vec![], values: vec![], readings: 0, spent_ns: 0 };
+    let saves = Saves { every: std::env::var("SAVES").map_or(0, |count| count.parse().unwrap()), ..Saves::default() };
+    let mut site = Site { engine, wave: 0, hash: 0, writes: vec![], values: vec![], readings: 0, spent_ns: 0, saves };
     let (resident, is_shuffled) = (number_in("/proc/self/statm", 1), std::env::var("SHUFFLED").is_ok());
-    println!("{:18}{:>11}{:>12}{:>10}{:>12}", "step", "values", "ns each", "ms", "B a meter");
+    println!("{:18}{:>11}{:>12}{:>10}{:>12}{:>15}", "step", "values", "ns each", "ms", "B a meter", "B saved each");
     let meters_in_a_wave = std::env::var("WAVE").map_or(METERS_IN_A_WAVE, |count| count.parse().unwrap());
     for step in Step::ALL {
         std::fs::write("/proc/thread-self/comm", step.name()).unwrap();
@@ -94,10 +134,12 @@ fn main() {
         let (count, spent_ns) = (std::mem::take(&mut site.readings), std::mem::take(&mut site.spent_ns));
         let (each, ms) = (spent_ns as f64 / count.max(1) as f64, spent_ns / 1_000_000);
         let bytes = number_in("/proc/self/statm", 1).saturating_sub(resident) * 4096 / meters;
-        println!("{:18}{count:>11}{each:>12.1}{ms:>10}{bytes:>12}", step.name());
+        let saved = std::mem::take(&mut site.saves.new_bytes) as f64 / count.max(1) as f64;
+        println!("{:18}{count:>11}{each:>12.1}{ms:>10}{bytes:>12}{saved:>15.1}", step.name());
         if std::env::var("UNTIL").is_ok_and(|name| name == step.name()) {
             break;
         }
     }
+    site.saves.list(site.engine.graph(), meters);
     println!("{:016x}", site.hash);
 }

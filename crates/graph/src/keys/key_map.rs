@@ -1,56 +1,26 @@
 //! A row for each key of one part, held ready for use.
-#![expect(clippy::disallowed_types, reason = "the lock holds only a cache of what was saved")]
+#![expect(clippy::disallowed_types, reason = "only the thread that runs a map saves it")]
 
-use crate::Chunk;
-use crate::chunk::{chunk_bytes, unscoped};
-use crate::row_map::{RowMap, mix};
+use super::layers::Layers;
+use crate::row_map::RowMap;
 use serde::de::{DeserializeOwned, Error as _};
 use serde::ser::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-/// A hash map, which clones share until one is written to. A save encodes only the pages that have changed.
-///
-/// A key's hash and the map's length give its page, so the saved bytes depend on the rows and not on their history.
+/// A hash map, which clones share until one is written to. A checkpoint encodes only the rows that were opened for a
+/// change, so no cache may decide which those are.
 #[derive(Debug)]
 pub struct KeyMap<T>(Option<Arc<Rows<T>>>);
 
 #[derive(Debug)]
 struct Rows<T> {
     all: RowMap<T>,
-    saved: Mutex<Saved>,
-}
-
-/// The pages of the last save, which are a power of two.
-#[derive(Clone, Debug, Default)]
-struct Saved {
-    pages: Vec<Chunk>,
-    /// A bit for each that has changed since.
-    stale: Vec<u64>,
-}
-
-#[inline]
-fn page_of(key: u64, count: usize) -> usize {
-    (mix(key, 1) >> 32) as usize & (count - 1)
-}
-
-fn page_count(len: usize) -> usize {
-    const ROW_BYTES: usize = 256;
-    if len == 0 { 0 } else { len.div_ceil((chunk_bytes() / ROW_BYTES).max(2)).next_power_of_two() }
-}
-
-impl Saved {
-    fn of(pages: Vec<Chunk>) -> Self {
-        Self { stale: vec![0; pages.len().div_ceil(64)], pages }
-    }
-
-    fn is_stale(&self, page: usize) -> bool {
-        self.stale[page / 64] >> (page % 64) & 1 == 1
-    }
+    saved: Mutex<Layers>,
 }
 
 impl<T> Rows<T> {
-    fn saved(&self) -> MutexGuard<'_, Saved> {
+    fn saved(&self) -> MutexGuard<'_, Layers> {
         self.saved.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -120,7 +90,7 @@ impl<T> KeyMap<T> {
 /// A map that is open for many changes.
 pub(crate) struct RowsMut<'a, T> {
     all: &'a mut RowMap<T>,
-    saved: &'a mut Saved,
+    saved: &'a mut Layers,
 }
 
 impl<'a, T> RowsMut<'a, T> {
@@ -132,11 +102,7 @@ impl<'a, T> RowsMut<'a, T> {
     /// For a change of this key.
     #[inline]
     pub fn at(&mut self, key: u64) -> &mut RowMap<T> {
-        let Saved { pages, stale } = self.saved;
-        if !pages.is_empty() {
-            let page = page_of(key, pages.len());
-            stale[page / 64] |= 1 << (page % 64);
-        }
+        self.saved.note(key);
         self.all
     }
 
@@ -191,66 +157,82 @@ impl<T: Clone> KeyMap<T> {
 
 impl<T: Serialize> Serialize for KeyMap<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Some(rows) = &self.0 else { return Vec::<Chunk>::new().serialize(serializer) };
-        let (count, mut saved) = (page_count(rows.all.len()), rows.saved());
-        let is_kept = |page| saved.pages.len() == count && !saved.is_stale(page);
-        let mut stale = Vec::from_iter((0..count).map(|page| (!is_kept(page)).then(Vec::new)));
-        let has_changed = stale.iter().any(Option::is_some);
-        for (key, row) in self.unordered().take_while(|_| has_changed) {
-            stale[page_of(key, count)].iter_mut().for_each(|page| page.push((key, row)));
-        }
-        let encode = |(page, rows): (usize, Option<Vec<(u64, &T)>>)| {
-            let Some(mut rows) = rows else { return Ok(saved.pages[page].clone()) };
-            rows.sort_unstable_by_key(|&(key, _)| key);
-            unscoped(|| postcard::to_stdvec(&rows)).map(|bytes| Chunk::new(bytes.into_boxed_slice().into()))
-        };
-        let pages = stale.into_iter().enumerate().map(encode).collect::<Result<_, _>>().map_err(S::Error::custom)?;
-        *saved = Saved::of(pages);
-        saved.pages.serialize(serializer)
+        let layers = self.0.as_ref().map(|rows| rows.saved().save(&rows.all)).transpose();
+        layers.map_err(S::Error::custom)?.unwrap_or_default().serialize(serializer)
     }
 }
 
 impl<'de, T: DeserializeOwned> Deserialize<'de> for KeyMap<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (pages, mut all) = (Vec::<Chunk>::deserialize(deserializer)?, RowMap::default());
-        if !pages.is_empty() && !pages.len().is_power_of_two() {
-            return Err(D::Error::custom("the pages of a map of keys are no power of two"));
-        }
-        let decode = |page: &Chunk| unscoped(|| postcard::from_bytes::<Vec<(u64, T)>>(&page.bytes()));
-        let rows = pages.iter().map(decode).collect::<Result<Vec<_>, _>>().map_err(D::Error::custom)?;
-        let len: usize = rows.iter().map(Vec::len).sum();
-        all.make_room(len + len / 8);
-        rows.into_iter().flatten().for_each(|(key, row)| _ = all.insert(key, row));
-        Ok(Self((len > 0).then(|| Rows { all, saved: Saved::of(pages).into() }.into())))
+        let layers = Layers::deserialize(deserializer)?;
+        let all = layers.rows().map_err(D::Error::custom)?;
+        Ok(Self((all.len() > 0).then(|| Rows { all, saved: layers.into() }.into())))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::super::layers::for_checkpoint;
     use super::*;
+    use crate::Chunk;
     use crate::chunk::{scoped, set_chunk_bytes};
     use rand::{Rng, SeedableRng};
+    use rand_xoshiro::Xoshiro256PlusPlus;
     use std::collections::BTreeMap;
 
+    fn save<T: Serialize>(map: &KeyMap<T>, is_checkpoint: bool) -> (Vec<u8>, Vec<Chunk>) {
+        let mut saved = Default::default();
+        for_checkpoint(is_checkpoint, || saved = scoped(&[], || postcard::to_stdvec(map).unwrap()));
+        saved
+    }
+
     #[test]
-    fn it_is_a_map_whose_bytes_forget_its_history() {
-        set_chunk_bytes(1024);
-        let save = |map: &KeyMap<i16>| scoped(&[], || postcard::to_stdvec(map).unwrap());
-        let (mut map, mut model) = (KeyMap::default(), BTreeMap::new());
-        let mut rng = rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1);
-        for _ in 0..5000 {
-            let (key, frozen, before) = (rng.random_range(0..40), map.clone(), save(&map));
-            match rng.random::<bool>().then(|| rng.random()) {
-                Some(row) => assert_eq!(map.insert(key, row), model.insert(key, row)),
-                None => assert_eq!(map.remove(key), model.remove(&key)),
+    fn a_twin_that_starts_from_any_checkpoint_has_the_same_rows_and_saves_the_same_bytes() {
+        set_chunk_bytes(256);
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
+        let restore = |(root, chunks): &(Vec<u8>, Vec<Chunk>)| -> KeyMap<Vec<u8>> {
+            scoped(chunks, || postcard::from_bytes(root).unwrap()).0
+        };
+        let (mut map, mut twin, mut model) = (KeyMap::default(), KeyMap::default(), BTreeMap::new());
+        for round in 0..1200 {
+            // It fills and empties by turns.
+            for _ in 0..rng.random_range(0..1 << (round % 7)) {
+                let key = rng.random_range(0..300) << 55;
+                let row = Vec::from_iter((0..rng.random_range(0..12)).map(|_| u8::from(rng.random_ratio(1, 6))));
+                let old = match round / 300 % 2 == 0 && rng.random_ratio(3, 4) {
+                    true => [model.insert(key, row.clone()), map.insert(key, row.clone()), twin.insert(key, row)],
+                    false => [model.remove(&key), map.remove(key), twin.remove(key)],
+                };
+                assert!(old[0] == old[1] && old[0] == old[2]);
             }
-            assert_eq!(save(&frozen), before);
-            let mut sorted = KeyMap::default();
-            model.iter().for_each(|(&key, &row)| *sorted.entry(key) = row);
-            let (root, chunks) = save(&map);
-            let restored: KeyMap<i16> = scoped(&chunks, || postcard::from_bytes(&root).unwrap()).0;
-            assert_eq!(BTreeMap::from_iter(restored.iter().map(|(key, &row)| (key, row))), model);
-            assert_eq!((restored.len(), (root, chunks)), (map.len(), save(&sorted)));
+            let (aside, saved) = (save(&map, false), save(&map, true));
+            assert_eq!(save(&twin, true), saved);
+            for restored in [&aside, &saved].map(restore) {
+                assert_eq!(BTreeMap::from_iter(restored.iter().map(|(key, row)| (key, row.clone()))), model);
+            }
+            if rng.random_ratio(1, 5) {
+                twin = restore(&saved);
+            }
         }
+    }
+
+    #[test]
+    fn scattered_changes_cost_a_few_times_their_own_bytes() {
+        let (mut rng, mut map) = (Xoshiro256PlusPlus::seed_from_u64(1), KeyMap::default());
+        let keys = Vec::from_iter((0..16_000).map(|_| rng.random::<u64>()));
+        let mut set = |map: &mut KeyMap<_>, key| map.insert(key, (u64::MAX, rng.random::<u16>(), u64::MAX));
+        keys.iter().for_each(|&key| _ = set(&mut map, key));
+        let bytes_of = |chunks: &[Chunk]| chunks.iter().map(Chunk::len).sum::<usize>();
+        let (mut last, mut written) = (save(&map, true).1, 0);
+        let whole = bytes_of(&last);
+        assert!(whole < 15 * keys.len(), "{whole}");
+        for some in keys.chunks(keys.len() / 100).cycle().take(300) {
+            some.iter().for_each(|&key| _ = set(&mut map, key));
+            let (root, chunks) = save(&map, true);
+            written += root.len() + chunks.iter().filter(|it| !last.contains(it)).map(Chunk::len).sum::<usize>();
+            assert!(bytes_of(&chunks) < 2 * whole + whole / 8);
+            last = chunks;
+        }
+        assert!(written < 4 * 3 * whole, "{written} for three times {whole}");
     }
 }

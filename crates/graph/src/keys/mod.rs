@@ -9,6 +9,7 @@ mod generic;
 pub(crate) mod groups;
 mod growth;
 mod key_map;
+mod layers;
 mod ledger;
 pub(crate) mod metering;
 mod operator;

@@ -3,6 +3,7 @@
 //! A part's state begins with its values and a reactor's ledger, which are all that a mirror needs of it.
 
 use super::circuit::{KeyedSignal, Reactor, Role};
+use super::layers::for_checkpoint;
 use super::part::{Body, HeldPart, Running};
 use super::quarantine::Quarantine;
 use super::source::SourceRules;
@@ -62,7 +63,7 @@ impl KeyedCircuit {
 
     /// Shows the state of each part that is held, rising. With `only_changed`, it may skip those that are [saved](Self::note_saved).
     pub fn save_each(&self, graph: &Graph, only_changed: bool, each: &mut dyn FnMut(SignalId, Borrowed)) {
-        self.save_where(graph, |_, is_unsaved| is_unsaved || !only_changed, each);
+        for_checkpoint(only_changed, || self.save_where(graph, |_, is_unsaved| is_unsaved || !only_changed, each));
     }
 
     /// The test gets each part's id, and whether it has changed since it was saved.
