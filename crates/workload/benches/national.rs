@@ -34,8 +34,8 @@ struct Site {
 struct Saves {
     every: u64,
     states: BTreeMap<SignalId, SignalState>,
-    /// Of roots, and of chunks that the save before lacked.
-    new_bytes: usize,
+    /// Of roots, and of the other chunks and the pages that the save before lacked.
+    new_bytes: [usize; 3],
 }
 
 impl Saves {
@@ -43,7 +43,8 @@ impl Saves {
         engine.save_changed(|id, state| {
             let old = FxHashSet::from_iter(self.states.remove(&id).iter().flat_map(|it| &it.chunks).map(Chunk::hash));
             let new = state.chunks.iter().filter(|chunk| !old.contains(&chunk.hash()));
-            self.new_bytes += state.state.len() + new.map(Chunk::len).sum::<usize>();
+            self.new_bytes[0] += state.state.len();
+            new.for_each(|chunk| self.new_bytes[1 + usize::from(chunk.is_pageable())] += chunk.len());
             self.states.insert(id, state.into());
         });
     }
@@ -115,7 +116,10 @@ fn main() {
     let saves = Saves { every: std::env::var("SAVES").map_or(0, |count| count.parse().unwrap()), ..Saves::default() };
     let mut site = Site { engine, wave: 0, hash: 0, writes: vec![], values: vec![], readings: 0, spent_ns: 0, saves };
     let (resident, is_shuffled) = (number_in("/proc/self/statm", 1), std::env::var("SHUFFLED").is_ok());
-    println!("{:18}{:>11}{:>12}{:>10}{:>12}{:>15}", "step", "values", "ns each", "ms", "B a meter", "B saved each");
+    println!(
+        "{:18}{:>11}{:>12}{:>10}{:>12}  B saved each in roots, chunks and pages",
+        "step", "values", "ns each", "ms", "B a meter"
+    );
     let meters_in_a_wave = std::env::var("WAVE").map_or(METERS_IN_A_WAVE, |count| count.parse().unwrap());
     for step in Step::ALL {
         std::fs::write("/proc/thread-self/comm", step.name()).unwrap();
@@ -134,8 +138,8 @@ fn main() {
         let (count, spent_ns) = (std::mem::take(&mut site.readings), std::mem::take(&mut site.spent_ns));
         let (each, ms) = (spent_ns as f64 / count.max(1) as f64, spent_ns / 1_000_000);
         let bytes = number_in("/proc/self/statm", 1).saturating_sub(resident) * 4096 / meters;
-        let saved = std::mem::take(&mut site.saves.new_bytes) as f64 / count.max(1) as f64;
-        println!("{:18}{count:>11}{each:>12.1}{ms:>10}{bytes:>12}{saved:>15.1}", step.name());
+        let saved = std::mem::take(&mut site.saves.new_bytes).map(|it| it as f64 / count.max(1) as f64);
+        println!("{:18}{count:>11}{each:>12.1}{ms:>10}{bytes:>12}  {saved:.1?}", step.name());
         if std::env::var("UNTIL").is_ok_and(|name| name == step.name()) {
             break;
         }

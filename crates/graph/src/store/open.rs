@@ -12,13 +12,16 @@ use crate::append::append;
 use crate::chunk::chunk_bytes;
 use crate::row_map::RowMap;
 use crate::{Chunk, Table};
+use bytes::Bytes;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::sync::OnceLock;
 
-/// The log is cut into blocks, which grow from the first of these parts of a chunk to the second. Every save writes the
-/// rest again, and copies the smaller blocks into packs.
+/// The log is cut into blocks, which grow from the first of these parts of a chunk to the second. Saves copy the smaller
+/// blocks into packs.
 const BLOCK_PARTS: [usize; 2] = [16, 4];
+/// They cut the rest into pieces of this part, and write only what is then left over again and again.
+const PIECE_PART: usize = 64;
 const WRITTEN: &str = "a chunk is known by its hash, so it has the entries that were written";
 
 /// Each head as it was last set, with how many of the log's data it has taken.
@@ -27,7 +30,7 @@ pub(super) type Heads = Table<u64, (KeyHead, usize)>;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct OpenLog {
     blocks: Vec<Chunk>,
-    #[serde(serialize_with = "crate::append::put_bytes", deserialize_with = "take_tail")]
+    #[serde(serialize_with = "put_tail", deserialize_with = "take_tail")]
     tail: Vec<u8>,
     #[serde(skip)]
     index: OnceLock<Box<Index>>,
@@ -178,8 +181,18 @@ fn skip_entry(bytes: &mut &[u8]) -> Option<(Entry, i64)> {
     Some((entry, int))
 }
 
+fn put_tail<S: Serializer>(tail: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    #[derive(Serialize)]
+    struct Saved<'a>(Vec<Chunk>, #[serde(serialize_with = "crate::append::put_bytes")] &'a [u8]);
+
+    let pieces = tail.chunks_exact((chunk_bytes() / PIECE_PART).max(PIECE_PART));
+    let chunks = pieces.clone().map(|piece| Chunk::new(Bytes::copy_from_slice(piece)));
+    Saved(chunks.collect(), pieces.remainder()).serialize(serializer)
+}
+
 fn take_tail<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
-    let tail: Vec<u8> = crate::append::take_bytes(deserializer)?;
+    let (pieces, rest) = <(Vec<Chunk>, Bytes)>::deserialize(deserializer)?;
+    let tail = Vec::from_iter(pieces.iter().map(Chunk::bytes).chain([rest])).concat();
     let mut rest = &tail[..];
     while !rest.is_empty() {
         skip_entry(&mut rest).ok_or_else(|| D::Error::custom("a series' open data are malformed"))?;
@@ -283,7 +296,7 @@ impl OpenLog {
         };
         if tail.len() >= start.clamp(chunk_bytes() / BLOCK_PARTS[0], chunk_bytes() / BLOCK_PARTS[1]) {
             index.ends.push(start + tail.len());
-            self.blocks.push(Chunk::new(bytes::Bytes::copy_from_slice(tail)));
+            self.blocks.push(Chunk::new(Bytes::copy_from_slice(tail)));
             tail.clear();
         }
         head

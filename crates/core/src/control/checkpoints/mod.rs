@@ -47,6 +47,9 @@ const BYTES_PER_US_MAX: usize = 16;
 const LOG_TO_SIZE_MAX: usize = 4;
 /// A replay may take about as long as loading what the checkpoint wrote.
 const LOADED_BYTES_PER_US: usize = 50;
+/// Regions that advance apart delay only their own results, and a backlog keeps them at work all the time. So that work
+/// calls for no more than this. See `journal/saving-keys.md`.
+const APART_BYTES_PER_US: usize = 2;
 /// A checkpoint is announced this long before it is due, or as long as the last took to collect.
 const NOTICE_US: Micros = 250_000;
 const CHUNK_BYTES_MIN: usize = 16 << 10;
@@ -71,7 +74,9 @@ pub struct Checkpoints {
     inherited: Wave,
     started: (Wave, Micros),
     bytes_since: usize,
+    /// Of the slowest cell that keeps the common pace, and what those that are apart have had beyond that.
     work_since_us: Micros,
+    apart_since_us: Micros,
     abandoned: u32,
     /// When a collection was last seen to wait only for slow runners.
     pub slow_us: Micros,
@@ -143,6 +148,7 @@ impl Checkpoints {
             started,
             bytes_since: 0,
             work_since_us: 0,
+            apart_since_us: 0,
             abandoned: 0,
             slow_us: 0,
             renewer: Renewer::new(Checkpoint::highest_floor(blocks)),
@@ -224,10 +230,11 @@ impl Checkpoints {
         matches!(self.stage, Stage::Writing { .. })
     }
 
-    pub fn count(&mut self, batch_bytes: usize, work_us: Micros) {
+    pub fn count(&mut self, batch_bytes: usize, work_us: Micros, apart_us: Micros) {
         self.bytes_since += batch_bytes;
         self.renewer.count(batch_bytes + RECORD_BYTES);
         self.work_since_us += work_us;
+        self.apart_since_us += apart_us;
     }
 
     pub fn is_due(&self, cx: &Context, wave: Wave) -> bool {
@@ -251,7 +258,9 @@ impl Checkpoints {
             since_us > SPACING_US_MIN.max(rest_us) || bytes_since > LOG_TO_SIZE_MAX * size.max(8 * BYTES_MIN);
         let waves = grown(wave.saturating_sub(self.started.0));
         let outweighs = bytes_since + waves as usize * RECORD_BYTES > size;
-        let is_long = grown(self.work_since_us) > WORK_US_MAX.max((size / LOADED_BYTES_PER_US) as Micros)
+        let exceeds = |work_us, bytes_per_us: usize| grown(work_us) > WORK_US_MAX.max((size / bytes_per_us) as Micros);
+        let is_long = exceeds(self.work_since_us, LOADED_BYTES_PER_US)
+            || exceeds(self.work_since_us + self.apart_since_us, APART_BYTES_PER_US)
             || bytes_since > (LOG_TO_SIZE_MAX * size).clamp(BYTES_MIN, size.max(8 * BYTES_MIN))
             || (waves > WAVES_MAX && outweighs);
         // History goes a checkpoint at a time, so a small disk needs several.
@@ -302,7 +311,8 @@ impl Checkpoints {
         let quota = self.renewer.quota(cx, &self.latest, space, holds_waves);
         (self.allowance, self.ended_us) = (quota.allowance, cx.mono_us());
         self.stage = Stage::Collecting(Collection::new(cx, draft, dedup_table, roster, quota).into());
-        (self.started, self.bytes_since, self.work_since_us) = ((block.wave, cx.mono_us()), 0, 0);
+        self.started = (block.wave, cx.mono_us());
+        (self.bytes_since, self.work_since_us, self.apart_since_us) = (0, 0, 0);
     }
 
     pub fn collection(&mut self, wave: Wave) -> Option<&mut Collection> {

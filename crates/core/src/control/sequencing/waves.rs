@@ -153,8 +153,8 @@ impl Leader {
         }
 
         let Receipt { wave, time_ms, .. } = receipt;
-        self.checkpoints
-            .count(bytes, self.pace.work_us.max(self.pace.backlogs.wave_us()) + take(&mut self.dedup_table.work_us));
+        let apart_us = self.pace.backlogs.wave_us().saturating_sub(self.pace.work_us);
+        self.checkpoints.count(bytes, self.pace.work_us + take(&mut self.dedup_table.work_us), apart_us);
         self.pace.backlogs.on_closed(cx, wave, hurried);
         let awaits_resync = self.checkpoints.latest.wave < quarantine::last_disagreement(&self.dedup_table.quarantines);
         if self.is_change_due(cx) {
