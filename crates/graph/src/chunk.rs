@@ -3,7 +3,7 @@
 //! A state is serialized within a *scope*. A table in it then writes only the positions of its chunks in the scope's
 //! list, and the list is saved beside those bytes, which are the state's *root*.
 
-use crate::paging::{ChunkSource, Page};
+use crate::paging::{ChunkSource, Page, Prospect};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::de::Error as _;
@@ -68,12 +68,16 @@ impl Chunk {
 
     /// Whether it is pageable, and a save has found that its day is over, so that it is likely to stay.
     pub fn is_sealed(&self) -> bool {
-        matches!(&self.content, Content::Pageable(page) if page.is_sealed())
+        self.prospect() != Prospect::Open
     }
 
-    pub(crate) fn seal(&self) {
+    pub fn prospect(&self) -> Prospect {
+        if let Content::Pageable(page) = &self.content { page.prospect() } else { Prospect::Open }
+    }
+
+    pub(crate) fn seal(&self, prospect: Prospect) {
         if let Content::Pageable(page) = &self.content {
-            page.seal();
+            page.set_prospect(prospect);
         }
     }
 

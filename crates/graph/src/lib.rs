@@ -120,7 +120,7 @@ pub use kinds::Kinds;
 #[doc(hidden)]
 pub use kinds::{Code, check_code};
 #[doc(hidden)]
-pub use paging::{ChunkSource, NewPage, with_pages};
+pub use paging::{ChunkSource, NewPage, Prospect, with_pages};
 #[doc(hidden)]
 pub use past::counted::{Amend, Amending};
 #[doc(hidden)]

@@ -8,7 +8,7 @@ use crate::guard;
 use bytes::Bytes;
 use std::cell::RefCell;
 use std::panic::{self, AssertUnwindSafe};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, PoisonError, RwLock, Weak};
 
 /// For a source, which may be called at the bottom of an author's recursion.
@@ -20,11 +20,23 @@ pub trait ChunkSource: Send + Sync {
     fn read(self: Arc<Self>, hash: u128, len: usize) -> Result<Bytes, String>;
 }
 
+/// How long a page is likely to stay, as far as saves have found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Prospect {
+    /// Its day is still being written.
+    Open,
+    /// Its day is over, but it will be merged when more comes late.
+    Passing,
+    /// Until it expires.
+    Lasting,
+}
+
 /// What all clones of a page share.
 pub(crate) struct Page {
     pub len: usize,
     hash: [u8; 16],
-    is_sealed: AtomicBool,
+    /// A [`Prospect`].
+    prospect: AtomicU8,
     residence: RwLock<Residence>,
 }
 
@@ -53,7 +65,7 @@ thread_local! {
 
 impl Page {
     fn with(hash: [u8; 16], len: usize, residence: Residence) -> Arc<Self> {
-        Arc::new(Self { len, hash, is_sealed: false.into(), residence: residence.into() })
+        Arc::new(Self { len, hash, prospect: 0.into(), residence: residence.into() })
     }
 
     pub fn new(hash: [u8; 16], bytes: Bytes) -> Arc<Self> {
@@ -86,12 +98,12 @@ impl Page {
         })
     }
 
-    pub fn seal(&self) {
-        self.is_sealed.store(true, Relaxed);
+    pub fn set_prospect(&self, prospect: Prospect) {
+        self.prospect.fetch_max(prospect as u8, Relaxed);
     }
 
-    pub fn is_sealed(&self) -> bool {
-        self.is_sealed.load(Relaxed)
+    pub fn prospect(&self) -> Prospect {
+        [Prospect::Open, Prospect::Passing, Prospect::Lasting][usize::from(self.prospect.load(Relaxed))]
     }
 }
 

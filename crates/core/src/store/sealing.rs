@@ -5,9 +5,9 @@ use crate::protocol::state::{Entry, Hash, hash_of};
 use crate::protocol::stripe::{ColdPlace, Digest, StripeId};
 use crate::types::Progress;
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use wavefront_graph::{Chunk, SavedState};
+use wavefront_graph::{Chunk, Prospect, SavedState};
 use xxhash_rust::xxh3::xxh3_128;
 
 /// Pages wait in blobs until they make up this part of `stripe_bytes`. Each stripe is a file on every node.
@@ -68,21 +68,31 @@ impl Task for PlanStripes {
         let is_due = |(page, place): &(&Chunk, Option<&ColdPlace>)| {
             place.map_or(page.is_sealed(), |place| live.contains_key(&place.stripe))
         };
-        let due = Vec::from_iter(pages.into_iter().filter(is_due).map(|(page, _)| page));
-        let (bytes, stripe_bytes) = (due.iter().map(|page| page.len()).sum::<usize>(), stripe_bytes.max(1));
-        let freed: u64 = live.values().map(|(live, len)| len.saturating_sub(*live)).sum();
-        if bytes == 0
-            || (bytes + (freed as usize) < stripe_bytes / LEAST_PART && !live.keys().any(|id| lost.contains(id)))
-        {
-            return (vec![], stored);
-        }
-        // Neighbours in the state's order mostly expire together.
-        let (even_bytes, mut end) = (bytes.div_ceil(bytes.div_ceil(stripe_bytes.min(STRIPE_BYTES_MAX))), 0);
-        let numbered = Vec::from_iter(due.into_iter().map(|page| {
-            end += page.len();
-            ((end - page.len()) / even_bytes, page)
-        }));
-        let stripes = numbered.chunk_by(|one, next| one.0 == next.0).take(STRIPES_MAX);
-        (stripes.map(|pages| Planned::new(pages.iter().map(|&(_, page)| page.clone()).collect())).collect(), stored)
+        // Pages that are likely to be merged get stripes of their own, which then go whole.
+        let due = pages.into_iter().filter(is_due);
+        let (lasting, passing): (Vec<_>, Vec<_>) = due.partition(|(page, _)| page.prospect() == Prospect::Lasting);
+        let is_worthwhile = |pages: &Vec<(&Chunk, Option<&ColdPlace>)>| {
+            let left = BTreeSet::from_iter(pages.iter().filter_map(|(_, place)| place.map(|it| it.stripe)));
+            let freed: u64 = left.iter().map(|id| live[id]).map(|(live, len)| len.saturating_sub(live)).sum();
+            let bytes = pages.iter().map(|(page, _)| page.len()).sum::<usize>();
+            bytes > 0
+                && (bytes + freed as usize >= stripe_bytes / LEAST_PART || lost.iter().any(|id| left.contains(id)))
+        };
+        let stripes = [lasting, passing].into_iter().filter(is_worthwhile).flat_map(|pages| {
+            cut_evenly(pages.into_iter().map(|(page, _)| page).collect(), stripe_bytes.clamp(1, STRIPE_BYTES_MAX))
+        });
+        (stripes.take(STRIPES_MAX).collect(), stored)
     }
+}
+
+/// Neighbours in the state's order mostly expire together.
+fn cut_evenly(pages: Vec<&Chunk>, stripe_bytes: usize) -> Vec<Planned> {
+    let bytes = pages.iter().map(|page| page.len()).sum::<usize>();
+    let (even_bytes, mut end) = (bytes.div_ceil(bytes.div_ceil(stripe_bytes)), 0);
+    let numbered = Vec::from_iter(pages.into_iter().map(|page| {
+        end += page.len();
+        ((end - page.len()) / even_bytes, page)
+    }));
+    let stripes = numbered.chunk_by(|one, next| one.0 == next.0).take(STRIPES_MAX);
+    stripes.map(|pages| Planned::new(pages.iter().map(|&(_, page)| page.clone()).collect())).collect()
 }

@@ -9,6 +9,7 @@
 use super::datum::{Datum, Place};
 use super::run::{self, Extent, MergedRuns, SortedRun};
 use super::stretch::{self, Stretch, batch_len_max};
+use crate::Prospect;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize, Serializer};
 use std::ops::Range;
@@ -63,7 +64,11 @@ fn save_sealing<S: Serializer>(buckets: &[Bucket], serializer: S) -> Result<S::O
     let is_soon_merged = |age: u64, bucket: &Bucket| age <= REST_TIMES + 1 && bucket.pile() == Some(0);
     let older = (0..).zip(buckets.iter().rev()).skip(1);
     let settled = older.filter(|&(age, bucket)| bucket.merge.is_none() && !is_soon_merged(age, bucket));
-    settled.flat_map(|(_, bucket)| &bucket.runs).for_each(SortedRun::seal);
+    let day_len = buckets.iter().map(Bucket::len).max().unwrap_or(0);
+    for run in settled.flat_map(|(_, bucket)| &bucket.runs) {
+        let is_whole = OVERLAY_PART * (day_len - run.len) < day_len;
+        run.seal(if is_whole { Prospect::Lasting } else { Prospect::Passing });
+    }
     buckets.serialize(serializer)
 }
 

@@ -4,6 +4,7 @@ use super::datum::{Datum, Direction, Place};
 use super::page::{PageReader, SealedPage};
 use super::page_list::PageList;
 use super::stretch::{self, Stretch};
+use crate::Prospect;
 use crate::chunk::chunk_bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -41,8 +42,8 @@ impl SortedRun {
         }
     }
 
-    pub fn seal(&self) {
-        self.pages.iter().for_each(|page| page.chunk().seal());
+    pub fn seal(&self, prospect: Prospect) {
+        self.pages.iter().for_each(|page| page.chunk().seal(prospect));
     }
 
     /// Those that may have data in the extent.

@@ -5,7 +5,7 @@ use crate::chunk::{scoped, set_chunk_bytes};
 use crate::guard::{self, Activity, Watch};
 use crate::metering::piece::Arrival;
 use crate::table::tests::{restore, save};
-use crate::{Change, Chunk, ChunkSource, NewPage, Reading, SavedState, SignalId, Value, with_pages};
+use crate::{Change, Chunk, ChunkSource, NewPage, Prospect, Reading, SavedState, SignalId, Value, with_pages};
 use bytes::Bytes;
 use itertools::Itertools;
 use rand::seq::IndexedRandom;
@@ -270,4 +270,26 @@ fn a_page_that_cannot_be_read_ends_the_work_and_is_no_value() {
     assert_eq!(with_pages(run).err().as_deref(), Some("it is gone"));
     assert_eq!(Watch::of_this_thread().look(), None);
     assert!(with_pages(|| std::panic::catch_unwind(AssertUnwindSafe(read)).is_err()).is_err());
+}
+
+#[test]
+fn the_pages_that_a_slower_writer_has_merged_were_not_called_lasting() {
+    let (mut store, random) = (KeyedStore::<1>::default(), &mut Random::seed_from_u64(1));
+    let mut write = |store: &mut KeyedStore, keys: std::ops::Range<u64>, days: std::ops::Range<u64>| {
+        for (day, key) in days.cartesian_product(keys) {
+            let ints = [0; 95].map(|_| random.random_range(0..1000));
+            store.insert_column(reading(key, START_MS + day * 96 * QUARTER_MS, 0), QUARTER_MS, &ints);
+        }
+    };
+    write(&mut store, 0..200, 0..5);
+    write(&mut store, 0..100, 5..20);
+    let before = save(&store);
+    write(&mut store, 100..200, 5..20);
+    write(&mut store, 0..200, 20..30);
+    let after = save(&store);
+    let stay = |prospect| {
+        Vec::from_iter(before.pages().filter(|it| it.prospect() == prospect).map(|it| after.chunks.contains(it)))
+    };
+    assert_eq!(stay(Prospect::Lasting).iter().all_equal_value().ok(), Some(&true));
+    assert!(stay(Prospect::Passing).iter().filter(|&&stays| !stays).count() >= 10);
 }
