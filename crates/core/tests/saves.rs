@@ -4,10 +4,12 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use wavefront_core::cell_state::{self, Freezer, Opened, StateSaver};
-use wavefront_graph::{Chunk, Engine, Graph, Kinds, SavedState, SignalId, limits};
+use wavefront_graph::{Chunk, Engine, Graph, GraphSpec, Kinds, Run, SavedState, Shape, SignalId, limits};
 use wavefront_workload::Size;
+use wavefront_workload::national::{self, Load, National, Step};
 
 const START_MS: u64 = 1_800_000_000_000;
 const QUARTER_HOUR_MS: u64 = 900_000;
@@ -25,7 +27,7 @@ type Write = (usize, u64, i64, Option<u64>);
 impl Twin {
     fn new(graph: &Arc<Graph>, saved: &SavedState) -> Self {
         let Opened { states, saver, .. } = cell_state::open(saved).unwrap();
-        let (mut states, all) = (BTreeMap::from_iter(states), Vec::from_iter(graph.ids()));
+        let (mut states, all) = (BTreeMap::from_iter(states), Vec::from_iter(graph.ids().chain(graph.part_ids())));
         let engine = Engine::new(graph.clone(), &all, &mut |id| states.remove(&id)).unwrap();
         Self { engine, freezer: Freezer::default(), saver, stored: saved.chunks.iter().map(Chunk::hash).collect() }
     }
@@ -164,4 +166,52 @@ fn a_renumbered_cell_writes_only_its_roots_again() {
     let (saved, written) = next.save();
     assert!(written < whole / 20, "{written} of {whole}");
     assert_eq!(cell_state::open(&saved).unwrap().states, twin.engine.save());
+}
+
+#[test]
+fn scattered_corrections_of_keyed_bills_write_a_small_part_of_the_state() {
+    let (national, mut spec) = (National::ending_at(START_MS, 8000, 1, 1), GraphSpec::default());
+    national.add_to(&mut spec);
+    spec.keys.get_mut("meter").unwrap().parts = Some(2);
+    let (load, graph) = (Load::new(national), Arc::new(Graph::new(&spec, &Kinds::standard()).unwrap()));
+    let mut time_ms = START_MS;
+    let mut play = |twins: &mut [&mut Twin], step, meters: Range<u64>| {
+        time_ms += 1;
+        for Twin { engine, .. } in twins {
+            engine.begin(time_ms, time_ms);
+            let mut write =
+                |key, national::Write { field, at_ms: start_ms, revision, values: ints }: national::Write| {
+                    let run = Run {
+                        key,
+                        start_ms,
+                        step_ms: QUARTER_HOUR_MS,
+                        shape: Shape::Point,
+                        is_taken_back: false,
+                        ints,
+                    };
+                    engine.write_run(engine.slot(graph.find(field.name()).unwrap()).unwrap(), run, revision);
+                };
+            load.spot(step, |it| write(0, it));
+            for (turn, meter) in (0..load.turns(step)).flat_map(|turn| meters.clone().map(move |it| (turn, it))) {
+                load.writes(step, meter, turn, |it| write(national.key(meter), it));
+            }
+            engine.run(&mut |_, _| {});
+        }
+    };
+    let mut steady = Twin::new(&graph, &cell_state::flat(&[], &[]));
+    for step in [Step::Setup, Step::History, Step::Day, Step::Singles] {
+        play(&mut [&mut steady], step, 0..national.meters);
+    }
+    let (mut saved, mut written) = (steady.save().0, 0);
+    let hot_bytes = saved.bytes() - saved.pages().map(Chunk::len).sum::<usize>();
+    for first in (0..1000).step_by(100) {
+        let mut restored = Twin::new(&graph, &saved);
+        play(&mut [&mut steady, &mut restored], Step::Corrections, first..first + 100);
+        let new_bytes;
+        (saved, new_bytes) = steady.save();
+        assert!(restored.save().0 == saved);
+        written += new_bytes;
+    }
+    println!("ten saves wrote {written} bytes, of {hot_bytes}");
+    assert!(written < hot_bytes / 2, "ten saves wrote {written} bytes, of {hot_bytes}");
 }
