@@ -4,8 +4,10 @@
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
+use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
+use rustix::io::{ReadWriteFlags, preadv2};
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, IoSliceMut, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -107,12 +109,26 @@ impl PageFiles {
         !index.is_failing && index.bytes < index.limit - index.limit.div_ceil(TRIMMED_PART / 2)
     }
 
-    /// One that is not sound is dropped.
-    pub fn read(&self, hash: u128, is_sound: impl FnOnce(&[u8]) -> bool) -> Option<Bytes> {
+    /// `None` if it lacks the page.
+    fn note_use(&self, hash: u128) -> Option<()> {
         let mut index = self.index.lock();
         index.uses += 1;
         index.files.get_mut(&hash)?.used = index.uses;
-        drop(index);
+        Some(())
+    }
+
+    /// Gives the bytes, unchecked, if the kernel has them in memory. It never waits for the disk.
+    pub fn read_cached(&self, hash: u128, len: usize) -> Option<Bytes> {
+        self.note_use(hash)?;
+        let (flags, mut bytes) = (OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NOATIME, vec![0; len]);
+        let file = openat2(CWD, self.path_of(hash), flags, Mode::empty(), ResolveFlags::CACHED).ok()?;
+        let read = preadv2(file, &mut [IoSliceMut::new(&mut bytes)], 0, ReadWriteFlags::NOWAIT);
+        (read == Ok(len)).then(|| bytes.into())
+    }
+
+    /// One that is not sound is dropped.
+    pub fn read(&self, hash: u128, is_sound: impl FnOnce(&[u8]) -> bool) -> Option<Bytes> {
+        self.note_use(hash)?;
         let cause = match fs::read(self.path_of(hash)) {
             Ok(bytes) if is_sound(&bytes) => return Some(bytes.into()),
             Ok(_) => Some("it is damaged".into()),

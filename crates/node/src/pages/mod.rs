@@ -114,7 +114,8 @@ impl Shared {
     }
 
     fn read(&self, page: &WantedPage) -> Option<Bytes> {
-        (!self.is_disk_late()).then(|| self.read_within(READ_PATIENCE, page))?
+        let cached = self.files.read_cached(page.hash, page.len).filter(|bytes| page.is(bytes));
+        cached.or_else(|| (!self.is_disk_late()).then(|| self.read_within(READ_PATIENCE, page))?)
     }
 
     fn read_within(&self, patience: Duration, page: &WantedPage) -> Option<Bytes> {
