@@ -140,6 +140,8 @@ pub use rows::{Extract, Gathering, Holders, PagePlace, RowPage, SeriesQuery};
 pub use series::{IntReadings, Steps};
 pub use spec::{GraphSpec, KeySpaceSpec, Merge, Origin, ReactorSpec, SourceOptions, SourceSpec};
 #[doc(hidden)]
+pub use state::shape_of;
+#[doc(hidden)]
 pub use store::bits;
 #[doc(hidden)]
 pub use store::{fuzz_page, sample_page};

@@ -23,6 +23,11 @@ use std::sync::Arc;
 
 pub(crate) const NEW_KIND: &str = "keep the old code under its name, and add the new under another with a migration";
 
+/// A type's fields and variants as postcard sees them, for tests that pin a format.
+pub fn shape_of<T: DeserializeOwned>() -> String {
+    Shape::of::<T>(false).text
+}
+
 /// Comes before a state's bytes. Stored, so variants may only be appended.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Form {
