@@ -71,6 +71,13 @@ These are the new leaders' `failover` events, in ms after the last heartbeat:
 
 A first dated run, which was to be checked, and a first cut of 15 s gave no report: the script ended their clusters before the benchmark had finished. In that cut the first outputs came after 1,015 ms.
 
+## A rival for the heir
+In one run of CI, a leader handed over to one node and another won. The heir had pledged its term, and refused the next heartbeat. So the leader stepped down and ended while the heir was still syncing.
+The third node had yielded to the heir's probe, but that same heartbeat had made it forget that, and its own turn came 20 ms later.
+
+The resignation now names the heir, and the others wait for it as for any rival. With syncs of 40 to 60 ms, six seeds of six had two candidates before, and have one now.
+A leader that must stop also takes the healthiest node as its heir. Before, it took none unless one was wholly well.
+
 ## Options that lost
 - **Bid as soon as most keepers miss a heartbeat.** It would gain 220 ms, and depose a leader for a pause of 150 ms.
 - **Probe early, and bid at the usual time.** The probe is only about 15 ms of the path once the dials are done.

@@ -59,7 +59,19 @@ With the default features, installed from a checkout, on a busy machine:
 | stripped, thin LTO | 48.6 | 6 |
 | stripped, fat LTO | 40.7 | 12 |
 
-Thin left no room to grow under 50 MB, so users get fat, and CI builds thin. A package carries no profile, so a program installed from one keeps its symbols and has no LTO.
+Thin left no room to grow under 50 MB, so at first users got fat. Keys, invoices and Parquet then added a third:
+
+| release profile, stripped | MB | linking |
+|---|---|---|
+| thin LTO | 63.8 | 24 minutes of processor time, on all cores |
+| the same, and the linker folds equal functions | 61.7 | the same |
+| fat LTO | 53.9 | about 15 minutes, on one core |
+
+None meets the target, and fat makes every user wait a quarter of an hour for 10 MB. So users get thin, which is also what CI tests and the benchmarks time. `.ci/install` still fails for the size, as its last step.
+**A wrong guess** was that Parquet had done it: that has 1.5 MB of code. Most is generic code, once for each of 111 standard kinds and their state's types: B-trees have 4.8 MB, sorting 2.5,
+and the means by which any state is probed, compared and saved about 7. Standard kinds need few of those means, so that is where to cut. It would shorten every build too.
+
+A package carries no profile, so a program installed from one keeps its symbols and has no LTO.
 
 ## A failure without a name
 One run failed a single script of `tests/finds`, and the service kept only the end of the output, which did not name it. Each runner now repeats its failures last.
@@ -67,3 +79,8 @@ The same commit then failed only `record/far_links_slow_the_refill`, with 63 s a
 
 That run took 1,550 s: the build until 228 s, Rust's tests until 856 s, and then the finds. The simulator's 186 regressions had run one after another, on four threads, and each planted bug
 had been sought on all cores, though most show within a few seeds. Both now run side by side. All steps together take 23,000 s of processor time, which is 12 minutes of 32 cores, so 15 minutes needs less work and not only a better order.
+
+## A slow sync
+The next run failed one test of a hand-over, through [a race](a-change-of-the-leader.md#a-rival-for-the-heir) that needs a sync of over 20 ms. The tests of real processes had run beside five compilers,
+just after the debug build had written 17 GB. Now that build has no line tables, real nodes start only once the compilers are done and the disk is flushed, and clockless tests run in the scheduler's idle class.
+No test was changed.
