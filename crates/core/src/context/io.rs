@@ -109,7 +109,7 @@ pub enum Output {
 /// The disk is a set of numbered, append-only segments, and a folder of files that never change.
 #[derive(Debug)]
 pub enum DiskOp {
-    /// Write at the segment's end, creating it if `offset` is 0, and sync. One is outstanding at a time.
+    /// Write at the segment's end, creating or replacing it if `offset` is 0, and sync. One is outstanding at a time.
     Append {
         segment: u64,
         offset: u64,

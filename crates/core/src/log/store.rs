@@ -306,9 +306,6 @@ impl Store {
             self.state.blob_index.on_failed();
             self.sweep.on_failed();
             // After a failed sync the file's end is unknown, so nothing more goes there.
-            if at.offset == 0 {
-                cx.output(Output::Disk(DiskOp::Delete { segment: at.segment }));
-            }
             self.start_segment();
             self.budget.is_full |= error.fault == DiskFault::NoSpace;
             return vec![];
@@ -339,8 +336,9 @@ impl Store {
         self.failed_us = Some(cx.mono_us());
     }
 
+    /// A number is used up only by a synced record. So what a failed append leaves never lies after a later run's records.
     fn start_segment(&mut self) {
-        (self.state.segment, self.offset) = (self.state.segment + 1, 0);
+        self.state.segment += u64::from(take(&mut self.offset) > 0);
         self.budget.measure_soon();
     }
 

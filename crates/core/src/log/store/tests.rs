@@ -33,6 +33,8 @@ struct Machine {
     grant: Option<DiskGrant>,
     /// What reads and appends fail with.
     fault: Option<DiskFault>,
+    /// The segments that failed appends have begun since the last sync. A power cut may leave them.
+    unsynced: BTreeMap<u64, Vec<u8>>,
     bytes_read: std::cell::Cell<u64>,
 }
 
@@ -116,15 +118,17 @@ impl Machine {
 
     fn carry_out(&mut self, cx: &mut Context, store: &mut Store, operation: DiskOp) {
         match operation {
-            DiskOp::Append { segment, bytes, anchor, may_use_reserve, .. } => {
+            DiskOp::Append { segment, offset, bytes, anchor, may_use_reserve } => {
                 let lack = self.room.map_or(0, |room| (self.bytes() + bytes.len() as u64).saturating_sub(room));
                 let is_full = lack > if may_use_reserve { self.reserve } else { 0 };
                 if !is_full {
                     (self.room, self.reserve) = (self.room.map(|room| room + lack), self.reserve - lack);
                 }
                 if let Some(fault) = self.fault.or(is_full.then_some(DiskFault::NoSpace)) {
+                    self.unsynced.extend((offset == 0).then(|| (segment, bytes.to_vec())));
                     return drop(store.on_appended(cx, Err(DiskError { fault, text: String::new() })));
                 }
+                self.unsynced.clear();
                 self.segments.entry(segment).or_default().extend(bytes);
                 self.in_memory = anchor.bytes.to_vec();
                 if anchor.is_durable {

@@ -248,3 +248,20 @@ fn an_invitation_outlasts_reboots_but_not_the_loss_of_the_folder() {
     machine.segments.pop_last();
     assert_eq!([false, false].map(|it| restart(&mut machine, it)), [None; 2]);
 }
+
+#[test]
+fn what_an_earlier_run_failed_to_sync_brings_back_no_old_roster() {
+    let mut story = Story::begun();
+    story.machine.fault = Some(DiskFault::Device);
+    for (run, tries) in [(97, 20), (98, 5)] {
+        let (mut cx, mut store) = story.machine.start(run);
+        story.list(&mut cx, &mut store, Standing::Voter);
+        for _ in 0..tries {
+            cx.now.mono_us += 2 * TICK_US;
+            story.machine.serve(&mut cx, &mut store);
+        }
+    }
+    let mut machine = rebooted(&story.machine);
+    machine.segments.append(&mut machine.unsynced);
+    assert_eq!(machine.start(99).1.roster_version(), story.roster.unwrap().version);
+}
