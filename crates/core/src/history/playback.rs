@@ -174,9 +174,19 @@ impl Playback {
         self.found.forget_before(checkpoint.floor);
         let cells = cells_around(program, owned);
         let stored: Vec<_> = cells.iter().filter_map(|&cell| checkpoint.stored(cell)).collect();
-        let needed = stored.iter().flat_map(|cell| cell.states()).chain(&checkpoint.deduplicators);
-        self.awaited = needed.filter(|state| !state.missing(&self.found, Reach::Chunks).is_empty()).cloned().collect();
-        self.awaited.is_empty().then(|| States::of(checkpoint, program, &cells, &self.found)).transpose()
+        let needed = || stored.iter().flat_map(|cell| cell.states()).chain(&checkpoint.deduplicators);
+        let lacks = |state: &CellState| {
+            !state.missing(&self.found, Reach::Chunks).is_empty()
+                || (self.found.home.is_none() && !state.stripes.is_empty() && !state.is_whole(&self.found))
+        };
+        if needed().any(lacks) {
+            // They become the home of their pages, and one may have pages and no blob.
+            self.awaited = needed().filter(|state| state.is_stored()).cloned().collect();
+            return Ok(None);
+        }
+        let states = States::of(checkpoint, program, &cells, &self.found);
+        (self.awaited, self.found.home) = (vec![], None);
+        states.map(Some)
     }
 
     /// No wave up to `fed` is left out or comes twice.
