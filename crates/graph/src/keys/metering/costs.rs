@@ -81,6 +81,10 @@ impl<N: Number> Charging<'_, N> {
             this.column(run, Version::Former, former);
             this.column(run, Version::Present, steps);
             subtract(steps, former);
+            // A reader that rounds each amount must get back the very one that it had.
+            if !this.teller.adds_up() {
+                steps.iter_mut().filter(|step| **step != 0).for_each(|step| *step = IRREGULAR);
+            }
         };
         self.take(amounts, prices, Self::charge_piece_anew);
     }
