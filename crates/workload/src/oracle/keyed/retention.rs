@@ -21,8 +21,13 @@ pub struct Retention {
     expiring: BTreeSet<String>,
     /// By source and key, the earliest time that an update has had.
     firsts_ms: BTreeMap<(String, u64), u64>,
+    /// By source and key, the times of the readings of each price that starts empty.
+    prices_ms: BTreeMap<(String, u64), BTreeSet<u64>>,
     /// A price has been taken for a time whose amounts may have expired, or a mapping that cannot see those.
     pub has_late_price: bool,
+    /// Whether the next wave is an edit's, and whether the clocks of any such had gone back to a time that has expired.
+    pub is_edited: bool,
+    pub has_late_edit: bool,
 }
 
 impl Retention {
@@ -32,6 +37,10 @@ impl Retention {
     }
 
     /// Amounts expire by whole days of UTC.
+    fn expired_ms(&self, graph: &Graph, id: SignalId) -> u64 {
+        self.horizon_ms(graph, id) / DAY_MS * DAY_MS
+    }
+
     pub fn may_have_expired(&self) -> bool {
         self.clocks_ms.is_some_and(|(least_ms, most_ms)| least_ms / DAY_MS < most_ms / DAY_MS)
     }
@@ -47,6 +56,8 @@ impl Retention {
     ) -> (Vec<Update>, Option<String>) {
         let (least_ms, most_ms) = self.clocks_ms.unwrap_or((now.date_ms, now.date_ms));
         self.clocks_ms = Some((least_ms.min(now.date_ms), most_ms.max(now.date_ms)));
+        self.has_late_edit |=
+            std::mem::take(&mut self.is_edited) && graph.ids().any(|id| now.date_ms < self.expired_ms(graph, id));
         let (mut listed, mut fault) = (BTreeMap::new(), None);
         let mut counts = |update: &Update| {
             let (source, key) = (update.source, update.key);
@@ -83,7 +94,22 @@ impl Retention {
             let is_over = update.until_ms.unwrap_or(at_ms + 1) + retain_ms <= now.date_ms;
             !(is_listed || (is_over && !is_price && graph.space(source).is_some()))
         };
-        let admitted = updates.into_iter().flat_map(Update::singles).filter(|update| counts(update)).collect();
+        let admitted = Vec::from_iter(updates.into_iter().flat_map(Update::singles).filter(|update| counts(update)));
+        admitted.iter().for_each(|update| self.note_first_price(graph, update, now));
         (admitted, fault)
+    }
+
+    /// Amounts from before a price's first reading take that, however young it is.
+    fn note_first_price(&mut self, graph: &Graph, update: &Update, now: Moment) {
+        let (source, at_ms) = (update.source, update.at_ms.unwrap_or(now.time_ms));
+        if !graph.is_price_source(source) || graph.is_mapping(source) || !graph.options(source).starts_empty {
+            return;
+        }
+        let times = self.prices_ms.entry((graph.name(source).into(), update.key)).or_default();
+        let is_first = times.first().is_none_or(|&first_ms| at_ms <= first_ms);
+        _ = if update.value.is_none() { times.remove(&at_ms) } else { times.insert(at_ms) };
+        let expired_ms = self.expired_ms(graph, source);
+        let mut meters = self.firsts_ms.iter().filter(|((name, _), _)| self.expiring.contains(name));
+        self.has_late_price |= is_first && self.may_have_expired() && meters.any(|(_, &ms)| ms < expired_ms);
     }
 }

@@ -149,9 +149,11 @@ impl KeyJudge {
         right.check(shown.or(graph.is_total(id).then_some(&Value::Int(0)).filter(|_| !matches!(right, Right::Absent))))
     }
 
-    /// Whether a price has come for amounts that had expired, or an edit may need undated updates that were not kept.
+    /// Whether a price has come for amounts that had expired, or an edit may need updates that were not kept.
     pub(super) fn may_lack_facts(&self, scene: Scene) -> bool {
-        self.retention.has_late_price || scene.facts.written.iter().any(|written| written.kept_from_ms > 0)
+        self.retention.has_late_price
+            || self.retention.has_late_edit
+            || scene.facts.written.iter().any(|written| written.kept_from_ms > 0)
     }
 
     fn is_in_doubt(&mut self, scene: Scene, id: SignalId) -> bool {
@@ -175,17 +177,23 @@ impl KeyJudge {
                 inputs.iter().enumerate().filter(matters).map(|(_, &input)| scene.read(input, key)).collect()
             }
         };
-        let may_be_unknown = may_lack_facts || read.iter().any(is_unknown);
+        let has_lost_amounts = self.statements.get(&(id, key)).is_some_and(|it| it.has_lost_amounts);
+        let may_be_unknown = may_lack_facts || has_lost_amounts || read.iter().any(is_unknown);
         // Without keys, a reactor cannot tell which periods lack a price.
         let waits = |shown| graph.space(id).is_none() && says(shown, "unknown, since") && read.contains(shown);
-        let is_excused = shown.is_some_and(|shown| (may_be_forgotten(shown) && may_be_unknown) || waits(shown));
+        if shown.is_some_and(waits) {
+            self.statements.entry((id, key)).or_default().wait(sums, shown);
+            return Ok(());
+        }
+        let is_excused = shown.is_some_and(may_be_forgotten) && may_be_unknown;
         if sums.is_open || scene.doubts[id.index()].is_open || is_excused {
             self.statements.entry((id, key)).or_default().skip(sums, shown);
             return Ok(());
         }
         if scene.kind(id) == "close" {
             let may_wait = may_lack_facts && read.iter().any(may_be_forgotten);
-            return self.statements.entry((id, key)).or_default().follow(scene, id, (sums, are_new), shown, may_wait);
+            let statements = self.statements.entry((id, key)).or_default();
+            return statements.follow(scene, id, (sums, are_new), shown, (may_lack_facts, may_wait));
         }
         let end_ms = sums.present_ms;
         // An amount without a price spoils only its own group and period.
