@@ -45,11 +45,10 @@ impl Homes {
     }
 
     /// Gives the homes that are up their cells. `newest` are the nodes that no cell is to depend on, and homes are taken out.
-    /// Paired runners cannot do without a twin.
     pub fn review(
         &mut self,
         cx: &Context,
-        (peers, is_paired): (&Peers, bool),
+        peers: &Peers,
         (shapes, assignments): (&mut [CellShape], &mut [Vec<NodeId>]),
         newest: &mut BTreeSet<NodeId>,
     ) {
@@ -63,7 +62,7 @@ impl Homes {
                     runners.push(home);
                 }
             }
-            shapes[*cell as usize].awaited = homes.len().min(wanted.saturating_sub(1 + usize::from(is_paired)));
+            shapes[*cell as usize].awaited = homes.len();
         }
         self.awaited.retain(|(_, homes)| !homes.is_empty());
         self.returned.retain(|&home, &mut us| newest.remove(&home) || (cx.since(us) < LASTING_US && peers.is_up(home)));

@@ -224,7 +224,7 @@ impl Placement {
             && 2 * up.iter().filter(|member| is_suspect(member.id)).count() < up.len();
         // A node that has just started may be busy with that, so no cell depends on it while most others have long run.
         let mut newest = newest(&up, peers, replay.span_us);
-        self.homes.review(cx, (peers, replay.is_paired), (&mut self.shapes, &mut self.assignments), &mut newest);
+        self.homes.review(cx, peers, (&mut self.shapes, &mut self.assignments), &mut newest);
         let rebalance = rebalance && !self.homes.are_awaited();
         let is_new = |node| newest.contains(&node);
         for (cell, assignments) in (0..).zip(&mut self.assignments) {

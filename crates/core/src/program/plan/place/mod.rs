@@ -37,7 +37,7 @@ pub struct CellShape {
     pub is_tied: bool,
     /// Its runners on these nodes are the first to make way.
     pub stand_ins: Vec<NodeId>,
-    /// So many of its lanes stay empty for nodes that are expected back. One never does.
+    /// So many of its lanes stay empty for nodes that are expected back. Those that it needs for an output never do.
     pub awaited: usize,
     /// An ingest shard's, whose runners send far more bytes than any other.
     pub is_deduplicator: bool,

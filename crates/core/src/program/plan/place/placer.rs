@@ -173,7 +173,8 @@ impl<'a> Placer<'a> {
     pub fn empty_lanes(&self) -> Vec<(usize, usize)> {
         let empty = |cell: usize| {
             let lanes = &self.rows[cell].lanes;
-            let awaited = self.shapes[cell].awaited.min(lanes.len().saturating_sub(1));
+            let needed = if self.shapes[cell].jurors.is_some() { crate::types::rules::AGREEING } else { 1 };
+            let awaited = self.shapes[cell].awaited.min(lanes.len().saturating_sub(needed));
             let count = lanes.iter().filter(|lane| lane.is_none()).count().saturating_sub(awaited);
             (0..lanes.len()).filter(|&lane| lanes[lane].is_none()).take(count).map(move |lane| (cell, lane))
         };

@@ -262,3 +262,12 @@ fn a_lost_primary_is_succeeded_by_its_twin() {
     cluster.step(false);
     assert_eq!(cluster.assignments[0][0], twin);
 }
+
+#[test]
+fn no_lane_that_an_output_needs_is_kept_for_an_absent_node() {
+    for (jurors, nodes, runners) in [(None, 2, 1), (Some(3), 2, 2), (Some(3), 4, 2)] {
+        let hosts = Vec::from_iter((0..nodes).map(|id| host(id, 4)));
+        let placed = place(&[CellShape { awaited: 2, jurors, ..CellShape::default() }], &hosts, &[], 2, false);
+        assert_eq!(placed[0].len(), runners, "{jurors:?} jurors on {nodes} nodes");
+    }
+}
