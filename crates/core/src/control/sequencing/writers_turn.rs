@@ -35,5 +35,6 @@ pub fn has_stood(cx: &Context, peers: &Peers, since_us: Micros) -> bool {
 }
 
 fn attempt_us(cx: &Context, peers: &Peers, save_us: Micros) -> Micros {
-    cx.allow(OVERDUE) + WRITE_STEPS * peers.round_trip_max_us().max(save_us)
+    // A longer save has waited through an outage, and tells nothing of the next.
+    cx.allow(OVERDUE) + WRITE_STEPS * peers.round_trip_max_us().max(save_us.min(BEHIND.base_us))
 }
