@@ -80,7 +80,9 @@ impl Clients<'_> {
         let mut apply = self.setup.editions.applies[next - 1].clone();
         let may_drop = self.operator.sent == next || self.random.random() || apply.drop_state.pop().is_none();
         self.operator.sent = if may_drop { next } else { next - 1 };
-        let (node, call) = (self.any_node(env), Call::Apply(apply));
+        // A change that was put off has the time of one call, which a dead machine would take up.
+        let is_pressed = self.is_storm_over(env) && self.operator.put_off.is_some();
+        let (node, call) = (if is_pressed { self.serving_node(env) } else { self.any_node(env) }, Call::Apply(apply));
         let id = self.call(env, VISITOR, node, call, Purpose::Change(Step::Apply { may_drop }));
         self.operator.call = Some((id, env.stage.now));
     }
