@@ -7,7 +7,8 @@ use super::valve::Links;
 use crate::context::Context;
 use crate::context::bus::Route;
 use crate::dataflow::deduplicator::{self, Answers};
-use crate::program::batch;
+use crate::program::regions::Regions;
+use crate::program::{Program, batch};
 use crate::protocol::blob::{BlobRef, Kept, Key};
 use crate::protocol::message::{Answer, FollowerMessage, Heartbeat, Message, Offer, Tempo, ToPrimary};
 use crate::protocol::sharding::{Shard, Stamp};
@@ -20,7 +21,7 @@ use crate::types::window::Window;
 use crate::types::{Invariant, Micros, NodeId, Refusal, Wave, holds};
 use bytes::Bytes;
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
 
@@ -78,6 +79,8 @@ struct Asked {
 struct Blob {
     deposit: Deposit,
     askers: Vec<Asker>,
+    /// For its [`Offer`].
+    reaches: Vec<Regions>,
     /// What was on the links once it was sent, with all copies.
     load_bytes: usize,
     is_offered: bool,
@@ -254,7 +257,7 @@ impl Primary {
         cluster_state: &ClusterState,
         roster: &Arc<Roster>,
         shard: Shard,
-        Tempo { disk_waves, k, .. }: Tempo,
+        Tempo { disk_waves, k, apart, .. }: Tempo,
     ) {
         self.closed_us = cx.mono_us();
         let asked = self.take_what_fits(cx, cluster_state.stamp(roster), copies(cluster_state, k));
@@ -266,13 +269,14 @@ impl Primary {
             let deposit = Deposit::new(cx, roster, BlobRef { key, len: content.len(), keepers }, content, true);
             let askers = asked.iter().map(|asked| asked.asker).collect();
             let load_bytes = (self.unsaved_bytes() + deposit.blob_ref.len) * copies(cluster_state, k);
-            self.blobs.push_back(Blob { deposit, askers, load_bytes, is_offered: false, outcome: None });
+            let reaches = reaches(&cluster_state.program, &asked, apart);
+            self.blobs.push_back(Blob { deposit, askers, reaches, load_bytes, is_offered: false, outcome: None });
         }
     }
 
     fn advance(&mut self, cx: &mut Context, cluster_state: &ClusterState, shard: Shard, k: usize, lane: usize) {
         let mut is_next = true;
-        for Blob { deposit, load_bytes, is_offered, .. } in self.blobs.iter_mut().filter(|blob| !blob.is_offered) {
+        for Blob { deposit, reaches, load_bytes, is_offered, .. } in self.blobs.iter_mut().filter(|it| !it.is_offered) {
             // Only the oldest is sent again, since the others may just be queued behind it.
             if is_next || !deposit.is_sent() {
                 deposit.flush(cx, &cluster_state.view, k, lane);
@@ -280,10 +284,8 @@ impl Primary {
             is_next &= deposit.is_saved || crate::types::planted!(cx, BlobOfferedUnsaved);
             if is_next {
                 let (blob_ref, stamp) = (deposit.blob_ref.clone(), cluster_state.stamp(&deposit.roster));
-                cx.tell_leader(
-                    cluster_state,
-                    FollowerMessage::Offer(Offer { shard, blob_ref, stamp, incarnation: cx.incarnation }),
-                );
+                let offer = Offer { shard, blob_ref, stamp, incarnation: cx.incarnation, reaches: take(reaches) };
+                cx.tell_leader(cluster_state, FollowerMessage::Offer(offer));
                 *is_offered = true;
                 self.links.on_passed(cx, *load_bytes, cx.since(deposit.made_us));
             }
@@ -303,6 +305,14 @@ impl Primary {
 /// How many times a blob's bytes go out. It is more, the more nodes are missing.
 fn copies(cluster_state: &ClusterState, k: usize) -> usize {
     cluster_state.view.up.len().div_ceil(k.max(1)).max(1)
+}
+
+fn reaches(program: &Program, asked: &[Asked], apart: Regions) -> Vec<Regions> {
+    let mut reaches = BTreeSet::new();
+    for Asked { epoch, entries, .. } in asked.iter().filter(|_| !apart.is_empty()) {
+        reaches.extend(batch::entries(entries).map(|entry| program.regions_reached(*epoch, &entry) & apart));
+    }
+    Vec::from_iter(reaches)
 }
 
 fn writers(entries: &[u8]) -> impl Iterator<Item = &[u8]> {

@@ -13,7 +13,7 @@ use std::ops::{BitAnd, BitOr, BitOrAssign, Sub};
 const EVEN_REGIONS_MAX: usize = 96;
 
 /// A set of regions.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Regions(u128);
 
 impl Regions {

@@ -307,6 +307,8 @@ pub struct Offer {
     pub blob_ref: BlobRef,
     pub stamp: Stamp,
     pub incarnation: Incarnation,
+    /// Of the regions that are apart, those that each batch reaches, without repeats. It is empty if none is apart.
+    pub reaches: Vec<Regions>,
 }
 
 /// The longest that a cluster goes without a wave.

@@ -121,6 +121,7 @@ impl Leader {
         let credit = if self.pace.has_room { self.credit.left().div_ceil(self.shards()) } else { 0 };
         Tempo {
             full,
+            apart: backlogs.apart,
             credit: credit.try_into().unwrap_or(u32::MAX),
             k,
             disk_waves: self.checkpoints.disk_waves,

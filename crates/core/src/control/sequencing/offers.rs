@@ -1,15 +1,26 @@
-//! The blobs that primaries have saved, until the next wave takes them.
+//! The blobs that primaries have saved, until a wave takes them.
+//!
+//! They all go together, once one of their batches is due. So slow regions get few waves, and hold up no other batch.
 
+use super::backlogs::Backlogs;
+use crate::context::Context;
+use crate::ingest::admission::Size;
 use crate::protocol::blob::BlobRef;
-use crate::protocol::message::Offer;
+use crate::protocol::message::{IDLE_WAVE_US, Offer};
 use crate::protocol::sharding::{Shard, Stamp};
 use crate::types::roster::Incarnation;
-use crate::types::{NodeId, Wave};
+use crate::types::{Micros, NodeId, Wave};
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+
+/// So much is worth a wave, whatever that costs.
+const WAITING_BYTES_MAX: usize = 256 << 10;
 
 #[derive(Default)]
 pub struct Offers {
     waiting: Vec<Offer>,
+    /// When the first of those came.
+    since_us: Micros,
     /// The last blob of each primary under this stamp. One that was refused a batch must not come again and save it.
     last: BTreeMap<(NodeId, Incarnation, Shard), u64>,
     stamp: Option<Stamp>,
@@ -18,15 +29,26 @@ pub struct Offers {
 }
 
 impl Offers {
-    pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+    /// From when they are to go into this wave.
+    pub fn due_us(&self, backlogs: &Backlogs, wave: Wave) -> Micros {
+        let (mut due_us, mut bytes) = (Micros::MAX, 0);
+        for Offer { blob_ref, reaches, .. } in &self.waiting {
+            bytes += blob_ref.len;
+            if reaches.is_empty() || bytes >= WAITING_BYTES_MAX || wave >= blob_ref.key.until {
+                return 0;
+            }
+            // Any longer, and primaries and gateways would take the wait for a queue.
+            due_us = due_us.min(self.since_us + IDLE_WAVE_US);
+            due_us = reaches.iter().map(|&reach| backlogs.due_us(reach)).fold(due_us, Micros::min);
+        }
+        due_us
     }
 
     pub fn is_any_missing(&self) -> bool {
         !self.missing.is_empty()
     }
 
-    pub fn push(&mut self, from: NodeId, offer: Offer, present: Stamp) {
+    pub fn push(&mut self, cx: &Context, from: NodeId, offer: Offer, present: Stamp) {
         if self.stamp.replace(present) != Some(present) {
             self.last.clear();
         }
@@ -34,15 +56,26 @@ impl Offers {
         if offer.stamp == present && offer.blob_ref.key.id > *last {
             *last = offer.blob_ref.key.id;
             self.missing.remove(&offer.shard);
+            if self.waiting.is_empty() {
+                self.since_us = cx.mono_us();
+            }
             self.waiting.push(offer);
         }
     }
 
     /// A blob under an older roster is left out: a later checkpoint would be taken to have replaced it.
-    pub fn take(&mut self, wave: Wave, present: Stamp) -> Vec<(Shard, BlobRef)> {
-        self.missing = self.waiting.iter().map(|offer| offer.shard).collect();
-        self.waiting.sort_by_key(|offer| offer.shard);
-        let fitting = self.waiting.drain(..).filter(|offer| offer.stamp == present && wave <= offer.blob_ref.key.until);
-        fitting.map(|offer| (offer.shard, offer.blob_ref)).collect()
+    pub fn take(
+        &mut self,
+        cx: &Context,
+        (wave, present): (Wave, Stamp),
+        backlogs: &mut Backlogs,
+    ) -> Vec<(Shard, BlobRef)> {
+        let mut due = if self.due_us(backlogs, wave) <= cx.mono_us() { take(&mut self.waiting) } else { vec![] };
+        self.missing = due.iter().map(|offer| offer.shard).collect();
+        due.retain(|offer| offer.stamp == present && wave <= offer.blob_ref.key.until);
+        due.sort_by_key(|offer| offer.shard);
+        // Its bytes are saved already, so only the pace counts.
+        backlogs.feed(due.iter().flat_map(|offer| &offer.reaches).copied().collect(), Size::Small, 0);
+        due.into_iter().map(|offer| (offer.shard, offer.blob_ref)).collect()
     }
 }

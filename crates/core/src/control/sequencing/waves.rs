@@ -95,8 +95,9 @@ impl Leader {
         let wants_checkpoint = (self.membership.wants_checkpoint || self.change_wants_checkpoint(cx))
             && self.checkpoints.is_idle()
             && self.may_begin_checkpoint(cx);
-        let is_asked = !self.offers.is_empty() || self.questions.awaits_wave_after(self.sequencer.last);
-        let writes_us = self.turns.due_us().filter(|_| self.has_newest_rules()).unwrap_or(Micros::MAX);
+        let is_asked = self.questions.awaits_wave_after(self.sequencer.last);
+        let turns_us = self.turns.due_us().filter(|_| self.has_newest_rules()).unwrap_or(Micros::MAX);
+        let writes_us = turns_us.min(self.offers.due_us(&self.pace.backlogs, self.sequencer.last + 1));
         let has_business = is_asked
             || self.checkpoints.has_chunks()
             || wants_checkpoint
@@ -146,7 +147,7 @@ impl Leader {
             self.decree(&mut draft, LogCommand::QuietSink(quiet));
         }
         draft.log_commands.extend(self.seeding.enrol(cx, overview!(self), receipt.wave));
-        let offered = self.offers.take(receipt.wave, self.stamp());
+        let offered = self.offers.take(cx, (receipt.wave, self.stamp()), &mut self.pace.backlogs);
         let bytes = draft.bytes + offered.iter().map(|(_, blob_ref)| blob_ref.len).sum::<usize>();
         if bytes > 0 {
             self.heartbeats.on_write(cx);
