@@ -121,12 +121,13 @@ impl KeyJudge {
         let carried = std::mem::take(&mut self.statements).into_iter();
         self.statements = carried.filter_map(|((was, key), it)| Some(((*heirs.get(&was)?, key), it))).collect();
         self.twins.carry(old, new);
-        self.memo = Memo::default();
+        (self.memo, self.retention.is_edited) = (Memo::default(), true);
     }
 
     pub fn judge(&mut self, scene: Scene) {
         let graph = scene.graph;
         self.memo.forget_what_is_outdated(scene);
+        self.retention.follow_first_prices(graph, scene.facts);
         if self.fault.is_some() {
             return;
         }

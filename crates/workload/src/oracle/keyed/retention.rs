@@ -1,8 +1,9 @@
 //! Which readings are too old to count, in a graph with keys.
 
+use crate::oracle::rules::Facts;
 use crate::oracle::rules::time::Moment;
 use std::collections::{BTreeMap, BTreeSet};
-use wavefront_graph::{Cause, Engine, Graph, SignalId, Update};
+use wavefront_graph::{Cause, Engine, Graph, SignalId, Update, Value};
 
 const DAY_MS: u64 = 86_400_000;
 const MAPPING_AHEAD_MS: u64 = 366 * DAY_MS;
@@ -21,8 +22,8 @@ pub struct Retention {
     expiring: BTreeSet<String>,
     /// By source and key, the earliest time that an update has had.
     firsts_ms: BTreeMap<(String, u64), u64>,
-    /// By source and key, the times of the readings of each price that starts empty.
-    prices_ms: BTreeMap<(String, u64), BTreeSet<u64>>,
+    /// By source and key, the earliest reading of each price that starts empty.
+    first_prices: BTreeMap<(String, u64), Option<Value>>,
     /// A price has been taken for a time whose amounts may have expired, or a mapping that cannot see those.
     pub has_late_price: bool,
     /// Whether the next wave is an edit's, and whether the clocks of any such had gone back to a time that has expired.
@@ -94,22 +95,22 @@ impl Retention {
             let is_over = update.until_ms.unwrap_or(at_ms + 1) + retain_ms <= now.date_ms;
             !(is_listed || (is_over && !is_price && graph.space(source).is_some()))
         };
-        let admitted = Vec::from_iter(updates.into_iter().flat_map(Update::singles).filter(|update| counts(update)));
-        admitted.iter().for_each(|update| self.note_first_price(graph, update, now));
+        let admitted = updates.into_iter().flat_map(Update::singles).filter(|update| counts(update)).collect();
         (admitted, fault)
     }
 
     /// Amounts from before a price's first reading take that, however young it is.
-    fn note_first_price(&mut self, graph: &Graph, update: &Update, now: Moment) {
-        let (source, at_ms) = (update.source, update.at_ms.unwrap_or(now.time_ms));
-        if !graph.is_price_source(source) || graph.is_mapping(source) || !graph.options(source).starts_empty {
-            return;
+    pub fn follow_first_prices(&mut self, graph: &Graph, facts: &Facts) {
+        let is_price = |&id: &SignalId| graph.is_source(id) && graph.is_price_source(id) && !graph.is_mapping(id);
+        for source in graph.ids().filter(is_price).filter(|&id| graph.options(id).starts_empty) {
+            for &key in &facts.updates(source).touched {
+                let entries = facts.written[source.index()].meters.get(&key).map_or(&[][..], |it| it.entries.items());
+                let first = entries.iter().filter(|entry| entry.counts).find_map(|entry| entry.value.clone());
+                let before = self.first_prices.insert((graph.name(source).into(), key), first.clone()).flatten();
+                let mut meters = self.firsts_ms.iter().filter(|((name, _), _)| self.expiring.contains(name));
+                let has_expired = meters.any(|(_, &first_ms)| first_ms < self.expired_ms(graph, source));
+                self.has_late_price |= before != first && has_expired && self.may_have_expired();
+            }
         }
-        let times = self.prices_ms.entry((graph.name(source).into(), update.key)).or_default();
-        let is_first = times.first().is_none_or(|&first_ms| at_ms <= first_ms);
-        _ = if update.value.is_none() { times.remove(&at_ms) } else { times.insert(at_ms) };
-        let expired_ms = self.expired_ms(graph, source);
-        let mut meters = self.firsts_ms.iter().filter(|((name, _), _)| self.expiring.contains(name));
-        self.has_late_price |= is_first && self.may_have_expired() && meters.any(|(_, &ms)| ms < expired_ms);
     }
 }
