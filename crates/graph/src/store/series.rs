@@ -294,7 +294,8 @@ impl Series {
     pub fn begin_after(&mut self, lost: Range<u64>, floors: impl IntoIterator<Item = Sample>) {
         let undated = self.undated.insert(Box::default());
         undated.lose(lost);
-        floors.into_iter().for_each(|floor| undated.begin_after(floor.into_datum()));
+        // Nobody has kept a floor's wave, so as a price it is sure to hold only from the end of its millisecond.
+        floors.into_iter().for_each(|floor| undated.begin_after(Datum { tag: u64::MAX, ..floor.into_datum() }));
     }
 
     /// Notes that keys which are not known had samples before this time.

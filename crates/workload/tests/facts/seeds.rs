@@ -55,3 +55,8 @@ fn an_amount_follows_the_price_that_it_took_though_its_own_empty_source_is_remov
 fn a_reading_ages_by_wave_time_for_a_reader_that_is_added_later() {
     agree(&[3_025_733]);
 }
+
+#[test]
+fn a_price_whose_wave_was_not_kept_is_not_taken_for_an_earlier_wave_of_its_millisecond() {
+    agree(&[8_022_629]);
+}
