@@ -196,7 +196,8 @@ impl Store {
         {
             self.budget.exceeded_through = self.budget.exceeded_through.max(last_wave);
         }
-        if self.budget.dropped.0 > kept && !std::mem::replace(&mut self.budget.has_warned, true) {
+        let lacks_room = self.budget.dropped.0 > kept || self.budget.awaits_sinks;
+        if lacks_room && !std::mem::replace(&mut self.budget.has_warned, true) {
             let limit = limit.min(set_limit);
             cx.warn(
                 "disk_small",
