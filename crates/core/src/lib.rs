@@ -11,6 +11,8 @@ mod control;
 mod dataflow;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
+#[cfg(test)]
+mod golden;
 mod health;
 pub mod history;
 mod ingest;

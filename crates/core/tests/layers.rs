@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 /// From the bottom up.
 const LAYERS: &[&str] = &[
     "types", "program", "net", "health", "protocol", "context", "store", "log", "dataflow", "ingest", "history",
-    "serve", "control", "past", "node", "fuzz",
+    "serve", "control", "past", "node", "fuzz", "golden",
 ];
 
 /// In `types` the roster and its parts name each other, and in `program` a change and its moves.
