@@ -5,7 +5,7 @@ Each entry records one design decision: the problem, every option that was tried
 
 | Subject | Entries |
 |---|---|
-| Foundations | [Numbered waves from one log](waves-from-one-log.md) · [A core without I/O, rather than a simulated async runtime](core-without-io.md) · [Layers in the core](layers.md) · [The gain over the baseline](baseline.md) · [Weak points of 7880328, and what became of them](weak-points.md) |
+| Foundations | [Numbered waves from one log](waves-from-one-log.md) · [A core without I/O, rather than a simulated async runtime](core-without-io.md) · [Layers in the core](layers.md) · [The gain over the baseline](baseline.md) · [Weak points of 0.2.0, and what became of them](weak-points.md) |
 | The log, elections and restarts | [One coded log over all nodes](one-log-over-all-nodes.md) · [What saving on all nodes costs](the-cost-of-any-minority.md) · [Zeros ahead of the log](zeros-ahead-of-the-log.md) · [Anchors, and coming back without an operator](anchors-and-the-restart-rule.md) · [Electing a leader after every node has restarted](restarting-everything.md) · [Late volumes, foundings and containers, without an operator](late-volumes-and-foundings.md) · [Shorter elections](shorter-elections.md) · [What a change of the leader costs](a-change-of-the-leader.md) |
 | Waves, time and overload | [A fixed tick, or waves clocked by load](clocking-waves.md) · [The pace of waves on large machines](pace-on-large-machines.md) · [Two times in each wave](two-times.md) · [Overload without elections](overload.md) · [Writers take turns](writers-take-turns.md) · [Parts of the graph advance apart](parts-advance-apart.md) · [Any number of writers' names](writers-names.md) |
 | The network | [One transport, one verdict on health, one rule for overload](one-transport.md) · [Routes, stuck connections and bad links](routes-and-bad-links.md) · [A cluster that stayed jammed](full-links.md) · [Direct delivery or relays](relays.md) · [Who cuts a wave: the leader, or the root of each zone](trees.md) · [Knowing which cluster, and which node, has answered](knowing-the-cluster.md) |
@@ -17,5 +17,5 @@ Each entry records one design decision: the problem, every option that was tried
 | Readers and history | [Serving readers apart](readers-apart.md) · [Reading millions of keys](reading-millions-of-keys.md) · [History from the log](history-from-the-log.md) · [A long history, and explanations without a search](a-long-history.md) · [History that a named sink is owed](owed-history.md) |
 | Imports and connectors | [Importing files](importing.md) · [Files of any size](files-of-any-size.md) · [A note with each batch](a-note-with-each-batch.md) · [Imports that go by a note](imports-from-a-note.md) · [Connectors](connectors.md) · [A round of Kafka is a file](kafka-rounds.md) · [Sources judge MQTT's repeats](mqtt-repeats.md) · [What a server keeps between two connections](what-a-server-keeps.md) · [A statement for each meter, through a connector](statements-to-postgres.md) |
 | Operating | [Closed by default](closed-by-default.md) · [Watching a cluster from any one node](watching-a-cluster.md) · [Keys on the page](keys-on-the-page.md) · [Health follows the outputs](health-by-outputs.md) · [Rolling upgrades](rolling-upgrades.md) |
-| Speed and scale | [The engine's speed](engine-speed.md) · [Between the client and the core](between-client-and-core.md) · [Updates for each core](updates-for-each-core.md) · [Sixty million updates a second through one leader](sixty-million.md) · [Past one leader: ingest shards](past-one-leader.md) · [Batches in the log, or references to them](batches-or-references.md) · [The rate for each node](rate-for-each-node.md) · [What the fixes since 7880328 cost](the-cost-of-the-fixes.md) · [The national load at size](the-slice.md) · [The national load on 150 small machines](the-full-size.md) |
+| Speed and scale | [The engine's speed](engine-speed.md) · [Between the client and the core](between-client-and-core.md) · [Updates for each core](updates-for-each-core.md) · [Sixty million updates a second through one leader](sixty-million.md) · [Past one leader: ingest shards](past-one-leader.md) · [Batches in the log, or references to them](batches-or-references.md) · [The rate for each node](rate-for-each-node.md) · [What the fixes since 0.2.0 cost](the-cost-of-the-fixes.md) · [The national load at size](the-slice.md) · [The national load on 150 small machines](the-full-size.md) |
 | Testing | [An honest simulator](an-honest-simulator.md) · [Small machines in the simulator](small-machines-in-the-simulator.md) · [The simulator's speed](simulator-speed.md) · [Model checking the log](model-checking.md) · [An oracle for readings](an-oracle-for-readings.md) · [An oracle for keys](an-oracle-for-keys.md) · [Bugs that the simulator and the model found](bugs-found.md) · [The outside checker at ten times Halvard](the-checker-at-ten-times.md) · [The recorder was the lag](the-recorder-was-the-lag.md) · [The time that CI takes](ci-time.md) |

@@ -55,10 +55,10 @@ Of 859 ms, 377 are the silence, 76 the election, and 350 the backlog on cold lin
 With a site cut off, the new leader also sends heartbeats and views to each of its nodes until they are down.
 
 ## On real machines
-`c4ce0efb` and `9cf80ea` each ran once on one set of 150 small machines, with a new cluster for each case. [Scale](../docs/scale.md#150-small-machines) has the table. Every output of the runs with faults was right, and no target is met.
+`c4ce0efb` and 0.3.0 each ran once on one set of 150 small machines, with a new cluster for each case. [Scale](../docs/scale.md#150-small-machines) has the table. Every output of the runs with faults was right, and no target is met.
 These are the new leaders' `failover` events, in ms after the last heartbeat:
 
-| the leader | bid | promises asked | elected | log read | first wave saved | its outputs | backlog saved | longest wait | on `9cf80ea` |
+| the leader | bid | promises asked | elected | log read | first wave saved | its outputs | backlog saved | longest wait | on 0.3.0 |
 |---|---|---|---|---|---|---|---|---|---|
 | is destroyed | 403 | 431 | 460 | 501 | 568 | 631 | 828, of 617 kB | 860 | 945 |
 | hands over | 0 | 59 | 107 | 223 | 337 | 385 | it had none | 575 | 721 |
@@ -67,7 +67,7 @@ These are the new leaders' `failover` events, in ms after the last heartbeat:
 - **The simulator was right about a destroyed leader,** with 813 to 877 ms. The backlog is the largest step after the silence: 368 ms from the election, against its 350. We did not try again with `tcp_slow_start_after_idle=0`, so that cold links are the cause is not shown.
 - **It was too quick for the other two,** by about 250 and 400 ms. In both the new leader had no backlog, so the writes came to it only later. With the site cut off, it had outputs 740 ms before the last write had. The rest is likely the client's search for another node, which begins in its own zone.
   That would also explain why this case has become slower, and why its waits then stayed near 210 ms, against 170 before the change. It was not traced.
-- **Dated readings cost 70% more processor time than on `9cf80ea`,** with a higher median. That was not profiled.
+- **Dated readings cost 70% more processor time than on 0.3.0,** with a higher median. That was not profiled.
 
 A first dated run, which was to be checked, and a first cut of 15 s gave no report: the script ended their clusters before the benchmark had finished. In that cut the first outputs came after 1,015 ms.
 

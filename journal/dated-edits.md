@@ -64,5 +64,5 @@ The engine's tests passed while three things kept a released cluster from coming
 - A node planned an edit by the rules that it had, and before the raise those knew no date. It now waits.
 
 ## An earlier release's edits cannot be told afterwards
-Migration by difference takes the graph of the upgrade for the graph of all earlier times, and puts the rest into opening balances. We hoped that an operator could repeat a move by 7880328 with its date,
+Migration by difference takes the graph of the upgrade for the graph of all earlier times, and puts the rest into opening balances. We hoped that an operator could repeat a move by 0.2.0 with its date,
 so that old corrections find their tenant. The bills then showed 22,000 and −20,000 for 2,000 and 0, since the balances had the move already. So such an edit is refused, and the correction stays set aside.

@@ -2,8 +2,8 @@
 
 ## The problem
 A source remembers only so many readings of a key, and Kafka has no order across partitions. The input estimated one from timestamps, through windows, scouts and surveys.
-Each fix moved a limit, and five known issues were left. `kafka_drawn_backlogs_count_once` draws uploads and timestamps from a seed: 9cf80ea counted 14,612,899 of 14,991,632.
-A later run of that seed passed on 9cf80ea, whose order depended on its fetches. With lists of all three sizes and live meters in each run, it failed in 7 runs of 8, over six seeds.
+Each fix moved a limit, and five known issues were left. `kafka_drawn_backlogs_count_once` draws uploads and timestamps from a seed: 0.3.0 counted 14,612,899 of 14,991,632.
+A later run of that seed passed on 0.3.0, whose order depended on its fetches. With lists of all three sizes and live meters in each run, it failed in 7 runs of 8, over six seeds.
 
 ## The rule
 Read to the partitions' ends, sort by each reading's own time, and save in that order. Each batch's note has the ends, the last rank that was saved, a hash of the `[[in]]` tables and 64-bit fingerprints.
@@ -35,7 +35,7 @@ Four failed a test at once. The last passed until the test's records also had a 
 ## The cost
 Fetching and saving no longer overlap within a round. `tests/connectors/benchmark.py`, a million readings, old and new in turn, with three nodes and Tansu on four cores of a busy machine. The new build had no link-time optimisation.
 
-| Readings in a record | 9cf80ea, readings a second | Sorted rounds |
+| Readings in a record | 0.3.0, readings a second | Sorted rounds |
 |---|---|---|
 | 1 | 281,000, 284,000, 287,000 | 133,000, 139,000, 153,000 |
 | 100 | 308,000, 460,000, 591,000 | 170,000, 253,000, 197,000 |

@@ -1,7 +1,7 @@
 # Keyed readings on their way to the engine
 
 ## The problem
-`check.py` showed about 21 µs of processor time for a reading over all nodes, while one engine took about 0.3. The guess was that the rest lay on the way: the gateway,
+An outside checker of bills, `check.py`, which is not in this repository, showed about 21 µs of processor time for a reading over all nodes, while one engine took about 0.3. The guess was that the rest lay on the way: the gateway,
 the log, the shares and the records. The targets are 77 ns in series of 24 and 367 ns for a single reading.
 
 All figures here are from 5 nodes on 4 cores of a machine with a load of 50 to 150, built without link-time optimisation. Equal runs differed by up to 30%, so the shares

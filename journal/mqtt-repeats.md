@@ -2,7 +2,7 @@
 
 ## The problem
 The input kept hashes of 400,000 packets, a file of the batch under way, and rules for the DUP and retain flags, to guess which message was old. [No packet proves that](bugs/mqtt-guessed-at-repeats.md).
-`mqtt_drawn_repeats_change_nothing` draws 149 steps: messages, corrections, restarts and repeats of any earlier message. On 9cf80ea, 44 repeats changed a value.
+`mqtt_drawn_repeats_change_nothing` draws 149 steps: messages, corrections, restarts and repeats of any earlier message. On 0.3.0, 44 repeats changed a value.
 
 ## The rule
 Every message is repeatable. Its source takes a value that the reading provably never had, and lists any other change as a `conflict`. The connector keeps no file.
@@ -21,11 +21,11 @@ Our first sketch let any refused value cast doubt on its source. One `"n/a"` amo
 `crates/connect/src/mqtt/run/tests.rs` runs the connector's batches through a real engine, for 500 seeds. It failed with each of three planted faults: plain writes, no record of refusals, and no record of changed tables.
 
 ## The cost
-A replay that is meant to mend a wrong `value` field is now a conflict, and needs a higher revision. It is the same bytes as the broker's repeat, which 9cf80ea let through.
+A replay that is meant to mend a wrong `value` field is now a conflict, and needs a higher revision. It is the same bytes as the broker's repeat, which 0.3.0 let through.
 
 Old and new in turn, on four cores of a busy machine, both with the sources' old rules, the new build without link-time optimisation:
 
-| Readings in a message | 9cf80ea, readings a second | Now |
+| Readings in a message | 0.3.0, readings a second | Now |
 |---|---|---|
 | 1 | 65,000, 70,000, 71,000 | 121,000, 105,000, 74,000 |
 | 100 | 364,000, 347,000, 470,000 | 268,000, 295,000, 354,000 |

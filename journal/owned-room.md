@@ -2,7 +2,7 @@
 
 ## The problem
 Only a whole checkpoint is sure to free the disks, so a cluster that loses the room for one is stuck until an operator makes more. Its writes stop, and no rebooted node votes again.
-The leader tried to keep that room, by a count of its own. `log-leaves-room-for-a-checkpoint.toml` passed only on picked seeds: 25 of 60 failed on its disks of 155 KB, and 13 of 60 on the 280 KB that it had at 9cf80ea.
+The leader tried to keep that room, by a count of its own. `log-leaves-room-for-a-checkpoint.toml` passed only on picked seeds: 25 of 60 failed on its disks of 155 KB, and 13 of 60 on the 280 KB that it had at 0.3.0.
 
 Those were two kinds of failure. In most, the state had grown past a third of the disks, and the leader had given the room up on purpose so that writes could go on a little longer.
 In the rest the state fitted, and something had taken the room that nobody had granted.

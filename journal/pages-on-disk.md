@@ -81,7 +81,7 @@ A runner that lags also holds its backlog of frames, which once reached 550 MB.
 **Late runs.** Loaders of unlike pace left each day with several small runs, whose pages are too small to leave memory. A day at rest now merges them. The hot state at that size fell from 113 MB to 17, but the stripes grew
 from 534 MB to 808, with pages that were sealed and then merged. The newest days now stay out of stripes while such a merge is due. That has no clean measurement yet.
 
-**Small caches.** `check.py --faults` with 2,000 meters and 40 days is right with 1 MB in memory and 1 MB on disk, for about 14 MB of pages.
+**Small caches.** The [outside checker](keyed-readings-on-the-way.md) `check.py --faults` with 2,000 meters and 40 days is right with 1 MB in memory and 1 MB on disk, for about 14 MB of pages.
 
 ## Wrong guesses
 - **A replay can do without its newest pages at first.** Two regressions went past 2 s, with a round trip for each small blob. The newest pages now come with the hot state, up to an eighth of `page_memory_bytes`.

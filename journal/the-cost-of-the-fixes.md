@@ -1,9 +1,9 @@
-# What the fixes since 7880328 cost
+# What the fixes since 0.2.0 cost
 
-7880328 and 92c59a4 ran in turn, three times each, on 32 AMD EPYC cores that ran nothing else:
+0.2.0 and 92c59a4 ran in turn, three times each, on 32 AMD EPYC cores that ran nothing else:
 `benchmarks/run.py storm,seconds=6 storm-dated,seconds=6 storm-150,seconds=5`. Each cell has the three runs in order.
 
-| Load | | 7880328 | 92c59a4 |
+| Load | | 0.2.0 | 92c59a4 |
 |---|---|---|---|
 | the storm on 5 nodes | p99, ms | 16.5, 9.8, 15.9 | 14.5, 11.2, 11.7 |
 | | cores | 4.8, 4.5, 4.8 | 5.3, 5.1, 5.2 |
@@ -24,11 +24,11 @@ The cost was not split among the fixes. Their files in [`bugs`](bugs) give the c
 
 Two loads were compared only on earlier commits, and on other hosts:
 
-| Load | | 7880328 | Later |
+| Load | | 0.2.0 | Later |
 |---|---|---|---|
 | 20 million updates a second, on d0f6cc6 | p99, ms | 162, 301, 74 | 161, 108, 163 |
 | | cores | 13.5, 13.2, 13.3 | 13.5, 13.8, 13.3 |
 | | MB | 586, 572, 510 | 590, 623, 597 |
 | two storms on 200 nodes with four shards, on 95970fc | cores | 17.8, 16.9, 18.2 | 21.7, 21.4, 22.0 |
 
-On that slower host, d0f6cc6 took a quarter more processor time than 7880328 in the storm on 5 nodes: 7.4, 7.3 and 6.4 cores against 6.3, 5.8 and 5.9.
+On that slower host, d0f6cc6 took a quarter more processor time than 0.2.0 in the storm on 5 nodes: 7.4, 7.3 and 6.4 cores against 6.3, 5.8 and 5.9.

@@ -5,7 +5,7 @@ The timed promise check failed in two of three runs on one machine: the sinks of
 All clients' threads wrote the record under one lock, a line for each system call, and took the time only once they had the lock.
 
 ## The experiment
-The same program (9cf80ea), three cores of a busy machine, and 0.25 ms added to each write of the record that reaches the kernel. Three alternating runs of the short case:
+The same program (0.3.0), three cores of a busy machine, and 0.25 ms added to each write of the record that reaches the kernel. Three alternating runs of the short case:
 
 | recorder | the Rust sink's longest wait, s | batches judged |
 |---|---|---|

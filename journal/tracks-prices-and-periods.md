@@ -55,7 +55,7 @@ under 486,720 float amounts. The next read was answered after these times, in al
 
 | | seconds |
 |---|---|
-| `9cf80ea` | 0.6, 0.3, 0.3 |
+| 0.3.0 | 0.6, 0.3, 0.3 |
 | pieces | 1.0, 1.0, 1.7 |
 
 The profile is flat but for `memmove`, at 15% of the whole run. No one fix would gain much; it needs amounts that travel as columns.

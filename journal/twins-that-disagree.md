@@ -73,6 +73,6 @@ Large cells still compare no states. A difference that is hidden in the state is
 ## States that differ with no suspect
 The leader compared twins' hashes at each checkpoint, but acted only if the two roots named a reactor. A large state's root lists only users' reactors, so a fault in
 a standard kind or a source left no trace. Now unequal hashes are the event `states_differ`, whatever the roots say, and that fails a simulation unless its graph has the reactor that is meant to differ.
-None of seeds 0 to 999 had it under the rules of 9cf80ea. A planted difference in large roots is found by seed 17.
+None of seeds 0 to 999 had it under the rules of 0.3.0. A planted difference in large roots is found by seed 17.
 
 Listing a digest of every changed signal in the root would name the signal, at four bytes each in every checkpoint. A quarantine would then drop a standard kind's state for a fault that may be one machine's, so it is only reported.

@@ -1,6 +1,6 @@
-# Weak points of 7880328, and what became of them
+# Weak points of 0.2.0, and what became of them
 
-A review of 7880328 listed where its documents promised less than the project set out to. A model then read each point against the documents, the tests and this journal, and ran nothing.
+A review of 0.2.0 listed where its documents promised less than the project set out to. A model then read each point against the documents, the tests and this journal, and ran nothing.
 "Known issue" means a row in [that list](../docs/known-issues.md).
 
 | Point | Fixed | Still so, and stated in |

@@ -1,8 +1,8 @@
 # What a server keeps between two connections
 
-The outputs assumed that a server keeps what it was told. Model testers showed three failures of that kind, and a reading of the code suggested five more. We tried each on 9cf80ea first.
+The outputs assumed that a server keeps what it was told. Model testers showed three failures of that kind, and a reading of the code suggested five more. We tried each on 0.3.0 first.
 
-| Assumption | On 9cf80ea | Now |
+| Assumption | On 0.3.0 | Now |
 |---|---|---|
 | A broker retains what it acknowledged | After a crash of mosquitto, an alarm that was on showed as off | Each connection compares the broker's list with a snapshot |
 | That list is whole | For a user who may only write, 10 of 10 removed signals stayed. With `max_queued_messages 1000` and 80,000 topics, mosquitto 2.0.11 lost none, so that case did not reproduce | `--from-snapshot` stops if the list lacks what was just sent, and any later start erases |
