@@ -157,7 +157,10 @@ impl StripeCache {
             }
             let is_unasked = |node: &NodeId| !search.asked.contains_key(node) && !search.givers.contains(node);
             let is_doubtful = |node| {
-                self.late_us.contains_key(&node) || !view.takes_states(node) || view.footing(node) < Footing::Whole
+                self.late_us.contains_key(&node)
+                    || !view.takes_states(node)
+                    || view.slow.contains(&node)
+                    || view.footing(node) < Footing::Whole
             };
             let best = search.fragments.iter().min_by_key(|(coding, all)| usize::from(coding.k) - all.len());
             let k = best.map(|(coding, _)| coding.k).or(self.usual_k).unwrap_or(stripe_k(view.up.len()) as u16);

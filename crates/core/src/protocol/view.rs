@@ -124,9 +124,10 @@ impl View {
         self.up.binary_search(&node).is_ok()
     }
 
-    /// Whether a state that is written now counts on this node.
+    /// Whether a state that is written now counts on this node. It does on a slow one: load makes up to half of the nodes
+    /// slow, and a code without them would multiply that load.
     pub fn takes_states(&self, node: NodeId) -> bool {
-        self.is_up(node) && !self.slow.contains(&node) && !self.warnings.failing_disks.contains(&node)
+        self.is_up(node) && !self.warnings.failing_disks.contains(&node)
     }
 
     pub fn footing(&self, node: NodeId) -> Footing {
@@ -272,5 +273,16 @@ mod tests {
         let warnings = Warnings { sinks_without_history: vec![("slow".into(), 7)], ..Warnings::default() };
         assert_eq!(warnings.sinks(7), (vec!["slow".into()], vec![]));
         assert_eq!(warnings.sinks(8), (vec![], vec!["slow".into()]));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_state_counts_on_a_slow_node_but_not_on_one_that_is_down() {
+        let view = View { up: [0, 1].map(NodeId).into(), slow: [NodeId(1)].into(), ..View::default() };
+        assert_eq!([0, 1, 2].map(|node| view.takes_states(NodeId(node))), [true, true, false]);
     }
 }

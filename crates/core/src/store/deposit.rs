@@ -116,8 +116,11 @@ impl Deposit {
         let is_telling = cx.since(self.made_us) > Self::patience_us(cx, 2) && self.roster.saves(1, has_answered);
         match self.is_awaited {
             true if is_telling => self.roster.code_k(has_answered),
-            // Answers that are only slow keep coming, and a lower `k` would cost every disk its room.
-            false if is_telling && !self.has_news => self.roster.state_k(has_answered),
+            // Answers that are only slow keep coming, and a lower `k` would cost every disk its room. A lull in them
+            // may deceive, so each try at most doubles the bytes.
+            false if is_telling && !self.has_news => {
+                self.roster.state_k(has_answered).max(self.quorums.last().map_or(1, |it| usize::from(it.code.k) / 2))
+            }
             _ => usize::MAX,
         }
     }
