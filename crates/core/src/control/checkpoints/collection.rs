@@ -17,6 +17,10 @@ use crate::types::{Micros, NodeId};
 use std::collections::BTreeMap;
 
 const SLOW_JOB_US: Micros = 500_000;
+/// Every node gets a fragment of all that is written. So in a large cluster, states of more than so many blobs take
+/// turns, with one under way for so many nodes.
+const HEAVY_BLOBS: usize = 2;
+const NODES_PER_TURN: usize = 8;
 
 pub struct Collection {
     pub draft: Box<Checkpoint>,
@@ -29,6 +33,16 @@ pub struct Collection {
     /// New blobs must be saved under this or a later one.
     roster: RosterVersion,
     quota: Quota,
+    /// How many more heavy states may be written at once.
+    free_turns: usize,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Turn {
+    #[default]
+    NotNeeded,
+    Awaited,
+    Taken,
 }
 
 #[derive(Default)]
@@ -41,6 +55,7 @@ struct Missing {
     /// The runner that was allowed more than others, and how much.
     granted: Option<(NodeId, usize)>,
     is_order_owed: bool,
+    turn: Turn,
     /// When the first holder spoke, or the writer was last asked or heard.
     since_us: Micros,
 }
@@ -61,7 +76,17 @@ impl Collection {
         quota: Quota,
     ) -> Self {
         let missing = (0..draft.states().count() as CellId).map(|cell| (cell, Missing::default())).collect();
-        Self { draft, dedup_table, blobs: vec![], advanced_us: cx.mono_us(), missing, roster, quota }
+        Self { draft, dedup_table, blobs: vec![], advanced_us: cx.mono_us(), missing, roster, quota, free_turns: 0 }
+    }
+
+    /// Has the states that were heavy in the latest checkpoint take turns.
+    pub fn stagger(&mut self, cx: &Context, latest: &Checkpoint, nodes: usize) {
+        self.free_turns = nodes.div_ceil(NODES_PER_TURN);
+        for (missing, state) in self.missing.values_mut().zip(latest.states()) {
+            if state.bytes > cx.settings.blob_bytes.saturating_mul(HEAVY_BLOBS) {
+                missing.turn = Turn::Awaited;
+            }
+        }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -69,7 +94,7 @@ impl Collection {
     }
 
     /// Whether it lacks only cells that are on their way to its wave, or have a runner at work on one long job, such as a
-    /// slow save.
+    /// slow save, or wait for a turn.
     pub fn awaits_slow_runners(&self, Runners { peers, assignments }: Runners, pace: &Pace) -> bool {
         let is_slow = |cell: &CellId| {
             let nodes = assignments[*cell as usize].iter().filter(|&&node| peers.is_up(node));
@@ -78,17 +103,17 @@ impl Collection {
                     .filter_map(|&node| peers.runner(node, *cell))
                     .any(|it| it.is_sealing || it.busy_us > SLOW_JOB_US)
         };
-        !self.is_complete() && self.missing.keys().all(is_slow)
+        let is_queued = |missing: &Missing| missing.turn == Turn::Awaited && self.free_turns == 0;
+        !self.is_complete() && self.missing.iter().all(|(cell, missing)| is_queued(missing) || is_slow(cell))
     }
 
     /// Returns whether it is the cell's first.
     pub fn on_state(&mut self, cell: CellId, state: CellState, blobs: Vec<BlobRef>) -> bool {
-        let is_first = self.missing.remove(&cell).is_some();
-        if is_first {
-            self.draft.set_state(cell, state);
-            self.blobs.extend(blobs);
-        }
-        is_first
+        let Some(missing) = self.missing.remove(&cell) else { return false };
+        self.free_turns += usize::from(missing.turn == Turn::Taken);
+        self.draft.set_state(cell, state);
+        self.blobs.extend(blobs);
+        true
     }
 
     pub fn on_held(&mut self, cx: &Context, from: NodeId, cell: CellId, is_large: bool) {
@@ -144,6 +169,9 @@ impl Collection {
         let able = missing.holders.iter().copied().filter(|node| is_due && is_able(node));
         let next = able.min_by_key(|&node| (Some(node) == missing.writer, Some(node) != usual));
         let writer = missing.writer.filter(|_| std::mem::take(&mut missing.is_order_owed)).or(next)?;
+        if missing.turn == Turn::Awaited {
+            (self.free_turns, missing.turn) = (self.free_turns.checked_sub(1)?, Turn::Taken);
+        }
         // Whoever was asked goes to the back of the line.
         missing.holders.sort_by_key(|&node| node == writer);
         if missing.writer.replace(writer).is_none() {

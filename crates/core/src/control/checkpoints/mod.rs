@@ -11,6 +11,7 @@ use crate::context::Context;
 use crate::context::job::JobId;
 use crate::control::disks::space::{Allowance, Space};
 use crate::control::sequencing::pace::Pace;
+use crate::net::LINKS_MAX;
 use crate::program::plan::CellId;
 use crate::protocol::blob::BlobRef;
 use crate::protocol::block::{Block, CheckpointChunk, TermLineage};
@@ -46,7 +47,7 @@ const BYTES_PER_US_MAX: usize = 16;
 /// Beside a log this many times its size, a checkpoint costs little, and it frees the memory that the log takes.
 const LOG_TO_SIZE_MAX: usize = 4;
 /// A replay may take about as long as loading what the checkpoint wrote.
-const LOADED_BYTES_PER_US: usize = 50;
+pub const LOADED_BYTES_PER_US: usize = 50;
 /// Regions that advance apart delay only their own results, and a backlog keeps them at work all the time. So that work
 /// calls for no more than this. See `journal/saving-keys.md`.
 const APART_BYTES_PER_US: usize = 2;
@@ -310,7 +311,12 @@ impl Checkpoints {
         };
         let quota = self.renewer.quota(cx, &self.latest, space, holds_waves);
         (self.allowance, self.ended_us) = (quota.allowance, cx.mono_us());
-        self.stage = Stage::Collecting(Collection::new(cx, draft, dedup_table, roster, quota).into());
+        let (mut collection, nodes) =
+            (Collection::new(cx, draft, dedup_table, roster, quota), cx.bus.net.members.len());
+        if nodes > LINKS_MAX && !holds_waves {
+            collection.stagger(cx, &self.latest, nodes);
+        }
+        self.stage = Stage::Collecting(collection.into());
         self.started = (block.wave, cx.mono_us());
         (self.bytes_since, self.work_since_us, self.apart_since_us) = (0, 0, 0);
     }
