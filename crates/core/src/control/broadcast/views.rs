@@ -52,6 +52,7 @@ impl Leader {
                 is_paired: self.seeding.wants_pairs(cx, overview!(self)),
                 span_us: self.sequencer.time_ms.saturating_sub(self.checkpoints.latest.time_ms).saturating_mul(1000),
                 latest: self.sequencer.last,
+                log: self.pace.log_after(self.checkpoints.latest.wave),
                 overran: self.seeding.overran(&self.peers),
             };
             self.placement.weigh(&self.checkpoints.latest);

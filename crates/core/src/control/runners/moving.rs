@@ -5,13 +5,17 @@
 //! `journal/the-slice.md` has what happened without it.
 
 use crate::context::Context;
+use crate::control::checkpoints::LOADED_BYTES_PER_US;
 use crate::program::plan::{CellId, CellShape, Host};
-use crate::types::{Micros, NodeId};
+use crate::types::timeout::LASTING_US;
+use crate::types::{Micros, NodeId, Wave};
 
 /// A smaller cell moves for nothing.
 const LARGE_BYTES: u64 = 1 << 20;
-/// What the budget gains for each node. It holds the largest cell, or else this much.
+/// What the budget gains for each of so many nodes. Further ones add nothing, since any move may hold up every wave.
 const BYTES_PER_S: u64 = 128 << 10;
+const EARNING_NODES_MAX: usize = 16;
+/// It holds the dearest cell, or else this much.
 const BUDGET_BYTES: u64 = 32 << 20;
 
 /// How much a cell needs to move.
@@ -40,8 +44,24 @@ struct Absence {
     since_us: Micros,
 }
 
+fn is_large(shape: &CellShape) -> bool {
+    shape.bytes() >= LARGE_BYTES && !shape.is_deduplicator
+}
+
 fn price(shape: &CellShape) -> u64 {
-    Some(shape.bytes()).filter(|&bytes| bytes >= LARGE_BYTES && !shape.is_deduplicator).unwrap_or(0)
+    let bytes = shape.replay_bytes.saturating_add(if is_large(shape) { shape.bytes() } else { 0 });
+    if bytes >= LARGE_BYTES { bytes } else { 0 }
+}
+
+/// What a new runner replays, as the bytes of state that would cost as much. Only the part counts that is older than a
+/// usual checkpoint, as where large states make those rare.
+pub fn weigh_replays(shapes: &mut [CellShape], span_us: Micros, (waves, log_bytes): (Wave, u64)) {
+    let shards = shapes.iter().filter(|shape| shape.is_deduplicator).count() as u64;
+    let percent = 100 * span_us.saturating_sub(LASTING_US).min(u64::MAX / 100) / span_us.max(1);
+    for shape in shapes {
+        let work_bytes = (shape.cost_ns / 1000).saturating_mul(waves * LOADED_BYTES_PER_US as u64);
+        shape.replay_bytes = if shape.is_deduplicator { log_bytes / shards } else { work_bytes } / 100 * percent;
+    }
 }
 
 impl Moving {
@@ -51,8 +71,8 @@ impl Moving {
 
     /// Ties the cells that need not move and cannot be paid for.
     pub fn tie(&mut self, cx: &Context, shapes: &mut [CellShape], nodes: usize, need: impl Fn(CellId) -> Need) {
-        let earned = cx.since(self.reviewed_us) * BYTES_PER_S / 1_000_000 * nodes as u64;
-        self.budget = (self.budget + earned).min(shapes.iter().map(price).fold(BUDGET_BYTES, u64::max));
+        let earned = cx.since(self.reviewed_us) * BYTES_PER_S / 1_000_000 * nodes.min(EARNING_NODES_MAX) as u64;
+        self.budget = self.budget.saturating_add(earned).min(shapes.iter().map(price).fold(BUDGET_BYTES, u64::max));
         (self.reviewed_us, self.turn) = (cx.mono_us(), (self.turn + 1) % shapes.len().max(1));
         let mut left = self.budget;
         for cell in (self.turn..shapes.len()).chain(0..self.turn) {
@@ -93,7 +113,7 @@ impl Moving {
             let mut lost = before.iter().filter(|&&node| hosts.iter().all(|host| host.id != node));
             for &stand_in in after.iter().filter(|node| !before.contains(node)) {
                 self.budget = self.budget.saturating_sub(price(shape));
-                let Some(&home) = lost.next() else { continue };
+                let Some(&home) = lost.next().filter(|_| is_large(shape)) else { continue };
                 match self.absences.iter_mut().find(|it| (it.cell, it.stand_in) == (cell, home)) {
                     Some(earlier) => earlier.stand_in = stand_in,
                     None => self.absences.push(Absence { cell, home, stand_in, since_us: cx.mono_us() }),
@@ -147,6 +167,16 @@ mod tests {
         fn cells_on(&self, node: NodeId) -> Vec<usize> {
             (0..self.shapes.len()).filter(|&cell| self.assignments[cell].contains(&node)).collect()
         }
+    }
+
+    #[test]
+    fn a_small_cell_has_a_price_once_its_checkpoint_is_old() {
+        let cell = CellShape { cost_ns: 200_000, ..CellShape::default() };
+        let mut shapes = [cell, CellShape { is_deduplicator: true, ..CellShape::default() }];
+        weigh_replays(&mut shapes, LASTING_US, (250, 10_000_000));
+        assert_eq!(shapes.each_ref().map(price), [0, 0]);
+        weigh_replays(&mut shapes, 4 * LASTING_US, (1000, 40_000_000));
+        assert_eq!(shapes.each_ref().map(price), [7_500_000, 30_000_000]);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use super::homes::{self, Homes};
 use super::memory;
-use super::moving::{Moving, Need};
+use super::moving::{self, Moving, Need};
 use super::retirement::Retirements;
 use crate::context::Context;
 use crate::control::members::peers::Peers;
@@ -33,6 +33,8 @@ pub struct CatchUp {
     /// The time from that checkpoint to the latest wave.
     pub span_us: Micros,
     pub latest: Wave,
+    /// The waves and the bytes of the log in that time.
+    pub log: (Wave, u64),
     /// The nodes on which such a replay has been too slow.
     pub overran: BTreeMap<NodeId, Overrun>,
 }
@@ -264,6 +266,7 @@ impl Placement {
             .collect();
         let unwanted = up.iter().map(|member| (member.id, reluctance(member))).filter(|&(_, it)| Some(it) > borne);
         let unwanted = BTreeMap::from_iter(unwanted);
+        moving::weigh_replays(&mut self.shapes, replay.span_us, replay.log);
         self.moving.bring_home(&mut self.shapes, &hosts, &mut self.assignments);
         let need = |cell| need_to_move(cx, (peers, pace), &unwanted, cell, &self.assignments[cell as usize]);
         self.moving.tie(cx, &mut self.shapes, hosts.len(), need);

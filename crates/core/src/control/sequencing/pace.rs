@@ -120,6 +120,12 @@ impl Pace {
         self.closed_after(wave).map_or(0, |&(_, closed_us, _)| cx.since(closed_us))
     }
 
+    /// The waves that this leader has closed after that one, and their bytes.
+    pub fn log_after(&self, wave: Wave) -> (Wave, u64) {
+        let ends = self.closed_after(wave).zip(self.closed.back());
+        ends.map_or((0, 0), |(&(first, _, bytes), &(last, ..))| (last + 1 - first, self.closed_bytes - bytes))
+    }
+
     fn closed_after(&self, wave: Wave) -> Option<&(Wave, Micros, u64)> {
         self.closed.get((wave + 1).saturating_sub(self.closed.front()?.0) as usize)
     }
@@ -165,7 +171,7 @@ impl Pace {
             .max(if has_shards { SHARDED_WAVE_US } else { 1 });
         // Every batch passes through a deduplicator.
         let deduplicated = self.cells[program.cells.len()..].iter().map(|cell| cell.reached).min();
-        let behind_bytes = self.closed_after(self.released()).map_or(0, |&(.., bytes)| self.closed_bytes - bytes);
+        let (_, behind_bytes) = self.log_after(self.released());
         self.has_room = deduplicated.is_none_or(|wave| self.lag_us(cx, wave) < BEHIND.base_us)
             && (behind_bytes < BEHIND_BYTES_MAX || self.lag_us(cx, self.released()) < BEHIND.base_us);
     }

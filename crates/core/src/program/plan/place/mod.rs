@@ -33,6 +33,8 @@ pub struct CellShape {
     /// What a runner holds in memory, and in pages on its disk.
     pub state_bytes: u64,
     pub cold_bytes: u64,
+    /// What a new runner would replay, as the bytes of state that cost as much to load.
+    pub replay_bytes: u64,
     /// It moves only to even out the bytes, or to leave its twin's zone.
     pub is_tied: bool,
     /// Its runners on these nodes are the first to make way.
