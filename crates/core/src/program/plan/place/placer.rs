@@ -2,6 +2,7 @@
 
 use super::quota::Quotas;
 use super::{Assignment, CellShape, Host};
+use crate::net::LINKS_MAX;
 use crate::program::plan::CROWD_REACTORS;
 use crate::types::NodeId;
 use crate::types::rules::AGREEING;
@@ -78,8 +79,11 @@ impl<'a> Placer<'a> {
         let mut hosts: Vec<&Host> = hosts.iter().collect();
         hosts.sort_unstable_by_key(|host| host.id);
         hosts.dedup_by_key(|host| host.id);
-        let (mut slots, open_zones) = slots(&hosts);
-        if shapes.iter().any(|shape| shape.is_deduplicator) {
+        let has_shards = shapes.iter().any(|shape| shape.is_deduplicator);
+        // With shards, a cell gains nothing on the leader, and one that starts there may silence it.
+        let spares_leader = has_shards && hosts.iter().filter(|host| !host.draining).count() > LINKS_MAX;
+        let (mut slots, open_zones) = slots(&hosts, spares_leader);
+        if has_shards {
             slots.iter_mut().for_each(|slot| slot.round_trip_us -= slot.round_trip_us % NEAR_US);
         }
         let open = slots.iter().filter(|slot| !slot.draining).count();
@@ -427,10 +431,11 @@ impl<'a> Placer<'a> {
 }
 
 /// The hosts without any load, and the number of zones that can take work.
-fn slots(hosts: &[&Host]) -> (Vec<Slot>, usize) {
+fn slots(hosts: &[&Host], spares_leader: bool) -> (Vec<Slot>, usize) {
     // The cells have to run somewhere.
     let all_draining = hosts.iter().all(|host| host.draining);
-    let mut zones: Vec<&str> = hosts.iter().filter(|h| all_draining || !h.draining).map(|host| host.zone).collect();
+    let is_open = |host: &Host| all_draining || !(host.draining || (spares_leader && host.is_leader));
+    let mut zones: Vec<&str> = hosts.iter().filter(|host| is_open(host)).map(|host| host.zone).collect();
     zones.sort_unstable();
     zones.dedup();
     let mut round_trips: Vec<u64> = hosts.iter().filter(|host| !host.draining).map(|host| host.round_trip_us).collect();
@@ -441,7 +446,7 @@ fn slots(hosts: &[&Host]) -> (Vec<Slot>, usize) {
         zone: zones.binary_search(&host.zone).unwrap_or(zones.len()),
         round_trip_us: host.round_trip_us,
         is_far: host.round_trip_us > 3 * near_us / 2 + FAR_US,
-        draining: host.draining && !all_draining,
+        draining: !is_open(host),
         lane: None,
         load: 0,
         reactors: 0,

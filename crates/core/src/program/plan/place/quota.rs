@@ -1,6 +1,7 @@
 //! Each node's *quota* of the cells' states: its part of all memory, and of all disks, and a little more.
 
 use super::{CellShape, Host};
+use crate::net::LINKS_MAX;
 
 /// A node may have this part more than is even, so that work has a say too.
 const LEEWAY_PART: u64 = 8;
@@ -30,10 +31,15 @@ impl Resource {
         size_of: fn(&Host) -> u64,
     ) -> Self {
         let largest = hosts.iter().map(|host| size_of(host)).fold(1, u64::max);
-        let size = |host: &&Host| u128::from(Some(size_of(host)).filter(|&size| size > 0).unwrap_or(largest));
+        let size = |host: &&Host| match size_of(host) {
+            // Every wave waits for the leader, and a large cluster hardly misses its room.
+            _ if host.is_leader && hosts.len() > LINKS_MAX => 0,
+            0 => u128::from(largest),
+            size => size.into(),
+        };
         let sizes: u128 = hosts.iter().filter(|host| !host.draining).map(size).sum();
         let all = shapes.iter().zip(lanes).map(|(shape, &lanes)| taken_by(shape) * lanes as u64).sum::<u64>();
-        let quota = |host| (u128::from(all + all / LEEWAY_PART) * size(host) / sizes.max(size(host))) as u64;
+        let quota = |host| (u128::from(all + all / LEEWAY_PART) * size(host) / sizes.max(size(host)).max(1)) as u64;
         let quotas = hosts.iter().map(|host| quota(host).max(QUOTA_BYTES_MIN)).collect();
         Self { taken_by, quotas, held: vec![0; hosts.len()] }
     }

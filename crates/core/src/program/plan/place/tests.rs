@@ -271,3 +271,18 @@ fn no_lane_that_an_output_needs_is_kept_for_an_absent_node() {
         assert_eq!(placed[0].len(), runners, "{jurors:?} jurors on {nodes} nodes");
     }
 }
+
+#[test]
+fn a_large_clusters_leader_runs_no_large_cell_and_with_shards_none_at_all() {
+    let leads_and_runs = |(nodes, state_bytes, shards): (u64, u64, usize)| {
+        let mut cells = vec![CellShape { cost_ns: 5_000_000, state_bytes, ..CellShape::default() }; nodes as usize];
+        cells.extend(vec![CellShape { is_deduplicator: true, ..CellShape::default() }; shards]);
+        let mut cluster = Cluster::new(cells, nodes, 4, 2);
+        while cluster.step(true) {
+            cluster.catch_up();
+        }
+        cluster.assignments.iter().flatten().any(|assignment| assignment.node == NodeId(0))
+    };
+    assert_eq!([(8, 20 << 20, 1), (40, 0, 0)].map(leads_and_runs), [true; 2]);
+    assert_eq!([(40, 20 << 20, 0), (40, 0, 1)].map(leads_and_runs), [false; 2]);
+}
