@@ -11,3 +11,15 @@ pub mod gateway;
 pub mod primary;
 mod refusals;
 pub mod valve;
+
+/// A writer's first batch, with so many bytes for its updates.
+#[cfg(test)]
+fn entry_of(bytes: usize) -> Vec<u8> {
+    use crate::program::codec::{put_bytes, put_varint};
+    let mut entry = vec![];
+    put_bytes(&mut entry, b"writer");
+    put_varint(&mut entry, 1);
+    entry.extend([0; 8]);
+    put_bytes(&mut entry, &vec![0; bytes]);
+    entry
+}

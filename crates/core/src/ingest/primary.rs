@@ -1,7 +1,7 @@
 //! Makes blobs for the shards that this node runs. A primary tries nothing twice: whatever goes wrong, the gateways ask
 //! again.
 
-use super::admission::{BYTES_MAX, Gate};
+use super::admission::{BYTES_MAX, Gate, Size};
 use super::refusals::Refusals;
 use super::valve::Links;
 use crate::context::Context;
@@ -83,6 +83,8 @@ struct Blob {
     reaches: Vec<Regions>,
     /// What was on the links once it was sent, with all copies.
     load_bytes: usize,
+    /// Of its small batches.
+    small_bytes: usize,
     is_offered: bool,
     /// The wave that it is in, once this node has run it.
     outcome: Option<(Wave, Answers)>,
@@ -202,10 +204,15 @@ impl Primary {
         self.blobs.iter().filter(|blob| !blob.deposit.is_saved).map(|blob| blob.deposit.blob_ref.len).sum()
     }
 
+    /// Small batches have a room of their own, so that a backlog of large ones has none of them refused.
     fn has_room(&self, cx: &mut Context, copies: usize, entries: &[u8]) -> bool {
+        let bytes = match Size::of_batches(entries) {
+            Size::Small => small_bytes(&self.open) + self.blobs.iter().map(|blob| blob.small_bytes).sum::<usize>(),
+            Size::Large => self.bytes(),
+        };
         let waited_us = self.oldest().map_or(0, |oldest| cx.since(oldest.deposit.made_us));
         let bytes_max = (self.answered.bytes(cx.mono_us()).max(TAKEN_BYTES_MIN) / copies).min(BYTES_MAX);
-        Gate::PRIMARY.admits_within(cx, self.refusals.counted(cx, writers(entries), self.bytes()), waited_us, bytes_max)
+        Gate::PRIMARY.admits_within(cx, self.refusals.counted(cx, writers(entries), bytes), waited_us, bytes_max)
     }
 
     fn refuse(&mut self, cx: &mut Context, asker: Asker, entries: &[u8]) {
@@ -270,7 +277,16 @@ impl Primary {
             let askers = asked.iter().map(|asked| asked.asker).collect();
             let load_bytes = (self.unsaved_bytes() + deposit.blob_ref.len) * copies(cluster_state, k);
             let reaches = reaches(&cluster_state.program, &asked, apart);
-            self.blobs.push_back(Blob { deposit, askers, reaches, load_bytes, is_offered: false, outcome: None });
+            let small_bytes = small_bytes(&asked);
+            self.blobs.push_back(Blob {
+                deposit,
+                askers,
+                reaches,
+                load_bytes,
+                small_bytes,
+                is_offered: false,
+                outcome: None,
+            });
         }
     }
 
@@ -315,6 +331,10 @@ fn reaches(program: &Program, asked: &[Asked], apart: Regions) -> Vec<Regions> {
     Vec::from_iter(reaches)
 }
 
+fn small_bytes(questions: &[Asked]) -> usize {
+    questions.iter().filter(|it| Size::of_batches(&it.entries) == Size::Small).map(|it| it.entries.len()).sum()
+}
+
 fn writers(entries: &[u8]) -> impl Iterator<Item = &[u8]> {
     batch::entries(entries).map(|entry| entry.writer)
 }
@@ -322,4 +342,26 @@ fn writers(entries: &[u8]) -> impl Iterator<Item = &[u8]> {
 fn answer(cx: &mut Context, Asker { node, ticket, refused }: Asker, mut answers: Vec<Answer>) {
     answers.extend((0..refused).map(|_| Answer::Refused(Refusal::Overloaded)));
     cx.bus.send_by(Route::FanOut(0), node, Message::FromPrimary { ticket, answers });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ingest::entry_of;
+
+    #[test]
+    fn a_backlog_of_large_batches_leaves_small_ones_their_room() {
+        let (cx, mut primary) = (&mut Context::for_tests(), Primary::default());
+        let (asker, stamp) =
+            (Asker { node: cx.me, ticket: 0, refused: 0 }, Stamp { roster: primary.roster, generation: 0 });
+        let mut fill = |entries: Bytes| {
+            let before = primary.open.len();
+            while primary.has_room(cx, 4, &entries) {
+                primary.open.push(Asked { asker, stamp, epoch: 0, entries: entries.clone(), since_us: 0 });
+            }
+            primary.open.len() - before
+        };
+        let [large, small] = [1 << 20, 4 << 10].map(|bytes| fill(entry_of(bytes).into()));
+        assert!(large == 3 && (700..800).contains(&small), "{large} and {small}");
+    }
 }

@@ -46,10 +46,6 @@ where
         self.askers.push(asker);
     }
 
-    pub fn bytes(&self) -> usize {
-        self.bytes_of(Size::Small) + self.bytes_of(Size::Large)
-    }
-
     pub fn bytes_of(&self, size: Size) -> usize {
         self.queue.bytes[size] + if self.sort.1 == size { self.entries.len() } else { 0 }
     }

@@ -15,6 +15,7 @@ use crate::protocol::sharding::{self, Stamp};
 use crate::protocol::view::ClusterState;
 use crate::types::roster::Roster;
 use crate::types::{NodeId, Refusal};
+use enum_map::EnumMap;
 use rustc_hash::FxHashMap;
 
 /// What a question rests on: the primary, the stamp, and the relay.
@@ -24,7 +25,7 @@ type Way = (NodeId, Stamp, Option<NodeId>);
 pub struct Shards {
     lines: Vec<Line<(RequestId, usize), Way>>,
     /// For each line, the batches since its queue was last seen to move.
-    bytes_behind: Vec<usize>,
+    bytes_behind: Vec<EnumMap<Size, usize>>,
     /// A batch that a primary refuses has filled its link already, and one that waits long is sent again.
     valves: Vec<Valve>,
     requests: FxHashMap<RequestId, Request>,
@@ -50,7 +51,8 @@ impl Shards {
             return vec![];
         }
         self.lines.iter_mut().for_each(|line| line.close(cx));
-        (self.bytes_behind, self.valves) = (vec![0; count], (0..count).map(|_| Valve::default()).collect());
+        (self.bytes_behind, self.valves) =
+            (vec![EnumMap::default(); count], (0..count).map(|_| Valve::default()).collect());
         let old = std::mem::replace(&mut self.lines, (0..count).map(|_| Line::default()).collect());
         old.into_iter().flat_map(|line| line.queue.abandon()).collect()
     }
@@ -66,15 +68,14 @@ impl Shards {
     ) -> usize {
         let (mut answers, mut missing, mut bytes) = (vec![], 0, 0);
         for entry in batch::entries(entries) {
-            let shard = sharding::shard_of(entry.writer, self.lines.len());
-            let (line, bytes_behind) = (&mut self.lines[shard], &mut self.bytes_behind[shard]);
-            let waited_us = line.queue.waiting_us(cx);
+            let (shard, size) = (sharding::shard_of(entry.writer, self.lines.len()), Size::of(entry.whole.len()));
+            let (line, bytes_behind) = (&mut self.lines[shard], &mut self.bytes_behind[shard][size]);
+            let waited_us = line.queue.waiting_us(cx).saturating_sub(self.valves[shard].distance_us());
             let is_queued = Gate::LINE.is_queued(cx, waited_us);
             *bytes_behind = if is_queued { *bytes_behind + entry.whole.len() } else { 0 };
             answers.push(Answer::Refused(Refusal::Overloaded));
-            let size = Size::of(entry.whole.len());
-            let [behind, load] =
-                [*bytes_behind, line.bytes()].map(|bytes| refusals.counted(cx, [entry.writer].into_iter(), bytes));
+            let [behind, load] = [*bytes_behind, line.bytes_of(size)]
+                .map(|bytes| refusals.counted(cx, [entry.writer].into_iter(), bytes));
             let full = cx.tempo.full[size as usize];
             if (!full.is_empty() && program.is_some_and(|program| program.regions_reached(epoch, &entry).meets(full)))
                 || !Gate::LINE.admits(cx, behind, waited_us)
@@ -175,21 +176,14 @@ impl Shards {
 mod tests {
     use super::*;
     use crate::context::Output;
-    use crate::program::codec::{put_bytes, put_varint};
     use crate::protocol::Reply;
 
     /// What a client hears when its batch has gone to this many primaries in turn, and the last refuses it.
     fn refusal_after(primaries: u64, refusal: Refusal) -> Refusal {
         let cx = &mut Context::for_tests();
-        let mut entry = vec![];
-        put_bytes(&mut entry, b"writer");
-        put_varint(&mut entry, 1);
-        entry.extend([0; 8]);
-        put_bytes(&mut entry, &[]);
-
         let mut gateway = crate::ingest::gateway::Gateway::default();
         gateway.shards.resize(cx, 1);
-        gateway.write(cx, (7, None), 0, entry);
+        gateway.write(cx, (7, None), 0, crate::ingest::entry_of(0));
         let (line, stamp) = (&mut gateway.shards.lines[0], Stamp { roster: Default::default(), generation: 0 });
         line.close(cx);
         let mut last_ticket = 0;
@@ -201,6 +195,23 @@ mod tests {
             Some(Output::Reply { id: 7, reply: Reply::Refused(refusal) }) => refusal,
             _ => panic!("the client was not refused"),
         }
+    }
+
+    #[test]
+    fn a_wait_that_distance_explains_is_no_queue() {
+        let takes_more = |least_us| {
+            let (cx, mut gateway) = (&mut Context::for_tests(), crate::ingest::gateway::Gateway::default());
+            gateway.shards.resize(cx, 1);
+            gateway.shards.valves[0].on_passed(cx, 0, least_us);
+            gateway.write(cx, (7, None), 0, crate::ingest::entry_of(0));
+            let (line, stamp) = (&mut gateway.shards.lines[0], Stamp { roster: Default::default(), generation: 0 });
+            line.close(cx);
+            line.queue.flush(cx, (cx.me, stamp, None), |_, _, _| {});
+            cx.now.mono_us += 800_000;
+            gateway.write(cx, (8, None), 0, crate::ingest::entry_of(100_000));
+            gateway.bytes > 100_000
+        };
+        assert_eq!([10_000, 300_000].map(takes_more), [false, true]);
     }
 
     #[test]
