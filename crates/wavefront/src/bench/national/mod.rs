@@ -267,7 +267,8 @@ impl<'a> Run<'a> {
 
     fn close_month(&mut self) -> Result<Done> {
         let edit = json!({"edit": {"retune": [{"name": INVOICE, "params": {"settle_after_ms": 0}}]}});
-        let report: ChangeReport = Courier::new(std::slice::from_ref(&self.site.entry))?.ask("graph", &edit)?;
+        let nodes = Vec::from_iter(self.site.addresses.iter().map(|address| self.site.entry.at(address)));
+        let report: ChangeReport = Courier::new(&nodes)?.ask("graph", &edit)?;
         let wave = report.wave.map_or_else(|| self.present_wave(), Ok)?;
         let sent =
             Sent { readings: self.job.national.meters, last_wave: wave + UNSETTLED_MONTHS - 1, ..Sent::default() };
