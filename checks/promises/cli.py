@@ -105,7 +105,7 @@ def _record_locally(session: Session, case: Case, names: list[str]) -> None:
 
         def inject_all() -> None:
             for name in names:
-                faults.inject(cluster, name, rng)
+                faults.inject(cluster, name, faults.FAULTS[name], rng)
 
         drive(session, inject_all, 6 * len(names))
 

@@ -16,7 +16,7 @@ FLOOD_DRAINS_S = 2
 CALM_AFTER_FLOOD_S = 5
 
 
-def _join(threads: list[threading.Thread]) -> None:
+def join(threads: list[threading.Thread]) -> None:
     deadline = time.monotonic() + PATIENCE_S
     for thread in threads:
         thread.join(max(0, deadline - time.monotonic()))
@@ -24,7 +24,7 @@ def _join(threads: list[threading.Thread]) -> None:
         raise TimeoutError(f"{stuck} had not finished {PATIENCE_S} s after the last fault")
 
 
-def _measure_own_lag(session: Session, name: str) -> None:
+def measure_own_lag(session: Session, name: str) -> None:
     while not session.stopping.is_set():
         due = time.monotonic() + 0.05
         time.sleep(0.05)
@@ -61,7 +61,7 @@ def drive(session: Session, faults: Callable[[], None], expected_s: float) -> No
         start("historian", visitors.historian),
         start("changer", visitors.changer),
         start("backup", backup.take, session.rng("backup").uniform(0.2, 0.8) * expected_s),
-        start("lag", _measure_own_lag),
+        start("lag", measure_own_lag),
         *([start("unauthorised", visitors.unauthorised)] if session.keys else []),
     ]
     if session.load.books:
@@ -74,7 +74,7 @@ def drive(session: Session, faults: Callable[[], None], expected_s: float) -> No
         faults()
         if flood:
             ebb.set()
-            _join(flood)
+            join(flood)
             time.sleep(FLOOD_DRAINS_S)
             session.record.add("ebbed")
             time.sleep(CALM_AFTER_FLOOD_S)
@@ -84,7 +84,7 @@ def drive(session: Session, faults: Callable[[], None], expected_s: float) -> No
         ebb.set()
         session.stopping.set()
     loaded_until = time.time()
-    _join(clients)
+    join(clients)
     # Every lasting sink has a signal that this changes.
     writers.write(session, "last", 1, [(meter, 0, 1) for meter in workload.METERS])
     idle_from = time.time()
@@ -96,6 +96,6 @@ def drive(session: Session, faults: Callable[[], None], expected_s: float) -> No
     visitors.record_read(session, asked, everything, None, last)
     session.record.add("set-aside", **session.insist("/v1/set-aside?signals=metered/*")[1])
     session.last_wave = last["wave"]
-    _join(lasting)
+    join(lasting)
     session.record.expect("history", "replay", "equal to the cluster" in session.command("replay"), True)
     backup.restore(session)

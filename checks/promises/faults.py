@@ -32,7 +32,7 @@ def _leader_and_others(count: Callable[[int], int]) -> Pick:
 _leader = _leader_and_others(lambda _: 1)
 _minority = _leader_and_others(lambda size: (size - 1) // 2)
 _majority = _leader_and_others(lambda size: size // 2 + 1)
-_everyone = _leader_and_others(lambda size: size)
+everyone = _leader_and_others(lambda size: size)
 
 
 def _any(cluster: Cluster, rng: random.Random) -> list[Node]:
@@ -309,20 +309,20 @@ FAULTS = {
     "wipe-minority": Fault(_minority, _crash(_empty)),
     "old-minority": Fault(_minority, _crash(_old, outage_s=1)),
     "flip-minority": Fault(_minority, _crash(_flipped, outage_s=1)),
-    "rolling-restart": Fault(_everyone, _roll(_intact)),
-    "rolling-wipe": Fault(_everyone, _roll(_empty)),
+    "rolling-restart": Fault(everyone, _roll(_intact)),
+    "rolling-wipe": Fault(everyone, _roll(_empty)),
     "join-and-drain": Fault(_leader, _replace),
-    "pause-everyone": Fault(_everyone, _pause, may_stall=True),
+    "pause-everyone": Fault(everyone, _pause, may_stall=True),
     "kill-majority": Fault(_majority, _crash(_intact, outage_s=2), may_stall=True),
-    "kill-everyone": Fault(_everyone, _crash(_empty, _old, _flipped, outage_s=1), may_stall=True),
+    "kill-everyone": Fault(everyone, _crash(_empty, _old, _flipped, outage_s=1), may_stall=True),
     "vouch": Fault(_minority, _vouch, may_stall=True),
     "strand-minority": Fault(_minority, _strand(helpers=0, longest_s=3), may_stall=True),
     "strand-majority": Fault(_minority, _strand(helpers=1, longest_s=0.5), may_stall=True),
-    "flurry": Fault(_everyone, _flurry),
+    "flurry": Fault(everyone, _flurry),
     "hang-reactor": Fault(_any, _provoke("poison"), holds_outputs_s=4),
     "twins-differ": Fault(_any, _provoke("whim")),
     "restart-beside-dead": Fault(_minority, _restart_beside_dead),
-    "reboot-everyone": Fault(_everyone, _reboot, may_stall=True),
+    "reboot-everyone": Fault(everyone, _reboot, may_stall=True),
     "fill-minority": Fault(_minority, _fill_disks),
     "kill-zone": Fault(_zone, _crash(_intact)),
     "skew-minority": Fault(_minority, _skew_clocks, needs_root=True),
@@ -337,8 +337,8 @@ FAULTS = {
 }
 
 
-def inject(cluster: Cluster, name: str, rng: random.Random) -> None:
-    fault, began = FAULTS[name], time.time()
+def inject(cluster: Cluster, name: str, fault: Fault, rng: random.Random) -> None:
+    began = time.time()
     nodes = fault.pick(cluster, rng)
     try:
         fault.harm(cluster, nodes, rng)

@@ -5,7 +5,7 @@ from enum import IntEnum
 from pathlib import Path
 
 from . import safety, tamper, timing
-from .record import load
+from .record import Record, load
 
 
 class Verdict(IntEnum):
@@ -30,14 +30,25 @@ def judge(title: str, path: Path, forge: bool) -> Verdict:
     ]
     counts["update"] = sum(len(sent["updates"]) for sent in record["sent"])
     lines = ["checked: " + ", ".join(f"{count} {kind}" for kind, count in counts.items())]
-    if forge and not broken:
-        found = dict(tamper.forgeries(path))
+    found = dict(tamper.forgeries(path)) if forge and not broken else {}
+    return conclude(title, lines, record, broken, found, list(timing.figures(record)))
+
+
+def conclude(
+    title: str,
+    lines: list[str],
+    record: Record,
+    broken: list[tuple[str, str]],
+    found: dict[str, bool],
+    figures: list[timing.Figure],
+) -> Verdict:
+    """`found` tells of each forgery of the record whether it was noticed."""
+    if found:
         lines.append(f"forgeries of the record: {sum(found.values())} of {len(found)} found")
         broken += [("forgery", f"{name} went unnoticed") for name, is_found in found.items() if not is_found]
     lines.append(f"safety: {f'BROKEN {dict(Counter(rule for rule, _ in broken))}' if broken else 'held'}")
     for rule in dict(broken):
         lines += [f"  {rule}: {what}" for other, what in broken if other == rule][:3]
-    figures = list(timing.figures(record))
     lag = max((event["seconds"] for event in record["lag"]), default=0.05)
     lines.append(f"timing, with the checker itself up to {lag:.2f} s late:")
     lines += [f"  {line}" for line in [*figures, *([] if record["fault"] else timing.stalls(record))]]

@@ -25,7 +25,7 @@ class Figure:
         return f"{self.what} within {self.limit_s:g} s: {verdict}, worst {self.worst_s:.2f} s ({self.during})"
 
 
-def figures(record: Record) -> Iterator[Figure]:
+def figures(record: Record, sinks: tuple[str, ...] = ("rust/1", "python/1")) -> Iterator[Figure]:
     excused = [(outage["began"], outage["t"]) for outage in record["outage"]]
     excused += [(0, ebbed["t"]) for ebbed in record["ebbed"]]
 
@@ -46,7 +46,7 @@ def figures(record: Record) -> Iterator[Figure]:
     streams = defaultdict(list)
     for frame in record["frame"]:
         streams[frame["stream"]].append(frame)
-    for sink in ("rust/1", "python/1"):
+    for sink in sinks:
         frames, waves = streams[sink], [frame["wave"] for frame in streams[sink]]
         places = ((receipt["t"], bisect_left(waves, receipt["wave"])) for receipt in receipts)
         spans = [less_hangs(acknowledged, frames[at]["t"]) for acknowledged, at in places if at < len(frames)]

@@ -5,7 +5,7 @@ mod reactors;
 
 use std::process::ExitCode;
 
-use reactors::{Book, Chain, ChainV2, Fickle, Fragile, Silent, Slow, Stuck};
+use reactors::{Book, Chain, ChainV2, Fickle, Fragile, Highest, OddOneOut, Silent, Slow, Stuck};
 use wavefront::{App, Kinds};
 
 /// So that tables of a few thousand rows have many chunks, on several levels.
@@ -17,12 +17,17 @@ fn main() -> anyhow::Result<ExitCode> {
     {
         return client::run(serde_json::from_str(job)?).map(|()| ExitCode::SUCCESS);
     }
-    Ok(App::with_kinds(Kinds::standard().with_chunk_bytes(CHUNK_BYTES))
+    let kinds = Kinds::standard().with_chunk_bytes(CHUNK_BYTES);
+    #[cfg(feature = "next-release")]
+    let kinds = kinds.with_next_count().with_rule_sets(wavefront::RuleSet::NEWEST, wavefront::RuleSet::Rehearsed);
+    Ok(App::with_kinds(kinds)
         .kind::<Book>("book")
         .kind::<Chain>("chain")
         .kind::<ChainV2>("chain_v2")
         .kind::<Fickle>("fickle")
         .kind::<Fragile>("fragile")
+        .kind::<Highest>("highest")
+        .kind::<OddOneOut>("odd_one_out")
         .kind::<Silent>("silent")
         .kind::<Slow>("slow")
         .kind::<Stuck>("stuck")

@@ -165,3 +165,33 @@ impl Reactor for Fickle {
         Ok(input.value()? * i64::from(std::process::id()))
     }
 }
+
+/// The greatest value that its input has had in any wave, so it shows a wave that one of its copies missed.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Highest(i64);
+
+impl Reactor for Highest {
+    type Inputs = Level<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, input: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        self.0 = self.0.max(input.value()?);
+        Ok(self.0)
+    }
+}
+
+/// Shows its input. On the node `n0` it drops a minus sign, so one of three copies differs.
+#[derive(Default, Serialize, Deserialize)]
+pub struct OddOneOut;
+
+impl Reactor for OddOneOut {
+    type Inputs = Level<i64>;
+    type Output = i64;
+    type Params = ();
+
+    fn react(&mut self, input: View<Self::Inputs>, _: &mut Wave) -> Result<i64> {
+        let value = input.value()?;
+        Ok(if value < 0 && std::env::args().any(|word| word == "n0") { -value } else { value })
+    }
+}
