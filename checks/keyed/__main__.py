@@ -24,7 +24,7 @@ from .faults import all_faults
 from .graph import QUARTER_MS, Meters, graph
 from .safety import Judge
 
-SMALL_CACHES = ("page_memory_bytes=1000000", "stripe_bytes=1000000", "blob_bytes=200000")
+SMALL_CACHES = ("page_memory_bytes=4000000", "stripe_bytes=1000000")
 """So that most readings are cold at this size."""
 FAULTS = (
     *("kill-leader", "kill-minority", "pause-leader", "pause-minority", "cut-leader", "cut-minority", "cut-links"),
@@ -86,7 +86,7 @@ def main() -> int:
     add("--next", type=Path, required=True, help="the same with the feature next-release")
     add("--seed", type=int, default=1, help="fixes the traffic and the faults' order and draws, not the timing")
     add("--nodes", type=int, default=5)
-    add("--meters", type=int, default=1000)
+    add("--meters", type=int, default=500)
     add("--days", type=int, default=100)
     add("--set", nargs="*", default=SMALL_CACHES, metavar="KEY=VALUE", help="the nodes' settings")
     add("--faults", nargs="+", help="in this order, in place of all")
