@@ -16,6 +16,8 @@ pub struct Traits {
     pub has_places: bool,
     /// Whether it goes by the updates that its inputs have in a wave, though it takes no amounts.
     pub counts_updates: bool,
+    /// Whether it tells apart the amounts of different inputs. Their sources then share no tally.
+    pub goes_by_meter: bool,
     /// Whether it has a value though an input has none for lack of readings.
     pub skips_missing: bool,
     pub of_combined: OfCombined,
@@ -136,6 +138,7 @@ impl Traits {
             dated_params: &[],
             has_places: false,
             counts_updates: false,
+            goes_by_meter: false,
             skips_missing: false,
             of_combined: OfCombined::Allowed,
             needs_dials: false,

@@ -1,7 +1,7 @@
 //! The dated wiring of an input, in the form in which the engine applies it to amounts.
 
 use crate::metering::piece::{Piece, Scalar};
-use crate::{Data, Feed, Graph, SignalId, Sort, Tracking, Wire};
+use crate::{Data, Feed, Graph, SignalId, Tracking, Wire};
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -57,7 +57,7 @@ impl Tap {
             (None, Feed::Values) => Supply::Values,
             (None, _) => Supply::Own,
         };
-        let is_told = graph.has_increments(reader) || graph.setup(reader).kind.traits.sort == Sort::Counting;
+        let is_told = graph.has_increments(reader) || graph.setup(reader).kind.traits.goes_by_meter;
         let via = if is_told { xxh3_64(graph.name(input).as_bytes()) } else { 0 };
         Self { supply, dated: 0..u64::MAX, undated: 0..u64::MAX, factor: None, via }
     }

@@ -41,7 +41,7 @@ impl<N: Number> Reactor for Peak<N> {
     type Output = N;
     type Params = PeakParams<N>;
     const VERSION: u32 = 3;
-    const TRAITS: Traits = Traits::of(Sort::Counting);
+    const TRAITS: Traits = Traits { goes_by_meter: true, ..Traits::of(Sort::Counting) };
 
     fn react(&mut self, inputs: View<Self::Inputs>, wave: &mut Wave<Self::Params>) -> Result<N> {
         let &PeakParams { ms, empty } = wave.params();
