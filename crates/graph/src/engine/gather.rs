@@ -76,7 +76,9 @@ impl<'s, S: Supplies<'s>> Gatherer<'_, S> {
                     self.take(tap, piece, Phase::Now);
                 }
             });
-            if let (Supply::Track(of), Some(tracks)) = (tap.supply, facts.tracks(id)) {
+            if let Supply::Track(of) = tap.supply
+                && let Some(tracks) = facts.tracks(id)
+            {
                 let holds = |tap: &Tap, it: &Change<Value>| it.at_ms.is_some_and(|at_ms| tap.dated.contains(&at_ms));
                 let is_first = |it: &&Change<Value>| taps.iter().position(|tap| holds(tap, it)) == Some(nth);
                 self.intake.left_out.extend(tracks.left_out(of).iter().filter(is_first).cloned());

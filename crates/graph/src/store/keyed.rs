@@ -314,6 +314,9 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     #[inline]
     pub fn expire(&mut self, len_max: u64, now_ms: u64) {
         let mut grown = std::mem::take(&mut self.grown);
+        if self.len <= len_max {
+            grown.clear();
+        }
         grown.retain(|&(_, len)| len > len_max);
         grown.sort_unstable();
         grown.drain(..).map(|(key, _)| key).dedup().for_each(|key| self.expire_key(key, (len_max, 0), now_ms));

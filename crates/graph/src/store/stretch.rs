@@ -188,6 +188,11 @@ pub(super) fn overlay(list: &mut Vec<Stretch>, next: Stretch) {
     if list.last().is_none_or(|last| (last.first.key, last.last_ms()) < (key, time_ms)) {
         return push(list, next);
     }
+    if let Some(last) =
+        list.last_mut().filter(|it| it.len() + next.len() == 2 && it.first.place() == next.first.place())
+    {
+        return *last = next;
+    }
     let extent = Extent { last: Place::last(key, next.last_ms()), ..Extent::from(next.first.place()) };
     if touching(list, &extent).is_empty() {
         insert(list, next);

@@ -21,6 +21,9 @@ pub(crate) struct Record {
     count: u8,
     last: Option<(Stamp, i64)>,
     sealed: Option<Box<Sealed>>,
+    /// At least so many of the last entries are short, and so can be read backwards.
+    #[serde(skip)]
+    short_count: u8,
 }
 
 /// The full blocks, oldest first.
@@ -61,7 +64,7 @@ impl Record {
             && let Ok(step) = i8::try_from(int.wrapping_sub(last_int))
         {
             self.open.0.extend_from_slice(&[gap_ms, waves, step as u8]);
-            (self.count, self.last) = (self.count + 1, Some((stamp, int)));
+            (self.count, self.short_count, self.last) = (self.count + 1, self.short_count + 1, Some((stamp, int)));
         } else {
             self.push_long(stamp, value, room);
         }
@@ -77,12 +80,28 @@ impl Record {
         let base = self.last.map_or(Stamp::default(), |(stamp, _)| stamp);
         let entry = (LONG, stamp.time_ms.wrapping_sub(base.time_ms), stamp.wave.wrapping_sub(base.wave), value);
         append(&mut self.open.0, &entry).expect("numbers and values encode");
-        self.count += 1;
+        (self.count, self.short_count) = (self.count + 1, 0);
         self.last = if let &Value::Int(int) = value { Some((stamp, int)) } else { None };
     }
 
     /// The last value up to this stamp. Before the first that it keeps, none is known.
     pub(super) fn as_of(&self, stamp: Stamp) -> Quote {
+        self.among_newest(stamp).unwrap_or_else(|| self.search(stamp))
+    }
+
+    /// A live reading is only a few waves old.
+    fn among_newest(&self, stamp: Stamp) -> Option<Quote> {
+        let ((mut since, mut int), mut next) = (self.last?, None);
+        let mut steps = self.open.0.as_rchunks().1.iter().rev().take(self.short_count.into());
+        while since > stamp {
+            let &[gap_ms, waves, step] = steps.next()?;
+            (next, int) = (Some(since), int.wrapping_sub((step as i8).into()));
+            since = Stamp { time_ms: since.time_ms - u64::from(gap_ms), wave: since.wave - u64::from(waves) };
+        }
+        Some(Quote { since, next, value: Some(Value::Int(int)), ..Quote::FORGOTTEN })
+    }
+
+    fn search(&self, stamp: Stamp) -> Quote {
         let (mut older, mut quote) = (None, Quote::FORGOTTEN);
         if let Some(open_from) = self.sealed.as_ref().and_then(|_| first(&self.open.0)).filter(|&it| it > stamp) {
             let mut blocks = self.sealed_from(stamp).peekable();
@@ -210,6 +229,20 @@ mod tests {
             }
         }
         assert_eq!(record.as_of(entries[700].0).value, None);
+    }
+
+    #[test]
+    fn reading_backwards_finds_what_a_search_does() {
+        let (entries, mut record, mut found) = (entries(2000), Record::default(), 0);
+        for (nth, (stamp, value)) in entries.iter().enumerate() {
+            record.push(*stamp, value, 1024);
+            for stamp in entries[nth.saturating_sub(4)..=nth].iter().flat_map(|it| [it.0, it.0.before().unwrap()]) {
+                let (Some(one), other) = (record.among_newest(stamp), record.search(stamp)) else { continue };
+                assert_eq!((one.since, one.value, one.next), (other.since, other.value, other.next));
+                found += usize::from(one.next.is_some());
+            }
+        }
+        assert!(found > 1000, "{found}");
     }
 
     #[test]
