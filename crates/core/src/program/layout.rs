@@ -127,14 +127,17 @@ impl Index {
         self.homes[signal.index() / PAGE_LEN].open(|homes| homes)[signal.index() % PAGE_LEN]
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn routing(&self, graph: &Graph, source: SignalId, key: u64) -> &Routing {
         let page = source.index() / PAGE_LEN;
         let own =
             &self.routings[page].open(|stretches| unfold_routings(graph, page, &stretches))[source.index() % PAGE_LEN];
-        if own.route != BY_PART {
-            return own;
-        }
+        if own.route == BY_PART { self.routing_of_part(graph, source, key, own) } else { own }
+    }
+
+    /// Kept apart, so that the cache misses of a batch's plain sources overlap.
+    #[inline(never)]
+    fn routing_of_part(&self, graph: &Graph, source: SignalId, key: u64, own: &Routing) -> &Routing {
         let parts =
             self.routings.last().expect("a source has a page").open(|stretches| unfold_parts(graph, &stretches));
         &parts[(own.place + graph.space(source).expect("it is keyed").part_of(key)) as usize]
