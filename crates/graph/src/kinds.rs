@@ -294,10 +294,11 @@ impl Kind {
         if !has_list && inputs != singles {
             return Err(Error::new(format!("{} takes exactly {singles} input(s), not {inputs}", self.name)));
         }
-        Ok(self
-            .ports
-            .iter()
-            .flat_map(move |port| std::iter::repeat_n(port, if port.is_list { inputs - singles } else { 1 })))
+        let list = self.ports.iter().position(|port| port.is_list).unwrap_or(singles);
+        let place = move |input: usize| {
+            if input < list { input } else { (input + 1).saturating_sub(inputs - singles).max(list) }
+        };
+        Ok((0..inputs).map(move |input| &self.ports[place(input)]))
     }
 }
 

@@ -330,7 +330,7 @@ impl Circuit {
 
     pub fn value_near(&self, id: SignalId, next: &mut usize) -> Option<&Value> {
         let ids = &self.held.ids;
-        let slot = if ids.get_index(*next) == Some(&id) { *next } else { ids.get_index_of(&id)? };
+        let slot = if ids.get(*next) == Some(&id) { *next } else { ids.place(id)? };
         *next = slot + 1;
         (slot >= self.inlets.len() || self.held.sources.is_read(slot as u32)).then(|| &self.board.signals[slot].value)
     }

@@ -4,6 +4,7 @@
 
 use super::circuit::Circuit;
 use super::faults::Faults;
+use super::ids::Ids;
 use crate::keys::KeyView;
 use crate::keys::Ledger;
 use crate::live::{Board, Role, SlotNames, Wires};
@@ -15,14 +16,10 @@ use crate::source::Sources;
 use crate::store::{Sample, Series};
 use crate::{Change, Graph, IntSum, SignalId, Value, WaveTime};
 use bytes::Bytes;
-use indexmap::IndexSet;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-
-/// Rising, so sources come first. An id's index is its slot.
-pub(super) type Ids = IndexSet<SignalId, FxBuildHasher>;
 
 /// What is kept of a signal beside a source's own series and a reactor's own state.
 #[derive(Default, Serialize, Deserialize)]
@@ -124,7 +121,7 @@ impl Holdings {
 
     #[inline]
     pub(super) fn slot(&self, id: SignalId) -> Option<u32> {
-        self.ids.get_index_of(&id).map(|slot| slot as u32)
+        self.ids.place(id).map(|slot| slot as u32)
     }
 
     pub(super) fn arrival(&self) -> Arrival {
@@ -360,6 +357,6 @@ impl<'a> Facts<'a> {
     pub fn news(self, inputs: Option<Wires<'a>>) -> impl Iterator<Item = SignalId> {
         let inputs = inputs.into_iter().flat_map(Wires::changed_slots);
         let slots = inputs.chain(self.board.intake.hidden.iter().copied());
-        slots.filter_map(move |slot| self.held.ids.get_index(slot as usize).copied())
+        slots.filter_map(move |slot| self.held.ids.get(slot as usize).copied())
     }
 }

@@ -1,7 +1,8 @@
 //! Numbers the slots, tallies and edges of an engine.
 
 use super::circuit::{Circuit, Duties, Hears, Inlet, Owned};
-use super::facts::{Holdings, Ids};
+use super::facts::Holdings;
+use super::ids::Ids;
 use super::taps::{Feeding, Form, Supply, Tap, taps_of};
 use super::{Alarm, Marks};
 use crate::author::ports::Port;
@@ -262,7 +263,7 @@ impl Draft {
 }
 
 fn slot_of(ids: &Ids, id: SignalId) -> usize {
-    ids.get_index_of(&id).expect("all that is owned or used is held")
+    ids.place(id).expect("all that is owned or used is held")
 }
 
 /// An engine without its states and values. Most of it can be made before the graph's latest edit has its dates.
@@ -277,17 +278,18 @@ pub(crate) struct Layout {
 impl Layout {
     /// `owned` is rising.
     pub fn new(graph: &Arc<Graph>, owned: &[SignalId]) -> Self {
-        let mut uses = indexmap::IndexMap::<_, _, rustc_hash::FxBuildHasher>::default();
+        let mut listed = Vec::with_capacity(2 * owned.len());
         let (plain, parts) = owned.split_at(owned.partition_point(|id| id.index() < graph.len()));
         // A plain reactor that gathers over keys lists its inputs, though only its partial side reads them.
         let gathered = plain.iter().filter(|&&id| graph.gathered_space(id).is_some()).flat_map(|&id| graph.inputs(id));
         let used = owned.iter().flat_map(|&id| graph.uses(id)).chain(gathered.map(|&id| (id, Use::NONE)));
-        for (id, used) in owned.iter().map(|&id| (id, Use::OWN)).chain(used) {
+        owned.iter().map(|&id| (id, Use::OWN)).chain(used).for_each(|(id, used)| {
             let (id, is_plain) = graph.part(id).map_or((id, graph.space(id).is_none()), |part| (part.signal, false));
-            *uses.entry(id).or_insert(Use::NONE) |= if is_plain { used } else { Use::NONE };
-        }
-        uses.sort_unstable_keys();
-        let (ids, uses): (Ids, Vec<Use>) = uses.into_iter().unzip();
+            listed.push((id, if is_plain { used } else { Use::NONE }));
+        });
+        let ids = Ids::from_iter(listed.iter().map(|&(id, _)| id));
+        let mut uses = vec![Use::NONE; ids.len()];
+        listed.into_iter().for_each(|(id, used)| uses[slot_of(&ids, id)] |= used);
         let source_count = ids.partition_point(|&id| graph.is_source(id));
         let is_reactor = |&id: &SignalId| !graph.is_source(id) && graph.space(id).is_none();
         let inlet = |used: &Use| Inlet {
@@ -299,7 +301,7 @@ impl Layout {
             is_keyed: false,
         };
         let mut inlets = Vec::from_iter(uses[..source_count].iter().map(inlet));
-        let read_by_parts = parts.iter().flat_map(|&id| graph.uses(id)).filter_map(|(id, _)| ids.get_index_of(&id));
+        let read_by_parts = parts.iter().flat_map(|&id| graph.uses(id)).filter_map(|(id, _)| ids.place(id));
         let keyed = (0..source_count).filter(|&slot| graph.has_keys() && graph.space(ids[slot]).is_some());
         for slot in read_by_parts.filter(|&slot| slot < source_count).chain(keyed) {
             let is_keyed = graph.space(ids[slot]).is_some();
@@ -456,5 +458,33 @@ impl Circuit {
             held,
             inlets,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{GraphSpec, Kinds};
+    use serde_json::json;
+
+    /// A wave visits each tally once for each of its readers.
+    #[test]
+    fn sources_that_are_read_alike_share_one_tally() {
+        let meters = Vec::from_iter((0..40).map(|number| format!("meter/{number}")));
+        let priced = [&["price".to_owned()], &meters[..]].concat();
+        let spec = json!({
+            "sources": Vec::from_iter(priced.iter().map(|name| json!({"name": name, "initial": 1}))),
+            "reactors": [
+                {"name": "total", "kind": "total", "inputs": meters},
+                {"name": "count", "kind": "count", "inputs": meters},
+                {"name": "window", "kind": "window", "inputs": meters, "params": {"ms": 1000}},
+                {"name": "bill", "kind": "bill", "inputs": priced},
+            ],
+        });
+        let graph =
+            Arc::new(Graph::new(&GraphSpec::from_json(&spec.to_string()).unwrap(), &Kinds::standard()).unwrap());
+        let (circuit, _) = Layout::new(&graph, &Vec::from_iter(graph.ids())).finish();
+        let tallies = std::collections::BTreeSet::from_iter(circuit.inlets[1..].iter().map(|inlet| inlet.tally));
+        assert!(tallies.len() == 1 && !tallies.contains(&NONE), "{tallies:?}");
     }
 }

@@ -7,6 +7,7 @@ mod circuit;
 mod facts;
 mod faults;
 mod gather;
+mod ids;
 mod keyed;
 mod layout;
 mod marks;

@@ -199,10 +199,10 @@ pub(crate) fn source_rules(graph: &Graph, source: SignalId) -> Rules {
 }
 
 /// Finds the first values of other engines' reactors with a second engine, which owns them and all unsaved reactors
-/// upstream of them. `states` goes with `ids`.
+/// upstream of them. `states` goes with `ids`, which rise.
 pub(crate) fn evaluate_unsaved_imports(
     graph: &Arc<Graph>,
-    ids: &super::facts::Ids,
+    ids: &[SignalId],
     owned: &[SignalId],
     states: &mut [Option<SignalState>],
     saved: Saved,
@@ -216,7 +216,7 @@ pub(crate) fn evaluate_unsaved_imports(
     let mut stack = Vec::from_iter(unsaved.iter().map(|&slot| ids[slot]));
     while let Some(id) = stack.pop() {
         upstream.entry(id).or_insert_with(|| {
-            let state = ids.get_index_of(&id).map_or_else(|| saved(id), |slot| states[slot].clone());
+            let state = ids.binary_search(&id).map_or_else(|_| saved(id), |slot| states[slot].clone());
             if state.is_none() {
                 to_evaluate.push(id);
                 stack.extend(graph.inputs(id).iter().filter(|&&input| graph.space(input).is_none()));

@@ -173,8 +173,13 @@ impl Graph {
 
     /// A reactor's present and former prices.
     pub(super) fn price_uses(&self, reactor: SignalId) -> impl Iterator<Item = (SignalId, &PriceUse)> {
-        let prices = BTreeSet::from_iter(self.read_over_time(reactor).chain(self.changed_prices(reactor)));
-        prices.into_iter().filter_map(|id| Some((id, self.demands().prices.get(&id)?)))
+        let mut all = self.read_over_time(reactor).chain(self.changed_prices(reactor));
+        // Most have one, which needs no list.
+        let (mut only, mut prices) = (all.next(), Vec::from_iter(all));
+        prices.extend(only.take_if(|_| !prices.is_empty()));
+        prices.sort_unstable();
+        prices.dedup();
+        only.into_iter().chain(prices).filter_map(|id| Some((id, self.demands().prices.get(&id)?)))
     }
 
     fn demand(&self, id: SignalId) -> Demand {
@@ -208,7 +213,7 @@ impl Graph {
 }
 
 impl PriceUse {
-    fn can_come_late(&self) -> bool {
+    pub fn can_come_late(&self) -> bool {
         !self.sources.is_empty() || !self.lookups.is_empty()
     }
 }

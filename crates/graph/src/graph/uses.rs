@@ -51,6 +51,12 @@ impl Graph {
         self.further_uses(id).into_iter().map(|(held, _)| held).collect()
     }
 
+    /// All that is [held](Self::held) and is no input, each after its reactor, rising.
+    #[doc(hidden)]
+    pub fn all_held(&self) -> &[(SignalId, SignalId)] {
+        &self.all_readers().further
+    }
+
     /// Those of its [readers](Self::readers) that have it among their inputs.
     pub fn present_readers(&self, id: SignalId) -> Vec<SignalId> {
         let further = &self.all_readers().further;
@@ -109,11 +115,11 @@ impl Graph {
         let (setup, with_facts) = (self.setup(id), |held| (held, self.use_of_facts(held)));
         let ports = setup.kind.ports.iter().filter(|port| setup.takes_amounts(port));
         let formers = ports.flat_map(|port| self.reseated(id).map(move |input| (input, self.use_at(id, input, port))));
-        let (mut uses, mut may_reprice) = (Vec::from_iter(formers), self.is_repriceable(id));
-        uses.extend(self.inherited_price_sources(id).map(with_facts));
+        let (mut uses, mut may_reprice) = (Vec::from_iter(formers), false);
+        uses.extend(self.inherited_price_sources(id).inspect(|_| may_reprice = true).map(with_facts));
         for (price, used) in self.price_uses(id) {
             uses.extend(used.sources.iter().copied().chain(used.is_ever_by_waves.then_some(price)).map(with_facts));
-            may_reprice |= used.is_ever_by_waves;
+            may_reprice |= used.is_ever_by_waves || used.can_come_late();
         }
         if may_reprice && setup.kind.traits.sort == Sort::Adding {
             let needs_only_readings = |held| self.is_source(held) && !self.keeps_undated(held);
@@ -133,8 +139,9 @@ impl Graph {
 
     /// The signals whose facts tell all the reactor's amounts.
     fn pulled(&self, reactor: SignalId) -> Vec<SignalId> {
-        let (mut found, mut unvisited, mut pulled) = (BTreeSet::new(), vec![reactor], Vec::new());
-        while let Some(id) = unvisited.pop() {
+        let (mut found, mut unvisited, mut pulled) = (BTreeSet::new(), Vec::new(), Vec::new());
+        let mut first = Some(reactor);
+        while let Some(id) = first.take().or_else(|| unvisited.pop()) {
             for input in self.meters(id).chain(self.reseated(id)) {
                 let has_own_facts = self.is_source(input) || self.has_own_amounts(input);
                 if !has_own_facts && self.feed(id, input) == Feed::Amounts && !self.has_own_kind(input) {

@@ -39,7 +39,7 @@ impl Engine {
         let held = priced.filter_map(|(id, _)| Some((id, states[engine.ids.get_index_of(&id)?].clone())));
         let mut behind_formulas: BTreeMap<_, _> = held.collect();
         let metered = engine.metered_states(&states);
-        evaluate_unsaved_imports(&graph, &engine.ids, owned, &mut states, saved)?;
+        evaluate_unsaved_imports(&graph, &Vec::from_iter(engine.ids.iter().copied()), owned, &mut states, saved)?;
         let (mut wirings, mut unwritten) = (Wirings::new(&graph), Vec::new());
         for (slot, state) in states.into_iter().enumerate() {
             let id = engine.ids[slot];

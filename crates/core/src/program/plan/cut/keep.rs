@@ -49,8 +49,10 @@ fn keep(graph: &Graph, mut homes: Vec<Option<CellId>>, cells: u32) -> (Cut, Vec<
         let first_reader = || graph.readers(reactor).iter().filter_map(|reader| homes[reader.index()]).min();
         homes[reactor.index()] = homes[reactor.index()].or_else(first_reader);
     }
+    let all_held = graph.all_held();
     for reactor in plain_reactors() {
-        let inputs = graph.inputs(reactor).iter().copied().chain(graph.held(reactor));
+        let held = all_held[all_held.partition_point(|it| it.0 < reactor)..].iter().take_while(|it| it.0 == reactor);
+        let inputs = graph.inputs(reactor).iter().copied().chain(held.map(|&(_, held)| held));
         let floor = inputs.clone().filter(|&id| !graph.is_source(id)).filter_map(|id| homes[id.index()]).max();
         let home = homes[reactor.index()].max(floor).unwrap_or_else(|| {
             // It reads only sources and has no reader. The source that the fewest read says most about where it belongs.
