@@ -2,7 +2,7 @@
 
 use super::facts::Facts;
 use super::pieces;
-use super::taps::{Supply, Tap};
+use super::taps::{Supply, all_taps};
 use crate::live::Board;
 use crate::metering::amounts::Amounts;
 use crate::metering::piece::{Phase, Piece};
@@ -156,8 +156,7 @@ impl Facts<'_> {
         let (graph, mut lost) = (self.graph(), Lost { dated: None, undated: None });
         widen(&mut lost.dated, Some(0..graph.dated().removed_until_ms(reactor)), &(0..u64::MAX));
         lost.undated.clone_from(&lost.dated);
-        for wire in graph.dated().wires(reactor) {
-            let tap = Tap::of(graph, reactor, &wire);
+        for (input, tap) in all_taps(graph, reactor) {
             let touches = |held: &Range<u64>| held.start < times.end && times.start < held.end;
             if !touches(&tap.dated) && !touches(&tap.undated) {
                 continue;
@@ -166,7 +165,7 @@ impl Facts<'_> {
                 let part = tap.part(&piece).and_then(|part| part.wired_in(times.clone()));
                 part.into_iter().for_each(|part| deeper(|| each(part)));
             };
-            let behind = deeper(|| behind(wire.input, tap.supply, &mut give));
+            let behind = deeper(|| behind(input, tap.supply, &mut give));
             widen(&mut lost.dated, behind.dated, &tap.dated);
             widen(&mut lost.undated, behind.undated, &tap.undated);
         }

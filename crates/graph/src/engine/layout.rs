@@ -3,7 +3,7 @@
 use super::circuit::{Circuit, Duties, Hears, Inlet, Owned};
 use super::facts::Holdings;
 use super::ids::Ids;
-use super::taps::{Feeding, Form, Supply, Tap, taps_of};
+use super::taps::{Feeding, Form, Supply, Tap, is_wired_plainly, taps_of};
 use super::{Alarm, Marks};
 use crate::author::ports::Port;
 use crate::graph::partition::{Classes, Partition};
@@ -79,7 +79,7 @@ impl<'a> Wirer<'a> {
         let (counts, marks) = (traits.sort == Sort::Counting, !is_users && graph.wants_marks(id));
         let duties = Duties { counts, relays, passes_on, marks, ..Duties::default() };
         let is_idle = traits.sort == Sort::Relaying && !relays;
-        let is_plain = is_idle || (graph.dated().is_timeless(id) && traits.weights.is_none());
+        let is_plain = is_idle || is_wired_plainly(graph, id);
         let (wires, mut listed) = ((!is_plain).then(|| graph.dated().wires(id)), FxHashMap::default());
         graph.inputs(id).iter().take_while(|_| !is_plain).for_each(|&input| *listed.entry(input).or_default() += 1);
         let sort = if is_idle { Sort::Level } else { traits.sort };

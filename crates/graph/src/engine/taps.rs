@@ -108,6 +108,27 @@ fn factor(graph: &Graph, reader: SignalId, wire: &Wire) -> Option<Scalar> {
     Some(Scalar::Float(weight.to_float() / divisor.unwrap_or(1.0)))
 }
 
+/// Whether each present input counts once, for all times.
+pub(super) fn is_wired_plainly(graph: &Graph, reader: SignalId) -> bool {
+    graph.dated().is_timeless(reader) && graph.setup(reader).kind.traits.weights.is_none()
+}
+
+/// Those of all a reactor's wires, each with its input. A bill asks in every wave that has a reading of its own millisecond.
+pub(super) fn all_taps(graph: &Graph, reader: SignalId) -> Vec<(SignalId, Tap)> {
+    let by_wires =
+        || Vec::from_iter(graph.dated().wires(reader).iter().map(|it| (it.input, Tap::of(graph, reader, it))));
+    if !graph.has_dated_wiring(reader) || !is_wired_plainly(graph, reader) {
+        return by_wires();
+    }
+    let setup = graph.setup(reader);
+    let (tracking, seated) =
+        (setup.recipe.tracking(), graph.ported(reader).filter(|(_, port)| setup.takes_amounts(port)));
+    let mut taps = Vec::from_iter(seated.map(|(input, _)| (input, Tap::timeless(graph, reader, input, tracking))));
+    taps.sort_by_key(|&(input, _)| input);
+    debug_assert!(taps == by_wires(), "{} has other wires than its inputs", graph.name(reader));
+    taps
+}
+
 /// The taps of one input among a reactor's wires, which are sorted by input.
 pub(crate) fn taps_of(graph: &Graph, reader: SignalId, wires: &[Wire], input: SignalId) -> Vec<Tap> {
     let own = wires[wires.partition_point(|wire| wire.input < input)..].iter().take_while(|wire| wire.input == input);

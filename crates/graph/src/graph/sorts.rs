@@ -35,7 +35,7 @@ impl Setup {
     }
 
     /// Whether what comes in at this port can be an amount.
-    pub(super) fn takes_amounts(&self, port: &Port) -> bool {
+    pub(crate) fn takes_amounts(&self, port: &Port) -> bool {
         !port.reads_past && (!self.has_own_kind() || port.reads_each_update || !port.reads_value)
     }
 

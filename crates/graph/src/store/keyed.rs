@@ -9,6 +9,7 @@ use crate::{Result, Table, Value};
 use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
 use std::ops::{Range, RangeInclusive};
+use std::sync::OnceLock;
 
 /// Data are sealed once there have been this many writes for each key, but at least twice as many in all.
 const OPEN_LEN_PER_KEY: usize = 8;
@@ -30,6 +31,9 @@ pub(crate) struct KeyedStore<const DAYS: u64 = 1> {
     /// The keys that have grown in this wave, each with its length then.
     #[serde(skip)]
     grown: Vec<(u64, u64)>,
+    /// Once it has been [asked for](Self::end_ms).
+    #[serde(skip)]
+    end_ms: OnceLock<u64>,
 }
 
 /// What is known of a key without reading a page. It is kept short enough for a table to pack.
@@ -145,6 +149,11 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
             .map(EitherOrBoth::into_left)
     }
 
+    /// No key's [end](KeyHead::end_ms) is later. It may differ after a restore, so it may only spare work.
+    pub fn end_ms(&self) -> u64 {
+        *self.end_ms.get_or_init(|| self.heads().map(|(_, head)| head.end_ms()).max().unwrap_or(0))
+    }
+
     pub fn floor(&self, key: u64) -> Option<Datum> {
         self.expired.as_ref()?.floors.get(key)
     }
@@ -242,6 +251,7 @@ impl<const DAYS: u64> KeyedStore<DAYS> {
     fn add(&mut self, first: Datum, step_ms: u64, more: &[i64], origin: Origin) {
         let key = first.key;
         let head = self.open.push(first, step_ms, more, origin, &self.heads);
+        self.end_ms.get_mut().into_iter().for_each(|end_ms| *end_ms = head.end_ms().max(*end_ms));
         self.grown.pop_if(|(last, _)| *last == key);
         self.grown.push((key, head.len));
         self.len += 1 + more.len() as u64;

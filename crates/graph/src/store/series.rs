@@ -166,7 +166,9 @@ impl Series {
             samples(store.heads().flat_map(|(key, _)| straddlers::touching(store, key, range.clone())))
                 .for_each(&mut *each);
         }
-        for store in [&self.dated, self.undated()].into_iter().filter(|_| !range.is_empty()) {
+        for store in
+            [&self.dated, self.undated()].into_iter().filter(|it| !range.is_empty() && it.end_ms() > range.start)
+        {
             for (key, head) in store.heads().filter(|(_, head)| head.end_ms() > range.start) {
                 let times = range.start.saturating_sub(head.span_ms_max)..=range.end - 1;
                 let data = store.range((key, head), times, Direction::Rising);
