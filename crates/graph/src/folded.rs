@@ -91,12 +91,26 @@ impl IdRuns {
 
     /// `None` if an id is not below `bound`, or there are more than a graph can have.
     pub(crate) fn append_to(&self, ids: &mut Vec<SignalId>, bound: u32) -> Option<()> {
-        let mut end = 0_u32;
-        for run in &self.0 {
-            let start = end.checked_add_signed(run.step)?;
-            end = start.checked_add(run.len).filter(|&end| end <= bound && ids.len() <= crate::limits::EDGES_MAX)?;
-            ids.extend((start..end).map(SignalId));
-        }
-        Some(())
+        self.0.iter().try_fold(0, |end, run| run.append_to(end, ids, bound)).map(drop)
+    }
+
+    /// The same for those with which the bytes begin.
+    #[inline]
+    pub(crate) fn take_onto(bytes: &mut &[u8], ids: &mut Vec<SignalId>, bound: u32) -> Option<()> {
+        let mut reader = postcard::Deserializer::from_bytes(bytes);
+        let count = usize::deserialize(&mut reader).ok()?;
+        (0..count).try_fold(0, |end, _| Run::deserialize(&mut reader).ok()?.append_to(end, ids, bound))?;
+        reader.finalize().ok().map(|rest| *bytes = rest)
+    }
+}
+
+impl Run {
+    /// Takes the end of the run before, and gives its own.
+    #[inline]
+    fn append_to(&self, end: u32, ids: &mut Vec<SignalId>, bound: u32) -> Option<u32> {
+        let start = end.checked_add_signed(self.step)?;
+        let end = start.checked_add(self.len).filter(|&end| end <= bound && ids.len() <= crate::limits::EDGES_MAX)?;
+        ids.extend((start..end).map(SignalId));
+        Some(end)
     }
 }

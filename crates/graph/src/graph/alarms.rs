@@ -27,13 +27,12 @@ pub(super) fn check(graph: &Graph, unset: &[SignalId]) -> Result<(), GraphError>
 
 impl Doubted {
     /// Those that a change affects. A stored graph does not tell which zeros were stated, so all count that it does not list.
-    pub(super) fn after(graph: &Graph, plan: &ChangePlan, is_listed: impl Fn(&str) -> bool) -> Self {
+    pub(super) fn after(graph: &Graph, plan: &ChangePlan, is_listed: impl Fn(SignalId) -> bool) -> Self {
         if !graph.setups.iter().any(|setup| setup.kind.traits.is_alarm) {
             return Self::default();
         }
-        let is_zero = |&source: &SignalId| {
-            graph.starts_at_zero(source) && graph.space(source).is_none() && !is_listed(graph.name(source))
-        };
+        let is_zero =
+            |&source: &SignalId| graph.starts_at_zero(source) && graph.space(source).is_none() && !is_listed(source);
         let ChangePlan { added, replaced, migrated, rewired, retuned, .. } = plan;
         let changed = [added, replaced, migrated, rewired, retuned].into_iter().flatten();
         let changed = changed.filter_map(|name| graph.find(name)).collect();

@@ -38,7 +38,7 @@ impl Graph {
         edit.remove_keys = self.spaces.specs().into_keys().filter(|name| new.spaces.named(name).is_none()).collect();
         // The whole graph was checked, so it has stated these zeros.
         let listed = BTreeSet::from_iter(edit.sources.iter().map(|source| source.name.as_str()));
-        let doubted = Doubted::after(new, &self.plan_by(new, &namesakes), |name| listed.contains(name));
+        let doubted = Doubted::after(new, &self.plan_by(new, &namesakes), |id| listed.contains(new.name(id)));
         let prices = new.new_zero_prices(self).into_iter().filter(|&source| !listed.contains(new.name(source)));
         let stated = BTreeSet::from_iter(doubted.unset().iter().copied().chain(prices));
         edit.sources.extend(stated.into_iter().map(|source| new.source_spec(source)));

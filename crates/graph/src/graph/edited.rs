@@ -341,11 +341,10 @@ impl<'a> Draft<'a> {
         let plan = ChangePlan { dates, mends_from_ms, ..old.plan_by(&graph, &namesakes) };
         graph.lineage.edits = old.edits() + u64::from(!plan.is_empty());
         let graph = graph.with_remembering_after(old, &namesakes);
-        let is_listed = |name: &str| self.number(name).is_some_and(|number| self.entries.contains_key(&number));
+        let is_listed = |id: SignalId| namesakes[id.index()].is_none_or(|was| self.entries.contains_key(&was.0));
         graph.check_keyed_prices(&unset)?;
-        graph.check_keyed_prices(&Vec::from_iter(
-            graph.new_zero_prices(old).into_iter().filter(|&it| !is_listed(graph.name(it))),
-        ))?;
+        graph
+            .check_keyed_prices(&Vec::from_iter(graph.new_zero_prices(old).into_iter().filter(|&it| !is_listed(it))))?;
         let doubted = Doubted::after(&graph, &plan, is_listed);
         let only_dates = !plan.changes_signals() && !self.has_unknown_name;
         match self.idle {

@@ -162,9 +162,7 @@ pub(super) fn put_inputs(bytes: &mut Vec<u8>, inputs: &[SignalId]) {
 
 /// Reads one reactor's inputs, all of them below `bound`. `None` at the end, or at damage.
 pub(super) fn read_inputs(bytes: &mut &[u8], bound: u32, inputs: &mut Vec<SignalId>) -> Option<()> {
-    let runs: IdRuns;
-    (runs, *bytes) = postcard::take_from_bytes(bytes).ok()?;
-    runs.append_to(inputs, bound)
+    IdRuns::take_onto(bytes, inputs, bound)
 }
 
 impl InputLists {
@@ -195,6 +193,10 @@ impl InputLists {
 
     pub fn opened(&self) -> impl Iterator<Item = usize> {
         self.paged.opened()
+    }
+
+    pub fn packed(&self) -> &[u8] {
+        &self.paged.packed
     }
 
     #[inline]

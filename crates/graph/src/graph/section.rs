@@ -83,9 +83,18 @@ impl Graph {
     }
 
     fn each_reactor_in(&self, section: usize, mut each: impl FnMut(SignalId, usize, &[SignalId])) {
-        let (sheet, mut inputs) = (self.signals.sections[section].read(), Vec::new());
-        let (mut bytes, ids) = (&sheet.inputs[..], ((section * SECTION_LEN) as u32..).map(SignalId));
-        for (setup, reactor) in each_setup(&sheet.runs).zip(ids).filter(|&(_, id)| !self.is_source(id)) {
+        let (folded, mut inputs) = (&self.signals.sections[section], Vec::new());
+        let (sheet, setups);
+        let (setup_of, mut bytes) = match folded.opened() {
+            Some(open) => (&open.setup_of, open.inputs.packed()),
+            None => {
+                sheet = folded.read();
+                setups = Vec::from_iter(each_setup(&sheet.runs));
+                (&setups, &sheet.inputs[..])
+            }
+        };
+        let ids = ((section * SECTION_LEN) as u32..).map(SignalId);
+        for (&setup, reactor) in setup_of.iter().zip(ids).filter(|&(_, id)| !self.is_source(id)) {
             inputs.clear();
             read_inputs(&mut bytes, reactor.0, &mut inputs).expect("the graph is checked");
             each(reactor, setup as usize, &inputs);
