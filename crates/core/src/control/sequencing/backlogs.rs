@@ -52,6 +52,8 @@ pub struct Backlogs {
     fed: Regions,
     /// The shortest wave of a region apart that some small batch has waited for, in this span of time and the last.
     quickest_us: [Option<Micros>; 2],
+    /// Those that are known to be no quicker than that of this span.
+    slower: Regions,
     span_us: Micros,
     /// Those that are far slower than that.
     pub yielding: Regions,
@@ -119,6 +121,10 @@ impl Backlog {
         self.bytes_max[size].saturating_sub(self.bytes[size])
     }
 
+    fn longest_us(&self) -> Micros {
+        self.standing.wave_us.max(self.standing.busy_us)
+    }
+
     fn due_us(&self) -> Micros {
         self.fed_us.zip(self.standing.gap_us).map_or(0, |(fed_us, gap_us)| fed_us + gap_us)
     }
@@ -148,8 +154,9 @@ impl Backlogs {
         if cx.since(self.span_us) > BEHIND.base_us / 2 {
             (self.quickest_us, self.span_us) = ([None, self.quickest_us[0]], cx.mono_us());
         }
+        self.slower = Regions::NONE;
         let least_us = self.quickest_us().map_or(Micros::MAX, |quickest_us| YIELDING_RATIO * quickest_us);
-        self.yielding = self.apart & self.those(|it| it.standing.wave_us.max(it.standing.busy_us) > least_us);
+        self.yielding = self.apart & self.those(|it| it.longest_us() > least_us);
     }
 
     fn those(&self, test: impl Fn(&Backlog) -> bool) -> Regions {
@@ -195,9 +202,10 @@ impl Backlogs {
 
     /// A small batch has come.
     pub fn note_small(&mut self, reach: Regions) {
-        if self.quickest_us[0] != Some(0) {
-            let own_us = self.among(reach & self.apart).map(|it| it.standing.wave_us.max(it.standing.busy_us)).max();
+        if self.quickest_us[0] != Some(0) && !reach.meets(self.slower) {
+            let own_us = self.among(reach & self.apart).map(Backlog::longest_us).max();
             self.quickest_us[0] = self.quickest_us[0].into_iter().chain([own_us.unwrap_or(0)]).min();
+            self.slower = self.apart & self.those(|it| Some(it.longest_us()) >= self.quickest_us[0]);
         }
     }
 

@@ -72,7 +72,19 @@ struct Writer {
     holder: u64,
     /// The lowest goes first.
     place: u64,
-    batches: VecDeque<Batch>,
+    /// Every wave looks at each writer's next batch, so that lies here. Most have no other.
+    next: Option<Batch>,
+    later: VecDeque<Batch>,
+}
+
+impl Writer {
+    fn push(&mut self, batch: Batch) {
+        if self.next.is_some() { self.later.push_back(batch) } else { self.next = Some(batch) }
+    }
+
+    fn pop(&mut self) -> Option<Batch> {
+        std::mem::replace(&mut self.next, self.later.pop_front())
+    }
 }
 
 struct Batch {
@@ -129,7 +141,7 @@ impl Turns {
     /// For a new program. The wait for it was no queue.
     pub fn restart(&mut self, cx: &Context) {
         let fresh = self.fresh.iter_mut().map(|it| (&mut it.reach, &mut it.since_us));
-        let batches = self.writers.values_mut().flat_map(|writer| &mut writer.batches);
+        let batches = self.writers.values_mut().flat_map(|writer| writer.next.iter_mut().chain(&mut writer.later));
         for (reach, since_us) in fresh.chain(batches.map(|it| (&mut it.reach, &mut it.since_us))) {
             (*reach, *since_us) = (Regions::ALL, cx.mono_us());
         }
@@ -162,10 +174,13 @@ impl Turns {
         self.serve(cx, wave, Size::Small, paused);
         self.serve(cx, wave, Size::Large, paused);
         let refused = self.shed(cx, wave);
-        self.writers.retain(|_, writer| !writer.batches.is_empty());
+        self.writers.retain(|_, writer| writer.next.is_some());
 
         let (backlogs, mut hurried) = (&*wave.backlogs(), Regions::NONE);
-        for next in self.writers.values().map(|writer| &writer.batches[0]) {
+        for next in self.writers.values().flat_map(|writer| &writer.next) {
+            if !hurried.is_empty() && (next.reach - hurried).is_empty() {
+                continue;
+            }
             let own_us = if next.is_shut_out(backlogs, paused) { cx.mono_us() + POLL_US } else { 0 };
             let due_us = own_us.max(backlogs.due_us(next.reach));
             self.due_us = Some(self.due_us.map_or(due_us, |it| it.min(due_us)));
@@ -198,10 +213,11 @@ impl Turns {
                 let writer = self.writers.entry(name).or_insert_with(|| Writer {
                     holder: xxh3_64(holder_of(entry.writer)),
                     place: self.kept.remove(&name).map_or(last, |(place, _)| place),
-                    batches: VecDeque::with_capacity(1),
+                    next: None,
+                    later: VecDeque::new(),
                 });
                 let (reach, entry) = (program.regions_reached(epoch, &entry), entries.slice_ref(entry.whole));
-                writer.batches.push_back(Batch { asker, index: count, epoch, entry, reach, since_us });
+                writer.push(Batch { asker, index: count, epoch, entry, reach, since_us });
                 count += 1;
             }
             match count {
@@ -214,7 +230,7 @@ impl Turns {
     /// Gives turns for batches up to this size.
     fn serve<I: Intake>(&mut self, cx: &Context, wave: &mut I, size_max: Size, paused: Option<Size>) {
         let may_go = |writer: &Writer, wave: &mut I| {
-            writer.batches.front().is_some_and(|next| {
+            writer.next.as_ref().is_some_and(|next| {
                 next.size() <= size_max
                     && wave.room(next.size()) > 0
                     && !next.is_shut_out(wave.backlogs(), paused)
@@ -231,7 +247,8 @@ impl Turns {
             if ready.is_empty() {
                 return;
             }
-            ready.sort_unstable();
+            // They are nearly in order, of which only this sort makes use.
+            ready.sort();
             let lines = ready.chunk_by(|one, next| one.1 == next.1);
             let mut holders = VecDeque::from_iter(lines.map(|line| VecDeque::from_iter(line.iter().map(|it| it.3))));
             while wave.room(size_max) > 0
@@ -243,7 +260,7 @@ impl Turns {
                     let (place, writer) = (self.next_place(), &mut self.writers[index]);
                     writer.place = place;
                     self.holders.insert(writer.holder, (place, cx.mono_us()));
-                    line.extend((!writer.batches.is_empty()).then_some(index));
+                    line.extend(writer.next.is_some().then_some(index));
                 }
                 holders.extend((!line.is_empty()).then_some(line));
             }
@@ -251,7 +268,7 @@ impl Turns {
     }
 
     fn settle_next(&mut self, wave: &mut impl Intake, writer: usize, has_room: bool) {
-        let batch = self.writers[writer].batches.pop_front().expect("a writer waits with a batch");
+        let batch = self.writers[writer].pop().expect("a writer waits with a batch");
         self.bytes -= batch.entry.len();
         let (mut own, taken) = wave.admit(batch.epoch, &batch.entry, has_room);
         if taken > 0 {
@@ -276,7 +293,7 @@ impl Turns {
         }
         let backlogs = &*wave.backlogs();
         let mut queued = Vec::from_iter(self.writers.values().zip(0..).filter_map(|(writer, index)| {
-            let next = writer.batches.front()?;
+            let next = writer.next.as_ref().filter(|next| Gate::GATEWAY.is_queued(cx, cx.since(next.since_us)))?;
             let waited_us = cx.since(next.since_us).saturating_sub(backlogs.gap_us(next.reach));
             Gate::GATEWAY.is_queued(cx, waited_us).then_some((next.size(), writer.place, waited_us, index))
         }));
@@ -286,7 +303,7 @@ impl Turns {
             // Even a short queue is answered before its gateways ask again.
             if self.bytes > cx.settings.queue_bytes || Gate::GATEWAY.is_queued(cx, waited_us / 2) {
                 refused += 1;
-                while !self.writers[index].batches.is_empty() {
+                while self.writers[index].next.is_some() {
                     self.settle_next(wave, index, false);
                 }
                 let name = self.writers.get_index(index).map(|(&name, _)| name);
