@@ -274,11 +274,6 @@ mod tests {
         assert_eq!(warnings.sinks(7), (vec!["slow".into()], vec![]));
         assert_eq!(warnings.sinks(8), (vec![], vec!["slow".into()]));
     }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
 
     #[test]
     fn a_state_counts_on_a_slow_node_but_not_on_one_that_is_down() {
