@@ -8,7 +8,7 @@ use super::source::{SourceRules, Writing};
 use super::{KeyDelta, KeyMap, KeyedWave, News, Output, PartView, Reach, Run, Shape, SourcePart, Told};
 use crate::engine::Facts;
 use crate::metering::prices::Barred;
-use crate::store::Series;
+use crate::store::{Series, keeping_pages_open};
 use crate::time::BY_CLOCKS;
 use crate::{Fact, KeySpace, Part, Sender, SetAside, SignalId, Value, WaveTime};
 use bytes::Bytes;
@@ -198,11 +198,8 @@ impl KeyedSignal {
         let view = PartView { wave, index, is_new, quarantine: Some(&running.quarantine) };
         let (News { amounts, changes, .. }, wakes) = (news, &mut Vec::new());
         if !running.quarantine.stops_all() {
-            reactor.operator.run(
-                &mut running.state,
-                view,
-                &mut Output { shown, ledger: ledger.as_deref(), amounts, changes, values, wakes },
-            );
+            let out = &mut Output { shown, ledger: ledger.as_deref(), amounts, changes, values, wakes };
+            keeping_pages_open(|| reactor.operator.run(&mut running.state, view, out));
         }
         let inputs = reactor.aligned.iter().filter_map(|&place| before[place].parts[index as usize].as_deref());
         running.quarantine.overrule(shown, inputs.map(|input| &input.news), values);

@@ -12,6 +12,7 @@ mod keyed;
 #[expect(clippy::disallowed_types, reason = "it times the store")]
 mod measure;
 mod open;
+mod open_pages;
 mod page;
 mod page_list;
 mod rises;
@@ -25,6 +26,7 @@ mod tests;
 pub(crate) use datum::{Datum, Direction, KnownBy, Place};
 pub use fuzz::{fuzz_page, sample_page};
 pub(crate) use keyed::{KeyHead, KeyedStore};
+pub(crate) use open_pages::keeping_pages_open;
 pub(crate) use run::Extent;
 pub(crate) use series::{Lost, Sample, Series, samples};
 pub(crate) use stretch::Stretch;

@@ -6,6 +6,7 @@
 
 use super::bits::{BitWriter, bits_at, unpack, width_of};
 use super::datum::{Datum, KnownBy, Place};
+use super::open_pages::OpenPage;
 use super::stretch::{self, Stretch};
 use crate::append::append;
 use crate::table::gcd;
@@ -16,6 +17,7 @@ use std::ops::Range;
 
 /// A gap or a jump widens only its own segment.
 const SEGMENT_DATA_MAX: usize = 128;
+const NEAR_SEGMENTS: u64 = 7;
 const COLUMNS: usize = 7;
 const TIME: usize = 0;
 const BITS: usize = 1;
@@ -121,8 +123,8 @@ impl SealedPage {
         Self { chunk, first, last }
     }
 
-    pub fn open(&self) -> PageReader {
-        PageReader::new(self.chunk.bytes()).expect("a chunk is known by its hash, so it is the page that was written")
+    pub fn open(&self) -> OpenPage {
+        OpenPage::of(&self.chunk)
     }
 
     pub fn chunk(&self) -> &Chunk {
@@ -444,7 +446,10 @@ impl PageReader {
     }
 
     pub fn rows_of(&mut self, key: u64) -> Range<u64> {
-        let first = partition_point(0..self.segments, |segment| self.field(KEY, segment) < key);
+        // Keys mostly come rising, and close together.
+        let (is_before, near) = (|segment| self.field(KEY, segment) < key, self.found + NEAR_SEGMENTS);
+        let is_near = self.found > 0 && near < self.segments && is_before(self.found - 1) && !is_before(near);
+        let first = partition_point(if is_near { self.found..near } else { 0..self.segments }, is_before);
         self.found = first;
         // Most keys have one segment.
         let is_alone = first + 1 < self.segments && self.field(KEY, first + 1) > key;

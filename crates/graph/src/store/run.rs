@@ -1,7 +1,8 @@
 //! Sorted runs of pages, and how several are read as one.
 
 use super::datum::{Datum, Direction, Place};
-use super::page::{PageReader, SealedPage};
+use super::open_pages::OpenPage;
+use super::page::SealedPage;
 use super::page_list::PageList;
 use super::stretch::{self, Stretch};
 use crate::Prospect;
@@ -73,7 +74,7 @@ impl SortedRun {
 
 /// The data of some runs, rising, of which a later one hides an earlier one's at the same place.
 pub(super) fn read(runs: &[SortedRun], extent: &Extent) -> Vec<Stretch> {
-    let (mut layers, mut layer) = (Vec::new(), Vec::new());
+    let (mut layers, mut layer, mut has_several) = (Vec::new(), Vec::new(), false);
     for run in runs {
         for page in run.pages_in(extent) {
             let (mut reader, bound) = (page.open(), |place: Place| (place.key, place.time_ms));
@@ -92,9 +93,15 @@ pub(super) fn read(runs: &[SortedRun], extent: &Extent) -> Vec<Stretch> {
             };
             reader.read(start..end, &mut layer);
         }
-        layers.append(&mut layer);
+        match layers.is_empty() {
+            true => std::mem::swap(&mut layers, &mut layer),
+            false => {
+                layers.append(&mut layer);
+                has_several = true;
+            }
+        }
     }
-    if runs.len() > 1 { stretch::merge(layers) } else { layers }
+    if has_several { stretch::merge(layers) } else { layers }
 }
 
 /// What a scan reads: both places, and all between.
@@ -114,7 +121,7 @@ impl Extent {
 struct RunCursor<'a> {
     run: &'a SortedRun,
     pages: std::slice::Iter<'a, SealedPage>,
-    page: Option<(Box<PageReader>, Range<u64>)>,
+    page: Option<(OpenPage, Range<u64>)>,
     peeked: Option<(Place, Datum)>,
 }
 
@@ -135,7 +142,7 @@ impl<'a> RunCursor<'a> {
                 self.peeked = Some((datum.place(), datum)).filter(|(place, _)| (first..=last).contains(place));
                 self.page.take_if(|_| self.peeked.is_none());
             } else {
-                let mut reader = Box::new(direction.next(&mut self.pages)?.open());
+                let mut reader = direction.next(&mut self.pages)?.open();
                 let rows = match direction {
                     Direction::Rising => reader.count_before(first, false)..reader.len(),
                     Direction::Falling => 0..reader.count_before(last, true),

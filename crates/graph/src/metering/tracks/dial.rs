@@ -212,6 +212,15 @@ impl<N: Number> Dial<N> {
     }
 }
 
+/// Whether none is negative, and each is up to so much above the one before. This takes several at a time.
+#[inline]
+fn rises_within(from: i64, ints: &[i64], rise_max: i64) -> bool {
+    let signs =
+        |before: i64, int: i64| int | int.wrapping_sub(before) | rise_max.wrapping_sub(int.wrapping_sub(before));
+    ints.iter().zip(&ints[1..]).fold(rise_max | signs(from, ints[0]), |any, (&before, &int)| any | signs(before, int))
+        >= 0
+}
+
 impl<N: Number> Rule for Dial<N> {
     type Params = Face;
 
@@ -263,6 +272,9 @@ impl<N: Number> Rule for Dial<N> {
         let rise_max = pace.rise_max(quarters).min(half - 1);
         // A steady dial rises, and so meets the code for no meter only if that lies ahead.
         let end = face.no_meter.filter(|&code| code >= from).map_or(end, |code| code.min(end));
+        if from > 0 && ints[ints.len() - 1] < end && rises_within(from, ints, rise_max) {
+            return Steady { len: ints.len(), from, step_ms };
+        }
         let mut before = from;
         let is_odd = |&int: &i64| {
             let rise = int.checked_sub(std::mem::replace(&mut before, int));
