@@ -39,7 +39,8 @@ def _schedule(rng: random.Random) -> list[str]:
     names = rng.sample(FAULTS, len(FAULTS))
     for place, step in enumerate(UPGRADE):
         names.insert(2 + 3 * place, step)
-    return ["kill-any", "one-copy-differs", *names[:-5], "upgrade-all", "finish", *names[-5:], "cold-start"]
+    names[-5:-5] = ["upgrade-all", "finish"]
+    return ["kill-any", "one-copy-differs", "copy-disks", *names, "cold-start"]
 
 
 def _record(options: argparse.Namespace, folder: Path) -> None:

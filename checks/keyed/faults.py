@@ -43,6 +43,11 @@ def _drop_pages(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None
         shutil.rmtree(node.folder / "pages", ignore_errors=True)
 
 
+def _copy_disks(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
+    for node in nodes:
+        faults.copy_disk(node)
+
+
 def _cold_start(cluster: Cluster, nodes: list[Node], rng: random.Random) -> None:
     """No cache is left to make up for a stripe that a minority took with it."""
     kill(nodes)
@@ -97,6 +102,7 @@ def all_faults(meters: Meters, present: Path, following: Path) -> dict[str, Faul
     return faults.FAULTS | {
         "wipe-as-allowed": Fault(faults.everyone, _wipe_as_allowed),
         "drop-pages": Fault(faults.everyone, _drop_pages),
+        "copy-disks": Fault(faults.everyone, _copy_disks),
         "cold-start": Fault(faults.everyone, _cold_start, may_stall=True),
         "one-copy-differs": Fault(faults.everyone, _one_copy_differs(meters)),
         "upgrade-most": Fault(faults.everyone, _restart_as(following, 0.6)),

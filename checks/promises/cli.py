@@ -106,6 +106,8 @@ def _record_locally(session: Session, case: Case, names: list[str]) -> None:
         def inject_all() -> None:
             for name in names:
                 faults.inject(cluster, name, faults.FAULTS[name], rng)
+                if rng.random() < 0.5:
+                    faults.copy_disk(rng.choice(cluster.nodes))
 
         drive(session, inject_all, 6 * len(names))
 

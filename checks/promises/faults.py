@@ -349,5 +349,3 @@ def inject(cluster: Cluster, name: str, fault: Fault, rng: random.Random) -> Non
         cluster.session.record.add("fault", name=name, nodes=names, began=began, holds_outputs_s=fault.holds_outputs_s)
         if fault.may_stall:
             cluster.session.record.add("outage", began=began)
-    if rng.random() < 0.5:
-        copy_disk(rng.choice(cluster.nodes))
