@@ -3,7 +3,7 @@
 use super::admission::Size;
 use crate::context::Context;
 use crate::types::Micros;
-use crate::types::timeout::{BEHIND, MEMORY_US, PROMISE, ROUND_TRIP_US_MAX, Timeout};
+use crate::types::timeout::{BEHIND, MEMORY_US, PROMISE, Timeout};
 
 /// What a stage takes with no queue in it. Distance and slow disks are no reason to send less.
 #[derive(Default)]
@@ -115,11 +115,6 @@ impl Valve {
         } else if let Some(limit) = &mut self.limit_bytes {
             *limit = bytes.min(2 * load_bytes).max(*limit);
         }
-    }
-
-    /// The part of a wait that is no queue. Between far sites, the way through a shard takes several round trips.
-    pub fn distance_us(&self) -> Micros {
-        self.baseline.0.unwrap_or(0).min(ROUND_TRIP_US_MAX)
     }
 
     /// Something was refused or given up. That says nothing of what the stage can do, and a quick refusal is no jam.

@@ -70,7 +70,7 @@ impl Shards {
         for entry in batch::entries(entries) {
             let (shard, size) = (sharding::shard_of(entry.writer, self.lines.len()), Size::of(entry.whole.len()));
             let (line, bytes_behind) = (&mut self.lines[shard], &mut self.bytes_behind[shard][size]);
-            let waited_us = line.queue.waiting_us(cx).saturating_sub(self.valves[shard].distance_us());
+            let waited_us = line.queue.waiting_us(cx);
             let is_queued = Gate::LINE.is_queued(cx, waited_us);
             *bytes_behind = if is_queued { *bytes_behind + entry.whole.len() } else { 0 };
             answers.push(Answer::Refused(Refusal::Overloaded));
@@ -195,23 +195,6 @@ mod tests {
             Some(Output::Reply { id: 7, reply: Reply::Refused(refusal) }) => refusal,
             _ => panic!("the client was not refused"),
         }
-    }
-
-    #[test]
-    fn a_wait_that_distance_explains_is_no_queue() {
-        let takes_more = |least_us| {
-            let (cx, mut gateway) = (&mut Context::for_tests(), crate::ingest::gateway::Gateway::default());
-            gateway.shards.resize(cx, 1);
-            gateway.shards.valves[0].on_passed(cx, 0, least_us);
-            gateway.write(cx, (7, None), 0, crate::ingest::entry_of(0));
-            let (line, stamp) = (&mut gateway.shards.lines[0], Stamp { roster: Default::default(), generation: 0 });
-            line.close(cx);
-            line.queue.flush(cx, (cx.me, stamp, None), |_, _, _| {});
-            cx.now.mono_us += 800_000;
-            gateway.write(cx, (8, None), 0, crate::ingest::entry_of(100_000));
-            gateway.bytes > 100_000
-        };
-        assert_eq!([10_000, 300_000].map(takes_more), [false, true]);
     }
 
     #[test]
