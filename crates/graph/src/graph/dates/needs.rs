@@ -91,6 +91,7 @@ impl Graph {
         let mut asked = self.maybe_unused();
         let keyed = Vec::from_iter(asked.iter().flat_map(|&was| old.keyed_origins(was)));
         asked.extend([old.origins(asked.iter().copied()), keyed].concat());
+        asked.extend(self.newly_divided(old).map(|(_, source)| source));
         asked.extend(self.dates.annals.leaving.values().map(|&(was, _)| was));
         self.each_need(0, |Need { of, .. }| match of {
             Needed::Kept(id) | Needed::Unkept(id) | Needed::Waves(id) => asked.extend(self.predecessor(id, old)),
@@ -118,6 +119,11 @@ impl Graph {
                            or first let the new one hold for all times, with from_ms 0";
             GraphError::about(self.role(id), self.name(id), problem)
         });
+        if let Some((id, source)) = self.newly_divided(old).find(|&(_, source)| kept(source).from_ms > 0) {
+            let lack = format!("its first divisor needs readings of {:?} that have expired", excerpt(old.name(source)));
+            let problem = format!("{lack}: add another reactor with that divisor");
+            refusal.get_or_insert(GraphError::about(self.role(id), self.name(id), problem));
+        }
         self.each_need(time.clock_ms(), |need| {
             // A reading counts from a minute before its time.
             let ahead_ms = match need.of {
@@ -249,6 +255,13 @@ impl Graph {
         let judgement = self.judge(old, time, |was| kept[&was].clone())?;
         self.settle(Settlement { wave, clock_ms: time.clock_ms(), time_ms: time.time_ms, judgement });
         Ok(())
+    }
+
+    /// A plain total with its first divisor gets all its amounts again. Gives each with the `old` keyed sources of those.
+    fn newly_divided(&self, old: &Graph) -> impl Iterator<Item = (SignalId, SignalId)> {
+        let plain = self.new_dividers().filter(|&id| !self.has_parts(id));
+        let all = plain.flat_map(|id| self.keyed_origins(id).into_iter().map(move |source| (id, source)));
+        all.filter_map(|(id, source)| Some((id, self.predecessor(source, old)?)))
     }
 
     /// Whether it groups the amounts of some time by a source that is gone.

@@ -95,10 +95,8 @@ impl<'a> Dated<'a> {
         }
         // Nor is this, which only decides how amounts round.
         let upgraded = graph.is_upgrade().then(|| graph.reactors_of(Sort::Relaying)).into_iter().flatten();
-        let dividing = graph
-            .new_dividers()
-            .chain(upgraded.filter(|&id| graph.keeps_numerator(id)))
-            .filter(|_| self.era == Era::Settled);
+        let dividing =
+            graph.new_dividers().chain(upgraded).filter(|&id| graph.keeps_numerator(id) && self.era == Era::Settled);
         dividing.for_each(|id| lower(&mut found.recounted, (id, 0)));
         let mut unvisited = BTreeSet::from_iter(graph.dates.annals.amendments.keys().copied());
         unvisited.extend(found.recounted.keys());

@@ -433,3 +433,17 @@ fn groups_without_amounts_count_as_used_once_readings_behind_them_have_expired()
     rig.edit(edit, None, later + 1).unwrap().wave(later + 1);
     assert_eq!(rig.write("dial", 7, 8, Some(later + HOUR)).wave(later + HOUR).json("energy"), json!({"1": 3}));
 }
+
+#[test]
+fn a_first_divisor_spoils_no_group_whose_readings_have_expired() {
+    let linear = |name, input| reactor(name, "linear", &[input], json!({"weights": [1]}));
+    let (mut rig, later) = (feeders(&[per("group", linear("each", "energy")), linear("whole", "all")]), NOW + 70 * DAY);
+    rig.write("feeder_of", 7, 1, Some(THEN)).series("dial", 7, THEN, DAY, &[0, 10, 30]).wave(NOW);
+    rig.write("dial", 7, 50, Some(later)).wave(later);
+    let divide = |name| json!({"retune": [{"name": name, "params": {"divisor": 10}}]});
+    let refusal = rig.edit(divide("whole"), None, later + 1).err().unwrap().to_string();
+    assert!(refusal.contains("add another reactor with that divisor"), "{refusal}");
+    rig.edit(divide("each"), None, later + 1).unwrap().wave(later + 1);
+    rig.write("dial", 7, 85, Some(later + HOUR)).wave(later + HOUR);
+    assert_eq!(["energy", "each", "all"].map(|name| rig.json(name)), [json!({"1": 85}), json!({"1": 8}), json!(85)]);
+}

@@ -180,7 +180,10 @@ impl KeyJudge {
         let has_lost_amounts = self.statements.get(&(id, key)).is_some_and(|it| it.has_lost_amounts);
         let may_be_unknown = may_lack_facts || has_lost_amounts || read.iter().any(is_unknown);
         // Without keys, a reactor cannot tell which periods lack a price.
-        let waits = |shown| graph.space(id).is_none() && says(shown, "unknown, since") && read.contains(shown);
+        let is_of_former =
+            |shown| definition.listings.iter().any(|it| scene.values.get(it.input.index()) == Some(shown));
+        let is_of_input = |shown| read.contains(shown) || is_of_former(shown);
+        let waits = |shown| graph.space(id).is_none() && says(shown, "unknown, since") && is_of_input(shown);
         if shown.is_some_and(waits) {
             self.statements.entry((id, key)).or_default().wait(sums, shown);
             return Ok(());
