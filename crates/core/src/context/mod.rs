@@ -92,7 +92,9 @@ impl Context {
     pub fn for_tests() -> Self {
         let profile = Profile { name: "n0".into(), address: "n0".into(), http: String::new(), zone: String::new() };
         let config = Config { cluster: String::new(), profile, join: vec![], seed: 0, settings: Default::default() };
-        Self::new(&config, Kinds::standard(), Now { mono_us: 0, wall_ms: 0 })
+        // Making them traces each kind's state, and some tests start thousands of nodes.
+        static KINDS: std::sync::LazyLock<Kinds> = std::sync::LazyLock::new(Kinds::standard);
+        Self::new(&config, KINDS.clone(), Now { mono_us: 0, wall_ms: 0 })
     }
 
     pub fn mono_us(&self) -> Micros {
