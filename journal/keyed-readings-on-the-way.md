@@ -65,7 +65,7 @@ The larger gain is the log, which is 42 to 46% shorter on disks and links.
 | `check.py --faults`, 2,000 meters for 40 days on 30 nodes | right |
 | the same with 100,000 meters on 5 nodes | not finished, twice. The first found that a killed node can hold its ports for 4.5 s, longer than its successor waited. The second was stopped in the history after 5 minutes and 10 GB of disk, of the 40 that five nodes may keep |
 | `bench --national`, a million meters for 2 days | stopped in the history, for want of memory on a machine with a load of over 300. The mappings alone took 33 µs each, and 6.9 KB a meter over all nodes, against a target of 2 KB |
-| the wide size | not run. At 13 KB a meter it needs over 50 GB |
+| the wide size | not run then. At 13 KB a meter it would have needed over 50 GB. [It ran later](the-wide-size.md), in 26 |
 
 ## Left open
 - A subscriber with `keys` has each cell's whole delta scanned on the node's thread. That was 1% of all for one subscriber, and grows with their number.
