@@ -23,8 +23,8 @@ The first three were dropped on paper.
   The price is a rule: no cache may decide which rows are opened, or twins would differ.
 - **A row leaves out the start and the end that it shares with the one before,** which are mostly times. With 400,000 meters the hot state fell from 727 to 649 bytes a meter, dead rows included.
 - **The open log's tail is saved in pieces of 1 KiB.** It lay in each part's root, which came to 10 KB and was written whenever one of its keys was.
-- **Work of regions that advance apart calls for at most 2 MB of checkpoints a second,** where it was 50. A large load then gets one every 10 s. Small states, and the cells of alarms, keep their 250 ms.
-  The price: if both runners of a cell are lost during such a load, it replays up to 10 s.
+- **Work of regions that advance apart calls for at most 2 MB of checkpoints a second,** where it was 50. A large load then gets one every 10 s, or less often if each takes long: 25 s at the wide size. Small states, and the cells of alarms, keep their 250 ms.
+  The price: if both runners of a cell are lost during such a load, it replays that long.
 
 ## What each gained
 Five nodes with 200,000 meters for two days, on ten cores, with their folders in memory and every key checked. `6247452c` and `fb70f9c0` ran in turn, three times each. These are the MB that a phase added to all logs.
