@@ -14,6 +14,8 @@ use crate::types::NodeId;
 use placer::Placer;
 use std::cmp::Reverse;
 
+/// The leader of more nodes than these has enough to do without cells.
+const SMALL_CLUSTER_MAX: usize = 32;
 /// Moves under way at once in a small cluster. Each copies a cell's state and replays the log.
 const MOVES_MIN: usize = 2;
 /// A large cluster may have one more move under way for this many nodes.

@@ -1,8 +1,7 @@
 //! The assignments of all cells and the load that they put on each node, during one call of [`place`](super::place).
 
 use super::quota::Quotas;
-use super::{Assignment, CellShape, Host};
-use crate::net::LINKS_MAX;
+use super::{Assignment, CellShape, Host, SMALL_CLUSTER_MAX};
 use crate::program::plan::CROWD_REACTORS;
 use crate::types::NodeId;
 use crate::types::rules::AGREEING;
@@ -81,7 +80,7 @@ impl<'a> Placer<'a> {
         hosts.dedup_by_key(|host| host.id);
         let has_shards = shapes.iter().any(|shape| shape.is_deduplicator);
         // With shards, a cell gains nothing on the leader, and one that starts there may silence it.
-        let spares_leader = has_shards && hosts.iter().filter(|host| !host.draining).count() > LINKS_MAX;
+        let spares_leader = has_shards && hosts.iter().filter(|host| !host.draining).count() > SMALL_CLUSTER_MAX;
         let (mut slots, open_zones) = slots(&hosts, spares_leader);
         if has_shards {
             slots.iter_mut().for_each(|slot| slot.round_trip_us -= slot.round_trip_us % NEAR_US);

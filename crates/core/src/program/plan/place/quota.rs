@@ -1,7 +1,6 @@
 //! Each node's *quota* of the cells' states: its part of all memory, and of all disks, and a little more.
 
-use super::{CellShape, Host};
-use crate::net::LINKS_MAX;
+use super::{CellShape, Host, SMALL_CLUSTER_MAX};
 
 /// A node may have this part more than is even, so that work has a say too.
 const LEEWAY_PART: u64 = 8;
@@ -33,7 +32,7 @@ impl Resource {
         let largest = hosts.iter().map(|host| size_of(host)).fold(1, u64::max);
         let size = |host: &&Host| match size_of(host) {
             // Every wave waits for the leader, and a large cluster hardly misses its room.
-            _ if host.is_leader && hosts.len() > LINKS_MAX => 0,
+            _ if host.is_leader && hosts.len() > SMALL_CLUSTER_MAX => 0,
             0 => u128::from(largest),
             size => size.into(),
         };
