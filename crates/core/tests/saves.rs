@@ -41,6 +41,8 @@ impl Twin {
     }
 
     fn encode_ahead(&mut self, slices: usize) {
+        // It is a job of its own, on a thread that may have done anything before.
+        wavefront_graph::use_default_chunks();
         self.freezer.review(&self.engine);
         (0..slices).for_each(|_| self.freezer.encode_slice(&mut self.engine, &mut 0));
     }

@@ -223,7 +223,7 @@ impl Drop for Leave {
     }
 }
 
-/// Whoever is about to run reactors or sources on this thread sets it, since tables have no other way to their graph.
+/// Whoever is about to run or save reactors or sources on this thread sets it, since tables have no other way to their graph.
 pub(crate) fn set_chunk_bytes(bytes: usize) {
     SIZE.set(bytes);
 }

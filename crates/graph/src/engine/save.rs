@@ -98,6 +98,7 @@ impl Circuit {
 
     fn save_slots(&self, slots: impl Iterator<Item = u32>, mut each: impl FnMut(SignalId, Borrowed)) -> Unsaved {
         let (graph, sources) = (&self.held.graph, &self.held.sources);
+        set_chunk_bytes(graph.kinds().chunk_bytes());
         let (saver, mut state, mut unsaved) = (sources.saver(), Vec::new(), Vec::new());
         let slots = slots.filter(|&slot| self.bare.binary_search(&slot).is_err());
         for slot in slots.filter(|&slot| slot as usize >= sources.len() || !sources.is_blank(slot)) {

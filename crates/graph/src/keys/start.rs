@@ -9,7 +9,7 @@ use super::quarantine::Quarantine;
 use super::source::SourceRules;
 use super::{KeyMap, KeyedCircuit, Ledger, Operators, Site, SourcePart};
 use crate::append::append;
-use crate::chunk::scoped;
+use crate::chunk::{scoped, set_chunk_bytes};
 use crate::engine::{Borrowed, Saved, refusal};
 use crate::time::BY_CLOCKS;
 use crate::{Error, Graph, GraphError, Outputs, Part, Result, SignalId, SignalState, Value};
@@ -73,6 +73,7 @@ impl KeyedCircuit {
         is_wanted: impl Fn(SignalId, bool) -> bool,
         each: &mut dyn FnMut(SignalId, Borrowed),
     ) {
+        set_chunk_bytes(graph.kinds().chunk_bytes());
         let mut state = Vec::new();
         for (id, signal, part) in self.parts(graph).into_iter().filter(|(id, _, part)| is_wanted(*id, part.is_unsaved))
         {
