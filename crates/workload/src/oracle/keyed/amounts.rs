@@ -2,6 +2,7 @@
 
 use super::Scene;
 use crate::oracle::number::Number;
+use crate::oracle::rules::calendar::QUARTER_MS;
 use crate::oracle::rules::definition::Role;
 use crate::oracle::rules::growth::{Cuts, Part, Stretch, spread};
 use crate::oracle::rules::readings::Meter;
@@ -143,9 +144,18 @@ impl Walk<'_> {
 
     /// The growth between two times is the difference of the results for the totals before them.
     fn quotient(&self, id: SignalId, key: u64, cuts: Cuts, each: Each) {
-        let (mut parts, mut total) = (Vec::new(), Number::ZERO);
-        self.inputs(id, key, Share::Whole, cuts, &mut |part, lacks_price| parts.push((part, lacks_price)));
-        parts.sort_by_key(|(part, _)| (part.at.date_ms, part.at));
+        let cut_at = |dates: &BTreeSet<u64>| {
+            let (next, mut parts) =
+                (|ms: u64| dates.range(ms + 1..).next().map_or(cuts(ms), |&it| it.min(cuts(ms))), vec![]);
+            self.inputs(id, key, Share::Whole, &next, &mut |part, lacks_price| parts.push((part, lacks_price)));
+            parts
+        };
+        // While the clocks are behind, an undated amount adds to what lies before their quarter hour.
+        let moved_ms = |at: Moment| (at.date_ms != at.time_ms).then(|| at.date_ms - at.date_ms % QUARTER_MS);
+        let (uncut, mut total) = (cut_at(&BTreeSet::new()), Number::ZERO);
+        let dates = BTreeSet::from_iter(uncut.iter().filter_map(|(part, _)| moved_ms(part.at)));
+        let mut parts = if dates.is_empty() { uncut } else { cut_at(&dates) };
+        parts.sort_by_key(|&(Part { at, .. }, _)| moved_ms(at).map_or((at.date_ms, true, at), |ms| (ms, false, at)));
         for (part, lacks_price) in parts {
             let (offset, divisor) = self.scene.facts.definitions[id.index()].form.at(part.at).offset_and_divisor();
             let before = total;
