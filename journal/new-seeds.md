@@ -1,0 +1,56 @@
+# What new seeds showed
+
+## The problem
+The aim was a million cases of the property test, and 50,000 new simulator seeds with 20,000 keyed graphs among them. A seed now takes about 1.5 s of a busy core, so that is 25 core-hours.
+Fewer were to be had, and **neither aim was reached.** A profile of the simulator is flat: the largest entries are erasure decoding at 7% and allocation at 6%.
+
+| Code | Simulator seeds | Count | Missed a limit on time | Other failures |
+|---|---|---|---|---|
+| 0.3.0 | from 72000000 | 2,625 | 0 | 0 |
+| `6247452c`, before the fixes below | 72000000..72002150 | 2,150 | 5 | 3 |
+| | with keys, 972000000..972004225 | 4,225 | 8 | 5 |
+| about `d502904c`, with the stalls fixed | 72002150..72003375 | 1,225 | 0 | 0 |
+| | with keys, 972004225..972005825 | 1,600 | 1 | 2 |
+| `6f97eb80`, or shortly before it for 300 of them | from 72003375 | 1,025 | 2 | 0 |
+| | with keys, 972005825..972006975 | 1,150 | 0 | 1 |
+
+So 13 of 6,375 missed a limit before the fixes, and 3 of 5,000 after. The row of 0.3.0 is no fair rival: its seeds draw no pages, keys or dated edits.
+
+The property test ran the seeds 8000000..8135000, which are 540,000 cases. One failed, among the first 98,000, which ran on about `6247452c`. The rest ran with its fix.
+
+## Values
+Seeds with keys disagreed with the oracle about once in 700. Most disagreements were an error, "unknown", where the oracle had a number.
+
+| seed | wrong side | cause |
+|---|---|---|
+| 72000910 | engine | A keyed bill told a new price as a difference. A `linear` of floats rounded that by itself, and left 10⁻¹² in a group that the amount had left. The bill now takes the old amount back whole if a reader takes each |
+| property test, 8022629 | engine | A price's last undated update from before it was kept has no wave, and was given the first. So it priced an amount of an earlier wave of its millisecond. It now holds from that millisecond's end, and the bill is unknown |
+| 972004496 | engine | A total that gets its first divisor has all its amounts told again. Of a group, those may have expired, which made the *group* unknown for good. A keyed total keeps its numerators, and now asks for nothing. For a plain one the edit is refused |
+| 972000802 | oracle | After its input's error, a plain `close` shows its last statement again |
+| 972005029 | oracle | A plain `so_far` shows the error of a former input, with keys as without |
+| 972006053 | oracle | While the clocks are behind, a divisor rounds an undated amount before its quarter hour. Only the oracle for plain signals knew that |
+| 972001566 | oracle | A period that was closed as an error for lack of facts is owed no statement |
+| 972000295, 972001078 | a limit | A price's first reading also prices earlier amounts. It came after those had expired |
+| 972001444 | a limit | The clocks went back by three days, and an edit then held from a time that had expired |
+| 72001112 | a limit | A mapping reached into the past of a removed bill, and was then corrected. The group stayed unknown |
+
+The oracle now allows the error in the last three cases, and never another number. For the first two it does so on every key for the rest of the run, so it could miss a needless error there.
+The [known issues](../docs/known-issues.md) list them.
+
+## Stalls, by cause
+| seeds | cause | now |
+|---|---|---|
+| 972000695, 972001035, and by their logs 972000851, 972001498, 972002820 and 71000444 | [A replay lacked a page after an edit](bugs/a-replay-lacked-a-page-after-an-edit.md) | fixed |
+| 71001026, 71002472, 972002099 | After a full restart a cell keeps a lane for a home that has yet to come, for 10 s. A compared cell kept one of three, but only two nodes were open to it, and one runner can release nothing | fixed: the placer, which knows the lanes, decides |
+| 521, 72000240 | [Shards let a burst into a slow cell](bugs/shards-let-a-burst-into-a-slow-cell.md) | fixed |
+| 972002466 | With shards, the next edit waits four saves' time. The last save had waited through an outage of the disks | fixed: a save counts as 1 s at most |
+| 72000147, 72000156 | The simulated operator took its last try of a change to a dead machine | it asks one that works, by the same deadline |
+| 71000692, 71001004, 72004256 | Most clocks had been six hours ahead, and the edit is refused until they have caught up, as the manual says | they still fail the check |
+| 71001269 | One of three disks has no room for what a named sink is owed. Nothing is lost: the leader rebuilds those waves again and again | open. The node now logs `disk_small` |
+| 972005322 | A drain does not end beside a member whose disk fails | open, not traced |
+| 72000073 | A runner heard only a later wave of a copy that had erred, and so blamed that reactor's reader | open |
+| 71000273, 71000363, 1084 | Tiny caches of pages or tiny blobs, while disks rot or nodes come and go | open, not traced |
+| 72001154, 972001981 | A replay fetches pages over far links | not traced. They now pass with lags of 1.97 and 1.75 s |
+
+## Not tried
+The simulator still draws no `invoice`, `latch` or exchange of a meter.
