@@ -54,9 +54,9 @@ Not checked here: the simulator's determinism, floats, intervals and overlaps, l
 TLS and tokens were checked only by the case `short`.
 
 ## What it found
-- **Keyed bills stall while disks go one after another.** The worst waits in five runs with 500 or more meters were 12, 16, 24, 52 and 59 s, and a sixth had a gap of 25 s. Twenty quick restarts and pauses cost 23 s once.
+- **Keyed bills stall while disks go one after another.** The worst waits in six runs with 500 or more meters were 12, 16, 24, 40, 52 and 59 s. Three of those are not in the table: two were first tries of the checker, and one was cut off under load. Twenty quick restarts and pauses cost 23 s once.
   In the run with 1 MB of memory for pages, a read and an edit got no answer for 90 s. Many gaps are the single wave of a repricing. The guess is that a new runner fetches its pages one by one. It is not traced.
-- **One copy that differs can get waves withheld,** though all nodes are up. That happened in two of six runs.
+- **One copy that differs can get waves withheld,** though all nodes are up. That happened in two of five runs.
 - **After an edit, withheld waves are refused for all signals.** `history/withheld.rs` no longer knows what depended on the reactor under the earlier graph.
 
 ## Other checks
