@@ -45,12 +45,12 @@ The [known issues](../docs/known-issues.md) list them.
 | 521, 72000240 | [Shards let a burst into a slow cell](bugs/shards-let-a-burst-into-a-slow-cell.md) | fixed |
 | 972002466 | With shards, the next edit waits four saves' time. The last save had waited through an outage of the disks | fixed: a save counts as 1 s at most |
 | 72000147, 72000156 | The simulated operator took its last try of a change to a dead machine | it asks one that works, by the same deadline |
-| 71000692, 71001004, 72004256 | Most clocks had been six hours ahead, and the edit is refused until they have caught up, as the manual says | they still fail the check |
+| 71000692, 71001004, 72004256, 72004326 | Most clocks had been six hours ahead, and the edit is refused until they have caught up, as the manual says | they still fail the check |
 | 71001269 | One of three disks has no room for what a named sink is owed. Nothing is lost: the leader rebuilds those waves again and again | open. The node now logs `disk_small` |
 | 972005322 | A drain does not end beside a member whose disk fails | open, not traced |
 | 72000073 | A runner heard only a later wave of a copy that had erred, and so blamed that reactor's reader | open |
 | 71000273, 71000363, 1084 | Tiny caches of pages or tiny blobs, while disks rot or nodes come and go | open, not traced |
-| 72001154, 972001981 | A replay fetches pages over far links | not traced. They now pass with lags of 1.97 and 1.75 s |
+| 72000204, 72001154, 972001981 | Not traced | they now pass, perhaps by timing, with lags of 1.1 to 1.97 s |
 
 ## Not tried
 The simulator still draws no `invoice`, `latch` or exchange of a meter.
