@@ -43,6 +43,8 @@ so it wrote twice as much in all, and its history wrote a fifth more. That led t
 
 At the wide size, a checkpoint among corrections now writes 100 to 230 MB of 2,500.
 
+**The pieces first went by the size of chunks that their thread had last used,** and a job that only encodes ahead had not set it. Twins then saved different bytes in seed 887. Only tests use another size than the default. Each save now sets it.
+
 ## Stripes that go whole
 On the slice a third of the stripes' bytes were dead. Writers of unlike pace leave a day with the keys of the faster ones, which is sealed, and merged when the rest comes.
 Those pages shared stripes with finished days, and a stripe is packed anew only when half of it is dead.
