@@ -48,7 +48,7 @@ What held writes gain is within the noise.
 
 ## Runs of a minute
 
-[Performance](../docs/performance.md#measured-on-f8cb614e) has the comparison with 0.3.0. Overload and the wide national load were not part of it.
+[A later entry](slower-than-the-release.md) has the comparison with 0.3.0. Overload and the wide national load were not part of it.
 
 Short runs flatter 0.3.0 in the dated storm: its median is 3 ms over 20 s, and 30 to 66 ms over 60 s. This version's is 8 to 10 ms.
 In a profile, 53% went into taking readings. One without a span now skips the search for overlaps, and is looked up without a scan.
