@@ -121,7 +121,9 @@ impl Renewer {
         let (wanted, urgent_bytes) =
             (if holds_waves || self.is_put_off { 0 } else { self.wanted }, blob_bytes.saturating_mul(URGENT_BLOBS));
         let share = (due * 1_000_000).div_ceil(bytes.max(1));
-        let allowed = if holds_waves { space.for_change() } else { space.slack().min(space.for_checkpoint()) };
+        // One that can free nothing leaves half of the room to the writes.
+        let slack = space.slack() / if self.is_put_off { 2 } else { 1 };
+        let allowed = if holds_waves { space.for_change() } else { slack.min(space.for_checkpoint()) };
         let allowance =
             Allowance::new(if self.is_in_vain { allowed.min(space.beside_sink_backlog()) } else { allowed });
         let quota = Quota { floor_min: self.floor_min, wanted, urgent_bytes, share, allowance };

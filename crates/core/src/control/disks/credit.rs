@@ -83,7 +83,8 @@ impl Leader {
         let renewer = &self.checkpoints.renewer;
         // A keeper's disk takes all of a batch, and each disk its share of what that adds to the state.
         let price = space.k + self.credit.growth_percent.div_ceil(100).max(1);
-        let credit = |space: Space| match renewer.wants_whole && renewer.is_stuck(space) {
+        // While renewal is put off, no checkpoint would free any room, so writes need not wait for one.
+        let credit = |space: Space| match renewer.wants_whole && renewer.is_stuck(space) && !space.is_put_off {
             true => 0,
             false => space.for_log(drawn, renewer.is_whole).div_ceil(price),
         };
