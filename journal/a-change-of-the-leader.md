@@ -55,7 +55,7 @@ Of 859 ms, 377 are the silence, 76 the election, and 350 the backlog on cold lin
 With a site cut off, the new leader also sends heartbeats and views to each of its nodes until they are down.
 
 ## On real machines
-`c4ce0efb` and 0.3.0 each ran once on one set of 150 small machines, with a new cluster for each case. [Scale](../docs/scale.md#150-small-machines) has the table. Every output of the runs with faults was right, and no target is met.
+`c4ce0efb` and 0.3.0 each ran once on one set of 150 small machines, with a new cluster for each case. [Another entry](earlier-figures-at-scale.md#150-small-machines) has the table. Every output of the runs with faults was right, and no target is met.
 These are the new leaders' `failover` events, in ms after the last heartbeat:
 
 | the leader | bid | promises asked | elected | log read | first wave saved | its outputs | backlog saved | longest wait | on 0.3.0 |
@@ -85,3 +85,27 @@ A leader that must stop also takes the healthiest node as its heir. Before, it t
 - **Hold whenever the leader is silent.** A node that is cut off would keep its clients from leaving.
 - **Tell HTTP clients of a hold by a status of 102.** The HTTP library sends no such answers. So a client asks with a header, and gets 202, blank lines and then the real answer, which renews any read time-out.
 - **Take the oldest writes of all gateways first.** It was built, and changed no run by a millisecond.
+
+## On the release
+The same three cases ran once more, on 149 small machines, with every output right. Times are in ms after the last heartbeat.
+
+| the leader | bid | promises asked | elected | log read | first wave saved | its outputs | backlog saved | longest wait | before | target |
+|---|---|---|---|---|---|---|---|---|---|---|
+| is destroyed | 377 | 404 | 431 | 451 | 550 | 650 | 1,122, of 554 kB | 935 | 860 | 750 |
+| hands over | 0 | 21 | 59 | 106 | 192 | 276 | it had none | 383 | 575 | 250 |
+| is cut off with its site | 378 | 434 | 489 | 505 | 620 | 784 | it had none | 1,215 | 1,615 | 1,000 |
+
+Nothing was changed for the cut site, so its gain is chance or the set of machines. Another cut, on a third set, cost 1,203 ms, and there we traced the client. Times are from about the cut:
+
+| ms | |
+|---|---|
+| 250 | The writers give up on the leader and try its neighbour, which is cut off too. The sink does the same at 360 |
+| 500 | The writers reach another site, and are told to hold. The sink follows at 630 |
+| 765, 865 | The first receipts, and the first frame |
+| 865 to 1,210 | No receipt comes. The leader's first outputs from all cells are at 943. At 940 the writers move to the new leader, and send everything again |
+| 1,420 | The backlog is through |
+
+So the guess was half right. The try in the dead site costs 250 ms, but it runs beside the election. The rest comes after the election, and we did not find why the receipts pause.
+The next things to try are that writers stay with a node that holds their batches, and that a new leader's cells get more room while they catch up.
+
+The dated storm was checked for the first time: p99 481 ms on 16.5 cores, against 380 on 21.5 on another set. It was not profiled there.

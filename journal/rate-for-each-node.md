@@ -68,7 +68,7 @@ Each entry is million updates a second, and p99 in ms, in the order in which the
 | 300 | two more sets | **72: 1,366**; **84: 8,790** |
 | 1,000 | all | 130: 269; 180: 379; 220: 365; **260: 915**; 240: 464 |
 
-So the rate for each node is 200,000 at 100 nodes and 240,000 at 1,000. The five runs with faults are all in [docs/scale.md](../docs/scale.md).
+So the rate for each node is 200,000 at 100 nodes and 240,000 at 1,000. The five runs with faults are all in [the earlier figures](earlier-figures-at-scale.md).
 
 **The step from 51 to 240 M/s is not the code's alone.** Nearly this code had held 60 to 96 M/s on earlier sets of machines, whose tunnels carried
 about 220 MB/s at most; these sent over 300. Each generator was also given the 25 nodes of one other machine, which loads all gateways evenly. The old build

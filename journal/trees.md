@@ -41,7 +41,7 @@ Relays alone saved packets but no bytes: fragments at k = 38 are four times the 
 | and round trips measured before the first placement | 73 | 163 | |
 
 A typical wave then stayed open for 21 ms, was saved 39 ms after it closed, and was at the sink after 54 ms. The floor is about 30 ms for the quorum, half a wave, and four short hops.
-[Scale](../docs/scale.md) has the final figures.
+[Another entry](earlier-figures-at-scale.md) has the final figures.
 
 ## Wrong guesses
 - That placement would follow once round trips were known. The founder placed cells before it had measured any, and a move takes a checkpoint, so the first 10 s were slow. It now pings first.

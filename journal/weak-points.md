@@ -32,4 +32,4 @@ A review of 0.2.0 listed where its documents promised less than the project set 
 | A reactor or a holder uses up a node | [holders have shares](bugs/one-token-shut-the-others-out.md) | memory and rates: known issues. Stuck threads: [operations](../docs/operations.md#when-a-reactor-misbehaves). Halts: [reactors](../docs/reactors.md#new-code-for-a-running-kind) |
 | What is not simulated | | [simulator](../docs/simulator.md#limits), [changes](../docs/changes.md#limits) |
 | The simulator's excuses | [the audit's early end, and others](bugs/the-simulator-excused-too-much.md) | [simulator](../docs/simulator.md#when-service-is-owed), and known issues |
-| What is not tested or measured | | [limits](../docs/known-issues.md#limits), [Kubernetes](../docs/kubernetes.md), [guarantees](../docs/guarantees.md#checking-a-real-cluster), [scale](../docs/scale.md#larger-machines-measured-on-010) |
+| What is not tested or measured | | [limits](../docs/known-issues.md#limits), [Kubernetes](../docs/kubernetes.md), [guarantees](../docs/guarantees.md#checking-a-real-cluster), [scale](earlier-figures-at-scale.md#larger-machines-measured-on-010) |
