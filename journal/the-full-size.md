@@ -49,7 +49,7 @@ The first five went in together, so no gain is of one change alone.
 - **The history's refill.** The leader receives 40 MB a second to rebuild every blob, and cuts one fragment of 38 from it. So a node's 400 MB took 22 minutes, and waves fell from 18 to about 12 a second meanwhile. It should go round the members, as the repair of stripes does.
 - **The month's edit took 89 s.** It was refused once after a minute, as the nodes had not got ready, and the benchmark sent it again. It waits for checkpoints to become small, and those now take turns. Without turns it took 10 s in run 2, and with them 54 s in run 3. Checkpoints that an edit waits for should take more turns at once.
 - **Corrections and new prices** cost 141 µs and 103 ns a reading beyond the idle load. Many nodes run two keyed cells on their one core, and those set the time. The audit priced more readings anew in 25 s without the storm.
-- **A power cut of all, 35 s into a load of two days, stopped outputs for about 43 s.** A leader was there within 4 s. The last checkpoint was 550 waves old, so all shards and cells had all of that load to fetch and replay. The slice had taken 61 s.
+- **A power cut of all, 35 s into a load of two days, stopped the alarms for 26 s and some bills for 43.** Every key was right. A leader was there within 4 s. The last checkpoint was 550 waves old, so all shards and cells had all of that load to fetch and replay. The slice had taken 61 s.
 - **Writers go to the leader by default,** though with shards that saves no hop. Run 4 used `--spread`.
 - Two runners logged `page_lost` and started again. A series of `all/energy` by days took 20 s.
 
