@@ -17,7 +17,7 @@ machine and 22 on another. So only runs from one machine are compared. The profi
 
 ## A tally for each source
 
-We first suspected the new scheduling, and took its parts out by switches (branch `tried/wave-switches`). The host was short of CPU, so only large differences count.
+We first suspected the new scheduling, and took its parts out by switches ([the patch](tried/wave-switches.patch)). The host was short of CPU, so only large differences count.
 
 | without | 20 million: p50, cores | times 10: p99, cores | dated: p50, cores |
 |---|---|---|---|
@@ -46,7 +46,7 @@ The 77 ms are the first second's. After it the p99 is 17 to 27 ms. The two chang
 
 ## Tried and not kept
 
-These are on the branches `tried/relative-pace-and-turns` and `tried/scattered-seals`.
+Their code is in two patches, for [pace and turns](tried/relative-pace-and-turns.patch) and for [seals](tried/scattered-seals.patch).
 
 | option | outcome |
 |---|---|
