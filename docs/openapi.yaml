@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Wavefront
-  version: 0.4.0
+  version: 0.5.0
   license: {name: Apache-2.0, identifier: Apache-2.0}
   description: |
     Write to a Wavefront cluster, read its values and follow their changes. Every node serves the whole API.

@@ -41,7 +41,8 @@ struct Registry {
     /// The names of the code that came with Wavefront and was not replaced, as in [`Kinds::code_ids`].
     built_in: BTreeSet<String>,
     chunk_bytes: Option<usize>,
-    rule_sets: [RuleSet; 2],
+    /// Set by tests that play another release.
+    rule_sets: Option<[RuleSet; 2]>,
     /// Every hello between nodes carries these.
     code_ids: OnceLock<Vec<(String, u64)>>,
 }
@@ -111,7 +112,7 @@ impl Kinds {
     /// The oldest and the newest by which this program takes new writes. There is none between them.
     #[doc(hidden)]
     pub fn rule_sets(&self) -> [RuleSet; 2] {
-        self.0.rule_sets
+        self.0.rule_sets.unwrap_or([RuleSet::Four, RuleSet::NEWEST])
     }
 
     /// The size at which tables cut their chunks.

@@ -18,7 +18,7 @@ use wavefront::local::Launch;
 use wavefront::{App, Kinds, RuleSet};
 
 const NODES: usize = 3;
-const PRESENT: u64 = 4;
+const PRESENT: u64 = 5;
 const METERS: u64 = 300;
 /// Makes this program one that has only the next version.
 const LATER: &str = "REHEARSE_A_LATER_RELEASE";
@@ -114,8 +114,8 @@ impl Rehearsal {
         self.finish(true, "no node's program has a later one");
         self.replace(0, &next);
         let status = self.run(&present, &format!("status --wait --http {}", self.cluster.nodes()[0].http)).unwrap();
-        assert_says(&status, "version   4, and 1 of 3 nodes can go to 5");
-        self.finish(false, "cannot go to version 5: n1, n2 are on ");
+        assert_says(&status, "version   5, and 1 of 3 nodes can go to 6");
+        self.finish(false, "cannot go to version 6: n1, n2 are on ");
         (1..NODES).for_each(|index| self.replace(index, &next));
 
         // All that the next release writes meanwhile, the present one can read.
@@ -146,7 +146,7 @@ impl Rehearsal {
         self.cluster.kill(leader);
         finish.wait().unwrap();
         self.start(leader, &next);
-        self.finish(true, "at version 5");
+        self.finish(true, "at version 6");
         for node in (0..NODES).map(|index| self.cluster.node(index)) {
             eventually("the version", || (node.get("/v1/status")["cluster_version"] == PRESENT + 1).then_some(()));
         }
@@ -163,7 +163,7 @@ impl Rehearsal {
 
     fn refuse_the_later_release(&self) {
         let said = output(self.join(&self.next, "early").env(LATER, "1")).unwrap_err();
-        assert_says(&said, "early is too new for a cluster at version 4");
+        assert_says(&said, "early is too new for a cluster at version 5");
     }
 
     fn refuse_the_present_release(&mut self) {
@@ -172,7 +172,7 @@ impl Rehearsal {
         self.cluster.restart(1).unwrap();
         assert_says(&eventually("the node to halt", || self.cluster.reap().pop()), "too old");
         self.start(1, &self.next.clone());
-        let refusal = "late is too old for a cluster at version 5";
+        let refusal = "late is too old for a cluster at version 6";
         assert_says(&output(&mut self.join(&self.present, "late")).unwrap_err(), refusal);
         eventually("the log", || self.logs().contains(refusal).then_some(()));
     }

@@ -1,6 +1,6 @@
 //! Twins on two releases compare their outputs and their saved states, so each standard kind must keep both.
 
-use super::digest;
+use super::pins::{assert_released, digest};
 use crate::program::cell_state::{Freezer, StateSaver};
 use crate::program::codec::put_change;
 use crate::types::encode;
@@ -8,7 +8,7 @@ use expect_test::expect_file;
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use wavefront_graph::{Chunk, Engine, Graph, Kinds, SignalId, Update, Value};
+use wavefront_graph::{Chunk, Engine, Graph, Kinds, RuleSet, SignalId, Update, Value};
 
 const START_MS: u64 = 1_800_000_000_000;
 const STEP_MS: u64 = 900_000;
@@ -41,7 +41,7 @@ fn of_meters() -> Vec<Wiring> {
     all
 }
 
-fn graph() -> Graph {
+fn graph(rule_set: RuleSet) -> Graph {
     let (mut sources, mut reactors) = (vec![], vec![]);
     for (prefix, per) in [("", None), ("each/", Some("meter"))] {
         let named = |name: &str| format!("{prefix}{name}");
@@ -71,7 +71,8 @@ fn graph() -> Graph {
     ]);
     let space = json!({"expected": METERS, "retain_days": 3, "parts": 2});
     let spec = json!({"keys": {"meter": space, "plan": space}, "sources": sources, "reactors": reactors});
-    Graph::new(&serde_json::from_value(spec).unwrap(), &Kinds::standard().with_chunk_bytes(256)).unwrap()
+    let kinds = Kinds::standard().with_chunk_bytes(256);
+    Graph::new(&serde_json::from_value(spec).unwrap(), &kinds).unwrap().under(rule_set)
 }
 
 /// The meter's last hour, and now and then a correction, a withdrawal, an exchange, a late price or another plan.
@@ -104,7 +105,16 @@ fn with_chunks(root: &[u8], chunks: &[Chunk]) -> Vec<u8> {
 
 #[test]
 fn every_standard_kind_keeps_its_outputs_and_saved_states() {
-    let graph = Arc::new(graph());
+    assert_released(include_str!("signals.txt"), &outputs_and_states(RuleSet::Four));
+}
+
+#[test]
+fn outputs_and_saved_states_of_the_newest_version_change_only_on_purpose() {
+    expect_file!["5/signals.txt"].assert_eq(&outputs_and_states(RuleSet::Five));
+}
+
+fn outputs_and_states(rule_set: RuleSet) -> String {
+    let graph = Arc::new(graph(rule_set));
     for kind in graph.kinds().names() {
         assert!(graph.ids().any(|id| graph.kind(id) == kind), "add a {kind} to this test's graph");
     }
@@ -132,5 +142,5 @@ fn every_standard_kind_keeps_its_outputs_and_saved_states() {
         format!("{name}: outputs {outputs}, states {states}, at last {:.60}\n", last.to_string())
     };
     let text = String::from_iter(graph.ids().map(line));
-    expect_file!["signals.txt"].assert_eq(&format!("{text}as one cell: {}\n", digest(&cell)));
+    format!("{text}as one cell: {}\n", digest(&cell))
 }

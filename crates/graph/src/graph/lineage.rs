@@ -13,14 +13,15 @@ pub enum RuleSet {
     /// Of graphs that were stored in format 1 or 2.
     Two,
     Three,
-    #[default]
     Four,
+    #[default]
+    Five,
     #[cfg(feature = "rehearsal")]
     Rehearsed,
 }
 
 impl RuleSet {
-    pub const NEWEST: Self = Self::Four;
+    pub const NEWEST: Self = Self::Five;
 
     /// That of the cluster version whose rules these are.
     pub fn number(self) -> u8 {

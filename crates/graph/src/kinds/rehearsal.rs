@@ -29,7 +29,7 @@ impl Kinds {
     #[doc(hidden)]
     #[must_use]
     pub fn with_rule_sets(mut self, oldest: RuleSet, newest: RuleSet) -> Self {
-        self.edit().rule_sets = [oldest, newest];
+        self.edit().rule_sets = Some([oldest, newest]);
         self
     }
 

@@ -22,7 +22,6 @@ use line::Line;
 use queue::{Copies, Pending};
 use shards::Shards;
 use std::sync::Arc;
-use wavefront_graph::RuleSet;
 
 /// As much may be on its way to the leader as was lately answered in this time.
 const WINDOW: Timeout = Timeout::urgent(200_000);
@@ -139,7 +138,7 @@ impl Gateway {
     }
 
     pub fn on_cluster_state(&mut self, cx: &mut Context, cluster_state: &ClusterState) {
-        self.has_earlier_rules = cluster_state.program.graph().rule_set() < RuleSet::NEWEST;
+        self.has_earlier_rules = cluster_state.program.graph().rule_set().is_past();
         self.program = Some(cluster_state.program.clone());
         let stranded = self.shards.resize(cx, cluster_state.shards());
         self.give_up(cx, stranded, "the graph has changed");
