@@ -1,7 +1,7 @@
 //! The two forms in which a graph travels: encoded, which anyone may send, and folded, which nodes trust.
 
 use super::assemble::Assembly;
-use super::dates::{Annals, Dates};
+use super::dates::{Annals, Dates, Handovers};
 use super::lineage::{Lineage, RuleSet};
 use super::packed::{NameReader, read_inputs};
 use super::remembering::Remembering;
@@ -66,6 +66,8 @@ enum Extra {
     Untraced(Untraced),
     Dates(Arc<Annals>, Option<Settlement>),
     Spaces(Spaces),
+    /// Follows the dates.
+    Handovers(Handovers),
 }
 
 impl Default for Extras {
@@ -104,9 +106,9 @@ impl Extras {
         let (untraced, stopped) = (self.past.untraced.clone().map(Extra::Untraced), stopped_ms.map(Extra::Stopped));
         let dates = (!self.annals.is_blank()).then(|| Extra::Dates(self.annals.clone(), self.settlement.clone()));
         let spaces = (!self.spaces.is_empty()).then(|| Extra::Spaces(self.spaces.clone()));
-        for extra in
-            [zones, spaces, dates, tenures, formers, prices, remembering, untraced, stopped, lineage].iter().flatten()
-        {
+        let handovers = (!self.annals.handovers.is_empty()).then(|| Extra::Handovers(self.annals.handovers.clone()));
+        let all = [zones, spaces, dates, handovers, tenures, formers, prices, remembering, untraced, stopped, lineage];
+        for extra in all.iter().flatten() {
             crate::append::append(out, extra).expect("text and numbers encode");
         }
     }
@@ -126,6 +128,7 @@ impl Extras {
                 Extra::Remembering(remembering) => extras.remembering = remembering,
                 Extra::Untraced(untraced) => extras.past.untraced = Some(untraced),
                 Extra::Dates(annals, settlement) => (extras.annals, extras.settlement) = (annals, settlement),
+                Extra::Handovers(all) => Arc::get_mut(&mut extras.annals).expect("they are new").handovers = all,
                 Extra::Stopped(stopped_ms) => extras.lineage.stopped_ms = Some(stopped_ms),
             }
         }

@@ -63,7 +63,9 @@ impl Graph {
     pub fn edited_from(&self, edit: &Edit, from_ms: Option<u64>) -> Result<Edited, GraphError> {
         let misdated = |problem: String| GraphError::new(problem.replacen("at_ms", "from_ms", 1));
         from_ms.filter(|&from_ms| from_ms > 0).map_or(Ok(()), crate::check_at_ms).map_err(misdated)?;
-        Draft::of(self, edit)?.finish(Atlas::after(self.kinds.zones(), self.zones.clone()), from_ms)
+        let edited = Draft::of(self, edit)?.finish(Atlas::after(self.kinds.zones(), self.zones.clone()), from_ms)?;
+        edited.graph.check_keys_of_prices(self)?;
+        Ok(edited)
     }
 
     /// The edit that gave this graph, in a form from which every program makes the same, whatever its time zones.

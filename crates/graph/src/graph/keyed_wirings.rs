@@ -45,6 +45,29 @@ impl Graph {
         Err(GraphError::about("reactor", self.name(bill), format!("{problem}: {remedy}")))
     }
 
+    /// Refuses a reader whose price had keys that the reader has not, unless the `old` graph had that already. Version 4
+    /// gives a signal the past formulas of the one that it replaces, whatever their keys.
+    pub(super) fn check_keys_of_prices(&self, old: &Graph) -> Result<(), GraphError> {
+        let had = BTreeSet::from_iter(old.foreign_prices());
+        let Some([reader, price]) = self.foreign_prices().find(|it| !had.contains(it)) else { return Ok(()) };
+        let problem = format!("its price {:?} had another `per` before: give that another name", excerpt(price));
+        Err(GraphError::about("reactor", reader, problem))
+    }
+
+    /// The names of each such reader and price.
+    fn foreign_prices(&self) -> impl Iterator<Item = [&str; 2]> {
+        let priced = (self.has_keys() && self.has_redefinitions()).then(|| self.priced()).into_iter().flatten();
+        let all = priced.flat_map(|(price, readers)| readers.iter().map(move |&reader| [reader, price]));
+        let is_foreign = |&[reader, price]: &[SignalId; 2]| {
+            let own = self.gathered_space(reader).or(self.space(reader));
+            let sees_all = self.looks_up(reader) && self.space(price) != own;
+            let uses = self.price_uses(reader).filter(|&(other, _)| other == price && !sees_all);
+            let mut parts = uses.flat_map(|(_, used)| used.sources.iter().chain(&used.lookups));
+            parts.any(|&part| self.space(part).is_some_and(|space| Some(space) != own))
+        };
+        all.filter(is_foreign).map(|ids| ids.map(|id| self.part_name(id)))
+    }
+
     /// The plain sources that start at 0 and come into a keyed bill's price only now, rising. A stored graph does not
     /// tell which zeros were stated, so an edit must list them.
     pub(super) fn new_zero_prices(&self, old: &Graph) -> Vec<SignalId> {

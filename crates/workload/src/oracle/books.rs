@@ -128,11 +128,14 @@ impl Books {
         for was in old.ids().filter(|was| heirs[was.index()].is_none()) {
             if let Some(id) = new.find(old.name(was)) {
                 let form = self.facts.definitions[numbers[was.index()].index()].form.clone();
-                self.facts.definitions[id.index()] = Definition { is_replacement: true, form, ..Definition::default() };
+                let replaces = Some(numbers[was.index()]).filter(|_| new.rule_set() >= wavefront_graph::RuleSet::Five);
+                self.facts.definitions[id.index()] =
+                    Definition { is_replacement: true, replaces, form, ..Definition::default() };
             }
         }
         self.holders = self.holders.iter().filter_map(|was| heirs[was.index()]).collect();
         self.define(new, date, |id| new.predecessor(id, old).is_none());
+        self.facts.definitions.iter_mut().for_each(|definition| definition.replaces = None);
         numbers
     }
 

@@ -3,7 +3,7 @@
 use super::chronicle::{Amendment, Chronicle, PricePart, Reseating, Timeless, amended_params, with_prices};
 use super::steps::Succession;
 use super::{Annals, Dates, Errors, Latest, UNLISTED, Upgrade};
-use crate::{Data, Graph, SignalId, Tracking, Value};
+use crate::{Data, Graph, RuleSet, SignalId, Tracking, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What an edit's `rewire` and `retune` say of one reactor. With a date, that holds from then even if it is in force.
@@ -24,6 +24,8 @@ struct Amending<'a> {
     /// By new signal, the old one whose state it takes, and the other way round.
     predecessors: Vec<Option<SignalId>>,
     heirs: Vec<Option<SignalId>>,
+    /// By new signal, the old one with its name.
+    namesakes: &'a [Option<SignalId>],
     /// The new ids of the old parts of prices that have no heir, and those of them whose definitions are yet to be carried.
     retired: BTreeMap<SignalId, SignalId>,
     uncarried: Vec<SignalId>,
@@ -40,11 +42,12 @@ impl Graph {
         namings: &Namings,
     ) -> Self {
         let (mut amending, unnamed) = (Amending::new(old, &self, namesakes, from_ms), Naming::default());
-        amending.note_losses(namesakes);
+        amending.note_losses();
+        amending.carry_inherited_prices();
         for id in self.ids() {
             let naming = namings.get(&id).filter(|_| from_ms.is_some());
             if naming.is_some() || !amending.is_untouched(id) {
-                amending.amend(id, namesakes[id.index()], naming.unwrap_or(&unnamed));
+                amending.amend(id, naming.unwrap_or(&unnamed));
             }
         }
         let dates = Dates::new(amending.finish().into(), None);
@@ -53,7 +56,7 @@ impl Graph {
 }
 
 impl<'a> Amending<'a> {
-    fn new(old: &'a Graph, new: &'a Graph, namesakes: &[Option<SignalId>], from_ms: Option<u64>) -> Self {
+    fn new(old: &'a Graph, new: &'a Graph, namesakes: &'a [Option<SignalId>], from_ms: Option<u64>) -> Self {
         let predecessor = |id: SignalId| namesakes[id.index()].filter(|&was| new.inherits(id, old, was));
         let (predecessors, mut heirs) = (Vec::from_iter(new.ids().map(predecessor)), vec![None; old.len()]);
         for (id, was) in new.ids().zip(&predecessors) {
@@ -66,13 +69,20 @@ impl<'a> Amending<'a> {
         };
         let zones = old.dates.annals.zones.clone().into_iter().chain(old.zones.clone());
         let zones = zones.filter(|(name, _)| !new.zones.contains_key(name)).collect();
-        let annals =
-            Annals { from_ms, latest, zones, upgrade, has_two_times: !old.has_one_time(), ..Annals::default() };
-        Self { old, new, predecessors, heirs, retired: BTreeMap::new(), uncarried: Vec::new(), annals }
+        let handovers = new.handovers_after(old, from_ms, |id| predecessors[id.index()].is_none());
+        let has_two_times = !old.has_one_time();
+        let annals = Annals { from_ms, latest, zones, upgrade, has_two_times, handovers, ..Annals::default() };
+        Self { old, new, predecessors, heirs, namesakes, retired: BTreeMap::new(), uncarried: Vec::new(), annals }
     }
 
     fn heir(&self, was: SignalId) -> Option<SignalId> {
         self.heirs.get(was.index()).copied().flatten()
+    }
+
+    fn carry_inherited_prices(&mut self) {
+        let all = self.old.dates.annals.inherited_prices.iter().filter(|_| self.new.rule_set() >= RuleSet::Five);
+        let carry = |&(reader, source): &(_, _)| self.heir(reader).zip(self.heir(source));
+        self.annals.inherited_prices = all.filter_map(carry).collect();
     }
 
     fn has_the_same_inputs(&self, id: SignalId, was: SignalId) -> bool {
@@ -98,8 +108,9 @@ impl<'a> Amending<'a> {
     }
 
     /// Notes the inputs that reactors lose, and the tracks that they leave.
-    fn note_losses(&mut self, namesakes: &[Option<SignalId>]) {
-        let (old, new, mut successors) = (self.old, self.new, vec![None; self.old.len()]);
+    fn note_losses(&mut self) {
+        let Self { old, new, namesakes, .. } = *self;
+        let mut successors = vec![None; old.len()];
         new.ids().zip(namesakes).for_each(|(id, was)| was.iter().for_each(|was| successors[was.index()] = Some(id)));
         let (mut lost, mut tracks) = (old.dates.annals.lost.clone(), Vec::from_iter(old.left_tracks()));
         for (was, successor) in old.ids().zip(successors).skip(old.source_count()) {
@@ -129,7 +140,7 @@ impl<'a> Amending<'a> {
         self.annals.left_tracks = tracks.into_iter().filter_map(|(was, it)| Some((self.heir(was)?, it))).collect();
     }
 
-    fn amend(&mut self, id: SignalId, namesake: Option<SignalId>, naming: &Naming) {
+    fn amend(&mut self, id: SignalId, naming: &Naming) {
         let (mut before, mut amendment) = (Chronicle::default(), Amendment::default());
         let was = self.predecessors[id.index()];
         if self.new.has_dated_wiring(id) {
@@ -139,7 +150,7 @@ impl<'a> Amending<'a> {
         if let Some(was) = was.filter(|&was| self.price_heir(was).is_some()) {
             (before.definition, amendment.definition) = self.redefine(id, was, naming);
             before.errors = self.old.dated().errors(was);
-        } else if let Some(replaced) = namesake.filter(|_| was.is_none()) {
+        } else if let Some(replaced) = self.replaced(id).filter(|&it| self.can_have_been(id, it)) {
             let has_record = self.price_heir(replaced).is_some();
             let then =
                 self.parts_without_state(replaced, if has_record { &PricePart::Opaque } else { &PricePart::Gone });
@@ -163,6 +174,18 @@ impl<'a> Amending<'a> {
         if before != Chronicle::default() {
             self.annals.chronicles.insert(id, before);
         }
+    }
+
+    fn replaced(&self, id: SignalId) -> Option<SignalId> {
+        self.namesakes[id.index()].filter(|_| self.predecessors[id.index()].is_none())
+    }
+
+    /// Whether all that can read the new signal as a price could also have read the one that it replaces.
+    fn can_have_been(&self, id: SignalId, replaced: SignalId) -> bool {
+        let Self { old, new, .. } = *self;
+        let has_formula = || old.dated().parts(replaced).values().any(|it| matches!(it, PricePart::Reactor { .. }));
+        let has_other_keys = old.per(replaced).is_some_and(|space| new.per(id) != Some(space));
+        new.rule_set() < RuleSet::Five || !(has_other_keys && has_formula())
     }
 
     /// What a chronicle and an amendment have of one part.
@@ -197,7 +220,14 @@ impl<'a> Amending<'a> {
                 before.seats.insert(input, steps);
             }
             if !is_in_force {
-                amendment.seats.push(Reseating { input, seats, timeless: self.timelessness(input) });
+                // What the replaced input has given stays, so its times are not those of its namesake too.
+                let replaced =
+                    self.replaced(input).filter(|was| amendment.removed.binary_search_by_key(was, |it| it.0).is_ok());
+                let timeless = match (self.timelessness(input), replaced) {
+                    (Timeless::Yes, Some(was)) if self.new.rule_set() >= RuleSet::Five => Timeless::IfUnused(was),
+                    (timeless, _) => timeless,
+                };
+                amendment.seats.push(Reseating { input, seats, timeless });
             }
         }
     }

@@ -4,6 +4,7 @@
 //! and what that changes. A small [`Settlement`] then gives the dates. What an engine holds never depends on that.
 
 mod amending;
+mod bearers;
 pub(crate) mod chronicle;
 mod forms;
 mod needs;
@@ -15,6 +16,7 @@ mod whole_periods;
 mod wires;
 
 pub(super) use amending::Namings;
+pub(super) use bearers::Handovers;
 pub use forms::{Errors, PriceForm, Spell, Term};
 pub use needs::Kept;
 pub use shown::EditDate;
@@ -91,6 +93,9 @@ pub(crate) struct Annals {
     inherited_prices: BTreeSet<(SignalId, SignalId)>,
     /// Whether an earlier edit was made while wave time and the clocks were apart.
     has_two_times: bool,
+    /// Stored apart, since version 4 had none.
+    #[serde(skip)]
+    pub(super) handovers: Handovers,
 }
 
 /// What led to a graph.

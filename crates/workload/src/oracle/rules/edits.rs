@@ -35,7 +35,7 @@ impl Facts {
         let (form, old) = (new.form.newest().clone(), &mut self.definitions[id.index()]);
         if is_added {
             let replaced = std::mem::replace(old, new);
-            old.is_replacement = replaced.is_replacement;
+            (old.is_replacement, old.replaces) = (replaced.is_replacement, replaced.replaces);
             if old.is_replacement && old.role == Role::Other {
                 old.form = replaced.form;
                 old.form.set(date.onset(), form.clone());
@@ -128,9 +128,13 @@ impl Facts {
             wanted.entry(input).or_default().push(weight);
         }
         wanted.retain(|input, _| standard_kind(graph, id) != "invoice" || self.definitions[input.index()].is_total);
-        let onset = |input: SignalId| match self.updates(input).meters.is_empty()
+        let is_unused =
+            |id: SignalId| self.updates(id).meters.is_empty() && !self.definitions[id.index()].counts_as_used;
+        let had =
+            Vec::from_iter(listings.iter().filter(|it| it.weights.all().any(|it| !it.is_empty())).map(|it| it.input));
+        let onset = |input: SignalId| match is_unused(input)
             && !self.definitions[input.index()].was_lost
-            && !self.definitions[input.index()].counts_as_used
+            && self.definitions[input.index()].replaces.filter(|was| had.contains(was)).is_none_or(is_unused)
         {
             true if date.from_ms.is_none() => Onset::ALWAYS,
             _ if reader.role == Role::Counts => date.wave,
