@@ -11,6 +11,7 @@ use wavefront_core::rules::is_garbage;
 
 pub const KEEPING: &str = "every checkpoint on offer has its stripes";
 pub const SWEEPING: &str = "one more checkpoint sweeps all that none on offer names";
+pub const FREEING: &str = "stripes that were given up are swept without a checkpoint";
 
 /// The deletion of stripes
 #[derive(Parser, Clone, Debug)]
@@ -48,6 +49,10 @@ pub enum Rule {
     OwnStripes,
     /// The horizon passes the names of all earlier terms
     EarlierTerms,
+    /// Between checkpoints, the leader moves the horizon past the names that it has given up
+    Disowning,
+    /// It then lists the stripes of a checkpoint that is not saved yet too
+    WrittenListed,
 }
 
 /// A bit for each stripe.
@@ -106,6 +111,7 @@ pub enum Step {
         named: Set,
     },
     Save,
+    Disown,
     Expire,
     Elect {
         keeps_written: bool,
@@ -140,12 +146,16 @@ impl Catalog {
             && (name.0 == horizon.0 || self.keeps(Rule::EarlierTerms))
     }
 
+    fn horizon(&self, state: &State) -> Name {
+        let is_pending = |stripe: &usize| state.pending >> stripe & 1 == 1 && self.keeps(Rule::Pending);
+        let pending = (0..state.names.len()).filter(is_pending).map(|stripe| state.names[stripe]);
+        pending.fold(state.next_name(state.term), Name::min)
+    }
+
     fn write(&self, state: &mut State, named: Set) {
         state.pending &= !named;
         let listed = named | if self.keeps(Rule::History) { state.offered() } else { 0 };
-        let is_pending = |stripe: &usize| state.pending >> stripe & 1 == 1 && self.keeps(Rule::Pending);
-        let pending = (0..state.names.len()).filter(is_pending).map(|stripe| state.names[stripe]);
-        let verdict = Verdict { listed, horizon: pending.fold(state.next_name(state.term), Name::min) };
+        let verdict = Verdict { listed, horizon: self.horizon(state) };
         state.written = Some(Checkpoint { named, oldest: state.oldest, verdict });
         state.verdicts.extend((!self.keeps(Rule::Saved)).then_some(verdict));
     }
@@ -165,6 +175,17 @@ impl Catalog {
                 state.verdicts.insert(checkpoint.verdict);
                 state.saved.push(checkpoint);
             }
+            Step::Disown => {
+                let written = state.written.filter(|_| self.keeps(Rule::WrittenListed)).unwrap_or_default();
+                let (listed, horizon) = (state.latest().verdict.listed | written.verdict.listed, self.horizon(state));
+                // One that condemns nothing new would only multiply the states.
+                let is_news = |(stripe, &name)| {
+                    self.condemns(&Verdict { listed, horizon }, name, stripe)
+                        && !state.verdicts.iter().any(|known| self.condemns(known, name, stripe))
+                };
+                (self.keeps(Rule::Disowning) && state.names.iter().enumerate().any(is_news)).then_some(())?;
+                state.verdicts.insert(Verdict { listed, horizon });
+            }
             Step::Expire => {
                 state.oldest += 1;
                 let verdict = Verdict { listed: state.offered(), ..state.latest().verdict };
@@ -181,6 +202,16 @@ impl Catalog {
             }
         }
         Some(())
+    }
+
+    /// The next checkpoint may need their room.
+    fn frees(&self, state: &State) -> bool {
+        let mut state = State { pending: 0, ..state.clone() };
+        let sweeps = (0..state.names.len()).map(|stripe| Step::Sweep { stripe });
+        for step in [Step::Save, Step::Disown].into_iter().chain(sweeps) {
+            self.take(&mut state, step);
+        }
+        state.on_disk & !state.latest().verdict.listed == 0
     }
 
     fn sweeps(&self, state: &State) -> bool {
@@ -211,6 +242,7 @@ impl Model for Catalog {
             steps.extend([Step::Deposit { stripe }, Step::GiveUp { stripe }, Step::Sweep { stripe }]);
             steps.extend((!self.keeps(Rule::FreshNames)).then_some(Step::GrantAgain { stripe }));
         }
+        steps.push(Step::Disown);
         if state.written.is_some() {
             steps.push(Step::Save);
         } else if state.saved.len() <= self.checkpoints {
@@ -234,6 +266,7 @@ impl Model for Catalog {
         vec![
             Property::always(KEEPING, |_, state: &State| state.offered() & !state.on_disk == 0),
             Property::always(SWEEPING, Self::sweeps),
+            Property::always(FREEING, |model: &Self, state| !model.sweeps(state) || model.frees(state)),
             Property::sometimes("only history keeps a stripe", |_, state: &State| {
                 state.offered() != state.latest().named
             }),

@@ -8,6 +8,8 @@
 //! - [`stripes`]: who holds its fragments, through lost disks, lazy repair and changes of the members.
 //! - [`catalog`]: when its fragments may be deleted.
 //!
+//! [`expiry`] checks that no leader deletes history that a named sink is owed.
+//!
 //! [`juries`] checks that a cell's outputs never change once two of its runners have agreed on them.
 //!
 //! Each can drop one of the protocol's rules, to show that the rule is needed and that the check notices.
@@ -15,6 +17,7 @@
 
 pub mod catalog;
 mod check;
+pub mod expiry;
 pub mod juries;
 mod nodes;
 pub mod recovery;

@@ -4,7 +4,7 @@ use std::{num::NonZeroUsize, process::ExitCode};
 
 use clap::{Parser, Subcommand};
 use wavefront_model::{
-    catalog::Catalog, check, juries::Juries, recovery::Recovery, rosters::Rosters, stripes::Stripes,
+    catalog::Catalog, check, expiry::Expiry, juries::Juries, recovery::Recovery, rosters::Rosters, stripes::Stripes,
 };
 
 /// Searches every state of a model for a lost block or page, or a value that changes
@@ -23,6 +23,7 @@ enum Which {
     Rosters(Rosters),
     Stripes(Stripes),
     Catalog(Catalog),
+    Expiry(Expiry),
     Juries(Juries),
 }
 
@@ -33,6 +34,7 @@ fn main() -> ExitCode {
         Which::Rosters(model) => check(model, threads.get()),
         Which::Stripes(model) => check(model, threads.get()),
         Which::Catalog(model) => check(model, threads.get()),
+        Which::Expiry(model) => check(model, threads.get()),
         Which::Juries(model) => check(model, threads.get()),
     };
     println!("{report}");

@@ -1,7 +1,8 @@
 //! Exhaustive searches of the models of cold state. Each string is also a command line for the `wavefront-model` program.
 
 use clap::Parser;
-use wavefront_model::catalog::{Catalog, KEEPING, SWEEPING};
+use wavefront_model::catalog::{Catalog, FREEING, KEEPING, SWEEPING};
+use wavefront_model::expiry::{Expiry, OWING};
 use wavefront_model::stripes::{PROGRESS, SURVIVAL, Stripes, THRIFT, TRUTH};
 use wavefront_model::{Report, check};
 
@@ -11,9 +12,10 @@ const HANDED_OVER: &str = "the last change hands the stripe over";
 const WAITED: &str = "a change waits for repair";
 
 fn search(command: &str) -> Report {
-    let report = match command.starts_with("stripes") {
-        true => check(Stripes::parse_from(command.split(' ')), 1),
-        false => check(Catalog::parse_from(command.split(' ')), 1),
+    let report = match command.split(' ').next() {
+        Some("stripes") => check(Stripes::parse_from(command.split(' ')), 1),
+        Some("expiry") => check(Expiry::parse_from(command.split(' ')), 1),
+        _ => check(Catalog::parse_from(command.split(' ')), 1),
     };
     println!("{command}: {report}");
     report
@@ -68,8 +70,21 @@ fn a_join_raises_the_minority_only_with_its_fragments() {
 fn a_drain_or_an_eviction_hands_over_first() {
     let command = "stripes --members 4 -k 2 --changes 0:1";
     holds(command, &[HANDED_OVER, WAITED]);
-    breaks(SURVIVAL, command, &["handover", "only-gone-excused"]);
+    breaks(SURVIVAL, command, &["handover", "only-gone-excused", "silence-is-no-loss"]);
+}
+
+#[test]
+fn an_eviction_waits_for_no_member_that_is_given_up() {
+    let command = "stripes --members 5 -k 3 --changes 0:1";
+    holds(command, &[HANDED_OVER, WAITED]);
     breaks(PROGRESS, command, &["gone-excused"]);
+}
+
+#[test]
+fn rot_on_a_minority_is_found_before_that_becomes_the_majority() {
+    let command = "stripes --members 3 -k 2 --changes 0:1";
+    holds(command, &[HANDED_OVER, WAITED]);
+    breaks(SURVIVAL, command, &["audit"]);
 }
 
 #[test]
@@ -95,4 +110,12 @@ fn only_garbage_is_deleted_and_all_of_it() {
         &["saved", "history", "logged-expiry", "horizon", "pending", "fresh-names", "own-stripes"],
     );
     breaks(SWEEPING, "catalog", &["earlier-terms"]);
+    breaks(KEEPING, "catalog", &["written-listed"]);
+    breaks(FREEING, "catalog", &["disowning"]);
+}
+
+#[test]
+fn history_goes_only_by_a_decision_in_the_log() {
+    holds("expiry", &["history is deleted", "a commit outlives a lost decision"]);
+    breaks(OWING, "expiry", &["saved", "logged"]);
 }

@@ -76,6 +76,11 @@ impl MessageBus {
         self.net.members = roster.members.iter().map(|member| self.net.learn(&member.profile.address)).collect();
     }
 
+    /// The id of this node's cluster, or 0 before it has one.
+    pub fn cluster(&self) -> u64 {
+        self.origin.cluster
+    }
+
     /// The one in which this node speaks and writes.
     pub fn version(&self) -> Version {
         self.origin.version

@@ -134,6 +134,7 @@ impl Leader {
         match message {
             FollowerMessage::Report(report) => self.on_report(cx, from, report),
             FollowerMessage::Listing(listing) => self.on_listing(cx, from, listing),
+            FollowerMessage::Audited(audited) => self.stripes.on_audited(cx, from, audited),
             FollowerMessage::QuietSink(quiet) => self.on_quiet_sink(quiet),
             FollowerMessage::WantProgram => _ = self.announced.lacking_program.insert(from),
             FollowerMessage::WantSeed(cell, process) => {
@@ -339,7 +340,8 @@ impl Leader {
     fn review_membership(&mut self, cx: &mut Context) {
         let roster = self.membership.roster.clone();
         let is_needed = |member: &&Member| {
-            self.placement.is_assigned(member.id) || self.backfill.needs(cx, &roster, &self.peers, member)
+            let has_read = |holder| self.stripes.has_audited(cx, &self.peers, holder, member.id);
+            self.placement.is_assigned(member.id) || self.backfill.needs(cx, &roster, &self.peers, member, has_read)
         };
         let needed: Vec<NodeId> =
             roster.members.iter().filter(|member| member.draining).filter(is_needed).map(|member| member.id).collect();

@@ -37,6 +37,7 @@ struct Reader<R> {
     shelf: Option<Arc<dyn Shelf>>,
     /// What it has passed of states, and not handed on.
     found: Found,
+    cluster: Option<u64>,
 }
 
 /// The chunks of one section, each with its offset.
@@ -63,6 +64,7 @@ impl<R: Read> Reader<R> {
             match decoded.ok_or(ArchiveError::Damaged)? {
                 (Section::Chunks(lens), rest) => self.take_chunks(&lens, body.slice_ref(rest))?,
                 (Section::Root(key, root), _) => _ = self.found.blobs.insert(key, root),
+                (Section::Cluster(id), _) => self.cluster = Some(id),
                 (section, _) => return Ok(section),
             }
         }
@@ -98,10 +100,23 @@ impl<R: Read> Archive<R> {
 
     /// The shelf has the reader's bytes.
     pub fn open_with(reader: R, shelf: Option<Arc<dyn Shelf>>) -> Result<Self, ArchiveError> {
-        let mut reader = Reader { sections: Sections::open(reader)?, shelf, found: Found::default() };
+        let mut reader = Reader { sections: Sections::open(reader)?, shelf, found: Found::default(), cluster: None };
         let Section::Contents(contents) = reader.next(true)? else { return Err(ArchiveError::Damaged) };
         let read = if reader.sections.version >= Version::FIRST { contents.first.wave } else { contents.first.floor };
         Ok(Self { reader, contents, read })
+    }
+
+    /// The id of the cluster that made it. Formats before 5 do not tell.
+    pub fn cluster(&self) -> Option<u64> {
+        self.reader.cluster
+    }
+
+    /// Reads a backup that another is to add to, to see that it is sound. It may itself add to others.
+    pub fn read_through(mut self) -> Result<Self, ArchiveError> {
+        let own = take(&mut self.reader.found);
+        while self.next_blocks(&mut Found::default())?.is_some() {}
+        self.reader.found = own;
+        Ok(self)
     }
 
     /// Takes the chunks of a backup that this one adds to.
@@ -176,7 +191,7 @@ impl<R: Read> Archive<R> {
     /// Hands on what it has passed of states.
     pub(super) fn next_blocks(&mut self, found: &mut Found) -> Result<Option<Vec<Block>>, ArchiveError> {
         if self.read >= self.contents.last.end {
-            return Ok(None);
+            return self.reader.sections.expect_end().map(|()| None);
         }
         let Section::Blocks(blocks) = self.reader.next(false)? else { return Err(ArchiveError::Damaged) };
         if !blocks.iter().zip(self.read + 1..).all(|(block, wave)| block.wave == wave) {
@@ -235,6 +250,22 @@ mod tests {
         for kept in format::start(Version::FIRST).len()..bytes.len() {
             assert!(matches!(waves(&bytes[..kept]), Err(ArchiveError::CutShort)), "{kept} bytes");
         }
+    }
+
+    #[test]
+    fn one_that_is_added_to_must_be_sound_to_its_very_end() {
+        let (bytes, read) =
+            (archive(), |bytes: &[u8]| Archive::open(bytes)?.read_through().map(|it| it.hashes().count()));
+        assert_eq!(read(&bytes).unwrap(), 3);
+        assert!(matches!(read(&bytes[..bytes.len() - 1]), Err(ArchiveError::CutShort)));
+        assert!(matches!(read(&bytes.repeat(2)), Err(ArchiveError::TooLong)));
+    }
+
+    #[test]
+    fn version_5_names_its_cluster() {
+        let rest = &archive()[format::start(Version::FIRST).len()..];
+        let cluster = |version| Archive::open(format::start_of(7, version)[..].chain(rest)).unwrap().cluster();
+        assert_eq!([Version::FIRST, Version::FIVE].map(cluster), [None, Some(7)]);
     }
 
     #[test]

@@ -23,6 +23,7 @@ const HEADS_MAX: usize = 8;
 pub struct Pager {
     pub cursor: Cursor,
     stage: Stage,
+    cluster: u64,
 }
 
 #[derive(Default)]
@@ -36,8 +37,8 @@ enum Stage {
 }
 
 impl Pager {
-    pub fn new(cursor: Cursor) -> Self {
-        Self { cursor, stage: Stage::Idle }
+    pub fn new(cursor: Cursor, cluster: u64) -> Self {
+        Self { cursor, stage: Stage::Idle, cluster }
     }
 
     /// Whether its next job is to have blocks.
@@ -108,7 +109,10 @@ impl Pager {
         if out.is_empty() {
             return Ok(None);
         }
-        out.splice(..0, (!std::mem::replace(&mut cursor.has_begun, true)).then(|| format::start(cursor.version)));
+        out.splice(
+            ..0,
+            (!std::mem::replace(&mut cursor.has_begun, true)).then(|| format::start_of(self.cluster, cursor.version)),
+        );
         Ok(Some(Page { bytes: out.concat().into(), next: (!is_over).then(|| cursor.clone().into()) }))
     }
 

@@ -6,7 +6,7 @@
 //! section = length(4) crc32c(4) postcard(Section) chunk*
 //! ```
 //!
-//! An export begins with its contents. A backup tells them after its chunks, of which it may have more than it needs, and
+//! An export tells its contents first. A backup tells them after its chunks, of which it may have more than it needs, and
 //! lacks those of the backups that it adds to.
 
 use crate::protocol::blob::Key;
@@ -30,6 +30,8 @@ pub enum Section {
     Chunks(Vec<u32>),
     /// A state that is not made of chunks, as none was in format 1.
     Root(Key, Bytes),
+    /// The id of the cluster that made it. From version 5 on, this is the first section.
+    Cluster(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,6 +51,8 @@ pub enum ArchiveError {
     CutShort,
     #[error("it is damaged: use another copy, or make a new one")]
     Damaged,
+    #[error("more follows its end, as when files are joined: keep each archive in a file of its own")]
+    TooLong,
     #[error("it adds to earlier backups, and one of those is missing: name them all")]
     LacksEarlier,
     #[error(transparent)]
@@ -66,6 +70,12 @@ impl From<String> for ArchiveError {
 
 pub fn start(version: Version) -> Bytes {
     [MAGIC, &[version.0]].concat().into()
+}
+
+/// With the section that names the cluster, if the version has that.
+pub fn start_of(cluster: u64, version: Version) -> Bytes {
+    let named = (version >= Version::FIVE).then(|| section(version, &Section::Cluster(cluster)));
+    [start(version), named.unwrap_or_default()].concat().into()
 }
 
 pub fn section(version: Version, section: &Section) -> Bytes {
@@ -101,6 +111,10 @@ impl<R: Read> Sections<R> {
             Some(&[other]) => Err(ArchiveError::UnknownFormat(other)),
             _ => Err(ArchiveError::NotAnArchive),
         }
+    }
+
+    pub fn expect_end(&mut self) -> Result<(), ArchiveError> {
+        take(&mut self.reader, 1)?.is_empty().then_some(()).ok_or(ArchiveError::TooLong)
     }
 
     /// What the next section has after its checksum.

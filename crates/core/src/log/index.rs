@@ -59,10 +59,14 @@ pub struct Entry {
 }
 
 impl Entry {
-    pub fn of(fragment: &Fragment, inventory: &Inventory) -> Self {
+    /// A blob that the inventory lacks may come later, or lie in a segment that was not read. Summaries keep the entry
+    /// as it is, so such a blob counts as coded as widely as so many members can.
+    pub fn of(fragment: &Fragment, inventory: &Inventory, members: usize) -> Self {
+        // States are coded with 2 at least, from four members on.
+        let unknown = || widest_k(members).max(if members < 4 { 1 } else { 2 });
         let k = if fragment.index.is_none() { 1 } else { fragment.code.k.into() };
         let k = match &fragment.blobs {
-            Some(keys) => keys.iter().filter_map(|key| inventory.k(key)).fold(k, usize::max),
+            Some(keys) => keys.iter().map(|key| inventory.k(key).unwrap_or_else(unknown)).fold(k, usize::max),
             None => k.max(widest_k(fragment.code.n.into())),
         };
         Self { origin: fragment.origin, wave: fragment.wave, k }
@@ -365,9 +369,20 @@ mod tests {
         let whole = Fragment::whole(&block(1, 1, 0), Term::default());
         let k = |blobs| {
             let fragment = Fragment { blobs: Some(blobs), ..whole.clone() }.cut(Code { k: 2, n: 40 }).swap_remove(0);
-            Entry::of(&fragment, &Inventory::default()).k
+            Entry::of(&fragment, &Inventory::default(), 40).k
         };
         assert_eq!((k(vec![]), k(vec![crate::protocol::blob::Key { until: 9, id: 1 }])), (2, 13));
+    }
+
+    #[test]
+    fn a_whole_block_is_no_whole_copy_while_nothing_is_known_of_its_blobs() {
+        let blobs = Some(vec![crate::protocol::blob::Key { until: 9, id: 1 }]);
+        let whole = Fragment::whole(&crate::protocol::block::samples::block(1, 1, 0), Term::default());
+        let k =
+            |members| Entry::of(&Fragment { blobs: blobs.clone(), ..whole.clone() }, &Inventory::default(), members).k;
+        assert_eq!([1, 3, 4, 5, 40].map(k), [1, 1, 2, 2, 13]);
+        // It still counts for as long as all stay.
+        assert!((4..400).all(|members| k(members) < members - crate::types::rules::minority(members)));
     }
 
     #[test]
@@ -378,7 +393,7 @@ mod tests {
         let (code, mut index) = (Code { k: 75, n: 300 }, Index::default());
         let fragment =
             Fragment { code, index: Some(0), blobs: None, ..Fragment::whole(&block(1, 1, 0), Term::default()) };
-        index.add(DiskRange { segment: 0, offset: 0, len: 1 }, vec![Entry::of(&fragment, &Inventory::default())]);
+        index.add(DiskRange { segment: 0, offset: 0, len: 1 }, vec![Entry::of(&fragment, &Inventory::default(), 300)]);
         index.limit_k(bolder_k(75));
         assert_eq!(index.gap(1, 1), None);
         index.limit_k(bolder_k(75) - 1);

@@ -222,7 +222,17 @@ impl Node {
     fn on_stripe(&mut self, from: NodeId, message: StripeMessage) {
         let cx = &mut self.cx;
         match message {
-            StripeMessage::Keep(file) => self.cold.on_keep(cx, file, |bytes| self.store.has_room_for(bytes)),
+            StripeMessage::Keep(file) => self.cold.on_keep(cx, file, |cx, bytes| self.store.make_room_for(cx, bytes)),
+            StripeMessage::List(cluster, slot) => {
+                if from == cx.me || self.store.synced_invitation().is_some_and(|it| it.cluster == cluster) {
+                    self.cold.on_founder(from, (cluster, slot));
+                }
+            }
+            StripeMessage::Listed(listing) => {
+                if let Some(foundation) = &mut self.foundation {
+                    foundation.stripes.on_listing(from, listing);
+                }
+            }
             StripeMessage::Fetch(_) if cx.bus.net.is_swamped(from, cx.now.mono_us) => {}
             StripeMessage::Fetch(wanted) => self.cold.on_fetch(from, wanted),
             StripeMessage::Fetched(wanted, fragments) => {
@@ -343,6 +353,7 @@ impl Node {
             LeaderMessage::Answers { ticket, answers } => self.gateway.on_answers(cx, ticket, answers),
             LeaderMessage::Working { ticket } => self.gateway.on_working(ticket),
             LeaderMessage::Heard(serial, verdict) => self.cold.on_heard(term, serial, verdict),
+            LeaderMessage::Audit(number) => self.on_audit(from, (term, number)),
             LeaderMessage::Code(order) => self.coder.on_order(cx, order),
             LeaderMessage::Succeed => self.vote(|election, voter| election.on_succeed(voter, term)),
             LeaderMessage::Resign { .. } => {}

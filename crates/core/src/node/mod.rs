@@ -1,5 +1,6 @@
 //! The node: its parts, and the order in which they act.
 
+mod audit;
 mod identity;
 pub(crate) mod invariant;
 mod jobs;
@@ -58,6 +59,7 @@ pub struct Node {
     store: Store,
     cold: ColdStore,
     coder: StripeCoder,
+    auditing: audit::Auditing,
     follower: Follower,
     election: Election,
     founding: Option<Founding>,
@@ -103,6 +105,7 @@ impl Node {
             store,
             cold: ColdStore::default(),
             coder: StripeCoder::default(),
+            auditing: Default::default(),
             follower,
             election,
             founding,
@@ -220,7 +223,8 @@ impl Node {
             let founders = founding.finish(&mut self.cx);
             self.foundation = Some(Foundation::new(&mut self.cx, founders).into());
         }
-        if let Some(foundation) = self.foundation.take_if(|foundation| foundation.flush(&mut self.cx, &mut self.store))
+        if let Some(foundation) =
+            self.foundation.take_if(|foundation| foundation.flush(&mut self.cx, &mut self.store, &mut self.coder))
         {
             let leader = Leader::found(&mut self.cx, *foundation);
             self.lead(leader);
@@ -261,6 +265,8 @@ impl Node {
         let leader = self.follower.leader.filter(|_| self.election.has_leader());
         self.cold.flush(&mut self.cx, self.store.roster().map(Arc::as_ref), leader);
         self.gateway.flush(&mut self.cx, leader, cluster.map(|(cluster_state, roster)| (cluster_state, &**roster)));
+        self.store.on_cold_bytes(self.cold.filed_bytes());
+        self.answer_audit();
         let is_watching =
             self.sinks.is_watching() || self.inquiries.scans.is_watching() || self.primaries.is_watching(&self.cx);
         if self.follower.is_report_due(&self.cx, is_watching) {

@@ -81,6 +81,8 @@ pub enum LogCommand {
     QuietSink(Quiet),
     /// The nodes that run each large cell, and so have its pages.
     Homes(Vec<(crate::program::plan::CellId, Vec<crate::types::NodeId>)>),
+    /// The history now begins with the checkpoint of this wave. From version 5 on.
+    Expire(Wave),
 }
 
 /// A named sink, as one reader follows it.

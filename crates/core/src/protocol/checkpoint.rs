@@ -102,6 +102,30 @@ impl Checkpoint {
         }
     }
 
+    /// One without states.
+    #[cfg(test)]
+    pub fn for_tests(wave: Wave, earlier: Vec<Bookmark>) -> Self {
+        let graph = wavefront_graph::Graph::new(&Default::default(), &wavefront_graph::Kinds::standard()).unwrap();
+        let program = crate::program::Genesis::new(graph, 1).unwrap().program.pack();
+        let (lineage, since, dedup_table, cells, deduplicators, catalog, carry, parting) = Default::default();
+        let (floor, time_ms) = (wave, wave);
+        Self {
+            wave,
+            floor,
+            time_ms,
+            lineage,
+            earlier,
+            program,
+            since,
+            dedup_table,
+            cells,
+            deduplicators,
+            catalog,
+            carry,
+            parting,
+        }
+    }
+
     pub fn bookmark(&self, end: Wave) -> Bookmark {
         Bookmark { wave: self.wave, time_ms: self.time_ms, end, since: self.since, floor: self.floor }
     }

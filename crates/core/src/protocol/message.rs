@@ -12,7 +12,7 @@ use super::scan::{ScanId, ScanReply, ScanRequest};
 use super::sharding::{Shard, Stamp};
 use super::state::CellState;
 use super::stream::{Course, Flow, Pull, Stream};
-use super::stripe::{CodeOrder, Digest, Listing, Sealing, Verdict};
+use super::stripe::{Audited, CodeOrder, Digest, Listing, Sealing, Verdict};
 use super::stripe_fragment::StripeMessage;
 use super::view::{DiskGrant, Footing, Marks, View};
 use crate::health::Symptoms;
@@ -168,6 +168,8 @@ pub enum LeaderMessage {
     },
     /// The receiver is to take over.
     Succeed,
+    /// The receiver is to read all that it holds, once for each number. From version 5 on.
+    Audit(u64),
 }
 
 #[derive(Clone, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -204,6 +206,7 @@ pub enum FollowerMessage {
         /// How long the gateway has had it.
         waited_us: Micros,
     },
+    Audited(Audited),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -65,15 +65,25 @@ pub struct Listing {
     pub slot: Slot,
     /// Synced, for that slot, and sound as far as it knows.
     pub held: StripeSet,
-    /// For any slot, and in any condition.
+    /// For any slot, unless a read has shown it to be of no use.
     pub present: StripeSet,
     /// The wave of the last [`Verdict`] that it has had.
     pub swept: Wave,
 }
 
+/// A run of a node has read all its fragments and its log since it was asked for the audit with this number.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Audited {
+    pub number: u64,
+    pub incarnation: Incarnation,
+    /// Of the first listing that tells what it has found.
+    pub serial: u64,
+}
+
 /// What a saved checkpoint's catalog lets nodes delete. It stays true, whichever leader tells it and however late.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Verdict {
+    /// A wave that was saved by then, which tells it from other verdicts.
     pub wave: Wave,
     pub listed: StripeSet,
     pub horizon: StripeId,

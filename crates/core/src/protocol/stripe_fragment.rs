@@ -7,13 +7,14 @@
 //! The slots below `k` have the plain bytes, and the others a Reed-Solomon code of them. Slots come and go, so a shard
 //! must not depend on how many there are. That holds for the low-rate code, and not for the one that blocks use.
 
-use super::stripe::{Coding, ColdPlace, StripeId, Wanted};
+use super::stripe::{Coding, ColdPlace, Listing, StripeId, Wanted};
 use crate::types::roster::Slot;
 use bytes::Bytes;
 use reed_solomon_simd::engine::DefaultEngine;
 use reed_solomon_simd::rate::{LowRateDecoder, LowRateEncoder, RateDecoder, RateEncoder};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
+use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_128;
 
 const MAGIC: [u8; 4] = *b"WFC\x01";
@@ -44,6 +45,9 @@ pub enum StripeMessage {
     Fetch(Wanted),
     /// With what the sender has of it, in any code.
     Fetched(Wanted, Vec<StripeFragment>),
+    /// A founder asks what the receiver holds for this cluster and slot. Only a release with version 5 is asked.
+    List(u64, Slot),
+    Listed(Arc<Listing>),
 }
 
 /// The part of every shard that it takes to rebuild one page. If the page lies in two shards, it wraps around.

@@ -305,7 +305,7 @@ impl Case {
             }
             Inquiry::NextPage(cursor) => {
                 self.backup = cursor.may_move_on().then(|| Backup::Begun(cursor.clone()));
-                self.page(*cursor)
+                self.page(around, *cursor)
             }
         }
     }
@@ -340,16 +340,19 @@ impl Case {
             return Err(Refusal::Invalid("an export cannot begin after its end".into()));
         }
         let version = around.cx.bus.version();
-        self.page(match &self.backup {
-            Some(Backup::Known(known)) => Cursor::of_backup(version, last, known.clone()),
-            Some(Backup::Begun(cursor)) => Cursor::clone(cursor).moved_on(last),
-            None => Cursor::of_export(version, first, last),
-        })
+        self.page(
+            around,
+            match &self.backup {
+                Some(Backup::Known(known)) => Cursor::of_backup(version, last, known.clone()),
+                Some(Backup::Begun(cursor)) => Cursor::clone(cursor).moved_on(last),
+                None => Cursor::of_export(version, first, last),
+            },
+        )
     }
 
-    fn page(&mut self, cursor: Cursor) -> Step {
+    fn page(&mut self, around: &Surroundings, cursor: Cursor) -> Step {
         let (after, last) = (cursor.after, cursor.last.end);
-        self.replay(Subject::Export(Pager::new(cursor).into()), after, last)
+        self.replay(Subject::Export(Pager::new(cursor, around.cx.bus.cluster()).into()), after, last)
     }
 
     fn seek(&mut self) -> Step {

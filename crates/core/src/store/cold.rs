@@ -3,6 +3,10 @@
 //! One operation changes the files at a time, so what is known here never overtakes the disk. Reads go beside that, as
 //! a wave may be waiting for one while a repair fills the disk.
 
+#[cfg(test)]
+mod tests;
+
+use super::GIVEN_UP_US;
 use crate::context::{Context, DiskFault, DiskOp, FileOp, Filed, Output};
 use crate::protocol::message::{FollowerMessage, Message};
 use crate::protocol::stripe::{Coding, Listing, StripeId, Verdict, Wanted};
@@ -14,6 +18,7 @@ use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 use std::ops::{Bound, Range};
+use std::sync::Arc;
 
 /// A damaged file gets this slot, which is no member's. So no later run lists it as held, and yet a read that failed
 /// only for a while has destroyed nothing.
@@ -37,8 +42,14 @@ pub struct ColdStore {
     bytes: u64,
     /// Damaged, and still under their own names. With whether this run has tried to set them aside.
     damaged: BTreeMap<FileName, bool>,
-    /// This node's cluster and slot.
-    seat: Option<(u64, Slot)>,
+    /// The last read of these has shown them to be of no use, and since when the device has failed each read of those.
+    rotten: BTreeSet<FileName>,
+    failing_us: BTreeMap<FileName, Micros>,
+    /// The last audit has yet to read these.
+    unaudited: BTreeSet<FileName>,
+    warned_us: Option<Micros>,
+    seat: Option<Seat>,
+    founder: Option<Founder>,
     verdict: Verdict,
     is_listed: bool,
     list_us: Micros,
@@ -59,6 +70,17 @@ pub struct ColdStore {
 }
 
 type Asked = (NodeId, Wanted);
+/// This node's cluster and slot.
+type Seat = (u64, Slot);
+
+/// It is told what the node holds until there is a roster.
+#[derive(Clone, Copy)]
+struct Founder {
+    id: NodeId,
+    seat: Seat,
+    /// The serial that it was sent since it last asked.
+    told: Option<u64>,
+}
 
 enum Op {
     List,
@@ -70,6 +92,25 @@ enum Op {
 impl ColdStore {
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    /// The same, unless an operation is under way.
+    pub fn filed_bytes(&self) -> Option<u64> {
+        self.op.is_none().then_some(self.bytes)
+    }
+
+    pub fn serial(&self) -> u64 {
+        self.serial
+    }
+
+    /// Has the scrub read all files, as fast as it can. Returns whether it knows them yet.
+    pub fn begin_audit(&mut self) -> bool {
+        (self.unaudited, self.scrub_us) = (self.files.keys().copied().collect(), 0);
+        self.is_listed
+    }
+
+    pub fn is_audited(&self) -> bool {
+        self.unaudited.is_empty()
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -91,12 +132,12 @@ impl ColdStore {
     }
 
     /// `has_room` is told how many bytes the disk would have to take.
-    pub fn on_keep(&mut self, cx: &mut Context, bytes: Bytes, has_room: impl FnOnce(u64) -> bool) {
+    pub fn on_keep(&mut self, cx: &mut Context, bytes: Bytes, has_room: impl FnOnce(&mut Context, u64) -> bool) {
         let Some(file) = StripeFragment::open(&bytes).map(|fragment| fragment.file_name()) else { return };
         let queued_bytes = self.queued_bytes + bytes.len();
         if self.is_sound(file) || self.to_put.iter().any(|(queued, _)| *queued == file) {
             cx.debug("fragment_not_needed", file.to_string());
-        } else if self.queued_bytes < QUEUED_BYTES_MAX && has_room(queued_bytes as u64) {
+        } else if self.queued_bytes < QUEUED_BYTES_MAX && has_room(cx, queued_bytes as u64) {
             self.queued_bytes = queued_bytes;
             self.to_put.push_back((file, bytes));
         } else {
@@ -137,13 +178,26 @@ impl ColdStore {
         }
     }
 
+    /// The founder whose invitation this node has taken asks for its listing.
+    pub fn on_founder(&mut self, id: NodeId, seat: Seat) {
+        if self.seat.is_none()
+            && self.founder.replace(Founder { id, seat, told: None }).is_none_or(|it| it.seat != seat)
+        {
+            self.tidy_all();
+        }
+    }
+
     fn tidy_all(&mut self) {
         self.to_delete = self.files.keys().copied().filter(|&file| self.is_useless(file)).collect();
         self.serial += 1;
     }
 
-    /// A file for another slot may still help a repair, so it stays until this node has its own.
+    /// A file for another slot may still help a repair, so it stays until this node has its own. A restore that begins
+    /// again needs the room of the last try.
     fn is_useless(&self, file: FileName) -> bool {
+        if let Some(Founder { seat: (cluster, _), .. }) = self.founder {
+            return file.cluster != cluster;
+        }
         self.seat.is_some_and(|(cluster, slot)| {
             let is_replaced = || file.slot != slot && self.is_sound(FileName { slot, ..file });
             file.cluster == cluster && (self.verdict.condemns(file.name) || is_replaced())
@@ -161,6 +215,9 @@ impl ColdStore {
     fn remove(&mut self, file: FileName) -> Option<u64> {
         self.serial += 1;
         self.damaged.remove(&file);
+        self.rotten.remove(&file);
+        self.failing_us.remove(&file);
+        self.unaudited.remove(&file);
         self.files.remove(&file).inspect(|len| self.bytes -= len)
     }
 
@@ -169,10 +226,14 @@ impl ColdStore {
             (Some(Op::List), Filed::Listed(files)) => self.on_listed(cx, files.into_iter().collect()),
             (Some(Op::Put(files)), Filed::Done) => files.into_iter().for_each(|(file, len)| self.add(file, len)),
             (Some(Op::SetAside(file)), Filed::Done) => {
-                self.remove(file).into_iter().for_each(|len| self.add(FileName { slot: SET_ASIDE, ..file }, len))
+                let (aside, is_rotten) = (FileName { slot: SET_ASIDE, ..file }, self.rotten.contains(&file));
+                self.remove(file).into_iter().for_each(|len| self.add(aside, len));
+                self.rotten.extend(is_rotten.then_some(aside));
             }
             (_, Filed::Failed(error)) => {
-                cx.debug("cold_files_failed", error.text);
+                if self.warned_us.replace(cx.mono_us()).is_none_or(|last_us| cx.since(last_us) > LASTING_US) {
+                    cx.warn("cold_files_failed", error.text);
+                }
                 // Part of it may have been done.
                 self.list_us = self.list_us.min(cx.mono_us() + REVIEW_US);
             }
@@ -181,13 +242,13 @@ impl ColdStore {
     }
 
     fn on_listed(&mut self, cx: &mut Context, files: BTreeMap<FileName, u64>) {
-        let missing = self.files.keys().filter(|file| !files.contains_key(file)).count();
+        let gone = Vec::from_iter(self.files.keys().copied().filter(|file| !files.contains_key(file)));
+        let missing = gone.into_iter().filter_map(|file| self.remove(file)).count();
         if missing > 0 {
             cx.warn("fragments_missing", format!("{missing} files are gone from the folder `cold`"));
         }
         self.is_listed = true;
         if files != self.files {
-            self.damaged.retain(|file, _| files.contains_key(file));
             (self.bytes, self.files) = (files.values().sum(), files);
             self.tidy_all();
         }
@@ -197,7 +258,11 @@ impl ColdStore {
     fn check(&mut self, cx: &mut Context, file: FileName, read: Result<Bytes, DiskFault>) -> Option<StripeFragment> {
         let is_its =
             |it: &StripeFragment| [it.file_name(), FileName { slot: SET_ASIDE, ..it.file_name() }].contains(&file);
-        match read.map(|bytes| StripeFragment::open(&bytes).filter(is_its)) {
+        let opened = read.map(|bytes| StripeFragment::open(&bytes).filter(is_its));
+        if self.files.contains_key(&file) {
+            self.note_read(cx, file, opened.as_ref().map(Option::is_some).map_err(|&fault| fault));
+        }
+        match opened {
             Ok(Some(fragment)) => {
                 // The device has only failed for a while.
                 self.serial += u64::from(self.op.is_none() && self.damaged.remove(&file).is_some());
@@ -214,9 +279,29 @@ impl ColdStore {
         None
     }
 
+    /// A stripe is called lost by this, so a failure that may pass proves nothing.
+    fn note_read(&mut self, cx: &Context, file: FileName, is_whole: Result<bool, DiskFault>) {
+        if is_whole.is_ok() {
+            self.failing_us.remove(&file);
+        }
+        let is_rotten = match is_whole {
+            Ok(is_whole) => !is_whole,
+            // It may just have been renamed, and the next listing tells.
+            Err(DiskFault::Missing) => self.rotten.contains(&file),
+            Err(DiskFault::Device) => {
+                cx.since(*self.failing_us.entry(file).or_insert(cx.mono_us())) > GIVEN_UP_US
+                    || self.rotten.contains(&file)
+            }
+            Err(DiskFault::Other | DiskFault::NoSpace) => return self.scrub_us = cx.mono_us() + REVIEW_US,
+        };
+        self.unaudited.remove(&file);
+        self.serial += u64::from(if is_rotten { self.rotten.insert(file) } else { self.rotten.remove(&file) });
+    }
+
     /// `leader` is the one that this node hears, with its term.
     pub fn flush(&mut self, cx: &mut Context, roster: Option<&Roster>, leader: Option<(NodeId, Term)>) {
         let seat = roster.and_then(|roster| Some((roster.cluster, roster.member(cx.me)?.slot)));
+        self.founder.take_if(|_| roster.is_some());
         if std::mem::replace(&mut self.seat, seat) != seat {
             self.tidy_all();
         }
@@ -230,8 +315,12 @@ impl ColdStore {
             self.op = Some(op);
             cx.output(Output::Disk(DiskOp::File(file_op)));
         }
-        if let Some(((leader, term), (cluster, slot))) = leader.zip(seat).filter(|_| self.is_listed) {
-            self.tell(cx, (leader, term), (cluster, slot));
+        if let Some((leader, seat)) = leader.zip(seat).filter(|_| self.is_listed) {
+            self.tell(cx, leader, seat);
+        }
+        if let Some(founder) = self.founder.filter(|it| self.is_listed && it.told != Some(self.serial)) {
+            cx.send(founder.id, Message::Stripe(StripeMessage::Listed(self.listing(cx, founder.seat))));
+            self.founder = Some(Founder { told: Some(self.serial), ..founder });
         }
     }
 
@@ -306,24 +395,26 @@ impl ColdStore {
         {
             return;
         }
-        let (mut batch, mut bytes) = (vec![], 0);
-        for (&file, &len) in self.files.range((Bound::Excluded(self.scrubbed), Bound::Unbounded)).take(BATCH_FILES) {
-            if bytes >= BATCH_BYTES {
-                break;
-            }
-            bytes += len as usize;
-            batch.push(file);
+        let in_turn = self.files.range((Bound::Excluded(self.scrubbed), Bound::Unbounded)).map(|(file, _)| file);
+        let (due, mut bytes) = (self.unaudited.iter().chain(in_turn.take_while(|_| self.is_audited())), 0);
+        let fits = |file: &&FileName| {
+            let has_room = bytes < BATCH_BYTES;
+            bytes += if has_room { self.files[file] as usize } else { 0 };
+            has_room
+        };
+        let batch = Vec::from_iter(due.take(BATCH_FILES).take_while(fits).copied());
+        if self.is_audited() {
+            self.scrubbed = batch.last().copied().unwrap_or_default();
+            self.scrub_us =
+                cx.mono_us() + if batch.is_empty() { LASTING_US } else { (bytes / SCRUB_BYTES_PER_US) as Micros };
         }
-        self.scrubbed = batch.last().copied().unwrap_or_default();
-        self.scrub_us =
-            cx.mono_us() + if batch.is_empty() { LASTING_US } else { (bytes / SCRUB_BYTES_PER_US) as Micros };
         if !batch.is_empty() {
             self.read(cx, batch.into_iter().map(|file| (file, None)).collect(), None);
         }
     }
 
     /// A node without files says nothing until it is asked.
-    fn tell(&mut self, cx: &mut Context, (leader, term): (NodeId, Term), (cluster, slot): (u64, Slot)) {
+    fn tell(&mut self, cx: &mut Context, (leader, term): (NodeId, Term), seat: Seat) {
         let is_news = match self.heard {
             Some((of, serial)) if of == term => serial != Some(self.serial),
             _ => !self.files.is_empty() || self.told.is_some_and(|(serial, _)| serial != self.serial),
@@ -333,20 +424,24 @@ impl ColdStore {
             false => cx.since(told_us) >= self.files.len() as Micros * TELL_US_PER_FILE,
         };
         if is_news && self.told.is_none_or(is_due) {
-            let own = || self.files.keys().copied().filter(|file| file.cluster == cluster);
-            let listing = Listing {
-                incarnation: cx.incarnation,
-                serial: self.serial,
-                slot,
-                held: own()
-                    .filter(|file| file.slot == slot && !self.damaged.contains_key(file))
-                    .map(|it| it.name)
-                    .collect(),
-                present: own().map(|file| file.name).collect(),
-                swept: self.verdict.wave,
-            };
             self.told = Some((self.serial, cx.mono_us()));
-            cx.send(leader, Message::ToLeader(term, FollowerMessage::Listing(listing.into())));
+            cx.send(leader, Message::ToLeader(term, FollowerMessage::Listing(self.listing(cx, seat))));
         }
+    }
+
+    fn listing(&self, cx: &Context, (cluster, slot): Seat) -> Arc<Listing> {
+        let own = || self.files.keys().copied().filter(|file| file.cluster == cluster);
+        let listing = Listing {
+            incarnation: cx.incarnation,
+            serial: self.serial,
+            slot,
+            held: own()
+                .filter(|file| file.slot == slot && !self.damaged.contains_key(file))
+                .map(|it| it.name)
+                .collect(),
+            present: own().filter(|file| !self.rotten.contains(file)).map(|file| file.name).collect(),
+            swept: self.verdict.wave,
+        };
+        listing.into()
     }
 }

@@ -31,3 +31,6 @@ pub use entry_fetch::EntryFetch;
 pub use inventory::Inventory;
 pub use page_fetch::PageFetches;
 pub use state_fetch::StateFetch;
+
+/// What the device has failed to read for this long is taken for lost. Until then nobody is told so.
+pub const GIVEN_UP_US: crate::types::Micros = 600_000_000;

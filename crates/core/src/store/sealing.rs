@@ -55,8 +55,14 @@ impl Task for PlanStripes {
     type Outcome = (Vec<Planned>, Vec<Entry>);
 
     fn run(self, _: &Progress, work_ns: &mut u64) -> Self::Outcome {
-        let Self { saved, stored, lost, stripe_bytes } = self;
-        *work_ns += size_of_val(&stored[..]) as u64;
+        *work_ns += size_of_val(&self.stored[..]) as u64;
+        (self.plan(STRIPES_MAX), self.stored)
+    }
+}
+
+impl PlanStripes {
+    pub fn plan(&self, stripes_max: usize) -> Vec<Planned> {
+        let &Self { ref saved, ref stored, ref lost, stripe_bytes } = self;
         let cold: FxHashMap<Hash, &ColdPlace> = stored.iter().filter_map(Entry::cold).map(|it| (it.hash, it)).collect();
         let (mut seen, mut live) = (FxHashSet::default(), BTreeMap::<StripeId, (u64, u64)>::new());
         let pages = saved.pages().filter(|page| seen.insert(page.hash()));
@@ -79,20 +85,21 @@ impl Task for PlanStripes {
                 && (bytes + freed as usize >= stripe_bytes / LEAST_PART || lost.iter().any(|id| left.contains(id)))
         };
         let stripes = [lasting, passing].into_iter().filter(is_worthwhile).flat_map(|pages| {
-            cut_evenly(pages.into_iter().map(|(page, _)| page).collect(), stripe_bytes.clamp(1, STRIPE_BYTES_MAX))
+            let pages = pages.into_iter().map(|(page, _)| page).collect();
+            cut_evenly(pages, stripe_bytes.clamp(1, STRIPE_BYTES_MAX), stripes_max)
         });
-        (stripes.take(STRIPES_MAX).collect(), stored)
+        stripes.take(stripes_max).collect()
     }
 }
 
 /// Neighbours in the state's order mostly expire together.
-fn cut_evenly(pages: Vec<&Chunk>, stripe_bytes: usize) -> Vec<Planned> {
+fn cut_evenly(pages: Vec<&Chunk>, stripe_bytes: usize, stripes_max: usize) -> Vec<Planned> {
     let bytes = pages.iter().map(|page| page.len()).sum::<usize>();
     let (even_bytes, mut end) = (bytes.div_ceil(bytes.div_ceil(stripe_bytes)), 0);
     let numbered = Vec::from_iter(pages.into_iter().map(|page| {
         end += page.len();
         ((end - page.len()) / even_bytes, page)
     }));
-    let stripes = numbered.chunk_by(|one, next| one.0 == next.0).take(STRIPES_MAX);
+    let stripes = numbered.chunk_by(|one, next| one.0 == next.0).take(stripes_max);
     stripes.map(|pages| Planned::new(pages.iter().map(|&(_, page)| page.clone()).collect())).collect()
 }

@@ -39,10 +39,32 @@ pub fn is_covered(sides: [(usize, usize); 2], k: usize) -> bool {
     sides.iter().all(|&(n, holders)| holders >= holders_needed(n, k))
 }
 
-/// Whether a side of `n` members may go on alone. Those that are gone count as lost already, so nothing waits for them
-/// once all the others hold it.
-pub fn is_handed_over(n: usize, holders: usize, gone: usize, k: usize) -> bool {
-    code_fits(n, k) && holders >= holders_needed(n, k).min(n - gone)
+/// Whether a side of `n` members may go on alone. Nothing waits for those that are [excused](SideChange::excuses), once
+/// all the others hold it.
+pub fn is_handed_over(n: usize, holders: usize, excused: usize, k: usize) -> bool {
+    code_fits(n, k) && holders >= holders_needed(n, k).min(n - excused)
+}
+
+/// How many members a change of the roster adds and removes.
+#[derive(Clone, Copy)]
+pub struct SideChange {
+    pub joiners: usize,
+    pub drained: usize,
+    pub evicted: usize,
+}
+
+impl SideChange {
+    /// Whether it may end without a silent member of the new side. That one may return with a sound disk that never got
+    /// its fragment. So joiners must make up for the leavers, or else it is given up and no disk is to be erased.
+    pub fn excuses(self, is_on_old_side: bool, is_given_up: bool) -> bool {
+        (is_on_old_side && self.drained + self.evicted <= self.joiners) || (is_given_up && self.drained == 0)
+    }
+
+    /// Whether it counts only the copies that were read since it was asked for. Damage that nobody has noticed may be
+    /// on a minority of the old side, and on more of the new.
+    pub fn needs_audit(self) -> bool {
+        self.drained + self.evicted > 0
+    }
 }
 
 /// Whether `n` members can cover a code at all.

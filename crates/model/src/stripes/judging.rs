@@ -54,15 +54,26 @@ impl Stripes {
         self.needed(joint).is_some_and(|mut codes| codes.all(fits))
     }
 
-    /// Whether the new side may go on alone. A member that is gone counts as lost already, so nothing waits for it.
+    /// Whether too few of those that stay are left for the code. A drain then waits until the stripe has another.
+    pub(super) fn awaits_narrower_code(&self, state: &State) -> bool {
+        let [_, (n, left)] = state.sides(|node| !node.is_away());
+        let is_too_wide = |code: usize| left < holders_needed(n, self.k[code]);
+        state.change().drained > 0 && self.needed(state).is_some_and(|mut codes| codes.any(is_too_wide))
+    }
+
+    /// Whether the new side may go on alone.
     pub(super) fn may_finish(&self, state: &State) -> bool {
+        let change = state.change();
+        let is_proven = |node: &Node| node.is_audited || !change.needs_audit() || !self.keeps(Rule::Audit);
         let is_excused = |node: &Node| match node.word {
-            Word::Gone => self.keeps(Rule::GoneExcused),
+            Word::Gone => change.excuses(node.has_joined(), true) && self.keeps(Rule::GoneExcused),
+            Word::Silent => change.excuses(node.has_joined(), false) || !self.keeps(Rule::SilenceIsNoLoss),
             Word::Awaited => !self.keeps(Rule::OnlyGoneExcused),
             Word::Holds(_) => false,
         };
         let is_done = |code: usize| {
-            let ([_, (n, holders)], [_, (_, gone)]) = (state.sides(|it| it.is_counted(code)), state.sides(is_excused));
+            let [_, (n, holders)] = state.sides(|it| it.is_counted(code) && is_proven(it));
+            let [_, (_, gone)] = state.sides(is_excused);
             is_handed_over(n, holders, gone, self.k[code]) || (holders + gone == n && !self.keeps(Rule::Width))
         };
         !self.keeps(Rule::Handover) || self.needed(state).is_some_and(|mut codes| codes.all(is_done))

@@ -20,7 +20,7 @@ pub use self::steps::Step;
 pub const SURVIVAL: &str = "a stripe that a saved checkpoint names can be rebuilt";
 pub const TRUTH: &str = "can_lose tells the truth";
 pub const THRIFT: &str = "repair moves only what is missing";
-pub const PROGRESS: &str = "repair ends every change and makes every present member a replica";
+pub const PROGRESS: &str = "repair ends every change that the code allows, and makes all present members replicas";
 
 /// The holders of a stripe of sealed pages
 #[derive(Parser, Clone, Debug)]
@@ -88,8 +88,12 @@ pub enum Rule {
     Width,
     /// It does not wait for members that are gone
     GoneExcused,
-    /// But it does for those that are merely silent
+    /// But it does for those that the leader has yet to hear
     OnlyGoneExcused,
+    /// And for those that are silent, unless joiners make up for the leavers
+    SilenceIsNoLoss,
+    /// Before a member leaves, the holders read their fragments
+    Audit,
     /// Repair sends a node nothing before its listing has come
     ListingFirst,
 }
@@ -117,7 +121,7 @@ impl Stripes {
     fn heals(&self, state: &State) -> bool {
         let state = self.healed(*state);
         let is_behind = |node: &Node| node.has_joined() && node.word != Word::Gone && !self.is_replica(&state, node);
-        !state.is_joint() && state.tally(is_behind) == 0
+        (!state.is_joint() || self.awaits_narrower_code(&state)) && state.tally(is_behind) == 0
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::hash::{Hash, Hasher};
 
-use wavefront_core::rules::minority;
+use wavefront_core::rules::{SideChange, minority};
 
 pub const NODES_MAX: usize = 9;
 /// The stripe's first code, and a narrower one that may replace it.
@@ -48,7 +48,9 @@ pub enum Harm {
 pub enum Word {
     #[default]
     Awaited,
-    /// It has been silent for long.
+    /// It has been silent for some seconds, and may have lost nothing.
+    Silent,
+    /// It has been silent for so long that it is given up, and is one of the minority.
     Gone,
     Holds([bool; CODES]),
 }
@@ -59,9 +61,15 @@ pub struct Node {
     pub fragments: [Fragment; CODES],
     pub harm: Harm,
     pub word: Word,
+    /// Whether it has read its fragments since the change began.
+    pub is_audited: bool,
 }
 
 impl Node {
+    pub fn is_away(&self) -> bool {
+        matches!(self.word, Word::Silent | Word::Gone)
+    }
+
     pub fn is_heard(&self) -> bool {
         matches!(self.word, Word::Holds(_))
     }
@@ -137,12 +145,24 @@ impl State {
         self.tally(|node| matches!(node.role, Role::Joining | Role::Leaving)) > 0
     }
 
+    /// Only a member that is given up is evicted.
+    pub(super) fn change(&self) -> SideChange {
+        let leavers = |is_gone| self.tally(|node| node.role == Role::Leaving && (node.word == Word::Gone) == is_gone);
+        let joiners = self.tally(|node| node.role == Role::Joining);
+        SideChange { joiners, drained: leavers(false), evicted: leavers(true) }
+    }
+
+    pub(super) fn has_quorum(&self) -> bool {
+        self.sides(Node::is_away).iter().all(|&(n, away)| away <= minority(n))
+    }
+
     /// The code that is being deposited, or that the written checkpoint names.
     pub(super) fn next_code(&self) -> usize {
         self.saved.map_or(0, |code| code + 1)
     }
 
     /// The assumption: those that have lost something, and are not yet replicas again, are a minority of each side.
+    /// It limits only faults. An operator who changes the members knows nothing of it.
     pub(super) fn is_fair(&self) -> bool {
         self.sides(|node| node.harm != Harm::None).iter().all(|&(n, harmed)| harmed <= minority(n))
     }

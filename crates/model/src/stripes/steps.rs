@@ -48,6 +48,14 @@ pub enum Step {
         node: usize,
         code: usize,
     },
+    /// It reads its fragments for a change, and reports.
+    Audit {
+        node: usize,
+    },
+    /// With its disk intact.
+    FallSilent {
+        node: usize,
+    },
     /// It has been silent for long. It may yet return.
     GiveUp {
         node: usize,
@@ -73,6 +81,8 @@ impl Stripes {
                 Step::GiveUp { node },
                 Step::LateReport { node },
             ]);
+            // Neither matters outside a change.
+            steps.extend([Step::Audit { node }, Step::FallSilent { node }].into_iter().filter(|_| state.is_joint()));
             steps.extend((0..self.k.len()).flat_map(|code| [Step::Repair { node, code }, Step::Rot { node, code }]));
         }
         if let Some(change) = self.changes.get(state.changes).filter(|_| !state.is_joint()) {
@@ -105,7 +115,7 @@ impl Stripes {
             Step::Elect { keeps_written } => {
                 (state.is_written, state.has_catalog) = (before.is_written && keeps_written, false);
                 for node in state.all[..before.count].iter_mut() {
-                    node.word = Word::Awaited;
+                    (node.word, node.is_audited) = (Word::Awaited, false);
                     if !state.is_written && next < CODES {
                         node.drop_code(next);
                     }
@@ -115,7 +125,9 @@ impl Stripes {
             Step::Report { node } => self.report(&mut state.all[node]),
             Step::LateReport { node } => {
                 only_if(before.all[node].harm == Harm::Unreported)?;
-                let exists = |code| code < self.k.len() && (code == next || Some(code) == before.saved);
+                // To have had a new code and lost it is a fault too.
+                let is_new = |code| code == next && (before.is_written || before.is_fair());
+                let exists = |code| code < self.k.len() && (is_new(code) || Some(code) == before.saved);
                 state.all[node].word = Word::Holds([0, 1].map(exists));
             }
             Step::Repair { node, code } => {
@@ -126,6 +138,18 @@ impl Stripes {
             Step::Scrub { node } => {
                 let node = &mut state.all[node];
                 *node.fragments.iter_mut().find(|it| **it == Fragment::Rotten)? = Fragment::Missing;
+            }
+            Step::Audit { node } => {
+                only_if(before.change().needs_audit() && before.all[node].role != Role::Leaving)?;
+                let node = &mut state.all[node];
+                node.fragments = node.fragments.map(|it| if it == Fragment::Rotten { Fragment::Missing } else { it });
+                node.is_audited = true;
+                self.report(node);
+            }
+            Step::FallSilent { node } => {
+                only_if(!before.all[node].is_away())?;
+                (state.all[node].word, state.all[node].is_audited) = (Word::Silent, false);
+                only_if(state.has_quorum())?;
             }
             Step::Reboot { node } => self.restart(&mut state.all[node]),
             Step::PowerCut => state.nodes_mut().iter_mut().for_each(|node| self.restart(node)),
@@ -146,8 +170,14 @@ impl Stripes {
                 for (_, node) in state.nodes_mut().iter_mut().enumerate().filter(|(at, _)| nodes >> at & 1 == 1) {
                     node.role = if node.role == Role::Full { Role::Leaving } else { Role::Joining };
                 }
+                // It ends only after a checkpoint of its own, and the deposits for an earlier one go with that one.
+                if !before.is_written && next < CODES {
+                    state.nodes_mut().iter_mut().for_each(|node| node.drop_code(next));
+                }
                 let joiners = state.tally(|node| node.role == Role::Joining);
-                only_if(joiners == self.changes[state.changes].joiners && self.may_begin(&state))?;
+                only_if(
+                    joiners == self.changes[state.changes].joiners && state.has_quorum() && self.may_begin(&state),
+                )?;
             }
             Step::Finish => {
                 only_if(before.is_joint() && self.may_finish(before))?;
@@ -168,7 +198,12 @@ impl Stripes {
                 }
             }
         }
-        only_if(state.is_fair())?;
+        let is_fault =
+            matches!(step, Step::Wipe { .. } | Step::OldImage { .. } | Step::Rot { .. } | Step::GiveUp { .. });
+        only_if(!is_fault || state.is_fair())?;
+        if !state.is_joint() {
+            state.nodes_mut().iter_mut().for_each(|node| node.is_audited = false);
+        }
         let judged = state;
         for node in state.nodes_mut().iter_mut().filter(|node| node.harm == Harm::Reported) {
             if !node.has_joined() || self.is_replica(&judged, node) {
@@ -185,7 +220,7 @@ impl Stripes {
 
     /// What comes of reading `k` fragments from the members that are in reach.
     fn rebuild(&self, state: &State, code: usize) -> Option<Fragment> {
-        let in_reach = |test: &dyn Fn(&Node) -> bool| state.tally(|it| it.word != Word::Gone && test(it));
+        let in_reach = |test: &dyn Fn(&Node) -> bool| state.tally(|it| !it.is_away() && test(it));
         let sound = in_reach(&|node| node.can_give(code));
         let rotten = in_reach(&|node| node.fragments[code] == Fragment::Rotten && !self.keeps(Rule::Checksums));
         (sound + rotten >= self.k[code]).then_some(if rotten > 0 { Fragment::Rotten } else { Fragment::Sound })
@@ -194,7 +229,7 @@ impl Stripes {
     /// The node answers with its next report.
     fn store(&self, node: &mut Node, code: usize, fragment: Fragment) -> Option<()> {
         let is_early = fragment == Fragment::Sound && !self.keeps(Rule::SyncFirst);
-        (node.word != Word::Gone).then(|| {
+        (!node.is_away()).then(|| {
             node.fragments[code] = if is_early { Fragment::Unsynced } else { fragment };
             self.report(node);
         })
@@ -211,7 +246,7 @@ impl Stripes {
     fn restart(&self, node: &mut Node) {
         node.fragments = node.fragments.map(|it| if it == Fragment::Unsynced { Fragment::Missing } else { it });
         if self.keeps(Rule::Runs) {
-            node.word = Word::Awaited;
+            (node.word, node.is_audited) = (Word::Awaited, false);
         }
     }
 
@@ -224,6 +259,7 @@ impl Stripes {
         for &node in &present {
             (0..self.k.len()).for_each(|_| attempt(Step::Scrub { node }));
             attempt(Step::Report { node });
+            attempt(Step::Audit { node });
         }
         for &node in &present {
             (0..self.k.len()).for_each(|code| attempt(Step::Repair { node, code }));

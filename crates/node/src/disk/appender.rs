@@ -47,7 +47,7 @@ impl Appender {
         let mut outcome = self.attempt(segment, offset, bytes);
         if outcome.as_ref().is_err_and(is_lack_of_room) {
             await_deletions();
-            outcome = self.attempt(segment, offset, bytes);
+            outcome = self.folder.pages.clone().yield_to(|| self.attempt(segment, offset, bytes));
         }
         if !outcome.as_ref().is_err_and(is_lack_of_room) {
             return outcome;

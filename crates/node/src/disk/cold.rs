@@ -1,6 +1,7 @@
 //! The folder `cold` within the data folder: one file for each fragment of a stripe.
 
 use super::described;
+use crate::pages::PageFiles;
 use bytes::Bytes;
 use rustix::fs::{Advice, fadvise};
 use std::fs::{self, DirBuilder, File};
@@ -23,10 +24,10 @@ impl ColdFolder {
         Self { data: data.into(), path: data.join(COLD) }
     }
 
-    pub fn carry_out(&self, operation: FileOp) -> Filed {
+    pub fn carry_out(&self, operation: FileOp, pages: &PageFiles) -> Filed {
         let outcome = match operation {
             FileOp::List => self.list().map(Filed::Listed),
-            FileOp::Put(files) => self.put(&files).map(|()| Filed::Done),
+            FileOp::Put(files) => pages.yield_to(|| self.put(&files)).map(|()| Filed::Done),
             FileOp::Rename(from, to) => {
                 fs::rename(self.path_of(from), self.path_of(to)).and_then(|()| self.sync()).map(|()| Filed::Done)
             }
@@ -111,16 +112,17 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let (cold, [a, b, c]) =
             (ColdFolder::within(dir.path()), [1, 2, 3].map(|slot| FileName { slot, ..Default::default() }));
-        let list = || match cold.carry_out(FileOp::List) {
+        let carry_out = |operation| cold.carry_out(operation, &PageFiles::open(dir.path()));
+        let list = || match carry_out(FileOp::List) {
             Filed::Listed(files) => std::collections::BTreeSet::from_iter(files),
             _ => panic!("no listing"),
         };
         assert!(list().is_empty() && fs::read_dir(dir.path()).unwrap().count() == 0);
-        assert!(matches!(cold.carry_out(FileOp::Put(vec![(a, "one".into()), (b, "three".into())])), Filed::Done));
+        assert!(matches!(carry_out(FileOp::Put(vec![(a, "one".into()), (b, "three".into())])), Filed::Done));
         fs::write(cold.path.join(UNNAMED), "torn").unwrap();
         assert_eq!(list(), [(a, 3), (b, 5)].into());
-        cold.carry_out(FileOp::Rename(b, c));
-        assert!(matches!(cold.carry_out(FileOp::Delete(vec![b, a])), Filed::Failed(_)));
+        carry_out(FileOp::Rename(b, c));
+        assert!(matches!(carry_out(FileOp::Delete(vec![b, a])), Filed::Failed(_)));
         assert_eq!((cold.read(a, None).unwrap_err().kind(), list()), (ErrorKind::NotFound, [(c, 5)].into()));
         assert_eq!([None, Some(vec![3..5, 0..1])].map(|ranges| cold.read(c, ranges).unwrap()), ["three", "eet"]);
     }

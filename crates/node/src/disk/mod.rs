@@ -10,6 +10,7 @@ mod reserve;
 pub use anchors::{Anchors, default_anchor};
 pub use folder::Folder;
 pub use membership::{may_hold_a_member, was_anchored_in_a_cluster};
+pub use reserve::is_lack_of_room;
 
 use crate::mailbox::{Mailbox, Message};
 use crate::process::{named, spawn_vital};
@@ -61,8 +62,10 @@ impl Disk {
                 answers.send(Message::Input(Input::Appended(outcome)));
             })?;
         let (cold, answers) = (ColdFolder::within(folder.path()), mailbox.clone());
-        let files =
-            serve("disk-cold", move |operation| answers.send(Message::Input(Input::Filed(cold.carry_out(operation)))))?;
+        let pages = folder.pages.clone();
+        let files = serve("disk-cold", move |operation| {
+            answers.send(Message::Input(Input::Filed(cold.carry_out(operation, &pages))))
+        })?;
         let (cold, answers) = (ColdFolder::within(folder.path()), mailbox.clone());
         let file_reads = serve("disk-cold-read", move |(token, files): (u64, FileReads)| {
             let read = |(name, ranges)| cold.read(name, ranges).map_err(|error| fault_of(&error));

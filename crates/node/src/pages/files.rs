@@ -197,6 +197,16 @@ impl PageFiles {
         self.delete(surplus);
         bytes
     }
+
+    /// Repeats a write that finds no room for as long as this has some to give. It halves each time.
+    pub fn yield_to(&self, mut write: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+        loop {
+            match write() {
+                Err(error) if crate::disk::is_lack_of_room(&error) && self.make_way(Some(0)) > 0 => {}
+                outcome => return outcome,
+            }
+        }
+    }
 }
 
 #[cfg(test)]
@@ -207,6 +217,16 @@ mod tests {
 
     fn on_disk(dir: &Path) -> usize {
         fs::read_dir(dir.join(FOLDER)).map_or(0, Iterator::count)
+    }
+
+    #[test]
+    fn a_write_that_finds_no_room_gets_that_of_the_pages() {
+        let dir = tempfile::tempdir().unwrap();
+        let files = PageFiles::open(dir.path());
+        assert!((0..40).all(|hash| files.keep(hash, &PAGE)));
+        let write = |limit| (on_disk(dir.path()) < limit).then_some(()).ok_or(io::ErrorKind::StorageFull.into());
+        assert!(files.yield_to(|| write(10)).is_ok() && on_disk(dir.path()) > 4);
+        assert!(files.yield_to(|| write(0)).is_err());
     }
 
     #[test]

@@ -44,6 +44,15 @@ fn stripes_are_coded_again_to_shrink_and_after_doubling() {
     }
 }
 
+/// Two of the three that stay could not cover the code, and the third may return with a sound disk that lacks it.
+#[test]
+fn a_drain_beside_a_silent_member_or_a_failing_disk_ends_with_a_narrower_code() {
+    for fault in ["kill", "disk-error"] {
+        let faults = format!(r#"{{ at = 4, do = "{fault}", nodes = "n3" }}, {{ at = 8, do = "drain", nodes = "n2" }}"#);
+        assert!(matches!(play(4, &faults, ["stripes_recoded", "node_left"]), [(2..), 2]), "{fault}");
+    }
+}
+
 /// The newcomers and the living are too few to cover the code, and the next leader never hears from the dead.
 #[test]
 fn newcomers_join_beside_a_dead_minority_long_before_it_is_evicted() {

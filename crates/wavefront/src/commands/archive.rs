@@ -90,8 +90,8 @@ pub fn backup(BackupArgs { output: Output { file, target }, adds_to }: BackupArg
     let is_replaced =
         |earlier: &PathBuf| earlier.canonicalize().ok().is_some_and(|it| Some(it) == file.canonicalize().ok());
     ensure!(!adds_to.iter().any(is_replaced), "a backup cannot replace one that it adds to: give it another name");
-    let earlier = adds_to.iter().map(|path| read(path, Ok)).collect::<Result<Vec<_>>>()?;
-    let known = Vec::from_iter(earlier.iter().flat_map(Archive::hashes).flatten());
+    let earlier = read_all(&adds_to, Archive::read_through)?;
+    let known = Vec::from_iter(earlier.iter().flat_map(|(archive, _)| archive.hashes()).flatten());
     let request =
         |node: &Remote| if known.is_empty() { node.get("backup").call() } else { node.post_bytes("backup", &known) };
     let (_, last, bytes) = save(&file, &earlier, |draft| download(&target, request, draft))?;
@@ -115,14 +115,15 @@ fn report(path: &Path, content: &str) {
 /// The file gets its name once it is synced and has been read back.
 fn save(
     path: &Path,
-    earlier: &[ArchiveFile],
+    earlier: &[(ArchiveFile, &Path)],
     fetch: impl FnOnce(&mut File) -> Result<u64>,
 ) -> Result<(Moment, Moment, u64)> {
     whole_file::write_with(path, Readers::Owner, |draft| {
         let bytes =
             fetch(draft).with_context(|| format!("no whole archive came, and {} is as it was", path.display()))?;
         let checked = open(draft.try_clone()?, "the new archive").and_then(|mut archive| {
-            earlier.iter().for_each(|earlier| archive.add_to(earlier));
+            check_cluster(&archive, earlier)?;
+            earlier.iter().for_each(|(earlier, _)| archive.add_to(earlier));
             let outcome = (archive.first(), archive.last(), bytes);
             archive.check().map(|()| outcome)
         });
@@ -157,10 +158,32 @@ pub fn read<T>(path: &Path, work: impl FnOnce(ArchiveFile) -> Result<T, ArchiveE
     opened.and_then(work).with_context(|| format!("cannot use {}", path.display()))
 }
 
+/// They must be of one cluster.
+fn read_all(
+    paths: &[PathBuf],
+    work: fn(ArchiveFile) -> Result<ArchiveFile, ArchiveError>,
+) -> Result<Vec<(ArchiveFile, &Path)>> {
+    let mut all = vec![];
+    for path in paths {
+        all.push((read(path, |archive| check_cluster(&archive, &all).and_then(|()| work(archive)))?, &**path));
+    }
+    Ok(all)
+}
+
+fn check_cluster(archive: &ArchiveFile, others: &[(ArchiveFile, &Path)]) -> Result<(), ArchiveError> {
+    let mut ids =
+        others.iter().filter_map(|(other, path)| Some((archive.cluster()?, other.cluster()?, path.display())));
+    ids.find(|(own, other, _)| own != other).map_or(Ok(()), |(own, other, path)| {
+        let remedy = "name only backups of one cluster";
+        Err(format!("it is of the cluster {own:016x}, and {path} is of the cluster {other:016x}: {remedy}").into())
+    })
+}
+
 /// The newest of these, with the chunks of all.
 pub fn read_newest<T>(paths: &[PathBuf], work: impl FnOnce(ArchiveFile) -> Result<T, ArchiveError>) -> Result<T> {
-    let mut all = paths.iter().map(|path| Ok((read(path, Ok)?, path))).collect::<Result<Vec<_>>>()?;
-    all.sort_by_key(|(archive, _)| archive.last().wave);
+    let mut all = read_all(paths, Ok)?;
+    // Those that name no cluster may be of several, whose waves say nothing of each other.
+    all.sort_by_key(|(archive, _)| (archive.last().time_ms, archive.last().wave));
     let (mut newest, path) = all.pop().context("no backup was named")?;
     all.into_iter().for_each(|(earlier, _)| newest.add_to(&earlier));
     work(newest).with_context(|| format!("cannot use {}", path.display()))

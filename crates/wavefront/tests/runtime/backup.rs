@@ -160,3 +160,15 @@ fn a_backup_under_load_and_a_dying_leader_is_one_moment_with_all_that_was_acknow
     new.nodes[(leader + 1) % 3].write(count + 1, "meter", 3);
     assert_eq!(new.nodes[(leader + 2) % 3].values("count")["count"], count + 1);
 }
+
+#[test]
+fn files_of_different_clusters_are_refused_by_name() {
+    let [pilot, real] = [(); 2].map(|()| Cluster::of(WAVEFRONT.into(), 1, Some(&graph()), &[]));
+    Shell::of(&pilot).ok("backup monday.wfa");
+    std::fs::copy(pilot.dir.path().join("monday.wfa"), real.dir.path().join("monday.wfa")).unwrap();
+    let (shell, refusal) = (Shell::of(&real), "and monday.wfa is of the cluster");
+    shell.fails("backup tuesday.wfa --adds-to monday.wfa", refusal);
+    shell.ok("backup tuesday.wfa");
+    let restore = "node --listen 127.0.0.1:0 --http 127.0.0.1:0 --found";
+    shell.fails(&format!("{restore} --restore monday.wfa --restore tuesday.wfa"), refusal);
+}

@@ -63,6 +63,9 @@ fn every_disk_is_lost_or_rots_in_turn_and_every_reading_is_still_there_and_in_a_
     cluster.node(0).get("/v1/status");
     Shell::of(&cluster).ok("backup grid.wfa");
     let restored = crate::backup::restore(&cluster.dir.path().join("grid.wfa"), 1);
+    // Its first checkpoint has them in stripes already, or else it would need three times their room.
+    let status = Http(restored.nodes[0].0.clone()).get("/v1/status");
+    assert!(status["usage"]["cold_bytes"].as_u64() > status["usage"]["disk_bytes"].as_u64(), "{status}");
     let times = format!("from_ms={first_ms}&to_ms={}", first_ms + DAYS * DAY_MS);
     for (node, meter) in
         (0..METERS).flat_map(|meter| [(cluster.node(0), meter), (Http(restored.nodes[0].0.clone()), meter)])

@@ -18,11 +18,11 @@ use crate::protocol::fragment::Fragment;
 use crate::protocol::view::{Recut, View};
 use crate::types::roster::{Member, Role, Roster, minority};
 use crate::types::rules::holders_needed;
-use crate::types::timeout::{BEHIND, RETRY, TICK_US};
+use crate::types::timeout::{BEHIND, OVERDUE, RETRY, TICK_US};
 use crate::types::{Micros, NodeId, Wave};
 use recode::{Plan, Rebuilt, Recode, Recoded, Taker};
 use refill::Refill;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A stretch has as many waves as are likely to come to this, with their blobs.
 const STRETCH_BYTES: usize = 2 << 20;
@@ -48,6 +48,12 @@ pub struct Backfill {
     /// Whether this sweep has met waves that could not be found, and how many sweeps in a row did before.
     has_failed: bool,
     failures: u32,
+    /// Whether this sweep, and the last, went on without some answer. That proves nothing of the waves.
+    has_timed_out: [bool; 2],
+    /// After a time-out, a stretch has no more waves than the links have lately carried in time.
+    waves_max: Option<Wave>,
+    /// The leavers that were drained while they were away.
+    forsaken: BTreeSet<NodeId>,
     nodes_up: usize,
     /// A wave that a reader could not get. It is looked for like a gap, since no node may know that it has one.
     unreadable: Option<Wave>,
@@ -91,18 +97,44 @@ impl Backfill {
     }
 
     /// Whether the history up to this member's latest change has yet to reach enough of those that stay.
-    pub fn needs(&self, cx: &Context, roster: &Roster, peers: &Peers, leaver: &Member) -> bool {
+    /// Only those count that have read theirs.
+    pub fn needs(
+        &self,
+        cx: &Context,
+        roster: &Roster,
+        peers: &Peers,
+        leaver: &Member,
+        has_read: impl Fn(NodeId) -> bool,
+    ) -> bool {
         let (mut staying, mut lacking, mut filling, mut k) = (0, 0, 0, 1);
         for member in roster.members.iter().filter(|member| member.is_staying()) {
-            let lacks = peers.get(member.id).is_none_or(|peer| !peer.is_up() || peer.whole_through + 1 < leaver.since);
+            let has_gap = peers.get(member.id).is_none_or(|it| !it.is_up() || it.whole_through + 1 < leaver.since);
+            let lacks = has_gap || !has_read(member.id);
             staying += 1;
             lacking += usize::from(lacks);
-            filling += usize::from(lacks && peers.keeps_up(cx, member));
+            filling += usize::from(has_gap && peers.keeps_up(cx, member));
             k = peers.get(member.id).filter(|_| !lacks).map_or(k, |peer| peer.widest_k.max(k));
         }
-        // What sweep after sweep cannot find with the leaver's help is not worth waiting for.
-        let can_help = leaver.role != Role::Learner && peers.is_up(leaver.id) && self.failures < 2;
-        can_help && (staying - lacking < holders_needed(staying, k) || 4 * filling >= staying)
+        self.can_help(cx, peers, leaver) && (staying - lacking < holders_needed(staying, k) || 4 * filling >= staying)
+    }
+
+    pub fn on_drained(&mut self, peers: &Peers, leaver: NodeId) {
+        self.forsaken.retain(|&id| id != leaver && peers.get(id).is_some());
+        self.forsaken.extend((!peers.is_up(leaver)).then_some(leaver));
+    }
+
+    /// A silent member may return with its share, so it counts until the operator or `evict_after_s` gives it up.
+    fn can_help(&self, cx: &Context, peers: &Peers, leaver: &Member) -> bool {
+        let is_expected = |peer: &Peer| !peer.is_up() && !peer.is_gone(cx);
+        // One that has begun to leave has handed over before.
+        let is_awaited = leaver.role == Role::Full
+            && !self.forsaken.contains(&leaver.id)
+            && peers.get(leaver.id).is_some_and(is_expected);
+        // All have answered, sweep after sweep, and had too little even with the leaver.
+        let is_in_vain = self.failures >= 2
+            && self.has_timed_out == [false; 2]
+            && !peers.all().any(|(id, peer)| is_expected(peer) && !self.forsaken.contains(&id));
+        is_awaited || (leaver.role != Role::Learner && peers.is_up(leaver.id) && !is_in_vain)
     }
 
     /// Nodes keep an old code until enough of them have the new one. Else the survivors of a minority may have too few of each.
@@ -148,9 +180,15 @@ impl Backfill {
                         // A member that is down may hold the wave, so it is waited for as long as it is a member.
                         let for_good = all_answered && audience.peers.all().all(|(id, _)| block_fetch.has_asked(id));
                         let (first, last) = (block_fetch.first, block_fetch.last);
+                        if !all_answered {
+                            (self.has_timed_out[0], self.waves_max) = (true, Some(1));
+                        }
                         return self.skip(cx, first, last, Lost { for_good });
                     }
-                    FetchState::Blocks(piles) => self.recode(cx, Recode::Rebuild(piles, audience.term)),
+                    FetchState::Blocks(piles) => {
+                        self.pace_reads(cx, audience.peers);
+                        self.recode(cx, Recode::Rebuild(piles, audience.term))
+                    }
                 }
             }
             Step::Fetching(blocks, blob_fetch) => match blob_fetch.poll_coded(&mut cx.blob_cache, cx.now.mono_us) {
@@ -160,6 +198,7 @@ impl Backfill {
                     self.recode(cx, recode);
                 }
                 Err(lost) => {
+                    self.has_timed_out[0] |= !lost.for_good && !blob_fetch.is_in_doubt(&cx.blob_cache);
                     let mut waves = blocks.iter().flat_map(|block| block.blob_refs.iter().map(|_| block.whole.wave));
                     let wave = waves.nth(blob_fetch.found()).unwrap_or(kept);
                     return self.skip(cx, wave, self.cursor - 1, lost);
@@ -168,6 +207,13 @@ impl Backfill {
             _ => {}
         }
         None
+    }
+
+    /// Call it when a stretch has been read. A late answer is asked for again, so it takes the link several times.
+    fn pace_reads(&mut self, cx: &Context, peers: &Peers) {
+        let is_late = cx.since(self.began_us) > cx.allow(OVERDUE) + 2 * peers.round_trip_max_us();
+        let next = |waves: Wave| if is_late { waves.div_ceil(2) } else { 2 * waves };
+        self.waves_max = self.waves_max.map(next).filter(|&waves| waves < STRETCH_WAVES_MAX);
     }
 
     fn begin(&mut self, cx: &mut Context, peers: &Peers, view: &View, kept: Wave) {
@@ -181,14 +227,15 @@ impl Backfill {
         let gaps = self.gaps.values().copied().chain(self.unreadable.map(|wave| (wave, wave)));
         match gaps.map(|(first, last)| (first.max(cursor), last)).filter(|(first, last)| first <= last).min() {
             Some((first, last)) => {
-                let last = last.min(first + self.stretch_waves.max(STRETCH_WAVES_MIN) - 1);
+                let waves = self.stretch_waves.max(STRETCH_WAVES_MIN).min(self.waves_max.unwrap_or(Wave::MAX));
+                let last = last.min(first + waves - 1);
                 self.unreadable.take_if(|wave| (first..=last).contains(wave));
                 (self.step, self.began_us) = (Step::Reading(BlockFetch::start(cx, view, first, last)), cx.mono_us());
             }
             // Only then do the nodes' reports show their next gaps.
             None if self.refill.is_done() => {
                 self.failures = if std::mem::take(&mut self.has_failed) { self.failures + 1 } else { 0 };
-                (self.cursor, self.stretch_waves) = (0, 0);
+                (self.cursor, self.stretch_waves, self.has_timed_out) = (0, 0, [false, self.has_timed_out[0]]);
                 self.resume_us = cx.mono_us() + (RETRY.base_us << self.failures.min(DOUBLINGS_MAX));
             }
             None => {}
@@ -247,4 +294,35 @@ fn plan(cx: &Context, audience: Audience, gaps: &BTreeMap<NodeId, (Wave, Wave)>)
     let (code, k_max) = (audience.code(cx, usize::MAX), history_k(roster, peers).unwrap_or(roster.k_max()));
     let code = Code { k: code.k.min(k_max as u16), ..code };
     Plan { takers: takers.collect(), code, k_max, positions_since: roster.positions_since }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn leaver(cx: &Context, is_up: bool) -> (Member, Peers) {
+        let (member, mut peers) = (Member::newcomer(cx.profile.clone(), cx.release.clone(), 0, 9, 0), Peers::default());
+        peers.insert(member.id, 0, is_up, 0);
+        (Member { role: Role::Full, draining: true, ..member }, peers)
+    }
+
+    #[test]
+    fn a_leaver_that_falls_silent_is_waited_for_until_it_is_given_up() {
+        let (mut cx, mut backfill) = (Context::for_tests(), Backfill::default());
+        let (leaver, peers) = leaver(&cx, false);
+        assert!(backfill.can_help(&cx, &peers, &leaver));
+        backfill.on_drained(&peers, leaver.id);
+        assert!(!backfill.can_help(&cx, &peers, &leaver));
+        cx.now.mono_us += 2_000_000 * cx.settings.evict_after_s;
+        assert!(!Backfill::default().can_help(&cx, &peers, &leaver));
+    }
+
+    #[test]
+    fn time_outs_let_no_leaver_go() {
+        let cx = Context::for_tests();
+        let (leaver, peers) = leaver(&cx, true);
+        let backfill =
+            |has_timed_out| Backfill { failures: 9, has_timed_out: [false, has_timed_out], ..Backfill::default() };
+        assert_eq!([true, false].map(|it| backfill(it).can_help(&cx, &peers, &leaver)), [true, false]);
+    }
 }

@@ -3,6 +3,7 @@
 
 mod bookmarks;
 pub mod collection;
+mod expiry;
 pub mod pack;
 pub mod renewal;
 mod states;
@@ -28,6 +29,7 @@ use crate::types::{Micros, NodeId, Wave};
 use bookmarks::Bookmarks;
 use bytes::Bytes;
 use collection::{Collection, Runners};
+use expiry::Expiry;
 use pack::Pack;
 use renewal::Renewer;
 use std::collections::{BTreeMap, VecDeque};
@@ -70,6 +72,7 @@ pub struct Checkpoints {
     pub latest: Box<Checkpoint>,
     /// Some of those that history can start from, ending with the latest that is saved.
     bookmarks: VecDeque<Bookmark>,
+    expiry: Expiry,
     stage: Stage,
     /// The last that was whole in the log as the term began.
     inherited: Wave,
@@ -144,6 +147,7 @@ impl Checkpoints {
         Self {
             latest: Box::new(latest),
             bookmarks,
+            expiry: Expiry::new(blocks),
             stage: if is_saved { Stage::Idle } else { Stage::InForce(bookmark.end) },
             inherited: Checkpoint::whole_in(blocks).max().unwrap_or(0),
             started,
@@ -294,7 +298,7 @@ impl Checkpoints {
             floor: block.wave,
             time_ms: block.time_ms,
             lineage: lineage.clone(),
-            earlier: self.bookmarks.iter().copied().collect(),
+            earlier: self.bookmarks.range(self.count_expiring()..).copied().collect(),
             program: self.latest.program.clone(),
             since: self.latest.since,
             dedup_table: Bytes::new(),
@@ -445,6 +449,7 @@ impl Checkpoints {
 
     /// Returns whether there is a new latest checkpoint.
     pub fn on_saved(&mut self, cx: &mut Context, saved: Wave) -> bool {
+        self.on_expiry_saved(saved);
         let end = match self.stage {
             Stage::Saving { end, .. } | Stage::InForce(end) if end <= saved => end,
             _ => return false,
@@ -521,21 +526,13 @@ impl Checkpoints {
         self.locate(self.pinned).map_or(self.kept(), |bookmark| bookmark.floor)
     }
 
-    /// Lets go of history that is dropped, and of what no named sink needs if it is older than `time_ms` or crowds the disks.
-    pub fn expire(&mut self, time_ms: u64, crowded_through: Wave, dropped_through: Wave, expired_through: Wave) {
-        while let Some(next) = self.bookmarks.get(1) {
-            let is_unwanted = (next.time_ms <= time_ms || self.kept() < crowded_through) && next.wave <= self.pinned;
-            if !is_unwanted && self.kept() >= dropped_through && self.history() >= expired_through {
-                break;
-            }
-            self.bookmarks.pop_front();
-        }
-    }
-
     /// Call it only after [`Self::expire`] with a saved pin. An earlier leader may have let go of all before a bookmark
     /// that this one has yet to reach, and without that bookmark the history would end at the next.
     pub fn thin(&mut self, max: usize) {
-        bookmarks::thin(&mut self.bookmarks, max, self.pinned);
+        // A checkpoint may begin its history with the bookmark that a decision names.
+        if self.count_expiring() == 0 {
+            bookmarks::thin(&mut self.bookmarks, max, self.pinned);
+        }
     }
 
     /// The first checkpoint that is neither before this wave nor carried. If there is none, one is taken soon.

@@ -46,7 +46,9 @@ impl Leader {
                 true => self.order_write(cx, cell),
                 false if self.changes.is_holding() => self.on_hold_too_large(cx),
                 false => {
-                    self.checkpoints.renewer.on_too_large(self.checkpoints.allowance.drawn + bytes);
+                    if !self.stripes.on_too_large(cx) {
+                        self.checkpoints.renewer.on_too_large(self.checkpoints.allowance.drawn + bytes);
+                    }
                     self.checkpoints.make_room(cx)
                 }
             },

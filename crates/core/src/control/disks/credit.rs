@@ -7,6 +7,7 @@ use super::space::Space;
 use crate::context::Context;
 use crate::control::Leader;
 use crate::protocol::block::Block;
+use crate::protocol::checkpoint::Checkpoint;
 use crate::protocol::message::DiskReport;
 use crate::types::Wave;
 
@@ -23,6 +24,8 @@ pub struct Credit {
     latest: Option<Mark>,
     /// What the state has gained between the last two checkpoints, for a hundred bytes of batches.
     growth_percent: usize,
+    /// The `k` and the number of disks with which the checkpoint that is being collected began.
+    sharers: (usize, usize),
     /// Writes are refused for the disks, or for this sink.
     pub is_full: bool,
     pub blocking_sink: Option<String>,
@@ -51,18 +54,25 @@ impl Credit {
         self.logged_max.map_or(usize::MAX, |max| max.saturating_sub(self.logged))
     }
 
-    /// What a state that had this size at the latest checkpoint may have gained since.
-    pub(super) fn growth(&self, state: usize) -> usize {
-        let logged = self.logged - self.latest.unwrap_or_default().logged;
+    /// What the state may have gained since the latest checkpoint.
+    pub(super) fn growth(&self) -> usize {
+        let Mark { logged, state, .. } = self.latest.unwrap_or_default();
+        let logged = self.logged - logged;
         (logged.saturating_mul(self.growth_percent) / 100).max(logged.min(state / SUDDEN_PART))
     }
 
-    fn follow(&mut self, wave: Wave, state: usize) {
+    /// Pages take room too if they go straight into stripes.
+    fn follow(&mut self, latest: &Checkpoint) {
+        if self.latest.is_some_and(|mark| mark.wave == latest.wave) {
+            return;
+        }
+        let named = latest.catalog.stripes.iter().filter(|it| it.retired.is_none()).map(|it| it.coding.len as usize);
+        let (wave, state) = (latest.wave, latest.blob_bytes() + named.sum::<usize>());
         let before = *self.latest.get_or_insert(Mark { wave, logged: 0, state });
         if before.wave != wave {
             let logged = if self.begun.wave == wave { self.begun.logged } else { before.logged };
             // A state moves into blobs all at once, and tables merge in steps. So a short log says little.
-            let span = (logged - before.logged).max(state / SUDDEN_PART).max(1);
+            let span = (logged - before.logged).max(latest.blob_bytes() / SUDDEN_PART).max(1);
             self.growth_percent = state.saturating_sub(before.state).saturating_mul(100) / span;
             self.latest = Some(Mark { wave, logged, state });
         }
@@ -71,12 +81,21 @@ impl Credit {
 
 impl Leader {
     pub(in crate::control) fn review_credit(&mut self, cx: &mut Context) {
-        self.credit.follow(self.checkpoints.latest.wave, self.checkpoints.latest.blob_bytes());
+        self.credit.follow(&self.checkpoints.latest);
         let space = self.space();
         let is_unreported = !self.checkpoints.is_idle() || self.changes.is_holding() || self.are_reports_outdated(cx);
         let drawn = if is_unreported { self.checkpoints.allowance.drawn } else { 0 };
-        // Members have gone, so that each of the rest gets more of it.
-        if self.checkpoints.is_collecting() && !self.changes.is_holding() && drawn > space.for_checkpoint() {
+        let (k, disks) = (space.k, self.disks().count());
+        if !self.checkpoints.is_collecting() {
+            self.credit.sharers = (k, disks);
+        }
+        // Members have gone, so that each of the rest gets more of it. Otherwise the reports only show what it has written.
+        let is_at_risk = k < self.credit.sharers.0 || disks < self.credit.sharers.1 || space.spare.is_some();
+        if self.checkpoints.is_collecting()
+            && !self.changes.is_holding()
+            && is_at_risk
+            && drawn - self.stripes.covered_bytes(k).min(drawn) > space.for_checkpoint()
+        {
             self.checkpoints.give_up(cx);
             self.heartbeats.hasten();
         }

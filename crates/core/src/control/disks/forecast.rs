@@ -7,6 +7,7 @@ use crate::control::runners::placement::KEEPERS_MAX;
 use crate::protocol::message::DiskReport;
 use crate::protocol::view::GivenUp;
 use crate::types::roster::{Member, Role, Roster, Standing, minority};
+use crate::types::rules::{holders_needed, stripe_k};
 use crate::types::timeout::{BEHIND, PROMISE, RETRY};
 use crate::types::{NodeId, Refusal, Wave};
 
@@ -32,6 +33,19 @@ fn fits_drain(disk: &DiskReport, state: u64, [k, k_after]: [u64; 2], recut: Opti
     // A node turns down even a small refill that its budget has no room for.
     let is_negligible = added <= disk.usable() / LAST_PARTS[2] as u64 && (recut.is_none() || total <= budget / 16 * 15);
     is_negligible || total <= DiskReport::full_of(budget)
+}
+
+/// Whether all but so many of these rooms take what the stripes gain, and then keep room for a whole checkpoint.
+fn check_shares(mut rooms: Vec<u64>, spare: usize, cold_growth: u64, state_share: u64) -> Result<(), String> {
+    // Writes stop where an eighth of the room is left.
+    let needed = cold_growth + 2 * state_share / 7 * 8;
+    rooms.sort_unstable();
+    rooms.get(spare).filter(|&&room| room < needed).map_or(Ok(()), |room| {
+        let (needed, room) = (needed.div_ceil(1_000_000), room / 1_000_000);
+        Err(format!(
+            "each node needs {needed} MB beside the old readings that it has now, and some have only {room} MB"
+        ))
+    })
 }
 
 impl Leader {
@@ -72,7 +86,7 @@ impl Leader {
         disks.sort_unstable();
         let (latest, renewer) = (&self.checkpoints.latest, &self.checkpoints.renewer);
         let (state, top) = (latest.blob_bytes().max(renewer.least_whole), latest.log_bytes() as u64);
-        let growth = (latest.blob_bytes() + self.credit.growth(latest.blob_bytes())).saturating_sub(state);
+        let growth = (latest.blob_bytes() + self.credit.growth()).saturating_sub(state);
         let (is_put_off, minority) = (renewer.is_put_off && state > 0, minority(roster.members.len()));
         // Writes need a majority of the disks, so those that they can do without decide nothing.
         let spare = self.sink_behind_floor().and_then(|_| {
@@ -124,7 +138,8 @@ impl Leader {
         sink_backlog.furthest.clone().filter(|_| is_for_sink).map_or(Refusal::OutOfDisk, Refusal::SinkBehind)
     }
 
-    /// A drain writes all state again, and fewer members each hold a larger share. That must fit beside a named sink's history.
+    /// A drain writes all state again, and fewer members each hold a larger share. That must fit, also beside a named
+    /// sink's history.
     pub(in crate::control) fn check_drain(&self, cx: &Context, name: &str) -> Result<(), Refusal> {
         let roster = &self.membership.roster;
         let is_meant = |member: &Member| member.profile.name == name && member.is_staying();
@@ -136,18 +151,29 @@ impl Leader {
         let (k, minority) = (roster.state_k(|_, _| true), minority(after.members.len()));
         // Before a node leaves, the history is cut for those that are up.
         let k_up = if is_leaver_up { up().count().saturating_sub(minority).max(1) } else { usize::MAX };
-        if self.dedup_table.sinks.is_empty() {
+        let (state, staying) = (self.space().state as u64, after.members.len());
+        let state_ks = [k, after.state_k(|_, _| true).min(k_up)].map(|k| k as u64);
+        // Stripes wait for no member that is away.
+        let stripe_k_max = up().count().saturating_sub(minority).max(1);
+        let cold_growth = self.stripes.growth_bytes(stripe_k_max, stripe_k(staying).min(stripe_k_max));
+        let has_sinks = !self.dedup_table.sinks.is_empty();
+        let do_shares_grow = cold_growth > 0 || state / state_ks[1] > state / state_ks[0];
+        if !has_sinks && !do_shares_grow {
             return Ok(());
         }
         let disks = || up().filter_map(|id| Some((id, self.retention.disk(id)?)));
         let backlog = &self.retention.sink_backlog;
-        if backlog.furthest.is_none() && !(backlog.is_reviewed && self.has_saved_a_wave())
+        if has_sinks && backlog.furthest.is_none() && !(backlog.is_reviewed && self.has_saved_a_wave())
             || 2 * disks().count() < up().count()
         {
             return Err(Refusal::Unavailable("the leader has yet to hear how full the disks are".into()));
         }
-        let state = self.space().state as u64;
-        let state_ks = [k, after.state_k(|_, _| true).min(k_up)].map(|k| k as u64);
+        if do_shares_grow {
+            let k = if cold_growth > 0 { stripe_k(staying).min(stripe_k_max) } else { state_ks[1] as usize };
+            let spare = up().count().saturating_sub(holders_needed(staying, k));
+            check_shares(disks().map(|(_, disk)| disk.room).collect(), spare, cold_growth, state / state_ks[1])
+                .map_err(|lack| Refusal::Invalid(format!("without {name}, {lack}: make room, or add a node first")))?;
+        }
         let widest = up().filter_map(|id| self.peers.get(id)).map(|peer| peer.widest_k).fold(1, usize::max);
         let k_max = after.k_max().min(k_up);
         let recut = (widest > k_max).then(|| [widest, roster.code_k(|_, _| true).min(k_max)].map(|k| k as u64));
@@ -198,6 +224,13 @@ impl Leader {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_drain_that_cannot_fit_tells_the_room_that_it_needs() {
+        let check = |spare| check_shares(vec![90_000_000, 20_000_000, 40_000_000], spare, 30_000_000, 3_500_000);
+        assert!(check(1).is_ok());
+        assert!(check(0).is_err_and(|text| text.contains("needs 38 MB") && text.contains("only 20 MB")));
+    }
 
     #[test]
     fn a_drain_is_judged_by_all_that_it_writes() {

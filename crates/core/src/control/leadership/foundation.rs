@@ -1,4 +1,5 @@
-//! A cluster's first checkpoint. A restored one may be of any size, so its states go into blobs before anyone leads.
+//! A cluster's first checkpoint. A restored one may be of any size, so its states go into blobs and stripes before
+//! anyone leads.
 //!
 //! Meanwhile the nodes sync an *invitation*. If they lose power before they get the roster, that tells their folders from
 //! emptied ones.
@@ -6,6 +7,7 @@
 use crate::context::Context;
 use crate::context::job::Task;
 use crate::control::sequencing::clock::Clock;
+use crate::control::stripes::FirstStripes;
 use crate::log::election::campaign::Clocks;
 use crate::log::store::Store;
 use crate::program::{Genesis, Past, Program};
@@ -21,6 +23,7 @@ use crate::protocol::view::View;
 use crate::store::Deposits;
 use crate::store::packing::{Limits, PackState};
 use crate::store::quorum::COPIED_BYTES_MAX;
+use crate::store::stripe_coder::StripeCoder;
 use crate::types::roster::Roster;
 use crate::types::rules::continues;
 use crate::types::tie::Invitation;
@@ -40,6 +43,7 @@ pub struct Foundation {
     checkpoint: Checkpoint,
     blobs: Vec<(BlobRef, Vec<Chunk>)>,
     deposits: Deposits,
+    pub stripes: FirstStripes,
     /// When it last logged how far those are.
     told_us: Micros,
     unnamed: VecDeque<BlobRef>,
@@ -65,12 +69,14 @@ impl Foundation {
         }
         let deduplicators = dedup_table.share_out(sharding::shard_count(&cx.settings, program.graph(), nodes));
         let (limits, mut blobs) = (Limits::new(&cx.settings, roster.members.len(), cells.len()), vec![]);
+        let mut stripes = FirstStripes::new(&roster);
         let mut store = |saved: SavedState| {
             // A new cluster's states leave out all that starts afresh.
             if past.is_none() || limits.inlines(&saved) {
                 return CellState::inline(&saved);
             }
-            let (key, (stored, renewal)) = (Key::for_state(wave, cx.rng.random()), Default::default());
+            let (key, renewal) = (Key::for_state(wave, cx.rng.random()), Default::default());
+            let stored = stripes.plan(cx, &roster, &saved);
             let packed = PackState { saved, stored, renewal, limits, key }.run(&Default::default(), &mut 0);
             blobs.extend(packed.blobs);
             packed.state
@@ -102,6 +108,7 @@ impl Foundation {
             checkpoint,
             blobs,
             deposits,
+            stripes,
             told_us: cx.mono_us(),
             unnamed,
             invited,
@@ -148,15 +155,22 @@ impl Foundation {
 
     /// Returns whether this node may lead. It first syncs the blocks itself, or else it could be stopped when others have
     /// the roster and nobody has a log.
-    pub fn flush(&mut self, cx: &mut Context, store: &mut Store) -> bool {
+    pub fn flush(&mut self, cx: &mut Context, store: &mut Store, coder: &mut StripeCoder) -> bool {
         let mut room = COPIED_BYTES_MAX.saturating_sub(self.deposits.bytes_under_way());
         self.deposits.flush(cx, &self.view, &self.roster, &mut room);
-        if cx.since(self.told_us) > MEMORY_US && !self.deposits.is_done() {
-            let (all, done) = (self.deposits.bytes, self.deposits.bytes - self.deposits.bytes_waiting());
+        self.stripes.flush(cx, &self.roster, coder);
+        if cx.since(self.told_us) > MEMORY_US && self.past.is_some() && !self.is_laid() {
+            let [done, all] = self.stripes.bytes().map(|bytes| bytes + self.deposits.bytes);
+            let done = done - self.deposits.bytes_waiting();
             cx.info("restoring", format!("{} of {} MB are with the nodes", done / 1_000_000, all / 1_000_000));
             self.told_us = cx.mono_us();
         }
-        if !self.is_laid() && self.invite(cx) && self.deposits.is_done() {
+        if !self.is_laid()
+            && self.invite(cx)
+            && self.deposits.is_done()
+            && let Some(catalog) = self.stripes.catalog(&self.roster, self.checkpoint.wave)
+        {
+            self.checkpoint.catalog = catalog.into();
             self.blocks = self.first_blocks(cx);
             store.adopt(cx, self.roster.clone(), self.checkpoint.wave);
             for (attempt, block) in (0..).zip(&self.blocks) {

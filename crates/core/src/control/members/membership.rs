@@ -102,10 +102,15 @@ impl Membership {
         }
     }
 
-    /// Without an id, of two nodes with one name the one that is down is meant.
-    pub fn drain(&mut self, peers: &Peers, (name, id): (&str, Option<NodeId>), next_wave: Wave) -> Result<(), String> {
+    /// Without an id, of two nodes with one name the one that is down is meant. Gives it, unless it was draining before.
+    pub fn drain(
+        &mut self,
+        peers: &Peers,
+        (name, id): (&str, Option<NodeId>),
+        next_wave: Wave,
+    ) -> Result<Option<NodeId>, String> {
         if id.is_some_and(|id| self.roster.member(id).is_none()) {
-            return Ok(());
+            return Ok(None);
         }
         let mut members = self.roster.members.clone();
         let is_meant = |member: &Member| member.profile.name == name && id.is_none_or(|id| id == member.id);
@@ -116,11 +121,12 @@ impl Membership {
         if is_last && !member.draining {
             return Err(format!("{name} is the last node that is staying: add another before you drain it"));
         }
-        if !std::mem::replace(&mut member.draining, true) {
+        let leaver = (!std::mem::replace(&mut member.draining, true)).then_some(member.id);
+        if leaver.is_some() {
             member.since = next_wave;
             self.replace(members, &[], None, next_wave);
         }
-        Ok(())
+        Ok(leaver)
     }
 
     pub fn is_draining(&self, name: &str) -> bool {

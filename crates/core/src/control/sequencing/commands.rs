@@ -37,7 +37,9 @@ impl Leader {
             Command::DropSink { sink } => Ok(Some(LogCommand::DropSink { sink })),
             Command::Drain { node, id } => {
                 self.check_drain(cx, &node)?;
-                self.membership.drain(&self.peers, (&node, id), wave).map(|()| None)
+                let leaver = self.membership.drain(&self.peers, (&node, id), wave).map_err(Refusal::Invalid)?;
+                leaver.into_iter().for_each(|leaver| self.backfill.on_drained(&self.peers, leaver));
+                Ok(None)
             }
             Command::ConfirmLeft { node } if self.membership.is_draining(&node) => {
                 Err(format!("{node} has yet to leave"))

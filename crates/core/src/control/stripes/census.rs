@@ -1,18 +1,25 @@
 //! What the members say that they hold. It is never stored, since a disk can go back in time and a record would not.
 
+use super::audit::Audit;
 use crate::context::Context;
 use crate::control::members::peers::Peers;
 use crate::protocol::message::{LeaderMessage, Message};
 use crate::protocol::stripe::{Coding, Listing, StripeId, Verdict};
 use crate::types::roster::{Incarnation, Member, Roster, Slot};
-use crate::types::rules::is_covered;
+use crate::types::rules::{SideChange, holders_needed, is_covered};
 use crate::types::timeout::{LASTING_US, RETRY};
 use crate::types::{Micros, NodeId, Term};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+/// One failure has a disk count as failing for `LASTING_US`.
+const FAILING_US_MAX: Micros = 2 * LASTING_US;
+
 #[derive(Default)]
 pub struct Census {
+    pub audit: Audit,
+    /// Since when each failing disk has been so.
+    failing_us: BTreeMap<NodeId, Micros>,
     listings: BTreeMap<NodeId, Arc<Listing>>,
     told_us: BTreeMap<NodeId, Micros>,
 }
@@ -30,14 +37,21 @@ pub struct Row {
     pub sides: [bool; 2],
     /// Whether it is on the new side of the change that waits to begin, or else of the roster.
     pub is_next: bool,
+    pub is_draining: bool,
     pub presence: Presence,
+    /// It has been silent for `evict_after_s`.
+    pub is_given_up: bool,
+    /// It is gone, or its disk has been failing for long.
+    pub is_unable: bool,
+    /// Whether it has read what it lists since the last of the leavers became one.
+    pub is_audited: bool,
     /// Of its present run, for its slot, unless it is gone.
     pub listing: Option<Arc<Listing>>,
 }
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub enum Presence {
-    /// It is not expected back soon, and counts as one of the minority that have lost their disks.
+    /// It is not expected back soon. Nothing is known of its disk.
     Gone,
     Down,
     /// Its disk takes nothing.
@@ -69,6 +83,9 @@ impl Census {
     ) -> Roll {
         self.listings.retain(|&id, _| roster.member(id).is_some());
         self.told_us.retain(|&id, _| roster.member(id).is_some());
+        let since_us = |id| self.failing_us.get(id).copied().unwrap_or(cx.mono_us());
+        self.failing_us = failing.iter().map(|id| (*id, since_us(id))).collect();
+        let is_audit_current = roster.members.iter().all(|it| !is_leaver(it, next) || self.audit.is_for(it.id));
         let row = |member: &Member| {
             let (id, slot, peer) = (member.id, member.slot, peers.get(member.id));
             let presence = match peer {
@@ -83,8 +100,20 @@ impl Census {
                 is_of_run && listing.slot == slot && presence != Presence::Gone
             };
             let (sides, listing) = (member.sides(), self.listings.get(&id).filter(counts).cloned());
-            let is_next = next.map_or(sides[1], |next| next.binary_search(&id).is_ok());
-            Row { id, incarnation, slot, sides, is_next, presence, listing }
+            let has_long_failed = self.failing_us.get(&id).is_some_and(|&us| cx.since(us) > FAILING_US_MAX);
+            Row {
+                id,
+                incarnation,
+                slot,
+                sides,
+                is_next: is_next(member, next),
+                is_draining: member.draining,
+                presence,
+                is_given_up: peer.is_some_and(|peer| peer.is_gone(cx)),
+                is_unable: presence == Presence::Gone || has_long_failed,
+                is_audited: is_audit_current && listing.as_ref().is_some_and(|it| self.audit.backs_listing(cx, id, it)),
+                listing,
+            }
         };
         Roll(roster.members.iter().map(row).collect())
     }
@@ -105,6 +134,14 @@ impl Census {
             }
         }
     }
+}
+
+fn is_next(member: &Member, next: Option<&[NodeId]>) -> bool {
+    next.map_or(member.sides()[1], |next| next.binary_search(&member.id).is_ok())
+}
+
+pub fn is_leaver(member: &Member, next: Option<&[NodeId]>) -> bool {
+    member.has_joined() && !is_next(member, next)
 }
 
 pub fn lacks_verdict(listing: &Listing, verdict: &Verdict) -> bool {
@@ -143,6 +180,20 @@ impl Roll {
     /// Whether a new coding with this `k` could be covered now.
     pub fn reaches(&self, k: usize) -> bool {
         is_covered(self.sides(|row| row.presence == Presence::Up), k)
+    }
+
+    /// From the old side to the next.
+    pub fn change(&self) -> SideChange {
+        let leavers = |is_draining| self.count(|row| row.sides[0] && !row.is_next && row.is_draining == is_draining);
+        let joiners = self.count(|row| row.is_next && !row.sides[0]);
+        SideChange { joiners, drained: leavers(true), evicted: leavers(false) }
+    }
+
+    /// The largest `k` with which a drain can end, beside the members that are unable. `None` if there is no drain, or
+    /// no code would do.
+    pub fn drain_k(&self) -> Option<usize> {
+        let (n, able) = (self.count(|row| row.is_next), self.count(|row| row.is_next && !row.is_unable));
+        (1..=able).rev().find(|&k| holders_needed(n, k) <= able).filter(|_| self.change().drained > 0)
     }
 
     /// Those that are to be sent their fragments of it.

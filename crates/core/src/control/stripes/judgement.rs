@@ -65,7 +65,10 @@ impl Judgement {
         let is_on = |side: usize, row: &Row| row.sides.get(side).copied().unwrap_or(row.is_next);
         let sizes = [0, 1, 2].map(|side| roll.count(|row| is_on(side, row)));
         let holders = [0, 1, 2].map(|side| held.tally(|row| is_on(side, row)));
-        let gone = roll.count(|row| row.is_next && row.presence == Presence::Gone);
+        let change = roll.change();
+        let is_excused = |row: &Row| row.presence == Presence::Gone && change.excuses(row.sides[0], row.is_given_up);
+        let excused = roll.count(|row| row.is_next && is_excused(row));
+        let proven = held.tally(|row| row.is_next && (row.is_audited || !change.needs_audit()));
         // A reboot moves nothing, so for the pace of repair a node that is about to be heard counts as a holder.
         let is_awaited = |row: &Row| row.listing.is_none() && row.presence != Presence::Gone;
         let awaited = [0, 1, 2].map(|side| roll.count(|row| is_on(side, row) && is_awaited(row)));
@@ -78,13 +81,13 @@ impl Judgement {
         for (at, &coding) in needed.iter().enumerate() {
             let k = usize::from(coding.k);
             let is_covered = is_covered([0, 1].map(|side| (sizes[side], holders[side][at])), k);
-            let is_handed_over = is_handed_over(sizes[2], holders[2][at], gone, k);
+            judgement.is_handed_over &= is_handed_over(sizes[2], proven[at], excused, k);
+            let is_handed_over = is_handed_over(sizes[2], holders[2][at], excused, k);
             let is_thin = |side: usize| {
                 let slack = sizes[side].saturating_sub(holders_needed(sizes[side], k));
                 2 * (sizes[side] - holders[side][at] - awaited[side]) > slack
             };
             uncovered.push(isize::from(!is_covered));
-            judgement.is_handed_over &= is_handed_over;
             if sources[at] < k {
                 judgement.lost.extend(have_all_answered.then_some(coding.id));
             } else if served[at] < takers && (!is_covered || !is_handed_over || (0..3).any(is_thin)) {
@@ -117,7 +120,21 @@ mod tests {
     fn row(id: usize, held: Option<StripeSet>) -> Row {
         let listing = held.map(|held| Listing { present: held.clone(), held, ..Listing::default() }.into());
         let (sides, is_next, presence) = ([true; 2], true, Presence::Up);
-        Row { id: NodeId(id as u64), incarnation: 0, slot: id as u16, sides, is_next, presence, listing }
+        let (id, slot, (incarnation, is_draining, is_given_up, is_unable)) =
+            (NodeId(id as u64), id as u16, Default::default());
+        Row {
+            id,
+            incarnation,
+            slot,
+            sides,
+            is_next,
+            is_draining,
+            presence,
+            is_given_up,
+            is_unable,
+            is_audited: true,
+            listing,
+        }
     }
 
     /// Of 150 members, so many lack the one stripe and so many are rebooting.
@@ -134,6 +151,30 @@ mod tests {
         assert_eq!([8, 9].map(|rebooting| judge(8, rebooting).due_bytes), [0, 8000]);
         assert_eq!([90, 91].map(|lacking| judge(lacking, 0).lost.len()), [0, 1]);
         assert!(judge(91, 1).lost.is_empty());
+    }
+
+    /// Each letter is a member: a holder, one that has yet to read, one that is silent or given up, a joiner, and one that
+    /// is drained or evicted.
+    fn hands_over(members: &str, k: u16) -> bool {
+        let member = |(id, letter)| {
+            let (holder, is_given_up) = (row(id, Some([coding(0, k).name].into_iter().collect())), letter != 's');
+            match letter {
+                'h' | 'u' => Row { is_audited: letter == 'h', ..holder },
+                'j' => Row { sides: [false; 2], ..holder },
+                'd' => Row { is_next: false, is_draining: true, ..holder },
+                _ => Row { presence: Presence::Gone, is_given_up, is_next: letter != 'e', ..row(id, None) },
+            }
+        };
+        Judgement::new(&[coding(0, k)], &Roll(members.chars().enumerate().map(member).collect())).is_handed_over
+    }
+
+    #[test]
+    fn a_member_leaves_only_on_the_word_of_those_that_have_read_their_fragments() {
+        assert_eq!(
+            ["hhhd", "hhud", "hhsd", "hhgd", "hhue"].map(|it| hands_over(it, 2)),
+            [true, false, false, false, false]
+        );
+        assert_eq!(["hhhge", "hhhse", "uuussj"].map(|it| hands_over(it, 3)), [true, false, true]);
     }
 
     proptest! {

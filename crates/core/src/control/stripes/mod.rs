@@ -3,13 +3,16 @@
 //! A coding is *needed* if the catalog of the latest saved checkpoint lists it, or that of a later one in the log. It is
 //! *covered* if `k` fragments are left whichever minority of either side is lost.
 
+mod audit;
 mod census;
+mod founding;
 mod judgement;
 mod recoding;
 mod repairs;
 mod seals;
 mod steps;
 
+pub use founding::FirstStripes;
 pub use steps::SavedStripes;
 
 use crate::context::Context;
@@ -39,8 +42,9 @@ pub struct Stripes {
     written: Option<Arc<Catalog>>,
     /// The codings of both, in order of name.
     needed: Vec<Coding>,
-    /// The wave of the inherited catalog's checkpoint, and the last wave of the inherited log, until that is saved.
-    doubt: Option<(Wave, Wave)>,
+    /// The last wave of the inherited log, and the wave of the inherited catalog's checkpoint until that log is saved.
+    inherited_through: Wave,
+    doubt: Option<Wave>,
     verdict: Option<Verdict>,
     /// The runs that the last leader called whole. They stay so until this one can judge, or until that time.
     inherited: (BTreeSet<(NodeId, Incarnation)>, Micros),
@@ -70,10 +74,12 @@ impl Stripes {
             saved: newest.catalog.clone(),
             written: None,
             needed: vec![],
-            doubt: Some((newest.wave, last)),
+            inherited_through: last,
+            doubt: Some(newest.wave),
             verdict: None,
             inherited: (whole, cx.mono_us() + cx.allow(crate::types::timeout::PROMISE)),
-            next_name: StripeId { term, number: 0 },
+            // A founder has given out names already.
+            next_name: StripeId { term, number: 0 }.max(newest.catalog.horizon),
             census: Census::default(),
             next_side: None,
             judgement: Judgement::default(),
@@ -126,7 +132,7 @@ impl Stripes {
                 cx.debug(event, format!("{count} in the checkpoint of wave {}", draft.wave));
             }
         }
-        let horizon = self.recoding.pending().map(|coding| coding.name).fold(self.next_name, StripeId::min);
+        let horizon = self.horizon();
         draft.catalog = Catalog { stripes: stripes.into_values().collect(), horizon, oldest }.into();
         self.written = Some(draft.catalog.clone());
         if crate::types::planted!(cx, UnsavedCatalogSweeps) {
@@ -136,20 +142,39 @@ impl Stripes {
         true
     }
 
+    /// No checkpoint that is yet to be made takes in a name below this.
+    fn horizon(&self) -> StripeId {
+        let under_way = self.recoding.pending().chain(self.seals.codings());
+        under_way.map(|coding| coding.name).fold(self.next_name, StripeId::min)
+    }
+
     /// `latest` is the checkpoint that has just been saved, if any.
     pub fn on_saved(&mut self, saved: Wave, latest: Option<&Checkpoint>) {
-        if let Some((wave, _)) = self.doubt.take_if(|&mut (_, last)| last <= saved) {
+        if let Some(wave) = self.doubt.take_if(|_| self.inherited_through <= saved) {
             (self.verdict, self.has_news) = (Some(self.saved.verdict(wave)), true);
         }
         if let Some(latest) = latest
             && let Some(catalog) = self.written.take_if(|written| Arc::ptr_eq(written, &latest.catalog))
         {
-            let verdict = catalog.verdict(latest.wave);
+            let verdict = catalog.verdict(saved);
             // The nodes are told only one that says something new.
             self.verdict.take_if(|old| (&old.listed, old.horizon) != (&verdict.listed, verdict.horizon));
             self.verdict.get_or_insert(verdict);
             self.saved = catalog;
             self.on_catalogs_changed();
+        }
+        // Until then a later leader may find a checkpoint of an earlier one, which names that one's stripes.
+        if saved > self.inherited_through {
+            self.disown(saved);
+        }
+    }
+
+    /// Has the nodes delete the stripes that were given up. The next checkpoint may need their room.
+    fn disown(&mut self, saved: Wave) {
+        let (horizon, told) = (self.horizon(), self.verdict.as_ref().map(|verdict| verdict.horizon));
+        if horizon > self.newest().horizon && Some(horizon) > told {
+            let listed = self.needed.iter().map(|coding| coding.name).collect();
+            (self.verdict, self.has_news) = (Some(Verdict { wave: saved, listed, horizon }), true);
         }
     }
 
@@ -181,10 +206,32 @@ impl Stripes {
         (1..=2 * k).rev().take_while(|&n| code_fits(n, k)).last().unwrap_or(2 * k)
     }
 
+    /// What the new stripes of the checkpoint that is being collected have drawn, and the disks hold already. It is
+    /// counted in bytes of a state with this `k`.
+    pub fn covered_bytes(&self, k: usize) -> usize {
+        self.seals.covered().map(|coding| coding.share_bytes() as usize * k).sum()
+    }
+
+    /// For a checkpoint that is too large. Returns whether it had new stripes. Those may have failed, or only repacked
+    /// others, so the next try has none.
+    pub fn on_too_large(&mut self, cx: &Context) -> bool {
+        let has_any = self.seals.codings().next().is_some();
+        if has_any {
+            self.rest_us = cx.mono_us() + crate::types::timeout::MEMORY_US;
+        }
+        has_any
+    }
+
+    /// What each disk gains once no code is wider than `k_max`, if those that are get `k`.
+    pub fn growth_bytes(&self, k_max: usize, k: usize) -> u64 {
+        let misfits = self.newest().codings().filter(|coding| usize::from(coding.k) > k_max);
+        misfits.map(|old| Coding { k: k as u16, ..old }.share_bytes() - old.share_bytes()).sum()
+    }
+
     /// History cannot start before this wave, as stripes of the checkpoints before it are deleted or lost.
     pub fn oldest(&self) -> Wave {
         let lost = self.lost().filter_map(|id| self.saved.get(id)?.retired);
-        lost.fold(self.saved.oldest, Wave::max)
+        lost.fold(if self.doubt.is_none() { self.saved.oldest } else { 0 }, Wave::max)
     }
 
     pub fn lost(&self) -> impl Iterator<Item = StripeId> {
@@ -193,5 +240,25 @@ impl Stripes {
 
     fn grant(next_name: &mut StripeId) -> StripeId {
         std::mem::replace(next_name, next_name.next())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stripes_that_are_given_up_are_condemned_without_a_checkpoint() {
+        let (cx, term) = (Context::for_tests(), Term::default().next(0));
+        let mut stripes = Stripes::new(&cx, term, (&Checkpoint::for_tests(10, vec![]), 20), &Peers::default());
+        let (earlier_terms, name) = (StripeId::default(), Stripes::grant(&mut stripes.next_name));
+        let condemned = |stripes: &mut Stripes, saved| {
+            stripes.on_saved(saved, None);
+            [earlier_terms, name].map(|name| stripes.verdict.as_ref().unwrap().condemns(name))
+        };
+        stripes.seals.begin((cx.me, 0), vec![(0, Coding { name, id: name, k: 1, len: 9 })]);
+        assert_eq!([20, 21].map(|saved| condemned(&mut stripes, saved)), [[false; 2], [true, false]]);
+        stripes.seals = Seals::default();
+        assert_eq!(condemned(&mut stripes, 22), [true; 2]);
     }
 }

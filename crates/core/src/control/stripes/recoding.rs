@@ -18,6 +18,8 @@ const TRIES_MAX: usize = 3;
 pub struct Recoding {
     /// Each with the `k` that it is to get.
     misfits: VecDeque<Coding>,
+    /// What those will add to each disk in the end.
+    pub growth_bytes: u64,
     /// By the stripe's id, each with how often it was ordered.
     pending: BTreeMap<StripeId, (Coding, usize)>,
 }
@@ -26,14 +28,17 @@ impl Recoding {
     /// `is_calm` says that the members are to stay as they are.
     pub fn review(&mut self, catalog: &Catalog, roll: &Roll, is_calm: bool) {
         let n = roll.count(|row| row.is_next).min(roll.count(|row| row.sides[1]));
-        let k = (1..=stripe_k(n)).rev().find(|&k| roll.reaches(k));
+        let k_max = roll.drain_k().unwrap_or(n);
+        let k = (1..=stripe_k(n).min(k_max)).rev().find(|&k| roll.reaches(k));
         let may_widen = is_calm && roll.0.iter().all(|row| row.presence == Presence::Up);
         let misfit = |&Stripe { coding, retired }: &Stripe| {
             let (old, k) = (usize::from(coding.k), k?);
             let is_wasteful = may_widen && retired.is_none() && k >= 2 * old;
-            (!code_fits(n, old) || is_wasteful).then_some(Coding { k: k as u16, ..coding })
+            (!code_fits(n, old) || old > k_max || is_wasteful).then_some(Coding { k: k as u16, ..coding })
         };
         self.misfits = catalog.stripes.iter().filter_map(misfit).collect();
+        let replaced = self.misfits.iter().filter_map(|it| catalog.get(it.id)).map(|old| old.coding.share_bytes());
+        self.growth_bytes = self.owed_bytes().saturating_sub(replaced.sum());
     }
 
     pub fn has_misfits(&self) -> bool {

@@ -70,6 +70,10 @@ impl Seals {
         self.cells.values().flat_map(|cell| &cell.seals).map(|seal| seal.coding)
     }
 
+    pub fn covered(&self) -> impl Iterator<Item = Coding> {
+        self.cells.values().flat_map(|cell| &cell.seals).filter(|it| it.step == Step::Covered).map(|seal| seal.coding)
+    }
+
     pub fn waiting_writers(&self) -> impl Iterator<Item = NodeId> {
         self.cells.values().filter(|cell| cell.is_open).map(|cell| cell.writer)
     }

@@ -1,13 +1,13 @@
 //! Where the stripes meet the leader's other parts: the roster, the checkpoints and the status.
 
 use super::Stripes;
-use super::census::{Roll, lacks_verdict};
+use super::census::{Roll, is_leaver, lacks_verdict};
 use crate::context::Context;
 use crate::control::Leader;
 use crate::control::members::peers::Peers;
 use crate::program::plan::CellId;
 use crate::protocol::checkpoint::Checkpoint;
-use crate::protocol::stripe::{Coding, Digest, Listing, Sealing, StripeSet, Verdict};
+use crate::protocol::stripe::{Audited, Coding, Digest, Listing, Sealing, StripeSet, Verdict};
 use crate::types::roster::{Member, Role, Roster};
 use crate::types::rules::stripe_k;
 use crate::types::timeout::MEMORY_US;
@@ -47,6 +47,15 @@ impl Stripes {
         self.doubt.is_none() && self.judgement.is_handed_over
     }
 
+    /// Whether the member has read its log since the leaver became one, and has reported what it found.
+    pub fn has_audited(&self, cx: &Context, peers: &Peers, member: NodeId, leaver: NodeId) -> bool {
+        self.census.audit.is_for(leaver) && self.census.audit.backs_report(cx, peers, member)
+    }
+
+    pub fn on_audited(&mut self, cx: &Context, from: NodeId, audited: Audited) {
+        self.census.audit.on_answer(cx, from, audited);
+    }
+
     pub fn on_no_change_waiting(&mut self) {
         self.next_side = None;
     }
@@ -77,6 +86,9 @@ impl Leader {
         if self.checkpoints.collection(self.stripes.seals.wave).is_none() {
             self.stripes.seals = Default::default();
         }
+        let leaves = |member: &&Member| member.draining || is_leaver(member, self.stripes.next_side.as_deref());
+        let leavers = self.membership.roster.members.iter().filter(leaves).map(|member| member.id).collect();
+        self.stripes.census.audit.review(cx, self.term, &self.peers, leavers);
         let needs_all = !self.stripes.needed.is_empty() || !self.stripes.seals.is_empty();
         if !needs_all && self.stripes.census.is_empty() {
             return;
@@ -122,8 +134,10 @@ impl Leader {
         if self.stripes.written.is_none() && self.stripes.recoding.has_misfits() {
             let (space, Stripes { recoding, next_name, .. }) = (self.space(), &mut self.stripes);
             let mut room = (space.for_change() / space.k) as u64;
+            // A part of it would only fill the disks, and let no member leave.
+            let fits = recoding.growth_bytes <= room;
             recoding.begin(|coding| {
-                room = room.checked_sub(coding.share_bytes())?;
+                room = room.checked_sub(coding.share_bytes()).filter(|_| fits)?;
                 Some(Stripes::grant(next_name))
             });
         }
@@ -164,13 +178,14 @@ impl Leader {
         if !self.stripes.seals.has(cell) {
             let [(old, _), (new, _)] = roll.sides(|_| true);
             let k = stripe_k(old.min(new).min(roll.count(|row| row.is_next)).min(self.membership.cluster_size()));
+            let (k, state_k) = (k.min(roll.drain_k().unwrap_or(k)), self.space().k);
             let asked = asked.into_iter().filter(|_| is_open && roll.reaches(k));
             let grant = |(digest, len)| {
                 let name = Stripes::grant(&mut self.stripes.next_name);
                 (digest, Coding { name, id: name, k: k as u16, len })
             };
-            let granted =
-                asked.take_while(|&(_, len)| self.checkpoints.allowance.draw(len as usize)).map(grant).collect();
+            let has_room = |&(_, len): &(_, u32)| self.checkpoints.allowance.draw((len as usize).div_ceil(k) * state_k);
+            let granted = asked.take_while(has_room).map(grant).collect();
             self.stripes.seals.begin(runner, granted);
         } else if let Some(collection) = self.checkpoints.collection(wave).filter(|_| !is_open) {
             collection.owe_order(cell);

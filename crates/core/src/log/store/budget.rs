@@ -69,6 +69,8 @@ pub(super) struct Budget {
     /// A checkpoint of this wave or a later one may make room for a refill that was refused.
     wanted_checkpoint: Wave,
     outlook: Outlook,
+    /// What the fragments of stripes take of the same disk.
+    cold_bytes: u64,
 }
 
 impl Budget {
@@ -130,6 +132,14 @@ impl Store {
                 "{text}: start the node again, and it gets its share back from the others"
             )))),
             Err(_) => {}
+        }
+    }
+
+    /// The room changes with what the stripes take. `None` while their files are being changed.
+    pub fn on_cold_bytes(&mut self, bytes: Option<u64>) {
+        let budget = &mut self.budget;
+        if let Some(bytes) = bytes.filter(|&it| it != budget.cold_bytes && budget.measure_due_us < Micros::MAX) {
+            (budget.cold_bytes, budget.measure_due_us) = (bytes, 0);
         }
     }
 
@@ -236,7 +246,7 @@ impl Store {
     }
 
     /// Returns whether so many more bytes fit. The leader counts history as free, and a burst may come between two ticks.
-    pub(super) fn make_room_for(&mut self, cx: &mut Context, bytes: u64) -> bool {
+    pub fn make_room_for(&mut self, cx: &mut Context, bytes: u64) -> bool {
         let (room, unowed) = (self.budget.room.unwrap_or(u64::MAX), self.budget.fresh_grant(cx).unowed_through);
         let fits = |kept: u64| kept + bytes <= DiskReport::usable_of(room);
         while !fits(self.state.index.bytes())

@@ -1,13 +1,14 @@
 //! Finds the segments that have rotted or are gone. What they held becomes a gap, which the leader fills.
 //!
 //! A node first reads what its start has skipped, as fast as it can. Then it goes round all segments slowly, for as
-//! long as it runs. A segment goes first if a read of it has met trouble.
+//! long as it runs. A segment goes first if a read of it has met trouble. An audit has it read all as fast as at a start.
 
 use super::{Store, Stored};
 use crate::context::job::{JobId, Task};
 use crate::context::{Context, DiskFault, DiskOp, DiskRange, DiskRead, Output};
 use crate::log::anchor::Seal;
 use crate::protocol::view::Marks;
+use crate::store::GIVEN_UP_US;
 use crate::types::timeout::{LASTING_US, REVIEW_US};
 use crate::types::{Micros, Progress, Wave};
 use bytes::Bytes;
@@ -16,8 +17,6 @@ use std::collections::{BTreeMap, BTreeSet};
 /// What is read at a time, unless a segment has more.
 const SCRUBBED_BYTES_MAX: u64 = 16 << 20;
 const ROUND_BYTES_PER_US: u64 = 1;
-/// What the device has failed to read for this long is taken for lost. Until then no fetch is told so.
-const GIVEN_UP_US: Micros = 600_000_000;
 
 #[derive(Default)]
 pub struct Scrub {
@@ -25,6 +24,7 @@ pub struct Scrub {
     /// The checkpoint that was known as each segment began.
     checkpoints: BTreeMap<u64, Wave>,
     skipped: BTreeSet<u64>,
+    unaudited: BTreeSet<u64>,
     /// The start found less of these than their summaries say. They may have been deleted.
     pub(super) vanished: BTreeMap<u64, Seal>,
     /// Each with when it was last tried.
@@ -83,6 +83,7 @@ impl Scrub {
         self.seals.remove(&segment);
         self.checkpoints.remove(&segment);
         self.skipped.remove(&segment);
+        self.unaudited.remove(&segment);
         self.suspects.remove(&segment);
         self.failing.remove(&segment);
         self.damaged.remove(&segment);
@@ -136,8 +137,8 @@ impl Scrub {
             bytes += self.seals[id].end;
             is_first || bytes <= SCRUBBED_BYTES_MAX
         };
-        if !self.skipped.is_empty() {
-            return self.skipped.iter().rev().copied().take_while(&mut fits).collect();
+        if let Some(urgent) = [&self.skipped, &self.unaudited].into_iter().find(|ids| !ids.is_empty()) {
+            return urgent.iter().rev().copied().take_while(&mut fits).collect();
         }
         let (chosen, rest_us) = match self.suspects.iter_mut().min_by_key(|(_, tried_us)| **tried_us) {
             Some((&id, tried_us)) => {
@@ -222,6 +223,7 @@ impl Store {
         for (id, is_intact) in verdicts {
             let scrub = &mut self.state.scrub;
             scrub.skipped.remove(&id);
+            scrub.unaudited.remove(&id);
             scrub.suspects.remove(&id);
             scrub.failing.remove(&id);
             if !is_intact {
@@ -244,6 +246,17 @@ impl Store {
         scrub.skipped.is_empty() && scrub.vanished.is_empty() && scrub.wanted_floor <= self.synced.floor
     }
 
+    pub fn begin_audit(&mut self) {
+        let scrub = &mut self.state.scrub;
+        scrub.unaudited = scrub.seals.keys().copied().filter(|id| !scrub.damaged.contains(id)).collect();
+        scrub.due_us = 0;
+    }
+
+    /// Whether its gaps tell all the damage from before the last audit began.
+    pub fn is_audited(&self) -> bool {
+        self.state.scrub.unaudited.is_empty() && self.state.scrub.vanished.is_empty()
+    }
+
     /// A gap up to this wave may be of what the disk once had. Later ones are only of fragments that never came.
     pub fn doubted_through(&self) -> Wave {
         self.state.scrub.doubted_through
@@ -260,6 +273,7 @@ impl Stored {
 
     fn on_damaged(&mut self, cx: &mut Context, id: u64, how: &str) {
         self.scrub.skipped.remove(&id);
+        self.scrub.unaudited.remove(&id);
         if let Some(&seal) = self.scrub.seals.get(&id).filter(|_| self.scrub.damaged.insert(id)) {
             self.give_up(cx, id, seal, how);
         }

@@ -110,7 +110,9 @@ impl Stored {
         for fragment in &record.fragments {
             self.inventory.on_fragment(fragment.wave, fragment.blobs.as_deref().unwrap_or_default());
         }
-        self.index.add(at, record.fragments.iter().map(|fragment| Entry::of(fragment, &self.inventory)).collect());
+        let rosters = record.identity.iter().chain(&self.identity);
+        let members = rosters.map(|(_, roster)| roster.members.len()).fold(1, usize::max);
+        self.index.add(at, record.fragments.iter().map(|it| Entry::of(it, &self.inventory, members)).collect());
         self.index.keep(at.segment, self.blob_index.note(at, record));
         self.anchors.seal(at.segment).into_iter().for_each(|seal| self.scrub.on_sealed(at.segment, seal));
         if at.offset == 0 {
