@@ -53,6 +53,7 @@ def by_day(day: Day) -> Iterator[str]:
 
 
 def nem12(day: Day) -> Iterator[str]:
+    yield "100,NEM12,202510270900,A,B\n"
     for key, values in day.items():
         yield f"200,N{key},E1,1,E1,N1,S1,Wh,15,\n300,20251026,{','.join(map(str, values))},A,,,,\n"
     yield "900\n"

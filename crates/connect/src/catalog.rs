@@ -26,6 +26,7 @@ impl Catalog {
     #[cfg(test)]
     pub fn with(sources: &[(&str, &str, Merge)], graph: u64) -> Self {
         let signals = (0..).zip(sources).map(|(id, &(name, value_type, merge))| SignalInfo {
+            is_mapping: false,
             per: None,
             id: SignalId(id),
             name: name.into(),

@@ -21,6 +21,8 @@ pub struct SignalInfo {
     pub merge: Option<Merge>,
     /// Its key space.
     pub per: Option<String>,
+    /// It is a source that some reactor reads as a mapping.
+    pub is_mapping: bool,
 }
 
 impl Client {
@@ -33,6 +35,7 @@ impl Client {
         let describe = |signal: proto::Signal| SignalInfo {
             id: SignalId(signal.number),
             is_source: signal.is_source,
+            is_mapping: signal.is_mapping,
             merge: signal.is_source.then(|| signal.merge().into()),
             name: signal.name,
             per: Some(signal.per).filter(|per| !per.is_empty()),

@@ -33,7 +33,8 @@ pub fn reading(connector: &Connector, partitions: usize) -> Result<ClientConfig>
     // The library wants a group's name, but no group is joined and no offset is committed to it.
     settings.set("group.id", format!("wavefront-{}", connector.config.name)).set("enable.auto.commit", "false");
     settings.set("isolation.level", "read_committed").set("auto.offset.reset", "error");
-    settings.set("enable.partition.eof", "true");
+    // A broker sends its files' bytes unchecked.
+    settings.set("enable.partition.eof", "true").set("check.crcs", "true");
     Ok(settings)
 }
 

@@ -93,6 +93,7 @@ fn left_out(sheet: &Sheet) -> String {
         (sheet.left_out.gaps, "gaps with no value"),
         (sheet.left_out.superseded, "repeated or revised by another row"),
         (sheet.left_out.unwanted, "left out by --only"),
+        (sheet.left_out.titles, "titles"),
         (sheet.left_out.is_cut.into(), "lines that are still being written"),
     ];
     counts.iter().filter(|(count, _)| *count > 0).map(|(count, what)| format!("; {what}: {count}")).collect()

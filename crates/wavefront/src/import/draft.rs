@@ -32,6 +32,8 @@ pub struct Draft<'a> {
     pub problems: Problems,
     /// How many values `--only` has left out.
     pub unwanted: u64,
+    /// How many rows were taken for titles.
+    pub titles: u64,
     pub ignored_meters: BTreeSet<String>,
     is_played: bool,
     place: Place,
@@ -62,12 +64,30 @@ impl<'a> Draft<'a> {
     pub fn new(options: &'a Options, is_played: bool) -> Self {
         let settled = Settled { options, entries: Sorter::default(), gaps: 0, problems: Problems::default() };
         let (problems, ignored_meters, place, shapes, first_meters, shelf, doubts) = Default::default();
-        Self { problems, unwanted: 0, ignored_meters, is_played, place, shapes, first_meters, shelf, doubts, settled }
+        Self {
+            problems,
+            unwanted: 0,
+            titles: 0,
+            ignored_meters,
+            is_played,
+            place,
+            shapes,
+            first_meters,
+            shelf,
+            doubts,
+            settled,
+        }
     }
 
     #[inline]
     pub fn push(&mut self, meter: Meter, Said { line, stamp, revision, value, quality }: Said) -> Result<()> {
         let source = meter.source;
+        ensure!(
+            !source.is_mapping || self.settled.options.no_spans || stamp.is_none_or(|stamp| stamp.end.is_none()),
+            "{:?} is a mapping, and a value with an end would count only once that has passed: \
+             add --no-spans, so that each holds from its start until its meter's next",
+            source.name
+        );
         let kind = match (stamp, source.merge) {
             (None, _) => RowKind::Undated,
             (_, Some(Merge::Sum)) => RowKind::Event,
@@ -120,14 +140,14 @@ impl<'a> Draft<'a> {
     pub fn finish<'s>(mut self, signals: &'s [SignalInfo]) -> Result<Sheet<'s>> {
         self.problems.check()?;
         self.refuse_blanks(signals);
-        let Self { unwanted, ignored_meters, first_meters, shelf, doubts, mut settled, .. } = self;
+        let Self { unwanted, titles, ignored_meters, first_meters, shelf, doubts, mut settled, .. } = self;
         doubts.settle(&mut settled)?;
         let Settled { options, entries, gaps, mut problems } = settled;
         let (rows, summary) = sift(entries.finish()?, signals, &mut problems)?;
         problems.check()?;
         ensure!(self.place.rows_before > 0 || unwanted == 0, "--only matches no meter of the file");
         let selection = Selection { only: options.only.iter().cloned().collect(), ignored_meters };
-        let left_out = LeftOut { gaps, unwanted, superseded: summary.superseded, is_cut: false };
+        let left_out = LeftOut { gaps, unwanted, titles, superseded: summary.superseded, is_cut: false };
         Ok(Sheet { rows, summary, first_meters: first_meters.latest_first(), shelf, signals, selection, left_out })
     }
 

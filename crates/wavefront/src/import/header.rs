@@ -2,12 +2,16 @@
 
 use super::input::{Head, Row, TITLE_ROWS_MAX};
 use super::options::{Options, matching};
-use super::{excerpt, simplified, times, units};
+use super::{excerpt, simplified, times, titles, units};
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
 use std::cmp::Reverse;
+use std::collections::HashSet;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+/// How pandas and Dask begin the name of a column that has none, such as that of the rows' numbers.
+const NO_NAMES: [&str; 3] = ["__index_level_", "Unnamed: ", "__null_dask_index__"];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, clap::ValueEnum)]
 #[value(rename_all = "snake_case")]
 pub enum Role {
     Source,
@@ -46,7 +50,7 @@ impl Role {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Column {
     Of(Role),
     /// A meter's or a time of day's, unless the file has a column of values.
@@ -71,6 +75,8 @@ impl Column {
             Self::Unnamed
         } else if options.map.iter().any(|(meter, _)| meter == name) {
             Self::Other
+        } else if NO_NAMES.iter().any(|start| name.starts_with(start)) {
+            Self::Unnamed
         } else {
             let value = || Role::named(units::split(name).0).filter(|&role| role == Role::Value);
             Role::named(name).or_else(value).map_or(Self::Other, Self::Of)
@@ -103,7 +109,7 @@ pub struct Header {
 
 impl Header {
     pub fn find(heads: &[Head], options: &Options) -> Result<Self> {
-        let candidates = heads.iter().flat_map(|Head { separator, rows }| {
+        let candidates = heads.iter().flat_map(|Head { separator, rows, .. }| {
             let pair = |(place, row): (usize, &Row)| (Self::new(*separator, row.clone(), options), rows.get(place + 1));
             rows.iter().enumerate().take(TITLE_ROWS_MAX).map(pair)
         });
@@ -120,20 +126,32 @@ impl Header {
             options.column.iter().all(is_told)
                 && (header.has(Role::Value) && names_meters || header.is_dated() && header.row.cells().count() > 1)
         };
-        let (header, _) = candidates.filter(is_header).max_by_key(likeness).context(
+        let mut headers = Vec::from_iter(candidates.filter(is_header));
+        if let Some(failure) = heads.iter().find_map(|head| head.failure.as_ref()).filter(|_| headers.is_empty()) {
+            bail!("{failure:#}");
+        }
+        headers.sort_by_cached_key(likeness);
+        let (header, _) = headers.pop().context(
             "there is no header that names the columns: begin with a row such as source,key,value,time, \
              or say what the file's own columns hold, as in --column Horodate=time --column Valeur=value --source NAME",
         )?;
+        for (other, next) in headers.iter().filter(|(other, _)| other.row.line < header.row.line) {
+            if let Some(next) = next.as_ref().filter(|next| other.has_readings_in(next)) {
+                titles::refuse(next.line)?;
+            }
+        }
         header.check_columns(options).with_context(|| format!("the header in line {}", header.row.line))?;
         Ok(header)
     }
 
     fn new(separator: u8, row: Row, options: &Options) -> Self {
         let columns: Vec<_> = row.cells().map(|name| Column::named(name, options)).collect();
-        let has = |role| columns.contains(&Column::Of(role));
+        let place = |&role| columns.iter().position(|&column| column == Column::Of(role));
+        let places: Vec<_> = Role::value_variants().iter().map(place).collect();
+        let has = |role: Role| places[role as usize].is_some();
         let is_clock = |name: &str| name.contains(':') && name.starts_with(|c: char| c.is_ascii_digit());
         let is_by_clock = has(Role::Date) && row.cells().any(is_clock);
-        let (mut readings, mut unread) = (Vec::new(), Vec::new());
+        let (mut readings, mut unread, mut clocks) = (Vec::new(), Vec::new(), HashSet::new());
         for (place, (name, column)) in row.cells().zip(&columns).enumerate() {
             let (meter, clock) = match column {
                 Column::Of(Role::Value) => (None, None),
@@ -147,7 +165,7 @@ impl Header {
                 }
                 Column::Of(_) | Column::Ignored => continue,
             };
-            let has_clock_again = clock.is_some() && readings.iter().any(|other: &Readings| other.clock == clock);
+            let has_clock_again = clock.is_some() && !clocks.insert(clock.clone());
             readings.push(Readings {
                 place,
                 meter,
@@ -156,29 +174,26 @@ impl Header {
                 unit: units::split(name).1.map(String::from),
             });
         }
-        let place = |&role| columns.iter().position(|&column| column == Column::Of(role));
-        let places = Role::value_variants().iter().map(place).collect();
         Self { separator, row, readings, columns, places, unread }
     }
 
     fn check_columns(&self, options: &Options) -> Result<()> {
-        let mut seen = Vec::new();
+        let (mut seen, is_by_clock) = (HashSet::new(), self.readings.iter().any(|column| column.clock.is_some()));
         for (name, column) in self.row.cells().zip(&self.columns) {
             let meaning = match column {
                 Column::Of(Role::Hour | Role::AtMs) => (Column::Of(Role::Time), ""),
                 Column::Of(_) => (*column, ""),
                 // The hour that comes twice may have a second column.
-                Column::Other if self.readings.iter().any(|column| column.clock.is_some()) => continue,
+                Column::Other if is_by_clock => continue,
                 Column::Other => (*column, name),
                 Column::Ignored | Column::Unnamed => continue,
             };
             let is_second_date = self.has(Role::AtMs) && *column == Column::Of(Role::Date);
             ensure!(
-                !seen.contains(&meaning) && !is_second_date,
+                seen.insert(meaning) && !is_second_date,
                 "the column {} means the same as another: leave one out with --ignore, or say what it holds with --column",
                 excerpt(name)
             );
-            seen.push(meaning);
         }
         ensure!(!self.readings.is_empty(), "no column holds the values: name it with --column COLUMN=value");
         ensure!(!self.has(Role::Hour) || self.has(Role::Date), "hours need a date: name it with --column COLUMN=date");
@@ -187,7 +202,7 @@ impl Header {
             "its times are the ends of intervals: give their length, such as --interval-end 30m"
         );
         ensure!(
-            self.clock().is_none() || self.readings.iter().all(|column| column.clock.is_none()),
+            self.clock().is_none() || !is_by_clock,
             "both a column and the columns' names hold the time of day: leave the column out with --ignore"
         );
         ensure!(
@@ -218,6 +233,15 @@ impl Header {
 
     fn has_time_in(&self, row: &Row) -> bool {
         self.columns.iter().zip(row.cells()).any(|(column, cell)| column.is_time() && cell.contains(char::is_numeric))
+    }
+
+    fn has_readings_in(&self, row: &Row) -> bool {
+        let has_number = self.readings.iter().any(|column| titles::is_number(row.cell(column.place)));
+        has_number && (self.has_time_in(row) || !self.is_dated())
+    }
+
+    pub fn is_ignored(&self, place: usize) -> bool {
+        self.columns[place] == Column::Ignored
     }
 
     /// The column that has the time, or the time of day if another has the date.

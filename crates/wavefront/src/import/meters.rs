@@ -1,11 +1,13 @@
 //! Finds the source and the key for what a file calls a meter.
 
+use super::input::text_of_bytes;
 use super::numbers::Numbers;
-use super::options::{Options, matching};
+use super::options::{Hashing, Options, matching};
 use super::{excerpt, parsed};
 use anyhow::{Context, Result, bail, ensure};
 use rustc_hash::FxHashMap;
 use std::borrow::Cow;
+use std::cell::OnceCell;
 use wavefront_client::{SignalInfo, is_key_name, key_of};
 use wavefront_graph::Merge;
 
@@ -21,6 +23,10 @@ pub struct Meter<'a> {
 pub struct Meters<'a> {
     options: &'a Options,
     signals: FxHashMap<&'a str, &'a SignalInfo>,
+    /// By their names in lower case.
+    by_lower_name: OnceCell<FxHashMap<String, &'a str>>,
+    /// The file stores them as UUIDs, and not as text.
+    pub are_uuids: bool,
     /// By source.
     owners: Vec<Owners>,
     count: u32,
@@ -43,8 +49,8 @@ struct Owners {
 impl<'a> Meters<'a> {
     pub fn new(options: &'a Options, signals: &'a [SignalInfo]) -> Self {
         let signals = signals.iter().map(|signal| (signal.name.as_str(), signal)).collect();
-        let (owners, labels, last) = Default::default();
-        Self { options, signals, owners, count: 0, labels, without_key: None, last }
+        let (by_lower_name, owners, labels, last) = Default::default();
+        Self { options, signals, by_lower_name, are_uuids: false, owners, count: 0, labels, without_key: None, last }
     }
 
     /// `name` is a row's source, a column's name or a NEM12 channel. It is empty if the file names no meters.
@@ -53,8 +59,8 @@ impl<'a> Meters<'a> {
         let told = told.map(|it| if it.contains("{}") { it.replace("{}", name.trim()).into() } else { Cow::from(it) });
         let wanted = told.as_deref().unwrap_or(name);
         let Some(&signal) = self.signals.get(wanted).or_else(|| self.signals.get(wanted.trim())) else {
-            let lower = wanted.trim().to_lowercase();
-            let hint = match self.signals.keys().filter(|other| other.to_lowercase() == lower).min() {
+            let lowered = || self.signals.keys().map(|&other| (other.to_lowercase(), other)).collect();
+            let hint = match self.by_lower_name.get_or_init(lowered).get(&wanted.trim().to_lowercase()) {
                 Some(other) => format!(", but it has {other:?}: letter case counts in names"),
                 None if told.is_some() || name.trim().is_empty() => String::new(),
                 None => ": give this meter one with --source or --map, or leave it out with --only or --ignore".into(),
@@ -63,6 +69,12 @@ impl<'a> Meters<'a> {
         };
         ensure!(signal.is_source, "{} is a reactor, and only sources can be written", excerpt(wanted));
         Ok(signal)
+    }
+
+    /// Whether it has a source, and a key's cell of which the flags can make a key.
+    pub fn knows(&self, name: &str, key_cell: &str) -> bool {
+        let is_told = self.options.hash_keys.is_some() || matching(&self.options.key, key_cell).is_some();
+        self.source(name).is_ok() && (is_told || !is_key_name(key_cell))
     }
 
     /// Refuses a meter whose readings would be taken for another's.
@@ -90,17 +102,15 @@ impl<'a> Meters<'a> {
         let told_key = matching(&self.options.key, label);
         let key = match told_key {
             Some(&key) => Some(key),
-            None if key_cell.is_empty() && self.shares_source(name) => self.hashed(name),
-            None if is_named => Some(self.hashed(key_cell).with_context(|| {
+            None if key_cell.is_empty() && self.shares_source(name) => self.hashed(name, numbers)?,
+            None if is_named => Some(self.hashed(key_cell, numbers)?.with_context(|| {
                 format!("the meter {} needs a number: add --key '{key_cell}=1', or --hash-keys", excerpt(key_cell))
             })?),
             None => parsed(key_cell, "key", |text| numbers.whole(text))?,
         };
         if let Some(per) = source.per.as_ref().filter(|_| key.is_none()) {
-            bail!(
-                "{:?} is per {per:?}, so each row needs a key: give it a column, or use --key or --hash-keys",
-                source.name
-            );
+            let column = if self.shares_source(name) { "" } else { "give it a column, or " };
+            bail!("{:?} is per {per:?}, so each row needs a key: {column}use --key or --hash-keys", source.name);
         }
         if key.is_none() && self.without_key.is_none() && self.needs_key(name, source) {
             self.without_key = Some((name.into(), &source.name));
@@ -180,8 +190,21 @@ impl<'a> Meters<'a> {
         !name.is_empty() && told.is_some_and(|template| !template.contains("{}"))
     }
 
-    fn hashed(&self, name: &str) -> Option<u64> {
-        self.options.hash_keys.then(|| key_of(name))
+    /// Where 0.4.0 made another key, only the user knows under which of the two the meter's readings are.
+    fn hashed(&self, name: &str, numbers: Numbers) -> Result<Option<u64>> {
+        let Some(hashing) = self.options.hash_keys else { return Ok(None) };
+        let number = Some(name).filter(|name| !is_key_name(name)).and_then(|name| numbers.whole(name).ok());
+        let key = number.unwrap_or_else(|| key_of(name));
+        let legacy = || match self.are_uuids {
+            true => hex::decode(name.replace('-', "")).map_or_else(|_| key_of(name), |it| key_of(&text_of_bytes(&it))),
+            false => key_of(name),
+        };
+        ensure!(
+            hashing.is_some() || key == legacy(),
+            "up to 0.4.0, --hash-keys gave such a meter another key than other files do, so it could count twice: \
+             use --hash-keys=names, or --hash-keys=legacy to go on with the keys that such a release made of such files"
+        );
+        Ok(Some(if hashing == Some(Hashing::Legacy) { legacy() } else { key }))
     }
 }
 

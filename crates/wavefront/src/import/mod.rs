@@ -6,6 +6,7 @@
 
 mod agenda;
 mod aside;
+mod dashes;
 mod doubts;
 mod draft;
 mod edits;
@@ -16,6 +17,8 @@ mod input;
 mod likeness;
 mod marks;
 mod meters;
+#[cfg(test)]
+mod misread_tests;
 mod nem12;
 mod notes;
 mod numbers;
@@ -37,6 +40,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod times;
+mod titles;
 mod trial;
 mod unfinished;
 mod units;
@@ -70,7 +74,7 @@ impl<'a, 's: 'a> Reader<'a, 's> {
     pub fn read(mut self) -> Result<Sheet<'s>> {
         let heads = self.input.heads();
         let (meters, draft) = match nem12::separator(&heads) {
-            Some(separator) => nem12::read(&mut self, separator)?,
+            Some(separator) => nem12::read(&mut self, &heads, separator)?,
             None => table::read(&mut self, &heads)?,
         };
         let has_keys = meters.check_keys();

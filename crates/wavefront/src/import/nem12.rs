@@ -4,23 +4,26 @@
 //! updated. Where the quality varies, 400 records give it for runs of intervals. A 900 record ends the file.
 
 use super::draft::{Draft, Said};
-use super::input::{Head, Row};
+use super::input::{Head, Row, STRAY_QUOTE};
 use super::meters::{Meter, Meters};
 use super::numbers::{Decimal, Numbers};
 use super::sort::Sorter;
 use super::spans::End;
 use super::times::{Stamp, reading_ms};
 use super::values::{self, Quality};
-use super::{Options, Reader, excerpt, parsed, units};
+use super::{Options, Reader, excerpt, parsed, titles, units};
 use anyhow::{Context, Result, bail, ensure};
 use jiff::civil::DateTime;
 use jiff::tz::{self, Offset};
 use jiff::{SignedDuration, Timestamp};
 use std::iter::Peekable;
+use wavefront_graph::Merge;
 
 /// The market's clock has no summer time.
 const MARKET_TIME: Offset = tz::offset(10);
 const DAY_MINUTES: usize = 24 * 60;
+/// The format's intervals are multiples of this.
+const STEP_MINUTES: usize = 5;
 
 /// The separator, if this is such a file. Some distributors leave out the 100 record.
 pub fn separator(heads: &[Head]) -> Option<u8> {
@@ -32,7 +35,7 @@ pub fn separator(heads: &[Head]) -> Option<u8> {
     heads.iter().find(fits).map(|head| head.separator)
 }
 
-pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, separator: u8) -> Result<(Meters<'a>, Draft<'a>)> {
+pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head], separator: u8) -> Result<(Meters<'a>, Draft<'a>)> {
     let (input, options, (mut meters, mut draft)) = (reader.input, reader.options, reader.begin());
     ensure!(options.interval_end.is_none(), "NEM12 gives its own intervals: leave out --interval-end");
     // The format has points. Only a spreadsheet brings in commas.
@@ -47,15 +50,16 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, separator: u8) -> Result<(M
         }
     };
     let (numbers, days) = (Numbers::new(decimal, separator), Sorter::default());
-    let mut file = Nem12 { options, meters: &mut meters, numbers, created: 0, channel: None, days };
-    input.read(separator, reader.progress, |rows| file.read_records(rows, &mut draft))??;
-    let mut first = [0; 5];
+    let mut file = Nem12 { options, meters: &mut meters, numbers, created: options.created, channel: None, days };
+    let first_line = input.read(separator, reader.progress, |rows| file.read_records(rows, &mut draft))??;
+    titles::check(heads, |line| line < first_line)?;
+    let mut first = [0; 6];
     file.days.finish()?.scan(|&day| {
- let [.., line, minutes] = day;
-        first = if first[..3] == day[..3] { first } else { day };
-        if first[4] != minutes {
+        let [.., line, minutes] = day;
+        first = if first[..4] == day[..4] { first } else { day };
+        if first[5] != minutes {
             let problem =
-                "this day stands twice with intervals of different lengths, which cannot replace each other: remove one";
+                "this day stands twice with intervals of different lengths, and neither replaces the other: remove one";
             draft.problems.add(line, problem);
         }
     })?;
@@ -74,16 +78,22 @@ struct Nem12<'a, 'b> {
     meters: &'a mut Meters<'b>,
     numbers: Numbers,
     /// The revision of days that do not say when they were updated.
-    created: u64,
+    created: Option<u64>,
     channel: Option<Channel<'b>>,
-    /// The source, key, midnight and line of each day, and the length of its intervals.
-    days: Sorter<[u64; 5]>,
+    /// The source, key, midnight, revision and line of each day, and the length of its intervals.
+    days: Sorter<[u64; 6]>,
 }
 
 impl Nem12<'_, '_> {
-    fn read_records(&mut self, rows: impl Iterator<Item = Row>, draft: &mut Draft) -> Result<()> {
-        let mut records = rows.skip_while(|row| !matches!(row.cell(0), "100" | "200")).peekable();
-        let mut is_ended = false;
+    /// Gives the line of the first. Those above it are titles.
+    fn read_records(&mut self, rows: impl Iterator<Item = Row>, draft: &mut Draft) -> Result<u64> {
+        let mut stray_quote = None;
+        let mut records =
+            rows.inspect(|row| stray_quote = stray_quote.or(row.has_break().then_some(row.line))).peekable();
+        while records.next_if(|row| !matches!(row.cell(0), "100" | "200") && !titles::has_figures(row)).is_some() {
+            draft.titles += 1;
+        }
+        let (first_line, mut is_ended) = (records.peek().map_or(0, |record| record.line), false);
         while let Some(record) = records.next() {
             is_ended = record.cell(0) == "900";
             let outcome = match record.cell(0) {
@@ -91,7 +101,11 @@ impl Nem12<'_, '_> {
                 "200" => self.begin_channel(&record),
                 "300" => self.read_day(&record, &mut records, draft),
                 // Details of a visit to the meter.
-                "500" | "900" => Ok(()),
+                "500" => Ok(()),
+                "900" => {
+                    (self.created, self.channel) = (self.options.created, None);
+                    Ok(())
+                }
                 other => {
                     bail!("line {}: no NEM12 record that can stand here begins with {}", record.line, excerpt(other))
                 }
@@ -102,14 +116,18 @@ impl Nem12<'_, '_> {
                 Ok(()) => {}
             }
         }
+        drop(records);
+        if let Some(line) = stray_quote {
+            bail!("line {line}: {STRAY_QUOTE}");
+        }
         ensure!(is_ended, "this NEM12 file does not end with a 900 record, so it may have been cut off");
-        Ok(())
+        Ok(first_line)
     }
 
     fn begin(&mut self, record: &Row) -> Result<()> {
         let version = record.cell(1).to_uppercase();
         ensure!(version == "NEM12", "this is a {version} file, and only NEM12 can be read");
-        self.created = parsed(record.cell(2), "file's time", revision)?.unwrap_or(0);
+        self.created = parsed(record.cell(2), "file's time", revision)?.or(self.options.created);
         self.channel = None;
         Ok(())
     }
@@ -166,12 +184,26 @@ impl Nem12<'_, '_> {
         ensure!(count == expected, "the day has {count} values, and intervals of {minutes} minutes need {expected}");
         let midnight = parsed(record.cell(1), "date", |text| self.midnight(text))?.context("the date is empty")?;
         let (source, key) = (meter.source.id.0.into(), meter.key.unwrap_or(0));
-        self.days.push([source, key, reading_ms(midnight)?, record.line, minutes as u64]);
         let updated = cells.get(count + 3).unwrap_or(&"");
-        let revision = parsed(updated, "update time", revision)?.unwrap_or(self.created);
+        let revision = parsed(updated, "update time", revision)?.or(self.created).context(
+            "neither this day nor its file says when it was made, so nothing tells which other files it revises: \
+             give the file's time, as in --created 202701070900",
+        )?;
+        // Without their ends, intervals of different lengths never replace each other.
+        let rank = if self.options.no_spans || meter.source.merge == Some(Merge::Sum) { 0 } else { revision };
+        self.days.push([source, key, reading_ms(midnight)?, rank, record.line, minutes as u64]);
+        let withdraws_gaps = self.options.withdraw_gaps && meter.source.merge != Some(Merge::Sum);
         let numbers = Numbers { shift, ..self.numbers };
         for (place, quality) in qualities(cells[count], &events, count)?.into_iter().enumerate() {
             let start = midnight.checked_add(SignedDuration::from_mins((place * minutes) as i64))?;
+            if quality == Quality::Gap && withdraws_gaps {
+                // Earlier files may have had other intervals. A withdrawal without an end takes all that begin with it.
+                for minute in (0..minutes).step_by(STEP_MINUTES) {
+                    let stamp = Some(Stamp::at(reading_ms(start + SignedDuration::from_mins(minute as i64))?));
+                    draft.push(meter, Said { line: record.line, stamp, revision, value: None, quality })?;
+                }
+                continue;
+            }
             let end = Some(End::at([start + SignedDuration::from_mins(minutes as i64); 2])?);
             let stamp = Some(Stamp { end, ..Stamp::at(reading_ms(start)?) });
             let cell = if quality == Quality::Gap { "" } else { cells[place] };
@@ -217,7 +249,7 @@ fn qualities(flag: &str, events: &[Row], count: usize) -> Result<Vec<Quality>> {
 }
 
 /// Unix seconds, so that a later update stands.
-fn revision(text: &str) -> Result<u64> {
+pub fn revision(text: &str) -> Result<u64> {
     Ok(MARKET_TIME.to_timestamp(date_time(text)?)?.as_second().max(0) as u64)
 }
 

@@ -85,7 +85,8 @@ impl Numbers {
         let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
         ensure!(
             exponent <= fraction.len() as i32,
-            "may have been rounded by a spreadsheet: format the column as a number without decimals, and save it again"
+            "may have been rounded by a spreadsheet or as a float: \
+             format the column as a number without decimals, and save it again"
         );
         let digits: i128 = format!("{whole}{fraction}").parse().ok().context("is out of range")?;
         let power = exponent + self.shift - fraction.len() as i32;

@@ -22,9 +22,9 @@ pub struct Options {
     /// The key of a meter that has a name and no number, such as A=1
     #[arg(long, value_name = "METER=KEY", value_parser = |text: &str| pair(text, |key| key.parse::<u64>().map_err(|it| it.to_string())))]
     pub(super) key: Vec<(String, u64)>,
-    /// Make the key of such a meter from its name
-    #[arg(long)]
-    pub(super) hash_keys: bool,
+    /// Make the key of such a meter from its name. A file whose keys depend on the release needs =HOW
+    #[arg(long, value_name = "HOW", require_equals = true)]
+    pub(super) hash_keys: Option<Option<Hashing>>,
     /// What a column holds, such as Horodate=time: source, key, value, time, date, hour, end, zone, at_ms, revision,
     /// unit or quality
     #[arg(long, value_name = "COLUMN=ROLE", value_parser = |text: &str| pair(text, |role| Role::from_str(role, true)))]
@@ -62,9 +62,20 @@ pub struct Options {
     /// How to read 1.234, if no other number of the file settles it
     #[arg(long, value_name = "MARK")]
     pub(super) decimal: Option<Decimal>,
+    /// When a NEM12 file was made, such as 202701070900, if it does not say so itself
+    #[arg(long, value_name = "TIME", value_parser = super::nem12::revision)]
+    pub(super) created: Option<u64>,
     /// The encoding of a file without a byte-order mark, such as windows-1252
     #[arg(long, default_value = "utf-8", value_parser = |name: &str| Encoding::for_label(name.as_bytes()).ok_or("unknown encoding"))]
     pub encoding: &'static Encoding,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum Hashing {
+    /// As the connectors do: a number is its own key, and a UUID is hashed as text
+    Names,
+    /// As 0.4.0 did: a number outside a key column is hashed too, and a Parquet UUID as bytes
+    Legacy,
 }
 
 impl Options {

@@ -34,6 +34,7 @@ pub struct Selection {
 pub struct LeftOut {
     pub gaps: u64,
     pub unwanted: u64,
+    pub titles: u64,
     /// Rows of a reading for which another row stands.
     pub superseded: u64,
     /// The last line, as it is still being written.

@@ -1,5 +1,6 @@
 //! The times of a table's rows. Meters share their times, so each spelling is read once.
 
+use super::dashes::{Dash, Dashed};
 use super::header::{Header, Readings, Role};
 use super::input::Row;
 use super::numbers::Numbers;
@@ -28,10 +29,16 @@ pub struct Stamps<'a> {
     known: Vec<Option<Option<Stamp>>>,
     /// Where those of the present row begin.
     first: usize,
-    /// The first that a date has left no doubt about.
-    pub order_shown: Option<DateOrder>,
+    pub shown: Shown,
     rows_with_clock: u64,
     of_rows: Midnights,
+}
+
+/// What the rows have left no doubt about.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Shown {
+    pub order: Option<DateOrder>,
+    pub dash: Option<Dash>,
 }
 
 /// Whether 00:00 and 24:00 have been met.
@@ -45,18 +52,18 @@ impl Midnights {
 }
 
 impl<'a> Stamps<'a> {
-    pub fn new(header: &'a Header, options: &'a Options, numbers: Numbers, order: Option<DateOrder>) -> Result<Self> {
+    pub fn new(header: &'a Header, options: &'a Options, numbers: Numbers, shown: Shown) -> Result<Self> {
         Ok(Self {
             header,
             options,
             numbers,
-            times: Times::new(order, options)?,
+            times: Times::new(shown.order, options)?,
             places: ROLES.into_iter().filter_map(|role| header.place(role)).collect(),
             spelling: Vec::new(),
             spellings: FxHashMap::default(),
             known: Vec::new(),
             first: 0,
-            order_shown: order,
+            shown,
             rows_with_clock: 0,
             of_rows: Midnights::default(),
         })
@@ -77,7 +84,9 @@ impl<'a> Stamps<'a> {
     fn learn(&mut self, row: &Row) -> (usize, bool) {
         let header = self.header;
         let shown = |role| DateOrder::shown_by(header.cell(row, role));
-        self.order_shown = self.order_shown.or_else(|| [Role::Date, Role::Time, Role::End].into_iter().find_map(shown));
+        self.shown.order = self.shown.order.or_else(|| [Role::Date, Role::Time, Role::End].into_iter().find_map(shown));
+        let dash = |time: Cow<str>| Dashed::of(&time)?.shows(self.options.time_zone.as_ref());
+        self.shown.dash = self.shown.dash.max(time(header, row, &header.readings[0]).ok().and_then(dash));
         let role = header.clock().filter(|role| matches!(role, Role::Hour | Role::Time));
         let clock = role.and_then(|role| times::time_of_day(header.cell(row, role)));
         self.of_rows = self.of_rows.with(clock);
@@ -121,16 +130,17 @@ impl<'a> Stamps<'a> {
 
     pub fn read(&mut self, row: &Row, column: &Readings) -> Result<Option<Stamp>> {
         let (header, role, times) = (self.header, self.header.clock(), &mut self.times);
-        let clock = column.clock.as_deref().or(role.map(|role| header.cell(row, role)));
-        let time = match (header.has(Role::Date).then(|| header.cell(row, Role::Date)), clock) {
-            (Some(date), Some(clock)) => {
-                ensure!(date.is_empty() == clock.is_empty(), "one of the date and the time of day is empty");
-                // Spreadsheets give a date a time of its own.
-                let date = [" 00:00:00", " 00:00", " 0:00"].iter().find_map(|it| date.strip_suffix(it)).unwrap_or(date);
-                Cow::from([date, " ", &times::clock(clock)].concat())
-            }
-            (date, clock) => date.or(clock).unwrap_or_default().into(),
+        let (time, told_zone) = (time(header, row, column)?, self.options.time_zone.as_ref());
+        let range = |text: &str| Dashed::of(text).map_or(Ok(None), |it| it.range(self.shown.dash, times, told_zone));
+        let (time, own_end) = match parsed(&time, "time", range)?.flatten() {
+            Some([start, end]) => (start.into(), end),
+            None => (time, String::new()),
         };
+        let end = Some(end(header, row, column)).filter(|end| !end.is_empty()).unwrap_or(&own_end);
+        ensure!(
+            end.is_empty() || self.options.interval_end.is_none_or(|length| length.is_zero()),
+            "the row has the start of its interval beside the end: leave out --interval-end"
+        );
         let zone = if time.trim().is_empty() || role == Some(Role::AtMs) { "" } else { header.cell(row, Role::Zone) };
         let start = if zone.is_empty() { time } else { format!("{time} {zone}").into() };
         let stamp = parsed(&start, "time", |text| match role {
@@ -141,12 +151,27 @@ impl<'a> Stamps<'a> {
         ensure!(stamp.is_some() || header.cell(row, Role::End).is_empty(), "the interval has an end and no start");
         let lacks_end = |it: &Stamp| it.end.is_none() && it.clock != Clock::Skipped && !self.options.no_spans;
         let Some(stamp) = stamp.filter(lacks_end) else { return Ok(stamp) };
-        let end = parsed(end(header, row, column), "end", |text| match self.options.hours_from_midnight {
+        let end = parsed(end, "end", |text| match self.options.hours_from_midnight {
             true => End::after_midnight(stamp, start.trim(), text),
             false => End::read(times, stamp, start.trim(), text),
         });
         Ok(Some(Stamp { end: end.map_err(|problem| anyhow!("{problem}. --no-spans leaves all ends out"))?, ..stamp }))
     }
+}
+
+/// A reading's date and its time of day, wherever they stand.
+fn time<'r>(header: &Header, row: &'r Row, column: &'r Readings) -> Result<Cow<'r, str>> {
+    let clock = column.clock.as_deref().or(header.clock().map(|role| header.cell(row, role)));
+    Ok(match (header.has(Role::Date).then(|| header.cell(row, Role::Date)), clock) {
+        (Some(date), Some(clock)) => {
+            ensure!(date.is_empty() == clock.is_empty(), "one of the date and the time of day is empty");
+            // Spreadsheets and pandas give a date a time of its own.
+            let is_midnight = |clock: &str| clock.contains(':') && clock.chars().all(|c| "0:.".contains(c));
+            let date = date.rsplit_once([' ', 'T']).filter(|(_, clock)| is_midnight(clock)).map_or(date, |it| it.0);
+            [date, " ", &times::clock(clock)].concat().into()
+        }
+        (date, clock) => date.or(clock).unwrap_or_default().into(),
+    })
 }
 
 /// What stands beside a start, in a column of its own or in a range.

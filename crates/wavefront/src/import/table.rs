@@ -2,43 +2,38 @@
 
 use super::draft::{Draft, Said};
 use super::header::{Header, Readings, Role};
-use super::input::{Head, Row};
+use super::input::{Head, Row, STRAY_QUOTE, Stored};
 use super::meters::Meters;
 use super::numbers::{Decimal, Numbers};
 use super::options::matching;
-use super::stamps::Stamps;
-use super::times::{DateOrder, Stamp};
+use super::stamps::{Shown, Stamps};
+use super::times::Stamp;
 use super::values::{self, Quality};
-use super::{Options, Reader, excerpt, parsed, units};
+use super::{Options, Reader, excerpt, parsed, titles, units};
 use anyhow::{Result, bail, ensure};
 
 const WORDS_KNOWN_MAX: usize = 32;
 
 /// What any row of a file may settle for all.
-type Spelling = (Option<Decimal>, Option<DateOrder>);
+type Spelling = (Option<Decimal>, Shown);
 
 pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head]) -> Result<(Meters<'a>, Draft<'a>)> {
     let (input, options) = (reader.input, reader.options);
-    let header = &Header::find(heads, options)?;
-    let mut spelling = (options.decimal, options.date_order);
-    for (place, is_float) in input.fractions() {
-        let name = excerpt(header.row.cell(place));
-        let is_key = header.place(Role::Key) == Some(place);
-        ensure!(!is_key || !is_float, "the column {name} has floats, which round long keys: save it as ints or text");
-        ensure!(
-            options.decimal != Some(Decimal::Comma),
-            "the column {name} has numbers, not text: leave out --decimal"
-        );
-        spelling.0 = Some(Decimal::Point);
-    }
+    let (header, stored) = (&Header::find(heads, options)?, input.columns());
+    check_types(header, stored)?;
+    let mut spelling = (options.decimal, Shown { order: options.date_order, dash: None });
     // Most files settle their spelling in the first rows, or have none to settle. So they are read about once.
     loop {
         let ((mut meters, mut draft), numbers) = (reader.begin(), Numbers::new(spelling.0, header.separator));
-        let stamps = Stamps::new(header, options, numbers, spelling.1)?;
-        let (qualities, shifts, filled) = Default::default();
-        let mut table = Table { header, options, meters: &mut meters, numbers, stamps, qualities, shifts, filled };
+        let stamps = Stamps::new(header, options, spelled(numbers, stored, header.place(Role::AtMs)), spelling.1)?;
+        let meter_place = header.place(Role::Key).or(header.place(Role::Source));
+        meters.are_uuids = meter_place.and_then(|place| stored.get(place)) == Some(&Stored::Uuid);
+        let (qualities, shifts, filled, titles) = Default::default();
+        let mut table =
+            Table { header, stored, options, meters: &mut meters, numbers, stamps, qualities, shifts, filled, titles };
         let shown = input.read(header.separator, reader.progress, |rows| table.read_rows(rows, &mut draft))?;
         if std::mem::replace(&mut spelling, shown) == shown {
+            titles::check(heads, |line| table.titles.iter().any(|title| title.line == line))?;
             table.stamps.check_hours()?;
             draft.ignored_meters = header.ignored_meters(options).collect();
             return Ok((meters, draft));
@@ -46,8 +41,37 @@ pub fn read<'a, 's: 'a>(reader: &mut Reader<'a, 's>, heads: &[Head]) -> Result<(
     }
 }
 
+fn check_types(header: &Header, stored: &[Stored]) -> Result<()> {
+    for (place, stored) in stored.iter().enumerate().filter(|&(place, _)| !header.is_ignored(place)) {
+        let name = header.row.cell(place);
+        match stored {
+            Stored::Float if header.place(Role::Key) == Some(place) => {
+                bail!("the column {} has floats, which round long keys: save it as ints or text", excerpt(name))
+            }
+            Stored::Unreadable(what) => bail!(
+                "the column {} has {what}: save it with another type, or leave it out with --ignore '{name}'",
+                excerpt(name)
+            ),
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// Whether a column's numbers are spelled as the file's author chose.
+fn is_text(stored: &[Stored], place: usize) -> bool {
+    !matches!(stored.get(place), Some(Stored::Exact | Stored::Float))
+}
+
+/// How the numbers of a column are spelled, in a file whose text has these.
+fn spelled(numbers: Numbers, stored: &[Stored], place: Option<usize>) -> Numbers {
+    let is_text = place.is_none_or(|place| is_text(stored, place));
+    if is_text { numbers } else { Numbers { decimal: Some(Decimal::Point), ..numbers } }
+}
+
 struct Table<'a, 'b> {
     header: &'a Header,
+    stored: &'a [Stored],
     options: &'a Options,
     meters: &'a mut Meters<'b>,
     numbers: Numbers,
@@ -56,6 +80,7 @@ struct Table<'a, 'b> {
     shifts: Vec<(String, i32)>,
     /// The times of day for which this row has a value.
     filled: Vec<&'a str>,
+    titles: Vec<Row>,
 }
 
 /// A column of qualities or units has few words.
@@ -70,19 +95,20 @@ fn recalled<T: Copy>(known: &mut Vec<(String, T)>, word: &str, read: impl FnOnce
 impl Table<'_, '_> {
     /// Stops at a row that settles more than was known.
     fn read_rows(&mut self, rows: impl Iterator<Item = Row>, draft: &mut Draft) -> Spelling {
-        let (header, known) = (self.header, (self.numbers.decimal, self.stamps.order_shown));
-        // Files that were joined have their titles and their header more than once.
-        let mut headings = vec![header.row.clone()];
+        let (header, known) = (self.header, (self.numbers.decimal, self.stamps.shown));
         for row in rows {
-            if headings.iter().any(|heading| row.cells().eq(heading.cells())) {
-                continue;
+            // Files that were joined have their titles and their header more than once.
+            let is_title = self.is_title(&row);
+            let is_heading = is_title || row.cells().eq(header.row.cells());
+            if row.has_break() && self.lines_with_readings(&row) > usize::from(!is_heading) {
+                draft.problems.add(row.line, STRAY_QUOTE);
             }
-            if row.line < header.row.line && !self.looks_like_readings(&row) {
-                headings.push(row);
+            if is_heading {
+                draft.titles += u64::from(is_title);
                 continue;
             }
             self.stamps.begin_row(&row);
-            let shown = (known.0.or_else(|| self.decimal_shown_by(&row)), self.stamps.order_shown);
+            let shown = (known.0.or_else(|| self.decimal_shown_by(&row)), self.stamps.shown);
             if shown != known {
                 return shown;
             }
@@ -93,6 +119,19 @@ impl Table<'_, '_> {
             }
         }
         known
+    }
+
+    fn is_title(&mut self, row: &Row) -> bool {
+        // Sorting a sheet can move readings above its header.
+        if row.line < self.header.row.line && !self.looks_like_readings(row) {
+            self.titles.push(row.clone());
+        }
+        self.titles.iter().any(|title| row.cells().eq(title.cells()))
+    }
+
+    /// Up to two. Stray quotes make one cell of all the rows between them.
+    fn lines_with_readings(&mut self, row: &Row) -> usize {
+        row.lines(self.header.separator).filter(|line| self.looks_like_readings(line)).take(2).count()
     }
 
     /// The meter's name and its key's cell. Where nothing else names the source, the meter's number does.
@@ -108,35 +147,40 @@ impl Table<'_, '_> {
     }
 
     fn decimal_shown_by(&self, row: &Row) -> Option<Decimal> {
+        let shown_in = |place| Decimal::shown_by(Some(row.cell(place)).filter(|_| is_text(self.stored, place))?);
         let of_value = |column: &Readings| {
-            let decimal = Decimal::shown_by(row.cell(column.place))?;
+            let decimal = shown_in(column.place)?;
             // A user's type is JSON in any language, and tells nothing of the other numbers.
             let source = self.meters.source(self.meter(row, column).0).ok()?;
             values::is_number(&source.value_type).then_some(decimal)
         };
-        let of_others = || Decimal::shown_by(self.header.cell(row, Role::AtMs));
+        let of_others = || self.header.place(Role::AtMs).and_then(shown_in);
         self.header.readings.iter().find_map(of_value).or_else(of_others)
     }
 
-    /// Sorting a sheet can move readings above its header.
     fn looks_like_readings(&mut self, row: &Row) -> bool {
-        self.header.readings.iter().any(|column| match self.header.has(Role::Source) {
-            true => !row.cell(column.place).is_empty() && self.meters.source(self.meter(row, column).0).is_ok(),
-            false => {
-                let is_number = self.numbers.float(row.cell(column.place)).is_ok();
-                is_number && self.stamps.read(row, column).is_ok_and(|stamp| stamp.is_some() || !self.header.is_dated())
-            }
+        let header = self.header;
+        header.readings.iter().filter(|column| !row.cell(column.place).is_empty()).any(|column| {
+            let (cell, (name, key)) = (row.cell(column.place), self.meter(row, column));
+            let is_value = titles::is_number(cell)
+                || ["float", "bool"].iter().any(|it| values::value(cell, it, self.numbers).is_ok());
+            let is_enough =
+                |stamp: Option<Stamp>| stamp.is_some() || !header.is_dated() && self.meters.knows(name, key);
+            header.has(Role::Source) && self.meters.source(name).is_ok()
+                || is_value && self.stamps.read(row, column).is_ok_and(is_enough)
         })
     }
 
     fn read_row(&mut self, row: &Row, draft: &mut Draft) -> Result<()> {
-        let (header, numbers) = (self.header, self.numbers);
+        let header = self.header;
+        let [revisions, keys] =
+            [Role::Revision, Role::Key].map(|role| spelled(self.numbers, self.stored, header.place(role)));
         ensure!(
             !self.has_only_units(row),
             "this row has units, and no values: remove it, or move them into the header, as in \"value (kWh)\""
         );
         header.check(row)?;
-        let revision = parsed(header.cell(row, Role::Revision), "revision", |text| numbers.whole(text))?.unwrap_or(0);
+        let revision = parsed(header.cell(row, Role::Revision), "revision", |text| revisions.whole(text))?.unwrap_or(0);
         let of_word = |word: &str| recalled(&mut self.qualities, word, || Quality::of(word, &self.options.quality));
         let quality = parsed(header.cell(row, Role::Quality), "quality", of_word)?.unwrap_or(Quality::Actual);
         self.filled.clear();
@@ -147,7 +191,7 @@ impl Table<'_, '_> {
                 continue;
             }
             self.check_named(name)?;
-            let meter = self.meters.find(name, key, numbers)?;
+            let meter = self.meters.find(name, key, keys)?;
             let stamp = self.stamps.of(row, reading)?;
             let cell = row.cell(column.place);
             // A row that stops short may have been cut off.
@@ -161,7 +205,10 @@ impl Table<'_, '_> {
             let value = match matches!(quality, Quality::Gap | Quality::Withdrawn) || values::is_gap(cell, value_type) {
                 true => None,
                 false => {
-                    let numbers = Numbers { shift: self.shift(row, column, value_type)?, ..numbers };
+                    let numbers = Numbers {
+                        shift: self.shift(row, column, value_type)?,
+                        ..spelled(self.numbers, self.stored, Some(column.place))
+                    };
                     parsed(cell, "value", |text| values::value(text, value_type, numbers))?
                 }
             };

@@ -24,9 +24,11 @@ pub(super) fn signals() -> Vec<SignalInfo> {
         ("events", "int"),
         ("dial", "int"),
         ("own", "tariff"),
+        ("plan", "int"),
     ];
     let describe = |(id, (name, value_type)): (u32, (&str, &str))| SignalInfo {
-        per: (name == "dial").then(|| "meter".into()),
+        is_mapping: name == "plan",
+        per: matches!(name, "dial" | "plan").then(|| "meter".into()),
         id: SignalId(id),
         name: name.into(),
         value_type: value_type.into(),
@@ -74,17 +76,17 @@ pub(super) fn understood(file: &(impl AsRef<[u8]> + ?Sized), flags: &str) -> Res
 }
 
 #[track_caller]
-fn means(file: &str, flags: &str, expected: &[&str]) {
+pub(super) fn means(file: &str, flags: &str, expected: &[&str]) {
     assert_eq!(understood(file, flags).unwrap_or_else(|error| panic!("{file}: {error:#}")), expected, "{file}");
 }
 
 #[track_caller]
-fn is_refused(file: &str, flags: &str, cause: &str) {
+pub(super) fn is_refused(file: &str, flags: &str, cause: &str) {
     let said = format!("{:#}", understood(file, flags).expect_err(file));
     assert!(said.contains(cause), "{file}: expected {cause:?}, got {said:?}");
 }
 
-const UTC: &str = "--time-zone UTC";
+pub(super) const UTC: &str = "--time-zone UTC";
 
 #[test]
 fn a_time_is_read_in_each_of_its_spellings() {
@@ -330,7 +332,7 @@ fn nem12_is_read_with_its_qualities_and_revisions() {
     means(NEM12, flags, &read);
     means(&NEM12.replace(',', ";").replace('.', ","), flags, &read);
     means(&NEM12.replace(',', "\t").replace(".5", "0.500"), flags, &read);
-    means(NEM12.split_once('\n').unwrap().1, flags, &read);
+    means(NEM12.split_once('\n').unwrap().1, &format!("{flags} --created 202701070900"), &read);
     means(
         NEM12,
         "--source tx --only */B1 --key NMI1/B1=0 --unit Wh --time-zone Australia/Perth",
@@ -347,7 +349,11 @@ fn nem12_is_read_with_its_qualities_and_revisions() {
         ("400,2,2,N,,\n", "", "do not give every interval's quality"),
         ("400,3,3", "400,3,4", "line 7 names intervals"),
         ("20270106080000", "2.02701E+13", "a spreadsheet may have changed it"),
-        ("B1,N1,S1,WH", "E1,N1,S1,WH", "intervals of different lengths"),
+        (
+            "B1,N1,S1,WH,1440,\n300,20270105,\n7,A,,,",
+            "E1,N1,S1,WH,1440,\n300,20270105,7,A,,,20270107080000",
+            "intervals of different lengths",
+        ),
     ] {
         is_refused(&NEM12.replace(whole, broken), flags, cause);
     }
@@ -453,7 +459,7 @@ fn a_date_alone_is_the_start_of_its_day_where_the_clocks_change_at_midnight() {
 }
 
 /// The length of each update's interval in minutes, or 0.
-fn lengths(file: &str, flags: &str) -> Vec<u64> {
+pub(super) fn lengths(file: &str, flags: &str) -> Vec<u64> {
     let signals = signals();
     let sheet = sheet(file, flags, false, &signals).unwrap_or_else(|error| panic!("{file}: {error:#}"));
     sheet
@@ -491,7 +497,7 @@ fn an_interval_keeps_its_length_wherever_the_file_tells_it() {
         assert_eq!(lengths(&format!("source,{columns},value\nlive,{cells},1"), flags), [minutes], "{cells} {flags}");
     }
     assert_eq!(lengths("source,date,00:00-12:00,12:00-24:00\nlive,2027-01-05,1,2", UTC), [720, 720]);
-    let nem12 = "200,N1,E1,1,E1,N1,S1,Wh,720,\n300,20270105,1,2,A,,,,\n900";
+    let nem12 = "200,N1,E1,1,E1,N1,S1,Wh,720,\n300,20270105,1,2,A,,,20270106080000,\n900";
     assert_eq!(lengths(nem12, "--unit Wh --source tx --hash-keys"), [720, 720]);
     is_refused("source,start,end,value\nlive,2027-01-05 08:00Z,2027-01-04 08:15Z,1", "", "is before the start");
     is_refused("source,start,end,value\nlive,2027-01-05 08:00Z,tomorrow,1", "", "--no-spans");

@@ -1,6 +1,7 @@
 //! Dates and times as spreadsheets write them. One that can be read in two ways is refused.
 
 use super::Options;
+use super::dashes::is_offset;
 use super::spans::End;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use jiff::civil::{DateTime, Time};
@@ -273,7 +274,11 @@ impl Times {
             let fields = strtime::parse(format, &*text).ok()?;
             // `%Y` takes the "27" of 27/01/05 too.
             let is_sound = |local: &DateTime| local.year() >= 1000 && (day_end.is_none() || local.time() == Time::MIN);
-            Some((place, fields.to_datetime().ok().filter(is_sound)?, fields.offset()))
+            // In 20270105-0800, that is a time of day.
+            let has_odd_offset = fields
+                .offset()
+                .is_some_and(|it| it.is_negative() && (fields.hour().is_none() || !is_offset(-it.seconds())));
+            Some((place, fields.to_datetime().ok().filter(|it| is_sound(it) && !has_odd_offset)?, fields.offset()))
         };
         let Some((place, local, offset)) = self.formats.iter().enumerate().find_map(fit) else {
             ensure!(time_of_day(&text).is_none_or(|(hours, _)| hours != 25), "is not a date: {COUNTED_HOURS}");

@@ -86,15 +86,15 @@ fn the_sample_counts_once_even_if_a_spreadsheet_saves_it_again() {
 
     let wide: Vec<u8> = NORWEGIAN.replace(';', "\t").encode_utf16().flat_map(u16::to_le_bytes).collect();
     let narrow: Vec<u8> = SAMPLE.chars().map(|c| c as u8).collect();
-    for (content, options) in [
-        (SAMPLE.as_bytes(), ""),
-        (NORWEGIAN.as_bytes(), "--time-zone Europe/Oslo"),
-        (&wide, "--time-zone Europe/Oslo"),
-        (AMERICAN.as_bytes(), "--time-zone America/New_York --ignore note"),
-        (&narrow, "--encoding windows-1252"),
+    for (content, options, titles) in [
+        (SAMPLE.as_bytes(), "", ""),
+        (NORWEGIAN.as_bytes(), "--time-zone Europe/Oslo", "; titles: 1"),
+        (&wide, "--time-zone Europe/Oslo", "; titles: 1"),
+        (AMERICAN.as_bytes(), "--time-zone America/New_York --ignore note", ""),
+        (&narrow, "--encoding windows-1252", ""),
     ] {
         let said = site.save("A.txt", content).ok(&format!("import A.txt {options}"));
-        assert_eq!(said, "imported 0 of 7 rows; 7 were imported before, as \"A\"\n");
+        assert_eq!(said, format!("imported 0 of 7 rows; 7 were imported before, as \"A\"{titles}\n"));
     }
     assert_eq!(site.values(), expected);
 }
@@ -124,7 +124,7 @@ fn what_is_wrong_or_in_doubt_is_named_and_nothing_is_imported() {
         ("source,value\ntx/17,1.000\n", "", "--decimal"),
         ("source;value\nfrequency;1.234\n", "", "--decimal"),
         ("source;value\nfrequency;1,5\nfrequency;2.5\n", "", "line 3: the value \"2.5\" is not a number, if ','"),
-        ("source,value\ntx/17,\"1\ntx/17,2\n", "", "line 2: the value"),
+        ("source,value\ntx/17,\"1\ntx/17,2\n", "", "line 2: a quote is not closed"),
         (&timed("2021-01-05 07:00"), "", "--time-zone"),
         (&timed("01/02/2021 07:00"), "--time-zone UTC", "--date-order"),
         (&timed("30/02/2021 07:00"), "--time-zone UTC", "is not a date"),
@@ -866,7 +866,7 @@ fn another_holders_older_copy_of_a_reading_that_returned_undoes_no_correction() 
 fn a_second_sites_file_does_not_replace_the_first() {
     let site = Site::start(1);
     for (name, value) in [("N1", 10), ("N2", 1)] {
-        let day = format!("200,{name},E1,1,E1,N1,S1,Wh,1440,\n300,20210105,{value},A,,,,\n900\n");
+        let day = format!("200,{name},E1,1,E1,N1,S1,Wh,1440,\n300,20210105,{value},A,,,20210106080000,\n900\n");
         for flags in ["--map */E1=tx/17", "--source tx/17", &format!("--map {name}/E1=tx/17")] {
             site.save(name, &day).fails(&format!("import {name} --unit Wh {flags}"), &format!("--key '{name}/E1=0'"));
         }

@@ -2,15 +2,15 @@
 
 use super::rows::RowWriter;
 use super::text::{ROW_BYTES_MAX, Text};
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use csv_core::{ReadRecordResult, ReaderBuilder};
 
 pub fn split(text: &Text, separator: u8, out: &mut RowWriter) -> Result<()> {
     let mut parser = ReaderBuilder::new().delimiter(separator).build();
     let (mut cells, mut ends, mut filled, mut count) = (vec![0; 1024], vec![0; 64], 0, 0);
     let (mut lines, mut first_line, mut bytes) = (Lines { line: 1, is_after_return: false }, None, 0);
-    // An empty piece tells the parser that the text has ended.
-    for piece in text.pieces().chain([Ok(Vec::new())]) {
+    // The parser is never told that the text has ended, since it would close an open quote.
+    for piece in text.pieces().chain([Ok(vec![b'\n'])]) {
         let piece = piece?;
         bytes += piece.len();
         out.share = bytes as f64 / text.len().max(1) as f64;
@@ -20,7 +20,7 @@ pub fn split(text: &Text, separator: u8, out: &mut RowWriter) -> Result<()> {
                 let blank = rest.iter().take_while(|byte| matches!(byte, b'\r' | b'\n')).count();
                 lines.pass(rest.split_off(..blank).unwrap_or_default());
             }
-            if rest.is_empty() && !piece.is_empty() {
+            if rest.is_empty() {
                 break;
             }
             let line = *first_line.get_or_insert(lines.line);
@@ -45,7 +45,10 @@ pub fn split(text: &Text, separator: u8, out: &mut RowWriter) -> Result<()> {
             }
         }
     }
-    Ok(())
+    match first_line {
+        Some(line) => bail!("line {line}: a quote is not closed, so the rest of the file would be one cell"),
+        None => Ok(()),
+    }
 }
 
 /// The parser's own count is off after empty lines and carriage returns.

@@ -7,6 +7,7 @@ mod rows;
 mod tests;
 mod text;
 
+pub use parquet::text_of_bytes;
 pub use rows::{Row, Rows, trimmed};
 pub use text::Text;
 
@@ -24,6 +25,7 @@ use zip::ZipArchive;
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 pub const TITLE_ROWS_MAX: usize = 100;
+pub const STRAY_QUOTE: &str = "a quote is not closed in this line, so the rows that follow would be part of one cell";
 const PIECE_BYTES: u64 = 256 << 10;
 const NOT_ONE_TABLE: &str = "this is a workbook, or an archive that does not hold just one file: \
                              save the sheet as CSV, or unpack the archive";
@@ -100,6 +102,26 @@ pub enum Input {
 pub struct Head {
     pub separator: u8,
     pub rows: Vec<Row>,
+    /// Why they end early.
+    pub failure: Option<anyhow::Error>,
+}
+
+/// What a file says of a column's type.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stored {
+    Text,
+    /// Ints or decimals.
+    Exact,
+    Float,
+    Uuid,
+    /// What it has. No text would say the same, so its cells are empty.
+    Unreadable(&'static str),
+}
+
+impl Stored {
+    fn is_readable(self) -> bool {
+        !matches!(self, Self::Unreadable(_))
+    }
 }
 
 impl Input {
@@ -114,9 +136,9 @@ impl Input {
         if let Self::Text(text) = self { Some(text) } else { None }
     }
 
-    /// The places of the columns that are stored as numbers with fractions, and whether each is rounded in binary.
-    pub fn fractions(&self) -> Vec<(usize, bool)> {
-        if let Self::Parquet(table) = self { table.fractions() } else { Vec::new() }
+    /// By place. A file of text has none.
+    pub fn columns(&self) -> &[Stored] {
+        if let Self::Parquet(table) = self { &table.columns } else { &[] }
     }
 
     /// Those that may be the header, and one more. With the wrong separator they may end early.
@@ -126,9 +148,9 @@ impl Input {
             Self::Parquet(_) => (&SEPARATORS[..1], 1),
         };
         let head = |&separator| {
-            let mut head = Head { separator, rows: Vec::new() };
-            let _ = self.read(separator, &mut |_| {}, |rows| head.rows.extend(rows.take(count)));
-            head
+            let mut rows = Vec::new();
+            let failure = self.read(separator, &mut |_| {}, |all| rows.extend(all.take(count))).err();
+            Head { separator, rows, failure }
         };
         separators.iter().map(head).collect()
     }

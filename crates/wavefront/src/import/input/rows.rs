@@ -1,5 +1,6 @@
 //! Rows of cells, which one thread makes in blocks while another reads them.
 
+use super::text::BREAKS;
 use anyhow::{Result, anyhow};
 use std::ops::Range;
 use std::rc::Rc;
@@ -49,6 +50,31 @@ impl Row {
     #[inline]
     pub fn cells(&self) -> impl ExactSizeIterator<Item = &str> {
         (0..self.own.len()).map(|place| self.cell(place))
+    }
+
+    /// Whether a cell has a line break, which quotes allow.
+    #[inline]
+    pub fn has_break(&self) -> bool {
+        let Cells { text, bounds } = &*self.all;
+        memchr::memchr2(b'\n', b'\r', &text.as_bytes()[bounds[self.own.start]..bounds[self.own.end]]).is_some()
+    }
+
+    /// The rows that it would be if its quotes did not reach past their lines.
+    pub fn lines(&self, separator: u8) -> impl Iterator<Item = Self> + use<> {
+        let (mut cells, mut ends) = (Cells { text: String::new(), bounds: vec![0] }, Vec::new());
+        for cell in (0..self.own.len()).filter_map(|place| self.raw(place)) {
+            let is_open = cell.contains(BREAKS);
+            for (nth, line) in cell.split(BREAKS).enumerate() {
+                ends.extend((nth > 0).then_some(cells.bounds.len() - 1));
+                for part in line.split(|c| is_open && c == char::from(separator)) {
+                    cells.text.push_str(part);
+                    cells.bounds.push(cells.text.len());
+                }
+            }
+        }
+        ends.push(cells.bounds.len() - 1);
+        let (line, all, mut start) = (self.line, Rc::new(cells), 0);
+        ends.into_iter().map(move |end| Self { line, all: all.clone(), own: std::mem::replace(&mut start, end)..end })
     }
 }
 

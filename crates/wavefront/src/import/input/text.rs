@@ -8,7 +8,7 @@ use memchr::{memchr, memchr2, memmem, memrchr2};
 use std::io::Write;
 
 pub const ROW_BYTES_MAX: usize = 16 << 20;
-const BREAKS: [char; 2] = ['\n', '\r'];
+pub const BREAKS: [char; 2] = ['\n', '\r'];
 
 /// In UTF-8.
 pub struct Text {

@@ -1,0 +1,34 @@
+//! Keeps rows of readings from passing for titles.
+
+use super::input::{Head, Row};
+use anyhow::{Result, bail};
+
+/// Refuses titles that are a table themselves, whatever its separator and its columns.
+/// One row of figures may well be a title, which tells the account and the period.
+pub fn check(heads: &[Head], is_title: impl Fn(u64) -> bool) -> Result<()> {
+    for Head { rows, .. } in heads {
+        let figures = Vec::from_iter(rows.iter().filter(|row| is_title(row.line) && has_figures(row)));
+        if let Some([first, _]) = figures.windows(2).find(|pair| pair[0].cells().len() == pair[1].cells().len()) {
+            return refuse(first.line);
+        }
+    }
+    Ok(())
+}
+
+pub fn refuse(line: u64) -> Result<()> {
+    bail!(
+        "line {line} seems to have readings, but stands above a header that does not fit them: \
+         import joined files one by one, or remove the line if it is a title"
+    )
+}
+
+/// Whether it has a number, and a date or another number.
+pub fn has_figures(row: &Row) -> bool {
+    let is_figure = |cell: &&str| is_number(cell) || cell.starts_with(|c: char| c.is_ascii_digit());
+    row.cells().any(is_number) && row.cells().filter(is_figure).count() > 1
+}
+
+/// In any spelling.
+pub fn is_number(cell: &str) -> bool {
+    cell.replacen(',', ".", 1).parse().is_ok_and(f64::is_finite)
+}
