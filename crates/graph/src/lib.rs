@@ -62,6 +62,8 @@ mod table;
 mod time;
 mod traits;
 mod value;
+#[doc(hidden)]
+pub mod work;
 mod zones;
 
 #[doc(hidden)]

@@ -31,6 +31,7 @@ pub(crate) trait Recipe: Send + Sync {
     fn check(&self, inputs: usize) -> Result<()>;
     fn cost_ns(&self, inputs: usize) -> u64;
     fn tracking(&self) -> Option<Tracking>;
+    fn input_of_dates(&self) -> Option<&str>;
     fn operators(&self, site: Site) -> Result<Operators>;
     /// False if the kind's `Default` saves no bytes.
     fn starts_with_state(&self) -> bool;
@@ -47,6 +48,7 @@ pub(crate) trait Body: Send {
     fn statements(&self, clock_ms: u64, site: crate::keys::Site) -> Vec<SeriesRow>;
     fn history(&mut self) -> Option<&mut History>;
     fn note_no_amounts(&mut self);
+    fn is_outdated(&self, rule_set: crate::RuleSet) -> bool;
     fn keys(&self) -> Option<&Keys>;
     fn keeps_only_per_input(&self) -> bool;
     fn hand_over(&self, inputs: &[(u64, u32)]) -> Vec<Vec<u8>>;
@@ -153,6 +155,10 @@ impl<R: Reactor> Recipe for Tuned<R> {
 
     fn tracking(&self) -> Option<Tracking> {
         R::tracking(self.params.get())
+    }
+
+    fn input_of_dates(&self) -> Option<&str> {
+        R::input_of_dates(self.params.get())
     }
 
     fn operators(&self, site: Site) -> Result<Operators> {
@@ -276,6 +282,10 @@ impl<R: Reactor> Body for Typed<R> {
 
     fn note_no_amounts(&mut self) {
         self.state.note_no_amounts();
+    }
+
+    fn is_outdated(&self, rule_set: crate::RuleSet) -> bool {
+        self.state.is_outdated(rule_set)
     }
 
     fn keeps_only_per_input(&self) -> bool {
@@ -549,6 +559,10 @@ impl Runner {
         self.wiring != self.wiring_seen
             || self.handed.is_some()
             || self.body.as_ref().is_err_and(|cause| *value != Value::Error(cause.clone()))
+    }
+
+    pub fn has_earlier_rules(&self, rule_set: crate::RuleSet) -> bool {
+        self.body.as_ref().is_ok_and(|body| body.is_outdated(rule_set))
     }
 
     /// The first cause stays. One that blames a [price](faulty_price) costs no state.

@@ -57,10 +57,22 @@ pub trait Reactor: Default + Serialize + DeserializeOwned + Send + 'static {
         Vec::new()
     }
 
+    /// Whether earlier rules than these have saved a standard kind's state, and a run must bring it up to date.
+    #[doc(hidden)]
+    fn is_outdated(&self, _: RuleSet) -> bool {
+        false
+    }
+
     /// The inputs that these params of a standard kind name.
     #[doc(hidden)]
     fn named_inputs(_: &crate::Graph, _params: &str) -> Vec<crate::traits::Named> {
         Vec::new()
+    }
+
+    /// The input of which a standard kind takes only the dates. Its type does not decide the kind's form.
+    #[doc(hidden)]
+    fn input_of_dates(_params: &Self::Params) -> Option<&str> {
+        None
     }
 
     /// The track that a standard kind reads of each input, in place of its updates.

@@ -101,6 +101,7 @@ impl Engine {
 
     /// Opens a wave, and lets in the held readings whose time has come.
     pub fn begin(&mut self, wave: u64, time: impl Into<WaveTime>) {
+        crate::IntSum::go_by(self.graph().rule_set());
         either!(&mut self.0, begin(wave, time))
     }
 

@@ -127,6 +127,9 @@ impl Circuit {
             true => std::mem::take(&mut self.board.intake.pieces),
             false => self.board.emitted.take(),
         };
+        if pieces.len() > 1 && duties.relays && self.held.graph.joins_paths(id) {
+            pieces = pieces::join(pieces, self.held.graph.value_type(id)).concat();
+        }
         if self.held.graph.keeps_numerator(id) {
             self.find_start(slot, &pieces);
         }

@@ -1,9 +1,11 @@
 //! Turns the changes that sources and users' kinds deal in into pieces and back, and keeps lists of pieces short.
 
-use crate::metering::piece::{Arrival, Phase, Piece, Scalar};
+use crate::metering::amounts::{Amounts, Run};
+use crate::metering::piece::{Arrival, Factor, Original, Phase, Piece, Scalar};
 use crate::store::Sample;
-use crate::{Amount, Change, Data, ExactSum, Number, SignalId, Value, ValueType};
+use crate::{Amount, Change, Data, ExactSum, IntSum, Number, SignalId, Value, ValueType};
 use indexmap::IndexMap;
+use itertools::Itertools;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 /// A value that is no number is an update all the same.
@@ -159,6 +161,51 @@ pub(crate) fn condense(pieces: Vec<Piece>, keeps_updates: bool) -> Vec<Piece> {
         }
     }
     condensed
+}
+
+/// Makes one of the pieces that differ only in their factors, or of ints at one time. What is taken back stays apart
+/// from what is added, so that its floats round as they did when it was added.
+///
+/// Floats that have passed no float weight need no rounding. They come second, and are left to [`condense`].
+pub(crate) fn join(pieces: impl IntoIterator<Item = Piece>, value_type: ValueType) -> [Vec<Piece>; 2] {
+    let mut groups = IndexMap::<Vec<u8>, (Piece, Vec<Factor>), FxBuildHasher>::default();
+    let (is_float, mut joined, mut apart) = (value_type == f64::TYPE, Vec::new(), Vec::new());
+    for mut piece in pieces {
+        if piece.is_unknown() || matches!(piece.factor, Factor::Doublings(_)) {
+            apart.push(piece);
+            continue;
+        }
+        if piece.is_point() && !is_float {
+            (piece.factor, piece.original) = (Factor::Int(unsigned::<i64>(&piece)), Original::Even(Scalar::Int(1)));
+        }
+        let Piece { factor, final_ms, .. } = piece;
+        let name = postcard::to_stdvec(&Piece { factor: Factor::ONE, via: 0, final_ms: 0, ..piece.clone() });
+        let (first, factors) = groups.entry(name.expect("numbers encode")).or_insert((piece, Vec::new()));
+        first.final_ms = first.final_ms.min(final_ms);
+        factors.push(factor);
+    }
+    for (piece, factors) in groups.into_values() {
+        if !is_float {
+            let mut sum = IntSum::default();
+            factors.into_iter().for_each(|factor| sum.add_term(Scalar::Int(1), factor, false));
+            joined.push(Piece { factor: Factor::Int(sum), ..piece });
+        } else if factors.iter().any(|factor| matches!(factor, Factor::Float(_))) {
+            let sum = factors.into_iter().map(Factor::to_float).sorted_by(f64::total_cmp).sum();
+            joined.push(Piece { factor: Factor::Float(sum), ..piece });
+        } else {
+            apart.extend(factors.into_iter().map(|factor| Piece { factor, ..piece.clone() }));
+        }
+    }
+    [joined, apart]
+}
+
+/// Both [`join`] and [`condense`].
+pub(crate) fn join_all(amounts: &mut Amounts, value_type: ValueType) {
+    let [pieces, doubts] = [&mut amounts.pieces, &mut amounts.doubts].map(std::mem::take);
+    let [mut joined, apart] = join(amounts.runs().flat_map(Run::pieces).chain(pieces), value_type);
+    joined.extend(condense(apart, false));
+    amounts.clear();
+    (amounts.pieces, amounts.doubts) = (joined, join(doubts, i64::TYPE).concat());
 }
 
 /// What has changed, with nothing of what an edit only restates.

@@ -10,6 +10,7 @@ use crate::rows::{FORGOTTEN, RowPage, SeriesQuery, Sheet, UNPRICED};
 use crate::store::Lost;
 use crate::{Data, Result, SignalId, WaveTime};
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 const DOUBTED: &str = "an amount of this time is not known";
@@ -85,9 +86,9 @@ impl Facts<'_> {
 
     /// `shown` has the keys of a keyed output.
     fn write_growth(self, shown: impl Iterator<Item = u64>, sheet: &mut Sheet) {
-        let (query, unknown) = (sheet.query, RefCell::new(Vec::new()));
+        let (query, notes) = (sheet.query, Notes::default());
         let (has_keys, mut keys) = (self.graph().is_keyed(query.signal), std::collections::BTreeSet::new());
-        let lost = self.growth(query.signal, Supply::Own, sheet.times(), &unknown, &mut |piece| {
+        let lost = self.growth(query.signal, Supply::Own, sheet.times(), &notes, &mut |piece| {
             if query.key.is_none_or(|key| key == piece.key) {
                 keys.insert(if has_keys { piece.key } else { 0 });
                 sheet.add_piece(if has_keys { piece.key } else { 0 }, &piece);
@@ -97,7 +98,7 @@ impl Facts<'_> {
         keys.extend(shown.filter(|_| query.key.is_none()));
         for key in keys {
             sheet.lose(key, lost.clone());
-            unknown.borrow().iter().for_each(|(times, cause)| sheet.make_unknown(key, times.clone(), cause));
+            notes.unknown.borrow().iter().for_each(|(times, cause)| sheet.make_unknown(key, times.clone(), cause));
         }
     }
 
@@ -107,7 +108,7 @@ impl Facts<'_> {
         id: SignalId,
         supply: Supply,
         times: Range<u64>,
-        unknown: &Unknown,
+        notes @ Notes { unknown, joined }: &Notes,
         each: &mut dyn FnMut(Piece),
     ) -> Lost {
         let (graph, all) = (self.graph(), Lost { dated: Some(0..u64::MAX), undated: None });
@@ -128,7 +129,18 @@ impl Facts<'_> {
             return quotient.amounts(times, graph, id, each);
         }
         let behind =
-            &mut |input, supply, give: &mut dyn FnMut(Piece)| self.growth(input, supply, times.clone(), unknown, give);
+            &mut |input, supply, give: &mut dyn FnMut(Piece)| self.growth(input, supply, times.clone(), notes, give);
+        if graph.joins_paths(id) {
+            if !joined.borrow().contains_key(&id) {
+                let mut all = Amounts::default();
+                let lost = self.through_wires(id, times.clone(), &mut |piece| all.pieces.push(piece), behind);
+                super::pieces::join_all(&mut all, graph.value_type(id));
+                joined.borrow_mut().insert(id, (all.pieces, lost));
+            }
+            let (all, lost) = joined.borrow()[&id].clone();
+            all.into_iter().for_each(each);
+            return lost;
+        }
         if graph.read_over_time(id).next().is_none() {
             return self.through_wires(id, times.clone(), each, behind);
         }
@@ -145,5 +157,11 @@ impl Facts<'_> {
     }
 }
 
-/// Times whose growth nobody can tell, each with the cause.
-type Unknown = RefCell<Vec<(Range<u64>, &'static str)>>;
+/// Of one walk through the signals behind a total.
+#[derive(Default)]
+struct Notes {
+    /// Times whose growth nobody can tell, each with the cause.
+    unknown: RefCell<Vec<(Range<u64>, &'static str)>>,
+    /// The growth of each sum that it reaches along many paths.
+    joined: RefCell<BTreeMap<SignalId, (Vec<Piece>, Lost)>>,
+}

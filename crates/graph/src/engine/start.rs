@@ -132,7 +132,7 @@ impl Circuit {
         reactor.runner.restore(graph.setup(id), own, &chunks)?;
         (reactor.outputs, reactor.duties.has_facts, reactor.duties.has_fault) = (outputs, has_facts, has_fault);
         self.wakes.extend(reactor.runner.wake_ms().map(|wake_ms| (wake_ms, place as u32)));
-        if reactor.runner.is_stale(&value) {
+        if reactor.runner.is_stale(&value) || reactor.runner.has_earlier_rules(graph.rule_set()) {
             self.marked.insert(reactor.wake_edge);
         }
         Ok(value)
@@ -164,7 +164,7 @@ impl Circuit {
         if !wanted.is_empty() {
             let series = facts.series.as_ref().unwrap_or_else(|| held.sources.series(slot));
             let standing = || if graph.is_source(id) { held.sources.standing_undated(slot) } else { Vec::new() };
-            facts.tracks.get_or_insert_default().set(wanted, series, standing);
+            facts.tracks.get_or_insert_default().set(wanted, graph.rule_set(), series, standing);
         } else if !graph.is_source(id) {
             facts.tracks = None;
         }
@@ -195,7 +195,8 @@ pub(crate) fn source_rules(graph: &Graph, source: SignalId) -> Rules {
         has_unseen_amounts: graph.concern(source).is_none_or(|it| it.has_others),
         is_borrowed: graph.options(source).starts_empty && !graph.is_mapping(source),
     });
-    Rules { remember, spared_ms, expiry, ahead_ms, mended_from_ms, keeps_undated: graph.keeps_undated(source) }
+    let (keeps_undated, rule_set) = (graph.keeps_undated(source), graph.rule_set());
+    Rules { remember, spared_ms, expiry, ahead_ms, mended_from_ms, keeps_undated, rule_set }
 }
 
 /// Finds the first values of other engines' reactors with a second engine, which owns them and all unsaved reactors

@@ -155,6 +155,9 @@ impl Circuit {
     }
 
     pub(super) fn settle_sources(&mut self, changed: &mut dyn FnMut(SignalId, &Value)) {
+        while let Some(slot) = self.held.sources.settle_crowds(&mut self.changes) {
+            self.take_changes(slot);
+        }
         for &tally in &self.tallied {
             self.marked.insert_all(self.readers.get(self.held.ids.len() + tally as usize));
         }

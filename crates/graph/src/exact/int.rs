@@ -1,8 +1,16 @@
 use crate::metering::piece::{Factor, Scalar, float_term};
-use crate::{Amount, Error, ExactSum, Growth, Result};
+use crate::{Amount, Error, ExactSum, Growth, Result, RuleSet};
 use serde::{Deserialize, Serialize};
+use std::cell::Cell;
+
+thread_local! {
+    static CARRIES_AROUND: Cell<bool> = const { Cell::new(true) };
+}
 
 /// An exact sum of `i64`s and their products: `low` + `wraps` × 2^128.
+///
+/// Beyond 191 bits it counts modulo 2^192 − [`CARRY`](Self::CARRY), so that huge terms still cancel exactly. No product
+/// of round numbers comes near a multiple of that, so such a sum does not fit, by all but one chance in 2^128.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 // Millions of rows have one, and would have 16 bytes of padding.
 #[repr(Rust, packed(8))]
@@ -20,6 +28,29 @@ impl From<i128> for IntSum {
 
 impl IntSum {
     pub(crate) const ONE: Self = Self { low: 1, wraps: 0 };
+    /// Digits of π, made odd.
+    const CARRY: Self = Self { low: 0x243f_6a88_85a3_08d3_1319_8a2e_0370_7345, wraps: 0xa4_0938_2229 };
+
+    /// For the waves that this thread is about to run. Version 4 counts modulo 2^192.
+    pub(crate) fn go_by(rule_set: RuleSet) {
+        CARRIES_AROUND.set(rule_set >= RuleSet::Five);
+    }
+
+    #[inline]
+    fn add_wraps(&mut self, more: i128) {
+        let wraps = i128::from(self.wraps) + more;
+        self.wraps = wraps as i64;
+        if wraps != i128::from(self.wraps) {
+            self.carry_around(((wraps - i128::from(self.wraps)) >> 64) as i64);
+        }
+    }
+
+    #[cold]
+    fn carry_around(&mut self, carry: i64) {
+        if CARRIES_AROUND.get() {
+            self.add_scaled(&Self::CARRY, carry);
+        }
+    }
 
     pub(crate) fn to_float(self) -> f64 {
         self.low as f64 + self.wraps as f64 * (u128::MAX as f64)
@@ -66,7 +97,7 @@ impl IntSum {
         let (low, wrapped) = self.low.overflowing_add(term);
         self.low = low;
         if wrapped {
-            self.wraps = self.wraps.wrapping_add(term.signum() as i64);
+            self.add_wraps(term.signum());
         }
     }
 }
@@ -95,7 +126,7 @@ impl ExactSum<i64> for IntSum {
     #[inline]
     fn add_sum(&mut self, other: &Self) {
         self.add_wide(other.low);
-        self.wraps = self.wraps.wrapping_add(other.wraps);
+        self.add_wraps(other.wraps.into());
     }
 
     #[inline]
@@ -103,7 +134,7 @@ impl ExactSum<i64> for IntSum {
         // −x is !x + 1, in two steps because −i128::MIN does not fit.
         self.add_wide(!other.low);
         self.add_wide(1);
-        self.wraps = self.wraps.wrapping_sub(other.wraps);
+        self.add_wraps(-i128::from(other.wraps));
     }
 
     #[inline]
@@ -113,7 +144,7 @@ impl ExactSum<i64> for IntSum {
         self.add_wide(i128::from(other.low as u64) * i128::from(factor));
         self.add_wide(i128::from(middle as u64) << 63);
         self.add_wide(i128::from(middle as u64) << 63);
-        self.wraps = self.wraps.wrapping_add((middle >> 64) as i64).wrapping_add(other.wraps.wrapping_mul(factor));
+        self.add_wraps((middle >> 64) + i128::from(other.wraps) * i128::from(factor));
     }
 
     #[inline]

@@ -11,7 +11,8 @@ use crate::guard::name_subject;
 use crate::kinds::Kind;
 use crate::zones::{Atlas, Zones};
 use crate::{
-    Error, GraphError, Keying, Kinds, Merge, ReactorSpec, Result, SignalId, SourceOptions, SourceSpec, Value, ValueType,
+    Data, Error, GraphError, Keying, Kinds, Merge, ReactorSpec, Result, SignalId, SourceOptions, SourceSpec, Value,
+    ValueType,
 };
 use bytes::Bytes;
 use std::borrow::Borrow;
@@ -59,6 +60,8 @@ pub(super) struct Assembly<'a> {
     known_source_setups: BTreeMap<(String, u8, String, SourceOptions), u32>,
     /// The sources that leave out `initial`, rising.
     pub unset: Vec<SignalId>,
+    /// Whether the next reactor's form leaves out the type of its [input of dates](crate::Reactor::input_of_dates).
+    pub is_typed_by_amounts: bool,
     setups: Vec<Setup>,
     /// By the kind's address and the params.
     known_setups: BTreeMap<usize, BTreeMap<Arc<str>, u32>>,
@@ -89,6 +92,7 @@ impl<'a> Assembly<'a> {
             source_setups: Vec::new(),
             known_source_setups: BTreeMap::new(),
             unset: Vec::new(),
+            is_typed_by_amounts: kinds.rule_sets()[1] >= crate::RuleSet::Five,
             setups: Vec::new(),
             known_setups: BTreeMap::new(),
             sections: Vec::new(),
@@ -207,7 +211,9 @@ impl<'a> Assembly<'a> {
     fn choose_form(&mut self, name: &str, kind: &str, params: &str, inputs: &[SignalId]) -> Result<u32> {
         let (mut bad_params, mut bad_types) = (Vec::new(), None);
         for form in self.kinds.forms(kind)? {
-            if let Err(error) = self.check_types(form, inputs) {
+            if let Err(error) = self.check_types(form, inputs)
+                && !self.fits_but_for_dates(form, params, inputs)
+            {
                 bad_types = Some(error);
                 continue;
             }
@@ -220,6 +226,18 @@ impl<'a> Assembly<'a> {
             }
         }
         Err(crate::kinds::nearest_miss(bad_params, params).or(bad_types).expect("a kind has at least one form"))
+    }
+
+    fn fits_but_for_dates(&mut self, form: &Arc<Kind>, params: &str, inputs: &[SignalId]) -> bool {
+        let is_asked = self.is_typed_by_amounts && form.traits.names_inputs;
+        let Some(Ok(setup)) = is_asked.then(|| Setup::tuned(self.kinds, &mut self.atlas, form, params)) else {
+            return false;
+        };
+        inputs.iter().all(|&input| {
+            let is_float = self.types[self.type_of[input.index()] as usize] == f64::TYPE;
+            let is_for_dates = setup.recipe.input_of_dates() == Some(self.register.get(input.index()));
+            (is_float && is_for_dates) || self.check_types(form, &[input]).is_ok()
+        })
     }
 
     fn check_types(&self, form: &Kind, inputs: &[SignalId]) -> Result<()> {

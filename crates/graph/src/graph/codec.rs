@@ -10,7 +10,7 @@ use super::spaces::Spaces;
 use super::{Merging, Setup, Signals, SourceSetup};
 use crate::past::graph::{Traces, former_prices::FormerPrices, formers::Former, tenures::Tenure, untraced::Untraced};
 use crate::zones::{Atlas, Zones};
-use crate::{Graph, GraphError, Kinds, Settlement, SignalId, Value};
+use crate::{Data, Graph, GraphError, Kinds, Settlement, SignalId, Value};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -51,6 +51,8 @@ pub struct Extras {
     annals: Arc<Annals>,
     settlement: Option<Settlement>,
     past: Traces,
+    /// The setups that go by ints though they have a float for their dates. Version 4 chose floats for those.
+    typed_by_amounts: Vec<u32>,
 }
 
 /// Stored, so variants may only be appended.
@@ -68,6 +70,7 @@ enum Extra {
     Spaces(Spaces),
     /// Follows the dates.
     Handovers(Handovers),
+    TypedByAmounts(Vec<u32>),
 }
 
 impl Default for Extras {
@@ -86,6 +89,7 @@ impl Extras {
             annals: Arc::default(),
             settlement: None,
             past: Traces::default(),
+            typed_by_amounts: Vec::new(),
         }
     }
 
@@ -107,7 +111,9 @@ impl Extras {
         let dates = (!self.annals.is_blank()).then(|| Extra::Dates(self.annals.clone(), self.settlement.clone()));
         let spaces = (!self.spaces.is_empty()).then(|| Extra::Spaces(self.spaces.clone()));
         let handovers = (!self.annals.handovers.is_empty()).then(|| Extra::Handovers(self.annals.handovers.clone()));
-        let all = [zones, spaces, dates, handovers, tenures, formers, prices, remembering, untraced, stopped, lineage];
+        let typed = (!self.typed_by_amounts.is_empty()).then(|| Extra::TypedByAmounts(self.typed_by_amounts.clone()));
+        let all =
+            [zones, typed, spaces, dates, handovers, tenures, formers, prices, remembering, untraced, stopped, lineage];
         for extra in all.iter().flatten() {
             crate::append::append(out, extra).expect("text and numbers encode");
         }
@@ -129,6 +135,7 @@ impl Extras {
                 Extra::Untraced(untraced) => extras.past.untraced = Some(untraced),
                 Extra::Dates(annals, settlement) => (extras.annals, extras.settlement) = (annals, settlement),
                 Extra::Handovers(all) => Arc::get_mut(&mut extras.annals).expect("they are new").handovers = all,
+                Extra::TypedByAmounts(setups) => extras.typed_by_amounts = setups,
                 Extra::Stopped(stopped_ms) => extras.lineage.stopped_ms = Some(stopped_ms),
             }
         }
@@ -207,8 +214,15 @@ impl Graph {
                 settlement: self.settlement().cloned(),
                 remembering: self.remembering.clone(),
                 past: self.past.clone(),
+                typed_by_amounts: self.typed_by_amounts(),
             },
         }
+    }
+
+    fn typed_by_amounts(&self) -> Vec<u32> {
+        let dates_type = |setup: &Setup| Some(self.value_type(self.find(setup.recipe.input_of_dates()?)?));
+        let all = (0..).zip(&self.setups).filter(|(_, it)| dates_type(it) == Some(f64::TYPE) && !it.takes_floats());
+        all.map(|(place, _)| place).collect()
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -227,7 +241,11 @@ impl Graph {
     }
 
     fn encode_with_only(&self, zones: Zones) -> Vec<u8> {
-        let extras = Extras { spaces: self.spaces.clone(), ..Extras::of_zones(zones) };
+        let extras = Extras {
+            spaces: self.spaces.clone(),
+            typed_by_amounts: self.typed_by_amounts(),
+            ..Extras::of_zones(zones)
+        };
         FoldedGraph { extras, ..self.fold() }.encode()
     }
 
@@ -264,6 +282,7 @@ impl Graph {
             inputs.clear();
             read_inputs(&mut encoded.inputs, id, &mut inputs).ok_or_else(damaged)?;
             let (kind, params) = encoded.setups.get(setup as usize).ok_or_else(damaged)?;
+            assembly.is_typed_by_amounts = extras.typed_by_amounts.binary_search(&setup).is_ok();
             assembly.reactor(name, kind, per, params, &inputs)?;
         }
         if !encoded.inputs.is_empty() {

@@ -4,6 +4,7 @@
 
 use super::Setup;
 use super::concerns::Concern;
+use super::paths::Paths;
 use crate::author::ports::Port;
 use crate::traits::Purpose;
 use crate::{Data, Feed, Graph, Keying, SignalId, Sort, Tracking};
@@ -40,6 +41,7 @@ pub(super) struct Demands {
     prices_by_waves: usize,
     has_redefinitions: bool,
     pub concerns: OnceLock<BTreeMap<SignalId, Concern>>,
+    pub paths: OnceLock<Paths>,
 }
 
 /// A signal that some reactor reads or has read over time.
@@ -199,6 +201,7 @@ impl Graph {
                 prices_by_waves: 0,
                 has_redefinitions: self.has_redefinitions(),
                 concerns: OnceLock::new(),
+                paths: OnceLock::new(),
             };
             let mut watched = BTreeSet::new();
             self.left_tracks().for_each(|(id, tracking)| demands.add_track([id].into_iter(), tracking));

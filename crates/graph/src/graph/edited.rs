@@ -323,6 +323,9 @@ impl<'a> Draft<'a> {
         order::sort(numbers.len(), &ordered, name, |place, inputs| {
             let (id, inputs) = (SignalId(reactors[place]), &inputs[..wires.get(place).len()]);
             numbers.push(id.0);
+            // One that is in floats already keeps its state.
+            assembly.is_typed_by_amounts =
+                old.rule_set() >= crate::RuleSet::Five && !(self.goes_on(id) && old.setup(id).takes_floats());
             match self.entries.get(&id.0) {
                 Some(Entry::Reactor(own)) => assembly.reactor(name(place), own.kind, own.per, &own.params, inputs),
                 _ => assembly.reactor(name(place), old.kind(id), old.per(id), &old.setup(id).params, inputs),

@@ -21,6 +21,7 @@ mod naming;
 mod order;
 mod packed;
 pub(crate) mod partition;
+mod paths;
 pub mod pattern;
 mod remembering;
 mod rewiring;

@@ -138,6 +138,10 @@ impl Setup {
         self.kind.traits.has_places || self.has_own_kind() || self.kind.ports.len() > 1
     }
 
+    pub(super) fn takes_floats(&self) -> bool {
+        self.kind.ports.iter().any(|port| port.value_type == f64::TYPE)
+    }
+
     pub(super) fn params_json(&self) -> serde_json::Value {
         serde_json::from_str(&self.params).expect("params were written as JSON")
     }

@@ -43,6 +43,11 @@ pub(crate) trait Operator: Send + 'static {
         Ok(())
     }
 
+    /// Whether earlier rules have saved it, and the part must run in the next wave to bring it up to date.
+    fn is_outdated(&self, _: &Self::State) -> bool {
+        false
+    }
+
     /// Reads a part's state that a kind with another hash has saved.
     fn migrate(&self, _kind_hash: u32, _state: &[u8]) -> Result<Self::State> {
         Err(Error::new("it is that of another kind"))
@@ -124,6 +129,7 @@ pub(super) trait AnyOperator: Send {
     fn finish(&mut self, wave: KeyedWave) -> Option<Bytes>;
     fn statements(&self, state: &AnyState, key: u64, clock_ms: u64, name: &str) -> Vec<SeriesRow>;
     fn create(&self) -> AnyState;
+    fn is_outdated(&self, state: &AnyState) -> bool;
     fn restore(&self, other_kind: Option<u32>, state: &[u8]) -> Result<AnyState>;
     fn save(&self, state: &AnyState, out: &mut Vec<u8>);
     fn set_aside<'a>(&self, state: &'a AnyState) -> Option<&'a SetAside>;
@@ -154,6 +160,10 @@ impl<O: Operator> AnyOperator for O {
 
     fn create(&self) -> AnyState {
         Box::new(O::State::default())
+    }
+
+    fn is_outdated(&self, state: &AnyState) -> bool {
+        Operator::is_outdated(self, state.downcast_ref().expect(OWN))
     }
 
     fn restore(&self, other_kind: Option<u32>, state: &[u8]) -> Result<AnyState> {

@@ -14,10 +14,14 @@ use crate::source::logbook::{Intake, Logbook, datum_of};
 use crate::source::readings::Arrived;
 use crate::store::{Sample, Series};
 use crate::{
-    Cause, Change, Data, ExactSum, Fact, FloatSum, Graph, IntSum, Kept, Merge, Number, Reading, Result, Sender,
-    SetAside, SignalId, Tracking, Value, WaveTime,
+    Cause, Change, Data, ExactSum, Fact, FloatSum, Graph, IntSum, Kept, Merge, Number, Reading, Result, RuleSet,
+    Sender, SetAside, SignalId, Tracking, Value, WaveTime,
 };
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+
+/// A late run merges all unsealed data of its key that follow it. So further ones of a wave are sorted and followed together.
+const LATE_RUNS_MAX: u32 = 32;
 
 /// What is the same for all parts of a source.
 pub(super) struct SourceRules {
@@ -103,6 +107,9 @@ pub(crate) struct SourcePart {
     /// Where runs came after changes: how many readings the runs had by then, and how many changes there were.
     #[serde(skip)]
     turns: Vec<(usize, usize)>,
+    /// By key.
+    #[serde(skip)]
+    late_runs: FxHashMap<u64, u32>,
     #[serde(skip)]
     pub(super) newest: NewestReadings,
 }
@@ -180,7 +187,7 @@ impl SourcePart {
         if source.rules.keeps_undated && series.lost().undated.map_or(0, |lost| lost.end) < self.unkept_until_ms {
             series.begin_after(0..self.unkept_until_ms, standing());
         }
-        self.tracks.set(&source.tracks, series, standing);
+        self.tracks.set(&source.tracks, source.rules.rule_set, series, standing);
         self.must_note_horizon = source.rules.expiry.is_some() && !self.book.has_noted_horizon();
         self.tracked = self.tracks.sorts().map(|of| (of, Amounts::default())).collect();
     }
@@ -231,6 +238,8 @@ impl SourcePart {
         let Writing { source, wave, time, news, .. } = writing;
         let is_usual = source.takes_runs() && run.start_ms >= source.horizon_ms(*time);
         let is_usual = is_usual && self.undated.get(run.key).is_none();
+        let is_unsorted = self.late_runs.get(&run.key) == Some(&LATE_RUNS_MAX);
+        let is_usual = is_usual && !is_unsorted;
         let arrived = match is_usual.then(|| self.book.judge_run(run, revision, time.clock_ms())).flatten() {
             None => return false,
             Some(Arrived::Again) => return true,
@@ -240,6 +249,9 @@ impl SourcePart {
             }
             Some(arrived) => arrived,
         };
+        if arrived == Arrived::Late && source.rules.rule_set >= RuleSet::Five {
+            *self.late_runs.entry(run.key).or_default() += 1;
+        }
         let arrival = Arrival::new(*wave, *time);
         self.turns
             .extend((self.followed < news.changes.len()).then(|| (news.amounts.step_count(), news.changes.len())));
@@ -273,11 +285,9 @@ impl SourcePart {
     }
 
     /// Comes after a wave's writes, and gives the value of each key that they concern.
-    pub(super) fn settle(
-        &mut self,
-        Writing { source, wave, time, news, .. }: Writing,
-        given: &mut Vec<(u64, Option<Value>)>,
-    ) {
+    pub(super) fn settle(&mut self, mut writing: Writing, given: &mut Vec<(u64, Option<Value>)>) {
+        self.book.settle_crowds(&mut writing.intake());
+        let Writing { source, wave, time, news, .. } = writing;
         self.follow(&news.changes, Arrival::new(wave, time));
         for (of, amounts) in &mut self.tracked {
             self.tracks.pieces(*of).iter().for_each(|piece| amounts.push_piece(piece.clone()));
@@ -339,6 +349,7 @@ impl SourcePart {
         self.tracked.iter_mut().for_each(|(_, amounts)| amounts.end_wave());
         self.followed = 0;
         self.turns.clear();
+        self.late_runs = FxHashMap::default();
         self.tracks.end_wave();
         self.book.expire(&source.rules, time);
         let first_ms = source.retain_ms.map_or(0, |retain_ms| expired_until_ms(time.clock_ms(), retain_ms));

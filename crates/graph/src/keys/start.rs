@@ -181,7 +181,9 @@ impl KeyedSignal {
                         let (header, rest) = postcard::take_from_bytes::<Header>(rest)?;
                         let other_kind = Some(header.kind_hash).filter(|&saved| saved != kind_hash());
                         let state = reactor.operator.restore(other_kind, rest)?;
-                        Running { state, wakes: header.wakes, has_run: header.has_run, quarantine: header.quarantine }
+                        let is_outdated = reactor.operator.is_outdated(&state) && !header.wakes.contains(&0);
+                        let wakes = Vec::from_iter(header.wakes.into_iter().chain(is_outdated.then_some(0)));
+                        Running { state, wakes, has_run: header.has_run, quarantine: header.quarantine }
                     };
                     reactor.has_new_parts |= !running.has_run;
                     self.wakes.extend(running.wakes.iter().map(|&wake_ms| (wake_ms, index)));

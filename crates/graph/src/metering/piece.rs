@@ -102,7 +102,7 @@ pub enum Factor {
 impl Factor {
     pub const ONE: Self = Self::Int(IntSum::ONE);
 
-    fn to_float(self) -> f64 {
+    pub(crate) fn to_float(self) -> f64 {
         match self {
             Self::Int(int) => int.to_float(),
             Self::Doublings(count) => (0..count).fold(1.0, |power, _| power * 2.0),
@@ -244,6 +244,7 @@ impl Piece {
 
     /// The part in these times, if it has one.
     pub fn clip(&self, times: Range<u64>) -> Option<Self> {
+        crate::work::step();
         let (from_ms, to_ms) = (self.from_ms.max(times.start), self.to_ms.min(times.end));
         (from_ms < to_ms).then(|| Self { from_ms, to_ms, ..self.clone() })
     }

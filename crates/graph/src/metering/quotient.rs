@@ -5,7 +5,7 @@ use super::piece::{Arrival, Divided, Original, Phase, Piece};
 use super::pile::{Pile, quarter_hour_of};
 use super::step_at;
 use crate::store::Lost;
-use crate::{Dated, ExactSum, Graph, IntSum, SignalId, Table};
+use crate::{Dated, ExactSum, Graph, IntSum, RuleSet, SignalId, Table};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -13,6 +13,9 @@ use std::sync::Arc;
 
 /// For a bill it keeps this many amounts with their own dates, and the older ones by quarter hour.
 const EXACT_MAX: usize = 500_000;
+
+/// A longer span, as from a meter whose clock was reset, is kept whole and not by quarter hour.
+const SUMMED_MS_MAX: u64 = 400 * 86_400_000;
 
 /// The order in which terms add to a numerator.
 type Place = (u64, u64);
@@ -131,7 +134,7 @@ impl Quotient {
         if is_upgrade {
             // What the wave takes back was passed on divided, and is in the numerator already.
             let (sum, former) = (self.numerator, numerator.iter().filter(|it| it.phase == Phase::Former));
-            former.for_each(|piece| self.add(&piece.clone().undone()));
+            former.for_each(|piece| self.add(&piece.clone().undone(), graph));
             self.numerator = sum;
         }
         let changed = numerator.iter().map(|term| self.first_changed_by(term));
@@ -145,14 +148,14 @@ impl Quotient {
         // No lump may join the edit's own wave to what lies before its date.
         let is_restated = |it: &Piece| it.phase == Phase::Restated || it.arrival.map(|it| it.wave) >= graph.edit_wave();
         let (restated, others): (Vec<_>, Vec<_>) = numerator.into_iter().partition(|it| is_edit && is_restated(it));
-        others.iter().for_each(|piece| self.add(piece));
+        others.iter().for_each(|piece| self.add(piece, graph));
         for cut_ms in cuts {
             self.cuts.insert(cut_ms);
             self.terms.end_lump_at(cut_ms);
             self.exact_from_ms = Some(self.exact_from_ms().min(if is_priced { cut_ms } else { u64::MAX }));
         }
         self.cuts.extend(bounds);
-        restated.iter().for_each(|piece| self.add(piece));
+        restated.iter().for_each(|piece| self.add(piece, graph));
 
         let (new, restated_ms) = (self.since(first, &after), restated_ms.unwrap_or(u64::MAX));
         replace(old, new.iter().filter_map(|piece| piece.wired_in(0..restated_ms)), out);
@@ -183,10 +186,13 @@ impl Quotient {
         if is_summed { (term.from_ms, 0) } else { place_of(term) }
     }
 
-    fn add(&mut self, term: &Piece) {
+    fn add(&mut self, term: &Piece, graph: &Graph) {
         term.add_to::<i64>(&mut self.numerator);
         if let Some(arrival) = term.arrival.filter(|_| is_stray(term)) {
             return self.add_stray(term.from_ms, arrival, term.sum::<i64>());
+        }
+        if term.to_ms - term.from_ms > SUMMED_MS_MAX && graph.rule_set() >= RuleSet::Five {
+            return self.terms.add(term.clone());
         }
         if let Some(part) = term.clip(0..self.exact_from_ms()) {
             self.terms.add_coarsely(&part, |time_ms| stretch_of(&self.cuts, time_ms));

@@ -3,12 +3,14 @@
 //! Its judgements depend on the source's own updates and the waves' times alone, so every copy decides alike.
 
 use super::Rules;
+use super::crowds::Crowd;
 use super::events::Imported;
 use super::held::HeldFacts;
 use crate::limits::DUE_LEAD_MS;
 use crate::store::{Datum, KeyedStore, KnownBy, Series};
 use crate::{Aside, Cause, Change, Fact, Reading, Result, Sender, SetAside, Table, Value, WaveTime};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Logbook {
@@ -40,6 +42,9 @@ pub(crate) struct Unusual {
     pub first_horizon_ms: Option<u64>,
     /// The same for each key of a keyed source that first came once amounts may have expired.
     pub later_horizons: Table<u64, u64>,
+    /// Of the open wave, by key.
+    #[serde(skip)]
+    pub crowds: BTreeMap<u64, Crowd>,
 }
 
 /// What a fact is judged by, and where its effects go.

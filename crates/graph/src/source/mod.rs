@@ -1,5 +1,6 @@
 //! Sources: what they make of each update, the values that follow, and the facts that they keep.
 
+mod crowds;
 pub(crate) mod dates;
 mod events;
 pub(crate) mod expiry;
@@ -18,7 +19,7 @@ pub(crate) use saved::{SourceState, convert, is_present};
 use crate::graph::SourceSetup;
 use crate::metering::piece::Arrival;
 use crate::store::{Sample, Series};
-use crate::{Change, Fact, Merge, Result, Sender, SetAside, Value, WaveTime};
+use crate::{Change, Fact, Merge, Result, RuleSet, Sender, SetAside, Value, WaveTime};
 use dates::DateTable;
 use expiry::Expiry;
 use logbook::{Intake, Logbook};
@@ -37,12 +38,13 @@ pub(crate) struct Rules {
     pub keeps_undated: bool,
     /// An edit has vouched for the wiring from this time on, which an earlier release did not record.
     pub mended_from_ms: Option<u64>,
+    pub rule_set: RuleSet,
 }
 
 /// The sources of one engine, by slot.
 ///
 /// For each wave, call [`begin`](Self::begin), then [`release`](Self::release) until it gives `None`, then the writes,
-/// then [`settle`](Self::settle) for each source that is read and had any, and last [`end_wave`](Self::end_wave).
+/// then [`settle_crowds`](Self::settle_crowds) likewise, then [`settle`](Self::settle) for each source that is read and had any, and last [`end_wave`](Self::end_wave).
 #[derive(Default)]
 pub(crate) struct Sources {
     merged: Vec<Merged>,
@@ -54,6 +56,8 @@ pub(crate) struct Sources {
     unnoted: Vec<u32>,
     /// The slots whose logbooks this wave has written to.
     opened: Vec<u32>,
+    /// Those of them that have [crowds](crowds).
+    crowded: BTreeSet<u32>,
     wave: u64,
     time: WaveTime,
     /// That of an undated update.
@@ -115,6 +119,11 @@ impl Sources {
         self.judge(slot, changes, |book, intake| book.take(fact, is_event, sender, intake));
     }
 
+    /// Comes after the writes. It decides what counts of one source's overlapping readings, and gives its slot.
+    pub fn settle_crowds(&mut self, changes: &mut Vec<Change<Value>>) -> Option<u32> {
+        self.crowded.pop_first().inspect(|&slot| self.judge(slot, changes, Logbook::settle_crowds))
+    }
+
     fn judge(&mut self, slot: u32, changes: &mut Vec<Change<Value>>, judge: impl FnOnce(&mut Logbook, &mut Intake)) {
         self.open(slot);
         let (merged, Details { book, rules, .. }) = (&mut self.merged[slot as usize], &mut self.details[slot as usize]);
@@ -124,6 +133,7 @@ impl Sources {
             book,
             &mut Intake { rules: *rules, wave: self.wave, clock_ms: self.time.clock_ms(), meters: &[], changes },
         );
+        self.crowded.extend(book.has_crowds().then_some(slot));
         if due_ms != book.first_due_ms() {
             due_ms.into_iter().for_each(|due_ms| _ = self.due.remove(&(due_ms, slot)));
             self.due.extend(book.first_due_ms().map(|due_ms| (due_ms, slot)));

@@ -5,7 +5,7 @@
 
 use super::logbook::{Intake, Logbook};
 use crate::store::{Datum, Direction};
-use crate::{Cause, Value};
+use crate::{Cause, RuleSet, Value};
 use std::cmp::Reverse;
 
 /// Longer intervals have an index. Else, after one estimate for a year, each late reading would look through a year.
@@ -25,7 +25,11 @@ impl Logbook {
 
     /// The key's kept intervals that share some time with this reading.
     pub(super) fn overlapping(&self, reading: &Datum) -> impl Iterator<Item = Datum> {
-        let (&Datum { key, time_ms, .. }, last_ms) = (reading, reading.end_ms() - 1);
+        self.reaching(reading.key, reading.end_ms() - 1, reading.time_ms)
+    }
+
+    /// Those that begin by `last_ms`, and end after `time_ms`.
+    pub(super) fn reaching(&self, key: u64, last_ms: u64, time_ms: u64) -> impl Iterator<Item = Datum> {
         let (store, long_spans) = (&self.series.dated, self.unusual.iter().flat_map(|it| &it.long_spans));
         let (head, times) = (store.head(key), move |span_ms| time_ms.saturating_sub(span_ms)..=last_ms);
         let short = store.range((key, head), times(head.span_ms_max.min(SHORT_SPAN_MS_MAX)), Direction::Rising);
@@ -46,6 +50,9 @@ impl Logbook {
     /// Stores due readings of one key and time, and makes the changes that follow. What stops counting comes first.
     pub(super) fn recount(&mut self, changed: Vec<Datum>, final_ms: u64, intake: &mut Intake) {
         let Some(longest) = changed.iter().max_by_key(|reading| reading.span_ms) else { return };
+        if intake.rules.rule_set >= RuleSet::Five && self.is_crowded(longest) {
+            return changed.into_iter().for_each(|reading| self.add_to_crowd(reading, final_ms, intake));
+        }
         let olds: Vec<_> = changed.iter().map(|reading| self.series.dated.get(reading.place())).collect();
         let point = (longest.span_ms > 0).then(|| Datum { span_ms: 0, ..longest.clone() }.place());
         let neighbours =
@@ -71,7 +78,14 @@ impl Logbook {
         reading.value.is_some() && !self.overlapping(reading).any(|other| beats(&other, reading))
     }
 
-    fn set_count(&mut self, old: Option<&Datum>, stored: &Datum, counts: bool, final_ms: u64, intake: &mut Intake) {
+    pub(super) fn set_count(
+        &mut self,
+        old: Option<&Datum>,
+        stored: &Datum,
+        counts: bool,
+        final_ms: u64,
+        intake: &mut Intake,
+    ) {
         let new = Datum { count: counts.into(), ..stored.clone() };
         let is_news = old.is_none_or(|old| old.count > 0 || old.value != new.value);
         if is_news && !counts && new.span_ms > 0 && new.value.is_some() {
@@ -84,8 +98,12 @@ impl Logbook {
     }
 }
 
-fn counted(reading: &Datum) -> Option<Value> {
+pub(super) fn counted(reading: &Datum) -> Option<Value> {
     reading.value.clone().filter(|_| reading.count > 0)
+}
+
+pub(super) fn rank(reading: &Datum) -> impl Ord + use<> {
+    (reading.tag, Reverse(reading.span_ms), reading.time_ms)
 }
 
 /// Whether the one keeps the other from counting. A reading without a span gives way to any interval of its time.
@@ -93,7 +111,6 @@ fn beats(one: &Datum, other: &Datum) -> bool {
     if other.span_ms == 0 {
         return one.span_ms > 0 && one.time_ms == other.time_ms;
     }
-    let rank = |reading: &Datum| (reading.tag, Reverse(reading.span_ms), reading.time_ms);
     let overlap = one.until_ms() > Some(other.time_ms) && other.until_ms() > Some(one.time_ms);
     overlap && one.value.is_some() && rank(one) > rank(other)
 }

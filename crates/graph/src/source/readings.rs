@@ -8,6 +8,7 @@ use super::overlaps::SHORT_SPAN_MS_MAX;
 use crate::limits::DUE_LEAD_MS;
 use crate::store::{Datum, Direction, KeyHead, KnownBy};
 use crate::{Cause, OnConflict, Run, Sender, Shape};
+use itertools::Either;
 
 /// What holds for all readings of a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -173,7 +174,11 @@ impl Logbook {
     /// As they stand before the fact. Its own reading is always among them.
     fn addressed(&self, fact: &Datum, head: KeyHead) -> Vec<Addressed> {
         let &Datum { key, time_ms, span_ms, .. } = fact;
-        let stored = self.series.dated.range((key, head), time_ms..=time_ms, Direction::Rising);
+        let (store, point) = (&self.series.dated, Datum { span_ms: 0, ..fact.clone() });
+        let stored = match span_ms {
+            0 => Either::Left(store.range((key, head), time_ms..=time_ms, Direction::Rising)),
+            _ => Either::Right([point.place(), fact.place()].into_iter().filter_map(|place| store.get(place))),
+        };
         let held = self.unusual.iter().flat_map(|it| it.held.at(key, time_ms)).cloned();
         let with = |is_stored| move |reading| Addressed { reading, is_stored };
         let mut all: Vec<_> = stored.map(with(true)).chain(held.map(with(false))).collect();
@@ -187,8 +192,9 @@ impl Logbook {
 
     /// An interval needs its neighbours' neighbours too, since those decide whether a neighbour counts without it.
     fn check_remembered(&self, fact: &Datum, has_span: bool, head: KeyHead) -> Result<(), Cause> {
-        let (horizon_ms, start) = (head.horizon_ms(), Datum { span_ms: 0, ..fact.clone() });
-        let is_beside_expired = || horizon_ms > 0 && self.overlapping(&start).any(|it| it.time_ms < horizon_ms);
+        let horizon_ms = head.horizon_ms();
+        let is_beside_expired =
+            || horizon_ms > 0 && self.reaching(fact.key, horizon_ms - 1, fact.time_ms).next().is_some();
         let is_forgotten = fact.time_ms < horizon_ms || (has_span && is_beside_expired());
         if is_forgotten { Err(Cause::Forgotten) } else { Ok(()) }
     }

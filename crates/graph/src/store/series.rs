@@ -106,6 +106,24 @@ impl Series {
         self.sequence(key, u64::from(until_ms == 0)..=until_ms.saturating_sub(1), Direction::Falling)
     }
 
+    /// All that it has ever had begins before this time.
+    pub fn end_ms(&self) -> u64 {
+        let heads = self.dated.heads().chain(self.undated().heads());
+        heads.map(|(_, head)| head.end_ms().max(head.first_ms)).max().unwrap_or(0)
+    }
+
+    /// The latest end among a key's kept samples and its newest, which need not end last.
+    pub fn reach_ms(&self, &Sample { key, time_ms, until_ms, .. }: &Sample) -> u64 {
+        let mut reach_ms = until_ms.unwrap_or(time_ms);
+        if self.dated.head(key).end_ms() > reach_ms.max(time_ms + 1) || self.straddlers.is_some() {
+            self.kept_of(key, reach_ms..u64::MAX, &mut |kept| {
+                let until_ms = kept.map_or_else(|sample| sample.until_ms, |run| run.until_ms(run.ints.len() - 1));
+                reach_ms = reach_ms.max(until_ms.unwrap_or(0));
+            });
+        }
+        reach_ms
+    }
+
     /// How many data it keeps of one key, or of all.
     pub fn len(&self, key: Option<u64>) -> u64 {
         self.dated.len(key) + self.undated().len(key) + self.straddlers.as_ref().map_or(0, |it| it.len(key))
@@ -138,7 +156,8 @@ impl Series {
         }
     }
 
-    fn sequence(
+    /// The part of the key's sequence that lies in these times.
+    pub fn sequence(
         &self,
         key: u64,
         times: RangeInclusive<u64>,

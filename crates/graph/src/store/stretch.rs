@@ -71,6 +71,7 @@ impl Stretch {
 
     #[inline]
     pub fn get(&self, row: usize) -> Datum {
+        crate::work::step();
         match &self.column {
             Some(column) => self.first.with_bits(self.time_ms(row), column.1[row]),
             None => self.first.clone(),
@@ -184,6 +185,7 @@ pub(super) fn merge(mut layers: Vec<Stretch>) -> Vec<Stretch> {
 /// Puts a stretch into a rising list, where it hides the data of its places.
 #[inline]
 pub(super) fn overlay(list: &mut Vec<Stretch>, next: Stretch) {
+    crate::work::step();
     let Datum { key, time_ms, .. } = next.first;
     if list.last().is_none_or(|last| (last.first.key, last.last_ms()) < (key, time_ms)) {
         return push(list, next);

@@ -4,7 +4,7 @@ use crate::keys::rig::{KeyedRig, per};
 use crate::rig::{graph, reactor, source};
 use itertools::Itertools;
 use serde_json::{Value as Json, json};
-use wavefront_graph::Kinds;
+use wavefront_graph::{Kinds, RuleSet};
 
 const QUARTER: u64 = 900_000;
 const START: u64 = 1_799_193_600_000;
@@ -17,6 +17,10 @@ struct Meter {
 
 impl Meter {
     fn both(params: &Json) -> [Self; 2] {
+        Self::both_under(RuleSet::NEWEST, params)
+    }
+
+    fn both_under(rule_set: RuleSet, params: &Json) -> [Self; 2] {
         [false, true].map(|is_keyed| {
             let signals = [
                 source("dial", "last"),
@@ -25,7 +29,9 @@ impl Meter {
                 reactor("silent", "stale_count", &["used"], json!({"ms": 8 * QUARTER})),
                 reactor("as_power", "energy", &["dial"], json!({"no_meter": -1})),
             ];
-            Self { rig: KeyedRig::new(&signals.map(|it| if is_keyed { per("meter", it) } else { it })), is_keyed }
+            let signals = signals.map(|it| if is_keyed { per("meter", it) } else { it });
+            let graph = crate::keys::rig::graph(&Kinds::standard(), &signals).unwrap();
+            Self { rig: KeyedRig::of(graph.under(rule_set)), is_keyed }
         })
     }
 
@@ -62,18 +68,21 @@ fn an_exchange_can_come_late_and_be_corrected_or_withdrawn() {
 }
 
 #[test]
-fn a_last_reading_needs_no_other_to_confirm_it() {
+fn only_version_4_lets_a_removal_confirm_a_doubted_reading() {
     let cases = [
-        (json!({"no_meter": -1}), [100, 101, 90_000, -1], 89_900),
-        (json!({"no_meter": -1}), [1000, 1001, 3, -1], 1),
-        (json!({"no_meter": -1, "rollover": 10_000}), [9000, 9001, 500, -1], 1500),
-        (json!({"no_meter": -1, "rollover": 10_000}), [9000, 9001, 0, -1], 1),
-        (json!({"no_meter": -1, "net": true}), [9000, 8999, 5000, -1], -4000),
-        (json!({"no_meter": 103}), [100, 102, 103, 104], 2),
+        (json!({"no_meter": -1}), [100, 101, 90_000, -1], [89_900, 1]),
+        (json!({"no_meter": -1}), [100, 89_999, 90_000, -1], [89_900, 89_900]),
+        (json!({"no_meter": -1}), [1000, 1001, 3, -1], [1, 1]),
+        (json!({"no_meter": -1, "rollover": 10_000}), [9000, 9001, 500, -1], [1500, 1]),
+        (json!({"no_meter": -1, "rollover": 10_000}), [9000, 9001, 0, -1], [1, 1]),
+        (json!({"no_meter": -1, "net": true}), [9000, 8999, 5000, -1], [-4000, -1]),
+        (json!({"no_meter": 103}), [100, 102, 103, 104], [2, 2]),
     ];
     for (params, readings, used) in cases {
-        for mut meter in Meter::both(&params) {
-            assert_eq!(meter.send(0, &readings, 9).get("used"), used, "{params} {readings:?}");
+        for (rule_set, used) in [RuleSet::Four, RuleSet::NEWEST].into_iter().zip(used) {
+            for mut meter in Meter::both_under(rule_set, &params) {
+                assert_eq!(meter.send(0, &readings, 9).get("used"), used, "{params} {readings:?}");
+            }
         }
     }
 }

@@ -39,6 +39,12 @@ impl Drawer {
         Self { features: features.map(|(name, _)| name).collect(), random }
     }
 
+    /// Also with exchanges, error codes, net meters, tiers below 0, and intervals of many lengths.
+    fn with_odd_meters(mut self) -> Self {
+        self.features.insert("odd_meters");
+        self
+    }
+
     fn has(&self, feature: &str) -> bool {
         self.features.contains(feature)
     }
@@ -66,6 +72,9 @@ impl Drawer {
             "above": [null, null, 0, 1, 500], "up_to": [null, null, 900, 9_000], "flat": [null, null, null, !self.has("floats")],
             "price": [1, 7, -3, if self.has("floats") { json!(0.37) } else { json!(0) }], "divisor": [null, null, 10]
         });
+        if self.has("odd_meters") && self.one_in(3) {
+            (choices["above"], choices["up_to"]) = (json!([null, -9_000, -700]), json!([null, -500, 0, 900]));
+        }
         let can_stand = nth > 0 && !(params["meter"].is_null() && params["plan"].is_null());
         match self.random.random_range(0..3) {
             0 if can_stand => choices["each"] = json!(["day", "day", "hour", "month"]),
@@ -125,9 +134,11 @@ impl Drawer {
         let reactor = |name, kind, per: Option<&str>, inputs: &[&str], params| json!({"name": name, "kind": kind, "per": per, "inputs": inputs, "params": params});
         let rates = json!([{"days": ["holiday", "sat"], "price": 2}, {"days": ["fri", "mon"], "from": "06:00", "to": "22:00", "price": 9}]);
         let tariff = json!({"zone": "Europe/Oslo", "price": 5, "rates": rates, "holidays": self.pick(json!([["easter+1"], ["03-26"]]))});
+        let faces = json!({"no_meter": [-1, -1, null], "net": [null, true], "rollover": [null, 10_000_000]});
+        let face = if self.has("odd_meters") { self.fields(faces) } else { json!({}) };
         let mut reactors = vec![
             reactor("tariff", "tariff", None, &[], tariff),
-            reactor("used", "register", per, &["dial"], json!({})),
+            reactor("used", "register", per, &["dial"], face),
             reactor("volume", "total", per, &["interval"], json!({})),
             reactor("both", "linear", per, &["used", "event"], json!({"weights": [1, -2]})),
             reactor("bill", "bill", per, &["price", "used"], json!({})),
@@ -166,6 +177,10 @@ impl Drawer {
         } else {
             json!(["invoice", "invoice", "added"])
         };
+        if self.has("odd_meters") && self.one_in(4) {
+            let register = spec.reactors.iter_mut().find(|reactor| reactor.name == "used").unwrap();
+            return register.params = self.fields(json!({"no_meter": [-1, null], "net": [false, true]}));
+        }
         let name = self.pick(names);
         let mut new: wavefront_graph::ReactorSpec =
             serde_json::from_value(self.invoice(name.as_str().unwrap())).unwrap();
@@ -199,8 +214,12 @@ impl Drawer {
         let is_undated = self.has("undated") && self.one_in(4) || (source.ends_with("seen") && self.one_in(2));
         let count = if is_meter && corrected.is_none() && !is_undated { self.random.random_range(1..12) } else { 1 };
         let times = (0..count).map(|nth| if is_undated { clock_ms } else { first_ms + nth * QUARTER_MS });
+        let is_odd = is_meter && self.has("odd_meters");
+        let removed_ms = if is_odd && self.one_in(3) { first_ms + self.while_ms(6) } else { u64::MAX };
         let update = |at_ms: u64| {
             let value = match source {
+                _ if at_ms >= removed_ms => Value::Int(-1),
+                "dial" if is_odd && self.one_in(6) => Value::from_json(&self.pick(json!([0, 99_999_999, 950_000]))),
                 "dial" => {
                     Value::Int((at_ms + 999 * QUARTER_MS - FIRST_MS) as i64 / 900 + self.random.random_range(0..990))
                 }
@@ -218,8 +237,9 @@ impl Drawer {
             };
             let is_withdrawn =
                 corrected.is_some() && !is_undated && (is_meter || source.ends_with("_of")) && self.one_in(3);
-            let (until_ms, revision) =
-                ((source == "interval").then_some(at_ms + QUARTER_MS), self.random.random_range(0..4));
+            let length_ms = QUARTER_MS + if is_odd && self.one_in(5) { self.while_ms(150) } else { 0 };
+            let has_span = source == "interval" && !(is_odd && self.one_in(3));
+            let (until_ms, revision) = (has_span.then_some(at_ms + length_ms), self.random.random_range(0..4));
             let update = Update::new(SignalId(0), key, (!is_withdrawn).then_some(value));
             (
                 source.to_owned(),
@@ -297,11 +317,21 @@ pub fn play_with_keys(case: &Case) -> Result<Figures, Failure> {
     Ok(Figures { invoices: oracle.invoices_judged(), ..figures })
 }
 
-#[test]
-fn every_invoice_and_latch_is_what_its_facts_give() {
+fn check_all(drawer: fn(u64) -> Drawer) {
     let figures = sweep(0..200, |seed| {
-        let case = Drawer::new(seed).case();
+        let case = drawer(seed).case();
         play(&case).map(|(figures, _)| figures).map_err(|failure| Box::new((seed, case, failure)))
     });
     assert!(figures.cases < 200 || (figures.invoices > 10 * figures.cases && figures.edits > 0), "{figures:?}");
+}
+
+#[test]
+fn every_invoice_and_latch_is_what_its_facts_give() {
+    check_all(Drawer::new);
+}
+
+#[test]
+#[should_panic = "seeds that fail"]
+fn so_is_every_invoice_of_odd_meters() {
+    check_all(|seed| Drawer::new(seed).with_odd_meters());
 }

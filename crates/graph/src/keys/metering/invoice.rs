@@ -11,7 +11,7 @@ use crate::metering::invoices::{Book, Input, Past, Readings, Terms};
 use crate::metering::periods::PackedStatements;
 use crate::standard::Invoice;
 use crate::store::Lost;
-use crate::{Custom, Data, Error, Graph, Number, Result, SeriesRow, SignalId, Value};
+use crate::{Custom, Data, Error, Graph, Number, Result, RuleSet, SeriesRow, SignalId, Value};
 use serde::{Deserialize, Serialize};
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,6 +44,20 @@ pub(crate) struct Books {
     due_ms: u64,
     /// The most by which an undated amount has lain apart from its wave's time, which a pull goes by.
     skew_ms: u64,
+    /// It has run by the rules of version 5. The bytes of version 4 end before this field.
+    #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "false_at_the_end")]
+    is_reviewed: bool,
+}
+
+#[expect(clippy::unnecessary_wraps, reason = "serde asks for this form")]
+fn false_at_the_end<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<bool, D::Error> {
+    Ok(bool::deserialize(deserializer).unwrap_or(false))
+}
+
+impl Books {
+    fn is_outdated(&self, rule_set: RuleSet) -> bool {
+        rule_set >= RuleSet::Five && !self.is_reviewed
+    }
 }
 
 impl Row {
@@ -79,11 +93,16 @@ impl<N> Past for KeyPast<'_, N> {
         let intake = self.intakes.iter().find(|(place, _)| self.terms.inputs[*place].hash == input.hash);
         let Some((_, intake)) = intake else { return removed.filter(|times| !times.is_empty()) };
         let times = times.start.saturating_sub(self.skew_ms)..times.end.saturating_add(self.skew_ms);
-        hull(self.with_sought(input, times, |sought| intake.pull(sought, out)), self.part.wave)
+        let mut lost = self.with_sought(input, times.clone(), |sought| intake.pull(sought, out));
+        if self.terms.rule_set >= RuleSet::Five {
+            widen(&mut lost.dated, Some(input.removed.clone()), &times);
+        }
+        hull(lost, self.part.wave)
     }
 
     fn readings(&self, source: SignalId) -> Readings<'_> {
-        Readings { series: self.part.source(source).expect("the graph is checked").series(), keys: vec![self.key] }
+        let source = self.part.source(source).expect("the graph is checked");
+        Readings { series: source.series(), tracks: Some(source.tracks()), keys: vec![self.key] }
     }
 }
 
@@ -93,10 +112,14 @@ fn hull(lost: Lost, wave: KeyedWave) -> Option<Range<u64>> {
     hull
 }
 
-/// The keys of a source that have had a reading or a correction in the open wave.
-fn heard(part: PartView, source: SignalId) -> BTreeSet<u64> {
-    let news = part.news(source);
-    news.amounts.runs().map(|run| run.key).chain(news.changes.iter().map(|change| change.key)).collect()
+/// The keys of a source that have had a reading or a correction in the open wave, each with their earliest date.
+fn heard(part: PartView, source: SignalId) -> BTreeMap<u64, u64> {
+    let (news, mut heard) = (part.news(source), BTreeMap::new());
+    let changes = news.changes.iter().map(|change| (change.key, change.at_ms.unwrap_or(u64::MAX)));
+    for (key, at_ms) in news.amounts.runs().map(|run| (run.key, run.start_ms)).chain(changes) {
+        heard.entry(key).and_modify(|first_ms| *first_ms = at_ms.min(*first_ms)).or_insert(at_ms);
+    }
+    heard
 }
 
 impl<N: Number> KeyedInvoices<N>
@@ -124,7 +147,8 @@ where
     fn due(&self, books: &mut Books, part: PartView) -> BTreeSet<u64> {
         let (facts, mut due) = (part.wave.facts, std::mem::take(&mut books.backlog));
         let has_errors = self.intakes(part.wave).iter().any(|(_, intake)| intake.has_plain_values(part.wave, true));
-        let (clock_ms, are_all_due) = (facts.arrival().clock_ms(), facts.is_edit_wave() || has_errors);
+        let clock_ms = facts.arrival().clock_ms();
+        let are_all_due = facts.is_edit_wave() || has_errors || books.is_outdated(self.graph.rule_set());
         if are_all_due || books.due_ms <= clock_ms {
             let rows = || books.rows.unordered().map(|(key, row)| (key, row.due_ms));
             due.extend(rows().filter(|&(_, due_ms)| are_all_due || due_ms <= clock_ms).map(|(key, _)| key));
@@ -137,13 +161,27 @@ where
         due
     }
 
+    /// The keys that have no book yet, though a former meter or plan has a reading for them in its periods.
+    fn unbooked(&self, books: &Books, part: PartView, heard: &BTreeMap<SignalId, BTreeMap<u64, u64>>) -> Vec<u64> {
+        let (rule_set, mut keys) = (self.graph.rule_set(), Vec::new());
+        let asks_all = part.wave.facts.is_edit_wave() || books.is_outdated(rule_set);
+        for source in self.terms().into_iter().flat_map(|terms| &terms.sources).filter(|_| rule_set >= RuleSet::Five) {
+            let Some(id) = source.id else { continue };
+            let series = part.source(id).expect("the graph is checked").series();
+            let is_in_time = |key| series.since(key, 0).next().is_some_and(|first| first.time_ms < source.times.end);
+            let all = heard[&id].keys().copied().chain(part.values(id).keys_if(asks_all));
+            keys.extend(all.filter(|&key| books.rows.get(key).is_none() && is_in_time(key)));
+        }
+        keys
+    }
+
     /// Books one key's news. Gives its value if that may be another, and when it is due.
     fn settle(
         &self,
         book: &mut Book<N, PackedStatements>,
         past: &KeyPast<N>,
         (mut news, mut lost): (Vec<Amounts>, Lost),
-        has_news: impl Fn(SignalId) -> bool,
+        changed_ms: impl Fn(SignalId) -> Option<u64>,
         shown: Option<&Value>,
     ) -> Result<(Option<Result<Value>>, u64)> {
         let &KeyPast { part, key, terms, intakes, .. } = past;
@@ -154,7 +192,7 @@ where
             lost = own.lost;
         }
         book.lose(hull(lost, part.wave));
-        book.follow(terms, past, part.wave.facts, &news, has_news)?;
+        book.follow(terms, past, part.wave.facts, &news, changed_ms)?;
         // A statement would lack an amount that nobody knows, so periods wait, unless doubts tell which it concerns.
         for &input in self.graph.inputs(self.id).iter().filter(|&&input| !self.graph.is_source(input)) {
             let has_errors = self.graph.space(input).is_none() || part.has_errors(input);
@@ -179,6 +217,10 @@ where
         if self.intakes(wave).iter().any(has_news) { Reach::All } else { Reach::None }
     }
 
+    fn is_outdated(&self, books: &Books) -> bool {
+        books.is_outdated(self.graph.rule_set())
+    }
+
     fn statements(&self, books: &Books, key: u64, clock_ms: u64, name: &str) -> Vec<SeriesRow> {
         let rows = |(row, terms): (&Row, _)| row.open().rows(terms, clock_ms, self.settle_after_ms, name);
         books.rows.get(key).zip(self.terms().ok()).map(rows).unwrap_or_default()
@@ -188,7 +230,9 @@ where
         let (intakes, arrival, mut due) = (self.intakes(part.wave), part.wave.facts.arrival(), self.due(books, part));
         let sources = self.terms().into_iter().flat_map(|terms| &terms.sources).filter_map(|source| source.id);
         let heard = BTreeMap::from_iter(sources.map(|source| (source, heard(part, source))));
-        due.extend(heard.values().flatten().filter(|&&key| books.rows.get(key).is_some()));
+        due.extend(heard.values().flat_map(BTreeMap::keys).filter(|&&key| books.rows.get(key).is_some()));
+        due.extend(self.unbooked(books, part, &heard));
+        books.is_reviewed = self.graph.rule_set() >= RuleSet::Five;
         let mut news = BTreeMap::<_, (Vec<Amounts>, Lost)>::from_iter(due.iter().map(|&key| (key, Default::default())));
         books.skew_ms = books.skew_ms.max(arrival.behind_ms.unsigned_abs());
         // A key that only a former input brings is new to the plain inputs too, so those come last.
@@ -206,11 +250,11 @@ where
             }
         }
         for (key, news) in news {
-            let (row, has_news) = (books.rows.entry(key), |source| heard[&source].contains(&key));
+            let (row, changed_ms) = (books.rows.entry(key), |source| heard[&source].get(&key).copied());
             let mut book = row.open();
             let settled = self.terms().and_then(|terms| {
                 let past = KeyPast { part, key, terms, intakes, skew_ms: books.skew_ms };
-                self.settle(&mut book, &past, news, has_news, out.shown.get(key))
+                self.settle(&mut book, &past, news, changed_ms, out.shown.get(key))
             });
             let (value, due_ms) = settled.unwrap_or_else(|error| (Some(Err(error)), u64::MAX));
             *row = Row { due_ms, book: postcard::to_stdvec(&book).expect("numbers encode") };

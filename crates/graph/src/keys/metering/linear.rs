@@ -4,7 +4,7 @@ use super::doubts::doubts_of;
 use super::intake::{KeyNews, first_error, value_of};
 use super::pull::join;
 use super::{Grain, Intake, Sought, Teller};
-use crate::engine::pieces::condense;
+use crate::engine::pieces::{condense, join_all};
 use crate::keys::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Run};
 use crate::metering::piece::Piece;
 use crate::metering::prices::Version;
@@ -58,12 +58,15 @@ impl<N: Number> Operator for KeyedLinear<N> {
         let Setup { intake, grain, is_total, keeps_numerators, divides } =
             self.setup.as_ref().expect("the wave has begun");
         let (wave, graph, shown) = (part.wave, part.wave.graph(), out.shown);
-        let has_values = intake.has_plain_values(wave, false);
+        let (has_values, joins) = (intake.has_plain_values(wave, false), graph.joins_paths(intake.id));
         intake.each_key(part, intake.all(part), shown, shown.keys_if(has_values), |mut news| {
             let key = news.key;
             if *is_total {
                 grain.with_bounds(wave, key, |bounds| {
                     intake.rewire(part, bounds.filter(|_| !divides), &mut news);
+                    if joins {
+                        join_all(news.amounts, N::TYPE);
+                    }
                     if *keeps_numerators {
                         let numerator = numerators.entry(key);
                         let before = *numerator;

@@ -11,7 +11,7 @@ use crate::metering::periods::{Booked, Calendar, Periods, Stated, book};
 use crate::metering::piece::Phase;
 use crate::metering::prices::Version;
 use crate::store::Lost;
-use crate::{Error, ExactSum, IntSum, Number, Result, SeriesRow, Value};
+use crate::{Error, ExactSum, IntSum, Number, Result, RuleSet, SeriesRow, Value};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -213,6 +213,11 @@ impl<N: Number, K: PeriodKind<N>> ByPeriods<N, K> {
             restated.undo();
             news.amounts.extend(&restated);
             add(news.amounts, Phase::Former, former, periods, doubts)?;
+            // A period that had only doubts may get a new start too.
+            let moved_ms = from_ms.filter(|_| part.wave.graph().rule_set() >= RuleSet::Five);
+            for (&end_ms, &start_ms) in moved_ms.iter().flat_map(|from_ms| doubts.closed.range(from_ms + 1..)) {
+                K::sums(periods).entry(end_ms).or_insert_with(|| Booked { start_ms, ..Booked::default() });
+            }
             from_ms.into_iter().try_for_each(|from_ms| periods.start_anew(from_ms, calendar))?;
             news.amounts.clear();
             join(&mut news.lost, intake.restate(Version::Present, &sought, news.amounts));

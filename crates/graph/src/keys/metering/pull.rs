@@ -12,7 +12,7 @@ use crate::metering::prices::Version;
 use crate::metering::quotient::{Divisions, place_of, placed};
 use crate::metering::tracks::Tracks;
 use crate::store::Lost;
-use crate::{Data, IntSum, Number, SignalId, Sort, Tracking};
+use crate::{Data, IntSum, Number, RuleSet, SignalId, Sort, Tracking};
 use rustc_hash::FxHashMap;
 use std::cell::RefCell;
 use std::ops::Range;
@@ -27,7 +27,12 @@ pub(crate) struct Puller {
     costs: RefCell<FxHashMap<SignalId, Costs>>,
     /// Before and after the latest edit.
     divisions: RefCell<FxHashMap<SignalId, Arc<[Divisions; 2]>>>,
+    /// While it is in a sum that [joins paths](crate::Graph::joins_paths): what those behind it have given.
+    joined: RefCell<Option<Joined>>,
 }
+
+/// By the signal, the times, and whether sums will do.
+type Joined = FxHashMap<(SignalId, Range<u64>, bool), (Amounts, Lost)>;
 
 /// What is asked for.
 #[derive(Clone)]
@@ -116,8 +121,27 @@ impl Puller {
             Some(_) if graph.value_type(id) == f64::TYPE => self.priced::<f64>(id, sought, out),
             Some(_) => self.priced::<i64>(id, sought, out),
             None if graph.gathers(id) => Lost { dated: Some(ALWAYS), undated: None },
+            None if graph.joins_paths(id) => self.joined(id, sought, out),
             None => self.pull_inputs(id, Version::Present, sought, out),
         })
+    }
+
+    /// Works out each such sum only once, however many paths lead to it.
+    fn joined(&self, id: SignalId, sought: &Sought, out: &mut Amounts) -> Lost {
+        let (name, is_outermost) =
+            ((id, sought.times.clone(), sought.bounds.is_some()), self.joined.borrow().is_none());
+        let known = self.joined.borrow_mut().get_or_insert_default().remove(&name);
+        let (amounts, lost) = known.unwrap_or_else(|| {
+            let mut amounts = Amounts::default();
+            let lost = self.pull_inputs(id, Version::Present, sought, &mut amounts);
+            pieces::join_all(&mut amounts, sought.part.wave.graph().value_type(id));
+            (amounts, lost)
+        });
+        out.extend(&amounts);
+        let mut all = self.joined.borrow_mut();
+        all.get_or_insert_default().insert(name, (amounts, lost.clone()));
+        all.take_if(|_| is_outermost);
+        lost
     }
 
     fn priced<N: Number>(&self, bill: SignalId, sought: &Sought, out: &mut Amounts) -> Lost {
@@ -135,7 +159,13 @@ impl Puller {
     /// What a total divides from the start of the times on. The doubts go to `out`.
     pub(super) fn terms(&self, id: SignalId, sought: &Sought, out: &mut Amounts) -> (Vec<Piece>, Lost) {
         let (since, mut pulled) = (Sought { times: sought.times.start..u64::MAX, ..sought.each() }, Amounts::default());
-        let lost = self.pull_inputs(id, Version::Present, &since, &mut pulled);
+        let mut lost = self.pull_inputs(id, Version::Present, &since, &mut pulled);
+        // The numerator is worked back from its end, so a lost term hides how all before it rounds.
+        for times in lost.dated.iter_mut().chain(&mut lost.undated) {
+            if sought.part.wave.graph().rule_set() >= RuleSet::Five {
+                times.start = times.start.min(since.times.start);
+            }
+        }
         let terms =
             Vec::from_iter(pulled.runs().flat_map(Run::pieces).chain(pulled.pieces.iter().cloned().map(placed)));
         // An undated term may lie before its wave's time, and rounds by all that lies between.

@@ -1,15 +1,17 @@
 //! The periods of one key, and which of them to close next.
 
+use super::gaps::Gaps;
 use super::page::{Issued, OpenPage};
-use super::readings::Reported;
-use super::{Page, Past, Terms};
+use super::readings::{Doubted, Known, Reported};
+use super::{Page, Past, Source, Terms};
 use crate::engine::{Facts, widen};
 use crate::limits::DUE_LEAD_MS;
 use crate::metering::QUARTER_HOUR_MS;
 use crate::metering::amounts::Amounts;
 use crate::metering::periods::{Stated, StatedPeriods};
-use crate::standard::Invoice;
-use crate::{Error, Number, Result, SeriesRow, SignalId};
+use crate::standard::{Invoice, Line};
+use crate::{Error, Number, Result, RuleSet, SeriesRow, SignalId};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
@@ -26,10 +28,9 @@ pub(crate) struct Book<N: Number, L: StatedPeriods<Page<N>>> {
     opened_ms: u64,
     /// The end of the period that was closed last.
     last_ms: u64,
-    /// By the hash of the source's name.
+    /// By the source's [hash](Source::hash).
     reported: BTreeMap<u64, Reported>,
-    /// The times whose amounts it has needed after they had expired.
-    lost: Option<Range<u64>>,
+    gaps: Gaps,
     /// The periods before this bound keep those that the zone's earlier rules gave them.
     fixed_ms: u64,
     zone_updates: u32,
@@ -41,19 +42,28 @@ type Touched = BTreeMap<u64, u64>;
 
 impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
     pub fn lose(&mut self, times: Option<Range<u64>>) {
-        widen(&mut self.lost, times, &(0..u64::MAX));
+        widen(&mut self.gaps.lost, times, &(0..u64::MAX));
     }
 
-    /// Takes a wave's amounts, by input. `has_news` tells whether a source has had a reading or a correction in it.
+    /// Whether version 4 has kept it, and its statements are yet to be checked by these later rules.
+    pub fn is_outdated(&self, rule_set: RuleSet) -> bool {
+        rule_set >= RuleSet::Five && self.opened_ms > 0 && self.gaps.doubted.is_none()
+    }
+
+    /// Takes a wave's amounts, by input. If a source has had news in it, `changed_ms` gives their earliest date.
     pub fn follow(
         &mut self,
         terms: &Terms<N>,
         past: &impl Past,
         facts: Facts,
         news: &[Amounts],
-        has_news: impl Fn(SignalId) -> bool,
+        changed_ms: impl Fn(SignalId) -> Option<u64>,
     ) -> Result<()> {
         let (clock_ms, is_new, mut touched) = (facts.arrival().clock_ms(), self.opened_ms == 0, Touched::new());
+        let is_outdated = self.is_outdated(terms.rule_set);
+        if terms.rule_set >= RuleSet::Five {
+            self.gaps.doubted.get_or_insert_default();
+        }
         let has_new_rules =
             std::mem::replace(&mut self.zone_updates, terms.calendar.zone_updates()) < self.zone_updates;
         if has_new_rules {
@@ -61,16 +71,26 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
         }
         let edited_ms = terms.edited_ms.filter(|_| facts.is_edit_wave());
         let restated = edited_ms.map(|from_ms| self.restate(from_ms, terms, past, &mut touched)).transpose()?;
-        let mut replans = has_new_rules || (terms.is_replanned && facts.is_edit_wave());
+        let mut replanned_ms = if has_new_rules || (terms.is_replanned && facts.is_edit_wave()) { 0 } else { u64::MAX };
         for (place, source) in terms.sources.iter().enumerate() {
-            if let Some(id) = source.id.filter(|&id| is_new || facts.is_edit_wave() || has_news(id)) {
-                let reported = past.readings(id).reported(self.reported(terms, place), terms.no_meter);
-                self.hear(place, reported, restated.is_some(), terms, clock_ms, &mut touched)?;
-                replans |= has_news(id) && terms.editions().any(|(edition, _)| edition.plan == Some(place));
+            let Some(id) = source.id else { continue };
+            let news_ms = changed_ms(id).map(|ms| ms.min(clock_ms).min(facts.arrival().time_ms));
+            let is_unknown = is_new || is_outdated || facts.is_edit_wave();
+            let Some(changed_ms) = is_unknown.then_some(0).or(news_ms) else { continue };
+            let known =
+                Known { reported: self.reported(source), doubted: self.gaps.doubted_of(source.hash), changed_ms };
+            let (reported, doubted) = past.readings(id).survey(source, &known, terms.rule_set);
+            self.hear(place, reported, restated.is_some(), terms, clock_ms, &mut touched)?;
+            self.doubt(source, doubted);
+            if let Some(news_ms) = news_ms
+                && terms.editions().any(|(edition, _)| edition.plan.as_ref().is_some_and(|all| all.contains(&place)))
+            {
+                replanned_ms = replanned_ms.min(if terms.rule_set >= RuleSet::Five { news_ms } else { 0 });
             }
         }
-        if replans {
-            touched.extend(self.periods().map(|period| (period.end, period.start)));
+        if replanned_ms < u64::MAX {
+            let later = self.pages.after(replanned_ms).filter(|(_, it)| !it.amount.is_void());
+            touched.extend(later.map(|(end_ms, it)| (end_ms, it.start_ms)));
         }
         if self.opened_ms <= clock_ms {
             self.touch(if is_new { clock_ms } else { self.opened_ms }..clock_ms + 1, terms, &mut touched)?;
@@ -89,8 +109,24 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
             let Stated { amount: page, revision, .. } = self.pages.get(end_ms).unwrap_or_default();
             let mut open = OpenPage::new(page, start_ms..end_ms, terms)?;
             let all = restated.as_ref().filter(|(from_ms, _)| *from_ms < end_ms);
-            open.follow(all.map_or(news, |(_, all)| all), replans, past);
+            open.follow(all.map_or(news, |(_, all)| all), replanned_ms < end_ms, past);
             self.put(end_ms, Stated { start_ms, amount: open.page, revision });
+        }
+        if is_outdated { self.review(terms, past) } else { Ok(()) }
+    }
+
+    /// Looks again at the periods whose lines version 4 may have got wrong. Only those that change get another statement.
+    fn review(&mut self, terms: &Terms<N>, past: &impl Past) -> Result<()> {
+        for (end_ms, mut stated) in Vec::from_iter(self.pages.all().filter(|(_, it)| !it.amount.is_void())) {
+            let lines = &terms.edition(stated.start_ms).params.lines;
+            if stated.amount.may_lack_a_plan() && lines.iter().any(|line| line.plans.is_some()) {
+                let mut open = OpenPage::new(stated.amount, stated.start_ms..end_ms, terms)?;
+                open.review(past);
+                stated.amount = open.page;
+            } else if !lines.iter().any(Line::has_a_bound_below_zero) {
+                continue;
+            }
+            self.put(end_ms, stated);
         }
         Ok(())
     }
@@ -172,13 +208,32 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
             // No period lacks what a former input has lost since its last line.
             let last = terms.editions().filter(|(edition, _)| edition.inputs.contains(&Some(place))).last();
             let charged = 0..last.map_or(0, |(_, times)| times.end);
-            widen(&mut self.lost, past.amounts(input, from_ms..u64::MAX, amounts), &charged);
+            widen(&mut self.gaps.lost, past.amounts(input, from_ms..u64::MAX, amounts), &charged);
         }
         Ok((from_ms, all))
     }
 
-    fn reported(&self, terms: &Terms<N>, source: usize) -> Reported {
-        self.reported.get(&terms.sources[source].hash).copied().unwrap_or(Reported::NEVER)
+    fn reported(&self, source: &Source) -> Reported {
+        self.reported.get(&source.hash).copied().unwrap_or(Reported::NEVER)
+    }
+
+    /// Notes that the periods which end after a time may owe a statement, as long as they pass the test.
+    fn reconsider(&mut self, mut after_ms: u64, is_meant: impl Fn(Range<u64>) -> bool) {
+        while let Some((end_ms, stated)) = self.pages.at_or_after(after_ms + 1)
+            && is_meant(stated.start_ms..end_ms)
+        {
+            self.unstated.insert(end_ms, stated.amount.issued.is_some());
+            after_ms = end_ms;
+        }
+    }
+
+    fn doubt(&mut self, source: &Source, new: Vec<Doubted>) {
+        let Some(all) = &mut self.gaps.doubted else { return };
+        let old = if new.is_empty() { all.remove(&source.hash) } else { all.insert(source.hash, new.clone()) };
+        let old = old.unwrap_or_default();
+        for Doubted { times, .. } in old.iter().chain(&new).filter(|it| old.contains(it) != new.contains(it)) {
+            self.reconsider(times.start, |period| period.start < times.end);
+        }
     }
 
     /// Notes the periods that this makes complete or incomplete, and those whose standing charges it changes.
@@ -191,22 +246,26 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
         clock_ms: u64,
         touched: &mut Touched,
     ) -> Result<()> {
-        let old = self.reported.insert(terms.sources[source].hash, new).unwrap_or(Reported::NEVER);
-        let mut end_ms = old.until_ms.min(new.until_ms);
-        while old.until_ms != new.until_ms
-            && let Some((next_ms, stated)) = self.pages.at_or_after(end_ms + 1)
-            && next_ms <= old.until_ms.max(new.until_ms)
-        {
-            self.unstated.insert(next_ms, stated.amount.issued.is_some());
-            end_ms = next_ms;
+        let Source { hash, ref times, .. } = terms.sources[source];
+        let known = self.reported.insert(hash, new);
+        let old = known.unwrap_or(Reported::NEVER);
+        let is_meter = terms.editions().any(|(it, _)| it.meter.as_ref().is_some_and(|all| all.contains(&source)));
+        if old.until_ms != new.until_ms && (is_meter || terms.rule_set < RuleSet::Five) {
+            self.reconsider(old.until_ms.min(new.until_ms), |period| period.end <= old.until_ms.max(new.until_ms));
+        }
+        // Until it reports, a source that has replaced another goes by that one.
+        let takes_over = times.start > 0 && (known.is_none() || old.first_quarter != new.first_quarter);
+        if takes_over {
+            self.reconsider(times.start, |_| true);
         }
         let quarter = match is_edited || old.first_quarter != new.first_quarter {
+            true if takes_over => old.first_quarter.min(new.first_quarter).min(times.start / QUARTER_HOUR_MS),
             true => old.first_quarter.min(new.first_quarter),
             false if old.end_quarter == new.end_quarter => return Ok(()),
             false => old.end_quarter.into_iter().chain(new.end_quarter).min().expect("they differ"),
         };
         for (edition, times) in terms.editions() {
-            if edition.meter.or(edition.plan) == Some(source) && edition.inputs.contains(&None) {
+            if edition.counted().is_some_and(|all| all.contains(&source)) && edition.inputs.contains(&None) {
                 let from_ms = (quarter * QUARTER_HOUR_MS).max(times.start);
                 // Its last period may reach beyond its times.
                 let end_ms = if times.end <= clock_ms { self.around(times.end - 1, terms)?.end } else { u64::MAX };
@@ -219,11 +278,14 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
     /// A period as its next statement would have it, and its page after that.
     fn current(&self, end_ms: u64, mut stated: Stated<Page<N>>, terms: &Terms<N>) -> Current<N> {
         let (start_ms, before) = (stated.start_ms, stated.amount.issued);
-        let statement = match &self.lost {
+        let is_doubted = |source: &Source| {
+            self.gaps.doubted_of(source.hash).iter().any(|it| it.times.start < end_ms && start_ms < it.times.end)
+        };
+        let statement = match &self.gaps.lost {
             _ if stated.amount.is_void() => Ok(Invoice { start_ms, end_ms, ..Invoice::default() }),
             Some(lost) if lost.start < end_ms && start_ms < lost.end => Err(Error::in_doubt()),
             _ => OpenPage::new(stated.amount.clone(), start_ms..end_ms, terms)
-                .and_then(|open| open.statement(|source| self.reported(terms, source))),
+                .and_then(|open| open.statement(|source| self.reported(source), is_doubted)),
         };
         let hash = xxh3_64(&postcard::to_stdvec(&statement.as_ref().ok()).expect("numbers and names encode"));
         let same = before.filter(|before| before.hash == hash);
@@ -265,7 +327,9 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
                 (self.last_ms, closed) = (end_ms, Some(current.statement));
             }
         }
-        (closed, self.unstated.iter().map(due_ms).fold(self.opened_ms, u64::min))
+        // Any that is due already is as good as the first, and very many may be waiting.
+        let goes_on = |&due_ms: &u64| due_ms > clock_ms || terms.rule_set < RuleSet::Five;
+        (closed, self.unstated.iter().map(due_ms).take_while_inclusive(goes_on).fold(self.opened_ms, u64::min))
     }
 
     /// The statement that was issued last, once none is owed.

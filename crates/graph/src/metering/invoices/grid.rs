@@ -36,6 +36,7 @@ impl Grid {
         let starts = |of: Option<Period>| {
             let (mut places, mut from_ms) = (Vec::new(), period.start);
             while let Some(of) = of.filter(|_| from_ms < period.end) {
+                crate::work::step();
                 let [start_ms, end_ms] = zone.around(of, from_ms)?;
                 places.extend((start_ms >= period.start).then(|| (start_ms / QUARTER_HOUR_MS - quarters.start) as u32));
                 from_ms = end_ms;
@@ -55,6 +56,12 @@ impl Grid {
             })
         };
         Ok(Self { lines: lines.iter().map(ruling).collect::<Result<_>>()?, quarters })
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        let of_line = |it: &Ruling| size_of::<Ruling>() + it.times.len() + 4 * (it.starts.len() + it.heats.len());
+        size_of::<Self>() + self.lines.iter().map(of_line).sum::<usize>()
     }
 
     pub fn len(&self) -> usize {

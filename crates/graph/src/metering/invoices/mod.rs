@@ -4,15 +4,18 @@
 //! A page keeps a few numbers for each line, and no amounts. What those cannot tell is asked of the [`Past`].
 
 mod book;
+mod gaps;
 mod grid;
 mod page;
 mod readings;
+mod sources;
 mod terms;
 
 pub(crate) use book::Book;
 pub(crate) use grid::by_quarters;
 pub(crate) use page::Page;
 pub(crate) use readings::Readings;
+pub(crate) use sources::Source;
 pub(crate) use terms::{Input, Terms};
 
 use super::amounts::Amounts;

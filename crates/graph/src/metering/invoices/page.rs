@@ -1,25 +1,28 @@
 //! What is kept of one period of one key.
 
 use super::grid::{Grid, by_quarters};
-use super::readings::Reported;
+use super::readings::{Plan, Reported};
 use super::terms::Edition;
-use super::{Past, Terms};
+use super::{Past, Source, Terms};
 use crate::metering::amounts::Amounts;
 use crate::metering::piece::{Original, Piece};
 use crate::metering::{QUARTER_HOUR_MS, first_difference, step_at};
 use crate::standard::Invoice;
-use crate::{Error, ExactSum, IntSum, Number, Result};
+use crate::{Error, ExactSum, IntSum, Number, Result, RuleSet};
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
+const UNPLANNED: &str = "unknown, since an amount in it has no plan: send the plan of its time";
+
 /// Each from its [place](Grid) on, and the first from 0.
-type Plans = Vec<(u64, Option<u32>)>;
+type Plans = Vec<(u64, Plan)>;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub(crate) struct Page<N: Number> {
-    /// By line. A period that a later calendar has done away with has none.
+    /// By line, and then any that are unplanned. A period that a later calendar has done away with has none.
     tallies: Vec<Tally<N>>,
     plans: Plans,
     /// The sum of its [doubts](Amounts::doubts).
@@ -38,6 +41,7 @@ pub(super) struct Issued<N> {
     pub difference: N,
 }
 
+/// Stored, so variants may only be appended.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(bound = "")]
 enum Tally<N: Number> {
@@ -45,6 +49,17 @@ enum Tally<N: Number> {
     /// By their first place, the intervals that rank among those up to themselves. So it has the highest of any
     /// beginning of the period, and a correction needs no amount from before its own interval.
     Records(Vec<(u32, N)>),
+    /// The same, with the place and the growth of an interval after which none has grown. So what comes in order needs no
+    /// earlier amount at all.
+    RecordsUpTo(Vec<(u32, N)>, u32, N::Sum),
+    /// What the input of this line has grown by while a line needed a plan, and none had been sent. It is not 0.
+    Unplanned(u32, N::Sum),
+}
+
+impl<N: Number> Tally<N> {
+    fn records(&self) -> &[(u32, N)] {
+        if let Self::Records(records) | Self::RecordsUpTo(records, ..) = self { records } else { &[] }
+    }
 }
 
 /// The highest intervals so far, each with its heat.
@@ -75,6 +90,11 @@ impl<N: Number> Page<N> {
         self.tallies.is_empty()
     }
 
+    /// Whether version 4 may have taken a missing plan for one that no line lists.
+    pub(super) fn may_lack_a_plan(&self) -> bool {
+        self.plans.iter().any(|&(_, plan)| plan == Plan::Other)
+    }
+
     pub(super) fn voided(&self) -> Self {
         Self { issued: self.issued, ..Self::default() }
     }
@@ -93,15 +113,63 @@ impl<'a, N: Number> OpenPage<'a, N> {
     pub fn new(mut page: Page<N>, period: Range<u64>, terms: &'a Terms<N>) -> Result<Self> {
         let edition = terms.edition(period.start);
         if page.is_void() {
-            let blank = |ranks| if ranks { Tally::Records(Vec::new()) } else { Tally::Sum(N::Sum::default()) };
+            let blank = |ranks| match ranks {
+                true if terms.rule_set >= RuleSet::Five => Tally::RecordsUpTo(Vec::new(), 0, N::Sum::default()),
+                true => Tally::Records(Vec::new()),
+                false => Tally::Sum(N::Sum::default()),
+            };
             page.tallies = edition.params.lines.iter().map(|line| blank(line.highest.is_some())).collect();
         }
         Ok(Self { page, grid: terms.grid(&period)?, period, terms, edition })
     }
 
     fn counts(&self, line: usize, place: u32, plans: &Plans) -> bool {
-        let has_plan = |wanted: &Vec<u32>| step_at(plans, place.into()).0.is_some_and(|plan| wanted.contains(&plan));
+        let has_plan =
+            |wanted: &Vec<u32>| matches!(step_at(plans, place.into()).0, Plan::Numbered(it) if wanted.contains(it));
         self.grid.lines[line].holds_at(place) && self.edition.params.lines[line].plans.as_ref().is_none_or(has_plan)
+    }
+
+    fn lacks_a_plan(&self, input: usize, place: u32, plans: &Plans) -> bool {
+        let needs_one =
+            |line: usize| self.edition.params.lines[line].plans.is_some() && self.grid.lines[line].holds_at(place);
+        *step_at(plans, place.into()).0 == Plan::Missing && self.lines_of(input).any(needs_one)
+    }
+
+    fn add_unplanned(&mut self, input: usize, mut growth: N::Sum) {
+        let Some(line) = self.lines_of(input).next().filter(|_| growth != N::Sum::default()) else { return };
+        self.page.tallies.retain(|tally| match tally {
+            Tally::Unplanned(own, earlier) if *own as usize == line => {
+                growth.add_sum(earlier);
+                false
+            }
+            _ => true,
+        });
+        self.page.tallies.extend((growth != N::Sum::default()).then_some(Tally::Unplanned(line as u32, growth)));
+    }
+
+    /// Finds the use without a plan that version 4 has left free, as far as its readings are kept.
+    pub fn review(&mut self, past: &impl Past) {
+        let plans = self.read_plans(past);
+        let as_before = |&(place, plan): &(u64, Plan)| (place, if plan == Plan::Missing { Plan::Other } else { plan });
+        if first_difference(&Vec::from_iter(plans.iter().map(as_before)), &self.page.plans).is_some() {
+            return;
+        }
+        for &(place, _) in plans.iter().filter(|(_, plan)| *plan == Plan::Missing) {
+            let end = step_at(&plans, place).1.end.min(self.grid.len() as u64);
+            let [start_ms, end_ms] =
+                [place, end].map(|it| self.grid.time_ms(it as u32).clamp(self.period.start, self.period.end));
+            for input in (0..self.terms.inputs.len()).filter(|&input| self.edition.inputs.contains(&Some(input))) {
+                let (mut amounts, mut unplanned) = (Amounts::default(), N::Sum::default());
+                past.amounts(&self.terms.inputs[input], start_ms..end_ms, &mut amounts);
+                by_quarters::<N>(&amounts, start_ms..end_ms, |quarter, growth| {
+                    if self.lacks_a_plan(input, self.grid.place(quarter), &plans) {
+                        unplanned.add_sum(growth);
+                    }
+                });
+                self.add_unplanned(input, unplanned);
+            }
+        }
+        self.page.plans = plans;
     }
 
     fn lines_of(&self, input: usize) -> impl Iterator<Item = usize> + Clone + use<'a, N> {
@@ -131,14 +199,16 @@ impl<'a, N: Number> OpenPage<'a, N> {
             }
             if let Some(place) = changed.into_iter().chain(replanned).min() {
                 let ranking = self.lines_of(input).filter(|&line| lines[line].highest.is_some());
-                ranking.for_each(|line| self.rank(line, (input, place), &present, past));
+                let news = Some(amounts).filter(|_| replanned.is_none());
+                ranking.for_each(|line| self.rank(line, (input, place), news, &present, past));
             }
         }
         self.page.plans = present;
     }
 
     fn read_plans(&mut self, past: &impl Past) -> Plans {
-        let (steps, known) = match self.edition.plan.map(|place| self.terms.sources[place].id) {
+        let source = self.edition.plan.as_ref().and_then(|all| self.terms.sources_before(all, self.period.end).last());
+        let (steps, known) = match source.map(|source| source.id) {
             Some(Some(source)) => past.readings(source).plans(&self.period),
             Some(None) => (Vec::new(), u64::MAX),
             None => (Vec::new(), 0),
@@ -146,7 +216,7 @@ impl<'a, N: Number> OpenPage<'a, N> {
         let (known, mut plans) = (u64::from(self.grid.place(known)), self.page.plans.clone());
         if plans.is_empty() {
             self.page.is_lost |= known > 0;
-            plans.push((0, None));
+            plans.push((0, Plan::Other));
         }
         for (quarter, plan) in self.edition.first_plans.iter().copied().chain(steps) {
             let place = known.max(self.grid.place(quarter).into());
@@ -169,6 +239,7 @@ impl<'a, N: Number> OpenPage<'a, N> {
     /// Adds what lies in these times to the sums. Gives the first place that has changed, if any line asks.
     fn add(&mut self, input: usize, amounts: &Amounts, times: Range<u64>, plans: &Plans) -> Option<u32> {
         let (mut tallies, lines, mut first) = (std::mem::take(&mut self.page.tallies), self.lines_of(input), None);
+        let mut unplanned = N::Sum::default();
         let mut add = |line: usize, growth: &N::Sum| {
             if let Tally::Sum(sum) = &mut tallies[line] {
                 sum.add_sum(growth);
@@ -185,6 +256,9 @@ impl<'a, N: Number> OpenPage<'a, N> {
                 let place = self.grid.place(quarter);
                 first = Some(first.map_or(place, |first: u32| first.min(place)));
                 lines.clone().filter(|&line| self.counts(line, place, plans)).for_each(|line| add(line, growth));
+                if self.lacks_a_plan(input, place, plans) {
+                    unplanned.add_sum(growth);
+                }
             });
         } else {
             let mut growth = N::Sum::default();
@@ -198,6 +272,7 @@ impl<'a, N: Number> OpenPage<'a, N> {
             lines.for_each(|line| add(line, &growth));
         }
         self.page.tallies = tallies;
+        self.add_unplanned(input, unplanned);
         first
     }
 
@@ -212,32 +287,57 @@ impl<'a, N: Number> OpenPage<'a, N> {
         ranking
     }
 
-    /// Finds a line's records anew, from the interval of this place on.
-    fn rank(&mut self, line: usize, (input, place): (usize, u32), plans: &Plans, past: &impl Past) {
+    /// Finds a line's records anew, from the interval of this place on. It gets the `news` if nothing else has changed.
+    fn rank(
+        &mut self,
+        line: usize,
+        (input, place): (usize, u32),
+        news: Option<&Amounts>,
+        plans: &Plans,
+        past: &impl Past,
+    ) {
         let grid = self.grid.clone();
         let (earlier, later) =
             grid.lines[line].starts.split_at(grid.lines[line].starts.partition_point(|&it| it <= place));
         let (first, mut sums) = (*earlier.last().unwrap_or(&0), Vec::<N::Sum>::new());
-        let (amounts, times) = self.pull(input, first, past);
+        let mut grown = match &self.page.tallies[line] {
+            Tally::RecordsUpTo(_, start, sum) if *start <= first => Some((*start, sum.clone())),
+            _ => None,
+        };
+        let earlier = grown.take_if(|(start, _)| *start == first).map(|(_, sum)| sum);
+        let (amounts, times, mut sum) = match news.filter(|_| grown.is_some() || earlier.is_some()) {
+            Some(news) => (Cow::Borrowed(news), self.period.clone(), earlier.unwrap_or_default()),
+            None => {
+                let (pulled, times) = self.pull(input, first, past);
+                (Cow::Owned(pulled), times, N::Sum::default())
+            }
+        };
         by_quarters::<N>(&amounts, times, |quarter, growth| {
             let nth = (grid.place(quarter) - first) as usize;
             sums.resize_with(sums.len().max(nth + 1), Default::default);
             sums[nth].add_sum(growth);
         });
-        let Tally::Records(records) = &self.page.tallies[line] else { return };
+        let records = self.page.tallies[line].records();
         let mut records = Vec::from_iter(records.iter().copied().take_while(|&(start, _)| start < first));
         let (mut ranking, mut start, last) = (self.ranking(line, &records), first, first + sums.len() as u32);
         for end in later.iter().copied().take_while(|&end| end < last).chain([last]) {
-            let mut sum = N::Sum::default();
+            let mut sum = std::mem::take(&mut sum);
             let counted = (start..end).filter(|&place| self.counts(line, place, plans));
             counted.for_each(|place| sum.add_sum(&sums[(place - first) as usize]));
             // The greatest number stands for any that does not fit, and makes the statement an error.
             let is_positive = || sum.divided_by(N::GREATEST).ok().is_none_or(|parts| parts > N::default());
             let growth = sum.get().unwrap_or_else(|_| if is_positive() { N::GREATEST } else { N::LEAST });
             records.extend(ranking.offer(|| self.heat(line, start), growth).then_some((start, growth)));
+            if sum != N::Sum::default() {
+                grown = Some((start, sum));
+            }
             start = end;
         }
-        self.page.tallies[line] = Tally::Records(records);
+        let (start, sum) = grown.unwrap_or((first, sum));
+        self.page.tallies[line] = match self.terms.rule_set >= RuleSet::Five {
+            true => Tally::RecordsUpTo(records, start, sum),
+            false => Tally::Records(records),
+        };
     }
 
     /// How many of a line's stretches begin in the period. The first quarter hour that was reported begins one too.
@@ -250,30 +350,40 @@ impl<'a, N: Number> OpenPage<'a, N> {
         N::from_int(starts.filter(|&place| self.counts(line, place, &self.page.plans)).count() as i64)
     }
 
-    fn measure(&self, line: usize, reported: impl FnOnce() -> Reported) -> Result<N> {
+    fn measure(&self, line: usize, reported: Reported) -> Result<N> {
         match &self.page.tallies[line] {
-            _ if self.edition.inputs[line].is_none() => Ok(self.count(line, reported())),
+            _ if self.edition.inputs[line].is_none() => Ok(self.count(line, reported)),
             Tally::Sum(sum) => sum.get(),
-            Tally::Records(records) if records.iter().any(|record| record.1 == N::GREATEST) => Err(Error::overflow()),
-            Tally::Records(records) => {
-                let (Ranking { best, len }, mut sum) = (self.ranking(line, records), N::Sum::default());
+            tally if tally.records().iter().any(|record| record.1 == N::GREATEST) => Err(Error::overflow()),
+            tally => {
+                let (Ranking { best, len }, mut sum) = (self.ranking(line, tally.records()), N::Sum::default());
                 best.into_iter().for_each(|(_, growth)| sum.add(growth));
                 sum.divided_by(N::from_int(len as i64))
             }
         }
     }
 
-    /// Without its revision and its difference. `reported` takes a place among the sources.
-    pub fn statement(&self, reported: impl Fn(usize) -> Reported) -> Result<Invoice<N>> {
+    /// Without its revision and its difference.
+    pub fn statement(
+        &self,
+        reported: impl Fn(&Source) -> Reported,
+        is_doubted: impl Fn(&Source) -> bool,
+    ) -> Result<Invoice<N>> {
         if self.page.is_lost || self.page.doubts != IntSum::default() {
             return Err(Error::in_doubt());
         }
-        let (&Edition { ref params, meter, plan, .. }, mut sum) = (self.edition, N::Sum::default());
-        let complete = meter.map(|meter| reported(meter).until_ms >= self.period.end);
+        let (Edition { params, meter, .. }, mut sum) = (self.edition, N::Sum::default());
+        if self.page.tallies.len() > params.lines.len() {
+            return Err(Error::new(UNPLANNED));
+        }
+        let (counted, end_ms) = (self.edition.counted().unwrap_or_default(), self.period.end);
+        let sources = || self.terms.sources_before(&counted, end_ms);
+        let reported = sources().map(reported).fold(Reported::NEVER, Reported::then);
+        let complete = meter.as_ref().map(|_| reported.until_ms >= end_ms && !sources().last().is_some_and(is_doubted));
         let mut invoice =
             Invoice { start_ms: self.period.start, end_ms: self.period.end, complete, ..Invoice::default() };
         for (nth, line) in params.lines.iter().enumerate() {
-            let item = line.priced(self.measure(nth, || meter.or(plan).map_or(Reported::NEVER, &reported))?)?;
+            let item = line.priced(self.measure(nth, reported)?, self.terms.rule_set)?;
             sum.add(item.amount);
             invoice.lines.insert(line.name.clone(), item);
         }

@@ -2,18 +2,26 @@
 
 use super::Stated;
 use crate::Table;
-use crate::append::append;
+use crate::append::{append, put_bytes, take_bytes};
 use crate::metering::QUARTER_HOUR_MS;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// By the end of their period.
 pub(crate) trait StatedPeriods<S>: Default + Serialize + DeserializeOwned {
     fn at_or_before(&self, end_ms: u64) -> Option<(u64, Stated<S>)>;
     fn at_or_after(&self, end_ms: u64) -> Option<(u64, Stated<S>)>;
     fn insert(&mut self, end_ms: u64, stated: Stated<S>);
+    /// Those that end after this time, in any order.
+    fn after(&self, time_ms: u64) -> impl Iterator<Item = (u64, Stated<S>)>;
+
     /// In any order.
-    fn all(&self) -> impl Iterator<Item = (u64, Stated<S>)>;
+    fn all(&self) -> impl Iterator<Item = (u64, Stated<S>)> {
+        self.after(0)
+    }
 
     fn get(&self, end_ms: u64) -> Option<Stated<S>> {
         self.at_or_before(end_ms).filter(|found| found.0 == end_ms).map(|(_, stated)| stated)
@@ -37,8 +45,8 @@ impl<S: Clone + Serialize + DeserializeOwned> StatedPeriods<S> for Table<u64, St
         Table::insert(self, end_ms, stated);
     }
 
-    fn all(&self) -> impl Iterator<Item = (u64, Stated<S>)> {
-        self.iter()
+    fn after(&self, time_ms: u64) -> impl Iterator<Item = (u64, Stated<S>)> {
+        self.range(time_ms + 1..)
     }
 
     fn get(&self, end_ms: u64) -> Option<Stated<S>> {
@@ -51,10 +59,36 @@ impl<S: Clone + Serialize + DeserializeOwned> StatedPeriods<S> for Table<u64, St
 }
 
 /// About 12 bytes for each period of ints. The newest is first, since most changes are of recent periods.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct PackedStatements(
-    #[serde(serialize_with = "crate::append::put_bytes", deserialize_with = "crate::append::take_bytes")] Vec<u8>,
-);
+#[derive(Default)]
+pub(crate) struct PackedStatements {
+    /// The entries as they were read, and then those that have been inserted since.
+    bytes: Vec<u8>,
+    index: RefCell<Index>,
+}
+
+/// It grows only as far back as a period is sought.
+#[derive(Default)]
+struct Index {
+    /// The bytes of each period, by its end.
+    places: BTreeMap<u64, Range<usize>>,
+    /// Those of all periods that are older.
+    rest: Range<usize>,
+}
+
+impl Serialize for PackedStatements {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (Index { places, rest }, mut bytes) = (&*self.index.borrow(), Vec::with_capacity(self.bytes.len()));
+        places.values().rev().chain([rest]).for_each(|place| bytes.extend_from_slice(&self.bytes[place.clone()]));
+        put_bytes(&bytes, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for PackedStatements {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes: Vec<u8> = take_bytes(deserializer)?;
+        Ok(Self { index: Index { rest: 0..bytes.len(), ..Index::default() }.into(), bytes })
+    }
+}
 
 /// Nearly every bound lies on a quarter hour.
 fn shortened(ms: u64) -> u64 {
@@ -66,38 +100,47 @@ fn lengthened(short: u64) -> u64 {
 }
 
 impl PackedStatements {
-    /// Each with the place at which its bytes end.
-    fn entries<S: DeserializeOwned>(&self) -> impl Iterator<Item = (u64, Stated<S>, usize)> {
-        let mut bytes = &self.0[..];
-        std::iter::from_fn(move || {
-            let (end, length, revision, amount): (u64, u64, u64, S);
-            ((end, length, revision, amount), bytes) = postcard::take_from_bytes(bytes).ok()?;
-            let stated = Stated { start_ms: lengthened(end) - lengthened(length), amount, revision };
-            Some((lengthened(end), stated, self.0.len() - bytes.len()))
-        })
+    /// The entry that begins at this byte, and where it ends.
+    fn entry<S: DeserializeOwned>(&self, start: usize) -> ((u64, Stated<S>), usize) {
+        crate::work::step();
+        let ((end, length, revision, amount), rest): ((u64, u64, u64, S), _) =
+            postcard::take_from_bytes(&self.bytes[start..]).expect("it has packed them");
+        let stated = Stated { start_ms: lengthened(end) - lengthened(length), amount, revision };
+        ((lengthened(end), stated), self.bytes.len() - rest.len())
+    }
+
+    /// Makes sure that the index has all periods that end after this time, and the one before those.
+    fn index_back_to<S: DeserializeOwned>(&self, time_ms: u64) {
+        let Index { places, rest } = &mut *self.index.borrow_mut();
+        while rest.start < rest.end && places.first_key_value().is_none_or(|(&end_ms, _)| end_ms > time_ms) {
+            let ((end_ms, _), end) = self.entry::<S>(rest.start);
+            places.insert(end_ms, std::mem::replace(&mut rest.start, end)..end);
+        }
     }
 }
 
 impl<S: Serialize + DeserializeOwned> StatedPeriods<S> for PackedStatements {
     fn at_or_before(&self, end_ms: u64) -> Option<(u64, Stated<S>)> {
-        self.all().find(|found| found.0 <= end_ms)
+        self.index_back_to::<S>(end_ms);
+        self.index.borrow().places.range(..=end_ms).next_back().map(|(_, place)| self.entry(place.start).0)
     }
 
     fn at_or_after(&self, end_ms: u64) -> Option<(u64, Stated<S>)> {
-        self.all().take_while(|found| found.0 >= end_ms).last()
+        self.index_back_to::<S>(end_ms);
+        self.index.borrow().places.range(end_ms..).next().map(|(_, place)| self.entry(place.start).0)
     }
 
     fn insert(&mut self, end_ms: u64, Stated { start_ms, amount, revision }: Stated<S>) {
-        let (mut replaced, mut entry) = (0..0, Vec::new());
-        for (other_ms, _, end) in self.entries::<S>().take_while(|found| found.0 >= end_ms) {
-            replaced = if other_ms == end_ms { replaced.end..end } else { end..end };
-        }
-        append(&mut entry, &(shortened(end_ms), shortened(end_ms - start_ms), revision, amount))
+        self.index_back_to::<S>(end_ms);
+        let start = self.bytes.len();
+        append(&mut self.bytes, &(shortened(end_ms), shortened(end_ms - start_ms), revision, amount))
             .expect("numbers encode");
-        self.0.splice(replaced, entry);
+        self.index.get_mut().places.insert(end_ms, start..self.bytes.len());
     }
 
-    fn all(&self) -> impl Iterator<Item = (u64, Stated<S>)> {
-        self.entries().map(|(end_ms, stated, _)| (end_ms, stated))
+    fn after(&self, time_ms: u64) -> impl Iterator<Item = (u64, Stated<S>)> {
+        let newest_first =
+            std::iter::successors(self.at_or_before(u64::MAX), |(end_ms, _)| self.at_or_before(end_ms - 1));
+        newest_first.take_while(move |(end_ms, _)| *end_ms > time_ms)
     }
 }

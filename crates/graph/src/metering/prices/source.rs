@@ -3,7 +3,7 @@
 use super::{Quote, Stamp};
 use crate::graph::SourceSetup;
 use crate::metering::piece::Scalar;
-use crate::store::{Sample, Series};
+use crate::store::{Direction, Sample, Series};
 use crate::{Change, ExactSum, Merge, Number, SignalId, Spell, Value};
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -28,12 +28,8 @@ fn stamp_of(sample: &Sample) -> Stamp {
     sample.arrival.map_or(Stamp::start_of(sample.time_ms), Stamp::from)
 }
 
-/// The stamp of a key's first update after this one.
-pub(super) fn next_after(series: &Series, key: u64, stamp: Stamp) -> Option<Stamp> {
-    series.since(key, stamp.time_ms).map(|sample| stamp_of(&sample)).find(|&later| later > stamp)
-}
-
-/// The same for each of some keys and stamps, which rise. Those that follow each other need no search.
+/// Gives the stretches for which these keys and stamps, which rise, hold: each until its key's next update. Those that
+/// follow each other need no search.
 pub(super) fn with_next(
     series: &Series,
     stamps: impl Iterator<Item = (u64, Stamp)>,
@@ -45,6 +41,9 @@ pub(super) fn with_next(
         loop {
             let next = later.find(|&later| later > stamp);
             each(stamp, next);
+            while let Some((_, withdrawn)) = stamps.next_if(|it| it.0 == key && next.is_none_or(|next| it.1 < next)) {
+                each(withdrawn, next);
+            }
             let Some((_, next)) = stamps.next_if(|it| (it.0, Some(it.1)) == (key, next)) else { break };
             stamp = next;
         }
@@ -96,8 +95,11 @@ impl Undone {
     }
 
     fn standing(&self, series: &Series, key: u64, stamp: Stamp) -> Option<Standing> {
-        let kept = series.before(key, stamp.time_ms.saturating_add(1)).find(|sample| stamp_of(sample) <= stamp);
-        match self.0.range((key, Stamp::default())..=(key, stamp)).next_back() {
+        // No search goes beyond a change, where it could meet a long row of withdrawals again and again.
+        let change = self.0.range((key, Stamp::default())..=(key, stamp)).next_back();
+        let times = change.map_or(0, |((_, changed), _)| changed.time_ms)..=stamp.time_ms;
+        let kept = series.sequence(key, times, Direction::Falling).find(|sample| stamp_of(sample) <= stamp);
+        match change {
             Some((&(_, changed), before)) if kept.as_ref().is_none_or(|it| stamp_of(it) <= changed) => before.clone(),
             _ => kept.map(|it| ((stamp_of(&it), if it.arrival.is_some() { it.number } else { key }), it.value)),
         }
@@ -121,7 +123,10 @@ impl KeyTerm {
     pub fn at(series: &Series, undone: &Undone, key: u64, stamp: Stamp) -> Self {
         let own = undone.standing(series, key, stamp);
         let since = own.as_ref().map_or(Stamp::default(), |((since, _), _)| *since);
-        Self { own, since, next: next_after(series, key, stamp).into_iter().chain(undone.next_after(key, stamp)).min() }
+        let changed = undone.next_after(key, stamp);
+        let later = series.sequence(key, stamp.time_ms..=changed.map_or(u64::MAX, |it| it.time_ms), Direction::Rising);
+        let kept = later.map(|sample| stamp_of(&sample)).find(|&later| later > stamp);
+        Self { own, since, next: kept.into_iter().chain(changed).min() }
     }
 }
 

@@ -30,7 +30,36 @@ const LISTED_MAX: usize = 16;
 pub(super) struct Face {
     pub rollover: Option<i64>,
     pub is_net: bool,
-    pub no_meter: Option<i64>,
+    pub no_meter: NoMeter,
+}
+
+/// The reading which says that a meter has been taken out. Stored, so variants may only be appended.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum NoMeter {
+    None,
+    /// Version 4 lets it confirm a doubted reading before it.
+    Confirming(i64),
+    /// What that version has counted must still be taken back by a correction, so its times keep its rule.
+    ConfirmingBefore(i64, u64),
+}
+
+impl NoMeter {
+    fn code(self) -> Option<i64> {
+        match self {
+            Self::None => None,
+            Self::Confirming(code) | Self::ConfirmingBefore(code, _) => Some(code),
+        }
+    }
+
+    pub fn confirms_at(self, time_ms: u64) -> bool {
+        !matches!(self, Self::ConfirmingBefore(_, until_ms) if until_ms <= time_ms)
+    }
+
+    pub fn stop_confirming(&mut self, from_ms: impl FnOnce() -> u64) {
+        if let Self::Confirming(code) = *self {
+            *self = Self::ConfirmingBefore(code, from_ms());
+        }
+    }
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -202,7 +231,18 @@ impl Face {
 }
 
 impl<N: Number> Dial<N> {
-    /// No reading can confirm the last of a meter that is taken out, so that one counts if the dial can have got there.
+    /// Whether it has believed no reading since it began, or since a meter was taken out.
+    pub fn is_blank(&self) -> bool {
+        self.high.is_none() && self.verdict == Verdict::Ignored
+    }
+
+    /// Given its last reading: from when its rise is not known, if that reading is doubted or off the dial.
+    pub fn doubted_from_ms(&self, face: Face, last: &Sample) -> Option<u64> {
+        let is_off = Shown::<N>::of(last).is_none_or(|shown| !face.can_show(shown.value));
+        self.high.filter(|_| is_off || self.doubt.is_some()).map(|high| high.at_ms)
+    }
+
+    /// What a removal that [confirms](NoMeter::confirms_at) adds: the doubted reading, if the dial can have got there.
     fn last_rise(&self, face: Face) -> Option<Rise<N>> {
         let (high, [last, _]) = (self.high?, **self.doubt.as_ref()?);
         let is_possible = |turn: &Turn<N>| last.value > high.value || turn.size() <= face.capped::<N>(turn.size(), 2);
@@ -226,9 +266,10 @@ impl<N: Number> Rule for Dial<N> {
 
     fn step(&mut self, face: Face, sample: &Sample, made: &mut Made) {
         (made.own, made.own_ms) = (0, 0);
-        if is_no_meter(face.no_meter, &sample.value) {
+        if is_no_meter(face.no_meter.code(), &sample.value) {
             let removed = std::mem::replace(self, Self { verdict: Verdict::Ignored, ..Self::default() });
-            return made.pieces.extend(removed.last_rise(face).into_iter().flat_map(|rise| rise.pieces(sample.key)));
+            let rise = removed.last_rise(face).filter(|_| face.no_meter.confirms_at(sample.time_ms));
+            return made.pieces.extend(rise.into_iter().flat_map(|rise| rise.pieces(sample.key)));
         }
         self.verdict = match (Shown::of(sample).filter(|shown| face.can_show(shown.value)), self.high) {
             (None, _) => Verdict::Ignored,
@@ -271,7 +312,7 @@ impl<N: Number> Rule for Dial<N> {
         let (end, half) = face.rollover.map_or((i64::MAX, i64::MAX), |rollover| (rollover, rollover / 2));
         let rise_max = pace.rise_max(quarters).min(half - 1);
         // A steady dial rises, and so meets the code for no meter only if that lies ahead.
-        let end = face.no_meter.filter(|&code| code >= from).map_or(end, |code| code.min(end));
+        let end = face.no_meter.code().filter(|&code| code >= from).map_or(end, |code| code.min(end));
         if from > 0 && ints[ints.len() - 1] < end && rises_within(from, ints, rise_max) {
             return Steady { len: ints.len(), from, step_ms };
         }

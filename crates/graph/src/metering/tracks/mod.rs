@@ -4,6 +4,7 @@
 //! the samples, but reads them from the [`Series`].
 
 mod dial;
+mod doubted;
 mod newest;
 mod power;
 mod rule;
@@ -15,8 +16,8 @@ mod walk;
 use super::amounts::{Amounts, Run};
 use super::piece::{Arrival, Piece};
 use crate::store::{Lost, Sample, Series};
-use crate::{Change, Tracking, Value};
-use dial::{Dial, Face};
+use crate::{Change, RuleSet, Tracking, Value};
+use dial::{Dial, Face, NoMeter};
 use itertools::Itertools;
 use newest::Added;
 pub(crate) use newest::Newest;
@@ -64,12 +65,22 @@ macro_rules! if_ordered {
 
 impl Tracks {
     /// Starts the tracks that it lacks. `standing` gives each key's last undated update, which the series may not have.
-    pub fn set(&mut self, wanted: &[Tracking], series: &Series, standing: impl Fn() -> Vec<Sample>) {
-        let count = self.0.len();
+    pub fn set(&mut self, wanted: &[Tracking], rule_set: RuleSet, series: &Series, standing: impl Fn() -> Vec<Sample>) {
+        let (count, confirms) = (self.0.len(), rule_set < RuleSet::Five);
+        for track in self.0.iter_mut().filter(|_| !confirms) {
+            if let Notes::IntDial(Landmarks { params, .. }) | Notes::FloatDial(Landmarks { params, .. }) =
+                &mut track.notes
+            {
+                params.no_meter.stop_confirming(|| series.end_ms());
+            }
+        }
         for &of in wanted {
             let Err(place) = self.0.binary_search_by_key(&of, |track| track.of) else { continue };
             let mut notes = match of {
                 Tracking::Dial { rollover, is_net, is_float, no_meter } => {
+                    let form =
+                        |code| if confirms { NoMeter::Confirming(code) } else { NoMeter::ConfirmingBefore(code, 0) };
+                    let no_meter = no_meter.map_or(NoMeter::None, form);
                     match (Face { rollover, is_net, no_meter }) {
                         face if is_float => Notes::FloatDial(Landmarks::new(face)),
                         face => Notes::IntDial(Landmarks::new(face)),
@@ -161,6 +172,15 @@ impl Tracks {
             });
         }
         if_ordered!(self.notes(of), |marks| marks.pull(series, key, times, out));
+    }
+
+    /// The times in which a dial's rise is in doubt, given its newest sample. It leaves out those that end before `from_ms`.
+    pub fn doubted(&self, of: Tracking, series: &Series, newest: &Sample, from_ms: u64) -> Vec<std::ops::Range<u64>> {
+        match self.notes(of) {
+            Notes::IntDial(marks) => marks.doubted(series, newest, from_ms),
+            Notes::FloatDial(marks) => marks.doubted(series, newest, from_ms),
+            _ => Vec::new(),
+        }
     }
 
     pub fn end_wave(&mut self) {

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 const QUARTER: u64 = 900_000;
 const NOW: u64 = 1_800_000_000_000;
-const PLAIN: Face = Face { rollover: None, is_net: false, no_meter: None };
+const PLAIN: Face = Face { rollover: None, is_net: false, no_meter: NoMeter::None };
 const ALL: [Tracking; 6] = [
     Tracking::Dial { rollover: None, is_net: false, is_float: false, no_meter: None },
     Tracking::Dial { rollover: None, is_net: false, is_float: true, no_meter: None },
@@ -27,7 +27,15 @@ fn source(merge: Merge, remember: u32) -> Sources {
     let mut sources = Sources::default();
     sources.push(
         &setup,
-        Rules { remember, spared_ms: 0, expiry: None, ahead_ms: 0, keeps_undated: true, mended_from_ms: None },
+        Rules {
+            remember,
+            spared_ms: 0,
+            expiry: None,
+            ahead_ms: 0,
+            keeps_undated: true,
+            mended_from_ms: None,
+            rule_set: crate::RuleSet::NEWEST,
+        },
         true,
     );
     sources
@@ -41,6 +49,7 @@ fn wave(sources: &mut Sources, facts: &[Fact], follow: impl FnOnce(&Series, &[Ch
     let mut changes = Vec::new();
     sources.begin(1, WaveTime::from(NOW));
     facts.iter().for_each(|fact| sources.take(0, fact.clone(), Sender::default(), &mut changes));
+    while sources.settle_crowds(&mut changes).is_some() {}
     follow(sources.series(0), &changes, Arrival::new(1, NOW.into()));
     sources.end_wave();
 }
@@ -59,7 +68,7 @@ fn standing<'a>(pieces: impl IntoIterator<Item = &'a Piece>) -> BTreeMap<String,
 /// Gives what each track has passed on.
 fn follow(sources: &mut Sources, facts: &[Fact], wave_len: usize) -> (Tracks, [Vec<Piece>; 6]) {
     let (mut tracks, mut passed) = (Tracks::default(), ALL.map(|_| Vec::new()));
-    tracks.set(&ALL, sources.series(0), Vec::new);
+    tracks.set(&ALL, crate::RuleSet::NEWEST, sources.series(0), Vec::new);
     for facts in facts.chunks(wave_len) {
         wave(sources, facts, |series, changes, arrival| tracks.follow(series, changes, arrival));
         passed.iter_mut().zip(ALL).for_each(|(passed, of)| passed.extend_from_slice(tracks.pieces(of)));
@@ -205,7 +214,7 @@ fn columns_give_the_amounts_that_single_samples_give() {
         (0..).zip(&mut facts).for_each(|(step, it)| it.at_ms = NOW - (999 - step - step / 40) * step_ms);
         let (_, singly) = follow(&mut source(Merge::Last, 1000), &facts, 1);
         let (mut book, mut tracks) = (crate::source::logbook::Logbook::default(), Tracks::default());
-        tracks.set(&ALL, &book.series, Vec::new);
+        tracks.set(&ALL, crate::RuleSet::NEWEST, &book.series, Vec::new);
         let mut appended = Vec::from_iter(tracks.sorts().map(|of| (of, Amounts::default())));
         let mut runs = Vec::from_iter(facts.chunks(40).flat_map(|regular| regular.chunks(1 + seed as usize % 25)));
         if seed % 2 == 0 {

@@ -23,6 +23,10 @@ fn since(series: &Series, key: u64, from: u64) -> impl Iterator<Item = Sample> {
     series.since(key, from >> 1).skip_while(move |sample| stamp(sample) < from)
 }
 
+pub(super) fn last_before(series: &Series, key: u64, until: u64) -> Option<Sample> {
+    series.before(key, (until >> 1) + (until & 1)).find(|sample| stamp(sample) < until)
+}
+
 /// A change is followed through so many further samples one by one.
 const SINGLE_STEPS: usize = 3;
 
@@ -72,7 +76,7 @@ impl Entry {
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(bound = "")]
 pub(super) struct Landmarks<R: Rule> {
-    params: R::Params,
+    pub params: R::Params,
     marks: Table<(u64, u64), R>,
     /// The most by which an undated sample's date has been before its place in the order.
     lag_ms: u64,
@@ -102,16 +106,20 @@ impl<R: Rule> Landmarks<R> {
         self.marks.at_or_before((key, stamp)).filter(|(at, _)| at.0 == key).map(|(at, state)| (at.1, state))
     }
 
+    /// The key's marks from this time on, each with its stamp.
+    pub fn since(&self, key: u64, from_ms: u64) -> impl Iterator<Item = (u64, R)> {
+        self.marks.range((key, from_ms.saturating_mul(2))..=(key, u64::MAX)).map(|(at, state)| (at.1, state))
+    }
+
     /// Given the last sample of a group.
-    fn state_after(&self, last: &Sample) -> R {
+    pub fn state_after(&self, last: &Sample) -> R {
         let (_, mut state) = self.mark_up_to(last.key, stamp(last)).unwrap_or_default();
         state.coast(last);
         state
     }
 
     fn state_before(&self, series: &Series, key: u64, until: u64) -> R {
-        let last = series.before(key, (until >> 1) + (until & 1)).find(|sample| stamp(sample) < until);
-        last.map(|last| self.state_after(&last)).unwrap_or_default()
+        last_before(series, key, until).map(|last| self.state_after(&last)).unwrap_or_default()
     }
 
     /// Steps through a group, and leaves a mark there only if it needs one.

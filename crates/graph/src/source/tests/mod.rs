@@ -10,8 +10,15 @@ use crate::{Cause, Change, Data, Fact, Merge, OnConflict, SavedState, Sender, So
 
 const NOON_MS: u64 = 1_799_236_800_000;
 const MINUTE_MS: u64 = 60_000;
-const RULES: Rules =
-    Rules { remember: 100, spared_ms: 0, expiry: None, ahead_ms: 0, keeps_undated: false, mended_from_ms: None };
+const RULES: Rules = Rules {
+    remember: 100,
+    spared_ms: 0,
+    expiry: None,
+    ahead_ms: 0,
+    keeps_undated: false,
+    mended_from_ms: None,
+    rule_set: crate::RuleSet::NEWEST,
+};
 const PLAIN: Sender = file(0);
 
 const fn file(origin: u64) -> Sender {
@@ -46,6 +53,7 @@ impl Driven {
         self.sources.begin(self.wave, time.into());
         while self.sources.release(&mut self.changes).is_some() {}
         write(&mut self.sources, &mut self.changes);
+        while self.sources.settle_crowds(&mut self.changes).is_some() {}
         self.sources.settle(0);
         self.sources.end_wave();
     }

@@ -12,7 +12,9 @@ use crate::metering::invoices::{Book, Input, Page, Past, Readings, Terms, by_qua
 use crate::metering::periods::Stated;
 use crate::metering::piece::Piece;
 use crate::traits::{Named, Sort, Traits};
-use crate::{Custom, Error, ExactSum, Inputs, Number, Reactor, Result, SeriesRow, SignalId, Table, View, Wave};
+use crate::{
+    Custom, Error, ExactSum, Inputs, Number, Reactor, Result, RuleSet, SeriesRow, SignalId, Table, View, Wave,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -72,7 +74,7 @@ impl<N: Number> Past for Kept<'_, N> {
 
     fn readings(&self, source: SignalId) -> Readings<'_> {
         let series = self.facts.series(source).expect("what a reactor uses is held");
-        Readings { series, keys: series.keys().collect() }
+        Readings { series, tracks: self.facts.tracks(source), keys: series.keys().collect() }
     }
 }
 
@@ -117,7 +119,9 @@ where
         }
         terms.inputs.iter().zip(&news).for_each(|(input, amounts)| self.keep(input.hash, amounts));
         let (terms, book) = (&**self.terms.insert(terms), &mut self.book);
-        book.follow(terms, &Kept::<N> { facts, quarters: &self.quarters }, facts, &news, |id| facts.has_news(id))?;
+        let changed_ms =
+            |id| facts.has_news(id).then(|| facts.changes(id).filter_map(|it| it.at_ms).fold(u64::MAX, u64::min));
+        book.follow(terms, &Kept::<N> { facts, quarters: &self.quarters }, facts, &news, changed_ms)?;
         // A statement would lack an amount that nobody knows, so periods wait until the input is known again.
         inputs.listed().find_map(|input| input.check().err().filter(Error::is_unknown)).map_or(Ok(()), Err)?;
         let (closed, due_ms) = book.close_one(terms, wave.clock_ms(), settle_after_ms);
@@ -127,6 +131,14 @@ where
 
     fn check(params: &Self::Params, _: usize) -> Result<()> {
         params.check()
+    }
+
+    fn is_outdated(&self, rule_set: RuleSet) -> bool {
+        self.book.is_outdated(rule_set)
+    }
+
+    fn input_of_dates(params: &Self::Params) -> Option<&str> {
+        params.meter.as_deref().filter(|_| params.lines.iter().all(|line| line.of != params.meter))
     }
 
     fn named_inputs(graph: &crate::Graph, params: &str) -> Vec<Named> {

@@ -3,7 +3,7 @@
 use crate::error::excerpt;
 use crate::standard::{Holiday, Period, Times, Zone};
 use crate::traits::{Named, Purpose};
-use crate::{Error, ExactSum, Number, Result};
+use crate::{Error, ExactSum, Number, Result, RuleSet};
 use serde::{Deserialize, Serialize};
 
 const LINES_MAX: usize = 100;
@@ -21,7 +21,7 @@ pub struct InvoiceParams<N = i64> {
     pub holidays: Vec<Holiday>,
     /// The source whose readings tell from when and until when the meter has reported.
     pub meter: Option<String>,
-    /// As its last reading, this value retires the meter.
+    /// As its last reading, this value retires the meter. So does the `no_meter` of a total that reads the meter.
     pub no_meter: Option<f64>,
     /// The source of ints that tells which plan holds when.
     pub plan: Option<String>,
@@ -69,10 +69,20 @@ impl<N: Number> Line<N> {
         self.highest.is_some() || self.when.is_some() || self.plans.is_some()
     }
 
-    pub(crate) fn priced(&self, measure: N) -> Result<Item<N>> {
-        let top = self.up_to.filter(|&up_to| up_to < measure).unwrap_or(measure);
+    pub(crate) fn has_a_bound_below_zero(&self) -> bool {
+        self.above.into_iter().chain(self.up_to).any(|bound| bound < N::default())
+    }
+
+    pub(crate) fn priced(&self, measure: N, rule_set: RuleSet) -> Result<Item<N>> {
+        let capped = |it: N| self.up_to.filter(|&up_to| up_to < it).unwrap_or(it);
+        let in_band = |it: N| capped(self.above.filter(|&above| above > it).unwrap_or(it));
+        let top = capped(measure);
         let quantity = match self.above {
             _ if self.flat => i8::from(top == measure && measure > self.above.unwrap_or_default()).into(),
+            // The measure runs from 0, so a band below 0 has only a part of a negative one.
+            _ if rule_set >= RuleSet::Five => {
+                in_band(measure).minus(in_band(N::default())).ok_or_else(Error::overflow)?
+            }
             Some(above) if top > above => top.minus(above).ok_or_else(Error::overflow)?,
             Some(_) => N::default(),
             None => top,

@@ -1,5 +1,6 @@
 //! What the statement of one period of an `invoice` is, given the facts.
 
+use super::meters::Supply;
 use crate::oracle::keyed::{Scene, Share, Walk};
 use crate::oracle::number::Number;
 use crate::oracle::rules::calendar::{Calendar, QUARTER_MS, Tariff};
@@ -24,7 +25,7 @@ pub struct Account<'a> {
 
 pub struct Right {
     pub start_ms: u64,
-    /// The quantity and the amount of each. `None` if an amount has no price.
+    /// The quantity and the amount of each. `None` if an amount has no price or no plan.
     pub lines: Option<BTreeMap<String, [Number; 2]>>,
     pub complete: Option<bool>,
 }
@@ -66,7 +67,7 @@ impl<'a> Account<'a> {
     /// The end of every period up to this time that may have a line other than 0.
     pub fn ends(&self, until_ms: u64) -> BTreeSet<u64> {
         let names = self.definition.form.all().flat_map(|form| [&form.params["meter"], &form.params["plan"]]);
-        let readings = names.flat_map(|name| self.meters(name)).flatten().map(|entry| entry.at.time_ms);
+        let readings = names.flat_map(|name| self.supply(name).readings()).map(|entry| entry.at.time_ms);
         let from_ms = readings.chain(self.growth.keys().map(|&(_, ms)| ms)).min().map(|ms| ms.max(self.first_ms));
         let bounds =
             std::iter::successors(from_ms.filter(|&ms| ms < until_ms), |&ms| Some(self.definition.period_around(ms).1));
@@ -77,14 +78,8 @@ impl<'a> Account<'a> {
         self.scene.graph.find(name.as_str()?)
     }
 
-    /// The readings of each meter of the source that has any, in order of time.
-    fn meters(&self, name: &Json) -> Vec<Vec<&'a Entry>> {
-        let Some(source) = self.source(name) else { return Vec::new() };
-        let meters = self.scene.facts.written[source.index()].meters.iter();
-        let own = meters.filter(|&(&key, _)| key == self.key || self.scene.graph.per(source).is_none());
-        own.map(|(_, meter)| Vec::from_iter(meter.entries.items().iter().filter(|it| it.counts && it.value.is_some())))
-            .filter(|readings| !readings.is_empty())
-            .collect()
+    fn supply(&self, name: &Json) -> Supply<'a> {
+        Supply::of(self.scene, self.definition, self.source(name), self.key)
     }
 
     fn plan_at(&self, source: SignalId, readings: &[&Entry], ms: u64) -> Option<i64> {
@@ -102,23 +97,19 @@ impl<'a> Account<'a> {
             Some(self.definition.period_around(end_ms - 1)).filter(|it| it.1 == end_ms && self.first_ms < end_ms)?;
         let start_ms = start_ms.max(self.first_ms);
         let params = &self.definition.form.at(Moment::dated(start_ms)).params;
-        let (mapping, readings) = (self.source(&params["plan"]), self.meters(&params["plan"]).concat());
+        let (mapping, readings) =
+            (self.source(&params["plan"]), Vec::from_iter(self.supply(&params["plan"]).readings()));
         let quarters = (start_ms - start_ms % QUARTER_MS..end_ms).step_by(QUARTER_MS as usize);
         let plans =
             BTreeMap::from_iter(quarters.map(|ms| (ms, mapping.and_then(|it| self.plan_at(it, &readings, ms)))));
 
-        let meters = self.meters(params.get("meter").unwrap_or(&params["plan"]));
-        let no_meter = self.definition.form.newest().params["no_meter"].as_f64();
-        let retires = |entry: &Entry| entry.value.as_ref().and_then(Number::of).map(Number::as_f64) == no_meter;
-        let lasts = || meters.iter().map(|readings| readings[readings.len() - 1]);
-        let has_reported =
-            !meters.is_empty() && lasts().all(|it| retires(it) || it.at.time_ms + it.length_ms >= end_ms);
-        let since_ms = meters.iter().map(|readings| readings[0].at.time_ms.next_multiple_of(QUARTER_MS)).min();
-        let until_ms =
-            lasts().map(|it| if retires(it) { it.at.time_ms - it.at.time_ms % QUARTER_MS } else { NEVER }).max();
-        let served = since_ms.unwrap_or(0)..until_ms.unwrap_or(0);
+        let supply = self.supply(params.get("meter").unwrap_or(&params["plan"]));
+        let (served, complete) =
+            (supply.served(), params.get("meter").map(|_| supply.is_complete(&(start_ms..end_ms))));
+        // By input, the quarter hours in which a line needs a plan that was never sent.
+        let mut unplanned = BTreeMap::<_, BTreeSet<u64>>::new();
 
-        let item = |line: &Json| {
+        let item = |line: &'a Json| {
             let calendar =
                 |period: &Json| Calendar::new(&json!({"zone": params["zone"], "period": period})).expect("it is known");
             let rates = line["when"].as_array().cloned().unwrap_or(vec![json!({})]).into_iter().map(|mut times| {
@@ -130,6 +121,10 @@ impl<'a> Account<'a> {
             let has_plan = |plan: Option<i64>| line["plans"].as_array().is_none_or(|all| all.contains(&json!(plan)));
             let counted =
                 plans.iter().filter(|&(&ms, &plan)| has_plan(plan) && !times.at(ms).is_zero()).map(|(&ms, _)| ms);
+            if let Some(input) = line["of"].as_str().filter(|_| line["plans"].is_array()) {
+                let lacking = plans.iter().filter(|&(&ms, plan)| plan.is_none() && !times.at(ms).is_zero());
+                unplanned.entry(input).or_default().extend(lacking.map(|(&ms, _)| ms));
+            }
             let measure = match line["of"].as_str() {
                 None => {
                     let each = calendar(&line["each"]);
@@ -155,8 +150,11 @@ impl<'a> Account<'a> {
             };
             Some((line["name"].as_str()?.to_owned(), priced(line, measure.to_float_if(self.is_float))))
         };
-        let lines = params["lines"].as_array().into_iter().flatten().map(item).collect();
-        Some(Right { start_ms, lines, complete: params.get("meter").map(|_| has_reported) })
+        let lines = params["lines"].as_array().into_iter().flatten().map(item).collect::<Option<_>>();
+        let is_unused = |(input, quarters): (_, BTreeSet<u64>)| {
+            quarters.into_iter().filter_map(|ms| Some(self.growth.get(&(input, ms))?.0)).sum::<Number>().is_zero()
+        };
+        Some(Right { start_ms, lines: lines.filter(|_| unplanned.into_iter().all(is_unused)), complete })
     }
 }
 
@@ -180,7 +178,8 @@ fn mean_of_highest(
 fn priced(line: &Json, measure: Number) -> [Number; 2] {
     let [above, up_to, price, divisor] =
         ["above", "up_to", "price", "divisor"].map(|name| Number::of_json(&line[name]));
-    let beyond = |bound: Number| larger(measure - bound, Number::ZERO);
+    // The part of the way from 0 to the measure that lies above a bound.
+    let beyond = |bound: Number| larger(measure - bound, Number::ZERO) - larger(Number::ZERO - bound, Number::ZERO);
     let quantity = match line["flat"] == true {
         true => i128::from(measure.exceeds(above.unwrap_or_default()) && !up_to.is_some_and(|it| measure.exceeds(it)))
             .into(),

@@ -3,6 +3,7 @@
 //! Which statement it shows is its own choice. But each must be right, follow on the last of its period, and none may stay owed.
 
 mod lines;
+mod meters;
 
 use super::keyed::{KeyJudge, Scene, Walk};
 use super::kinds::says;

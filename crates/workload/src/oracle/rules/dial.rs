@@ -71,6 +71,8 @@ pub struct Dial {
     belief: Option<Belief>,
     /// The first and the last reading that have shown a doubted value.
     doubt: Option<[Quantity; 2]>,
+    /// The newest reading is one that the dial cannot show.
+    is_off: bool,
     /// The meter before this one, this one's start, and how many rises there were then.
     former: Option<Box<(Belief, Quantity, usize)>>,
 }
@@ -92,31 +94,21 @@ fn add_rise(rises: &mut Rises, value: Number, from: &Quantity, to: &Quantity) {
 
 impl Dial {
     pub fn new() -> Self {
-        Self { belief: None, doubt: None, former: None }
+        Self { belief: None, doubt: None, is_off: false, former: None }
     }
 
-    /// The meter's last reading needs no other to confirm it. What follows is another meter.
-    pub fn take_out(&mut self, face: Face, rises: &mut Rises) {
-        let Self { belief: Some(Belief { high, .. }), doubt: Some([last, _]), .. } =
-            std::mem::replace(self, Self::new())
-        else {
-            return;
-        };
-        let rise = match last.value {
-            blank if blank.is_zero() => None,
-            value if face.is_net => Some(face.swing(high.value, value)),
-            value if value.exceeds(high.value) => Some(value - high.value),
-            value => face.turn_within(high.value, value, f64::INFINITY, 2.0),
-        };
-        rise.into_iter().for_each(|rise| add_rise(rises, rise, &high, &last));
+    /// The time of the last reading that was believed, if the newest is doubted or off the dial.
+    pub fn doubted_from_ms(&self) -> Option<u64> {
+        self.belief.filter(|_| self.is_off || self.doubt.is_some()).map(|belief| belief.high.at.date_ms)
     }
 
     /// Gives how far this reading has advanced it, and in what time.
     pub fn read(&mut self, face: Face, reading: Quantity, rises: &mut Rises) -> (Number, u64) {
         let new = Quantity { value: reading.value.to_float_if(face.is_float), ..reading };
         let is_outside = |all: Number| Number::ZERO.exceeds(new.value) || !all.exceeds(new.value);
+        self.is_off = face.rollover.is_some_and(is_outside);
         match (self.belief, &mut self.doubt) {
-            _ if face.rollover.is_some_and(is_outside) => {}
+            _ if self.is_off => {}
             (None, _) => self.belief = Some(Belief { high: new, pace: 0.0, step: f64::INFINITY }),
             (_, Some([_, last])) if (last.value - new.value).is_zero() => *last = new,
             (Some(belief), _) => {

@@ -6,6 +6,7 @@ use super::time::Moment;
 use crate::oracle::number::Number;
 use crate::oracle::revised::Revised;
 use serde_json::Value as Json;
+use std::ops::Range;
 
 const HOUR_MS: u64 = 3_600_000;
 
@@ -57,6 +58,10 @@ impl Metering {
         };
         Self { method, no_meter: Number::of_json(&params["no_meter"]) }
     }
+
+    pub fn retires(&self, value: Number) -> bool {
+        self.no_meter.is_some_and(|code| (code - value).is_zero())
+    }
 }
 
 /// A walk through all of a meter's updates, in order of time.
@@ -71,6 +76,8 @@ pub struct Track {
     pub is_retired: bool,
     walked: usize,
     dial: Dial,
+    /// The last times of the dials that were taken out while in doubt.
+    unconfirmed: Vec<Range<u64>>,
     held: Option<Quantity>,
 }
 
@@ -89,6 +96,7 @@ impl Meter {
             is_retired: false,
             walked: 0,
             dial: Dial::new(),
+            unconfirmed: Vec::new(),
             held: None,
         };
         let place = self.tracks.iter().position(|track| track.metering == *metering).unwrap_or(self.tracks.len());
@@ -105,9 +113,14 @@ impl Meter {
 }
 
 impl Track {
+    /// The times in which nobody knows how far its dial has risen.
+    pub fn doubted(&self) -> impl Iterator<Item = Range<u64>> {
+        self.unconfirmed.iter().cloned().chain(self.dial.doubted_from_ms().map(|from_ms| from_ms..u64::MAX))
+    }
+
     fn take(&mut self, sample: Quantity) {
         (self.newest, self.newest_ms) = (Number::ZERO, 0);
-        self.is_retired = self.metering.no_meter.is_some_and(|code| (code - sample.value).is_zero());
+        self.is_retired = self.metering.retires(sample.value);
         if let (Method::Held { gap_ms }, Some(held)) = (self.metering.method, self.held.take()) {
             self.add_energy(
                 held,
@@ -116,7 +129,10 @@ impl Track {
             );
         }
         match self.metering.method {
-            Method::Dial(face) if self.is_retired => self.dial.take_out(face, &mut self.amounts),
+            Method::Dial(_) if self.is_retired => {
+                let from_ms = std::mem::replace(&mut self.dial, Dial::new()).doubted_from_ms();
+                self.unconfirmed.extend(from_ms.map(|from_ms| from_ms..sample.at.time_ms));
+            }
             _ if self.is_retired => {}
             Method::Dial(face) => (self.newest, self.newest_ms) = self.dial.read(face, sample, &mut self.amounts),
             _ if sample.length_ms > 0 => self.add_energy(sample, sample.at, sample.length_ms),

@@ -1,0 +1,198 @@
+//! Work grows no faster than the request. Each case counts steps at one size and at ten times that.
+#![cfg(debug_assertions)]
+
+use crate::keys::rig::{KeyedRig, Write};
+use crate::mended_invoices::{DAY, Meter, day, with};
+use crate::rig::{reactor, source};
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use serde_json::{Value as Json, json};
+use wavefront_graph::work::steps_of;
+use wavefront_graph::{Graph, Kinds, RuleSet, Update, Value};
+
+const QUARTER: u64 = 900_000;
+const NOW: u64 = 1_798_761_600_000;
+
+/// The key space, and the rules.
+type Way = (Option<&'static str>, RuleSet);
+
+fn rig(signals: &[Json], (per, rule_set): Way) -> KeyedRig {
+    let signals = signals.iter().map(|signal| with(signal.clone(), &json!({"per": per})));
+    let (reactors, sources): (Vec<_>, Vec<_>) = signals.partition(|signal| signal.get("kind").is_some());
+    let spec = json!({"keys": {"meter": {"expected": 9, "retain_days": 7300, "parts": 1}}, "sources": sources, "reactors": reactors});
+    KeyedRig::of(Graph::new(&serde_json::from_value(spec).unwrap(), &Kinds::standard()).unwrap().under(rule_set))
+        .uncut()
+}
+
+fn shown(rig: &KeyedRig, name: &str) -> Json {
+    rig.json(name).get("7").cloned().unwrap_or_else(|| rig.json(name))
+}
+
+fn wave(rig: &mut KeyedRig) -> u64 {
+    steps_of(|| _ = rig.wave(NOW))
+}
+
+#[track_caller]
+fn check_growth(size: u64, times_max: u64, steps: impl Fn(u64, Way) -> u64) {
+    for per in [None, Some("meter")] {
+        let [small, large] = [size, 10 * size].map(|size| steps(size, (per, RuleSet::NEWEST)));
+        assert!(small > 0 && large < times_max * small, "{small} and {large} steps, per {per:?}");
+    }
+}
+
+#[test]
+fn a_dial_takes_its_readings_in_any_order() {
+    check_growth(100, 30, |count, way| {
+        let mut rig = rig(&[source("dial", "last"), reactor("used", "register", &["dial"], json!({}))], way);
+        let mut order = Vec::from_iter(0..=count);
+        order.shuffle(&mut rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1));
+        let value = |nth: u64| (1_000_000 + 200 * nth + nth * nth % 100) as i64;
+        order
+            .into_iter()
+            .for_each(|nth| _ = rig.series("dial", 7, NOW - (count - nth) * QUARTER, QUARTER, &[value(nth)]));
+        let steps = wave(&mut rig);
+        assert_eq!(shown(&rig, "used"), 200 * count);
+        steps
+    });
+}
+
+#[test]
+fn a_row_of_prices_is_withdrawn() {
+    check_growth(100, 15, |count, way| {
+        let bill = reactor("bill", "bill", &["spot", "volume"], Json::Null);
+        let mut rig = rig(&[source("volume", "last"), json!({"name": "spot", "initial": 1}), bill], way);
+        let (first_ms, ints) = (NOW - count * QUARTER, Vec::from_iter(50..50 + count as i64));
+        rig.series("volume", 7, first_ms, QUARTER, &vec![2; ints.len()]).write("spot", 7, 3, Some(first_ms - 1));
+        rig.series("spot", 7, first_ms, QUARTER, &ints).wave(NOW);
+        (0..count).for_each(|nth| _ = rig.write("spot", 7, (), Some(first_ms + nth * QUARTER)));
+        let steps = wave(&mut rig);
+        assert_eq!(shown(&rig, "bill"), 6 * count);
+        steps
+    });
+}
+
+#[test]
+fn intervals_that_all_overlap_come_and_are_withdrawn() {
+    let shapes: [fn(u64) -> [u64; 2]; 3] = [
+        |nth| [NOW - 99 * DAY + nth * QUARTER, NOW],
+        |nth| [NOW - 99 * DAY, NOW - nth * QUARTER],
+        |nth| [NOW - DAY + nth, NOW - DAY + nth + QUARTER],
+    ];
+    for shape in shapes {
+        check_growth(150, 15, |count, way| {
+            let mut rig = rig(&[source("volume", "last"), reactor("used", "total", &["volume"], Json::Null)], way);
+            let send = |rig: &mut KeyedRig, nth, value: Option<Value>| {
+                let [at_ms, until_ms] = shape(nth).map(Some);
+                rig.writes.push(Write::One(Update { at_ms, until_ms, ..Update::new(rig.id("volume"), 7, value) }));
+            };
+            (1..=count).for_each(|nth| send(&mut rig, nth, Some(Value::Int(nth as i64))));
+            let steps = wave(&mut rig);
+            assert_eq!(shown(&rig, "used"), count);
+            (3..=count).rev().for_each(|nth| send(&mut rig, nth, None));
+            let steps = steps + wave(&mut rig);
+            assert_eq!([shown(&rig, "used"), shown(&rig, "volume")], [2, 2]);
+            steps
+        });
+    }
+}
+
+fn invoiced(way: Way) -> KeyedRig {
+    let lines =
+        json!([{"name": "use", "of": "used", "plans": [0], "price": 1}, {"name": "days", "each": "day", "price": 9}]);
+    let params = json!({"zone": "UTC", "period": "day", "meter": "dial", "plan": "plan", "lines": lines});
+    let used = reactor("used", "register", &["dial"], json!({}));
+    rig(
+        &[
+            source("dial", "last"),
+            source("plan", "last"),
+            used,
+            reactor("it", "invoice", &["used", "dial", "plan"], params),
+        ],
+        way,
+    )
+}
+
+#[test]
+fn a_new_plan_concerns_no_earlier_period() {
+    check_growth(20, 2, |days, way| {
+        let mut rig = invoiced(way);
+        rig.write("plan", 7, 0, Some(NOW - days * DAY)).series("dial", 7, NOW - days * DAY, days * DAY, &[0, 5000]);
+        // Each wave issues one of the statements that are owed.
+        (0..=days).for_each(|_| _ = rig.wave(NOW));
+        wave(rig.write("plan", 7, 1, Some(NOW - QUARTER)))
+    });
+}
+
+#[test]
+fn one_rise_reaches_many_periods() {
+    check_growth(50, 12, |days, way| {
+        let mut rig = invoiced(way);
+        rig.write("plan", 7, 0, Some(NOW - days * DAY)).series("dial", 7, NOW - days * DAY, days * DAY, &[0, 5000]);
+        wave(&mut rig) + wave(rig.write("dial", 7, (), Some(NOW - days * DAY)))
+    });
+}
+
+#[test]
+fn a_divisor_takes_a_rise_of_many_years_as_one() {
+    check_growth(2, 2, |years, way| {
+        let kwh = reactor("kwh", "linear", &["used"], json!({"weights": [1], "divisor": 1000}));
+        let mut rig = rig(&[source("dial", "last"), reactor("used", "register", &["dial"], json!({})), kwh], way);
+        rig.series("dial", 7, NOW - DAY, QUARTER, &[100_000, 100_100]).wave(NOW);
+        let steps = wave(rig.write("dial", 7, 90_000, Some(NOW - years * 365 * DAY)));
+        assert_eq!(shown(&rig, "kwh"), 10);
+        steps
+    });
+}
+
+/// Each layer adds a share of its subtotal. The last is `it`.
+fn surcharges(layers: usize, first: Json, share: &Json) -> Vec<Json> {
+    let name = |nth| if nth == layers { "it".into() } else { format!("sub{nth}") };
+    let layer = |nth| {
+        let fee = format!("fee{nth}");
+        [
+            reactor(&fee, "linear", &[&name(nth)], share.clone()),
+            reactor(&name(nth + 1), "sum", &[&name(nth), &fee], Json::Null),
+        ]
+    };
+    let monthly = reactor("monthly", "close", &["it"], json!({"zone": "UTC", "period": "month"}));
+    let others = [source("dial", "last"), json!({"name": "spot", "initial": 1}), first, monthly];
+    (0..layers).flat_map(layer).chain(others).collect()
+}
+
+#[test]
+fn percentages_of_subtotals_are_added_read_and_taken_back() {
+    let firsts =
+        [reactor("sub0", "bill", &["spot", "dial"], Json::Null), reactor("sub0", "register", &["dial"], json!({}))];
+    for (first, weight) in itertools::iproduct!(firsts, [json!(0.07), json!(2)]) {
+        let steps = |layers| {
+            Meter::both(&surcharges(layers, first.clone(), &json!({"weights": [weight]}))).map(|mut meter| {
+                steps_of(|| {
+                    meter.send("dial", &[(day(1), 0), (day(2), 100)]);
+                    let right = (0..layers).fold(100.0, |subtotal, _| subtotal * (1.0 + weight.as_f64().unwrap()));
+                    for amount in [meter.rows("monthly")[0]["amount"].as_f64(), meter.rows("it")[0][1].as_f64()] {
+                        assert!((amount.unwrap() / right - 1.0).abs() < 1e-12, "{amount:?} for {right}");
+                    }
+                    assert_eq!(meter.send("dial", &[(day(2), ())]).rows("monthly")[0]["amount"].as_f64(), Some(0.0));
+                })
+            })
+        };
+        let [few, many] = [6, 12].map(steps);
+        assert!(few.iter().zip(many).all(|(few, many)| many < 3 * few), "{few:?} and {many:?} steps");
+    }
+}
+
+#[test]
+fn paths_that_cannot_be_joined_are_limited() {
+    let register = reactor("sub0", "register", &["dial"], json!({}));
+    let cases = [(json!({"weights": [7], "divisor": 100}), "max"), (json!({"weights": [0.07]}), "count")];
+    for ((share, reader), (layers, is_refused)) in itertools::iproduct!(cases, [(5, false), (6, true)]) {
+        let signals =
+            [surcharges(layers, register.clone(), &share), vec![reactor("reader", reader, &["it"], Json::Null)]];
+        let refusal = crate::rig::graph(&Kinds::standard(), &signals.concat()).err().map(|error| error.to_string());
+        assert_eq!(
+            refusal.as_ref().map(|it| it.contains("more than 32 times")),
+            is_refused.then_some(true),
+            "{refusal:?}"
+        );
+    }
+}

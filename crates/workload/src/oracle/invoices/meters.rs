@@ -1,0 +1,80 @@
+//! When the meter of an `invoice` was in service, and for which periods it has reported.
+
+use crate::oracle::keyed::Scene;
+use crate::oracle::number::Number;
+use crate::oracle::rules::calendar::QUARTER_MS;
+use crate::oracle::rules::definition::{Definition, Listing};
+use crate::oracle::rules::readings::{Entry, Meter};
+use crate::oracle::rules::time::{Moment, NEVER};
+use crate::oracle::rules::tracks::Metering;
+use std::collections::BTreeSet;
+use std::ops::Range;
+use wavefront_graph::SignalId;
+
+/// One source, as one key of an invoice sees it.
+pub struct Supply<'a> {
+    /// Those that have readings, each with these in order of time.
+    meters: Vec<(&'a Meter, Vec<&'a Entry>)>,
+    /// The totals behind the invoice that read the source.
+    readers: Vec<(&'a Definition, &'a Listing)>,
+    no_meter: Option<f64>,
+}
+
+impl<'a> Supply<'a> {
+    pub fn of(scene: Scene<'a>, invoice: &'a Definition, source: Option<SignalId>, key: u64) -> Self {
+        let all = source.into_iter().flat_map(|source| &scene.facts.written[source.index()].meters);
+        let own = all.filter(|&(&own, _)| own == key || source.and_then(|it| scene.graph.per(it)).is_none());
+        let counted = |meter: &'a Meter| meter.entries.items().iter().filter(|it| it.counts && it.value.is_some());
+        let meters = own.map(|(_, meter)| (meter, Vec::from_iter(counted(meter)))).filter(|it| !it.1.is_empty());
+        let (mut readers, mut seen, mut unvisited) = (Vec::new(), BTreeSet::new(), vec![invoice]);
+        while let Some(reader) = unvisited.pop() {
+            for listing in &reader.listings {
+                readers.extend((Some(listing.input) == source).then_some((reader, listing)));
+                unvisited.extend(seen.insert(listing.input).then(|| &scene.facts.definitions[listing.input.index()]));
+            }
+        }
+        Self { meters: meters.collect(), readers, no_meter: invoice.form.newest().params["no_meter"].as_f64() }
+    }
+
+    pub fn readings(self) -> impl Iterator<Item = &'a Entry> {
+        self.meters.into_iter().flat_map(|(_, readings)| readings)
+    }
+
+    /// All ways in which it is read at some of these times.
+    fn meterings(&self, times: Range<u64>) -> impl Iterator<Item = &Metering> {
+        self.readers.iter().flat_map(move |(reader, listing)| {
+            let next = |&ms: &u64| Some(listing.weights.next_step(ms).min(reader.form.next_step(ms)));
+            let steps = std::iter::successors(Some(times.start), next).take_while(move |&ms| ms < times.end);
+            let wired = steps.map(Moment::dated).filter(|&at| !listing.weights.at(at).is_empty());
+            wired.filter_map(|at| reader.form.at(at).metering())
+        })
+    }
+
+    fn retires(&self, entry: &Entry) -> bool {
+        let (value, ms) = (entry.number().unwrap_or(Number::NONE), entry.at.time_ms);
+        Some(value.as_f64()) == self.no_meter || self.meterings(ms..ms + 1).any(|metering| metering.retires(value))
+    }
+
+    pub fn served(&self) -> Range<u64> {
+        let firsts = self.meters.iter().filter_map(|(_, readings)| readings.iter().find(|it| !self.retires(it)));
+        let end_ms = |(_, readings): &(_, Vec<&Entry>)| {
+            let removal = readings.iter().rev().take_while(|it| self.retires(it)).last();
+            removal.map_or(NEVER, |it| it.at.time_ms - it.at.time_ms % QUARTER_MS)
+        };
+        let since_ms = firsts.map(|it| it.at.time_ms.next_multiple_of(QUARTER_MS)).min();
+        since_ms.unwrap_or(NEVER)..self.meters.iter().map(end_ms).max().unwrap_or(0)
+    }
+
+    pub fn is_complete(&self, period: &Range<u64>) -> bool {
+        let has_reported = |readings: &[&Entry]| {
+            self.retires(readings[readings.len() - 1])
+                || readings.iter().any(|it| it.at.time_ms + it.length_ms >= period.end)
+        };
+        let is_doubted = |meter: &Meter| {
+            let mut all = meter.tracks.iter().flat_map(|track| track.doubted().map(|times| (track.metering, times)));
+            all.any(|(own, it)| self.meterings(it.start.max(period.start)..it.end.min(period.end)).any(|it| *it == own))
+        };
+        !self.meters.is_empty()
+            && self.meters.iter().all(|(meter, readings)| has_reported(readings) && !is_doubted(meter))
+    }
+}
