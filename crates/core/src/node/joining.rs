@@ -3,6 +3,7 @@
 use super::Node;
 use crate::context::{Context, Output};
 use crate::log::store::Store;
+use crate::net::LINKS_MAX;
 use crate::program::{Genesis, check_code};
 use crate::protocol::message::{Hello, Message};
 use crate::types::roster::Roster;
@@ -56,7 +57,7 @@ impl Node {
         let is_listed = roster
             .and_then(|roster| roster.member(self.cx.me))
             .is_some_and(|me| me.is_as(&self.cx.profile, &self.cx.release));
-        if (is_listed && (self.election.has_leader() || self.cx.is_holding()))
+        if (is_listed && (self.election.has_leader() || self.cx.is_holding() || !self.is_turn_to_greet()))
             || self.cx.mono_us() < self.hello_us
             || self.store.awaits_anchor
         {
@@ -75,6 +76,13 @@ impl Node {
         if self.leader.is_some() && !is_listed {
             self.cx.send(self.cx.me, Message::Hello(self.hello()));
         }
+    }
+
+    /// All members lose their leader at once, so those of a large cluster take turns. A run's first comes at its start.
+    fn is_turn_to_greet(&self) -> bool {
+        let turns = self.cx.bus.net.members.len().div_ceil(LINKS_MAX).max(1) as u64;
+        let turn = self.cx.since(self.cx.started_us) / RETRY.base_us;
+        turn == 0 || turn % turns == self.cx.me.0 % turns
     }
 
     fn founder(&self) -> Option<&Arc<str>> {

@@ -81,6 +81,8 @@ impl Scenario {
             ("links.mbit_s", links.mbit_s as f64, 1.0, 1e9),
             ("machines.packet_us", machines.packet_us.into(), 0.0, 1e6),
             ("machines.byte_ns", machines.byte_ns.into(), 0.0, 1e6),
+            ("machines.dial_us", machines.dial_us.into(), 0.0, 1e6),
+            ("machines.host_cores", machines.host_cores.unwrap_or(1) as f64, 1.0, 1e3),
             ("machines.cores", machines.cores as f64, 1.0, 1e3),
             ("the start of machines.sync_ms", machines.sync_ms[0], 0.0, DELAY_MS_MAX),
             ("the end of machines.sync_ms", machines.sync_ms[1], machines.sync_ms[0], DELAY_MS_MAX),

@@ -192,6 +192,11 @@ pub struct Machines {
     /// What it costs a core to send or receive a packet, and each byte of it.
     pub packet_us: u32,
     pub byte_ns: u32,
+    /// What a new connection costs each of its ends.
+    pub dial_us: u32,
+    /// The nodes' own threads all share this many cores.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub host_cores: Option<usize>,
     /// About what a reactor with `per` takes for each key that it changes.
     pub key_us: u32,
     /// Each disk operation takes a time from this range, and more for its size.
@@ -320,6 +325,8 @@ impl Default for Machines {
             cores: 2,
             packet_us: 3,
             byte_ns: 0,
+            dial_us: 0,
+            host_cores: None,
             key_us: 0,
             sync_ms: [0.4, 1.0],
             disk_mb_s: 500,

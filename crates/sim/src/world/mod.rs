@@ -9,6 +9,7 @@ mod duty;
 mod faults;
 mod health;
 pub(crate) mod history;
+mod host;
 mod hub;
 mod machine;
 mod network;
@@ -160,6 +161,7 @@ pub(crate) struct World<'a> {
     random: Random,
     machines: Vec<Machine>,
     by_id: FxHashMap<NodeId, usize>,
+    host: host::Host,
     network: Network,
     all_pages: pages::AllPages,
     clogged: Vec<Packet>,
@@ -190,6 +192,7 @@ impl<'a> World<'a> {
             random: stream(seed, "machines", 0),
             machines: Vec::new(),
             by_id: FxHashMap::default(),
+            host: host::Host::new(scenario.machines.host_cores),
             network: Network::new(seed, &scenario.links),
             all_pages: pages::AllPages::default(),
             clogged: Vec::new(),

@@ -73,6 +73,8 @@ struct Link {
     /// When the new connection that is being made will be ready, or the last was.
     redialled_at: Micros,
     window: Option<Window>,
+    /// Whether the sender has dialled, and has not given up since.
+    is_dialled: bool,
 }
 
 /// What TCP lets a link carry in a round trip. It grows only when it is used up.
@@ -245,6 +247,15 @@ impl Network {
         }
         link.times_out_at = now + GIVE_UP_AFTER;
         Fate::TimesOut(link.times_out_at)
+    }
+
+    /// Returns whether a packet needs a new connection, which is then counted as made.
+    pub fn dial(&mut self, from: usize, to: usize) -> bool {
+        !self.links[to][from].is_dialled && !std::mem::replace(&mut self.links[from][to].is_dialled, true)
+    }
+
+    pub fn hang_up(&mut self, a: usize, b: usize) {
+        (self.links[a][b].is_dialled, self.links[b][a].is_dialled) = (false, false);
     }
 
     pub fn is_connected(&self, a: usize, b: usize) -> bool {

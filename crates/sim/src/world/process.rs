@@ -238,12 +238,12 @@ impl World<'_> {
         }
         let writes = self.writes(node, outputs.extract_if(.., |output| matches!(output, Output::Send { .. })));
         work += outputs.len() as u64 * OUTPUT_US;
-        let count = writes.len();
+        let (count, start) = (writes.len(), self.host.next_start(self.stage.now));
         for packet in writes {
-            work += self.scenario.machines.packet_work(packet.len());
+            work += self.scenario.machines.packet_work(packet.len()) + self.dial(node, packet.to);
             let load = &mut self.machines[node].load;
             (load.packets_sent, load.bytes_sent) = (load.packets_sent + 1, load.bytes_sent + packet.len() as u64);
-            self.transmit(Packet { sent: self.stage.now + work, ..packet });
+            self.transmit(Packet { sent: start + work, ..packet });
         }
         let machine = &mut self.machines[node];
         let process = machine.process.as_mut().expect("it has just run");
@@ -253,7 +253,8 @@ impl World<'_> {
         machine.load.busy += work;
         // With a job on every core, the thread gets half of one.
         let is_crowded = process.workers.iter().all(|&free_at| free_at > self.stage.now);
-        process.busy_until = self.stage.now + machine.condition.stretch(work * (1 + Micros::from(is_crowded)));
+        self.host.occupy_until(start + work);
+        process.busy_until = start + machine.condition.stretch(work * (1 + Micros::from(is_crowded)));
         process.deadline = process.busy_until.max(self.stage.now + machine.clock.true_span(wait));
         for output in outputs.extract_if(.., |output| matches!(output, Output::ToHub(_))) {
             let Output::ToHub(notice) = output else { continue };
@@ -319,6 +320,19 @@ impl World<'_> {
         writes
     }
 
+    /// Gives what it costs the sender to have a connection for a packet.
+    fn dial(&mut self, from: usize, to: usize) -> Micros {
+        let work = Micros::from(self.scenario.machines.dial_us);
+        if work == 0 || !self.network.dial(from, to) {
+            return 0;
+        }
+        self.stage.counters.add("dialled");
+        if let Some(process) = self.machines[to].process.as_mut().filter(|_| !self.network.is_broken(from, to)) {
+            process.inbox_work += work;
+        }
+        work
+    }
+
     pub(super) fn transmit(&mut self, packet: Packet) {
         let (from, to, run) = (packet.from, packet.to, self.machines[packet.from].run);
         match self.network.send(self.stage.now.max(packet.sent), from, to, packet.class, packet.len()) {
@@ -348,6 +362,7 @@ impl World<'_> {
 
     pub(super) fn on_timed_out(&mut self, node: usize, peer: usize) {
         if self.network.is_broken(node, peer) && !self.network.was_redialled(self.stage.now, node, peer) {
+            self.network.hang_up(node, peer);
             self.deliver(node, Input::PeerLost(self.machines[peer].id));
         }
     }
@@ -361,6 +376,7 @@ impl World<'_> {
         match &mut machine.process {
             Some(_) if parts.is_empty() => {
                 self.stage.record(actor, Kind::Receive, [from as u64, 0], || format!("peer lost: n{from}"));
+                self.network.hang_up(from, to);
                 self.deliver(to, Input::PeerLost(peer));
             }
             Some(process) if process.inbox.len() < INBOX_PACKETS_MAX => {

@@ -48,7 +48,7 @@ impl Election {
         let roster = store.roster().filter(|own| own.version > roster).cloned();
         let symptoms = voter.follower.symptoms;
         cx.send(from, Message::Probed(Probed { token, testimony, symptoms, promised, checkpoint, roster }));
-        if from != cx.me && self.rounds.rivals.insert(from, rank).is_none() {
+        if from != cx.me && self.rounds.on_rival(voter, from, rank) {
             self.yield_to(voter, (rank, from));
         }
     }

@@ -6,6 +6,7 @@ use crate::context::Context;
 use crate::health::Symptoms;
 use crate::log::store::Store;
 use crate::log::time::HELD_UP_MS;
+use crate::net::LINKS_MAX;
 use crate::protocol::fragment::Fragment;
 use crate::protocol::holdings::Holdings;
 use crate::protocol::message::{ClockReading, Message, Probed, Promise};
@@ -49,6 +50,9 @@ pub struct Campaign {
     hopeful_us: Micros,
     /// When the others were last asked, or a promise last came.
     moved_us: Micros,
+    restraint: Restraint,
+    /// When it last asked.
+    asked_us: Option<Micros>,
     pub deadline_us: Micros,
     /// What nobody need send.
     have: Holdings,
@@ -59,6 +63,15 @@ pub struct Campaign {
     /// The newest roster that the probe found.
     probed_roster: RosterVersion,
     pub tally: Tally,
+}
+
+/// How a probe spares the cluster.
+#[derive(Clone, Copy)]
+pub struct Restraint {
+    /// Of its time, and of the time between its repeats.
+    pub doublings: u32,
+    /// Until another node answers, it asks only the first members. Those are its rivals, to whom it may have to yield.
+    pub is_scouting: bool,
 }
 
 /// When the last leader was last heard, and what became of it.
@@ -140,6 +153,7 @@ impl Campaign {
         awaits_stragglers: bool,
         earliest_us: Micros,
         [resigned, succeeds]: [Option<Term>; 2],
+        restraint: Restraint,
     ) -> Self {
         let mut campaign = Self {
             phase: Phase::Probing { token: cx.rng.random(), enough_us: None, came_us: Some(BTreeMap::new()) },
@@ -158,7 +172,9 @@ impl Campaign {
             refusers: BTreeSet::new(),
             hopeful_us: cx.mono_us(),
             moved_us: 0,
-            deadline_us: cx.mono_us() + BEHIND.base_us,
+            restraint,
+            asked_us: None,
+            deadline_us: cx.mono_us() + (cx.allow(BEHIND) << restraint.doublings),
             have: Holdings::default(),
             within_us: 0,
             lack: None,
@@ -178,6 +194,11 @@ impl Campaign {
         }
     }
 
+    /// `Some` while it only probes.
+    pub fn probe_token(&self) -> Option<u64> {
+        if let Phase::Probing { token, .. } = self.phase { Some(token) } else { None }
+    }
+
     pub fn has_asked_for_promises(&self) -> bool {
         matches!(self.phase, Phase::Collecting { .. } | Phase::Fencing(_))
     }
@@ -195,9 +216,10 @@ impl Campaign {
     /// Sends this phase's question to those who have yet to answer it.
     fn ask(&mut self, cx: &mut Context, store: &Store) {
         let Some(roster) = store.roster() else { return };
-        let (members, within_us) =
-            (roster.members.iter().map(|it| it.id), self.deadline_us.saturating_sub(cx.mono_us()));
-        let (question, asked): (_, Vec<NodeId>) = match &self.phase {
+        let reach = if self.restraint.is_scouting { LINKS_MAX } else { usize::MAX };
+        let members = (0..).zip(&roster.members).filter(|&(position, it)| position < reach || it.id == cx.me);
+        let (members, within_us) = (members.map(|(_, it)| it.id), self.deadline_us.saturating_sub(cx.mono_us()));
+        let (question, mut asked): (_, Vec<NodeId>) = match &self.phase {
             &Phase::Probing { token, .. } => (
                 Message::Probe {
                     token,
@@ -218,6 +240,10 @@ impl Campaign {
                 counted.keys().copied().filter(|id| !synced.contains(id)).collect(),
             ),
         };
+        // A repeat would only queue up behind the question.
+        if let Some(asked_us) = self.asked_us.replace(cx.mono_us()) {
+            asked.retain(|&node| !cx.bus.net.is_sending(node, question.class(), asked_us));
+        }
         // The longer that promises are given, the longer they may be on their way.
         self.moved_us = cx.mono_us() + if self.term().is_some() { within_us / 8 } else { 0 };
         asked.into_iter().for_each(|node| cx.send(node, question.clone()));
@@ -231,7 +257,7 @@ impl Campaign {
             self.deadline_us = self.deadline_us.min(cx.mono_us());
         }
         // Promises may be large, so none is asked for again while others still come.
-        if cx.since(self.moved_us) >= cx.allow(ASK_AGAIN) {
+        if cx.since(self.moved_us) >= cx.allow(ASK_AGAIN) << self.restraint.doublings {
             self.ask(cx, store);
         }
     }
@@ -283,6 +309,9 @@ impl Campaign {
         }
         .map(|us| us.max(self.earliest_us));
         self.deadline_us = self.deadline_us.max(enough_us.map_or(0, |enough_us| enough_us + 1));
+        if from != cx.me && std::mem::take(&mut self.restraint.is_scouting) {
+            self.ask(cx, store);
+        }
         mandate
     }
 
@@ -310,7 +339,8 @@ impl Campaign {
             return false;
         }
         (*enough_us, self.probed, self.is_renewed) = (None, fresh, true);
-        self.deadline_us = self.deadline_us.max(cx.mono_us() + cx.allow(RETRY));
+        self.asked_us = None;
+        self.deadline_us = self.deadline_us.max(cx.mono_us() + (cx.allow(RETRY) << self.restraint.doublings));
         self.ask(cx, store);
         true
     }
@@ -336,7 +366,7 @@ impl Campaign {
     }
 
     fn enter(&mut self, cx: &mut Context, store: &Store, phase: Phase) {
-        (self.phase, self.deadline_us) = (phase, cx.mono_us() + self.within_us);
+        (self.phase, self.deadline_us, self.asked_us) = (phase, cx.mono_us() + self.within_us, None);
         self.ask(cx, store);
     }
 

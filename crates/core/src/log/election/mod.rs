@@ -258,8 +258,9 @@ impl Election {
         if !self.is_first_look() {
             voter.cx.debug("campaign", format!("rank {rank}"));
         }
-        let terms = [self.resigned, succeeds];
-        let mut campaign = Campaign::start(voter.cx, voter.store, rank, awaits_stragglers, earliest_us, terms);
+        let (terms, restraint) = ([self.resigned, succeeds], self.rounds.restraint(voter));
+        let mut campaign =
+            Campaign::start(voter.cx, voter.store, rank, awaits_stragglers, earliest_us, terms, restraint);
         campaign.sought_us = self.vacancy.called_us().unwrap_or(campaign.began_us);
         campaign.round_trip_us = self.round_trip_us;
         self.state = State::Bidding(campaign.into());
@@ -271,6 +272,7 @@ impl Election {
     }
 
     pub fn on_probed(&mut self, voter: &mut Voter, from: NodeId, probed: Probed) {
+        self.rounds.on_probed(probed.token);
         let is_first_look = self.is_first_look();
         let State::Bidding(campaign) = &mut self.state else { return };
         if is_first_look && from != voter.cx.me && campaign.probed.nodes().all(|node| node == voter.cx.me) {
@@ -336,6 +338,7 @@ impl Election {
         self.obstacle = voter.store.roster().map(|roster| campaign.obstacle(voter.cx, roster));
         self.survey = campaign.term().is_none().then(|| std::mem::take(&mut campaign.probed));
         campaign.withdraw(voter.cx);
+        campaign.probe_token().into_iter().for_each(|token| self.rounds.on_probe_expired(token));
         let rest_us = self.rounds.rest_us(voter.cx, campaign);
         self.rounds.bids += 1;
         self.wait(voter, rest_us);

@@ -1,11 +1,12 @@
 //! Whose turn it is to bid, and how long a bid may take. None of this bears on safety.
 
-use super::campaign::Campaign;
+use super::campaign::{Campaign, Restraint};
+use super::voter::FIRST_RANKS;
 use super::{State, Voter};
 use crate::context::Context;
 use crate::log::election::Election;
 use crate::log::recovery::takeover_us_max;
-use crate::net::LINKS_MAX;
+use crate::net::{LINKS_MAX, dials_each};
 use crate::types::timeout::{MEMORY_US, OVERDUE, ROUND_TRIP_US_MAX, Timeout};
 use crate::types::{Micros, NodeId};
 use rand::Rng;
@@ -21,23 +22,35 @@ pub(super) const YIELD_US_MAX: Micros = 400_000;
 const PREPARING: Timeout = Timeout::round_trip(600_000);
 /// A new leader copies its log at least this fast, which its first round allows for.
 const COPIED_BYTES_PER_US: usize = 400;
-/// Nodes of later rank do not probe while a rival does, or all of a large cluster would.
-const EAGER_RANKS: usize = 24;
-/// The turn of each restarted node of later rank. It may be long before all are back, and a bid dials every member.
-const RESTARTED_TURN_US: Micros = 250_000;
+const EAGER_RANKS_MAX: usize = 24;
+/// The time between the turns of two nodes that are not eager. It doubles with each bid of theirs that fails.
+const LATE_TURN: Timeout = Timeout::one_way(250_000);
 const DOUBLINGS_MAX: u32 = 4;
+
+/// A bid dials every member. So only this many nodes are *eager*: they bid soon, and probe even while a rival does.
+fn eager_ranks(voter: &Voter) -> usize {
+    (dials_each(voter.members()) / 2).clamp(FIRST_RANKS, EAGER_RANKS_MAX)
+}
+
+fn late_turns(voter: &Voter) -> u64 {
+    voter.place().saturating_sub(eager_ranks(voter)) as u64
+}
 
 /// What has happened since there was last a leader.
 #[derive(Default)]
 pub(super) struct Rounds {
-    /// With their ranks. Each is yielded to once, since it may be unable to win.
+    /// With their ranks, and when the first was heard.
     pub rivals: BTreeMap<NodeId, usize>,
+    first_rival_us: Option<Micros>,
     /// Until then this node asks for no promises, since a rival of better rank may be about to.
     pub held_until_us: Micros,
     /// This node's failed bids, and how many in a row got a promise too late.
     pub bids: u32,
     late_bids: u32,
     pub was_promised_late: bool,
+    /// The token of the last probe that ran out of time, and how many in a row were answered after that.
+    expired_probe: Option<u64>,
+    late_probes: u32,
     has_made_way: bool,
     /// The promises that it gave.
     pub promises: u32,
@@ -52,7 +65,7 @@ impl Rounds {
     pub fn hold(&mut self, voter: &Voter, campaign: &Campaign, ready_us: Micros, rests_on_voters: bool) {
         // Restarted nodes all wait for the same last answers, so a rival of better rank needs its head start anew.
         if !rests_on_voters && self.is_behind((campaign.rank, voter.cx.me)) {
-            let turn_us = voter.cx.allow(TURN) * (campaign.rank.min(EAGER_RANKS) as Micros) / 2;
+            let turn_us = voter.cx.allow(TURN) * (campaign.rank.min(EAGER_RANKS_MAX) as Micros) / 2;
             self.held_until_us = ready_us + YIELD_US + 2 * voter.store.sync_us + turn_us;
         }
         // It cannot know whether a keeper is back, which need fetch nothing and so is worth a part of the time.
@@ -67,6 +80,30 @@ impl Rounds {
         let roster = voter.store.roster().filter(|_| !self.has_made_way)?;
         self.has_made_way = campaign.knows_fitter(roster, voter.follower.symptoms);
         self.has_made_way.then(|| voter.cx.mono_us() + voter.cx.allow(OVERDUE))
+    }
+
+    pub fn on_probe_expired(&mut self, token: u64) {
+        if self.expired_probe.replace(token).is_some() {
+            self.late_probes = 0;
+        }
+    }
+
+    pub fn on_probed(&mut self, token: u64) {
+        self.late_probes += u32::from(self.expired_probe.take_if(|expired| *expired == token).is_some());
+    }
+
+    /// That of the next probe.
+    pub fn restraint(&self, voter: &Voter) -> Restraint {
+        let is_scouting = voter.members() > LINKS_MAX && (self.bids > 0 || late_turns(voter) > 0);
+        Restraint { doublings: self.late_probes.min(DOUBLINGS_MAX), is_scouting }
+    }
+
+    /// Returns whether to yield to this probe. An eager node yields to each rival once, since that may be unable to win.
+    /// The others go on while the rival hears them, each for longer than the one before.
+    pub fn on_rival(&mut self, voter: &Voter, rival: NodeId, rank: usize) -> bool {
+        let yielded_us = voter.cx.since(*self.first_rival_us.get_or_insert(voter.cx.mono_us()));
+        self.rivals.insert(rival, rank).is_none()
+            || (yielded_us < late_turns(voter) * MEMORY_US && !voter.cx.bus.net.is_stalled(rival))
     }
 
     /// The time that the bid gets for its promises.
@@ -98,16 +135,24 @@ impl Election {
         voter.rank(self.led_us.is_some_and(|led_us| voter.cx.since(led_us) < MEMORY_US))
     }
 
-    /// Far down the ranks, several share a turn, or a large cluster would wait for seconds.
+    /// Eager nodes share turns, and each of the others has its own. The roster's order is as good as random, so a minority
+    /// of the nodes hardly ever holds many of its first places.
     pub(super) fn turn_us(&self, voter: &mut Voter) -> Micros {
+        self.eager_turn_us(voter) + self.late_turn_us(voter)
+    }
+
+    fn eager_turn_us(&self, voter: &mut Voter) -> Micros {
         let rank = self.rank(voter) as u64;
         let turns = if rank < 2 { rank } else { u64::from(rank.ilog2()) + 1 };
         let turn_us = voter.cx.allow(TURN) + self.round_trip_us / 3;
         let jitter_us = voter.cx.rng.random_range(0..=turn_us * turns.min(2) / 2);
-        let late_turns = if voter.has_vote() { 0 } else { rank.saturating_sub(EAGER_RANKS as u64) };
         // In a small cluster the probes may overlap, and show who is first.
         let later_us = if voter.members() <= LINKS_MAX { voter.cx.allow(TURN) } else { turn_us };
-        turns.min(1) * turn_us + turns.saturating_sub(1) * later_us + jitter_us + late_turns * RESTARTED_TURN_US
+        turns.min(1) * turn_us + turns.saturating_sub(1) * later_us + jitter_us
+    }
+
+    fn late_turn_us(&self, voter: &Voter) -> Micros {
+        (late_turns(voter) * voter.cx.allow(LATE_TURN)) << self.rounds.bids.min(DOUBLINGS_MAX)
     }
 
     /// A rival may be deaf or dead, so it gets no more time than it needs.
@@ -131,15 +176,17 @@ impl Election {
         if own.is_some_and(|own| own.term().is_some() || !is_behind) {
             return;
         }
-        if is_behind && rank < EAGER_RANKS {
+        let is_late = late_turns(voter) > 0;
+        if is_behind && rank < eager_ranks(voter) {
             return self.rounds.held_until_us = self.rounds.held_until_us.max(until_us);
         }
         let bid_us = match self.state {
-            State::Waiting { bid_us } if self.rounds.rivals.len() <= 2 || bid_us < now_us => bid_us,
+            State::Waiting { bid_us } if is_late || self.rounds.rivals.len() <= 2 || bid_us < now_us => bid_us,
             State::Bidding(_) => now_us,
             _ => return,
         };
-        // Its own turn has run meanwhile, so a part of that is enough to keep the order.
-        self.state = State::Waiting { bid_us: bid_us.max(until_us + self.turn_us(voter) / 3) };
+        // An eager node's turn has run meanwhile, so a part of that is enough to keep the order.
+        self.state =
+            State::Waiting { bid_us: bid_us.max(until_us + self.eager_turn_us(voter) / 3 + self.late_turn_us(voter)) };
     }
 }

@@ -5,10 +5,13 @@ use crate::log::follower::Follower;
 use crate::log::store::Store;
 use crate::protocol::fragment::Fragment;
 use crate::protocol::holdings::proven_saved;
-use crate::types::Micros;
+use crate::types::roster::Role;
+use crate::types::{Micros, NodeId};
 
 /// A small machine takes in promises at least this fast.
 const FETCHED_BYTES_PER_US: usize = 25;
+/// The ranks that only fit nodes get.
+pub(super) const FIRST_RANKS: usize = 8;
 
 /// What the election needs from the rest of the node.
 pub struct Voter<'a> {
@@ -31,9 +34,9 @@ impl Voter<'_> {
     /// Keepers come first, as they hold the log already. Recent leaders and those who are not fit come last.
     pub(super) fn rank(&self, has_led: bool) -> usize {
         let (me, Some(roster)) = (self.cx.me, self.store.roster()) else { return 0 };
-        let keepers = self.follower.cluster_state.as_ref().map_or(&[][..], |cluster_state| &cluster_state.view.keepers);
+        let keepers = self.keepers();
         let successors = keepers.iter().skip(1);
-        let (position, first_ranks) = (roster.position(me).unwrap_or(0), roster.members.len().min(8));
+        let (position, first_ranks) = (roster.position(me).unwrap_or(0), roster.members.len().min(FIRST_RANKS));
         let is_restarted_keeper = keepers.is_empty() && self.was_keeper();
         let by_roster = successors.len() + if is_restarted_keeper { position % first_ranks } else { position };
         let is_fit = !has_led
@@ -46,6 +49,23 @@ impl Voter<'_> {
             true => successors.clone().position(|&keeper| keeper == me).unwrap_or(by_roster),
             false => by_roster + first_ranks,
         }
+    }
+
+    /// How many nodes may bid before this one, if all are equally fit: the keepers, and then the others that may lead.
+    pub(super) fn place(&self) -> usize {
+        let (me, Some(roster)) = (self.cx.me, self.store.roster()) else { return 0 };
+        let before = roster.members.iter().take_while(|it| it.id != me);
+        let before = before.filter(|it| it.role == Role::Full && !self.keepers().contains(&it.id)).count();
+        match self.keepers().split_first() {
+            Some((_, heirs)) => heirs.iter().position(|&heir| heir == me).unwrap_or(heirs.len() + before),
+            None if self.was_keeper() => before % FIRST_RANKS,
+            None => before,
+        }
+    }
+
+    /// By the last view, with its leader first.
+    fn keepers(&self) -> &[NodeId] {
+        self.follower.cluster_state.as_ref().map_or(&[], |cluster_state| &cluster_state.view.keepers)
     }
 
     /// How long the promises would take to come in, if each brings as many fragments as this node holds.

@@ -31,6 +31,7 @@ pub struct Transport {
     directory: Directory,
     swept_us: Micros,
     searched_us: Micros,
+    search_budget: search::Budget,
     sessions: BTreeMap<NodeId, Session>,
     /// A new session numbers its segments from here, so an old one can be forgotten.
     segments_made: u64,
@@ -70,6 +71,7 @@ impl Transport {
             directory: Directory::default(),
             swept_us: 0,
             searched_us: 0,
+            search_budget: search::Budget::default(),
             sessions: BTreeMap::new(),
             segments_made: 0,
             ready: BTreeSet::new(),
@@ -254,6 +256,7 @@ impl Transport {
             self.probe(peer);
             self.doubted.insert(*self.via(peer).first().unwrap_or(&peer));
         }
+        self.search_budget.tick(self.members.len(), overslept_us);
         self.search(&searches, now_us, rng);
         self.may_send_bulk = true;
         changes

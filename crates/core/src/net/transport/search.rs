@@ -3,11 +3,15 @@
 //! The node asks third nodes, in one packet each, for all the peers that it seeks. A third node probes its own path to
 //! such a peer, once for all who ask, and offers that path when it is acknowledged. So a slow peer gets no more than one
 //! probe from each node, and routes of any length grow from those that work.
+//!
+//! On busy machines all paths stall at once, and searches would stall more. So in a large cluster each node has a budget
+//! for its own searches and those of others, which it earns only while its processor has time to spare.
 
 use super::Transport;
-use crate::net::LINKS_MAX;
 use crate::net::packet::Kind;
 use crate::net::path::{STALL, Via};
+use crate::net::{LINKS_MAX, dials_each};
+use crate::types::timeout::{BURST_US, MEMORY_US, TICK_US};
 use crate::types::{Micros, NodeId};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -16,6 +20,28 @@ use std::mem::take;
 
 /// When a hub of a large cluster is late, all its peers search at once. So each begins with this many third nodes.
 const FIRST_THIRDS: usize = 2;
+/// A tick that is on time earns one for each connection that the node may open at a time.
+const PACKET_PRICE: usize = 8;
+const DIAL_PRICE: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Budget {
+    spent: usize,
+}
+
+impl Budget {
+    pub fn tick(&mut self, members: usize, overslept_us: Micros) {
+        if overslept_us < BURST_US {
+            self.spent = self.spent.saturating_sub(dials_each(members));
+        }
+    }
+
+    fn pay(&mut self, members: usize, price: usize) -> bool {
+        let is_covered = self.spent + price <= dials_each(members) * (MEMORY_US / TICK_US) as usize;
+        self.spent += if is_covered { price } else { 0 };
+        is_covered
+    }
+}
 
 impl Transport {
     /// `repeats` has a count for each stalled path whose turn has come. The others are sought along with those.
@@ -35,20 +61,36 @@ impl Transport {
         let proven = self.sessions.values().filter_map(|session| session.path.via.first().copied());
         // Every node that is up reaches the leader, which a large cluster spares if it can.
         let last_resort = self.leader.filter(|_| most > 0);
-        let thirds: BTreeSet<_> = proven.chain(last_resort).filter(may_carry).take(LINKS_MAX).chain(drawn).collect();
-        for third in thirds {
-            self.signal(third, &self.via(third), Kind::Seek(sought.clone()));
+        let (thirds, mut seen) = (proven.chain(last_resort).filter(may_carry).take(LINKS_MAX), BTreeSet::new());
+        for third in Vec::from_iter(thirds.chain(drawn).filter(|&third| seen.insert(third))) {
+            // There is only one leader, and all wait for it.
+            if self.leader == Some(self.me) || self.may_call(third) {
+                self.signal(third, &self.via(third), Kind::Seek(sought.clone()));
+            }
         }
     }
 
-    pub(super) fn on_seek(&mut self, from: NodeId, via: &Via, peers: Vec<NodeId>, now_us: Micros) {
-        for peer in peers.into_iter().take(LINKS_MAX) {
+    /// Whether the budget covers a packet to this node, in which case it is charged.
+    fn may_call(&mut self, node: NodeId) -> bool {
+        let price = if self.sessions.contains_key(&node) { PACKET_PRICE } else { DIAL_PRICE };
+        self.members.len() <= LINKS_MAX || self.search_budget.pay(self.members.len(), price)
+    }
+
+    pub(super) fn on_seek(&mut self, from: NodeId, via: &Via, mut peers: Vec<NodeId>, now_us: Micros) {
+        peers.truncate(LINKS_MAX);
+        // Each third node spends its budget on other peers.
+        peers.sort_unstable_by_key(|peer| peer.0 ^ self.me.0);
+        for peer in peers {
             if peer == self.me || self.directory.address(peer).is_none() {
+                continue;
+            }
+            let is_owed = self.sessions.get(&peer).is_some_and(|session| session.path.is_owed());
+            if !is_owed && !self.may_call(peer) {
                 continue;
             }
             let session = self.session(peer, now_us);
             session.seekers.insert(from, via.clone());
-            if !session.path.is_owed() {
+            if !is_owed {
                 session.path.on_sent(now_us);
                 self.probe(peer);
             }
