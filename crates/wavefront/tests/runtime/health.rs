@@ -34,6 +34,21 @@ fn no_node_is_ready_while_waves_are_saved_and_outputs_stall() {
 }
 
 #[test]
+fn no_node_is_ready_while_only_sources_are_on_time() {
+    let graph = json!({
+        "keys": {"meter": {"expected": 10, "retain_days": 40, "parts": 1}},
+        "sources": [{"name": "load", "per": "meter"}, {"name": "limit"}],
+        "reactors": [{"name": "slow", "kind": "digest", "per": "meter", "inputs": ["load", "limit"], "params": {"rounds": u32::MAX}}],
+    });
+    let cluster = Cluster::of(WAVEFRONT.into(), 3, Some(&graph), &["reactor_timeout_ms=600000", "runners=1"]);
+    let node = cluster.node(0);
+    when(&node, "healthy");
+    assert_eq!(node.try_write(1, json!([{"source": "load", "key": 7, "value": 1}])).0, 200);
+    when(&node, "stalled");
+    assert_eq!(probe(&node), 503);
+}
+
+#[test]
 fn a_node_is_ready_and_degraded_while_other_outputs_flow_beside_slow_work() {
     let slow = json!({"name": "slow", "kind": "digest", "inputs": ["in"], "params": {"rounds": u32::MAX}});
     let other = json!({"name": "other", "kind": "digest", "inputs": ["idle"], "params": {"rounds": u32::MAX}});

@@ -54,7 +54,7 @@ pub struct Pace {
     reviewed_us: Micros,
     baselines_us: [Option<Micros>; 2],
     baseline_since_us: Micros,
-    /// Whether any cell of the graph has outputs that are on time.
+    /// Whether any reactor has outputs that are on time. Sources are none.
     is_any_on_time: bool,
 }
 
@@ -198,7 +198,8 @@ impl Pace {
                 || awaited.min() == Some(true);
             self.cells[id as usize] = cell;
         }
-        let newest = self.cells.iter().take(program.cells.len()).map(|cell| cell.reached).max();
+        let computing = self.cells.iter().zip(&program.cells).filter(|(_, part)| part.reactors > 0);
+        let newest = computing.map(|(cell, _)| cell.reached).max();
         self.is_any_on_time = newest.is_some_and(|wave| self.lag_us(cx, wave.saturating_sub(1)) < cx.allow(PROMISE));
     }
 
