@@ -21,6 +21,8 @@ pub enum Verdict {
 pub struct Detector {
     is_down: bool,
     is_late: bool,
+    /// Whether it is down for its silence, and not for a connection that closed.
+    has_fallen_silent: bool,
     /// When the latest heartbeat was sent that it has answered. Time in which the leader stood still is added.
     pub heard_us: Micros,
     /// The same with nothing added: when it was last known to live.
@@ -51,6 +53,10 @@ impl Detector {
     /// Whether it is slow whenever it is not worse.
     pub fn is_slow(&self) -> bool {
         self.slow_since_us.is_some()
+    }
+
+    pub fn has_fallen_silent(&self) -> bool {
+        self.has_fallen_silent
     }
 
     pub fn path_us(&self) -> Micros {
@@ -91,6 +97,7 @@ impl Detector {
     pub fn revive(&mut self, age_us: Micros, slack: Slack) -> bool {
         let is_recent = age_us < slack.allow(SILENCE) / 2 + self.path_us();
         self.is_down &= !is_recent;
+        self.has_fallen_silent &= self.is_down;
         is_recent
     }
 
@@ -102,15 +109,18 @@ impl Detector {
         self.is_down = true;
     }
 
-    /// Returns whether it has been silent for too long. `excused_us` is time that the leader itself has lost.
-    pub fn tick(&mut self, now_us: Micros, excused_us: Micros, slack: Slack) -> bool {
+    /// Returns whether it has been silent for too long. `excused_us` is time that the leader itself has lost, and
+    /// `load_us` is allowed on top while most machines are busy.
+    pub fn tick(&mut self, now_us: Micros, excused_us: Micros, load_us: Micros, slack: Slack) -> bool {
         self.heard_us = (self.heard_us + excused_us).min(now_us);
         self.slow_since_us.take_if(|since_us| now_us > *since_us + MEMORY_US);
         if let Some((_, due_us)) = self.owed.as_mut().filter(|_| !self.is_down && !self.is_late) {
             *due_us += excused_us;
             self.is_late = now_us > *due_us;
         }
-        !self.is_down && now_us > self.heard_us + slack.allow(SILENCE) + self.path_us()
+        let is_silent = !self.is_down && now_us > self.heard_us + slack.allow(SILENCE) + self.path_us() + load_us;
+        self.has_fallen_silent |= is_silent;
+        is_silent
     }
 
     pub fn invariant(&self) -> Invariant {
@@ -125,7 +135,7 @@ mod tests {
     use super::*;
 
     fn verdict_at_ms(detector: &mut Detector, ms: u64, excused_ms: u64) -> Verdict {
-        if detector.tick(ms * 1000, excused_ms * 1000, Slack::default()) {
+        if detector.tick(ms * 1000, excused_ms * 1000, 0, Slack::default()) {
             detector.mark_down();
         }
         detector.verdict()

@@ -1,9 +1,13 @@
 //! What a node can tell by itself about its links, its memory and its share of a processor.
 
+use crate::types::timeout::BEHIND;
 use crate::types::{Memory, Micros};
 use serde::{Deserialize, Serialize};
 
 const SLUGGISH_US: Micros = 25_000;
+const PUNCTUAL_US: Micros = 2_000;
+/// On a busy machine, the longest wait for a processor is about this many times the mean.
+const STALL_RATIO: Micros = 64;
 /// A node crawls if it is this many times slower than another.
 pub const CRAWLING_RATIO: Micros = 25;
 /// A node talks to few others, and more than half of those may well be lossy ones. Past this, the fault is at its own end.
@@ -29,6 +33,11 @@ impl Symptoms {
 
     pub fn is_sluggish(&self) -> bool {
         self.lateness_us > SLUGGISH_US
+    }
+
+    /// How long a node with such timers may stand still although it is sound.
+    pub fn longest_stall_us(&self) -> Micros {
+        self.lateness_us.saturating_sub(PUNCTUAL_US).saturating_mul(STALL_RATIO).min(BEHIND.base_us)
     }
 
     pub fn has_flaky_links(&self) -> bool {

@@ -16,6 +16,7 @@ mod own_reactors;
 mod planted_bugs;
 mod readings;
 mod room;
+mod runners;
 mod shared_host;
 mod status;
 mod stripes;

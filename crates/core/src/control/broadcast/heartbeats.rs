@@ -4,6 +4,7 @@ use crate::context::Context;
 use crate::control::Leader;
 use crate::control::overview::overview;
 use crate::control::sequencing::replicator::audience;
+use crate::net::LINKS_MAX;
 use crate::protocol::message::{Heartbeat, IDLE_WAVE_US, LeaderMessage, Message, Tempo};
 use crate::protocol::view::{DiskGrant, Marks};
 use crate::types::roster::bolder_k;
@@ -161,8 +162,10 @@ impl Leader {
             state_bytes: self.credit.state_bytes,
             minutes_left: if self.credit.is_full { Some(0) } else { self.retention.minutes_left },
         };
-        let (sent_us, next_us) =
-            (cx.mono_us(), self.heartbeats.due_us.saturating_sub(cx.mono_us()) + self.start_up_us(cx));
+        // An election would only add to the load of a large cluster.
+        let grace_us =
+            self.start_up_us(cx) + if cx.bus.net.members.len() > LINKS_MAX { self.peers.stall_us / 2 } else { 0 };
+        let (sent_us, next_us) = (cx.mono_us(), self.heartbeats.due_us.saturating_sub(cx.mono_us()) + grace_us);
         let (clock, round_trip_us) = (self.clock.read(cx), self.peers.round_trip_max_us());
         Heartbeat {
             is_to_all: false,

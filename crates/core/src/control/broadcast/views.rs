@@ -52,7 +52,7 @@ impl Leader {
                 is_paired: self.seeding.wants_pairs(cx, overview!(self)),
                 span_us: self.sequencer.time_ms.saturating_sub(self.checkpoints.latest.time_ms).saturating_mul(1000),
                 latest: self.sequencer.last,
-                log: self.pace.log_after(self.checkpoints.latest.wave),
+                log: self.pace.replay_after(self.checkpoints.latest.wave),
                 overran: self.seeding.overran(&self.peers),
             };
             self.placement.weigh(&self.checkpoints.latest);
@@ -175,7 +175,9 @@ impl Leader {
         };
         let roster = has.0 < self.announced.roster && (is_new || is_lost(peer.roster_told_us, peer.synced_attempt));
         let lacks_view = self.announced.view.as_ref().is_some_and(|told| has.1 < told.version);
-        let view = lacks_view && !is_new && is_lost(peer.view_told_us, peer.echo_us);
+        // The present view would end the runners that it is to keep once it is up.
+        let view =
+            lacks_view && !is_new && !self.placement.homes.is_awaited(node) && is_lost(peer.view_told_us, peer.echo_us);
         self.tell(cx, &[node], roster, view);
     }
 }

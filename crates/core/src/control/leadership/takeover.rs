@@ -14,6 +14,7 @@ use crate::control::runners::placement::Placement;
 use crate::control::runners::quarantine::Inspector;
 use crate::control::runners::seeding::Seeding;
 use crate::control::sequencing::clock::Clock;
+use crate::control::sequencing::pace::Pace;
 use crate::control::sequencing::replicator::Replicator;
 use crate::control::sequencing::sequencer::Sequencer;
 use crate::control::stripes::Stripes;
@@ -187,12 +188,11 @@ impl Leader {
 
         let view = view.filter(|view| view.epoch == program.epoch());
         let homes = if view.is_none() { Homes::new(cx, &blocks) } else { Homes::default() };
-        let (mut assignments, keepers) =
+        let (assignments, keepers) =
             view.map(|view| (view.assignments.clone(), view.keepers.clone())).unwrap_or_default();
-        // Runners start again with the term, so this is the time to take cells from nodes on flaky links at no cost.
+        // Placement moves their cells, and drops no runner before another has caught up.
         let slow: Vec<NodeId> = peers.unwell(cx).map(|(node, _)| node).collect();
         slow.iter().for_each(|&node| peers.mark_slow(cx, node, "node_slow"));
-        assignments.iter_mut().for_each(|assignments| assignments.retain(|node| !slow.contains(node)));
         cx.bus.learn_roster(&roster);
         let mut leader = Self {
             term,
@@ -203,7 +203,7 @@ impl Leader {
             offers: Default::default(),
             dedup_table,
             replicator: Replicator::new(cx, saved, tempo),
-            pace: Default::default(),
+            pace: Pace::new(&blocks),
             clock: Clock::new(cx, (last, time), &clocks, &roster),
             checkpoints,
             changes: Changes::new(&program),

@@ -25,6 +25,8 @@ pub struct Peers {
     loading_until_us: Micros,
     /// The round trip within which a majority lies, with some to spare.
     pub near_us: Micros,
+    /// How long a sound node may stand still, as most machines are busy.
+    pub stall_us: Micros,
 }
 
 #[derive(Default)]
@@ -156,10 +158,15 @@ impl Peers {
 
     /// Those that are worse off than the median node. The others' work has no better place.
     pub fn unwell<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (NodeId, &'a Peer)> {
-        let mut all: Vec<_> = self.up().map(|(node, peer)| severity(cx, node, peer)).collect();
-        all.sort_unstable();
-        let median = all.get(all.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+        let median = self.median(|node, peer| severity(cx, node, peer));
         self.up().filter(move |&(node, peer)| severity(cx, node, peer) > median)
+    }
+
+    /// Of those that are up, so no minority of them decides it.
+    fn median<T: Ord + Copy + Default>(&self, of: impl Fn(NodeId, &Peer) -> T) -> T {
+        let mut all: Vec<_> = self.up().map(|(node, peer)| of(node, peer)).collect();
+        all.sort_unstable();
+        all.get(all.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
     /// Whether the member is up, in the incarnation whose acknowledgements count.
@@ -273,12 +280,13 @@ impl Peers {
     pub fn tick(&mut self, cx: &mut Context, overslept_us: Micros, start_up_us: Micros, is_founding: bool) {
         self.watch_loading(cx);
         self.find_near();
+        self.stall_us = self.median(|_, peer| peer.symptoms.longest_stall_us());
         let mut silent = vec![];
         for (&id, peer) in &mut self.by_id {
             let before = peer.health.verdict();
             // A node reports before it is sent the program, so unpacking that does not explain a silence from the start.
             let excused_us = overslept_us + if is_founding || peer.uptime_us.is_some() { start_up_us } else { 0 };
-            silent.extend(peer.health.tick(cx.mono_us(), excused_us, cx.bus.net.slack).then_some(id));
+            silent.extend(peer.health.tick(cx.mono_us(), excused_us, self.stall_us, cx.bus.net.slack).then_some(id));
             self.has_changed |= peer.health.verdict() != before;
         }
         silent.into_iter().for_each(|id| self.mark_down(cx, id));
@@ -286,5 +294,28 @@ impl Peers {
 
     pub fn invariant(&self) -> Invariant {
         self.all().try_for_each(|(_, peer)| peer.health.invariant())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Of five nodes, so many have late timers, and the last is silent.
+    fn ms_until_down(busy: u64) -> Option<u64> {
+        let (mut cx, mut peers) = (Context::for_tests(), Peers::default());
+        (0..5).for_each(|id| peers.insert(NodeId(id), 1, true, 0));
+        (0..busy).for_each(|id| peers.get_mut(NodeId(id)).unwrap().symptoms.on_tick(100_000));
+        (50..5_000).step_by(50).find(|ms| {
+            cx.now.mono_us = ms * 1000;
+            (0..4).for_each(|id| peers.get_mut(NodeId(id)).unwrap().health.on_answer(ms * 1000));
+            peers.tick(&mut cx, 0, 0, false);
+            !peers.is_up(NodeId(4))
+        })
+    }
+
+    #[test]
+    fn a_node_may_be_silent_for_longer_while_most_are_busy() {
+        assert_eq!([0, 2, 3].map(ms_until_down), [700, 700, 1_700].map(Some));
     }
 }

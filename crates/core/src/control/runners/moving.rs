@@ -48,6 +48,11 @@ fn is_large(shape: &CellShape) -> bool {
     shape.bytes() >= LARGE_BYTES && !shape.is_deduplicator
 }
 
+/// Whether a new runner has much to load or to replay.
+pub fn is_costly(shape: &CellShape) -> bool {
+    price(shape) > 0 || shape.log_bytes >= LARGE_BYTES
+}
+
 fn price(shape: &CellShape) -> u64 {
     let bytes = shape.replay_bytes.saturating_add(if is_large(shape) { shape.bytes() } else { 0 });
     if bytes >= LARGE_BYTES { bytes } else { 0 }
@@ -60,7 +65,8 @@ pub fn weigh_replays(shapes: &mut [CellShape], span_us: Micros, (waves, log_byte
     let percent = 100 * span_us.saturating_sub(LASTING_US).min(u64::MAX / 100) / span_us.max(1);
     for shape in shapes {
         let work_bytes = (shape.cost_ns / 1000).saturating_mul(waves * LOADED_BYTES_PER_US as u64);
-        shape.replay_bytes = if shape.is_deduplicator { log_bytes / shards } else { work_bytes } / 100 * percent;
+        shape.log_bytes = if shape.is_deduplicator { log_bytes / shards } else { 0 };
+        shape.replay_bytes = if shape.is_deduplicator { shape.log_bytes } else { work_bytes } / 100 * percent;
     }
 }
 

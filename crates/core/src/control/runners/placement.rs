@@ -226,7 +226,9 @@ impl Placement {
             && 2 * up.iter().filter(|member| is_suspect(member.id)).count() < up.len();
         // A node that has just started may be busy with that, so no cell depends on it while most others have long run.
         let mut newest = newest(&up, peers, replay.span_us);
-        self.homes.review(cx, peers, (&mut self.shapes, &mut self.assignments), &mut newest);
+        moving::weigh_replays(&mut self.shapes, replay.span_us, replay.log);
+        let is_replaying = |node, cell| peers.runner(node, cell).is_none_or(|runner| pace.trails(cx, runner));
+        self.homes.review(cx, peers, (&mut self.shapes, &mut self.assignments), &mut newest, is_replaying);
         let rebalance = rebalance && !self.homes.are_awaited();
         let is_new = |node| newest.contains(&node);
         for (cell, assignments) in (0..).zip(&mut self.assignments) {
@@ -266,7 +268,6 @@ impl Placement {
             .collect();
         let unwanted = up.iter().map(|member| (member.id, reluctance(member))).filter(|&(_, it)| Some(it) > borne);
         let unwanted = BTreeMap::from_iter(unwanted);
-        moving::weigh_replays(&mut self.shapes, replay.span_us, replay.log);
         self.moving.bring_home(&mut self.shapes, &hosts, &mut self.assignments);
         let need = |cell| need_to_move(cx, (peers, pace), &unwanted, cell, &self.assignments[cell as usize]);
         self.moving.tie(cx, &mut self.shapes, hosts.len(), need);

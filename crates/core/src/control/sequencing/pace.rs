@@ -7,9 +7,10 @@ use crate::control::members::peers::Peers;
 use crate::program::Program;
 use crate::program::plan::CellId;
 use crate::program::regions::Regions;
+use crate::protocol::block::Block;
 use crate::protocol::message::{IDLE_WAVE_US, RunnerReport};
 use crate::types::rules::AGREEING;
-use crate::types::timeout::{ANSWER, BEHIND, MEMORY_US, OVERDUE, PROMISE};
+use crate::types::timeout::{ANSWER, BEHIND, LAG, MEMORY_US, OVERDUE, PROMISE};
 use crate::types::{Micros, NodeId, Wave};
 use std::collections::VecDeque;
 
@@ -48,6 +49,8 @@ pub struct Pace {
     /// The latest waves, when each was closed, and the bytes of all before it.
     closed: VecDeque<(Wave, Micros, u64)>,
     closed_bytes: u64,
+    /// The waves that this leader took over, each with the bytes of its batches.
+    inherited: Vec<(Wave, u64)>,
     /// The last wave with a large batch.
     pub bulk_wave: Wave,
     cells: Vec<Cell>,
@@ -95,6 +98,11 @@ pub fn is_held(runner: &RunnerReport) -> bool {
 }
 
 impl Pace {
+    pub fn new(blocks: &[Block]) -> Self {
+        let bytes = |it: &Block| it.batches.len() + it.blobs.batches.iter().map(|(_, blob)| blob.len).sum::<usize>();
+        Self { inherited: blocks.iter().map(|block| (block.wave, bytes(block) as u64)).collect(), ..Self::default() }
+    }
+
     pub fn closed_us(&self) -> Option<Micros> {
         self.closed.back().map(|&(_, closed_us, _)| closed_us)
     }
@@ -124,6 +132,18 @@ impl Pace {
     pub fn log_after(&self, wave: Wave) -> (Wave, u64) {
         let ends = self.closed_after(wave).zip(self.closed.back());
         ends.map_or((0, 0), |(&(first, _, bytes), &(last, ..))| (last + 1 - first, self.closed_bytes - bytes))
+    }
+
+    /// The same with those of earlier leaders, for a checkpoint's wave.
+    pub fn replay_after(&self, wave: Wave) -> (Wave, u64) {
+        let inherited = self.inherited.iter().filter(|&&(other, _)| other > wave);
+        inherited.fold(self.log_after(wave), |(waves, sum), (_, bytes)| (waves + 1, sum + bytes))
+    }
+
+    /// Whether the runner is well behind the others of its cell.
+    pub fn trails(&self, cx: &Context, runner: &RunnerReport) -> bool {
+        let reached = self.cells.get(runner.cell as usize).map_or(0, |cell| cell.reached);
+        self.lag_us(cx, runner.wave) > self.lag_us(cx, reached) + cx.allow(LAG)
     }
 
     fn closed_after(&self, wave: Wave) -> Option<&(Wave, Micros, u64)> {

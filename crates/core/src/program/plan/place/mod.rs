@@ -37,6 +37,8 @@ pub struct CellShape {
     pub cold_bytes: u64,
     /// What a new runner would replay, as the bytes of state that cost as much to load.
     pub replay_bytes: u64,
+    /// The batches that a new runner of a deduplicator would fetch.
+    pub log_bytes: u64,
     /// It moves only to even out the bytes, or to leave its twin's zone.
     pub is_tied: bool,
     /// Its runners on these nodes are the first to make way.
