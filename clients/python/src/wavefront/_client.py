@@ -76,7 +76,7 @@ class Client:
         after: int | None = None,
         name: str | None = None,
         every_wave: bool = False,
-        keys: Iterable[int] = (),
+        keys: Iterable[int] | None = None,
         only: Only | None = None,
     ) -> Sink:
         """A sink for the signals that match. It subscribes when its first frame is asked for.
@@ -92,7 +92,7 @@ class Client:
         *patterns: str,
         wave: int | None = None,
         at_ms: int | None = None,
-        keys: Iterable[int] = (),
+        keys: Iterable[int] | None = None,
         only: Only | None = None,
     ) -> Frame:
         """A snapshot that is no older than any wave acknowledged or emitted before this call.
@@ -138,5 +138,8 @@ def _joined(patterns: tuple[str, ...]) -> str:
     return ",".join(patterns)
 
 
-def _listed(keys: Iterable[int]) -> str | None:
-    return ",".join(map(str, keys)) or None
+def _listed(keys: Iterable[int] | None) -> str | None:
+    listed = None if keys is None else ",".join(map(str, keys))
+    if listed == "":
+        raise Invalid("`keys` is empty: name at least one, or leave it out to get all")
+    return listed

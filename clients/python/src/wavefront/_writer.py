@@ -6,13 +6,13 @@ Ctrl-C may interrupt this code at any call or loop. So each step records its res
 import secrets
 import threading
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Set
 from dataclasses import dataclass, field
 from operator import index
-from typing import SupportsIndex, TypeAlias
+from typing import Any, SupportsIndex, TypeAlias
 
 from ._cluster import Cluster, deadline_after
-from ._errors import NotSent, Unreachable, Unsettled
+from ._errors import Invalid, NotSent, Unreachable, Unsettled
 from ._forks import inherited
 from ._numbers import Numbers, Outcome
 from ._sending import Sending
@@ -167,17 +167,31 @@ class Writer:
 
 def _as_json(update: Update | Series) -> dict[str, Json]:
     fields: dict[str, Json] = {"source": update.source}
+    numbers = {"key": update.key, "at_ms": update.at_ms, "revision": update.revision or None}
     if isinstance(update, Series):
-        values = update.values.tolist() if isinstance(update.values, Array) else update.values
-        # Only NaN differs from itself.
-        fields["values"] = [value if value == value else None for value in values]
-        fields |= {"step_ms": index(update.step_ms), "intervals": update.intervals}
+        fields |= {"values": _readings(update), "intervals": update.intervals}
+        numbers["step_ms"] = update.step_ms
     else:
-        fields["value"] = update.value
-        if update.until_ms is not None:
-            fields["until_ms"] = update.until_ms
-    # A key or a time that was taken from an array is no `int`.
-    for name, number in (("key", update.key), ("at_ms", update.at_ms), ("revision", update.revision or None)):
+        fields["value"] = _plain(update.value)
+        numbers["until_ms"] = update.until_ms
+    for name, number in numbers.items():
         if number is not None:
+            # A key or a time that was taken from an array is no `int`.
             fields[name] = index(number) if isinstance(number, SupportsIndex) else number
     return fields
+
+
+def _readings(series: Series) -> list[Json]:
+    if isinstance(series.values, Mapping | Set | str):
+        raise Invalid(f"the values of a Series are a list or an array, and not a {type(series.values).__name__}")
+    # Only NaN and pandas's NA are not equal to themselves.
+    values = [value if (value == value) is True else None for value in map(_plain, _plain(series.values))]
+    if not isinstance(series.values, Array):
+        return values
+    # One NaN turns all ints of an array into floats. A source of floats takes ints too.
+    return [int(it) if isinstance(it, float) and it.is_integer() and abs(it) < 2**53 else it for it in values]
+
+
+def _plain(value: Any) -> Any:
+    """What is NumPy's, as Python's own numbers and lists."""
+    return value.tolist() if hasattr(value, "tolist") else value

@@ -72,14 +72,17 @@ fn write(args: Args, out: impl Write + Send) -> Result<()> {
     target.with_client(async |client: Client| {
         let mut answer = client.series(&signal, from_ms..to_ms).key(key).step_ms(step_ms).read().await?;
         let found = client.signals(&[&signal]).await?.0.into_iter().find(|it| it.name == signal);
-        let table = Table::of(&found.context("the signal has left the graph")?, answer.is_by_key);
+        let mut next = answer.next().await?;
+        let first_rows = next.as_ref().map_or(&[][..], |(_, rows)| rows);
+        let table = Table::of(&found.context("the signal has left the graph")?, answer.is_by_key, first_rows);
         let mut printer: Box<dyn Printer> = match () {
             () if json => Box::new(JsonLines { out: &mut out, wave: answer.wave, has_keys: answer.is_by_key }),
             () if is_parquet => Box::new(parquet::Parquet::new(&mut out, table)?),
             () => Box::new(csv::Csv::new(&mut out, table, bare_keys)?),
         };
-        while let Some((key, rows)) = answer.next().await? {
+        while let Some((key, rows)) = next {
             printer.print(key, &rows)?;
+            next = answer.next().await?;
         }
         if let Some(until_ms) = answer.forgotten_until_ms {
             eprintln!("updates from before {} may be missing, since they are not kept", time(until_ms));

@@ -40,8 +40,13 @@ struct Details<'a> {
 }
 
 impl Table {
-    pub fn of(signal: &SignalInfo, has_keys: bool) -> Self {
-        let name = signal.value_type.as_str();
+    /// The type of a `total_by_key` does not say whether it grows by ints or by floats. Its `rows` do.
+    pub fn of(signal: &SignalInfo, has_keys: bool, rows: &[SeriesRow]) -> Self {
+        let name = match signal.value_type.as_str() {
+            name if name != "keyed" || signal.is_source => name,
+            _ if rows.iter().any(|row| matches!(row.value, Value::Float(_))) => "float",
+            _ => "int",
+        };
         let (number, of_ints) = name.strip_prefix("float_").map_or((Type::Int, name), |rest| (Type::Float, rest));
         let has_details = !signal.is_source && of_ints == "itemized_statement";
         let mut columns = Vec::from_iter(has_keys.then_some(("key", Type::Natural)));
@@ -72,5 +77,20 @@ impl Table {
         let values = [details.difference.as_ref().map(Value::from_json), details.complete.map(Value::Bool)];
         values.iter().try_for_each(|value| each(value.as_ref().map_or(Cell::Empty, Cell::Value)))?;
         each(details.lines.map_or(Cell::Empty, |lines| Cell::Text(lines.get())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_total_by_key_grows_by_numbers() {
+        let (id, name, value_type) = (wavefront_graph::SignalId(0), "used".into(), "keyed".into());
+        let signal = SignalInfo { id, name, value_type, is_source: false, merge: None, per: None, is_mapping: false };
+        for (value, expected) in [(Value::Int(5), Type::Int), (Value::Float(0.5), Type::Float)] {
+            let table = Table::of(&signal, false, &[SeriesRow { at_ms: 0, value, statement: None, details: None }]);
+            assert!(table.columns[1] == ("value", expected));
+        }
     }
 }
