@@ -20,12 +20,15 @@ struct Pace {
     /// From the time before the newest. None for good once the meter has gone back, since its order then proves nothing.
     step_ms: Option<u64>,
     has_gone_back: bool,
+    /// It has sent a time before that came, as of a price. When it sends then tells nothing.
+    is_ahead: bool,
 }
 
 impl Folds {
     /// `sent_ms` is when the message was sent, at the latest. None if both moments are possible.
     pub fn settle(&mut self, meter: u64, moment: Moment, sent_ms: u64) -> Option<u64> {
         let pace = self.0.entry(meter);
+        pace.is_ahead |= sent_ms + SKEW_MS_MAX < moment.first_ms;
         let at_ms = pace.choose(moment, sent_ms)?;
         pace.note(at_ms);
         Some(at_ms)
@@ -34,11 +37,11 @@ impl Folds {
 
 impl Pace {
     fn choose(&self, Moment { first_ms, last_ms }: Moment, sent_ms: u64) -> Option<u64> {
-        if first_ms == last_ms || sent_ms + SKEW_MS_MAX < last_ms {
+        if first_ms == last_ms || !self.is_ahead && sent_ms + SKEW_MS_MAX < last_ms {
             return Some(first_ms);
         }
         let newest_ms = self.newest_ms?;
-        let is_live = (first_ms..=last_ms).contains(&newest_ms) && sent_ms <= last_ms + SKEW_MS_MAX;
+        let is_live = !self.is_ahead && (first_ms..=last_ms).contains(&newest_ms) && sent_ms <= last_ms + SKEW_MS_MAX;
         let due_ms = self.step_ms.map(|step_ms| newest_ms + step_ms);
         is_live.then_some(last_ms).or(due_ms.filter(|due_ms| [first_ms, last_ms].contains(due_ms)))
     }
@@ -89,6 +92,14 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn times_that_are_sent_ahead_are_settled_by_their_spacing_alone() {
+        for times in [15, 60].map(|minutes| night(minutes * MINUTE_MS)) {
+            assert_eq!(connection(&times, |_| CHANGE_MS / 2), Vec::from_iter(times.iter().copied().map(Some)));
+        }
+        assert_eq!(connection(&[CHANGE_MS], |_| CHANGE_MS / 2), [None]);
     }
 
     #[test]

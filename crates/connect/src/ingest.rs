@@ -78,7 +78,8 @@ impl<'a> Ingest<'a> {
         Ok(false)
     }
 
-    /// Tells whether the graph had changed.
+    /// Tells whether the graph had changed. It comes before each draft, since a source that has gained a `per` or
+    /// another merge would take a batch of the old graph without a word.
     pub async fn follow_graph(&mut self) -> Result<bool> {
         let known = self.catalog.graph;
         if !self.catalog.is_current(&self.connector.client).await {

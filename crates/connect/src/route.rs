@@ -14,9 +14,12 @@ use serde_json::Value as Json;
 use std::borrow::Cow;
 use std::fmt;
 use std::num::NonZeroU64;
-use wavefront_client::SignalInfo;
+use wavefront_client::{SignalInfo, key_of};
 use wavefront_graph::check_at_ms;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A field that a list's readings share is read once for each of them.
+const SHARED_BYTES_MAX: usize = 1024;
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,8 +30,8 @@ pub struct Route {
     each: Option<String>,
     pub value: Option<String>,
     key: Option<String>,
-    #[serde(default)]
-    hash_keys: bool,
+    #[serde(default, deserialize_with = "hashing")]
+    hash_keys: Option<Hashing>,
     time: Option<String>,
     until: Option<String>,
     interval_ms: Option<NonZeroU64>,
@@ -37,6 +40,13 @@ pub struct Route {
     revision: Option<String>,
     #[serde(default)]
     pub at_least_once: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Hashing {
+    Trimmed,
+    /// With the spaces around a name, as up to 0.4.0.
+    Legacy,
 }
 
 /// Where one reading's fields are found.
@@ -125,7 +135,8 @@ impl Route {
     pub fn hash(&self) -> u64 {
         let zone = self.time_zone.as_ref().and_then(TimeZone::iana_name).map(Into::into);
         let (topic, source) = (Some(self.topic.clone()), Some(self.source.to_string()));
-        let (hash_keys, interval_ms) = (self.hash_keys.then(String::new), self.interval_ms.map(|ms| ms.to_string()));
+        let (hash_keys, interval_ms) =
+            (self.hash_keys.map(|_| String::new()), self.interval_ms.map(|ms| ms.to_string()));
         let others = [
             ("topic", &topic),
             ("source", &source),
@@ -228,10 +239,10 @@ impl Route {
     }
 
     fn key(&self, json: &Json) -> Result<u64> {
-        match json.as_str().filter(|text| is_name(text)) {
-            Some(name) if self.hash_keys => Ok(wavefront_client::key_of(name)),
-            Some(_) => bail!("it is not a number: set `hash_keys = true` to make keys from names"),
-            None => natural(json),
+        let Some(name) = json.as_str().filter(|text| is_name(text)) else { return natural(json) };
+        match self.hash_keys.context("it is not a number: set `hash_keys = true` to make keys from names")? {
+            Hashing::Trimmed => Ok(key_of(name.trim())),
+            Hashing::Legacy => Ok(key_of(name)),
         }
     }
 }
@@ -249,6 +260,10 @@ impl fmt::Display for Route {
 impl Scope<'_> {
     fn parse<T>(&self, field: &str, parse: impl FnOnce(&Json) -> Result<T>) -> Result<T> {
         let json = self.find(field).with_context(|| format!("it has no {field:?}"))?;
+        ensure!(
+            room_after(&json, SHARED_BYTES_MAX).is_some() || follow(self.item, field).is_some(),
+            "its {field:?} has over {SHARED_BYTES_MAX} bytes, and is not the reading's own"
+        );
         parse(&json).with_context(|| describe(field, &json))
     }
 
@@ -263,6 +278,19 @@ impl Scope<'_> {
             },
         };
         Some(Cow::Owned(own))
+    }
+}
+
+/// Counts a byte for each value besides its text, and stops once the room is used up.
+fn room_after(json: &Json, room: usize) -> Option<usize> {
+    let room = room.checked_sub(1)?;
+    match json {
+        Json::String(text) => room.checked_sub(text.len()),
+        Json::Array(items) => items.iter().try_fold(room, |room, item| room_after(item, room)),
+        Json::Object(fields) => {
+            fields.iter().try_fold(room, |room, (name, value)| room_after(value, room.checked_sub(name.len())?))
+        }
+        _ => Some(room),
     }
 }
 
@@ -295,6 +323,14 @@ fn is_name(text: &str) -> bool {
 fn natural(json: &Json) -> Result<u64> {
     let number = json.as_str().map_or_else(|| json.as_u64(), |text| text.parse().ok());
     number.context("it is not a whole number from 0 up")
+}
+
+fn hashing<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Hashing>, D::Error> {
+    match Json::deserialize(from)? {
+        Json::Bool(is_on) => Ok(is_on.then_some(Hashing::Trimmed)),
+        Json::String(word) if word == "legacy" => Ok(Some(Hashing::Legacy)),
+        _ => Err(serde::de::Error::custom("`hash_keys` is true, false or \"legacy\"")),
+    }
 }
 
 fn zone<'de, D: Deserializer<'de>>(from: D) -> Result<Option<TimeZone>, D::Error> {

@@ -11,7 +11,7 @@ use serde_json::Value as Json;
 use wavefront_graph::{Merge, Update, Value};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// With a batch that is nearly full, this stays under the cluster's limits.
+/// With the ends of its intervals and a batch that is nearly full, this stays under the cluster's limits.
 const MESSAGE_BYTES_MAX: usize = 2 << 20;
 /// The most that an update takes on the wire, apart from its end and a value of a program's own type.
 pub const UPDATE_BYTES: usize = 48;
@@ -74,7 +74,7 @@ impl Rows {
                 Err(cause) => read.causes.push(cause),
             });
         }
-        if read.bytes() > MESSAGE_BYTES_MAX {
+        if read.rows.iter().map(Row::bytes_without_end).sum::<usize>() > MESSAGE_BYTES_MAX {
             return refused(format!("its {} readings are too much for one batch: split it", read.rows.len()));
         }
         read
@@ -88,11 +88,15 @@ impl Rows {
 impl Row {
     /// The room that it takes in a batch.
     pub fn bytes(&self) -> usize {
+        self.bytes_without_end() + self.date.and_then(|date| date.until_ms).map_or(0, |_| UNTIL_BYTES)
+    }
+
+    fn bytes_without_end(&self) -> usize {
         let value = match &self.value {
             Untyped::Other(text, _) if text.trim_matches('"').parse::<f64>().is_err() => text.len(),
             _ => 0,
         };
-        UPDATE_BYTES + value + self.date.and_then(|date| date.until_ms).map_or(0, |_| UNTIL_BYTES)
+        UPDATE_BYTES + value
     }
 
     /// Its update and how the source merges it, or why it does not count.

@@ -39,7 +39,9 @@ impl<'a> Compaction<'a> {
     /// Fails if a topic is compacted whose every record must count.
     pub async fn check(&mut self) -> Result<()> {
         // Without an answer, a gap has it asked again.
-        let _ = self.ask().await;
+        if let Err(error @ KafkaError::AdminOp(Code::OperationTimedOut)) = self.ask().await {
+            tracing::warn!(event = "policy_unknown", "the broker does not tell which topics are compacted: {error}");
+        }
         self.judge()
     }
 
@@ -68,7 +70,8 @@ impl<'a> Compaction<'a> {
         let options = AdminOptions::new().request_timeout(Some(CALL_TIMEOUT));
         let admin = match &mut self.admin {
             Some(admin) => admin,
-            none => none.insert(self.settings.create()?),
+            // It asks the controller, and learns of a new one only so.
+            none => none.insert(self.settings.clone().set("topic.metadata.refresh.interval.ms", "5000").create()?),
         };
         let described = admin.describe_configs(&asked, &options).await?;
         for topic in topics {

@@ -17,10 +17,13 @@ use anyhow::{Result, ensure};
 use rdkafka::Offset;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
+use tokio::time::timeout;
 use wavefront_client::Error;
 use wavefront_graph::Value;
 
 const LOOK_AT_TOPICS_EVERY: Duration = Duration::from_secs(10);
+/// The controller may be away while all partitions can be read. Only a gap in the offsets must wait for its answer.
+const POLICY_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// What outlasts a session.
 struct Input<'a> {
@@ -122,9 +125,10 @@ impl<'a> Input<'a> {
                 self.settle(&mut session, compaction).await?;
             }
             if self.listed_at.elapsed() >= LOOK_AT_TOPICS_EVERY {
-                self.listed_at = Instant::now();
                 ensure!(session.looking(log.partitions()).await? == *all, doubt("a topic has other partitions now"));
-                session.looking(compaction.check()).await?;
+                let check = async { timeout(POLICY_WAIT_MAX, compaction.check()).await.unwrap_or(Ok(())) };
+                session.looking(check).await?;
+                self.listed_at = Instant::now();
             }
         }
     }
@@ -172,6 +176,7 @@ impl<'a> Input<'a> {
     async fn save(&mut self, round: Round<'_>, ends: &Positions) -> Result<()> {
         let mut sorted = round.sort()?;
         loop {
+            self.ingest.follow_graph().await?;
             let (draft, saved_to) = sorted.draft(&self.ingest.catalog, BATCH_BYTES)?;
             if self.ingest.save(self.progress.sign(draft, ends, saved_to)?).await? {
                 sorted.confirm();

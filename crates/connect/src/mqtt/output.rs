@@ -20,13 +20,15 @@ use rumqttc::{
     AsyncClient, ConnectionError, DisconnectReasonCode, PubAckReason, PublishNotice, PublishNoticeError,
     PublishOptions, StateError,
 };
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, VecDeque};
 use std::pin::pin;
 use tokio::task::unconstrained;
 
 /// mosquitto answers so for its `message_size_limit`, though MQTT has that reason only for ending a connection.
 const PACKET_TOO_LARGE: u8 = DisconnectReasonCode::PacketTooLarge as u8;
+/// mosquitto hangs up on a topic with more, and gives no reason that would tell which.
+const LEVELS_MAX: usize = 201;
 
 struct Publisher<'a> {
     connector: &'a Connector,
@@ -58,9 +60,25 @@ struct InFlight<'a> {
 
 pub async fn output(connector: &Connector, out: &Out) -> Result<()> {
     let (template, retain) = (out.topic.as_ref().context("[out] has no topic")?, out.retain.unwrap_or(true));
-    let connect = async || Connection::open(options(&connector.config, "out")?).await;
+    // Some brokers give a user one connection at a time. So after one that broke during a listing, the list comes first.
+    let (is_listing, early_list) = (Cell::new(false), Cell::new(None));
+    let connect = async || {
+        let open = async || Connection::open(options(&connector.config, "out")?).await;
+        early_list.set(None);
+        if is_listing.get() {
+            drop(open().await?);
+            early_list.set(Some(list(&connector.config, template).await));
+        }
+        open().await.inspect(|_| is_listing.set(false))
+    };
     let (mut refused_bytes, mut last_sent) = (None, LastSent::default());
-    let list = async || list(&connector.config, template).await;
+    let list = async || {
+        if let Some(topics) = early_list.take() {
+            return topics;
+        }
+        is_listing.set(true);
+        list(&connector.config, template).inspect(|_| is_listing.set(false)).await
+    };
     let retained_keys = async || list().await.into_values().filter_map(|it| it.key).collect();
     // One topic for all signals retains only the last change of any.
     let retains_all = retain && template.fields().count() > 0;
@@ -173,6 +191,10 @@ impl Publisher<'_> {
             if OVERHEAD_BYTES + topic.len() + bytes > self.packet_bytes_max {
                 let cause = format!("the broker takes packets of up to {} bytes", self.packet_bytes_max);
                 change.set_aside(self.connector, &topic, cause)?;
+                continue;
+            }
+            if topic.split('/').count() > LEVELS_MAX {
+                change.set_aside(self.connector, &topic, format!("a topic may have {LEVELS_MAX} levels"))?;
                 continue;
             }
             if let Some(refused) = self.refused_bytes.filter(|&refused| bytes >= refused) {

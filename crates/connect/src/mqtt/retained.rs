@@ -27,6 +27,7 @@ pub type Topics = BTreeMap<String, Retained>;
 
 pub struct Retained {
     pub is_own: bool,
+    pub wave: u64,
     /// The signal and the key, if it is that of one.
     pub key: Option<(String, u64)>,
     /// None if it tells of a removal.
@@ -38,13 +39,14 @@ impl Retained {
         #[derive(Deserialize)]
         struct Fields<'a> {
             signal: String,
+            wave: u64,
             key: Option<u64>,
             #[serde(borrow)]
             value: Option<&'a RawValue>,
         }
-        let Fields { signal, key, value } = serde_json::from_slice(payload).ok()?;
+        let Fields { signal, wave, key, value } = serde_json::from_slice(payload).ok()?;
         let (key, value_hash) = (key.filter(|_| is_own), value.map(|value| xxh3_64(value.get().as_bytes())));
-        Some(Self { is_own, key: key.map(|key| (signal, key)), value_hash })
+        Some(Self { is_own, wave, key: key.map(|key| (signal, key)), value_hash })
     }
 
     pub fn shows(&self, change: &Change) -> bool {

@@ -195,3 +195,28 @@ fn topics_overlap_if_one_message_can_match_both() {
         assert_eq!((of(one).overlaps(&of(other)), of(other).overlaps(&of(one))), (overlaps, overlaps));
     }
 }
+
+#[test]
+fn the_spaces_around_a_name_are_no_part_of_its_key() {
+    for (how, name) in [("true", "A17"), ("'legacy'", " A17 ")] {
+        let update = one(&format!("value = 'v'\nkey = 'id'\nhash_keys = {how}"), "int", r#"{"id": " A17 ", "v": 1}"#);
+        assert_eq!(update.unwrap().key, key_of(name));
+    }
+}
+
+#[test]
+fn a_long_field_is_not_read_again_for_each_reading_that_shares_it() {
+    let payload = serde_json::json!({"at": vec![NOON_MS; 2000], "all": [{"v": 1}, {"v": 2, "at": NOON_MS}]});
+    let read = read("each = 'all'\nvalue = 'v'\ntime = 'at'", "int", &payload.to_string());
+    assert!(read[0].as_ref().unwrap_err().contains("over 1024 bytes") && read[1].is_ok(), "{read:?}");
+}
+
+#[test]
+fn a_message_may_have_as_many_intervals_as_other_readings() {
+    for (count, taken) in [(43_690, 43_690), (43_691, 0)] {
+        let payload = serde_json::json!({"at": NOON_MS, "all": vec![1; count]}).to_string().into();
+        let message = Message { topic: "m/int".into(), payload, ..Message::default() };
+        let routes = [route("each = 'all'\ntime = 'at'\ninterval_ms = 1")];
+        assert_eq!(crate::row::Rows::of(&message, &routes, &mut Folds::default()).rows.len(), taken);
+    }
+}

@@ -42,6 +42,12 @@ impl LastSent {
         (stamp.wave, stamp.time_ms)
     }
 
+    /// Forgets a stamp from before this wave, so that the value is restated with a new one.
+    fn since(&mut self, wave: u64, topic: &str) -> Option<Stamp> {
+        let hash = xxh3_64(topic.as_bytes());
+        self.0.remove(&hash).filter(|stamp| stamp.wave >= wave).inspect(|&stamp| _ = self.0.insert(hash, stamp))
+    }
+
     fn is_fresh(&self, topic: &str) -> bool {
         self.0.get(&xxh3_64(topic.as_bytes())).is_some_and(|stamp| stamp.is_fresh)
     }
@@ -77,9 +83,18 @@ impl Publisher<'_> {
 
     /// Takes these values' topics off the list.
     async fn send_lacking(&mut self, topics: &mut Topics, mut present: Vec<Change<'_>>) -> Result<()> {
+        // A signal's own message comes first, and tells consumers that its keys of earlier waves are gone.
+        let mut cleared = ("", 0);
         present.retain(|change| {
             let topic = self.topic(change);
-            !topics.remove(&topic).is_some_and(|retained| retained.shows(change)) && !self.last_sent.is_fresh(&topic)
+            let retained_wave = topics.remove(&topic).filter(|it| it.shows(change)).map(|it| it.wave);
+            let first_wave = if cleared.0 == change.signal { cleared.1 } else { 0 };
+            let sent = self.last_sent.since(first_wave, &topic);
+            let is_fresh = sent.is_some_and(|it| it.is_fresh);
+            if change.clears_keys && !is_fresh {
+                cleared = (change.signal, retained_wave.or(sent.map(|it| it.wave)).unwrap_or(change.frame.wave));
+            }
+            !is_fresh && retained_wave.is_none_or(|wave| wave < first_wave)
         });
         self.publish(&present, true).await
     }
