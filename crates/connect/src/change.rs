@@ -59,7 +59,7 @@ pub fn changes<'a>(previous: Option<&Frame>, frames: &'a [Frame]) -> Result<Vec<
             let text = match value {
                 Value::Json(text) if is_keyed(frame, signal) => text,
                 _ => {
-                    let change = of(signal, Some(value.to_string().into()));
+                    let change = of(signal, Some(with_period(signal, value.to_string().into())));
                     let may_have_keys = change.was_keyed || previous.is_none() && !frame.snapshot;
                     changes.push(Change { clears_keys: may_have_keys && !is_keyed(frame, signal), ..change });
                     continue;
@@ -75,12 +75,23 @@ pub fn changes<'a>(previous: Option<&Frame>, frames: &'a [Frame]) -> Result<Vec<
             }
             let like = of(signal, None);
             changes.extend(keys.or(changed).into_iter().flat_map(|Members(members)| members).map(|(key, json)| {
-                let value = (json.get() != "null").then(|| json.get().into());
+                let value = (json.get() != "null").then(|| with_period(signal, json.get().into()));
                 Change { key: Some(key), value, moves_key: false, ..like }
             }));
         }
     }
     Ok(changes)
+}
+
+/// An error that takes the place of a statement gets the fields by which consumers find a period's latest.
+fn with_period<'a>(signal: &str, json: Cow<'a, str>) -> Cow<'a, str> {
+    let add = || {
+        let text = json.strip_prefix(r#"{"error":"#)?.strip_suffix('}')?;
+        let [start_ms, end_ms, revision] =
+            wavefront_graph::Error::period_of(signal, &serde_json::from_str::<String>(text).ok()?)?;
+        Some(format!(r#"{{"error":{text},"start_ms":{start_ms},"end_ms":{end_ms},"revision":{revision}}}"#))
+    };
+    add().map_or(json, Cow::Owned)
 }
 
 fn is_keyed(frame: &Frame, signal: &str) -> bool {
@@ -212,5 +223,20 @@ impl<'a> Change<'a> {
     pub fn set_aside(&self, connector: &Connector, topic: &str, cause: impl ToString) -> Result<()> {
         let message = Message { topic: topic.into(), payload: self.json().into(), ..Message::default() };
         connector.config.aside_file().append(&[Entry::new(&message, vec![cause.to_string()])])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value as Json, json};
+
+    #[test]
+    fn an_error_of_a_period_gets_the_fields_of_its_statement() {
+        let error = "a \"b\": period 10 to 20, revision 3: unknown";
+        let told = |signal| {
+            serde_json::from_str::<Json>(&super::with_period(signal, json!({"error": error}).to_string().into()))
+        };
+        assert_eq!(told("a \"b\"").unwrap(), json!({"error": error, "start_ms": 10, "end_ms": 20, "revision": 3}));
+        assert_eq!(told("its reader").unwrap(), json!({"error": error}));
     }
 }

@@ -341,7 +341,24 @@ impl Error {
 
     /// The keyed total in which it has arisen, if that has passed on the dates of the amounts that cause it.
     pub(crate) fn dated_by(&self) -> Option<&str> {
-        [UNPRICED, IN_DOUBT].iter().find_map(|own| self.cause.strip_suffix(own)?.strip_suffix(": "))
+        [UNPRICED, IN_DOUBT].iter().find_map(|own| self.cause.strip_suffix(own)?.strip_suffix(": ")).map(|origin| {
+            origin.rsplit_once(": ").filter(|(_, label)| period_in(label).is_some()).map_or(origin, |(name, _)| name)
+        })
+    }
+
+    /// As it is issued in place of a statement. Readers must learn which one it revokes, even after an equal error.
+    #[cold]
+    pub(crate) fn of_period(self, [start_ms, end_ms, revision]: [u64; 3], rule_set: RuleSet) -> Self {
+        match rule_set >= RuleSet::Five {
+            true => Self::new(format!("period {start_ms} to {end_ms}, revision {revision}: {self}")),
+            false => self,
+        }
+    }
+
+    /// The start, end and revision of the statement in whose place the signal shows an error of this text.
+    #[doc(hidden)]
+    pub fn period_of(signal: &str, text: &str) -> Option<[u64; 3]> {
+        period_in(text.strip_prefix(signal)?.strip_prefix(": ")?.split_once(": ")?.0)
     }
 
     /// An input's error, if it is of that sort.
@@ -364,6 +381,12 @@ impl Error {
     pub(crate) fn into_value(self, signal: &str) -> crate::Value {
         crate::Value::Error(if self.is_passed_on { self.cause } else { format!("{signal}: {}", self.cause).into() })
     }
+}
+
+fn period_in(label: &str) -> Option<[u64; 3]> {
+    let (start_ms, rest) = label.strip_prefix("period ")?.split_once(" to ")?;
+    let (end_ms, revision) = rest.split_once(", revision ")?;
+    Some([start_ms.parse().ok()?, end_ms.parse().ok()?, revision.parse().ok()?])
 }
 
 impl fmt::Display for Error {

@@ -4,6 +4,7 @@ use super::calendar::{Period, Zone};
 use crate::engine::Facts;
 use crate::keys::metering::{KeyedClose, KeyedSoFar, by_periods};
 use crate::keys::{Operators, Site};
+use crate::metering::long_spans::LongSpans;
 use crate::metering::periods::{Calendar, Periods, RecentPeriods, Stated, Statements};
 use crate::metering::piece::{Phase, Piece};
 use crate::past::standard::periods::Opening;
@@ -15,6 +16,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
 use std::ops::Range;
+
+/// Longer periods are too few to make even a [long span](LongSpans) slow.
+const SHORT_PERIOD_MS_MAX: u64 = 3_600_000;
 
 const TRAITS: Traits = Traits { dated_params: &["zone", "period"], ..Traits::of(Sort::Following) };
 
@@ -122,12 +126,13 @@ impl<N: Number> Follower<N> {
         Self { last_good: opening.last_good(), opening: Some(opening.into()), calendar: None }
     }
 
-    /// Books the wave's growth.
+    /// Books the wave's growth. A kind that keeps all its periods has a place for `long` spans.
     fn follow<P: Settling>(
         &mut self,
         input: &View<Input<N>>,
         wave: &Wave<P>,
         periods: &mut impl Periods<N>,
+        mut long: Option<&mut LongSpans>,
     ) -> Result<&Calendar> {
         let (facts, step) = (input.facts().expect("only the present engine runs it"), self.step(input, wave));
         let calendar = match &mut self.calendar {
@@ -140,9 +145,25 @@ impl<N: Number> Follower<N> {
         if facts.is_edit_wave() {
             let former = calendar_of(facts, facts.graph().dated_before(), wave.params())?;
             pieces().filter(|piece| piece.phase == Phase::Former).try_for_each(|piece| periods.add(&piece, &former))?;
-            calendar.differs_from(&former).into_iter().try_for_each(|from_ms| periods.start_anew(from_ms, calendar))?;
+            if let Some(from_ms) = calendar.differs_from(&former) {
+                long.take()
+                    .into_iter()
+                    .flat_map(LongSpans::take_all)
+                    .try_for_each(|piece| periods.add(&piece, &former))?;
+                periods.start_anew(from_ms, calendar)?;
+            }
         }
-        pieces().filter(|piece| piece.phase != Phase::Former).try_for_each(|piece| periods.add(&piece, calendar))?;
+        for piece in pieces().filter(|piece| piece.phase != Phase::Former) {
+            let is_short = |period: Range<u64>| period.end - period.start <= SHORT_PERIOD_MS_MAX;
+            let is_slow =
+                LongSpans::is_long(&piece.window(), wave.rule_set()) && is_short(calendar.around(piece.from_ms)?);
+            match long.as_mut().filter(|_| is_slow) {
+                Some(long) => long.push(0, piece),
+                None => periods.add(&piece, calendar)?,
+            }
+        }
+        let mut due = long.into_iter().flat_map(|long| long.take_due(wave.time_ms()));
+        due.try_for_each(|(_, piece)| periods.add(&piece, calendar))?;
         if let Some(opening) = &mut self.opening {
             step.iter().filter(|_| input.value().is_ok()).for_each(|step| opening.doubt(step));
             opening.follow(input.pieces(), facts, input.is_level(), periods, calendar)?;
@@ -183,7 +204,7 @@ impl<N: Number> Reactor for SoFar<N> {
             wave.wake_at_clock(0);
             return total.check().map(|()| N::default());
         }
-        let present = self.follower.follow(&total, wave, &mut self.periods)?.around(wave.clock_ms())?;
+        let present = self.follower.follow(&total, wave, &mut self.periods, None)?.around(wave.clock_ms())?;
         wave.wake_at_clock(present.end);
         let amount = self.periods.amount(&present);
         total.check()?;
@@ -206,13 +227,23 @@ impl<N: Number> Reactor for SoFar<N> {
 pub struct Close<N: Number = i64, P = PeriodParams> {
     follower: Follower<N>,
     statements: Statements<N>,
+    #[serde(
+        skip_serializing_if = "LongSpans::is_empty",
+        deserialize_with = "crate::metering::long_spans::take_if_any"
+    )]
+    long: LongSpans,
     #[serde(skip)]
     params: PhantomData<fn(P)>,
 }
 
 impl<N: Number, P> Default for Close<N, P> {
     fn default() -> Self {
-        Self { follower: Follower::default(), statements: Statements::default(), params: PhantomData }
+        Self {
+            follower: Follower::default(),
+            statements: Statements::default(),
+            long: LongSpans::default(),
+            params: PhantomData,
+        }
     }
 }
 
@@ -231,37 +262,39 @@ where
             wave.wake_at_clock(0);
             return Ok(Closing::default());
         }
-        let calendar = self.follower.follow(&total, wave, &mut self.statements)?;
+        let calendar = self.follower.follow(&total, wave, &mut self.statements, Some(&mut self.long))?;
         // A statement would lack an amount that nobody knows, so periods wait until the input is known again.
         if let Some(error) = total.check().err().filter(Error::is_unknown) {
             return Err(error);
         }
-        wave.wake_at_clock(self.statements.close_one(calendar, wave.clock_ms(), wave.params().settle_after_ms())?);
+        let waiting_ms = self.long.last_end_ms(calendar);
+        let due_ms =
+            self.statements.close_one(calendar, wave.clock_ms(), wave.params().settle_after_ms(), waiting_ms)?;
+        wave.wake_at_clock(due_ms.min(self.long.wake_ms(wave.clock_ms())));
         let end_ms = self.statements.last_ms;
         let Some(Stated { start_ms, amount, revision }) = self.statements.stated.get(end_ms) else {
             return Ok(Closing::default());
         };
-        Ok(Closing {
-            start_ms,
-            end_ms,
-            amount: self.follower.amount_of(start_ms..end_ms, &amount)?,
-            revision: Some(revision),
-        })
+        let amount = self.follower.amount_of(start_ms..end_ms, &amount);
+        let amount = amount.map_err(|error| error.of_period([start_ms, end_ms, revision], wave.rule_set()))?;
+        Ok(Closing { start_ms, end_ms, amount, revision: Some(revision) })
     }
 
     fn statements(&self, params: &P, clock_ms: u64, Site { graph, id }: Site) -> Vec<SeriesRow> {
         let stated =
             self.statements.current(clock_ms.saturating_sub(params.settle_after_ms()), std::iter::empty()).into_iter();
+        let waiting_ms = self.long.until_ms();
         let row = |(end_ms, Stated { start_ms, amount, revision })| {
             let amount = self.follower.amount_of(start_ms..end_ms, &amount).and_then(Data::into_value);
+            let amount = if start_ms < waiting_ms { Err(LongSpans::error()) } else { amount };
             let value = amount.unwrap_or_else(|error| error.into_value(graph.name(id)));
             SeriesRow { at_ms: start_ms, value, statement: Some((end_ms, revision)), details: None }
         };
         stated.map(row).collect()
     }
 
-    fn operators(params: &P, _: Site) -> Result<Operators> {
-        Ok(by_periods::<N, _>(KeyedClose { settle_after_ms: params.settle_after_ms() }))
+    fn operators(params: &P, Site { graph, .. }: Site) -> Result<Operators> {
+        Ok(by_periods::<N, _>(KeyedClose { settle_after_ms: params.settle_after_ms(), rule_set: graph.rule_set() }))
     }
 
     fn set_aside(&self) -> Option<&SetAside> {
@@ -269,7 +302,12 @@ where
     }
 
     fn upgrade(version: u32, state: &[u8]) -> Option<Result<Self>> {
-        let new = |(opening, statements)| Self { follower: Follower::after(opening), statements, params: PhantomData };
+        let new = |(opening, statements)| Self {
+            follower: Follower::after(opening),
+            statements,
+            long: LongSpans::default(),
+            params: PhantomData,
+        };
         Some(Opening::of_close(version, state)?.map(new))
     }
 }

@@ -4,7 +4,7 @@ use crate::keys::rig::{KeyedRig, graph};
 use crate::rig::{reactor, source};
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
-use wavefront_graph::{Engine, Graph, Kinds, RuleSet, SeriesQuery, Update, Value};
+use wavefront_graph::{Engine, Error, Graph, Kinds, RuleSet, SeriesQuery, Update, Value};
 
 const MINUTE: u64 = 60_000;
 pub const DAY: u64 = 86_400_000;
@@ -324,6 +324,26 @@ fn a_period_without_a_price_takes_the_start_of_its_new_calendar() {
             Vec::from_iter(errors.map(|row| json!([row["start_ms"], row["end_ms"]]))),
             [json!([start_ms, day(31)])]
         );
+    }
+}
+
+#[test]
+fn each_revoked_statement_is_issued_with_its_period_and_revision() {
+    let lines = json!([{"name": "cost", "of": "bill", "price": 1}]);
+    let close = reactor("it", "close", &["bill"], json!({"zone": "UTC", "period": "day"}));
+    for it in [close, invoice(&["bill"], &json!({"period": "day", "lines": lines}))] {
+        let bill = reactor("bill", "bill", &["price", "volume"], Json::Null);
+        let signals = [source("volume", "last"), source("price", "last"), bill, it];
+        for (rule_set, periods) in [
+            (RuleSet::Four, vec![None]),
+            (RuleSet::NEWEST, Vec::from([1, 2].map(|it| Some([day(it), day(it + 1), 1])))),
+        ] {
+            let mut meter = Meter::new(&signals, Some("meter"), rule_set);
+            meter.send("price", &[(day(0), 3)]).send("volume", &[1, 2].map(|nth| (day(nth), 100)));
+            meter.rig.write("price", 7, (), Some(day(0)));
+            let issued = meter.settle().into_iter().map(|it| Error::period_of("it", it["error"].as_str().unwrap()));
+            assert_eq!(Vec::from_iter(issued), periods);
+        }
     }
 }
 

@@ -144,6 +144,30 @@ fn a_divisor_takes_a_rise_of_many_years_as_one() {
     });
 }
 
+#[test]
+fn a_rise_of_many_years_is_booked_over_many_waves() {
+    let lines = json!([{"name": "use", "of": "used", "price": 1}, {"name": "years", "each": "year", "price": 100_000}]);
+    let invoice = reactor(
+        "it",
+        "invoice",
+        &["used", "dial"],
+        json!({"zone": "UTC", "period": "year", "meter": "dial", "lines": lines}),
+    );
+    let close = reactor("it", "close", &["used"], json!({"zone": "UTC", "period": "hour"}));
+    for (it, owed) in [(invoice, 700_030), (close, 30)] {
+        let [(few, mut rig), (many, _)] = [6, 26].map(|years| {
+            let used = reactor("used", "register", &["dial"], json!({}));
+            let mut rig = rig(&[source("dial", "last"), used, it.clone()], (None, RuleSet::NEWEST));
+            (wave(rig.series("dial", 7, NOW - years * 366 * DAY, years * 366 * DAY, &[0, 30])), rig)
+        });
+        assert!(many < 2 * few, "{few} and {many} steps");
+        let (id, first) = (rig.id("it"), rig.json("it")["amount"].as_i64().unwrap());
+        let next = |nth: u64| rig.wave(NOW + nth * 1000).changes.contains_key(&(id, 0)).then(|| rig.json("it"));
+        let stated = (1..150).filter_map(next).inspect(|it| assert_eq!(it["revision"], 0, "none is issued in part"));
+        assert_eq!(stated.map(|it| it["amount"].as_i64().unwrap()).sum::<i64>(), owed - first);
+    }
+}
+
 /// Each layer adds a share of its subtotal. The last is `it`.
 fn surcharges(layers: usize, first: Json, share: &Json) -> Vec<Json> {
     let name = |nth| if nth == layers { "it".into() } else { format!("sub{nth}") };

@@ -74,6 +74,10 @@ impl Drawer {
         });
         if self.has("odd_meters") && self.one_in(3) {
             (choices["above"], choices["up_to"]) = (json!([null, -9_000, -700]), json!([null, -500, 0, 900]));
+            // Only a meter or a plan tells from when a bracket around 0 is charged.
+            if params["meter"].is_null() && params["plan"].is_null() {
+                choices["flat"] = json!([null]);
+            }
         }
         let can_stand = nth > 0 && !(params["meter"].is_null() && params["plan"].is_null());
         match self.random.random_range(0..3) {
@@ -331,7 +335,7 @@ fn every_invoice_and_latch_is_what_its_facts_give() {
 }
 
 #[test]
-#[should_panic = "seeds that fail"]
+#[should_panic = "[(\"a young reading was set aside\", 1)]"]
 fn so_is_every_invoice_of_odd_meters() {
     check_all(|seed| Drawer::new(seed).with_odd_meters());
 }

@@ -4,13 +4,14 @@ use super::grain::as_int;
 use super::periods::{Doubts, Now, PeriodKind, Settled};
 use crate::metering::periods::{Booked, PackedStatements, Periods, Stated, StatedPeriods, Statements};
 use crate::standard::{Closing, Statement};
-use crate::{Custom, Data, Error, ExactSum, Number, Result, SeriesRow, Value};
+use crate::{Custom, Data, Error, ExactSum, Number, Result, RuleSet, SeriesRow, Value};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::LazyLock;
 
 pub(crate) struct KeyedClose {
     pub settle_after_ms: u64,
+    pub rule_set: RuleSet,
 }
 
 fn check_known(end_ms: u64, doubts: Option<&Doubts>) -> Result<()> {
@@ -68,7 +69,7 @@ where
                 statements.close_again(period);
                 0
             }
-            None => statements.close_one(calendar, clock_ms, settle_after_ms)?,
+            None => statements.close_one(calendar, clock_ms, settle_after_ms, 0)?,
         };
         let (end_ms, last) = (statements.last_ms, stated(statements, statements.last_ms));
         match doubts.periods.get(&end_ms) {
@@ -86,7 +87,10 @@ where
                 Some((end_ms, Stated { start_ms, amount: as_int::<N>(amount)?, revision }))
             },
         );
-        let value = last.map_or_else(no_statement::<N>, |last| statement::<N>(end_ms, last, Some(doubts)));
+        let value = last.map_or_else(no_statement::<N>, |last| {
+            let period = [last.start_ms, end_ms, last.revision];
+            statement::<N>(end_ms, last, Some(doubts)).map_err(|error| error.of_period(period, self.rule_set))
+        });
         Ok(Settled { value, due_ms, open: is_later.then_some(open), closed })
     }
 

@@ -45,13 +45,8 @@ pub(crate) struct Books {
     /// The most by which an undated amount has lain apart from its wave's time, which a pull goes by.
     skew_ms: u64,
     /// It has run by the rules of version 5. The bytes of version 4 end before this field.
-    #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "false_at_the_end")]
+    #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "crate::metering::long_spans::take_if_any")]
     is_reviewed: bool,
-}
-
-#[expect(clippy::unnecessary_wraps, reason = "serde asks for this form")]
-fn false_at_the_end<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<bool, D::Error> {
-    Ok(bool::deserialize(deserializer).unwrap_or(false))
 }
 
 impl Books {
@@ -199,8 +194,8 @@ where
             let unknown = has_errors.then(|| Error::unknown_in(&value_of(part, input, key))).flatten();
             unknown.filter(|error| !is_dated(error, &self.graph, input)).map_or(Ok(()), Err)?;
         }
-        let (closed, due_ms) = book.close_one(terms, part.wave.facts.arrival().clock_ms(), self.settle_after_ms);
-        let invoice = closed.or_else(|| shown.is_none_or(Value::is_error).then(|| book.last(terms)));
+        let (closed, due_ms) = book.close_one(terms, part.wave.facts.arrival().clock_ms(), self.settle_after_ms, 0);
+        let invoice = closed.or_else(|| shown.is_none_or(Value::is_error).then(|| book.last(terms, 0)));
         let value = |it: Invoice<N>| if it.revision.is_none() { self.blank.clone() } else { it.into_value() };
         Ok((invoice.map(|invoice| invoice.and_then(value)), due_ms))
     }
@@ -222,7 +217,7 @@ where
     }
 
     fn statements(&self, books: &Books, key: u64, clock_ms: u64, name: &str) -> Vec<SeriesRow> {
-        let rows = |(row, terms): (&Row, _)| row.open().rows(terms, clock_ms, self.settle_after_ms, name);
+        let rows = |(row, terms): (&Row, _)| row.open().rows(terms, clock_ms, self.settle_after_ms, 0, name);
         books.rows.get(key).zip(self.terms().ok()).map(rows).unwrap_or_default()
     }
 

@@ -8,6 +8,7 @@ use crate::engine::{Facts, widen};
 use crate::limits::DUE_LEAD_MS;
 use crate::metering::QUARTER_HOUR_MS;
 use crate::metering::amounts::Amounts;
+use crate::metering::long_spans::LongSpans;
 use crate::metering::periods::{Stated, StatedPeriods};
 use crate::standard::{Invoice, Line};
 use crate::{Error, Number, Result, RuleSet, SeriesRow, SignalId};
@@ -36,6 +37,9 @@ pub(crate) struct Book<N: Number, L: StatedPeriods<Page<N>>> {
     zone_updates: u32,
     number: PhantomData<fn(N)>,
 }
+
+/// The standing charges of so long are never [put off](Past::puts_off).
+const RECENT_MS: u64 = 32 * 86_400_000;
 
 /// The starts of the periods that a wave concerns, by their end.
 type Touched = BTreeMap<u64, u64>;
@@ -80,7 +84,17 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
             let known =
                 Known { reported: self.reported(source), doubted: self.gaps.doubted_of(source.hash), changed_ms };
             let (reported, doubted) = past.readings(id).survey(source, &known, terms.rule_set);
-            self.hear(place, reported, restated.is_some(), terms, clock_ms, &mut touched)?;
+            let has_brackets = || terms.editions().any(|(it, _)| it.params.lines.iter().any(Line::brackets_zero));
+            for times in
+                self.hear(place, reported, restated.is_some() || (is_outdated && has_brackets()), terms, clock_ms)?
+            {
+                let recent = times.end.saturating_sub(RECENT_MS)..times.end;
+                self.touch(
+                    if past.puts_off(&(times.start..recent.start)) { recent } else { times },
+                    terms,
+                    &mut touched,
+                )?;
+            }
             self.doubt(source, doubted);
             if let Some(news_ms) = news_ms
                 && terms.editions().any(|(edition, _)| edition.plan.as_ref().is_some_and(|all| all.contains(&place)))
@@ -236,7 +250,7 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
         }
     }
 
-    /// Notes the periods that this makes complete or incomplete, and those whose standing charges it changes.
+    /// Notes the periods that this makes complete or incomplete. Gives the times whose standing charges it changes.
     fn hear(
         &mut self,
         source: usize,
@@ -244,8 +258,7 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
         is_edited: bool,
         terms: &Terms<N>,
         clock_ms: u64,
-        touched: &mut Touched,
-    ) -> Result<()> {
+    ) -> Result<Vec<Range<u64>>> {
         let Source { hash, ref times, .. } = terms.sources[source];
         let known = self.reported.insert(hash, new);
         let old = known.unwrap_or(Reported::NEVER);
@@ -261,18 +274,23 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
         let quarter = match is_edited || old.first_quarter != new.first_quarter {
             true if takes_over => old.first_quarter.min(new.first_quarter).min(times.start / QUARTER_HOUR_MS),
             true => old.first_quarter.min(new.first_quarter),
-            false if old.end_quarter == new.end_quarter => return Ok(()),
+            false if old.end_quarter == new.end_quarter => return Ok(Vec::new()),
             false => old.end_quarter.into_iter().chain(new.end_quarter).min().expect("they differ"),
         };
+        let mut changed = Vec::new();
+        let is_standing =
+            |line: &Line<N>| line.of.is_none() || (terms.rule_set >= RuleSet::Five && line.brackets_zero());
         for (edition, times) in terms.editions() {
-            if edition.counted().is_some_and(|all| all.contains(&source)) && edition.inputs.contains(&None) {
+            if edition.counted().is_some_and(|all| all.contains(&source))
+                && edition.params.lines.iter().any(is_standing)
+            {
                 let from_ms = (quarter * QUARTER_HOUR_MS).max(times.start);
                 // Its last period may reach beyond its times.
                 let end_ms = if times.end <= clock_ms { self.around(times.end - 1, terms)?.end } else { u64::MAX };
-                self.touch(from_ms..end_ms.min(self.opened_ms.max(clock_ms + 1)), terms, touched)?;
+                changed.push(from_ms..end_ms.min(self.opened_ms.max(clock_ms + 1)));
             }
         }
-        Ok(())
+        Ok(changed)
     }
 
     /// A period as its next statement would have it, and its page after that.
@@ -303,48 +321,70 @@ impl<N: Number, L: StatedPeriods<Page<N>>> Book<N, L> {
     }
 
     /// Closes at most one period, since a signal has one value a wave. Tells by the clocks when to ask again.
+    /// Here and below, the periods that end by `waiting_ms` lack parts of [long spans](LongSpans).
     pub fn close_one(
         &mut self,
         terms: &Terms<N>,
         clock_ms: u64,
         settle_after_ms: u64,
+        waiting_ms: u64,
     ) -> (Option<Result<Invoice<N>>>, u64) {
         let due_ms =
             |(&end_ms, &has_closed): (&u64, &bool)| if has_closed { 0 } else { end_ms.saturating_add(settle_after_ms) };
-        let mut closed = None;
+        let (mut closed, turn_ms) = (None, self.last_ms.max(waiting_ms) + 1);
         // Periods take turns, so that none waits for ever behind older ones that keep changing.
         while closed.is_none()
             && let Some((&end_ms, _)) = self
                 .unstated
-                .range(self.last_ms + 1..)
-                .chain(self.unstated.range(..=self.last_ms))
+                .range(turn_ms..)
+                .chain(self.unstated.range(waiting_ms + 1..turn_ms))
                 .find(|&it| due_ms(it) <= clock_ms)
         {
             self.unstated.remove(&end_ms);
             let current = self.current(end_ms, self.pages.get(end_ms).expect("it has a page"), terms);
             if current.is_owed {
+                (self.last_ms, closed) = (end_ms, Some(as_issued(current.statement, end_ms, &current.stated, terms)));
                 self.pages.insert(end_ms, current.stated);
-                (self.last_ms, closed) = (end_ms, Some(current.statement));
             }
         }
         // Any that is due already is as good as the first, and very many may be waiting.
         let goes_on = |&due_ms: &u64| due_ms > clock_ms || terms.rule_set < RuleSet::Five;
-        (closed, self.unstated.iter().map(due_ms).take_while_inclusive(goes_on).fold(self.opened_ms, u64::min))
+        (
+            closed,
+            self.unstated
+                .range(waiting_ms + 1..)
+                .map(due_ms)
+                .take_while_inclusive(goes_on)
+                .fold(self.opened_ms, u64::min),
+        )
     }
 
     /// The statement that was issued last, once none is owed.
-    pub fn last(&self, terms: &Terms<N>) -> Result<Invoice<N>> {
-        let last = self.pages.get(self.last_ms).map(|stated| self.current(self.last_ms, stated, terms).statement);
-        last.unwrap_or_else(|| Ok(Invoice::default()))
+    pub fn last(&self, terms: &Terms<N>, waiting_ms: u64) -> Result<Invoice<N>> {
+        let Some(stated) = self.pages.get(self.last_ms) else { return Ok(Invoice::default()) };
+        let Current { statement, stated, is_owed } = self.current(self.last_ms, stated, terms);
+        if is_owed && self.last_ms <= waiting_ms {
+            Err(LongSpans::error())
+        } else {
+            as_issued(statement, self.last_ms, &stated, terms)
+        }
     }
 
     /// Each period that has closed or is due, as its next statement would have it.
-    pub fn rows(&self, terms: &Terms<N>, clock_ms: u64, settle_after_ms: u64, name: &str) -> Vec<SeriesRow> {
+    pub fn rows(
+        &self,
+        terms: &Terms<N>,
+        clock_ms: u64,
+        settle_after_ms: u64,
+        waiting_ms: u64,
+        name: &str,
+    ) -> Vec<SeriesRow> {
         let is_due = |(end_ms, Stated { amount: page, .. }): &(u64, Stated<Page<N>>)| {
             page.issued.is_some() || (!page.is_void() && end_ms.saturating_add(settle_after_ms) <= clock_ms)
         };
         let row = |(end_ms, stated)| {
             let Current { statement, stated, .. } = self.current(end_ms, stated, terms);
+            let statement = if end_ms <= waiting_ms { Err(LongSpans::error()) } else { statement };
             let details = statement.as_ref().ok().map(details);
             let value = statement.and_then(|it| it.amount.into_value()).unwrap_or_else(|error| error.into_value(name));
             SeriesRow { at_ms: stated.start_ms, value, statement: Some((end_ms, stated.revision)), details }
@@ -358,6 +398,15 @@ struct Current<N: Number> {
     stated: Stated<Page<N>>,
     /// It differs from the last.
     is_owed: bool,
+}
+
+fn as_issued<N: Number>(
+    statement: Result<Invoice<N>>,
+    end_ms: u64,
+    stated: &Stated<Page<N>>,
+    terms: &Terms<N>,
+) -> Result<Invoice<N>> {
+    statement.map_err(|error| error.of_period([stated.start_ms, end_ms, stated.revision], terms.rule_set))
 }
 
 fn details<N: Number>(Invoice { difference, complete, lines, .. }: &Invoice<N>) -> std::sync::Arc<str> {

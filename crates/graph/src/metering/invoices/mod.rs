@@ -28,4 +28,9 @@ pub(crate) trait Past {
     fn amounts(&self, input: &Input, times: Range<u64>, out: &mut Amounts) -> Option<Range<u64>>;
 
     fn readings(&self, source: SignalId) -> Readings<'_>;
+
+    /// Whether it will bring these times in later waves, as amounts of no input, since they are too long for one.
+    fn puts_off(&self, _times: &Range<u64>) -> bool {
+        false
+    }
 }

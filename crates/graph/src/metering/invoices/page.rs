@@ -7,7 +7,7 @@ use super::{Past, Source, Terms};
 use crate::metering::amounts::Amounts;
 use crate::metering::piece::{Original, Piece};
 use crate::metering::{QUARTER_HOUR_MS, first_difference, step_at};
-use crate::standard::Invoice;
+use crate::standard::{Invoice, Item};
 use crate::{Error, ExactSum, IntSum, Number, Result, RuleSet};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
@@ -382,8 +382,14 @@ impl<'a, N: Number> OpenPage<'a, N> {
         let complete = meter.as_ref().map(|_| reported.until_ms >= end_ms && !sources().last().is_some_and(is_doubted));
         let mut invoice =
             Invoice { start_ms: self.period.start, end_ms: self.period.end, complete, ..Invoice::default() };
+        let [first, end] =
+            [reported.first_quarter, reported.end_quarter.unwrap_or(u64::MAX)].map(|it| self.grid.place(it));
+        let is_unserved = first >= end && !counted.is_empty() && self.terms.rule_set >= RuleSet::Five;
         for (nth, line) in params.lines.iter().enumerate() {
-            let item = line.priced(self.measure(nth, reported)?, self.terms.rule_set)?;
+            let item = match self.measure(nth, reported)? {
+                measure if is_unserved && line.brackets_zero() && measure == N::default() => Item::default(),
+                measure => line.priced(measure, self.terms.rule_set)?,
+            };
             sum.add(item.amount);
             invoice.lines.insert(line.name.clone(), item);
         }

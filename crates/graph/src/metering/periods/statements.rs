@@ -102,22 +102,33 @@ fn merge<N: Number>(periods: &mut BTreeMap<u64, Booked<N::Sum>>, more: &BTreeMap
 
 impl<N: Number, L: StatedPeriods<N::Sum>> Statements<N, L> {
     /// Closes at most one period, since a signal has one value a wave. Tells by the clocks when the next is due.
-    pub fn close_one(&mut self, calendar: &Calendar, clock_ms: u64, settle_after_ms: u64) -> Result<u64> {
+    /// The periods that end by `waiting_ms` are left out.
+    pub fn close_one(
+        &mut self,
+        calendar: &Calendar,
+        clock_ms: u64,
+        settle_after_ms: u64,
+        waiting_ms: u64,
+    ) -> Result<u64> {
         let settled_ms = clock_ms.saturating_sub(settle_after_ms);
         self.next = self.around(self.next.start, calendar)?;
-        if self.next.end <= settled_ms {
+        if self.next.end <= settled_ms && self.next.end > waiting_ms {
             let Booked { amount, .. } = self.unstated.remove(&self.next.end).unwrap_or_default();
             self.state(self.next.end, Booked { start_ms: self.next.start, amount });
             self.next = self.around(self.next.end, calendar)?;
-        } else if let Some(end_ms) = self.next_changed(settled_ms)
+        } else if let Some(end_ms) = self.next_changed(waiting_ms, settled_ms)
             && let Some(growth) = self.unstated.remove(&end_ms)
         {
             self.state(end_ms, growth);
         }
-        if self.next_changed(settled_ms).is_some() {
+        if self.next_changed(waiting_ms, settled_ms).is_some() {
             return Ok(0);
         }
-        let end_ms = self.unstated.keys().next().map_or(self.next.end, |&end_ms| end_ms.min(self.next.end));
+        let end_ms = self
+            .unstated
+            .range(waiting_ms + 1..)
+            .next()
+            .map_or(self.next.end, |(&end_ms, _)| end_ms.min(self.next.end));
         Ok(end_ms.saturating_add(settle_after_ms))
     }
 
@@ -149,12 +160,12 @@ impl<N: Number, L: StatedPeriods<N::Sum>> Statements<N, L> {
     }
 
     /// Periods take turns, so that none waits for ever behind older ones that keep changing.
-    fn next_changed(&mut self, settled_ms: u64) -> Option<u64> {
+    fn next_changed(&mut self, waiting_ms: u64, settled_ms: u64) -> Option<u64> {
         let passed_ms = settled_ms.min(self.next.start);
         let until_ms = passed_ms.max(self.stated.last_key().unwrap_or(0)) + 1;
-        let turn_ms = until_ms.min(self.last_ms + 1);
+        let [from_ms, turn_ms] = [0, self.last_ms].map(|after_ms| until_ms.min(after_ms.max(waiting_ms) + 1));
         loop {
-            let mut changed = self.unstated.range(turn_ms..until_ms).chain(self.unstated.range(..turn_ms));
+            let mut changed = self.unstated.range(turn_ms..until_ms).chain(self.unstated.range(from_ms..turn_ms));
             let (&end_ms, growth) =
                 changed.find(|&(&end_ms, _)| end_ms <= passed_ms || self.stated.get(end_ms).is_some())?;
             if growth.amount != N::Sum::default()

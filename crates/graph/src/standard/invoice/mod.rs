@@ -9,6 +9,7 @@ use crate::keys::metering::KeyedInvoices;
 use crate::keys::{Amounts, Operators, Site};
 use crate::metering::QUARTER_HOUR_MS;
 use crate::metering::invoices::{Book, Input, Page, Past, Readings, Terms, by_quarters};
+use crate::metering::long_spans::LongSpans;
 use crate::metering::periods::Stated;
 use crate::metering::piece::Piece;
 use crate::traits::{Named, Sort, Traits};
@@ -16,6 +17,7 @@ use crate::{
     Custom, Error, ExactSum, Inputs, Number, Reactor, Result, RuleSet, SeriesRow, SignalId, Table, View, Wave,
 };
 use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -52,6 +54,12 @@ pub struct Invoices<N: Number = i64> {
     book: Book<N, Table<u64, Stated<Page<N>>>>,
     /// Each input's growth, by the [hash](Input::hash) of its name and the quarter hour. Its sources may forget sooner.
     quarters: Table<(u64, u64), N::Sum>,
+    /// By the hash of their input. One of no input only opens its periods.
+    #[serde(
+        skip_serializing_if = "LongSpans::is_empty",
+        deserialize_with = "crate::metering::long_spans::take_if_any"
+    )]
+    long: LongSpans,
     #[serde(skip)]
     terms: Option<Box<Terms<N>>>,
 }
@@ -59,6 +67,7 @@ pub struct Invoices<N: Number = i64> {
 struct Kept<'a, N: Number> {
     facts: Facts<'a>,
     quarters: &'a Table<(u64, u64), N::Sum>,
+    long: RefCell<&'a mut LongSpans>,
 }
 
 impl<N: Number> Past for Kept<'_, N> {
@@ -70,6 +79,11 @@ impl<N: Number> Past for Kept<'_, N> {
             Piece::of_sum::<N>(&place, &sum, |piece| out.pieces.push(piece));
         }
         None
+    }
+
+    fn puts_off(&self, times: &Range<u64>) -> bool {
+        let is_long = LongSpans::is_long(times, self.facts.graph().rule_set());
+        is_long.then(|| self.long.borrow_mut().push(0, Piece::span(times.start, times.end, 0))).is_some()
     }
 
     fn readings(&self, source: SignalId) -> Readings<'_> {
@@ -112,21 +126,31 @@ where
         }
         let (facts, settle_after_ms) = (inputs.facts(), wave.params().settle_after_ms);
         let terms = self.terms.take().map_or_else(|| Terms::of(facts.graph(), facts.reactor()).map(Box::new), Ok)?;
-        let mut news = vec![Amounts::default(); terms.inputs.len()];
+        let mut news = vec![Amounts::default(); terms.inputs.len() + 1];
         for (id, pieces) in inputs.pieces_by_input() {
-            let place = terms.inputs.iter().position(|input| input.id == Some(id));
-            news[place.expect("it is wired")].pieces.extend(pieces.iter().filter(|it| !it.is_unknown()).cloned());
+            let place = terms.inputs.iter().position(|input| input.id == Some(id)).expect("it is wired");
+            for piece in pieces.iter().filter(|it| !it.is_unknown()).cloned() {
+                match LongSpans::is_long(&piece.window(), terms.rule_set) {
+                    true => self.long.push(terms.inputs[place].hash, piece),
+                    false => news[place].pieces.push(piece),
+                }
+            }
+        }
+        for (hash, piece) in self.long.take_due(wave.time_ms()) {
+            news[terms.inputs.iter().take_while(|input| input.hash != hash).count()].pieces.push(piece);
         }
         terms.inputs.iter().zip(&news).for_each(|(input, amounts)| self.keep(input.hash, amounts));
         let (terms, book) = (&**self.terms.insert(terms), &mut self.book);
         let changed_ms =
             |id| facts.has_news(id).then(|| facts.changes(id).filter_map(|it| it.at_ms).fold(u64::MAX, u64::min));
-        book.follow(terms, &Kept::<N> { facts, quarters: &self.quarters }, facts, &news, changed_ms)?;
+        let past = Kept::<N> { facts, quarters: &self.quarters, long: RefCell::new(&mut self.long) };
+        book.follow(terms, &past, facts, &news, changed_ms)?;
         // A statement would lack an amount that nobody knows, so periods wait until the input is known again.
         inputs.listed().find_map(|input| input.check().err().filter(Error::is_unknown)).map_or(Ok(()), Err)?;
-        let (closed, due_ms) = book.close_one(terms, wave.clock_ms(), settle_after_ms);
-        wave.wake_at_clock(due_ms);
-        closed.unwrap_or_else(|| book.last(terms))
+        let waiting_ms = self.long.last_end_ms(&terms.calendar);
+        let (closed, due_ms) = book.close_one(terms, wave.clock_ms(), settle_after_ms, waiting_ms);
+        wave.wake_at_clock(due_ms.min(self.long.wake_ms(wave.clock_ms())));
+        closed.unwrap_or_else(|| book.last(terms, waiting_ms))
     }
 
     fn check(params: &Self::Params, _: usize) -> Result<()> {
@@ -146,7 +170,15 @@ where
     }
 
     fn statements(&self, params: &Self::Params, clock_ms: u64, Site { graph, id }: Site) -> Vec<SeriesRow> {
-        let rows = |terms| self.book.rows(&terms, clock_ms, params.settle_after_ms, graph.name(id));
+        let rows = |terms: Terms<N>| {
+            self.book.rows(
+                &terms,
+                clock_ms,
+                params.settle_after_ms,
+                self.long.last_end_ms(&terms.calendar),
+                graph.name(id),
+            )
+        };
         Terms::of(graph, id).map(rows).unwrap_or_default()
     }
 

@@ -73,6 +73,13 @@ impl<N: Number> Line<N> {
         self.above.into_iter().chain(self.up_to).any(|bound| bound < N::default())
     }
 
+    /// Whether it charges for a measure of 0, as the lowest bracket of a fixed fee may. That is a standing charge too.
+    pub(crate) fn brackets_zero(&self) -> bool {
+        self.flat
+            && self.above.is_some_and(|above| above < N::default())
+            && self.up_to.is_none_or(|it| it >= N::default())
+    }
+
     pub(crate) fn priced(&self, measure: N, rule_set: RuleSet) -> Result<Item<N>> {
         let capped = |it: N| self.up_to.filter(|&up_to| up_to < it).unwrap_or(it);
         let in_band = |it: N| capped(self.above.filter(|&above| above > it).unwrap_or(it));

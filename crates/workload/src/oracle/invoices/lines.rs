@@ -148,7 +148,11 @@ impl<'a> Account<'a> {
                     }
                 }
             };
-            Some((line["name"].as_str()?.to_owned(), priced(line, measure.to_float_if(self.is_float))))
+            let has_meter = params.get("meter").or(params.get("plan")).is_some();
+            let is_free =
+                has_meter && line["flat"] == true && measure.is_zero() && !plans.keys().any(|ms| served.contains(ms));
+            let item = if is_free { [measure; 2] } else { priced(line, measure.to_float_if(self.is_float)) };
+            Some((line["name"].as_str()?.to_owned(), item))
         };
         let lines = params["lines"].as_array().into_iter().flatten().map(item).collect::<Option<_>>();
         let is_unused = |(input, quarters): (_, BTreeSet<u64>)| {

@@ -28,7 +28,7 @@ impl<'a> Supply<'a> {
         let meters = own.map(|(_, meter)| (meter, Vec::from_iter(counted(meter)))).filter(|it| !it.1.is_empty());
         let (mut readers, mut seen, mut unvisited) = (Vec::new(), BTreeSet::new(), vec![invoice]);
         while let Some(reader) = unvisited.pop() {
-            for listing in &reader.listings {
+            for listing in reader.listings.iter().filter(|it| it.weights.all().any(|weights| !weights.is_empty())) {
                 readers.extend((Some(listing.input) == source).then_some((reader, listing)));
                 unvisited.extend(seen.insert(listing.input).then(|| &scene.facts.definitions[listing.input.index()]));
             }
