@@ -52,10 +52,6 @@ impl Appender {
         if !outcome.as_ref().is_err_and(is_lack_of_room) {
             return outcome;
         }
-        // What it wrote, and the zeros ahead of it, would count as room that the node has.
-        if offset > 0 {
-            self.folder.open_at(segment, offset)?;
-        }
         // The lock keeps a measure from taking the room back meanwhile.
         let folder = self.folder.clone();
         let mut reserve = folder.reserve();
@@ -66,8 +62,13 @@ impl Appender {
         }
     }
 
+    /// A failure leaves nothing. That would count as room, and the next start would believe it: after a failed sync
+    /// the bytes stay readable, and no later sync writes them.
     fn attempt(&mut self, segment: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write(segment, offset, bytes).inspect_err(|_| self.folder.drop_unnamed())
+        self.write(segment, offset, bytes).inspect_err(|_| match offset {
+            0 => self.folder.drop_unnamed(),
+            _ => _ = self.folder.open_at(segment, offset),
+        })
     }
 
     fn write(&mut self, segment: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
