@@ -313,6 +313,15 @@ impl Clients<'_> {
             }
         };
         env.stage.counters.add("write_refused_for_a_sink");
+        // A refusal names one sink, and a drain is seldom repeated. Sinks that committed in turn would always be behind.
+        for other in (0..self.sinks.len()).filter(|&other| is_drain && other != index) {
+            let sink = &self.sinks[other];
+            let is_behind =
+                sink.habit == Habit::Named && sink.offered.is_some() && sink.logic.position() > sink.committed();
+            if let Some(wave) = sink.logic.position().filter(|_| is_behind) {
+                self.commit(env, other, wave, node);
+            }
+        }
         let sink = &mut self.sinks[index];
         let first = sink.blamed.filter(|&(_, last)| now < last + LAG_MAX).map_or(now, |(first, _)| first);
         sink.blamed = Some((first, now));
