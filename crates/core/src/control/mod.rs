@@ -134,7 +134,7 @@ impl Leader {
         match message {
             FollowerMessage::Report(report) => self.on_report(cx, from, report),
             FollowerMessage::Listing(listing) => self.on_listing(cx, from, listing),
-            FollowerMessage::Audited(audited) => self.stripes.on_audited(cx, from, audited),
+            FollowerMessage::Audited(audited) => self.stripes.on_audited(from, audited),
             FollowerMessage::QuietSink(quiet) => self.on_quiet_sink(quiet),
             FollowerMessage::WantProgram => _ = self.announced.lacking_program.insert(from),
             FollowerMessage::WantSeed(cell, process) => {
@@ -340,14 +340,14 @@ impl Leader {
     fn review_membership(&mut self, cx: &mut Context) {
         let roster = self.membership.roster.clone();
         let is_needed = |member: &&Member| {
-            let has_read = |holder| self.stripes.has_audited(cx, &self.peers, holder, member.id);
-            self.placement.is_assigned(member.id) || self.backfill.needs(cx, &roster, &self.peers, member, has_read)
+            let (kept, read) = (self.checkpoints.kept(), |it| self.stripes.audited_log(cx, &self.peers, it, member));
+            self.placement.is_assigned(member.id) || self.backfill.needs(cx, (&roster, &self.peers), member, kept, read)
         };
         let needed: Vec<NodeId> =
             roster.members.iter().filter(|member| member.draining).filter(is_needed).map(|member| member.id).collect();
         self.membership.is_put_off = self.checkpoints.renewer.is_put_off;
         if self.shards() == 0 || !self.membership.needs_pause(cx, &self.peers) {
-            let (members_min, mut is_asked) = (self.stripes.members_min(), false);
+            let (members_min, mut is_asked) = (self.stripes.members_min().max(self.members_min_for_room(cx)), false);
             let is_handed_over = |cx: &Context, side| {
                 is_asked = true;
                 self.stripes.are_handed_to(cx, (&roster, &self.peers, &self.retention.failing_disks), side)

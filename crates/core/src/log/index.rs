@@ -2,6 +2,7 @@
 
 use crate::context::DiskRange;
 use crate::protocol::block::TermLineage;
+use crate::protocol::cuts::{Cut, Cuts, Runs, hold};
 use crate::protocol::fragment::Fragment;
 use crate::store::Inventory;
 use crate::types::roster::widest_k;
@@ -12,6 +13,8 @@ use std::ops::RangeInclusive;
 
 /// Neighbouring records share an entry up to this size, which keeps the index small.
 const EXTENT_BYTES: u64 = 128 << 10;
+/// A node tells no more runs of whole copies by themselves. It may have as many as extents.
+const WHOLE_RUNS_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct Index {
@@ -56,12 +59,13 @@ pub struct Entry {
     wave: Wave,
     /// How many such fragments rebuild the block and its blobs.
     k: usize,
+    cut: Cut,
 }
 
 impl Entry {
     /// A blob that the inventory lacks may come later, or lie in a segment that was not read. Summaries keep the entry
     /// as it is, so such a blob counts as coded as widely as so many members can.
-    pub fn of(fragment: &Fragment, inventory: &Inventory, members: usize) -> Self {
+    pub fn of(fragment: &Fragment, inventory: &Inventory, (members, positions_since): (usize, Wave)) -> Self {
         // States are coded with 2 at least, from four members on.
         let unknown = || widest_k(members).max(if members < 4 { 1 } else { 2 });
         let k = if fragment.index.is_none() { 1 } else { fragment.code.k.into() };
@@ -69,7 +73,7 @@ impl Entry {
             Some(keys) => keys.iter().map(|key| inventory.k(key).unwrap_or_else(unknown)).fold(k, usize::max),
             None => k.max(widest_k(fragment.code.n.into())),
         };
-        Self { origin: fragment.origin, wave: fragment.wave, k }
+        Self { origin: fragment.origin, wave: fragment.wave, k, cut: Cut::of(fragment, positions_since) }
     }
 }
 
@@ -84,6 +88,11 @@ pub struct Segment {
 }
 
 impl Segment {
+    /// They are stored apart, from version 5 on.
+    pub fn cuts(&mut self) -> impl Iterator<Item = &mut Cut> {
+        self.extents.iter_mut().map(|extent| &mut extent.cut)
+    }
+
     pub fn has_damage(&self) -> bool {
         self.extents.iter().any(|extent| extent.is_damaged)
     }
@@ -96,6 +105,9 @@ struct Extent {
     origin: Term,
     /// The largest among its fragments.
     k: usize,
+    /// Of those that are no whole copies.
+    #[serde(skip)]
+    cut: Cut,
     is_damaged: bool,
     offset: u64,
     end: u64,
@@ -129,18 +141,28 @@ impl Index {
         let (segment, end) = (self.segments.entry(at.segment).or_default(), at.offset + at.len);
         (segment.bytes, segment.has_record) = (segment.bytes.max(end), true);
         entries.sort_unstable();
-        for run in entries.chunk_by(|before, after| before.origin == after.origin && after.wave - before.wave <= 1) {
+        // Whole copies fit any cut, and so end no extent.
+        let mut cut = entries.iter().find(|entry| entry.k > 1).map(|entry| entry.cut).unwrap_or_default();
+        for entry in &mut entries {
+            cut = if entry.k > 1 { entry.cut } else { cut };
+            entry.cut = cut;
+        }
+        for run in
+            entries.chunk_by(|one, next| (one.origin, one.cut) == (next.origin, next.cut) && next.wave - one.wave <= 1)
+        {
             let (first, last, origin) = (run[0].wave, run[run.len() - 1].wave, run[0].origin);
             let k = run.iter().fold(1, |k, entry| entry.k.max(k));
-            let new = Extent { first, last, origin, k, is_damaged: false, offset: at.offset, end };
+            let new = Extent { first, last, origin, k, cut: run[0].cut, is_damaged: false, offset: at.offset, end };
             self.standard.count(&new, &mut self.held, &mut self.widest_k);
             segment.last_wave = segment.last_wave.max(last);
             match segment.extents.last_mut() {
                 Some(extent)
                     if !extent.is_damaged
                         && (extent.last + 1, extent.origin) == (first, origin)
+                        && (extent.cut == new.cut || extent.k.min(k) == 1)
                         && end - extent.offset <= EXTENT_BYTES =>
                 {
+                    extent.cut = if k > 1 { new.cut } else { extent.cut };
                     (extent.last, extent.k, extent.end) = (last, extent.k.max(k), end);
                 }
                 _ => segment.extents.push(new),
@@ -261,6 +283,20 @@ impl Index {
         (start <= end).then_some((start, end))
     }
 
+    /// The waves up to `dropped_through` are left to the others, and count for any cut.
+    pub fn cuts(&self, dropped_through: Wave) -> Cuts {
+        let (mut any, mut coded) = (Runs::from([(0, dropped_through)]), BTreeMap::<Cut, Runs>::new());
+        for extent in self.segments.values().flat_map(|segment| &segment.extents) {
+            if let Some((first, last)) = self.standard.useful_part(extent) {
+                hold(if extent.k == 1 { &mut any } else { coded.entry(extent.cut).or_default() }, first, last);
+            }
+        }
+        coded.values_mut().for_each(|runs| any.iter().for_each(|(&first, &last)| hold(runs, first, last)));
+        let mut longest = Vec::from_iter(any);
+        longest.sort_by_key(|&(first, last)| (first > 0, std::cmp::Reverse(last - first)));
+        Cuts { any: longest.into_iter().take(WHOLE_RUNS_MAX).collect(), coded }
+    }
+
     /// Whether some fragment of each of these waves is on the disk, useful or not.
     pub fn has_in_any_code(&self, first: Wave, last: Wave) -> bool {
         let mut stored = BTreeMap::new();
@@ -323,21 +359,13 @@ impl Index {
     }
 }
 
-fn hold(held: &mut BTreeMap<Wave, Wave>, mut first: Wave, mut last: Wave) {
-    while let Some((&start, &end)) = held.range(..=last + 1).next_back().filter(|&(_, &end)| end + 1 >= first) {
-        held.remove(&start);
-        (first, last) = (first.min(start), last.max(end));
-    }
-    held.insert(first, last);
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use proptest::prelude::*;
 
     fn entry(wave: Wave, k: usize) -> Entry {
-        Entry { origin: Term::default(), wave, k }
+        Entry { origin: Term::default(), wave, k, cut: Cut::default() }
     }
 
     #[test]
@@ -369,7 +397,7 @@ mod tests {
         let whole = Fragment::whole(&block(1, 1, 0), Term::default());
         let k = |blobs| {
             let fragment = Fragment { blobs: Some(blobs), ..whole.clone() }.cut(Code { k: 2, n: 40 }).swap_remove(0);
-            Entry::of(&fragment, &Inventory::default(), 40).k
+            Entry::of(&fragment, &Inventory::default(), (40, 0)).k
         };
         assert_eq!((k(vec![]), k(vec![crate::protocol::blob::Key { until: 9, id: 1 }])), (2, 13));
     }
@@ -378,11 +406,25 @@ mod tests {
     fn a_whole_block_is_no_whole_copy_while_nothing_is_known_of_its_blobs() {
         let blobs = Some(vec![crate::protocol::blob::Key { until: 9, id: 1 }]);
         let whole = Fragment::whole(&crate::protocol::block::samples::block(1, 1, 0), Term::default());
-        let k =
-            |members| Entry::of(&Fragment { blobs: blobs.clone(), ..whole.clone() }, &Inventory::default(), members).k;
+        let k = |members| {
+            Entry::of(&Fragment { blobs: blobs.clone(), ..whole.clone() }, &Inventory::default(), (members, 0)).k
+        };
         assert_eq!([1, 3, 4, 5, 40].map(k), [1, 1, 2, 2, 13]);
         // It still counts for as long as all stay.
         assert!((4..400).all(|members| k(members) < members - crate::types::rules::minority(members)));
+    }
+
+    #[test]
+    fn a_fragment_that_came_after_the_members_changed_fits_no_earlier_one() {
+        let whole = Fragment::whole(&crate::protocol::block::samples::block(1, 1, 0), Term::default());
+        let coded = whole.cut(crate::protocol::erasure::Code { k: 2, n: 5 }).swap_remove(0);
+        let [old, new, copy] = [(&coded, 0), (&coded, 9), (&whole, 9)].map(|(fragment, positions_since)| {
+            let mut index = Index::default();
+            index.add(DiskRange::default(), vec![Entry::of(fragment, &Inventory::default(), (5, positions_since))]);
+            index.cuts(0)
+        });
+        let split = |needed| crate::protocol::cuts::split(&[&old, &new, &copy], needed, (1, 1));
+        assert_eq!([2, 3].map(split), [None, Some((1, 1))]);
     }
 
     #[test]
@@ -393,7 +435,10 @@ mod tests {
         let (code, mut index) = (Code { k: 75, n: 300 }, Index::default());
         let fragment =
             Fragment { code, index: Some(0), blobs: None, ..Fragment::whole(&block(1, 1, 0), Term::default()) };
-        index.add(DiskRange { segment: 0, offset: 0, len: 1 }, vec![Entry::of(&fragment, &Inventory::default(), 300)]);
+        index.add(
+            DiskRange { segment: 0, offset: 0, len: 1 },
+            vec![Entry::of(&fragment, &Inventory::default(), (300, 0))],
+        );
         index.limit_k(bolder_k(75));
         assert_eq!(index.gap(1, 1), None);
         index.limit_k(bolder_k(75) - 1);

@@ -19,6 +19,7 @@ pub use sweep::Sift;
 
 use crate::context::{Context, DiskError, DiskFault, DiskOp, DiskRange, Output};
 use crate::protocol::blob::BlobFragment;
+use crate::protocol::cuts::Cuts;
 use crate::protocol::fragment::Fragment;
 use crate::protocol::view::View;
 use crate::store::BlobIndex;
@@ -270,7 +271,7 @@ impl Store {
         };
         let Stored { promised, checkpoint, damaged, segment, expired_through, floor, .. } = self.state;
         let identity = self.state.identity.clone().filter(|_| self.offset == 0 || self.synced.roster != roster);
-        let summary = if self.offset == 0 { self.state.summary() } else { Bytes::new() };
+        let summary = if self.offset == 0 { self.state.summary(cx.bus.version()) } else { Bytes::new() };
         self.owes_summary &= self.offset > 0;
         let record = Record {
             promised,
@@ -366,6 +367,12 @@ impl Store {
             && scrub.damaged.is_subset(&self.outdated)
             && inventory.gap(first, *checkpoint).is_none()
             && index.has_in_any_code(first, *checkpoint)
+    }
+
+    /// The last wave before its first gap, and the cuts that it holds.
+    pub fn holdings(&self, kept: Wave) -> (Wave, Cuts) {
+        let whole_through = self.gap(kept).map_or(self.checkpoint(), |(first, _)| first - 1);
+        (whole_through, self.state.index.cuts(self.budget.dropped_through()))
     }
 
     /// The most nodes that it takes to rebuild anything that this node counts as held.

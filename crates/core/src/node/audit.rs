@@ -14,7 +14,7 @@ pub struct Auditing {
 }
 
 impl Node {
-    /// The leader asks until it has the answer.
+    /// The leader asks again and again, for as long as a member is to leave.
     pub(super) fn on_audit(&mut self, leader: NodeId, audit: (Term, u64)) {
         if audit > self.auditing.begun && self.cold.begin_audit() {
             self.store.begin_audit();
@@ -28,7 +28,9 @@ impl Node {
     pub(super) fn answer_audit(&mut self) {
         if let Some(leader) = self.auditing.asker.take_if(|_| self.cold.is_audited() && self.store.is_audited()) {
             let (term, number) = self.auditing.begun;
-            let audited = Audited { number, incarnation: self.cx.incarnation, serial: self.cold.serial() };
+            let (whole_through, cuts) = self.store.holdings(self.follower.marks.kept);
+            let (incarnation, serial) = (self.cx.incarnation, self.cold.serial());
+            let audited = Audited { number, incarnation, serial, whole_through, cuts };
             self.cx.send(leader, Message::ToLeader(term, FollowerMessage::Audited(audited)));
         }
     }

@@ -7,6 +7,7 @@ pub mod carry;
 pub mod catalog;
 pub mod checkpoint;
 pub mod cursor;
+pub mod cuts;
 pub mod dedup_table;
 mod delivery;
 pub mod erasure;

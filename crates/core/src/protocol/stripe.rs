@@ -2,6 +2,7 @@
 //!
 //! A *stripe* is some sealed pages of one cell, end to end. It is coded once, and lies outside the checkpoint's floor.
 
+use super::cuts::Cuts;
 use crate::types::roster::{Incarnation, Slot};
 use crate::types::{NodeId, Term, Wave};
 use bytes::Bytes;
@@ -72,12 +73,15 @@ pub struct Listing {
 }
 
 /// A run of a node has read all its fragments and its log since it was asked for the audit with this number.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Audited {
     pub number: u64,
     pub incarnation: Incarnation,
     /// Of the first listing that tells what it has found.
     pub serial: u64,
+    /// It now has the log up to here, in these cuts.
+    pub whole_through: Wave,
+    pub cuts: Cuts,
 }
 
 /// What a saved checkpoint's catalog lets nodes delete. It stays true, whichever leader tells it and however late.

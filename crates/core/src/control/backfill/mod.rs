@@ -13,12 +13,13 @@ use crate::context::job::JobId;
 use crate::control::members::peers::{Peer, Peers};
 use crate::control::sequencing::replicator::{Audience, Replicator};
 use crate::log::block_fetch::{BlockFetch, FetchState};
+use crate::protocol::cuts::{self, Cuts};
 use crate::protocol::erasure::Code;
 use crate::protocol::fragment::Fragment;
 use crate::protocol::view::{Recut, View};
 use crate::types::roster::{Member, Role, Roster, minority};
 use crate::types::rules::holders_needed;
-use crate::types::timeout::{BEHIND, OVERDUE, RETRY, TICK_US};
+use crate::types::timeout::{BEHIND, OVERDUE, PROMISE, RETRY, TICK_US};
 use crate::types::{Micros, NodeId, Wave};
 use recode::{Plan, Rebuilt, Recode, Recoded, Taker};
 use refill::Refill;
@@ -54,6 +55,10 @@ pub struct Backfill {
     waves_max: Option<Wave>,
     /// The leavers that were drained while they were away.
     forsaken: BTreeSet<NodeId>,
+    /// All get these waves again in this sweep, as their fragments do not fit together.
+    split: Option<(Wave, Wave)>,
+    /// How many sweeps have done that, and when the next may. Each takes room on every disk.
+    split_rest: (u32, Micros),
     nodes_up: usize,
     /// A wave that a reader could not get. It is looked for like a gap, since no node may know that it has one.
     unreadable: Option<Wave>,
@@ -97,25 +102,37 @@ impl Backfill {
     }
 
     /// Whether the history up to this member's latest change has yet to reach enough of those that stay.
-    /// Only those count that have read theirs.
-    pub fn needs(
-        &self,
+    /// Only those count that have read theirs, and only with fragments that fit together.
+    pub fn needs<'a>(
+        &mut self,
         cx: &Context,
-        roster: &Roster,
-        peers: &Peers,
+        (roster, peers): (&Roster, &Peers),
         leaver: &Member,
-        has_read: impl Fn(NodeId) -> bool,
+        kept: Wave,
+        read: impl Fn(NodeId) -> Option<&'a Cuts>,
     ) -> bool {
-        let (mut staying, mut lacking, mut filling, mut k) = (0, 0, 0, 1);
-        for member in roster.members.iter().filter(|member| member.is_staying()) {
-            let has_gap = peers.get(member.id).is_none_or(|it| !it.is_up() || it.whole_through + 1 < leaver.since);
-            let lacks = has_gap || !has_read(member.id);
-            staying += 1;
-            lacking += usize::from(lacks);
-            filling += usize::from(has_gap && peers.keeps_up(cx, member));
-            k = peers.get(member.id).filter(|_| !lacks).map_or(k, |peer| peer.widest_k.max(k));
+        if !self.can_help(cx, peers, leaver) {
+            return false;
         }
-        self.can_help(cx, peers, leaver) && (staying - lacking < holders_needed(staying, k) || 4 * filling >= staying)
+        let (mut staying, mut holders, mut filling, mut k) = (0, vec![], 0, 1);
+        for member in roster.members.iter().filter(|member| member.is_staying()) {
+            let whole = peers.get(member.id).filter(|it| it.is_up() && it.whole_through + 1 >= leaver.since);
+            staying += 1;
+            filling += usize::from(whole.is_none() && peers.keeps_up(cx, member));
+            if let Some((peer, cuts)) = whole.zip(read(member.id)) {
+                holders.push(cuts);
+                k = k.max(peer.widest_k);
+            }
+        }
+        let needed = holders_needed(staying, k);
+        if holders.len() < needed || 4 * filling >= staying {
+            return true;
+        }
+        let split = cuts::split(&holders, needed, (kept + 1, leaver.since.saturating_sub(1)));
+        if split.is_some() && self.cursor == 0 && self.split.is_none() && cx.mono_us() >= self.split_rest.1 {
+            self.split = split;
+        }
+        split.is_some()
     }
 
     pub fn on_drained(&mut self, peers: &Peers, leaver: NodeId) {
@@ -194,7 +211,7 @@ impl Backfill {
             Step::Fetching(blocks, blob_fetch) => match blob_fetch.poll_coded(&mut cx.blob_cache, cx.now.mono_us) {
                 Ok(None) => {}
                 Ok(Some(blobs)) => {
-                    let recode = Recode::Cut(std::mem::take(blocks), blobs, plan(cx, audience, &self.gaps));
+                    let recode = Recode::Cut(std::mem::take(blocks), blobs, plan(cx, audience, &self.gaps, self.split));
                     self.recode(cx, recode);
                 }
                 Err(lost) => {
@@ -219,8 +236,8 @@ impl Backfill {
     fn begin(&mut self, cx: &mut Context, peers: &Peers, view: &View, kept: Wave) {
         let cursor = self.cursor.max(kept + 1);
         let ahead = |(id, peer): (NodeId, &Peer)| {
-            let reported = peer.gap.filter(|_| can_take(cx, peer))?;
-            let mut known = [reported].into_iter().chain(self.gaps.get(&id).copied());
+            peer.gap.or(self.split).filter(|_| can_take(cx, peer))?;
+            let mut known = [self.split, peer.gap, self.gaps.get(&id).copied()].into_iter().flatten();
             known.find(|&(_, last)| last >= cursor).map(|gap| (id, gap))
         };
         self.gaps = peers.all().filter_map(ahead).collect();
@@ -234,6 +251,11 @@ impl Backfill {
             }
             // Only then do the nodes' reports show their next gaps.
             None if self.refill.is_done() => {
+                if let Some((first, last)) = self.split.take() {
+                    cx.debug("history_reunited", format!("waves {first} to {last}"));
+                    let (count, _) = self.split_rest;
+                    self.split_rest = (count + 1, cx.mono_us() + (cx.allow(PROMISE) << count.min(DOUBLINGS_MAX)));
+                }
                 self.failures = if std::mem::take(&mut self.has_failed) { self.failures + 1 } else { 0 };
                 (self.cursor, self.stretch_waves, self.has_timed_out) = (0, 0, [false, self.has_timed_out[0]]);
                 self.resume_us = cx.mono_us() + (RETRY.base_us << self.failures.min(DOUBLINGS_MAX));
@@ -285,11 +307,12 @@ impl Backfill {
     }
 }
 
-fn plan(cx: &Context, audience: Audience, gaps: &BTreeMap<NodeId, (Wave, Wave)>) -> Plan {
+fn plan(cx: &Context, audience: Audience, gaps: &BTreeMap<NodeId, (Wave, Wave)>, split: Option<(Wave, Wave)>) -> Plan {
     let Audience { roster, peers, .. } = audience;
     let takers = (0..).zip(&roster.members).filter_map(|(position, &Member { id, .. })| {
         let peer = peers.get(id).filter(|peer| can_take(cx, peer))?;
-        Some(Taker { id, position, is_keeper: audience.gets_whole_copy(id), gap: peer.gap.and(gaps.get(&id).copied()) })
+        let gap = peer.gap.or(split).and(gaps.get(&id).copied());
+        Some(Taker { id, position, is_keeper: audience.gets_whole_copy(id), gap })
     });
     let (code, k_max) = (audience.code(cx, usize::MAX), history_k(roster, peers).unwrap_or(roster.k_max()));
     let code = Code { k: code.k.min(k_max as u16), ..code };

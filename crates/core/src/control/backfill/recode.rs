@@ -112,10 +112,11 @@ impl Plan {
         self.takers.iter().filter(|taker| is_for_all || lacks(taker)).map(portion).collect()
     }
 
-    /// The old code stays if it suits the roster, unless a new one for all takes fewer bytes than it does for a few.
+    /// The old code stays if it suits the roster, unless a new one for all takes fewer bytes than whole copies for a few.
+    /// Only those fit a new code, for a member that misses it.
     fn code_for(&self, bytes: usize, old: Code, lacking: usize) -> Code {
         let new = Code::fitting(bytes, self.code.k.into(), self.code.n.into());
-        let is_cheaper = lacking * usize::from(new.k) <= usize::from(old.k) * usize::from(new.n);
-        if old.n == new.n && usize::from(old.k) <= self.k_max && is_cheaper { old } else { new }
+        let is_better = old.k > 1 || lacking * usize::from(new.k) <= usize::from(new.n);
+        if old.n == new.n && usize::from(old.k) <= self.k_max && is_better { old } else { new }
     }
 }

@@ -37,8 +37,8 @@ fn fits_drain(disk: &DiskReport, state: u64, [k, k_after]: [u64; 2], recut: Opti
 
 /// Whether all but so many of these rooms take what the stripes gain, and then keep room for a whole checkpoint.
 fn check_shares(mut rooms: Vec<u64>, spare: usize, cold_growth: u64, state_share: u64) -> Result<(), String> {
-    // Writes stop where an eighth of the room is left.
-    let needed = cold_growth + 2 * state_share / 7 * 8;
+    // Writes stop where the state takes about two fifths.
+    let needed = cold_growth + state_share / 2 * 5;
     rooms.sort_unstable();
     rooms.get(spare).filter(|&&room| room < needed).map_or(Ok(()), |room| {
         let (needed, room) = (needed.div_ceil(1_000_000), room / 1_000_000);
@@ -191,6 +191,27 @@ impl Leader {
         }
     }
 
+    /// Evictions stop at this size, since fewer members would lack the room for their shares of the state.
+    pub(in crate::control) fn members_min_for_room(&self, cx: &Context) -> usize {
+        let roster = &self.membership.roster;
+        let is_gone = |it: &Member| it.is_staying() && self.peers.get(it.id).is_some_and(|peer| peer.is_gone(cx));
+        if !roster.members.iter().any(is_gone) {
+            return 0;
+        }
+        let (state, rooms) = (self.space().state as u64, Vec::from_iter(self.disks().map(|disk| disk.room)));
+        let (k_now, mut after) = (roster.state_k(|_, _| true), Roster::clone(roster));
+        after.members.retain(Member::is_staying);
+        while let Some(gone) = after.members.iter().position(is_gone) {
+            after.members.remove(gone);
+            let (n, k) = (after.members.len(), after.state_k(|_, _| true));
+            let spare = rooms.len().saturating_sub(holders_needed(n, k));
+            if k < k_now && check_shares(rooms.clone(), spare, 0, state / k as u64).is_err() {
+                return n + 1;
+            }
+        }
+        0
+    }
+
     /// Until then a later leader may find blocks that this one has not, and most disks have yet to report.
     fn has_saved_a_wave(&self) -> bool {
         self.sequencer.lineage.origin(self.replicator.saved) == Some(self.term)
@@ -229,7 +250,7 @@ mod tests {
     fn a_drain_that_cannot_fit_tells_the_room_that_it_needs() {
         let check = |spare| check_shares(vec![90_000_000, 20_000_000, 40_000_000], spare, 30_000_000, 3_500_000);
         assert!(check(1).is_ok());
-        assert!(check(0).is_err_and(|text| text.contains("needs 38 MB") && text.contains("only 20 MB")));
+        assert!(check(0).is_err_and(|text| text.contains("needs 39 MB") && text.contains("only 20 MB")));
     }
 
     #[test]

@@ -16,17 +16,16 @@ pub struct Audit {
     leavers: BTreeSet<NodeId>,
     number: u64,
     ask_us: Micros,
-    /// Each with when it came.
-    answers: BTreeMap<NodeId, (Audited, Micros)>,
+    answers: BTreeMap<NodeId, Audited>,
 }
 
 /// Version 4 has no such messages.
-fn is_unknown(cx: &Context) -> bool {
+pub fn is_unknown(cx: &Context) -> bool {
     cx.bus.version() < Version::FIVE
 }
 
 impl Audit {
-    /// Begins again for a new leaver, and asks those that have yet to answer.
+    /// Begins again for a new leaver, and goes on asking, since refills change the answers.
     pub fn review(&mut self, cx: &mut Context, term: Term, peers: &Peers, leavers: BTreeSet<NodeId>) {
         if !leavers.is_subset(&self.leavers) {
             *self = Self { number: self.number + 1, ..Self::default() };
@@ -36,17 +35,15 @@ impl Audit {
             return;
         }
         self.ask_us = cx.mono_us() + cx.allow(RETRY);
-        let has_answered = |id, run| self.answers.get(&id).is_some_and(|(it, _)| it.incarnation == run);
-        let owing = Vec::from_iter(peers.up().filter(|(id, it)| !has_answered(*id, it.incarnation)).map(|(id, _)| id));
-        if !owing.is_empty() {
-            cx.bus.multicast(owing, &Message::FromLeader(term, LeaderMessage::Audit(self.number)));
-        }
+        cx.bus.multicast(peers.up().map(|(id, _)| id), &Message::FromLeader(term, LeaderMessage::Audit(self.number)));
     }
 
-    pub fn on_answer(&mut self, cx: &Context, from: NodeId, audited: Audited) {
-        let is_known = self.answers.get(&from).is_some_and(|(known, _)| known.incarnation == audited.incarnation);
-        if audited.number == self.number && !is_known {
-            self.answers.insert(from, (audited, cx.mono_us()));
+    pub fn on_answer(&mut self, from: NodeId, audited: Audited) {
+        if audited.number == self.number {
+            // The first answer's listing is enough, and a later one may still be on its way.
+            let first = self.answers.get(&from).filter(|first| first.incarnation == audited.incarnation);
+            self.answers
+                .insert(from, Audited { serial: first.map_or(audited.serial, |first| first.serial), ..audited });
         }
     }
 
@@ -56,14 +53,12 @@ impl Audit {
 
     /// Whether the listing tells what the node has found.
     pub fn backs_listing(&self, cx: &Context, node: NodeId, listing: &Listing) -> bool {
-        let backs = |(it, _): &(Audited, _)| it.incarnation == listing.incarnation && it.serial <= listing.serial;
+        let backs = |it: &Audited| it.incarnation == listing.incarnation && it.serial <= listing.serial;
         is_unknown(cx) || self.answers.get(&node).is_some_and(backs)
     }
 
-    /// The same for the gaps in its last report.
-    pub fn backs_report(&self, cx: &Context, peers: &Peers, node: NodeId) -> bool {
-        let mut both = self.answers.get(&node).zip(peers.get(node)).into_iter();
-        is_unknown(cx)
-            || both.any(|((it, came_us), peer)| it.incarnation == peer.incarnation && *came_us < peer.echo_us)
+    /// That of the node's present run.
+    pub fn answer(&self, peers: &Peers, node: NodeId) -> Option<&Audited> {
+        self.answers.get(&node).filter(|it| peers.get(node).is_some_and(|peer| peer.incarnation == it.incarnation))
     }
 }

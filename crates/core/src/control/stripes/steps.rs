@@ -7,12 +7,13 @@ use crate::control::Leader;
 use crate::control::members::peers::Peers;
 use crate::program::plan::CellId;
 use crate::protocol::checkpoint::Checkpoint;
+use crate::protocol::cuts::Cuts;
 use crate::protocol::stripe::{Audited, Coding, Digest, Listing, Sealing, StripeSet, Verdict};
 use crate::types::roster::{Member, Role, Roster};
 use crate::types::rules::stripe_k;
 use crate::types::timeout::MEMORY_US;
 use crate::types::{NodeId, StorageStatus, Wave};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// What a roll is made from.
@@ -47,13 +48,16 @@ impl Stripes {
         self.doubt.is_none() && self.judgement.is_handed_over
     }
 
-    /// Whether the member has read its log since the leaver became one, and has reported what it found.
-    pub fn has_audited(&self, cx: &Context, peers: &Peers, member: NodeId, leaver: NodeId) -> bool {
-        self.census.audit.is_for(leaver) && self.census.audit.backs_report(cx, peers, member)
+    /// In which cuts the member has the log up to the leaver's last change, if it has read all that since.
+    pub fn audited_log(&self, cx: &Context, peers: &Peers, member: NodeId, leaver: &Member) -> Option<&Cuts> {
+        static UNTOLD: Cuts = Cuts { any: BTreeMap::new(), coded: BTreeMap::new() };
+        let answer = self.census.audit.answer(peers, member).filter(|_| self.census.audit.is_for(leaver.id));
+        let cuts = answer.filter(|it| it.whole_through + 1 >= leaver.since).map(|it| &it.cuts);
+        cuts.or(super::audit::is_unknown(cx).then_some(&UNTOLD))
     }
 
-    pub fn on_audited(&mut self, cx: &Context, from: NodeId, audited: Audited) {
-        self.census.audit.on_answer(cx, from, audited);
+    pub fn on_audited(&mut self, from: NodeId, audited: Audited) {
+        self.census.audit.on_answer(from, audited);
     }
 
     pub fn on_no_change_waiting(&mut self) {

@@ -111,7 +111,8 @@ impl Stored {
             self.inventory.on_fragment(fragment.wave, fragment.blobs.as_deref().unwrap_or_default());
         }
         let rosters = record.identity.iter().chain(&self.identity);
-        let members = rosters.map(|(_, roster)| roster.members.len()).fold(1, usize::max);
+        let members =
+            rosters.fold((1, 0), |(n, since), (_, it)| (it.members.len().max(n), it.positions_since.max(since)));
         self.index.add(at, record.fragments.iter().map(|it| Entry::of(it, &self.inventory, members)).collect());
         self.index.keep(at.segment, self.blob_index.note(at, record));
         self.anchors.seal(at.segment).into_iter().for_each(|seal| self.scrub.on_sealed(at.segment, seal));

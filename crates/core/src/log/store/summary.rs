@@ -8,9 +8,10 @@ use crate::context::DiskRange;
 use crate::log::anchor::Seal;
 use crate::log::index::Segment;
 use crate::protocol::blob::Key;
+use crate::protocol::cuts::Cut;
 use crate::store::blob_index::BlobsOfSegment;
 use crate::store::record::{self, Found, Record, Secret};
-use crate::types::{StartError, Wave};
+use crate::types::{StartError, Version, Wave};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -46,10 +47,13 @@ impl Stored {
         let (mut firsts, mut summaries) = (BTreeMap::new(), BTreeMap::new());
         for &file @ (id, _) in files {
             let Some((first, secret)) = first_record(file, &mut read)? else { continue };
-            if let Ok((summary, rest)) = postcard::take_from_bytes::<Summary>(&first.summary) {
+            if let Ok((mut summary, rest)) = postcard::take_from_bytes::<Summary>(&first.summary) {
+                // Format 2 has neither, and the cuts came with format 5.
+                let (replaced, rest) = postcard::take_from_bytes::<BTreeMap<u64, Wave>>(rest).unwrap_or_default();
+                let cuts = postcard::from_bytes::<Vec<Cut>>(rest).unwrap_or_default();
+                summary.blocks.cuts().zip(cuts).for_each(|(own, cut)| *own = cut);
                 summaries.insert(summary.id, summary);
-                // Format 2 has none.
-                self.replaced.extend(postcard::from_bytes::<BTreeMap<u64, Wave>>(rest).unwrap_or_default());
+                self.replaced.extend(replaced);
             }
             self.scrub.on_begun(id, first.checkpoint);
             let standing = Record { fragments: vec![], blob_fragments: vec![], summary: Bytes::new(), ..first };
@@ -93,15 +97,16 @@ impl Stored {
         Ok(())
     }
 
-    /// Of the newest segment with a record, for the first record of the next. The replaced segments follow it.
-    pub(super) fn summary(&self) -> Bytes {
+    /// Of the newest segment with a record, for the first record of the next. The replaced segments and the cuts follow it.
+    pub(super) fn summary(&self, version: Version) -> Bytes {
         let summary = |id| {
             let (blocks, blobs) = (self.index.segment(id)?.clone(), self.blob_index.segment(id));
             Some(Summary { id, seal: self.anchors.seal(id)?, blocks, blobs, missing: self.inventory.missing.clone() })
         };
-        self.index
-            .newest_segment()
-            .and_then(summary)
-            .map_or_else(Bytes::new, |it| crate::types::encode(&(it, &self.replaced)).into())
+        let Some(mut summary) = self.index.newest_segment().and_then(summary) else { return Bytes::new() };
+        let cuts = Vec::from_iter(summary.blocks.cuts().map(|cut| *cut));
+        let bytes = crate::types::encode(&(summary, &self.replaced));
+        let tells_cuts = version >= Version::FIVE && cuts.iter().any(|&cut| cut != Cut::default());
+        if tells_cuts { crate::types::encode_onto(&cuts, bytes) } else { bytes }.into()
     }
 }
