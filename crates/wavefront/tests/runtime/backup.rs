@@ -46,8 +46,12 @@ fn start(dir: TempDir, command: &mut Command) -> Restored {
 }
 
 pub fn restore(backup: &Path, nodes: usize) -> Restored {
+    restore_with(backup, &format!("--nodes {nodes}"))
+}
+
+pub fn restore_with(backup: &Path, flags: &str) -> Restored {
     let dir = tempfile::tempdir().unwrap();
-    let mut command = up(dir.path(), &format!("--nodes {nodes} --restore"));
+    let mut command = up(dir.path(), &format!("{flags} --restore"));
     start(dir, command.arg(backup))
 }
 
@@ -166,9 +170,9 @@ fn files_of_different_clusters_are_refused_by_name() {
     let [pilot, real] = [(); 2].map(|()| Cluster::of(WAVEFRONT.into(), 1, Some(&graph()), &[]));
     Shell::of(&pilot).ok("backup monday.wfa");
     std::fs::copy(pilot.dir.path().join("monday.wfa"), real.dir.path().join("monday.wfa")).unwrap();
-    let (shell, refusal) = (Shell::of(&real), "and monday.wfa is of the cluster");
+    let (shell, refusal) = (Shell::of(&real), "monday.wfa is of the cluster");
     shell.fails("backup tuesday.wfa --adds-to monday.wfa", refusal);
     shell.ok("backup tuesday.wfa");
-    let restore = "node --listen 127.0.0.1:0 --http 127.0.0.1:0 --found";
-    shell.fails(&format!("{restore} --restore monday.wfa --restore tuesday.wfa"), refusal);
+    let new = tempfile::tempdir_in(&real.dir).unwrap();
+    Shell(new.path().into()).fails("up --nodes 1 --restore ../monday.wfa --restore ../tuesday.wfa", refusal);
 }

@@ -62,7 +62,8 @@ fn every_disk_is_lost_or_rots_in_turn_and_every_reading_is_still_there_and_in_a_
     // A command fails at once while no node listens. The cluster need not be ready.
     cluster.node(0).get("/v1/status");
     Shell::of(&cluster).ok("backup grid.wfa");
-    let restored = crate::backup::restore(&cluster.dir.path().join("grid.wfa"), 1);
+    let restored =
+        crate::backup::restore_with(&cluster.dir.path().join("grid.wfa"), "--nodes 1 --set stripe_bytes=30000");
     // Its first checkpoint has them in stripes already, or else it would need three times their room.
     let status = Http(restored.nodes[0].0.clone()).get("/v1/status");
     assert!(status["usage"]["cold_bytes"].as_u64() > status["usage"]["disk_bytes"].as_u64(), "{status}");
