@@ -7,13 +7,18 @@ mod program;
 use common::shell::Running;
 use common::{Http, WAVEFRONT, eventually};
 use serde_json::{Map, Value, json};
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
+use wavefront::RuleSet;
 
 /// A signal that counts its reactor's runs.
 const RUNS: &str = "crowd/runs";
+const MIDNIGHT_MS: u64 = 1_761_429_600_000;
+/// Clusters of this format and later keep their version until the operator raises it.
+const ROLLING_FROM: u8 = 4;
 
 struct Fixture {
     format: u8,
@@ -38,7 +43,6 @@ fn settled(values: &Value) -> Map<String, Value> {
 
 /// Writes a correction, a late reading and a new price for the day before a flat was moved and its prices were edited.
 fn assert_yesterday_is_the_old_tenants(node: &Http) -> Value {
-    const MIDNIGHT_MS: u64 = 1_761_429_600_000;
     let updates = [("flat/dial", 54_750, 1), ("flat/wh", 8, 12), ("flat/spot", 16, 20)];
     let updates = updates.map(
         |(source, value, hours)| json!({"source": source, "value": value, "at_ms": MIDNIGHT_MS - hours * 3_600_000}),
@@ -54,6 +58,20 @@ fn assert_yesterday_is_the_old_tenants(node: &Http) -> Value {
                           "flat/old/spot": 136.0, "flat/old/drawn": 8.0, "flat/old/drawn/bill": 136.0});
     assert_eq!(Value::from(grown), expected);
     json!({"batch": batch})
+}
+
+/// Most of them are in stripes.
+fn assert_has_the_dials(node: &Http, writes: &[Value]) {
+    let updates = writes.iter().flat_map(|write| list(&write["batch"]["updates"]));
+    let mut by_key = BTreeMap::<_, Vec<_>>::new();
+    for update in updates.filter(|update| update["source"] == "each/dial") {
+        by_key.entry(update["key"].as_u64().unwrap()).or_default().extend(list(&update["values"]));
+    }
+    assert_eq!(by_key.len(), 5);
+    for (key, written) in by_key {
+        let series = node.get(&format!("/v1/series?signal=each/dial&key={key}&from_ms=0&to_ms={MIDNIGHT_MS}"));
+        assert_eq!(Vec::from_iter(list(&series["rows"]).iter().map(|row| &row[1])), written);
+    }
 }
 
 impl Fixture {
@@ -87,8 +105,9 @@ impl Fixture {
             let name = format!("n{index}");
             let dir = scratch.path().join(&name);
             fs::create_dir(&dir).unwrap();
-            for file in fs::read_dir(self.dir.join(&name)).unwrap().flatten().filter(|_| !lost.contains(&index)) {
-                fs::copy(file.path(), dir.join(file.file_name())).unwrap();
+            if !lost.contains(&index) {
+                let copied = Command::new("cp").arg("-rT").arg(self.dir.join(&name)).arg(&dir).status();
+                assert!(copied.unwrap().success());
             }
             let anchor = self.dir.join(&name).with_extension("anchor");
             if anchor.exists() && !lost.contains(&index) {
@@ -103,17 +122,32 @@ impl Fixture {
         self.assert_has_the_past(node);
         self.assert_knows(node, list(&self.expected["writes"]));
         let logs = || (0..peers.len()).map(|index| fs::read_to_string(scratch.path().join(format!("n{index}.log"))));
-        eventually("the newest rules", || logs().flatten().find(|log| log.contains("rules_raised")));
+        if self.format < ROLLING_FROM {
+            eventually("the newest rules", || logs().flatten().find(|log| log.contains("rules_raised")));
+        }
         let then = &self.expected["then"];
         assert_eq!(node.call("POST", "/v1/write", &then["batch"].to_string()).0, 200);
         let mut expected = timeless(&then["values"]);
         expected.entry(RUNS).and_modify(|runs| *runs = json!(runs.as_u64().unwrap() + u64::from(self.format == 2)));
         assert_eq!(timeless(&node.values("*")), expected);
+        self.assert_reaches_the_newest_version(node, list(&self.expected["writes"]));
         let late = then["values"].get("flat/dial").map(|_| assert_yesterday_is_the_old_tenants(node));
         self.assert_has_the_past(&nodes[6].1);
         let export = scratch.path().join("export.wfa");
         fs::write(&export, node.download("/v1/export")).unwrap();
         self.assert_replays(&export, list(&self.expected["writes"]).iter().chain([then]).chain(&late));
+    }
+
+    fn assert_reaches_the_newest_version(&self, node: &Http, writes: &[Value]) {
+        let version = || node.get("/v1/status")["cluster_version"].clone();
+        if self.format >= ROLLING_FROM {
+            assert_eq!(version(), self.format);
+            assert_has_the_dials(node, writes);
+            let finish = || Command::new(WAVEFRONT).args(["upgrade", "finish", "--http", &node.0]).output().unwrap();
+            eventually("the upgrade to finish", || finish().status.success().then_some(()));
+            assert_has_the_dials(node, writes);
+        }
+        eventually("the newest version", || (version() == RuleSet::NEWEST.number()).then_some(()));
     }
 
     fn assert_has_the_past(&self, node: &Http) {
@@ -141,6 +175,7 @@ impl Fixture {
         let _running = Running::start(command.args(["--found", "--restore"]).arg(self.dir.join("backup.wfa")));
         assert_eq!(settled(&node.values("*")), settled(&backup["values"]));
         self.assert_knows(&node, saved);
+        self.assert_reaches_the_newest_version(&node, saved);
         assert_eq!(node.call("POST", "/v1/write", &lost[0]["batch"].to_string()).0, 200);
         self.assert_replays(&self.dir.join("export.wfa"), saved.iter());
     }
@@ -149,7 +184,8 @@ impl Fixture {
         let replay = Command::new(&self.program).args(["replay", "--json"]).arg(export).output().unwrap();
         assert!(replay.status.success(), "{replay:?}");
         let verdict: Value = serde_json::from_slice(&replay.stdout).unwrap();
-        let updates: usize = writes.map(|write| list(&write["batch"]["updates"]).len()).sum();
+        let updates = writes.flat_map(|write| list(&write["batch"]["updates"]));
+        let updates: usize = updates.map(|update| update["values"].as_array().map_or(1, Vec::len)).sum();
         assert_eq!((&verdict["updates"], &verdict["mismatches"]), (&json!(updates), &json!([])));
     }
 }
@@ -159,7 +195,7 @@ fn main() -> ExitCode {
         return program::main();
     }
     std::thread::scope(|scope| {
-        for (format, name) in (1..=3).flat_map(|format| [(format, "coded"), (format, "sharded")]) {
+        for (format, name) in (1..=4).flat_map(|format| [(format, "coded"), (format, "sharded")]) {
             let test = move || {
                 let fixture = Fixture::named(format, name);
                 // Two nodes hold the data fragments, so one of these minorities leaves only recovery fragments.

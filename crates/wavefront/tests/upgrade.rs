@@ -1,8 +1,9 @@
-//! Rehearses an upgrade under checked load: forwards, back, forwards again, and the raise, whose leader is killed.
+//! Upgrades under checked load: forwards, back, forwards again, and the raise, whose leader is killed. Twins compare all
+//! that they compute and save.
 //!
-//! This test's own program is the next release. It has another wire, other records and archives, and a `count` that counts
-//! twice. The present release is the program in `WAVEFRONT_PRESENT`, or else that of this build. Twins compare all that
-//! they compute and save.
+//! This release is the program in `WAVEFRONT_PRESENT`, or else that of this build. With `WAVEFRONT_RELEASED`, the upgrade
+//! is from that program to this release. Otherwise it is rehearsed from this release to the test's own program, which has
+//! another wire, other records and archives, and a `count` that counts twice.
 
 mod common;
 
@@ -18,7 +19,6 @@ use wavefront::local::Launch;
 use wavefront::{App, Kinds, RuleSet};
 
 const NODES: usize = 3;
-const PRESENT: u64 = 5;
 const METERS: u64 = 300;
 /// Makes this program one that has only the next version.
 const LATER: &str = "REHEARSE_A_LATER_RELEASE";
@@ -26,10 +26,17 @@ const LATER: &str = "REHEARSE_A_LATER_RELEASE";
 fn graph() -> Value {
     let mut graph = diamond();
     graph["keys"] = json!({"meter": {"expected": METERS, "retain_days": 30}});
-    graph["sources"].as_array_mut().unwrap().push(json!({"name": "dial", "per": "meter"}));
+    graph["sources"]
+        .as_array_mut()
+        .unwrap()
+        .extend([json!({"name": "dial", "per": "meter"}), json!({"name": "price", "initial": 3})]);
+    let lines = json!([{"name": "energy", "of": "bill", "price": 1}, {"name": "standing", "each": "day", "price": 9}]);
+    let terms = json!({"zone": "UTC", "period": "day", "meter": "dial", "lines": lines});
     graph["reactors"].as_array_mut().unwrap().extend([
         json!({"name": "count", "kind": "count", "inputs": ["in/a"]}),
         json!({"name": "used", "kind": "register", "per": "meter", "inputs": ["dial"]}),
+        json!({"name": "bill", "kind": "bill", "per": "meter", "inputs": ["price", "used"]}),
+        json!({"name": "invoice", "kind": "invoice", "per": "meter", "inputs": ["bill", "dial"], "params": terms}),
         json!({"name": "all_used", "kind": "group_sum", "inputs": ["used"]}),
     ]);
     graph
@@ -50,6 +57,10 @@ struct Rehearsal {
     cluster: Cluster,
     present: PathBuf,
     next: PathBuf,
+    /// The cluster's, before and after.
+    versions: [u64; 2],
+    /// What `count` makes of an update after the raise.
+    factor: i64,
     /// Reads of all signals, one after each round of readings.
     past: Vec<Value>,
     /// When each step began.
@@ -57,6 +68,10 @@ struct Rehearsal {
 }
 
 impl Rehearsal {
+    fn is_made_up(&self) -> bool {
+        self.versions[1] == u64::from(RuleSet::Rehearsed.number())
+    }
+
     fn command(&self, program: &Path, arguments: &str) -> Command {
         let mut command = Command::new(program);
         command.current_dir(self.cluster.dir.path()).args(arguments.split_whitespace());
@@ -110,12 +125,12 @@ impl Rehearsal {
     }
 
     fn go_forwards_and_back(&mut self) {
-        let (present, next) = (self.present.clone(), self.next.clone());
+        let (present, next, [from, to]) = (self.present.clone(), self.next.clone(), self.versions);
         self.finish(true, "no node's program has a later one");
         self.replace(0, &next);
         let status = self.run(&present, &format!("status --wait --http {}", self.cluster.nodes()[0].http)).unwrap();
-        assert_says(&status, "version   5, and 1 of 3 nodes can go to 6");
-        self.finish(false, "cannot go to version 6: n1, n2 are on ");
+        assert_says(&status, &format!("version   {from}, and 1 of 3 nodes can go to {to}"));
+        self.finish(false, &format!("cannot go to version {to}: n1, n2 are on "));
         (1..NODES).for_each(|index| self.replace(index, &next));
 
         // All that the next release writes meanwhile, the present one can read.
@@ -128,7 +143,7 @@ impl Rehearsal {
     }
 
     fn raise(&mut self) {
-        let (next, leader) = (self.next.clone(), self.cluster.leader());
+        let (next, leader, [_, to]) = (self.next.clone(), self.cluster.leader(), self.versions);
         let (other, metrics) = ((leader + 1) % NODES, self.cluster.node(leader).download("/metrics"));
         assert_says(&String::from_utf8(metrics).unwrap(), "wavefront_nodes_upgraded 3");
         self.steps.push((Instant::now(), "a follower is killed".into()));
@@ -146,9 +161,9 @@ impl Rehearsal {
         self.cluster.kill(leader);
         finish.wait().unwrap();
         self.start(leader, &next);
-        self.finish(true, "at version 6");
+        self.finish(true, &format!("at version {to}"));
         for node in (0..NODES).map(|index| self.cluster.node(index)) {
-            eventually("the version", || (node.get("/v1/status")["cluster_version"] == PRESENT + 1).then_some(()));
+            eventually("the version", || (node.get("/v1/status")["cluster_version"] == to).then_some(()));
         }
         self.read_meters();
     }
@@ -172,9 +187,11 @@ impl Rehearsal {
         self.cluster.restart(1).unwrap();
         assert_says(&eventually("the node to halt", || self.cluster.reap().pop()), "too old");
         self.start(1, &self.next.clone());
-        let refusal = "late is too old for a cluster at version 6";
+        let refusal = &format!("late is too old for a cluster at version {}", self.versions[1]);
         assert_says(&output(&mut self.join(&self.present, "late")).unwrap_err(), refusal);
-        eventually("the log", || self.logs().contains(refusal).then_some(()));
+        // A newcomer speaks its oldest version. The rehearsal's program lacks that, and so cannot read its name.
+        let logged = if self.is_made_up() { "speaks version 4, and this node runs" } else { refusal };
+        eventually("the log", || self.logs().contains(logged).then_some(()));
     }
 
     fn restore(&self, program: &Path, backup: &str) -> Cluster {
@@ -202,32 +219,32 @@ impl Rehearsal {
             )
         };
         for program in [present, next] {
-            assert_eq!(counts_one_as(self.restore(program, "before.wfa").node(0)), (PRESENT, 1));
+            assert_eq!(counts_one_as(self.restore(program, "before.wfa").node(0)), (self.versions[0], 1));
         }
         self.run(next, "backup after.wfa --dir .").unwrap();
         let restored = self.restore(next, "after.wfa");
         assert_eq!(restored.node(0).values("*"), node.values("*"));
-        assert_eq!(counts_one_as(restored.node(0)), (PRESENT + 1, 2));
+        assert_eq!(counts_one_as(restored.node(0)), (self.versions[1], self.factor));
         let refusal = self.run(present, "up --nodes 1 --dir refused --restore after.wfa").unwrap_err();
         assert_says(&refusal, "use a newer program");
     }
 }
 
-/// Each update counts once up to some wave between these two, and twice from then on.
-fn check_counts(Record { writes, frames }: &Record, before: u64, after: u64) {
+/// Each update counts once up to some wave between these two, and `raised` times from then on.
+fn check_counts(Record { writes, frames }: &Record, [before, after]: [u64; 2], raised: i64) {
     let (mut updates, mut count, mut factors) = (BTreeMap::<u64, i64>::new(), 0, vec![]);
     writes.iter().for_each(|write| *updates.entry(write.wave).or_default() += 1);
     for (frame, _) in &frames[1..] {
         let grown = frame.get::<i64>("count").map_or(0, |new| new.unwrap() - count);
         let updates = updates.get(&frame.wave).copied().unwrap_or(0);
-        let factor = if grown == updates { 1 } else { 2 };
+        let factor = if grown == updates { 1 } else { raised };
         assert_eq!(grown, factor * updates, "wave {}", frame.wave);
         factors.extend((updates > 0).then_some((frame.wave, factor)));
         count += grown;
     }
     let (once, twice) = factors.split_at(factors.iter().take_while(|(_, factor)| *factor == 1).count());
     assert!(twice.iter().all(|(_, factor)| *factor == 2), "the rules went back");
-    assert!(once.last().unwrap().0 < after && twice[0].0 > before);
+    assert!(raised == 1 || (once.last().unwrap().0 < after && twice[0].0 > before));
 }
 
 /// From the sending of a batch until the sink has its wave. It is only shown, since machines differ.
@@ -249,14 +266,21 @@ fn main() -> ExitCode {
         let oldest = if std::env::var_os(LATER).is_some() { RuleSet::Rehearsed } else { RuleSet::NEWEST };
         return App::with_kinds(Kinds::standard().with_next_count().with_rule_sets(oldest, RuleSet::Rehearsed)).main();
     }
-    let present = PathBuf::from(std::env::var_os("WAVEFRONT_PRESENT").unwrap_or(WAVEFRONT.into()));
+    let this = PathBuf::from(std::env::var_os("WAVEFRONT_PRESENT").unwrap_or(WAVEFRONT.into()));
+    let newest = u64::from(RuleSet::NEWEST.number());
+    let (present, next, versions, factor) = match std::env::var_os("WAVEFRONT_RELEASED") {
+        Some(released) => (released.into(), this, [newest - 1, newest], 1),
+        None => (this, std::env::current_exe().unwrap(), [newest, newest + 1], 2),
+    };
     let cluster = Cluster::of(present.clone(), NODES, Some(&graph()), &["compare_standard_kinds=true"]);
     let clients = Clients::watching(&cluster, &["count"]);
-    let mut it = Rehearsal { cluster, present, next: std::env::current_exe().unwrap(), past: vec![], steps: vec![] };
+    let mut it = Rehearsal { cluster, present, next, versions, factor, past: vec![], steps: vec![] };
     let last_read = |it: &Rehearsal| it.past.last().unwrap()["wave"].as_u64().unwrap();
     clients.see_writes();
     it.read_meters();
-    it.refuse_the_later_release();
+    if it.is_made_up() {
+        it.refuse_the_later_release();
+    }
     it.go_forwards_and_back();
     let before = last_read(&it);
     it.raise();
@@ -266,7 +290,7 @@ fn main() -> ExitCode {
     it.read_meters();
 
     let record = clients.end();
-    check_counts(&record, before, after);
+    check_counts(&record, [before, after], it.factor);
     it.check_history();
     print_waits(&record, &it.steps);
     ExitCode::SUCCESS

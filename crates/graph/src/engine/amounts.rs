@@ -7,7 +7,7 @@ use crate::live::Board;
 use crate::metering::amounts::Amounts;
 use crate::metering::piece::{Phase, Piece};
 use crate::store::Lost;
-use crate::{Change, SignalId, Value};
+use crate::{Change, RuleSet, SignalId, Value};
 use std::ops::Range;
 
 /// A chain of sums may be as long as the graph.
@@ -111,11 +111,21 @@ impl Facts<'_> {
             let all = self.held.pieces.get(&slot).into_iter().flatten();
             return all.filter(|piece| piece.phase == Phase::Restated).cloned().for_each(give);
         }
-        let lost = self.each_kept(slot, supply, from_ms..u64::MAX, &mut give).unwrap_or_else(|| {
+        let mut lost = self.each_kept(slot, supply, from_ms..u64::MAX, &mut give).unwrap_or_else(|| {
             // No edit that needs the past of such a signal is saved.
             self.each_change(slot, supply, &mut |piece| give(piece.clone()));
             Lost { dated: Some(0..self.held.time.clock_ms()), undated: None }
         });
+        // Any other edit is refused if it needs undated updates that nobody kept.
+        let is_unjudged = self.graph().is_upgrade() || self.graph().mends_from_ms().is_some();
+        let sources = &self.held.sources;
+        if is_unjudged
+            && self.board.rule_set >= RuleSet::Five
+            && (slot as usize) < sources.len()
+            && !sources.series(slot).has_undated()
+        {
+            lost.undated = sources.undated_times(slot);
+        }
         lost.dated.into_iter().chain(lost.undated).filter(|it| !it.is_empty()).map(Piece::unknown).for_each(give);
     }
 

@@ -71,6 +71,7 @@ enum Extra {
     /// Follows the dates.
     Handovers(Handovers),
     TypedByAmounts(Vec<u32>),
+    UpgradedTo(RuleSet),
 }
 
 impl Default for Extras {
@@ -100,7 +101,7 @@ impl Extras {
 
     pub fn append_to(&self, out: &mut Vec<u8>) {
         let zones = (!self.zones.is_empty()).then(|| Extra::Zones(self.zones.clone()));
-        let Lineage { rule_set, edits, stopped_ms } = self.lineage;
+        let Lineage { rule_set, edits, stopped_ms, upgraded_to } = self.lineage;
         let lineage = (self.lineage != Lineage::UNSTATED).then_some(Extra::Lineage(rule_set, edits));
         let tenures = (!self.past.tenures.is_empty()).then(|| Extra::Tenures(self.past.tenures.clone()));
         let formers = (!self.past.formers.is_empty()).then(|| Extra::Formers(self.past.formers.clone()));
@@ -108,12 +109,26 @@ impl Extras {
         let prices =
             (!self.past.former_prices.is_empty()).then(|| Extra::FormerPrices(self.past.former_prices.clone()));
         let (untraced, stopped) = (self.past.untraced.clone().map(Extra::Untraced), stopped_ms.map(Extra::Stopped));
+        let upgraded = upgraded_to.map(Extra::UpgradedTo);
         let dates = (!self.annals.is_blank()).then(|| Extra::Dates(self.annals.clone(), self.settlement.clone()));
         let spaces = (!self.spaces.is_empty()).then(|| Extra::Spaces(self.spaces.clone()));
         let handovers = (!self.annals.handovers.is_empty()).then(|| Extra::Handovers(self.annals.handovers.clone()));
         let typed = (!self.typed_by_amounts.is_empty()).then(|| Extra::TypedByAmounts(self.typed_by_amounts.clone()));
-        let all =
-            [zones, typed, spaces, dates, handovers, tenures, formers, prices, remembering, untraced, stopped, lineage];
+        let all = [
+            zones,
+            typed,
+            spaces,
+            dates,
+            handovers,
+            tenures,
+            formers,
+            prices,
+            remembering,
+            untraced,
+            stopped,
+            upgraded,
+            lineage,
+        ];
         for extra in all.iter().flatten() {
             crate::append::append(out, extra).expect("text and numbers encode");
         }
@@ -136,6 +151,7 @@ impl Extras {
                 Extra::Dates(annals, settlement) => (extras.annals, extras.settlement) = (annals, settlement),
                 Extra::Handovers(all) => Arc::get_mut(&mut extras.annals).expect("they are new").handovers = all,
                 Extra::TypedByAmounts(setups) => extras.typed_by_amounts = setups,
+                Extra::UpgradedTo(rule_set) => extras.lineage.upgraded_to = Some(rule_set),
                 Extra::Stopped(stopped_ms) => extras.lineage.stopped_ms = Some(stopped_ms),
             }
         }

@@ -40,11 +40,13 @@ pub(crate) struct Lineage {
     pub edits: u64,
     /// If its rules were raised: no wave of the release before was later than this.
     pub stopped_ms: Option<u64>,
+    /// The rules that followed past ones, unless that was rule set four.
+    pub upgraded_to: Option<RuleSet>,
 }
 
 impl Lineage {
     /// Of a graph that is stored without one.
-    pub const UNSTATED: Self = Self { rule_set: RuleSet::Two, edits: 0, stopped_ms: None };
+    pub const UNSTATED: Self = Self { rule_set: RuleSet::Two, edits: 0, stopped_ms: None, upgraded_to: None };
 }
 
 impl Graph {

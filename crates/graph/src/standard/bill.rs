@@ -103,7 +103,8 @@ impl<N: Number, P: Fallback<N>> Bill<N, P> {
         let schedule = facts.prices().schedule(facts.graph(), facts.reactor(), 0);
         let (price, pull) =
             (Price::new(facts, &schedule), |times, each: &mut dyn FnMut(Piece)| meters.amounts(times, each));
-        let (old_price, old_amounts) = self.legacy.as_mut().map(|legacy| legacy.follow(price, &pull, account)).unzip();
+        let (old_price, old_amounts) =
+            self.legacy.as_mut().map(|legacy| legacy.follow(price, (&pull, meters.pieces()), account)).unzip();
         let price = price.inheriting(old_price.as_ref().and_then(Option::as_ref));
         let pricing = &mut Pricing {
             price,
@@ -112,13 +113,16 @@ impl<N: Number, P: Fallback<N>> Bill<N, P> {
             restated_ms: facts.is_edit_wave().then(|| facts.graph().restates_from(facts.reactor())).flatten(),
             emit: &mut |cost| wave.emit(cost),
         };
+        if let Some(times) = pricing.restated_ms.and(old_amounts).and_then(|old| old.unrecorded()) {
+            (pricing.emit)(Piece::unknown(times));
+        }
         match wave.is_passing_on() {
             true => meters.pieces().iter().for_each(|piece| account.take(piece, pricing)),
             false => account.take_together(meters.pieces(), pricing),
         }
         Piece::of_sum::<N>(&Piece::undated(arrival, 0), undated, |piece| account.take(&piece, pricing));
         match old_amounts {
-            Some(old) => account.settle(&|times, each| old.complete(pull(times.clone(), each), times, each), pricing),
+            Some(old) => account.settle(&|times, each| old.complete(facts.graph(), &pull, times, each), pricing),
             None => account.settle(&pull, pricing),
         }
         self.legacy.take_if(|legacy| legacy.is_spent());

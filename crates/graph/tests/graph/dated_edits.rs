@@ -417,7 +417,7 @@ fn a_late_price_reaches_the_increments_of_a_users_kind_from_before_the_upgrade()
         let sources = ["meter", "other", "spot"].map(|name| source(name, "last"));
         let signals = [&sources[..], &[plain("mine", "own", &["meter"]), plain("bill", "bill", inputs)]].concat();
         let mut rig = Rig::of(graph(&Kinds::standard().kind::<Own>("own"), &signals).unwrap().under(RuleSet::Three));
-        rig.send("spot", &[(0, 2)], 1).send("other", &[(1, 0)], 2).send("meter", &[(1, 100)], 3);
+        rig.send("spot", &[(0, 2)], 1).send("other", &[(1, 1)], 2).send("meter", &[(1, 100)], 3);
         raise(rig.write("meter", 10).wave(hour(4))).wave(hour(5)).send("meter", &[(2, 4)], 6);
         let bill = rig.send("spot", &[(0, 5)], 7).get("bill");
         assert!(expected.map_or(bill.to_string().contains("unknown"), |it| bill == it), "{bill}");

@@ -28,7 +28,9 @@ ZONE = "Europe/Oslo"
 MIDNIGHT_MS = 1_761_429_600_000  # 2025-10-26 in that zone
 MINUTE_MS = 60_000
 HOUR_MS = 60 * MINUTE_MS
-HAS_TENANTS = not sys.argv[-1].rstrip("/").endswith("format-2")
+FORMAT = int(sys.argv[-1].rstrip("/").rpartition("-")[2])
+HAS_TENANTS, HAS_KEYS = FORMAT >= 3, FORMAT >= 4
+METERS = 5
 
 
 SPOTS = [f"spot/{number}" for number in range(15)]
@@ -149,6 +151,48 @@ def tenants_updates(step: int) -> list[Json]:
     ]
 
 
+def keyed(edition: int) -> tuple[list[Json], list[Json]]:
+    """Bills by key. The edit gives a register another dial and a sum another input, and replaces a total."""
+    month, dial = {"zone": ZONE, "period": "month"}, ["each/dial", "each/new_dial"][edition - 1]
+    lines = [
+        {"name": "energy", "of": "each/bill", "price": 1, "divisor": 10},
+        {"name": "tier", "of": "each/used", "above": 5000, "price": 7},
+        {"name": "demand", "of": "each/used", "highest": 3, "price": 2},
+        {"name": "standing", "each": "day", "price": 300},
+    ]
+    terms: Json = {**month, "meter": "each/dial", "no_meter": -1, "lines": lines}
+    replaced: Json = {} if edition == 1 else {"weights": [2]}
+    by_meter = [
+        reactor("each/used", "register", ["each/dial"], no_meter=-1),
+        reactor("each/moved", "register", [dial], no_meter=-1),
+        reactor("each/both", "sum", ["each/used", "each/moved"][:edition]),
+        reactor("each/replaced", ["sum", "linear"][edition - 1], ["each/used"], **replaced),
+        reactor("each/price", "lookup", ["each/plan", "fee", "price"]),
+        reactor("each/bill", "bill", ["each/price", "each/used"]),
+        reactor("each/own", "ratchet", ["each/dial"]),
+        reactor("each/alarm", "threshold", ["each/used"], on_above=90_000, off_below=80_000),
+        reactor("clock/each/invoice", "invoice", ["each/bill", "each/used", "each/dial"], **terms),
+        reactor("clock/each/close", "close", ["each/both"], **month),
+    ]
+    reactors = [{**it, "per": "meter"} for it in by_meter]
+    reactors += [{**reactor("each/group", "group_sum", ["each/plan", "each/used"]), "per": "plan"}]
+    reactors += [reactor("all/bills", "group_sum", ["each/bill"])]
+    return [{"name": f"each/{name}", "per": "meter"} for name in ("dial", "new_dial", "plan")], reactors
+
+
+def keyed_updates(step: int) -> list[Json]:
+    """Three days of hours, from 45 days ago on. Among them are an error code, a meter's end and a late plan."""
+    at_ms = MIDNIGHT_MS - (45 - 3 * step) * 24 * HOUR_MS
+    updates: list[Json] = [{"source": "each/plan", "key": key, "value": key % 2} for key in range(METERS - 1)]
+    updates = [{**update, "at_ms": at_ms} for update in updates] * (step == 0)
+    for key in range(METERS):
+        values = [1000 + (key + 1) * 40 * hour + hour * hour % 37 for hour in range(72 * step, 72 * step + 72)]
+        values[-2:] = [99_999_999, -1] if (key, step) == (2, 4) else values[-2:]
+        sources = ["each/dial"] + ["each/new_dial"] * (step > 12)
+        updates += [{"source": it, "key": key, "at_ms": at_ms, "step_ms": HOUR_MS, "values": values} for it in sources]
+    return updates + [{"source": "each/plan", "key": 0, "value": 1, "at_ms": at_ms - 500 * HOUR_MS}] * (step == 9)
+
+
 def graph(edition: int) -> Json:
     """Every merge, type and standard kind. What is under `clock/` depends on the present time."""
     both, long_ms = ["meter", "events"], CENTURY_S * 1000
@@ -179,10 +223,12 @@ def graph(edition: int) -> Json:
         {"name": "ratio", "type": "float", "merge": "sum"},
         {"name": "open", "type": "bool"},
     ]
-    for more_sources, more_reactors in [corner_cases(edition)] + [tenants(edition)] * HAS_TENANTS:
+    parts = [corner_cases(edition)] + [tenants(edition)] * HAS_TENANTS + [keyed(edition)] * HAS_KEYS
+    for more_sources, more_reactors in parts:
         sources += more_sources
         reactors += more_reactors
-    return {"sources": sources, "reactors": reactors}
+    space = {"expected": METERS, "retain_days": 7300, "parts": 2}
+    return {"sources": sources, "reactors": reactors} | ({"keys": {"meter": space, "plan": space}} if HAS_KEYS else {})
 
 
 def undated(step: int) -> list[Json]:
@@ -277,7 +323,7 @@ def make(program: str, out: Path, network: str, settings: list[str], scratch: Pa
         for _ in range(count):
             body = batch()
             body["updates"] += dated(len(writes)) + corner_updates(len(writes))
-            body["updates"] += tenants_updates(len(writes)) * HAS_TENANTS
+            body["updates"] += tenants_updates(len(writes)) * HAS_TENANTS + keyed_updates(len(writes)) * HAS_KEYS
             writes.append({"batch": body, "receipt": cluster.call("write", body)})
 
     with cluster.running("--found", f"--nodes={NODES}", f"--graph={scratch / 'graph.json'}"):
@@ -302,6 +348,10 @@ def make(program: str, out: Path, network: str, settings: list[str], scratch: Pa
         (out / segment.parent.name).mkdir(exist_ok=True)
         # Most of a young segment is the zeros that are written ahead.
         (out / segment.relative_to(scratch)).write_bytes(stored[: len(stored.rstrip(b"\0")) + 256])
+    stripes = {fragment.parent for fragment in scratch.glob("n*/cold/*-*")}
+    assert len(stripes) == NODES * HAS_KEYS, "a node has no stripe"
+    for folder in stripes:
+        shutil.copytree(folder, out / folder.relative_to(scratch))
     for anchor in scratch.glob("n*.anchor"):
         shutil.copy(anchor, out)
     with cluster.running():
@@ -314,8 +364,10 @@ def make(program: str, out: Path, network: str, settings: list[str], scratch: Pa
 
 if __name__ == "__main__":
     # No node keeps a block whole, so those with batches can only be had from their fragments.
-    common = [f"history_s={CENTURY_S}", "bulky_block_bytes=0"]
-    fixtures = [("coded", "127.74.3", "large_state_bytes=2048"), ("sharded", "127.74.4", "ingest_shards=2")]
-    for name, network, setting in fixtures:
+    common = [f"history_s={CENTURY_S}", "bulky_block_bytes=0"] + ["stripe_bytes=4096"] * HAS_KEYS
+    fixtures = [("coded", 3, "large_state_bytes=2048"), ("sharded", 4, "ingest_shards=2")]
+    for name, number, setting in fixtures:
+        # Fixtures that share their addresses are opened in turn.
+        network = f"127.{71 + max(FORMAT, 3)}.{number}"
         with tempfile.TemporaryDirectory() as folder:
             make(sys.argv[1], Path(sys.argv[2], name), network, [*common, setting], Path(folder))

@@ -1,4 +1,4 @@
-//! The user's program that ran the clusters of formats 2 and 3. Its kinds' fields and behaviour must stay as they are.
+//! The user's program that ran the clusters of formats 2 to 4. Its kinds' fields and behaviour must stay as they are.
 
 use serde::{Deserialize, Serialize};
 use wavefront::{

@@ -57,7 +57,11 @@ impl Graph {
     /// The same signals by the next rules. The last wave of an earlier release was by this time.
     #[doc(hidden)]
     pub fn raised(self, stopped_ms: u64) -> Self {
-        if self.rule_set() == RuleSet::Three { self.raised_to_four() } else { self.raised_without_a_wave(stopped_ms) }
+        if self.rule_set() == RuleSet::Three {
+            self.raised_to(RuleSet::NEWEST)
+        } else {
+            self.raised_without_a_wave(stopped_ms)
+        }
     }
 
     /// As far as the rules can be raised when a backup is restored. The new cluster's leader does the rest.
@@ -78,7 +82,7 @@ impl Graph {
         }
         if self.rule_set().is_past() {
             self.past.changed_ms = real.upgrade().and_then(|upgrade| upgrade.edited_ms);
-            self = self.recollecting_from(saved).raised_to_four();
+            self = self.recollecting_from(saved).raised_to(real.rule_set());
             real.settlement().into_iter().for_each(|settlement| self.settle(settlement.clone()));
         }
         self.with_lineage(lineage)
@@ -99,6 +103,11 @@ impl Graph {
     /// added now knows no price before this time, unless an edit's date says that those which are kept hold.
     pub(crate) fn prices_known_from_ms(&self) -> u64 {
         self.lineage.stopped_ms.unwrap_or(0)
+    }
+
+    /// Until then a source may have had undated updates of which it kept no trace. Rule set four overlooks that.
+    pub(crate) fn unrecorded_until_ms(&self) -> Option<u64> {
+        self.lineage.stopped_ms.filter(|_| self.rule_set() >= RuleSet::Five)
     }
 
     /// With those of the decoded traces that fit it.
@@ -123,7 +132,7 @@ impl Graph {
     /// If the rules were raised: signals, each with one whose whole state its first engine must be given.
     #[doc(hidden)]
     pub fn recalled_after(&self, old: &Graph) -> Vec<(SignalId, SignalId)> {
-        if old.rule_set() == RuleSet::Three && self.rule_set() == RuleSet::Four {
+        if old.rule_set() == RuleSet::Three && !self.rule_set().is_past() {
             let whole = |held| self.upgrade_witnesses(held).chain(self.is_source(held).then_some(held));
             let held = |id| self.uses(id).map(|(held, _)| held).chain([id]);
             return self.ids().flat_map(|id| held(id).flat_map(whole).map(move |it| (id, it))).collect();

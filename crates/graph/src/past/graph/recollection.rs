@@ -52,13 +52,14 @@ impl Graph {
         self.recollecting(recollections)
     }
 
-    pub(super) fn raised_to_four(mut self) -> Self {
+    pub(super) fn raised_to(mut self, rule_set: RuleSet) -> Self {
         let Traces { formers, former_prices, untraced, changed_ms, recollections, .. } = std::mem::take(&mut self.past);
         let edited_ms = changed_ms.filter(|_| self.edits() > 0).or(untraced.as_ref().map(|it| it.until_ms));
         let untraced_ms = untraced.as_ref().map_or(0, |it| it.until_ms);
         // Cells convert their sources by it.
         self.past.untraced = untraced;
-        let (mut graph, mut chronicles) = (self.under(RuleSet::Four), BTreeMap::<_, Chronicle>::new());
+        self.lineage.upgraded_to = (rule_set > RuleSet::Four).then_some(rule_set);
+        let (mut graph, mut chronicles) = (self.under(rule_set), BTreeMap::<_, Chronicle>::new());
         for (&id, Recollection { wiring, .. }) in recollections.iter().filter(|it| graph.has_dated_wiring(*it.0)) {
             chronicles.extend((!wiring.is_empty()).then(|| (id, graph.chronicle_of(id, wiring))));
         }
@@ -75,7 +76,7 @@ impl Graph {
         }
         let inherited = former_prices.into_iter().map(|(reader, source, _)| (reader, source)).collect();
         graph.dates = Dates::of_upgrade(edited_ms, untraced_ms, chronicles, inherited);
-        graph.under(RuleSet::Four)
+        graph.under(rule_set)
     }
 
     fn chronicle_of(&self, reactor: SignalId, FormerWiring { listings, trackings }: &FormerWiring) -> Chronicle {

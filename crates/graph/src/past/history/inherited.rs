@@ -35,7 +35,9 @@ impl History {
     pub(crate) fn follow_inherited<'a>(&'a mut self, facts: Facts<'a>, until_ms: u64) -> Option<InheritedPrice<'a>> {
         let until_ms = self.inherited(facts, until_ms)?.until_ms;
         let (past, mut before, mut shift) = (self.past(), None, Shift::default());
-        for source in BTreeSet::from_iter(facts.news(None).filter(|&id| facts.graph().is_source(id))) {
+        let inputs = facts.graph().read_over_time(facts.reactor());
+        let news = facts.news(None).chain(inputs.filter(|_| facts.graph().rule_set() >= RuleSet::Five));
+        for source in BTreeSet::from_iter(news.filter(|&id| facts.graph().is_source(id))) {
             let mut readings = BTreeMap::<_, BTreeMap<_, _>>::new();
             for Change { key, at_ms, until_ms: end_ms, new, .. } in facts.changes(source) {
                 if let Some(at_ms) = at_ms.filter(|&at_ms| at_ms < until_ms) {

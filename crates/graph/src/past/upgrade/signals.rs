@@ -11,7 +11,9 @@ use crate::metering::tracks::Tracks;
 use crate::past::formula::name_hash;
 use crate::past::series::time_of;
 use crate::store::{Sample, Series};
-use crate::{Data, Graph, GraphError, Merge, Result, SignalId, SignalState, Value, ValueType, WaveTime, scoped};
+use crate::{
+    Data, Graph, GraphError, Merge, Result, RuleSet, SignalId, SignalState, Value, ValueType, WaveTime, Wire, scoped,
+};
 use std::collections::{BTreeMap, BTreeSet};
 
 impl Graph {
@@ -118,7 +120,7 @@ impl Converter<'_, '_> {
         saved.state.splice(..0, root);
     }
 
-    /// Adds the samples that only the witnesses had. What the series calls lost stays so, as they may not have had all.
+    /// Adds the samples that only the witnesses had. What the series calls lost stays so, if they may not have had all.
     fn recollect(&self, id: SignalId, series: &mut Series, standing: &[Sample]) {
         let (value_type, lost) = (self.graph.value_type(id), series.lost());
         let has_readings = self.graph.is_source(id) && self.graph.merge(id) != Merge::Sum;
@@ -143,7 +145,9 @@ impl Converter<'_, '_> {
         let dated = std::mem::take(series).dated;
         series.dated = dated;
         if lost.undated.is_some() || !floors.is_empty() {
-            series.begin_after(lost.undated.unwrap_or_default(), floors.into_values());
+            let (lost, floors_ms) = (lost.undated.unwrap_or_default(), floors.values().map(|it| it.time_ms + 1).max());
+            let end_ms = if self.was_always_witnessed(id) { floors_ms.unwrap_or(0) } else { lost.end };
+            series.begin_after(lost.start..lost.end.min(end_ms), floors.into_values());
         }
         for (key, &(stamp, behind_ms, ref value)) in
             meters().flat_map(|(key, it)| it.samples.iter().map(move |it| (key, it)))
@@ -155,6 +159,16 @@ impl Converter<'_, '_> {
                 _ => series.push_event(key, time_ms, None, value),
             }
         }
+    }
+
+    /// Whether no witness can have missed an update of it.
+    fn was_always_witnessed(&self, id: SignalId) -> bool {
+        let graph = self.graph;
+        let Some(upgrade) = graph.upgrade().filter(|_| graph.rule_set() >= RuleSet::Five) else { return false };
+        let has_tenures = graph.is_source(id) && graph.merge(id) != Merge::Sum && upgrade.untraced_ms == 0;
+        let is_for_good = |wire: Wire| wire.input != id || (wire.from_ms, wire.until_ms) == (0, u64::MAX);
+        let mut wires = graph.upgrade_witnesses(id).flat_map(|witness| graph.dated().wires(witness));
+        upgrade.edited_ms.is_none() || (has_tenures && wires.all(is_for_good))
     }
 
     fn tracks(&self, id: SignalId, series: &Series, standing: Vec<Sample>) -> Option<Tracks> {

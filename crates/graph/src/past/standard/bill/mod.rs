@@ -1,6 +1,7 @@
 //! Amounts at the price of their own time.
 
 mod legacy;
+mod old_amounts;
 mod pools;
 mod rule_set_two;
 

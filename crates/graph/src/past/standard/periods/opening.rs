@@ -7,7 +7,7 @@ use super::{Growth, SoFar};
 use crate::engine::Facts;
 use crate::metering::periods::{Booked, Calendar, Periods, RecentPeriods, book};
 use crate::metering::piece::{Phase, Piece};
-use crate::{ExactSum, Number, Result, SetAside, Wave};
+use crate::{ExactSum, Number, Result, RuleSet, SetAside, Wave};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -82,9 +82,14 @@ impl<N: Number> Opening<N> {
             .iter()
             .try_for_each(|(at_ms, sum)| add(periods, calendar, *at_ms, sum, false))?;
         let Some(upgrade) = facts.graph().upgrade().filter(|_| !is_level) else { return Ok(()) };
+        if facts.graph().rule_set() >= RuleSet::Five && facts.graph().lineage.upgraded_to.is_none() {
+            // Rule set four took the undated amounts that nobody had kept for balances.
+            self.balances.clear();
+        }
         let mut dropped = Vec::new();
         if facts.arrival().wave == upgrade.wave {
-            self.learn(pieces, self.first_ms, upgrade.edited_ms.unwrap_or(0), periods, calendar)?;
+            let traced_ms = upgrade.edited_ms.max(facts.graph().unrecorded_until_ms());
+            self.learn(pieces, self.first_ms, traced_ms.unwrap_or(0), periods, calendar)?;
         } else if let Some(from_ms) = facts.graph().mends_from_ms().filter(|_| facts.is_edit_wave()) {
             self.learn(pieces, self.first_ms.max(from_ms), 0, periods, calendar)?;
             dropped.extend(self.balances.extract_if(.., |_, it| it.start_ms >= from_ms).map(|(_, balance)| balance));
