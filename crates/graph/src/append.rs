@@ -17,6 +17,13 @@ pub(crate) fn take_bytes<'de, D: Deserializer<'de>, B: From<bytes::Bytes>>(deser
     bytes::Bytes::deserialize(deserializer).map(B::from)
 }
 
+/// For a field at the very end of a state, which is left out while it is empty, since version 4 had none.
+pub(crate) fn take_if_any<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
+}
+
 const VARINT_BYTES_MAX: usize = 10;
 
 struct Appender<'a>(&'a mut Vec<u8>);

@@ -33,6 +33,8 @@ pub struct Evaluator {
 pub struct States {
     pub graph: Arc<Graph>,
     by_signal: Vec<Option<SignalState>>,
+    /// The cells that were read of a checkpoint, rising.
+    pub cells: Vec<CellId>,
     /// The signals that a change of the graph has just brought, rising.
     pub fresh: Vec<SignalId>,
     pub parting: Vec<Parting>,
@@ -70,7 +72,13 @@ impl States {
             }
         }
         fresh.sort_unstable();
-        Ok(Self { graph: program.graph().clone(), by_signal, fresh, parting: checkpoint.parting.clone() })
+        Ok(Self {
+            graph: program.graph().clone(),
+            by_signal,
+            cells: cells.into(),
+            fresh,
+            parting: checkpoint.parting.clone(),
+        })
     }
 
     /// The state with which a signal of this graph or another goes on.
@@ -213,7 +221,7 @@ impl Evaluator {
     pub fn states(&self) -> States {
         let mut by_signal = vec![None; self.graph().id_count()];
         self.engine.save().into_iter().for_each(|(signal, state)| by_signal[signal.index()] = Some(state));
-        States { graph: self.graph().clone(), by_signal, fresh: vec![], parting: vec![] }
+        States { graph: self.graph().clone(), by_signal, cells: vec![], fresh: vec![], parting: vec![] }
     }
 
     /// Runs one wave, and reports the owned signals that changed, rising.

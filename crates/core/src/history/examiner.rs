@@ -71,7 +71,9 @@ impl Examiner {
         let is_compared = |signal| is_wanted(signal) && recorded.fresh.binary_search(&signal).is_err();
         // A part has no value, and a source's has no hash either.
         let has_evidence = |id| graph.part(id).is_none_or(|part| !graph.is_source(part.signal));
-        for signal in graph.units().filter(|&id| has_evidence(id) && is_compared(graph.visible(id))) {
+        // A change of the graph may also take a cell out of the replay's scope.
+        let is_read = |id| recorded.cells.binary_search(&state.program.cell_of(id)).is_ok();
+        for signal in graph.units().filter(|&id| has_evidence(id) && is_read(id) && is_compared(graph.visible(id))) {
             match (recorded.get(graph, signal), replayed.get(graph, signal)) {
                 (Some(theirs), _) => compare(graph, signal, &theirs.value, theirs.outputs.hash),
                 (None, Some(_)) => return Err(format!("the checkpoint of wave {wave} lacks a signal")),

@@ -71,15 +71,22 @@ impl<'a> Rival<'a> {
     pub fn new(mut what_if: WhatIf<'a>, state: &PlaybackState) -> Result<Self, String> {
         // It is what an edit just after this wave would have made of the real graph.
         let (real, states) = (state.program.graph(), state.evaluator.states());
-        let Edited { graph, .. } = real.edited(&real.edit_to(&what_if.graph)).map_err(|error| error.to_string())?;
+        let edit = real.edit_to(&what_if.graph);
         let time = state.time.then(state.time.time_ms + 1, state.time.clock_ms() + 1);
-        let saved = |signal| states.get(real, signal).cloned();
-        graph.settle_by(state.wave + 1, time, real, saved).map_err(|error| error.to_string())?;
+        let edited = |from_ms| {
+            let Edited { graph, .. } = real.edited_from(&edit, from_ms)?;
+            graph.settle_by(state.wave + 1, time, real, |signal| states.get(real, signal).cloned()).map(|()| graph)
+        };
+        // An invoice changes its inputs only between two periods. Before the first wave, there is no past to keep.
+        let dates = if state.wave == 0 { [0].into() } else { real.period_bounds_around(time.clock_ms()) };
+        let dated = || dates.into_iter().find_map(|from_ms| edited(Some(from_ms)).ok());
+        let graph = edited(None).or_else(|error| dated().ok_or_else(|| error.to_string()))?;
         let renumbered = |&signal: &SignalId| graph.find(what_if.graph.name(signal));
         what_if.signals = what_if.signals.iter().filter_map(renumbered).collect();
         what_if.graph = Arc::new(graph);
         let evaluator = start(&what_if.graph, &state.evaluator, state)?;
-        let plan = state.program.graph().plan_change(&what_if.graph);
+        let dates = what_if.graph.edited_from_ms().map(|_| what_if.graph.edit_dates(None)).unwrap_or_default();
+        let plan = ChangePlan { dates, ..state.program.graph().plan_change(&what_if.graph) };
         let (own, real, divergences, differing_keys, quarantines) = Default::default();
         Ok(Self {
             what_if,

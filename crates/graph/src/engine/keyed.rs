@@ -32,6 +32,7 @@ impl Circuit {
         let ran = on_signal(id, || barring(&barred, || self.keyed.run_next(facts)));
         ran.delta.into_iter().for_each(|delta| changed(id, &Value::Keys(delta)));
         self.passed_on.extend(ran.told.into_iter().map(|told| (id, Passed(Tidings::Keyed(told.into())))));
+        self.passed_on.extend(ran.starts.into_iter().map(|(part, starts)| (id, Passed(Tidings::Starts(part, starts)))));
         if ran.has_stopped {
             self.passed_on.push((id, Passed(Tidings::Stopped)));
             self.stop_gathering(id);

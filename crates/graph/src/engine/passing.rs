@@ -3,7 +3,7 @@
 use super::circuit::{Circuit, Owned};
 use super::quarters::Quarters;
 use super::{Facts, Slot, pieces};
-use crate::keys::Told;
+use crate::keys::{Starts, Told};
 use crate::live::Role;
 use crate::metering::piece::{Phase, Piece};
 use crate::{Change, Data, IntSum, SignalId, Sort, Value};
@@ -38,6 +38,8 @@ pub(crate) enum Tidings {
     Stopped,
     /// More that lies before all that a reactor divides, such as what it had passed on before it began to.
     Undivided(IntSum),
+    /// What one of its parts begins with. From version 5 on.
+    Starts(u32, Starts),
 }
 
 impl Passed {
@@ -90,6 +92,7 @@ impl Circuit {
             Tidings::Undivided(sum) => return drop(self.add_to_start(slot, sum)),
             Tidings::Keyed(told) => return self.keyed.hear(id, *told),
             Tidings::Gathered(gathered) => return self.hear_gathered(id, gathered),
+            Tidings::Starts(part, starts) => return self.keyed.hear_starts(id, part, starts),
             Tidings::Stopped => return self.stop_gathering(id),
             Tidings::Moved => signal.is_moved = true,
             Tidings::Rebased(value) => _ = self.held.rebased.insert(slot, value),

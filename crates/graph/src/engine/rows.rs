@@ -125,9 +125,6 @@ impl Facts<'_> {
         if supply != Supply::Own || !self.is_standard(id) {
             return self.each_kept(slot, supply, times, each).map_or(all, |lost| self.with_unkept(slot, lost));
         }
-        if let Some(quotient) = self.held.facts.get(&slot).and_then(|facts| facts.quotient.as_ref()) {
-            return quotient.amounts(times, graph, id, each);
-        }
         let behind =
             &mut |input, supply, give: &mut dyn FnMut(Piece)| self.growth(input, supply, times.clone(), notes, give);
         if graph.joins_paths(id) {
@@ -139,6 +136,17 @@ impl Facts<'_> {
             }
             let (all, lost) = joined.borrow()[&id].clone();
             all.into_iter().for_each(each);
+            return lost;
+        }
+        if let Some(quotient) = self.held.facts.get(&slot).and_then(|facts| facts.quotient.as_ref()) {
+            // Of the times before its first divisor, it has only what its inputs still had.
+            let (mut lost, before) =
+                (quotient.amounts(times.clone(), graph, id, each), 0..graph.undivided_until_ms(id));
+            if times.start < before.end {
+                let Lost { dated, undated } = self.through_wires(id, times.clone(), &mut |_| {}, behind);
+                super::widen(&mut lost.dated, dated, &before);
+                super::widen(&mut lost.undated, undated, &before);
+            }
             return lost;
         }
         if graph.read_over_time(id).next().is_none() {

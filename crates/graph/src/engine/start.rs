@@ -12,7 +12,7 @@ use crate::keys::{KeyedCircuit, Ledger};
 use crate::metering::prices::Stamp;
 use crate::source::Rules;
 use crate::source::expiry::Expiry;
-use crate::{Error, Graph, GraphError, Result, SignalId, Use, Value};
+use crate::{Error, Graph, GraphError, Merge, Result, RuleSet, SignalId, Use, Value};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -163,7 +163,13 @@ impl Circuit {
         }
         if !wanted.is_empty() {
             let series = facts.series.as_ref().unwrap_or_else(|| held.sources.series(slot));
-            let standing = || if graph.is_source(id) { held.sources.standing_undated(slot) } else { Vec::new() };
+            let standing = || match graph.is_source(id).then(|| graph.merge(id)) {
+                Some(Merge::Sum) if graph.rule_set() >= RuleSet::Five => {
+                    Vec::from_iter(held.sources.undated_event(slot))
+                }
+                Some(_) => held.sources.standing_undated(slot),
+                None => Vec::new(),
+            };
             facts.tracks.get_or_insert_default().set(wanted, graph.rule_set(), series, standing);
         } else if !graph.is_source(id) {
             facts.tracks = None;

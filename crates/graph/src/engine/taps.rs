@@ -99,7 +99,8 @@ impl Tap {
 /// Ints are divided later, by a [`Quotient`](crate::metering::quotient::Quotient).
 fn factor(graph: &Graph, reader: SignalId, wire: &Wire) -> Option<Scalar> {
     let traits = graph.setup(reader).kind.traits;
-    let weight = traits.weights.and(Scalar::of_value(&wire.weight))?;
+    // A `sum` may have the past weights of a `linear` that it has replaced.
+    let weight = Scalar::of_value(&wire.weight).filter(|&it| traits.weights.is_some() || it != Scalar::Int(1))?;
     if graph.value_type(reader) != f64::TYPE {
         return Some(weight).filter(|weight| *weight != Scalar::Int(1));
     }

@@ -12,7 +12,7 @@ use super::tables::Lists;
 use super::{Graph, alarms};
 use crate::error::excerpt;
 use crate::zones::Atlas;
-use crate::{ChangePlan, Edit, GraphError, Retune, Rewire, SignalId, SourceSpec};
+use crate::{ChangePlan, Edit, GraphError, Retune, Rewire, RuleSet, SignalId, Sort, SourceSpec};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -273,13 +273,17 @@ impl<'a> Draft<'a> {
         Ok(wires)
     }
 
-    /// Whether it is a reactor of the old graph that keeps its kind, or may be migrated.
+    /// Whether it is a reactor of the old graph that keeps its kind, may be migrated, or may hand its wirings on.
     fn goes_on(&self, id: SignalId) -> bool {
+        let relays = |kind| self.old.kinds.forms(kind).is_ok_and(|forms| forms[0].traits.sort == Sort::Relaying);
+        let may_succeed = |kind| self.old.rule_set() >= RuleSet::Five && relays(kind) && relays(self.old.kind(id));
         (self.old.source_count()..self.old.len()).contains(&id.index())
             && match self.entries.get(&id.0) {
                 Some(Entry::Reactor(own)) => {
                     own.per == self.old.per(id)
-                        && (own.kind == self.old.kind(id) || !self.old.kinds.is_standard(own.kind))
+                        && (own.kind == self.old.kind(id)
+                            || !self.old.kinds.is_standard(own.kind)
+                            || may_succeed(own.kind))
                 }
                 entry => entry.is_none(),
             }

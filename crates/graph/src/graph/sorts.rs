@@ -3,6 +3,7 @@
 use super::Setup;
 use crate::author::ports::Port;
 use crate::{Data, Graph, Keying, Merge, SignalId, Sort};
+use std::collections::BTreeSet;
 
 /// What a reader takes of an input, beside its value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -156,6 +157,23 @@ impl Graph {
     pub(crate) fn begins_to_divide(&self, id: SignalId) -> bool {
         let had_one = |name| self.dated_before().params(id).iter().any(|(_, params)| has_divisor(params, name));
         self.divides(id) && !self.setup(id).kind.traits.divisor.is_some_and(had_one)
+    }
+
+    /// The date of its first divisor.
+    pub(crate) fn undivided_until_ms(&self, id: SignalId) -> u64 {
+        let has_one = |params: &str| self.setup(id).kind.traits.divisor.is_some_and(|name| has_divisor(params, name));
+        self.dated().params(id).iter().find(|(_, params)| has_one(params)).map_or(0, |&(from_ms, _)| from_ms)
+    }
+
+    /// Before this time it had amounts of removed signals, which its inputs cannot tell again.
+    pub(crate) fn untold_until_ms(&self, id: SignalId) -> u64 {
+        let has_all = |it| self.is_source(it) || (self.has_own_amounts(it) && !self.begins_to_divide(it));
+        let (mut seen, mut unvisited) = (BTreeSet::from([id]), vec![id]);
+        while let Some(id) = unvisited.pop() {
+            unvisited
+                .extend(self.dated().wires(id).iter().map(|it| it.input).filter(|&it| !has_all(it) && seen.insert(it)));
+        }
+        seen.into_iter().map(|id| self.dated().removed_until_ms(id)).max().unwrap_or(0)
     }
 
     /// Whether its wiring holds from an edit's wave, whatever date that has.

@@ -5,13 +5,14 @@ use super::operator::AnyOperator;
 use super::part::{Body, HeldPart};
 use super::queue::WriteQueue;
 use super::source::{SourceRules, Writing};
-use super::{KeyDelta, KeyMap, KeyedWave, News, Output, PartView, Reach, Run, Shape, SourcePart, Told};
+use super::{KeyDelta, KeyMap, KeyedWave, News, Output, PartView, Reach, Run, Shape, SourcePart, Starts, Told};
 use crate::engine::Facts;
 use crate::metering::prices::Barred;
 use crate::store::{Series, keeping_pages_open};
 use crate::time::BY_CLOCKS;
-use crate::{Fact, KeySpace, Part, Sender, SetAside, SignalId, Value, WaveTime};
+use crate::{Fact, KeySpace, Part, RuleSet, Sender, SetAside, SignalId, Value, WaveTime};
 use bytes::Bytes;
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 /// A part often has only a key or two in a wave, so the rows of this many are fetched together.
@@ -65,6 +66,8 @@ pub(super) struct Reactor {
 pub(crate) struct Ran {
     pub delta: Option<KeyDelta>,
     pub told: Vec<Told>,
+    /// By part.
+    pub starts: Vec<(u32, Starts)>,
     /// By a partial side.
     pub gathered: Option<Bytes>,
     /// It is a partial side, and one of its parts has stopped.
@@ -195,14 +198,17 @@ impl KeyedSignal {
         };
         let wave = KeyedWave { facts, signals: before, plain: &reactor.plain };
         let is_new = !std::mem::replace(&mut running.has_run, true);
-        let view = PartView { wave, index, is_new, quarantine: Some(&running.quarantine) };
-        let (News { amounts, changes, .. }, wakes) = (news, &mut Vec::new());
+        let is_added = is_new && facts.is_edit_wave() && !self.is_partial && facts.graph().rule_set() >= RuleSet::Five;
+        let starts = is_added.then(RefCell::default);
+        let view = PartView { wave, index, is_new, quarantine: Some(&running.quarantine), starts: starts.as_ref() };
+        let (News { amounts, changes, .. }, wakes) = (&mut *news, &mut Vec::new());
         if !running.quarantine.stops_all() {
             let out = &mut Output { shown, ledger: ledger.as_deref(), amounts, changes, values, wakes };
             keeping_pages_open(|| reactor.operator.run(&mut running.state, view, out));
         }
         let inputs = reactor.aligned.iter().filter_map(|&place| before[place].parts[index as usize].as_deref());
         running.quarantine.overrule(shown, inputs.map(|input| &input.news), values);
+        news.starts = starts.map(|noted| Starts::new(facts.graph(), self.id, &noted.into_inner(), values));
         if !wakes.iter().eq(&running.wakes) {
             running.wakes.iter().for_each(|&wake_ms| _ = self.wakes.remove(&(wake_ms, index)));
             self.wakes.extend(wakes.iter().map(|&wake_ms| (wake_ms, index)));
@@ -316,6 +322,12 @@ impl KeyedCircuit {
         }
     }
 
+    pub fn hear_starts(&mut self, id: SignalId, index: u32, starts: Starts) {
+        if let Some(part) = self.signal_mut(id).and_then(|signal| signal.touch(index)) {
+            part.news.starts = Some(starts);
+        }
+    }
+
     /// Does nothing if the part is not owned. It runs in the open wave, or else in the next.
     pub fn quarantine(&mut self, part: Part, name: &str, key: Option<u64>, cause: &str) {
         let Some(place) = KeyedSignal::place(&self.signals, part.signal, part.is_partial) else { return };
@@ -366,6 +378,7 @@ impl KeyedCircuit {
             let part = signal.touch(index).expect("it has run");
             part.settle(&mut self.given, self.wave, &mut delta);
             ran.told.extend((part.is_told && part.news.has_dated()).then(|| part.news.told(index)));
+            ran.starts.extend(part.news.starts.iter().filter(|_| part.is_told).map(|starts| (index, starts.clone())));
         }
         signal.keep_ledgers(facts);
         match &mut signal.role {

@@ -20,6 +20,7 @@ mod rows;
 mod saved;
 mod source;
 mod start;
+mod starts;
 mod view;
 
 pub(crate) use crate::metering::amounts::Amounts;
@@ -34,4 +35,5 @@ pub use operator::{Operators, Site};
 pub(crate) use part::{News, Told};
 pub(crate) use saved::{convert_part, kept_by_part};
 pub(crate) use source::SourcePart;
+pub(crate) use starts::Starts;
 pub(crate) use view::{KeyedWave, PartView};

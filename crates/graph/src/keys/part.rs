@@ -4,7 +4,7 @@ use super::delta::DeltaWriter;
 use super::key_map::RowsMut;
 use super::operator::AnyState;
 use super::quarantine::Quarantine;
-use super::{Amounts, KeyMap, Ledger, SourcePart};
+use super::{Amounts, KeyMap, Ledger, SourcePart, Starts};
 use crate::metering::amounts::empty_for_next_wave;
 use crate::{Change, Outputs, Value};
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,8 @@ pub(crate) struct News {
     pub changed: Vec<(u64, Option<Value>)>,
     /// The places among those of the keys that are or were absent or in error.
     pub unsound: Vec<u32>,
+    /// In the wave of the edit that adds the reactor.
+    pub(super) starts: Option<Starts>,
     /// By how much the others have grown together, unless some have no ints.
     int_growth: i128,
     has_other_values: bool,

@@ -34,6 +34,7 @@ pub(super) struct SourceRules {
     retain_ms: Option<u64>,
     /// The sources whose amounts it prices or maps, rising.
     pub meters: Vec<SignalId>,
+    rule_set: RuleSet,
 }
 
 impl SourceRules {
@@ -42,7 +43,7 @@ impl SourceRules {
         let retain_ms = graph.retain_ms(id).filter(|_| !graph.is_price_source(id));
         let (merge, initial, name) = (graph.merge(id), graph.initial(id).clone(), graph.name(id).into());
         let meters = graph.meters_of_price(id).to_vec();
-        Self { rules, merge, initial, name, tracks, retain_ms, meters }
+        Self { rules, merge, initial, name, tracks, retain_ms, meters, rule_set: graph.rule_set() }
     }
 
     /// Those who read prices and mappings go by their changes.
@@ -82,7 +83,7 @@ impl Writing<'_> {
 pub(crate) struct SourcePart {
     book: Logbook,
     tracks: Tracks,
-    /// Of a `last` source: each key's last undated update, with its stamp.
+    /// Each key's last undated update, with its stamp. Version 4 has none of a `sum` source.
     undated: KeyMap<(u64, Value)>,
     /// It has had undated updates before this time that its series lacks.
     unkept_until_ms: u64,
@@ -95,6 +96,9 @@ pub(crate) struct SourcePart {
     has_withdrawals: bool,
     #[serde(skip)]
     must_note_horizon: bool,
+    /// The keys of a `sum` source whose values still have a former `initial`.
+    #[serde(skip)]
+    retuned: Vec<u64>,
     /// The rest is of the open wave: what it has added to each track and taken back,
     #[serde(skip)]
     tracked: Vec<(Tracking, Amounts)>,
@@ -160,7 +164,7 @@ impl SourcePart {
 
     /// The time of the clocks at which the first held fact is due.
     pub(super) fn due_ms(&self) -> Option<u64> {
-        if self.must_note_horizon { Some(0) } else { self.book.first_due_ms() }
+        if self.must_note_horizon || !self.retuned.is_empty() { Some(0) } else { self.book.first_due_ms() }
     }
 
     pub(super) fn kept(&self, has_values: bool) -> Kept {
@@ -177,15 +181,20 @@ impl SourcePart {
         self.book.convert(&convert)
     }
 
-    /// Starts the tracks that the graph now needs.
-    pub(super) fn start(&mut self, source: &SourceRules) {
+    /// Starts the tracks that the graph now needs. A new `initial` shows in the next wave.
+    pub(super) fn start(&mut self, source: &SourceRules, values: &KeyMap<Value>) {
+        if source.merge == Merge::Sum && source.rule_set >= RuleSet::Five {
+            let retuned = values.unordered().filter(|&(key, value)| *value != self.total(key, source));
+            self.retuned = retuned.map(|(key, _)| key).collect();
+        }
         let sample = |(key, (stamp, value)): (u64, &(u64, Value))| {
             Sample::undated(key, value.clone(), Arrival { wave: 1, time_ms: time_of(*stamp), behind_ms: 0 })
         };
         let (standing, series) = (|| Vec::from_iter(self.undated.iter().map(sample)), &mut self.book.series);
         // It begins to keep undated updates, and each key's last one holds on.
         if source.rules.keeps_undated && series.lost().undated.map_or(0, |lost| lost.end) < self.unkept_until_ms {
-            series.begin_after(0..self.unkept_until_ms, standing());
+            series
+                .begin_after(0..self.unkept_until_ms, if source.merge == Merge::Sum { Vec::new() } else { standing() });
         }
         self.tracks.set(&source.tracks, source.rules.rule_set, series, standing);
         self.must_note_horizon = source.rules.expiry.is_some() && !self.book.has_noted_horizon();
@@ -194,6 +203,9 @@ impl SourcePart {
 
     pub(super) fn release(&mut self, mut writing: Writing) {
         self.must_note_horizon = false;
+        for key in std::mem::take(&mut self.retuned) {
+            self.given.push((key, Some(self.total(key, writing.source))));
+        }
         self.book.note_horizon(&writing.intake());
         self.book.release(&mut writing.intake());
     }
@@ -278,7 +290,7 @@ impl SourcePart {
         } else {
             self.unkept_until_ms = time.time_ms + 1;
         }
-        if source.merge != Merge::Sum {
+        if source.merge != Merge::Sum || source.rule_set >= RuleSet::Five {
             self.undated.insert(key, (stamp(None, time.time_ms), value.clone()));
         }
         news.changes.push(Reading { value, key, at_ms: None }.into());
@@ -303,13 +315,25 @@ impl SourcePart {
             given.push((
                 key,
                 match source.merge {
-                    Merge::Sum if matches!(source.initial, Value::Float(_)) => {
-                        Some(add_up::<f64>(self.float_sums.entry(key), changes, source))
-                    }
-                    Merge::Sum => Some(add_up::<i64>(self.int_sums.entry(key), changes, source)),
+                    Merge::Sum => Some(self.add_up(changes, source)),
                     _ => self.newest_after(&changes[changes.len() - 1], source),
                 },
             ));
+        }
+    }
+
+    /// Takes one key's events, and gives its value.
+    fn add_up(&mut self, changes: &[Change<Value>], source: &SourceRules) -> Value {
+        match source.initial {
+            Value::Float(_) => add_up::<f64>(self.float_sums.entry(changes[0].key), changes, source),
+            _ => add_up::<i64>(self.int_sums.entry(changes[0].key), changes, source),
+        }
+    }
+
+    fn total(&self, key: u64, source: &SourceRules) -> Value {
+        match source.initial {
+            Value::Float(_) => add_up::<f64>(&mut self.float_sums.get(key).cloned().unwrap_or_default(), &[], source),
+            _ => add_up::<i64>(&mut self.int_sums.get(key).copied().unwrap_or_default(), &[], source),
         }
     }
 

@@ -165,7 +165,7 @@ impl KeyedSignal {
             let body = match &mut self.role {
                 Role::Source(source) => {
                     let mut part = if rest.is_empty() { SourcePart::default() } else { postcard::from_bytes(rest)? };
-                    part.start(source);
+                    part.start(source, &values);
                     self.wakes.extend(part.due_ms().map(|due_ms| (BY_CLOCKS + due_ms, index)));
                     Body::Source(part.into())
                 }

@@ -9,6 +9,7 @@ use crate::metering::prices::{KeyedFacts, KeyedSource};
 use crate::store::Series;
 use crate::{Graph, SignalId, Value};
 use bytes::Bytes;
+use std::cell::RefCell;
 use std::sync::Arc;
 
 /// The open wave, with all that the graph says a reactor [uses](Graph::uses), as it is after that wave.
@@ -52,7 +53,7 @@ impl<'a> KeyedWave<'a> {
     }
 
     pub fn part(self, index: u32) -> PartView<'a> {
-        PartView { wave: self, index, is_new: false, quarantine: None }
+        PartView { wave: self, index, is_new: false, quarantine: None, starts: None }
     }
 
     fn signal(self, id: SignalId) -> &'a KeyedSignal {
@@ -68,6 +69,8 @@ pub(crate) struct PartView<'a> {
     /// The part that runs has never run before.
     pub is_new: bool,
     pub(super) quarantine: Option<&'a Quarantine>,
+    /// If an edit adds it in this wave.
+    pub(super) starts: Option<&'a RefCell<KeyMap<Value>>>,
 }
 
 impl<'a> PartView<'a> {
@@ -82,6 +85,24 @@ impl<'a> PartView<'a> {
 
     pub fn values(self, id: SignalId) -> &'a KeyMap<Value> {
         &self.held(id).values
+    }
+
+    /// A key's value before the open wave, which may be the one that it [starts](super::Starts) with.
+    pub fn before(self, id: SignalId, key: u64) -> Option<&'a Value> {
+        let (news, value) = (self.news(id), || self.values(id).get(key));
+        match &news.starts {
+            Some(starts) => starts.get(key).or_else(value),
+            None => news.previous(key).unwrap_or_else(value),
+        }
+    }
+
+    pub fn is_added(self) -> bool {
+        self.starts.is_some()
+    }
+
+    /// Notes what a key of the part that runs makes of its inputs' values [before](Self::before), if an edit adds that now.
+    pub fn start(self, key: u64, value: impl FnOnce() -> Value) {
+        self.starts.map(|starts| starts.borrow_mut().insert(key, value()));
     }
 
     /// Whether this signal's part is here, and has no value for the key.

@@ -109,6 +109,9 @@ impl Quotient {
             self.lost_ms = self.lost_ms.max(if begins || is_upgrade { unknown.to_ms } else { 0 });
             out.push(unknown);
         }
+        if begins && graph.rule_set() >= crate::RuleSet::Five {
+            self.lost_ms = self.lost_ms.max(graph.untold_until_ms(id));
+        }
         if begins {
             // These were passed on as they were.
             let former = numerator.extract_if(.., |piece| piece.phase == Phase::Former);

@@ -257,9 +257,14 @@ impl Sources {
         Some(&self.book(slot)?.unusual.as_ref()?.aside).filter(|aside| !aside.readings.is_empty())
     }
 
-    /// The last undated update of each key, as far as the source's value tells. These four are for between waves.
+    /// The last undated update of each key, as far as the source's value tells. These five are for between waves.
     pub fn standing_undated(&self, slot: u32) -> Vec<Sample> {
         standing::undated(&self.merged[slot as usize], self.dates.get(slot), self.book(slot))
+    }
+
+    /// That of a `sum`, with an error for its value.
+    pub fn undated_event(&self, slot: u32) -> Option<Sample> {
+        standing::undated_event(&self.merged[slot as usize], self.dates.get(slot), self.book(slot))
     }
 
     /// The series has all its updates from this time on, undated ones too.

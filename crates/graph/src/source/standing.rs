@@ -99,6 +99,14 @@ pub(super) fn undated(merged: &Merged, dates: Dates, book: Option<&Logbook>) -> 
     last_undated(merged, dates, book).filter_map(sample).collect()
 }
 
+/// The same for a `sum`, which knows only when that was. Its value is an error.
+pub(super) fn undated_event(merged: &Merged, dates: Dates, book: Option<&Logbook>) -> Option<Sample> {
+    let (_, stamp, _) = last_undated(merged, dates, book).next().filter(|_| merged.merge == Some(Merge::Sum))?;
+    let arrival = Arrival { wave: 1, time_ms: time_of(stamp), behind_ms: 0 };
+    let key = Some(merged.undated_key()).filter(|&it| it != UNKNOWN_KEY)?;
+    Some(Sample::undated(key, Value::Error("it was not kept".into()), arrival))
+}
+
 /// The hull of the wave times of its undated updates.
 pub(super) fn undated_times(merged: &Merged, dates: Dates, book: Option<&Logbook>) -> Option<Range<u64>> {
     let first = if merged.is_by_key() { 0 } else { dates.0[FIRST_UNDATED] };

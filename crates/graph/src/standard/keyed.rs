@@ -6,8 +6,8 @@ use crate::engine::Facts;
 use crate::keys::groups::{Candidates, GroupSums, Groups, KeyedLookup, PartialSum, PartialTop};
 use crate::keys::{Operators, Site};
 use crate::{
-    Custom, Data, Error, Inputs, Keying, Level, Number, Reactor, Result, Sort, Timeline, Traits, Value, View, Wave,
-    reads,
+    Custom, Data, Error, Inputs, Keying, Level, Number, Reactor, Result, RuleSet, Sort, Timeline, Traits, Value, View,
+    Wave, reads,
 };
 use serde::{Deserialize, Serialize};
 use std::marker::PhantomData;
@@ -85,6 +85,11 @@ impl<N: Number> Reactor for SumOfKeys<N> {
 
     fn react(&mut self, keys: View<Self::Inputs>, wave: &mut Wave) -> Result<N> {
         gather(&mut self.0, keys.facts(), wave)?;
+        // An edit adds it to keys that have values, which only its first wave tells. A 0 could raise an alarm.
+        let is_untold = |it: Facts| it.graph().edits() > 0 && !it.graph().is_total(it.reactor());
+        if wave.is_start() && wave.rule_set() >= RuleSet::Five && keys.facts().is_some_and(is_untold) {
+            return Err(Error::missing());
+        }
         self.0.level(0)
     }
 

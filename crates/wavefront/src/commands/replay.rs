@@ -85,6 +85,7 @@ fn report(out: &mut impl Write, verdict: &Verdict) -> io::Result<()> {
     })?;
     let Some(plan) = plan else { return Ok(()) };
     write!(out, "\nwith the other graph:\n{plan}")?;
+    plan.date_lines().try_for_each(|line| writeln!(out, "{line}"))?;
     writeln!(out, "signals that would have differed: {}", divergences.len())?;
     list(out, divergences, |Divergence { signal, waves, first, last }| {
         let end = if last.differs() { contrast(last) } else { "is the same".into() };

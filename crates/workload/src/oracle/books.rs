@@ -105,6 +105,13 @@ impl Books {
                     times(stays, heirs[input.index()]) < times(old.inputs(reader), Some(input));
             }
         }
+        // A sum that replaces another goes on with its wirings.
+        let (namesakes, mut heirs) = (Vec::from_iter(new.ids().map(|id| old.find(new.name(id)))), heirs.to_vec());
+        let mut forebears = new.forebears(old, &namesakes, date.from_ms);
+        forebears.retain(|&id, _| new.kind(id) != "bill");
+        for (&id, was) in &forebears {
+            (heirs[was.index()], self.facts.definitions[was.index()].was_lost) = (Some(id), true);
+        }
         // What a removed running total has given stays, so it goes on with copies of the facts that it had.
         let mut copies = BTreeMap::new();
         for id in old.ids().filter(|id| heirs[id.index()].is_none()) {
@@ -134,7 +141,7 @@ impl Books {
             }
         }
         self.holders = self.holders.iter().filter_map(|was| heirs[was.index()]).collect();
-        self.define(new, date, |id| new.predecessor(id, old).is_none());
+        self.define(new, date, |id| new.predecessor(id, old).is_none() && !forebears.contains_key(&id));
         self.facts.definitions.iter_mut().for_each(|definition| definition.replaces = None);
         numbers
     }

@@ -7,7 +7,7 @@ use super::rules::definition::{Definition, Listing, Role};
 use super::rules::edits::EditDate;
 use super::rules::time::{Moment, Onset};
 use super::{Memory, Oracle, edited_engine};
-use wavefront_graph::{Edit, Graph, SignalId, WaveTime};
+use wavefront_graph::{Edit, Graph, RuleSet, SignalId, WaveTime};
 
 impl Oracle {
     /// Puts an edit in force from this wave on, which is the next. Gives the signals that start without a state, rising.
@@ -49,6 +49,8 @@ impl Oracle {
                 doubt.kept_from_ms > 0 || definition.listings.iter().any(|it| is_removed(it) || may_lack_some(it));
             may_lack.push(definition.is_total && !definition.is_source() && is_partial);
             books.facts.definitions[id.index()].counts_as_used = may_lack[id.index()] && !unused.contains(&id);
+            books.facts.definitions[id.index()].was_unfed =
+                books.facts.is_unfed(id).filter(|_| new.rule_set() >= RuleSet::Five);
         }
         let before = books.facts.definitions[..old.len()].to_vec();
         let date = EditDate { wave: Onset { date_ms: time.clock_ms(), time_ms: time.time_ms }, from_ms };

@@ -24,6 +24,9 @@ struct Amending<'a> {
     /// By new signal, the old one whose state it takes, and the other way round.
     predecessors: Vec<Option<SignalId>>,
     heirs: Vec<Option<SignalId>>,
+    /// The same for those that take over [only the wirings](Graph::forebears).
+    forebears: BTreeMap<SignalId, SignalId>,
+    successors: BTreeMap<SignalId, SignalId>,
     /// By new signal, the old one with its name.
     namesakes: &'a [Option<SignalId>],
     /// The new ids of the old parts of prices that have no heir, and those of them whose definitions are yet to be carried.
@@ -69,14 +72,33 @@ impl<'a> Amending<'a> {
         };
         let zones = old.dates.annals.zones.clone().into_iter().chain(old.zones.clone());
         let zones = zones.filter(|(name, _)| !new.zones.contains_key(name)).collect();
-        let handovers = new.handovers_after(old, from_ms, |id| predecessors[id.index()].is_none());
+        let forebears = new.forebears(old, namesakes, from_ms);
+        let successors = forebears.iter().map(|(&id, &was)| (was, id)).collect();
+        let is_new = |id: SignalId| predecessors[id.index()].is_none() && !forebears.contains_key(&id);
+        let handovers = new.handovers_after(old, from_ms, is_new);
         let has_two_times = !old.has_one_time();
         let annals = Annals { from_ms, latest, zones, upgrade, has_two_times, handovers, ..Annals::default() };
-        Self { old, new, predecessors, heirs, namesakes, retired: BTreeMap::new(), uncarried: Vec::new(), annals }
+        Self {
+            old,
+            new,
+            predecessors,
+            heirs,
+            forebears,
+            successors,
+            namesakes,
+            retired: BTreeMap::new(),
+            uncarried: Vec::new(),
+            annals,
+        }
     }
 
     fn heir(&self, was: SignalId) -> Option<SignalId> {
         self.heirs.get(was.index()).copied().flatten()
+    }
+
+    /// The old signal whose past wirings it has.
+    fn wired_as(&self, id: SignalId) -> Option<SignalId> {
+        self.predecessors[id.index()].or_else(|| self.forebears.get(&id).copied())
     }
 
     fn carry_inherited_prices(&mut self) {
@@ -137,6 +159,8 @@ impl<'a> Amending<'a> {
             }
         }
         self.annals.lost = lost.into_iter().filter_map(|was| self.heir(was)).collect();
+        // These have a past though they have had no update.
+        self.annals.lost.extend(self.forebears.keys());
         self.annals.left_tracks = tracks.into_iter().filter_map(|(was, it)| Some((self.heir(was)?, it))).collect();
     }
 
@@ -147,7 +171,8 @@ impl<'a> Amending<'a> {
             amendment.goes_by_the_wave = self.new.is_wired_by_the_wave(id);
             self.amend_seats(id, naming, &mut before, &mut amendment);
         }
-        if let Some(was) = was.filter(|&was| self.price_heir(was).is_some()) {
+        let lookup = self.wired_as(id).filter(|&was| self.next_lookup(was).is_some());
+        if let Some(was) = was.filter(|&was| self.price_heir(was).is_some()).or(lookup) {
             (before.definition, amendment.definition) = self.redefine(id, was, naming);
             before.errors = self.old.dated().errors(was);
         } else if let Some(replaced) = self.replaced(id).filter(|&it| self.can_have_been(id, it)) {
@@ -162,7 +187,7 @@ impl<'a> Amending<'a> {
             (before.prices, amendment.prices) = self.reprice(id, naming);
             amendment.added_prices = before.prices.iter().flat_map(|it| self.lengthening(id, it.latest())).collect();
         }
-        if let Some(was) = was.filter(|_| !self.new.is_source(id)) {
+        if let Some(was) = self.wired_as(id).filter(|_| !self.new.is_source(id)) {
             let (measures, now) = (self.old.dated().measures(was), self.new.present_measure(id));
             let then = self.old.present_measure(was);
             let amended = measures.map(|own| own.amended(&then, &now, &naming.params));
@@ -197,11 +222,11 @@ impl<'a> Amending<'a> {
     }
 
     fn amend_seats(&self, id: SignalId, naming: &Naming, before: &mut Chronicle, amendment: &mut Amendment) {
-        let (old, was, from_ms) = (self.old.dated(), self.predecessors[id.index()], self.annals.from_ms);
+        let (old, was, from_ms) = (self.old.dated(), self.wired_as(id), self.annals.from_ms);
         let mut now = self.new.present_seats(id);
         let mut past = BTreeMap::from_iter(now.keys().map(|&input| (input, Succession::always(Vec::new()))));
         for (input, steps) in was.into_iter().flat_map(|was| old.seats(was)) {
-            match self.heir(input) {
+            match self.heir(input).or_else(|| self.successors.get(&input).copied()) {
                 Some(heir) => _ = past.insert(heir, steps),
                 None => amendment.removed.extend(steps.end_of(|seats| !seats.is_empty()).map(|end_ms| (input, end_ms))),
             }
@@ -249,7 +274,7 @@ impl<'a> Amending<'a> {
 
     fn reprice(&mut self, id: SignalId, naming: &Naming) -> Pair<Vec<SignalId>> {
         let now = Vec::from_iter(self.new.read_over_time(id));
-        let Some(was) = self.predecessors[id.index()] else {
+        let Some(was) = self.wired_as(id) else {
             let vouched_ms = self.annals.upgrade.and_then(|upgrade| upgrade.mended_from_ms).unwrap_or(u64::MAX);
             let known_ms = self.new.prices_known_from_ms().min(vouched_ms);
             // No earlier release had keys.
@@ -332,10 +357,16 @@ impl<'a> Amending<'a> {
         }
     }
 
+    /// The lookup that replaces one, and goes on with its past.
+    fn next_lookup(&self, was: SignalId) -> Option<SignalId> {
+        self.successors.get(&was).copied().filter(|&id| self.new.looks_up(id))
+    }
+
     /// The new id of a part of a price.
     fn part_id(&mut self, was: SignalId) -> SignalId {
         let next = SignalId((self.new.len() + self.retired.len()) as u32);
-        self.heir(was).filter(|&id| !self.new.converts(id, self.old, was)).unwrap_or_else(|| {
+        let heir = self.heir(was).filter(|&id| !self.new.converts(id, self.old, was));
+        heir.or_else(|| self.next_lookup(was)).unwrap_or_else(|| {
             *self.retired.entry(was).or_insert_with(|| {
                 self.annals.retired.push(if was == UNKNOWN { "" } else { self.old.part_name(was) }.to_owned());
                 self.uncarried.push(was);

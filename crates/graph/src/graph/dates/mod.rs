@@ -6,6 +6,7 @@
 mod amending;
 mod bearers;
 pub(crate) mod chronicle;
+mod forebears;
 mod forms;
 mod needs;
 mod restating;

@@ -5,7 +5,7 @@ use super::steps::{Steps, Succession};
 use super::{Dated, Era, Judgement, PriceForm, Settlement, Spell, UNLISTED};
 use crate::error::excerpt;
 use crate::metering::QUARTER_HOUR_MS;
-use crate::{Feed, Graph, GraphError, SignalId, SignalState, Sort, WaveTime};
+use crate::{Feed, Graph, GraphError, RuleSet, SignalId, SignalState, Sort, WaveTime};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -90,7 +90,8 @@ impl Graph {
     pub fn asked(&self, old: &Graph) -> Vec<SignalId> {
         let mut asked = self.maybe_unused();
         let keyed = Vec::from_iter(asked.iter().flat_map(|&was| old.keyed_origins(was)));
-        asked.extend([old.origins(asked.iter().copied()), keyed].concat());
+        let feeding = Vec::from_iter(old.feeding(asked.iter().copied()));
+        asked.extend([old.origins(asked.iter().copied()), keyed, feeding].concat());
         asked.extend(self.newly_divided(old).map(|(_, source)| source));
         asked.extend(self.dates.annals.leaving.values().map(|&(was, _)| was));
         self.each_need(0, |Need { of, .. }| match of {
@@ -170,7 +171,20 @@ impl Graph {
     /// A running total may have had amounts though its value never changed. If some of those may be forgotten, it
     /// counts as used, since a wiring for all times would lack them.
     fn unused(&self, old: &Graph, kept: &impl Fn(SignalId) -> Kept) -> Vec<SignalId> {
-        let mut unused = Vec::from_iter(self.maybe_unused().into_iter().filter(|&was| !kept(was).has_updates));
+        // A mapping or a price may give a total a key, or end its error, before it has had any amount. And a sum that
+        // an edit with a date has added has amounts before its value changes.
+        let (asked, mut idle) = (self.maybe_unused(), BTreeSet::new());
+        for was in old.feeding(asked.iter().copied()) {
+            let is_unfed =
+                || old.dated().removed_until_ms(was) == 0 && old.ever_metered(was).all(|it| idle.contains(&it));
+            let is_idle = match old.is_fed(was).then(|| old.setup(was).kind.traits.sort) {
+                Some(Sort::Relaying) => is_unfed(),
+                Some(_) => is_unfed() || !kept(was).has_updates,
+                None => !kept(was).has_updates,
+            };
+            idle.extend(is_idle.then_some(was));
+        }
+        let mut unused = Vec::from_iter(asked.into_iter().filter(|&was| idle.contains(&was)));
         let mut partial = BTreeSet::new();
         for was in old.totals_behind(unused.iter().copied()) {
             let lacks_some = |input: SignalId| match old.tells_again(was, input) {
@@ -198,6 +212,22 @@ impl Graph {
     /// The inputs from which it takes amounts, or once did.
     fn ever_metered(&self, id: SignalId) -> impl Iterator<Item = SignalId> {
         self.meters(id).chain(self.reseated(id))
+    }
+
+    /// Whether it is a running total that has no amount unless a meter of its own has had an update.
+    fn is_fed(&self, id: SignalId) -> bool {
+        !self.is_source(id) && self.is_total(id) && !self.has_own_kind(id) && self.rule_set() >= RuleSet::Five
+    }
+
+    /// These signals, and all that [feed](Self::is_fed) them.
+    fn feeding(&self, signals: impl Iterator<Item = SignalId>) -> BTreeSet<SignalId> {
+        let (mut found, mut unvisited) = (BTreeSet::new(), Vec::from_iter(signals));
+        while let Some(id) = unvisited.pop() {
+            if found.insert(id) && self.is_fed(id) {
+                unvisited.extend(self.ever_metered(id));
+            }
+        }
+        found
     }
 
     /// Whether it is a plain running total whose amounts follow from those of its inputs.
@@ -257,9 +287,10 @@ impl Graph {
         Ok(())
     }
 
-    /// A plain total with its first divisor gets all its amounts again. Gives each with the `old` keyed sources of those.
+    /// A plain total with its first divisor gets all its amounts again, in version 4 from the keys themselves. Gives each
+    /// with the `old` keyed sources of those.
     fn newly_divided(&self, old: &Graph) -> impl Iterator<Item = (SignalId, SignalId)> {
-        let plain = self.new_dividers().filter(|&id| !self.has_parts(id));
+        let plain = self.new_dividers().filter(|&id| !self.has_parts(id) && self.rule_set() < RuleSet::Five);
         let all = plain.flat_map(|id| self.keyed_origins(id).into_iter().map(move |source| (id, source)));
         all.filter_map(|(id, source)| Some((id, self.predecessor(source, old)?)))
     }

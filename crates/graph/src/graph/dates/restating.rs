@@ -5,7 +5,7 @@
 
 use super::steps::Steps;
 use super::{Dated, Era, Wire};
-use crate::{Feed, Graph, SignalId, Sort};
+use crate::{Feed, Graph, RuleSet, SignalId, Sort};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
@@ -16,6 +16,8 @@ pub(super) struct Restating {
     from_ms: BTreeMap<SignalId, u64>,
     /// The reactors that need all their amounts from a time, for a reader or for another price.
     pub recounted: BTreeMap<SignalId, u64>,
+    /// The same without what only a first divisor asks for, if the edit has one.
+    undivided: Option<BTreeMap<SignalId, u64>>,
 }
 
 impl Graph {
@@ -31,16 +33,36 @@ impl Graph {
         self.dated().restating().from_ms.get(&id).copied()
     }
 
+    /// From when a total that gathers takes back all that its keys gave, and adds it up again. A change of one input's
+    /// wiring needs only that input, and a first divisor only the sums that it keeps. The rest may have expired.
+    pub(crate) fn regathered_from(&self, id: SignalId) -> Option<u64> {
+        let Restating { recounted, undivided, .. } = self.dated().restating();
+        let first_ms = self.restated(id).iter().map(|&(_, from_ms)| from_ms).min()?;
+        if self.rule_set() < RuleSet::Five {
+            return Some(first_ms);
+        }
+        let retuned = self.dated().by_either_time().filter_map(|after| {
+            after.before().measures(id).by(after.axis).first_difference(after.measures(id).by(after.axis))
+        });
+        let recounted_ms = undivided.as_ref().unwrap_or(recounted).get(&id).copied();
+        retuned.chain(recounted_ms).min().map(|from_ms| from_ms.max(first_ms))
+    }
+
     /// The reactors that have a part in that, rising.
     #[doc(hidden)]
     pub fn restating(&self) -> impl Iterator<Item = SignalId> {
         self.dated().restating().restated.keys().copied()
     }
 
+    /// Whether the latest edit removes a signal that some remaining reactor has had as an input.
+    pub(crate) fn removes_inputs(&self) -> bool {
+        self.dates.annals.amendments.values().any(|it| !it.removed.is_empty())
+    }
+
     /// Tells of a reactor whether the latest edit may change its prices, or which of its amounts can be priced anew.
     pub(crate) fn may_reprice(&self) -> impl Fn(SignalId) -> bool {
         let (annals, recounted) = (&*self.dates.annals, &self.dated().restating().recounted);
-        let removes = !annals.leaving.is_empty() || annals.amendments.values().any(|it| !it.removed.is_empty());
+        let removes = !annals.leaving.is_empty() || self.removes_inputs();
         let concerns_all = removes || annals.latest != super::Latest::Edit;
         move |id| concerns_all || recounted.contains_key(&id) || annals.amendments.contains_key(&id)
     }
@@ -77,14 +99,18 @@ impl Graph {
 
 impl<'a> Dated<'a> {
     pub(super) fn restating(self) -> &'a Restating {
-        self.amended().expect("it is after the edit").restating.get_or_init(|| self.find_restating())
+        self.amended().expect("it is after the edit").restating.get_or_init(|| {
+            let divides_keys = self.graph.new_dividers().any(|id| self.graph.rests_on_keys(id));
+            let undivided = divides_keys.then(|| self.find_restating(false).recounted);
+            Restating { undivided, ..self.find_restating(self.era == Era::Settled) }
+        })
     }
 
     pub(super) fn before(self) -> Self {
         Self { era: Era::Before, ..self }
     }
 
-    fn find_restating(self) -> Restating {
+    fn find_restating(self, has_first_divisors: bool) -> Restating {
         let graph = self.graph;
         let mut found = Restating::default();
         self.by_either_time().flat_map(|dated| graph.repriced(dated)).for_each(|it| lower(&mut found.recounted, it));
@@ -96,7 +122,7 @@ impl<'a> Dated<'a> {
         // Nor is this, which only decides how amounts round.
         let upgraded = graph.is_upgrade().then(|| graph.reactors_of(Sort::Relaying)).into_iter().flatten();
         let dividing =
-            graph.new_dividers().chain(upgraded).filter(|&id| graph.keeps_numerator(id) && self.era == Era::Settled);
+            graph.new_dividers().chain(upgraded).filter(|&id| graph.keeps_numerator(id) && has_first_divisors);
         dividing.for_each(|id| lower(&mut found.recounted, (id, 0)));
         let mut unvisited = BTreeSet::from_iter(graph.dates.annals.amendments.keys().copied());
         unvisited.extend(found.recounted.keys());

@@ -7,7 +7,7 @@ use super::needs::date;
 use super::steps::{Axis, Succession};
 use crate::error::excerpt;
 use crate::metering::periods::Calendar;
-use crate::{Error, Graph, GraphError, Result, SignalId};
+use crate::{Error, Graph, GraphError, Result, SignalId, Sort};
 use std::collections::BTreeSet;
 
 impl Graph {
@@ -27,6 +27,15 @@ impl Graph {
                 .map_err(|problem| GraphError::about("reactor", self.name(id), problem.to_string()))?;
         }
         Ok(())
+    }
+
+    /// The bounds of the periods around this time of all such reactors, rising. Those are the dates at which inputs can change.
+    #[doc(hidden)]
+    pub fn period_bounds_around(&self, time_ms: u64) -> BTreeSet<u64> {
+        let reactors =
+            self.reactors_of(Sort::Following).into_iter().filter(|&id| self.setup(id).kind.traits.names_inputs);
+        let periods = reactors.flat_map(|id| Calendar::in_graph(self, self.dated(), id)?.around(time_ms));
+        periods.flat_map(|period| [period.start, period.end]).collect()
     }
 
     fn check_periods_of(&self, id: SignalId, chronicle: &Chronicle, since_ms: u64, clock_ms: u64) -> Result<()> {

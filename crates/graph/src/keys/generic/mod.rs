@@ -121,6 +121,7 @@ fn visit(stage: &mut Stage, keys: &mut Keys, part: PartView, items: &[Item], is_
     // The start takes the board, so it comes before the news.
     let started = (part.is_new && stage.wiring().has_key(part, key))
         .then(|| stage.start(part, Some((key, items)), &mut row, &mut value));
+    started.iter().for_each(|_| part.start(key, || value.clone()));
     let cue = stage.load(part, Some(key), items);
     if shown.is_some() && !(cue.must_run || is_due || is_rewired) {
         return;

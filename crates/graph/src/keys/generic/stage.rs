@@ -13,7 +13,7 @@ use crate::keys::{KeyedWave, PartView};
 use crate::limits::KEY_ROOM;
 use crate::live::{Board, Live, Role, Wires};
 use crate::runner::{Call, Outcome, Runner};
-use crate::{Amend, Change, Error, SetAside, Value};
+use crate::{Amend, Change, Error, RuleSet, SetAside, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) struct Stage {
@@ -124,7 +124,7 @@ impl Stage {
                 match *topic {
                     Topic::Nothing | Topic::Due => continue,
                     Topic::Changed(before) => {
-                        previous = before.unwrap_or(absent);
+                        previous = before.or_else(|| part.before(signal.id, key?)).unwrap_or(absent);
                         continue;
                     }
                     Topic::Change(change) => {
@@ -286,6 +286,12 @@ impl Stage {
     /// A keyed reactor has no track that would tell when it last had an update.
     fn hear(&self, part: PartView, key: Option<u64>, row: &mut Row) {
         let (graph, time_ms) = (part.wave.graph(), part.wave.facts.time().time_ms);
+        if part.wave.facts.is_edit_wave() && graph.rule_set() >= RuleSet::Five {
+            // A name may pass to another signal, and a former input goes on unheard.
+            let staying = self.wiring.own_signals().filter(|(_, it, _)| part.news(it.id).starts.is_none());
+            let hashes = Vec::from_iter(staying.map(|(_, it, _)| xxh3_64(graph.name(it.id).as_bytes())));
+            row.heard.retain(|heard| hashes.contains(&heard.name_hash));
+        }
         for (slot, signal, _) in self.wiring.own_signals() {
             let name_hash = xxh3_64(graph.name(signal.id).as_bytes());
             let before = row.heard.iter().position(|heard| heard.name_hash == name_hash);

@@ -5,6 +5,7 @@ use crate::keys::metering::Grain;
 use crate::metering::piece::{Arrival, Phase, Piece};
 use crate::{ExactSum, Number};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// Where a sum lies.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -80,6 +81,14 @@ impl<N: Number> Book<N> {
         let mut pieces = Vec::from_iter(self.each.into_iter().map(rename));
         self.sums.iter().for_each(|(place, sum)| Piece::of_sum::<N>(&place.point(), sum, |it| pieces.push(it)));
         pieces
+    }
+}
+
+/// Adds to an edit's pieces what takes back all that stands in these times, and states it again.
+pub(super) fn state_again(times: Range<u64>, kept: &[Piece], pieces: &mut Vec<Piece>) {
+    let standing = Vec::from_iter(kept.iter().chain(pieces.iter()).filter_map(|piece| piece.wired_in(times.clone())));
+    for piece in standing {
+        pieces.extend([piece.clone().undone().in_phase(Phase::Former), piece.in_phase(Phase::Restated)]);
     }
 }
 

@@ -10,6 +10,7 @@ mod lookup;
 mod partial;
 mod report;
 mod routing;
+mod strays;
 mod sums;
 mod top;
 

@@ -3,6 +3,7 @@
 use super::grouping::Grouping;
 use super::lookup::typed;
 use super::report::Report;
+use super::strays::Strays;
 use crate::keys::metering::{is_dated, value_of};
 use crate::keys::{KeyMap, KeyedWave, Operator, Output, PartView, Reach};
 use crate::standard::NO_GROUP;
@@ -26,6 +27,8 @@ pub(crate) struct Troubles {
     doubts: KeyMap<IntSum>,
     /// Each error that a group shows, with that group.
     errors: KeyMap<(u64, Arc<str>)>,
+    #[serde(skip_serializing_if = "KeyMap::is_empty", deserialize_with = "crate::append::take_if_any")]
+    strays: KeyMap<Strays>,
 }
 
 /// The inputs of the reactor that runs.
@@ -117,9 +120,9 @@ impl<N: Number> Operator for PartialSum<N> {
         self.grouping.iter().for_each(|grouping| grouping.prefetch(part));
     }
 
-    fn run(&mut self, Troubles { doubts, errors }: &mut Troubles, part: PartView, _: &mut Output) {
+    fn run(&mut self, Troubles { doubts, errors, strays }: &mut Troubles, part: PartView, _: &mut Output) {
         let (inputs, grouping) = (Inputs::of(part), &self.grouping);
-        let doubted = grouping.as_ref().map_or_else(Vec::new, |grouping| grouping.run(part, &mut self.report));
+        let doubted = grouping.as_ref().map_or_else(Vec::new, |grouping| grouping.run(part, strays, &mut self.report));
         // A group of a running total is the sum of its amounts.
         let is_by_amounts = grouping.is_some() && inputs.mapping.is_some();
         if inputs.is_edit_wave {

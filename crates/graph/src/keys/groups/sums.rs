@@ -1,12 +1,12 @@
 //! The final side of `group_sum` and `pick`.
 
-use super::books::clear_from;
+use super::books::{clear_from, state_again};
 use super::grouping::restated_ms;
 use super::report::{Share, joined};
 use crate::engine::Facts;
 use crate::keys::{Amounts, KeyMap, KeyedWave, Ledger, Operator, Output, PartView, Reach, Run, Shape};
 use crate::metering::piece::{Original, Phase, Piece, Scalar};
-use crate::{Error, ExactSum, IntSum, Number, Result, Table, Value};
+use crate::{Error, ExactSum, IntSum, Number, Result, RuleSet, Table, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -106,7 +106,18 @@ impl<N: Number> Groups<N> {
     pub fn gather(&mut self, facts: Facts) -> Vec<Piece> {
         self.begin(facts);
         let share = joined(facts.gathered()).pop().unwrap_or_default().1;
-        self.take(0, *share, facts.ledger(facts.reactor()), facts).amounts
+        let (graph, id, ledger) = (facts.graph(), facts.reactor(), facts.ledger(facts.reactor()));
+        let mut amounts = self.take(0, *share, ledger, facts).amounts;
+        let restates = facts.is_edit_wave() && graph.rule_set() >= RuleSet::Five;
+        if let Some((from_ms, ledger)) = restates.then(|| graph.restates_from(id)).flatten().zip(ledger) {
+            let (times, mut kept) = (from_ms..graph.regathered_from(id).unwrap_or(u64::MAX), Amounts::default());
+            if !times.is_empty() {
+                let lost = ledger.pull(0, times.clone(), &mut kept).dated;
+                state_again(times.clone(), &kept.pieces, &mut amounts);
+                amounts.extend(lost.and_then(|it| Piece::unknown(it).in_phase(Phase::Restated).wired_in(times)));
+            }
+        }
+        amounts
     }
 
     /// The sum of the values of the group's keys.

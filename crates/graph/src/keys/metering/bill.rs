@@ -7,14 +7,15 @@ use super::intake::{first_error, value_of};
 use super::mapping::Standing;
 use super::plans::Plans;
 use super::pull::{ALWAYS, join};
-use super::{Grain, Intake, Sought, Teller};
+use super::waiting::Waiting;
+use super::{Bounds, Grain, Intake, Sought, Teller};
 use crate::engine::widen;
 use crate::keys::{Amounts, KeyMap, KeyedWave, Operator, Output, PartView, Reach, Run};
 use crate::metering::piece::Piece;
 use crate::metering::pile::Pile;
 use crate::metering::prices::{Price, Schedule, UnitCost, Version, parts};
 use crate::store::Lost;
-use crate::{Error, ExactSum, Number, Result, SignalId, Value};
+use crate::{Error, ExactSum, Number, Result, RuleSet, SignalId, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
@@ -59,6 +60,8 @@ pub(crate) struct Accounts<N: Number> {
     awaited: DoubtSums,
     doubts: DoubtSums,
     unknown: BTreeMap<u64, Unknown<N>>,
+    #[serde(skip_serializing_if = "KeyMap::is_empty", deserialize_with = "crate::append::take_if_any")]
+    waiting: KeyMap<Waiting>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -159,9 +162,15 @@ impl Setup {
         Self { intake, grain, costs, plans, has_only_plans, can_doubt, own, foreign, shown_price }
     }
 
-    /// Prices anew a key's amounts of the times whose price this wave has changed, and tells which were lost.
-    fn reprice<N: Number>(&self, sought: &Sought, charging: &mut Charging<N>, amounts: &mut Amounts) -> Lost {
-        let (price, mut lost) = (charging.price, Lost::default());
+    /// Prices anew a key's amounts of the times whose price this wave has changed. Tells which were lost, and
+    /// apart from those, the lost times that had no price before.
+    fn reprice<N: Number>(
+        &self,
+        sought: &Sought,
+        charging: &mut Charging<N>,
+        amounts: &mut Amounts,
+    ) -> (Lost, Option<Range<u64>>) {
+        let (price, mut lost, mut awaited) = (charging.price, Lost::default(), None);
         for times in price.moved().iter().map(|it| common(it.clone(), sought.times.clone())).filter(|it| !it.is_empty())
         {
             amounts.clear();
@@ -172,15 +181,43 @@ impl Setup {
                 let all = Piece::span(times.start, times.end, 0);
                 let changed =
                     parts(&all, price, [Version::Former, Version::Present]).filter(|(_, [old, new])| old != new);
-                changed.for_each(|(part, _)| widen(&mut lost.dated, Some(part.window()), &ALWAYS));
+                for (part, [old, _]) in changed {
+                    let hull = if old == UnitCost::Awaited { &mut awaited } else { &mut lost.dated };
+                    widen(hull, Some(part.window()), &ALWAYS);
+                }
             }
         }
         let doubted = if self.can_doubt { price.doubted() } else { Vec::new() };
         for times in doubted.into_iter().map(|it| common(it, sought.times.clone())).filter(|it| !it.is_empty()) {
             widen(&mut lost.dated, Some(times), &ALWAYS);
         }
-        lost
+        (lost, awaited)
     }
+}
+
+/// Notes the amounts that have begun or ceased to wait, and charges the `expired` ones. Gives their times if it cannot.
+fn follow_waiting<N: Number>(
+    all: &mut KeyMap<Waiting>,
+    awaited: &DoubtSums,
+    expired: Option<Range<u64>>,
+    bounds: Bounds,
+    charging: &mut Charging<N>,
+) -> Option<Range<u64>> {
+    let (key, news) = (charging.teller.key(), std::mem::take(&mut charging.unpriced.waiting));
+    if news.is_empty() && expired.is_none() {
+        return None;
+    }
+    let (mut own, doubt) = (all.remove(key).unwrap_or_default(), awaited.of(key));
+    let has_one_time = news.iter().all(|[amount, _]| amount.wired_times() == amount.window());
+    let adds_up = N::IS_EXACT && has_one_time && charging.price.facts.graph().rule_set() >= RuleSet::Five;
+    // Sums that have missed an amount are of no use.
+    let Some(bounds) = bounds.filter(|_| adds_up && own.doubt() == doubt) else { return expired };
+    news.iter().for_each(|pieces| own.add(pieces, bounds));
+    let lost = expired.filter(|times| !own.charge(times, bounds, charging));
+    if !own.is_empty() {
+        all.insert(key, own);
+    }
+    lost
 }
 
 impl<N: Number> Operator for KeyedBill<N> {
@@ -258,6 +295,23 @@ impl<N: Number> Operator for KeyedBill<N> {
         let remaining = intake.skim(part, |run| charge(run).is_some());
         intake.each_key(part, remaining, shown, more, |mut news| {
             let (key, account) = (news.key, accounts.all.entry(news.key));
+            if intake.succeeds(part) {
+                // It finds out which amounts its readers have had, and which of those they doubt.
+                pulled.clear();
+                let sought = Sought { part, key, times: ALWAYS, bounds: None };
+                let lost = intake.puller.pull_inputs(intake.id, Version::Former, &sought, &mut pulled);
+                let times = doubts_of(&lost, wave).map(|doubt| doubt.window()).chain([pulled.times()]);
+                times.for_each(|times| account.reach(times, &mut accounts.until_ms));
+                pulled.undo();
+                pulled.extend(news.amounts);
+                pulled.undo();
+                grain.with_bounds(wave, key, |bounds| {
+                    let mut charging = costs.charging(&wave, key, Teller::<N>::new(key, bounds, &mut untold));
+                    charging.charge(&pulled, Version::Former);
+                    accounts.awaited.add_sum(key, charging.unpriced.awaited);
+                });
+                accounts.doubts.add(key, &pulled.doubts);
+            }
             intake.rewire(part, None, &mut news);
             account.reach(news.amounts.times(), &mut accounts.until_ms);
             untold.clear();
@@ -275,11 +329,16 @@ impl<N: Number> Operator for KeyedBill<N> {
                     let mut charging = costs.charging(&wave, key, Teller::<N>::new(key, bounds, told));
                     charging.charge(news.amounts, Version::Former);
                     let is_remapped = || !account.times.is_empty() && remapped.binary_search(&key).is_ok();
+                    let mut expired = None;
                     if account.times.end > self.moved_ms || is_remapped() {
                         let sought = Sought { part, key, times: account.times.clone(), bounds: None };
-                        join(&mut news.lost, setup.reprice(&sought, &mut charging, &mut pulled));
+                        let (lost, awaited) = setup.reprice(&sought, &mut charging, &mut pulled);
+                        join(&mut news.lost, lost);
+                        expired = awaited;
                     }
-                    let Unpriced { awaited, priceless } = std::mem::take(&mut charging.unpriced);
+                    let lost = follow_waiting(&mut accounts.waiting, &accounts.awaited, expired, bounds, &mut charging);
+                    widen(&mut news.lost.dated, lost, &ALWAYS);
+                    let Unpriced { awaited, priceless, .. } = std::mem::take(&mut charging.unpriced);
                     if !priceless.is_empty() || news.lost != Lost::default() || accounts.unknown.contains_key(&key) {
                         let mut unknown = accounts.unknown.remove(&key).unwrap_or_default();
                         unknown.follow(priceless, Vec::from_iter(doubts_of(&news.lost, wave)), &mut charging);

@@ -24,6 +24,8 @@ pub(super) struct Costs {
 pub(super) struct Unpriced {
     /// The doubts of the amounts that wait for one.
     pub awaited: IntSum,
+    /// Those amounts, each with its doubt.
+    pub waiting: Vec<[Piece; 2]>,
     /// The amounts whose price is forgotten.
     pub priceless: Vec<Piece>,
 }
@@ -166,7 +168,8 @@ impl<N: Number> Charging<'_, N> {
             (UnitCost::Known(price), _) | (UnitCost::Forgotten, Some(price)) => price,
             (UnitCost::Forgotten, None) => return self.unpriced.priceless.push(part),
             (UnitCost::Awaited, _) => {
-                let doubt = doubt_about(part);
+                let doubt = doubt_about(part.clone());
+                self.unpriced.waiting.push([part, doubt.clone()]);
                 doubt.add_to::<i64>(&mut self.unpriced.awaited);
                 return self.teller.doubt(&doubt);
             }

@@ -17,20 +17,24 @@ impl DoubtSums {
         self.0.get(key).is_some()
     }
 
+    pub fn of(&self, key: u64) -> IntSum {
+        self.0.get(key).copied().unwrap_or_default()
+    }
+
     pub fn add(&mut self, key: u64, doubts: &[Piece]) {
         doubts.iter().for_each(|doubt| self.add_sum(key, doubt.sum::<i64>()));
     }
 
     pub fn add_sum(&mut self, key: u64, mut sum: IntSum) {
         if sum != IntSum::default() {
-            sum.add_sum(self.0.get(key).unwrap_or(&IntSum::default()));
+            sum.add_sum(&self.of(key));
             _ = if sum == IntSum::default() { self.0.remove(key) } else { self.0.insert(key, sum) };
         }
     }
 }
 
 /// It has a share in each millisecond.
-pub(super) fn doubt_in(times: &Range<u64>) -> Piece {
+pub(crate) fn doubt_in(times: &Range<u64>) -> Piece {
     Piece::span(times.start, times.end, (times.end - times.start) as i64)
 }
 

@@ -3,8 +3,8 @@
 use super::pull::{ALWAYS, join};
 use super::wiring::{Lead, Wiring};
 use super::{Bounds, Puller, Sought};
-use crate::engine::pieces;
 use crate::engine::taps::Supply;
+use crate::engine::{pieces, widen};
 use crate::keys::{Amounts, KeyMap, KeyedWave, News, PartView, Run};
 use crate::metering::piece::Piece;
 use crate::metering::prices::Version;
@@ -103,6 +103,11 @@ impl Intake {
         self.wiring.leads(if wave.facts.is_edit_wave() { Version::Former } else { Version::Present })
     }
 
+    /// Whether the part begins in this wave, with the [past wirings](crate::Graph::forebears) of one that it replaces.
+    pub fn succeeds(&self, part: PartView) -> bool {
+        part.is_added() && !self.wiring.leads(Version::Former).is_empty()
+    }
+
     /// Whether a plain signal has amounts for all keys.
     pub fn has_plain_amounts(&self, wave: KeyedWave) -> bool {
         self.leads(wave).iter().any(|lead| !lead.is_keyed && wave.facts.has_news(lead.input))
@@ -195,6 +200,9 @@ impl Intake {
             items
                 .extend(self.keyed.iter().flat_map(|&input| part.values(input).keys()).map(|key| (key, Item::Nothing)));
         }
+        for input in leads.iter().filter(|lead| lead.is_keyed && self.succeeds(part)).map(|lead| lead.input).dedup() {
+            items.extend(part.values(input).keys().map(|key| (key, Item::Nothing)));
+        }
         let mut plain = Amounts::default();
         for (place, lead) in leads.iter().enumerate() {
             if !lead.is_keyed {
@@ -243,13 +251,17 @@ impl Intake {
     }
 
     /// In an edit's wave, adds what the former or the present wiring lets through, from where the two differ and at
-    /// least from the start of the times on.
+    /// least from the start of the times on, until their end.
     pub fn restate(&self, version: Version, sought: &Sought, out: &mut Amounts) -> Lost {
         let mut lost = Lost::default();
         for lead in self.wiring.leads(version).iter().take_while(|_| sought.part.wave.facts.is_edit_wave()) {
-            let changed = self.wiring.changed.iter().find(|&&(input, _)| input == lead.input);
-            let times = changed.map_or(u64::MAX, |&(_, from_ms)| from_ms).min(sought.times.start)..u64::MAX;
-            join(&mut lost, self.puller.pull_lead(lead, &Sought { times, ..*sought }, out));
+            let [times, needed] = [&self.wiring.changed, &self.wiring.recounted].map(|all| {
+                let own = all.iter().find(|&&(input, _)| input == lead.input);
+                own.map_or(u64::MAX, |&(_, from_ms)| from_ms).min(sought.times.start)..sought.times.end
+            });
+            let gone = self.puller.pull_lead(lead, &Sought { times, ..*sought }, out);
+            widen(&mut lost.dated, gone.dated, &needed);
+            widen(&mut lost.undated, gone.undated, &needed);
         }
         lost
     }
@@ -308,5 +320,13 @@ pub(crate) fn value_of(part: PartView<'_>, id: SignalId, key: u64) -> Cow<'_, Va
     match graph.space(id) {
         Some(_) => part.values(id).get(key).map_or_else(|| Cow::Owned(absent()), Cow::Borrowed),
         None => Cow::Borrowed(part.wave.facts.value(id)),
+    }
+}
+
+/// The same before the open wave.
+pub(super) fn value_before(part: PartView<'_>, id: SignalId, key: u64) -> Cow<'_, Value> {
+    match crate::keys::absent_value(part.wave.graph(), id) {
+        Some(absent) => part.before(id, key).map_or(Cow::Owned(absent), Cow::Borrowed),
+        None => Cow::Borrowed(part.wave.facts.previous(id)),
     }
 }

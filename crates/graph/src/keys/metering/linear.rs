@@ -1,7 +1,7 @@
 //! `sum` and `linear`, by key. The value is that of the present inputs. Of running totals, the amounts are passed on.
 
 use super::doubts::doubts_of;
-use super::intake::{KeyNews, first_error, value_of};
+use super::intake::{KeyNews, first_error, value_before, value_of};
 use super::pull::join;
 use super::{Grain, Intake, Sought, Teller};
 use crate::engine::pieces::{condense, join_all};
@@ -10,7 +10,8 @@ use crate::metering::piece::Piece;
 use crate::metering::prices::Version;
 use crate::metering::quotient::{placed, replace};
 use crate::standard::LinearParams;
-use crate::{ExactSum, IntSum, Number, Result, Value};
+use crate::{ExactSum, IntSum, Number, SignalId, Value};
+use std::borrow::Cow;
 
 pub(crate) struct KeyedLinear<N> {
     params: LinearParams<N>,
@@ -31,12 +32,14 @@ impl<N: Number> KeyedLinear<N> {
         Self { params, setup: None }
     }
 
-    fn value(&self, part: PartView, key: u64) -> Result<Value> {
-        let inputs = part.wave.graph().inputs(part.wave.facts.reactor());
-        let values = Vec::from_iter(inputs.iter().map(|&input| value_of(part, input, key)));
-        first_error(values.iter().map(|value| &**value))?;
-        let numerator = self.params.numerator(values.iter().flat_map(|value| N::from_value(value)));
-        numerator.divided_by(self.params.divisor)?.into_value()
+    fn value<'a>(&self, wave: KeyedWave, of_input: impl Fn(SignalId) -> Cow<'a, Value>) -> Value {
+        let (graph, id) = (wave.graph(), wave.facts.reactor());
+        let values = Vec::from_iter(graph.inputs(id).iter().copied().map(of_input));
+        let value = first_error(values.iter().map(|value| &**value)).and_then(|()| {
+            let numerator = self.params.numerator(values.iter().flat_map(|value| N::from_value(value)));
+            numerator.divided_by(self.params.divisor)?.into_value()
+        });
+        value.unwrap_or_else(|error| error.into_value(graph.name(id)))
     }
 }
 
@@ -86,7 +89,8 @@ impl<N: Number> Operator for KeyedLinear<N> {
                 });
             }
             let has_key = |&input| graph.space(input).is_some() && part.values(input).get(key).is_some();
-            let value = || self.value(part, key).unwrap_or_else(|error| error.into_value(graph.name(intake.id)));
+            part.start(key, || self.value(wave, |input| value_before(part, input, key)));
+            let value = || self.value(wave, |input| value_of(part, input, key));
             out.set(key, (*is_total || graph.inputs(intake.id).iter().any(has_key)).then(value));
         });
     }

@@ -17,11 +17,12 @@ mod plans;
 mod pull;
 mod so_far;
 mod total;
+mod waiting;
 mod wiring;
 
 pub(crate) use bill::KeyedBill;
 pub(crate) use close::KeyedClose;
-pub(crate) use doubts::{doubts_of, is_dated};
+pub(crate) use doubts::{doubt_in, doubts_of, is_dated};
 pub(crate) use grain::{Bounds, Grain, Teller, common};
 pub(crate) use intake::{Intake, KeyNews, value_of};
 pub(crate) use invoice::KeyedInvoices;

@@ -5,7 +5,8 @@ use crate::engine::taps::{Supply, Tap};
 use crate::keys::{Amounts, Run, Shape};
 use crate::metering::piece::{Phase, Piece, Scalar};
 use crate::metering::prices::Version;
-use crate::{Dated, Graph, SignalId};
+use crate::{Data, Dated, Graph, RuleSet, SignalId, Sort};
+use itertools::Itertools;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -22,6 +23,8 @@ pub(crate) struct Wiring {
     present: Vec<Lead>,
     /// The inputs that the latest edit wires in another way, each from a time.
     pub changed: Vec<(SignalId, u64)>,
+    /// The same without those whose amounts only come to name their meter, or cease to. That needs no lost amount.
+    pub recounted: Vec<(SignalId, u64)>,
 }
 
 fn leads(graph: &Graph, dated: Dated, id: SignalId) -> Vec<Lead> {
@@ -52,12 +55,26 @@ fn leads(graph: &Graph, dated: Dated, id: SignalId) -> Vec<Lead> {
     leads
 }
 
+/// Whether anything downstream of a total goes by the meters of its amounts. Prices of floats are rounded for each.
+fn tells_meters_apart(graph: &Graph, total: SignalId) -> bool {
+    let (mut unvisited, mut seen) = (vec![total], BTreeSet::new());
+    while let Some(id) = unvisited.pop() {
+        let rounds_each = graph.value_type(id) == f64::TYPE && graph.read_over_time(id).next().is_some();
+        if rounds_each || graph.has_own_kind(id) || graph.setup(id).kind.traits.sort == Sort::Counting {
+            return true;
+        }
+        unvisited.extend(graph.readers(id).iter().filter(|&&reader| graph.is_total(id) && seen.insert(reader)));
+    }
+    false
+}
+
 /// How an input's dated and undated amounts of this time count.
-fn counting(leads: &[Lead], input: SignalId, time_ms: u64) -> [Vec<Tap>; 2] {
+fn counting(leads: &[Lead], input: SignalId, time_ms: u64, is_by_meter: bool) -> [Vec<Tap>; 2] {
     [false, true].map(|is_undated| {
         let taps = leads.iter().filter(|lead| lead.input == input).map(|lead| &lead.tap);
         let holding = taps.filter(|tap| if is_undated { &tap.undated } else { &tap.dated }.contains(&time_ms));
-        holding.map(|tap| Tap { dated: 0..0, undated: 0..0, ..tap.clone() }).collect()
+        let via = |tap: &Tap| if is_by_meter { tap.via } else { 0 };
+        holding.map(|tap| Tap { dated: 0..0, undated: 0..0, via: via(tap), ..tap.clone() }).collect()
     })
 }
 
@@ -66,16 +83,23 @@ impl Wiring {
         let [former, present] = [graph.dated_before(), graph.dated()].map(|dated| leads(graph, dated, id));
         let bounds =
             former.iter().chain(&present).flat_map(|it| [(it.input, it.times().start), (it.input, it.times().end)]);
-        let mut changed = Vec::from_iter(BTreeSet::from_iter(bounds));
-        changed.retain(|&(input, at_ms)| counting(&former, input, at_ms) != counting(&present, input, at_ms));
-        changed.dedup_by_key(|&mut (input, _)| input);
-        Self { former, present, changed }
+        let bounds = BTreeSet::from_iter(bounds);
+        let first_changes = |is_by_meter| {
+            let differs = |&(input, at_ms): &(SignalId, u64)| {
+                counting(&former, input, at_ms, is_by_meter) != counting(&present, input, at_ms, is_by_meter)
+            };
+            Vec::from_iter(bounds.iter().copied().filter(differs).dedup_by(|one, next| one.0 == next.0))
+        };
+        let [changed, recounted] = [true, graph.rule_set() < RuleSet::Five].map(first_changes);
+        let changed = if changed == recounted || tells_meters_apart(graph, id) { changed } else { recounted.clone() };
+        Self { former, present, changed, recounted }
     }
 
     pub fn of_only(&self, input: SignalId) -> Self {
         let own = |leads: &[Lead]| leads.iter().filter(|lead| lead.input == input).cloned().collect();
-        let changed = self.changed.iter().copied().filter(|&(other, _)| other == input).collect();
-        Self { former: own(&self.former), present: own(&self.present), changed }
+        let [changed, recounted] =
+            [&self.changed, &self.recounted].map(|all| all.iter().copied().filter(|it| it.0 == input).collect());
+        Self { former: own(&self.former), present: own(&self.present), changed, recounted }
     }
 
     /// The former ones are those before the latest edit, in any wave.

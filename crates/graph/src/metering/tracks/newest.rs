@@ -45,7 +45,12 @@ impl Newest {
         let mut newest = Self { by_key: series.keys().map(dated).collect(), unkeyed_ms: None };
         let kept = series.keys().filter_map(|key| series.newest(key));
         let kept = kept.filter(|last| last.arrival.is_some() && !last.value.is_error());
-        kept.chain(standing).for_each(|last| newest.hear_undated(last.key, last.time_ms, last.value));
+        for Sample { key, time_ms, value, .. } in kept.chain(standing) {
+            let known_ms = newest.by_key.get(key).and_then(|heard| heard.undated).map(|(known_ms, _)| known_ms);
+            if !value.is_error() || known_ms != Some(time_ms) {
+                newest.hear_undated(key, time_ms, value);
+            }
+        }
         newest
     }
 

@@ -41,6 +41,8 @@ pub(super) struct LastReport<N> {
 pub(super) enum Lack {
     TooWide,
     Forgotten,
+    /// It is an undated event from before anything watched its source.
+    Unkept,
     /// The reading is a dial's first, or was not believed.
     Rise,
     /// It says that the meter has been taken out.
@@ -164,7 +166,10 @@ impl Feeder {
         let value = match self.behind {
             _ if no_meter.is_some() && is_no_meter(no_meter, &newest.value(key, series)?) => Err(Lack::Meter),
             _ if matches!(detail, Detail::Inputs | Detail::Keys) => Ok(N::default()),
-            None => N::from_value(&newest.value(key, series)?).or(Err(Lack::TooWide)),
+            None => match newest.value(key, series)? {
+                value if value.is_error() && facts.graph().is_source(self.id) => Err(Lack::Unkept),
+                value => N::from_value(&value).or(Err(Lack::TooWide)),
+            },
             Some(of) => tracks.last_gain(of, series, key).ok_or(Lack::Forgotten).and_then(|gain| detail.of(&gain)),
         };
         Some(LastReport { heard_ms, value })
@@ -177,6 +182,11 @@ impl<N: Number> Roll<N> {
         if self.lacking[Lack::Forgotten as usize] > 0 {
             return Err(Error::new(
                 "a meter's readings are withdrawn back to an expired one, whose amount is forgotten",
+            ));
+        }
+        if self.lacking[Lack::Unkept as usize] > 0 {
+            return Err(Error::new(
+                "a meter's last event came before this reactor read it, and its value was not kept",
             ));
         }
         if self.lacking[Lack::TooWide as usize] > 0 {

@@ -441,9 +441,9 @@ fn a_first_divisor_spoils_no_group_whose_readings_have_expired() {
     rig.write("feeder_of", 7, 1, Some(THEN)).series("dial", 7, THEN, DAY, &[0, 10, 30]).wave(NOW);
     rig.write("dial", 7, 50, Some(later)).wave(later);
     let divide = |name| json!({"retune": [{"name": name, "params": {"divisor": 10}}]});
-    let refusal = rig.edit(divide("whole"), None, later + 1).err().unwrap().to_string();
-    assert!(refusal.contains("add another reactor with that divisor"), "{refusal}");
+    rig.edit(divide("whole"), None, later + 1).unwrap().wave(later + 1);
     rig.edit(divide("each"), None, later + 1).unwrap().wave(later + 1);
     rig.write("dial", 7, 85, Some(later + HOUR)).wave(later + HOUR);
     assert_eq!(["energy", "each", "all"].map(|name| rig.json(name)), [json!({"1": 85}), json!({"1": 8}), json!(85)]);
+    assert_eq!(rig.json("whole"), 8);
 }

@@ -1,6 +1,7 @@
 //! Signals with `per`.
 
 mod bills;
+mod drawn_edits;
 mod each_key;
 mod edited;
 mod frame;
@@ -8,6 +9,7 @@ mod groups;
 mod kinds;
 mod regrouped;
 mod regular;
+mod replaced;
 pub mod rig;
 mod stopped;
 mod twins;

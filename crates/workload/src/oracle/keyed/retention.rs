@@ -26,6 +26,9 @@ pub struct Retention {
     first_prices: BTreeMap<(String, u64), Option<Value>>,
     /// A price has been taken for a time whose amounts may have expired, or a mapping that cannot see those.
     pub has_late_price: bool,
+    /// The same for a price that had had no reading.
+    pub has_late_first_price: bool,
+    pub has_two_times: bool,
     /// Whether the next wave is an edit's, and whether the clocks of any such had gone back to a time that has expired.
     pub is_edited: bool,
     pub has_late_edit: bool,
@@ -59,6 +62,7 @@ impl Retention {
         self.clocks_ms = Some((least_ms.min(now.date_ms), most_ms.max(now.date_ms)));
         self.has_late_edit |=
             std::mem::take(&mut self.is_edited) && graph.ids().any(|id| now.date_ms < self.expired_ms(graph, id));
+        self.has_two_times |= now.date_ms != now.time_ms;
         let (mut listed, mut fault) = (BTreeMap::new(), None);
         let mut counts = |update: &Update| {
             let (source, key) = (update.source, update.key);
@@ -109,7 +113,8 @@ impl Retention {
                 let before = self.first_prices.insert((graph.name(source).into(), key), first.clone()).flatten();
                 let mut meters = self.firsts_ms.iter().filter(|((name, _), _)| self.expiring.contains(name));
                 let has_expired = meters.any(|(_, &first_ms)| first_ms < self.expired_ms(graph, source));
-                self.has_late_price |= before != first && has_expired && self.may_have_expired();
+                let is_late = before != first && has_expired && self.may_have_expired();
+                *if before.is_some() { &mut self.has_late_price } else { &mut self.has_late_first_price } |= is_late;
             }
         }
     }

@@ -151,6 +151,21 @@ impl KeyJudge {
 
     /// Whether a price has come for amounts that had expired, or an edit may need updates that were not kept.
     pub(super) fn may_lack_facts(&self, scene: Scene) -> bool {
+        self.retention.has_late_first_price || self.may_lack_priced_facts(scene)
+    }
+
+    /// Whether it is a bill that must have the sums of the amounts that wait for its first price.
+    fn keeps_waiting_sums(&self, scene @ Scene { graph, .. }: Scene, id: SignalId) -> bool {
+        let takes_periods = |&reader: &SignalId| ["close", "so_far"].contains(&scene.kind(reader));
+        (scene.kind(id) == "bill" && graph.space(id).is_some() && !scene.facts.definitions[id.index()].is_float)
+            && graph.is_source(graph.inputs(id)[0])
+            && graph.readers(id).iter().all(takes_periods)
+            && (graph.edits() == 0
+                && graph.rule_set() >= wavefront_graph::RuleSet::Five
+                && !self.retention.has_two_times)
+    }
+
+    fn may_lack_priced_facts(&self, scene: Scene) -> bool {
         self.retention.has_late_price
             || self.retention.has_late_edit
             || scene.facts.written.iter().any(|written| written.kept_from_ms > 0)
@@ -164,7 +179,8 @@ impl KeyJudge {
 
     fn judge_amounts(&mut self, scene: Scene, id: SignalId, key: u64) -> Result<(), String> {
         let (graph, definition, shown) = (scene.graph, &scene.facts.definitions[id.index()], scene.shown_of(id, key));
-        let may_lack_facts = self.may_lack_facts(scene);
+        let may_lack_facts =
+            self.may_lack_priced_facts(scene) || (self.may_lack_facts(scene) && !self.keeps_waiting_sums(scene, id));
         let (sums, are_new) = self.memo.sums(scene, &self.members, id, key);
         let read = match (scene.kind(id), graph.inputs(id)) {
             ("group_sum", &[mapping, input]) => scene.members(mapping, input, key),

@@ -25,7 +25,9 @@ pub struct Definition {
     pub partial_tracks: Vec<Metering>,
     /// It has taken the place of a signal of its name, whose forms it has for the times before.
     pub is_replacement: bool,
-    /// That signal, during the edit that replaces it.
+    /// Whether it had had no amount before the latest edit, if its inputs tell that.
+    pub was_unfed: Option<bool>,
+    /// The signal of its name, during the edit that replaces it.
     pub replaces: Option<SignalId>,
     pub form: Steps<Form>,
     /// Every input that it has ever taken amounts from.

@@ -112,6 +112,17 @@ impl Facts {
         }
     }
 
+    fn is_blank(&self, id: SignalId) -> bool {
+        self.definitions[id.index()].was_unfed.unwrap_or(self.updates(id).meters.is_empty())
+    }
+
+    /// Its inputs have had their turn.
+    pub fn is_unfed(&self, id: SignalId) -> Option<bool> {
+        let Definition { role, listings, .. } = &self.definitions[id.index()];
+        let is_unfed = listings.iter().all(|it| self.is_blank(it.input));
+        (*role == Role::Relays || (*role == Role::Adds && is_unfed)).then_some(is_unfed)
+    }
+
     /// Each input's listing has its own dates. What a removed input has given stays.
     fn rewire(&mut self, graph: &Graph, id: SignalId, form: &Form, date: EditDate) {
         let mut listings = std::mem::take(&mut self.definitions[id.index()].listings);
@@ -128,8 +139,7 @@ impl Facts {
             wanted.entry(input).or_default().push(weight);
         }
         wanted.retain(|input, _| standard_kind(graph, id) != "invoice" || self.definitions[input.index()].is_total);
-        let is_unused =
-            |id: SignalId| self.updates(id).meters.is_empty() && !self.definitions[id.index()].counts_as_used;
+        let is_unused = |id: SignalId| self.is_blank(id) && !self.definitions[id.index()].counts_as_used;
         let had =
             Vec::from_iter(listings.iter().filter(|it| it.weights.all().any(|it| !it.is_empty())).map(|it| it.input));
         let onset = |input: SignalId| match is_unused(input)

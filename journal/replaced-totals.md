@@ -1,0 +1,19 @@
+# What a replaced total leaves to its successor
+
+An edit replaces a reactor whose kind or type changes. Its readers may keep their state, with all that it gave them. In 0.4.0 the successor was wired to those readers for all times, and to its own inputs from the edit on.
+Testers showed both halves to be wrong: the first [rewrote the past](bugs/a-namesake-was-wired-for-all-times.md), and the second [dropped late readings](bugs/a-late-reading-stopped-at-a-replaced-total.md).
+
+Only the last of these options was built.
+
+| Option | Why not |
+|---|---|
+| Refuse every replacement under a reader that stays | A tariff that goes from 30 to 30.5 would need a new bill and new invoice lines. |
+| Turn late amounts for the old times into errors | Each dial's next rise begins before the edit, so every meter's open period would be an error. |
+| Keep the old reactor under a hidden name | States, the meters of amounts and invoices all go by names, and sinks would see it. |
+| Convert the state | Each pair of kinds needs its own conversion, and a `sum` has no numerator to give. |
+| Hand on the dated wirings, and no state | Chosen. |
+
+A sum or a bill keeps no amounts. It works them out from its inputs' facts and its dated wirings. So a successor with the same wirings makes the same amounts for the past, and its readers need not learn of the change.
+A `lookup` in such a bill's price goes to floats with it, and must hand on its plans too. The first attempt missed that, and the bill became unknown.
+
+It does not work for a group or a division of ints, whose past amounts are in their state, nor from floats to ints, nor between unrelated kinds. Those remain removals: the successor is wired to the old readers from the edit on, and late readings for the time before reach nobody.
